@@ -1,0 +1,47 @@
+name: lacuna
+channels:
+  - conda-forge
+dependencies:
+  - gxx=15.3
+  - cmake=4.4
+  - ninja
+  - ccache
+  - pkg-config
+  - clang-tools=22
+  - clangxx=22
+  - compiler-rt=22
+  - libarrow=25
+  - libparquet=25
+  - libduckdb=1.4.3
+  - python-duckdb=1.4.3
+  - libboost-headers=1.91
+  - libboost-devel=1.91
+  - openssl=3.6
+  - xxhash
+  - zstd
+  - libsqlite
+  - cli11
+  - spdlog
+  - fmt
+  - nlohmann_json
+  - tomlplusplus
+  - prometheus-cpp
+  - gtest
+  - gmock
+  - etcd
+  - nodejs
+  - patchelf
+  - python=3.12
+  - pyarrow=25
+  - numpy
+  - pandas
+  - polars
+  - pytz
+  - matplotlib-base
+  - pytest
+  - pytest-xdist
+  - pytest-timeout
+  - pip
+  - setuptools
+  - ruff
+  - mypy
