@@ -1,0 +1,49 @@
+// Non-blocking sockets. Needs neither Asio nor OpenSSL.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <utility>
+
+#include "base/result.h"
+#include "net/address.h"
+
+namespace lacuna::net {
+
+// Owns a descriptor.
+class Socket {
+ public:
+  Socket() = default;
+  explicit Socket(int fd) : fd_(fd) {}
+  Socket(Socket&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Socket& operator=(Socket&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Socket();
+
+  int fd() const { return fd_; }
+  // Both are empty for a Unix socket.
+  Address LocalAddress() const;
+  Address RemoteAddress() const;
+
+  // Whether the other side has closed or reset the connection.
+  bool HungUp() const;
+  // Wakes and fails whatever waits on the socket. Safe from any thread.
+  void Shutdown() const;
+
+ private:
+  int fd_ = -1;
+};
+
+// Port 0 picks a free port.
+Result<Socket> ListenTcp(const Address& address);
+
+// The path may be longer than sockaddr_un allows. The socket has `mode` before it accepts anyone.
+// A leftover socket file is replaced; a live socket is kConflict and any other file kInvalid.
+Result<Socket> ListenUnix(const std::filesystem::path& path, std::filesystem::perms mode);
+
+// Fails with kDenied without permission, and with kUnavailable ("unreachable") if nobody listens.
+Result<Socket> ConnectUnix(const std::filesystem::path& path);
+
+}  // namespace lacuna::net
