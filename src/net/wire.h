@@ -1,0 +1,259 @@
+// What hosts and publishers say to origins. docs/origin-api.md describes the same calls.
+//
+// Control messages are JSON and bulk messages are binary. Every call is safe to repeat. Any
+// status but 200 (206 for a range) carries an Error; 503 also carries Retry-After, in seconds.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/result.h"
+#include "format/token.h"
+
+namespace lacuna::net {
+
+inline constexpr size_t kBatchItemsMax = 16'384;                  // Blobs or ranges in one request.
+inline constexpr uint64_t kRequestBytesMax = uint64_t{64} << 20;  // Any body but a file's.
+// A metadata reply takes no further item once it is this large, and says kAskAgain instead.
+inline constexpr uint64_t kMetadataReplyBytesSoft = uint64_t{16} << 20;
+inline constexpr uint64_t kMetadataItemBytesMax = uint64_t{256} << 20;  // Uncompressed.
+inline constexpr size_t kHistoryPageMax = 1'000;
+inline constexpr size_t kCommitIdBytesMax = 256;
+
+// Sent with kPutFile, kPutMetadata, kClaim and kCommit: 1 to 64 of [0-9a-z], chosen at random.
+// What a stage has uploaded or claimed is not freed until a commit names that stage, or it has
+// been silent for the origin's staging grace. Take a new stage after each commit.
+inline constexpr std::string_view kStageHeader = "Lacuna-Stage";
+
+// Reasons that a client acts on. Others are only shown.
+namespace reason {
+// kNotFound: the catalog says so. Ask no other origin.
+inline constexpr std::string_view kNoSuchTable = "no_such_table";
+inline constexpr std::string_view kNoSuchVersion = "no_such_version";
+// kMissing: this origin has no copy, which says nothing about the others.
+inline constexpr std::string_view kNotHere = "not_here";
+// kUnavailable: this origin can't vouch for the catalog now. Another may. Nothing was changed.
+inline constexpr std::string_view kCatalogUnavailable = "catalog_unavailable";
+// kConflict: the root's parent is not the head. Build on the new head and commit again.
+inline constexpr std::string_view kHeadMoved = "head_moved";
+// kMissing: the version needs a blob that no origin has. Nothing was committed.
+inline constexpr std::string_view kBlobsMissing = "blobs_missing";
+// kUnavailable: too few origins are up to hold the copies. Nothing was committed.
+inline constexpr std::string_view kTooFewOrigins = "too_few_origins";
+// kUnavailable: the head may have moved. Send the same commit again, to any origin.
+inline constexpr std::string_view kOutcomeUnknown = "outcome_unknown";
+}  // namespace reason
+
+enum class Call : uint8_t {
+  // Answered from the catalog, by any origin.
+  kTables,         // GET: TableList, of the tables that the caller may read
+  kHead,           // POST HeadRequest: HeadReply
+  kHistory,        // POST HistoryRequest: HistoryReply
+  kFindCommit,     // POST FindCommitRequest: FindCommitReply
+  kCommit,         // POST CommitRequest: CommitReply
+  kExpire,         // POST ExpireRequest: ExpireReply
+  kKeep,           // POST KeepRequest: Version
+  kMembership,     // GET: Membership. Needs no catalog.
+  kClusterStatus,  // GET: ClusterStatus. Needs no catalog.
+  // Answered from this origin's disk alone.
+  kGetMetadata,  // POST EncodeBlobs(): one AppendMetadataItem() for each, in order
+  kReadRanges,   // POST EncodeRanges(): EncodePresence(), then the present ranges' bytes in order
+  kGetFile,      // GET, with at most one Range: the sealed file
+  kPutFile,      // PUT the sealed file, with Content-Length: empty, once checked and durable
+  kPutMetadata,  // POST one AppendMetadataItem() for each root or page: empty, once durable
+  kClaim,        // POST EncodeBlobs(): EncodePresence(). The stage now protects them all.
+  kSuspect,      // POST EncodeBlobs(): empty. The caller got bad bytes, so check these soon.
+};
+
+std::string_view MethodOf(Call call);
+// `table` is ignored by kTables, kMembership and kClusterStatus; `file` is for kGetFile, kPutFile.
+std::string PathOf(Call call, std::string_view table = {}, const Digest& file = {});
+
+struct Route {
+  Call call = Call::kTables;
+  std::string table;  // A valid name, or empty.
+  Digest file;
+};
+Result<Route> ParseRoute(std::string_view method, std::string_view path);
+
+int HttpStatusOf(const Error& error);
+std::string EncodeError(const Error& error);
+// A body that is not an Error, such as a proxy's page, becomes kUnavailable ("bad_reply").
+Error DecodeError(int http_status, std::string_view body);
+
+// Bulk messages.
+
+enum class BlobKind : uint8_t {
+  kPage = 1,  // A root or a page.
+  kFile = 2,  // A sealed file. Its metadata is its footer, whose SHA-256 is the same digest.
+};
+
+struct BlobId {
+  BlobKind kind = BlobKind::kPage;
+  Digest digest;
+
+  auto operator<=>(const BlobId&) const = default;
+};
+
+struct FileRange {
+  Digest file;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+std::string EncodeBlobs(const std::vector<BlobId>& blobs);
+Result<std::vector<BlobId>> DecodeBlobs(std::string_view bytes);
+
+std::string EncodeRanges(const std::vector<FileRange>& ranges);
+Result<std::vector<FileRange>> DecodeRanges(std::string_view bytes);
+
+// Which of a request's items this origin has: PresenceBytes(items) bytes.
+size_t PresenceBytes(size_t items);
+std::string EncodePresence(const std::vector<bool>& present);
+Result<std::vector<bool>> DecodePresence(std::string_view bytes, size_t items);
+
+enum class ItemState : uint8_t { kHere = 1, kNotHere = 2, kAskAgain = 3 };
+
+struct MetadataItem {
+  ItemState state = ItemState::kNotHere;
+  std::string_view compressed;  // From Compress(), if kHere.
+};
+
+void AppendMetadataItem(std::string& message, const MetadataItem& item);
+// The items point into `message`.
+Result<std::vector<MetadataItem>> DecodeMetadataItems(std::string_view message);
+
+// One zstd frame that states its size.
+std::string Compress(std::string_view bytes);
+// Fails with kCorrupt. The caller still has to check the digest.
+Result<std::string> Decompress(std::string_view compressed,
+                               uint64_t bytes_max = kMetadataItemBytesMax);
+
+// Control messages.
+
+template <typename Message>
+std::string Encode(const Message& message);
+// Fails with kInvalid. Unknown fields are ignored.
+template <typename Message>
+Result<Message> Decode(std::string_view json);
+
+struct Version {
+  format::Token token;
+  std::string uuid;       // The table's.
+  int64_t time_ms = 0;    // Since 1970, by the clock of the origin that committed it.
+  std::string operation;  // As the root states it.
+  std::string publisher;  // The name in the publisher's certificate.
+  std::string commit_id;
+  bool expired = false;
+  bool kept = false;  // Marked to be kept for good.
+};
+
+struct TableList {
+  std::vector<Version> heads;  // By table name.
+};
+
+struct HeadRequest {
+  std::optional<format::Token> floor;
+  std::string rendezvous;  // For the origin's rendezvous hook; text, and usually empty.
+};
+
+// From a catalog read that began after the request arrived.
+struct HeadReply {
+  Version head;
+  bool descends = false;    // The head is `floor` or descends from it, or there was no floor.
+  uint64_t membership = 0;  // Membership::revision: ask again if it has changed.
+  std::string rendezvous;
+};
+
+// The versions numbered `newest` and below, newest first. To resolve table@N, ask for one.
+struct HistoryRequest {
+  std::optional<uint64_t> newest;  // Absent: the head. Past the head: kNoSuchVersion.
+  uint64_t limit = kHistoryPageMax;
+};
+
+struct HistoryReply {
+  std::vector<Version> versions;
+};
+
+struct FindCommitRequest {
+  std::string commit_id;
+};
+
+// Ids are remembered for good. A version in this reply is confirmed, as by kCommit.
+struct FindCommitReply {
+  std::optional<Version> version;
+};
+
+// Upload the files, the pages and the root first. The origin compares the new tree with the
+// parent's, makes sure of every copy of whatever is new (files that a rollback brings back
+// included), moves the head from the parent that the root names, and stores commit records.
+struct CommitRequest {
+  format::Token token;
+  std::string commit_id;  // Not empty.
+};
+
+struct CommitReply {
+  Version version;
+  bool repeated = false;  // The id was committed before, as `version`, and nothing was changed.
+};
+
+// Expires each version that is not among the last `keep_last` (at least 1), was replaced more
+// than `older_than_s` ago, and is not marked as kept.
+struct ExpireRequest {
+  uint64_t keep_last = 1;
+  uint64_t older_than_s = 0;
+  bool dry_run = false;
+};
+
+struct ExpireReply {
+  std::vector<uint64_t> expired;  // By this call, ascending.
+  uint64_t remaining = 0;
+};
+
+// Fails with kStale if the version has expired.
+struct KeepRequest {
+  uint64_t number = 0;
+  bool keep = true;
+};
+
+struct Member {
+  std::string address;    // "host:port". It is also the member's name for placement.
+  bool retiring = false;  // Still read from, and given no new copies.
+
+  bool operator==(const Member&) const = default;
+};
+
+struct Membership {
+  std::vector<Member> members;  // By address.
+  uint64_t revision = 0;        // A hash of `members`.
+  // The origin that answered is the only one: keep the address that reached it, since it may not
+  // know its own.
+  bool lone = false;
+};
+
+struct OriginStatus {
+  std::string address;
+  bool retiring = false;
+  bool reachable = false;
+  std::string problem;  // Empty if healthy. The fields below need `reachable`.
+  bool catalog_ok = false;
+  uint64_t blobs = 0;
+  uint64_t bytes = 0;
+  uint64_t disk_free_bytes = 0;
+  // From the last survey. Missing: this origin should hold them. Surplus: others should.
+  uint64_t missing_copies = 0;
+  uint64_t surplus_copies = 0;
+  uint64_t unreadable_blobs = 0;  // Missing, and no origin that answered has them.
+  bool surveyed = false;          // The last survey was whole, and saw today's members and heads.
+};
+
+struct ClusterStatus {
+  uint64_t copies = 0;  // Wanted of each blob.
+  std::vector<OriginStatus> origins;
+};
+
+}  // namespace lacuna::net
