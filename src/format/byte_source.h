@@ -1,0 +1,24 @@
+// Random access to the bytes of one file, wherever they are.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string_view>
+
+#include "base/file.h"
+#include "base/result.h"
+
+namespace lacuna::format {
+
+struct ByteSource {
+  uint64_t size = 0;
+  // Fills all of `buffer` or fails. It is never asked for bytes past `size`.
+  std::function<Status(uint64_t offset, std::span<char> buffer)> read;
+
+  // What these are given must outlive the source.
+  static ByteSource Of(std::string_view bytes);
+  static Result<ByteSource> Of(File& file);
+};
+
+}  // namespace lacuna::format

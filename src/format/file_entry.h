@@ -1,0 +1,73 @@
+// What a version records about one file, and about a run of files.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "format/bounds.h"
+#include "format/footer.h"
+#include "format/schema.h"
+
+namespace lacuna::format {
+
+// From a `column=value` folder. It holds for every row of the file.
+struct PartitionValue {
+  std::string column;
+  std::optional<std::string> text;  // unescaped; empty for null
+
+  bool operator==(const PartitionValue&) const = default;
+};
+
+struct FileEntry {
+  std::string name;
+  Digest id;
+  uint64_t size = 0;
+  uint64_t footer_size = 0;  // the footer is the last this many bytes
+  uint64_t rows = 0;
+  uint64_t row_groups = 0;
+  uint64_t written_at = 0;  // a version number: see Column
+  std::vector<PartitionValue> partition;
+  BoundsSet bounds;
+
+  // All null if the column was added after the file.
+  Bounds BoundsOf(const Column& column) const;
+  bool operator==(const FileEntry&) const = default;
+};
+
+// Totals over the files of a subtree, or of a whole version.
+struct Summary {
+  uint64_t files = 0;
+  uint64_t bytes = 0;
+  uint64_t rows = 0;
+  uint64_t row_groups = 0;
+  uint64_t written_at_max = 0;
+  BoundsSet bounds;
+
+  Bounds BoundsOf(const Column& column) const;
+  bool operator==(const Summary&) const = default;
+};
+
+// A partition value, with the bounds that the publisher got by reading it as its column's type.
+struct TypedPartitionValue {
+  PartitionValue value;
+  Bounds bounds;
+};
+
+// The entry for a sealed file in a version with these columns.
+FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const Column> columns,
+                       uint64_t written_at, std::span<const TypedPartitionValue> partition = {});
+
+// The place in footer.columns() of the file's column that supplies `column`, if one does.
+std::optional<uint32_t> SupplyingColumn(const FileEntry& entry, const Footer& footer,
+                                        const Column& column);
+
+// The bounds of `column` in each row group of the file, in the column's own type. It allows for
+// widening, partition values, and columns that the file does not supply.
+std::vector<Bounds> RowGroupBounds(const FileEntry& entry, const Footer& footer,
+                                   const Column& column);
+
+}  // namespace lacuna::format

@@ -1,0 +1,38 @@
+// Sealing: giving a Parquet file a footer that vouches for every byte of it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "format/bounds.h"
+#include "format/byte_source.h"
+#include "format/footer.h"
+
+namespace lacuna::format {
+
+// What the engine found by decoding a file. Writers' statistics play no part.
+struct FileFacts {
+  struct Column {
+    std::string name;
+    std::string type;  // as in format::Column
+  };
+  std::vector<Column> columns;  // top-level, in the file's order
+  // bounds[row_group][column], for every row group, empty ones included. Leave it empty if
+  // nothing is known.
+  std::vector<std::vector<Bounds>> bounds;
+};
+
+// Reads only the footer, and returns the number of rows in each row group. Fails with kInvalid
+// and one of these reasons: not_parquet, truncated, encrypted, external_chunks, bad_footer,
+// footer_too_large. Messages give the cause; the caller adds the file's name.
+Result<std::vector<uint64_t>> CheckSealable(const ByteSource& file);
+
+// Returns the sealed footer. The sealed file is the first footer_offset() bytes of `file`, then
+// the footer's bytes(). Deterministic, and sealing a sealed file gives the same file. Memory grows
+// with the footer only. Fails as CheckSealable does, or with bad_chunk, overlapping_chunks,
+// chunk_too_large or facts_mismatch.
+Result<FooterPtr> Seal(const ByteSource& file, const FileFacts& facts);
+
+}  // namespace lacuna::format

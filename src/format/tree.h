@@ -1,0 +1,90 @@
+// Reading the version tree. Errors from the PageSource pass through unchanged.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/result.h"
+#include "format/file_entry.h"
+#include "format/page.h"
+#include "format/root.h"
+
+namespace lacuna::format {
+
+// A subtree or a single file, before it is opened. Copies keep the page that holds it alive.
+class TreeNode {
+ public:
+  // The whole tree, which must not be empty.
+  explicit TreeNode(const Tree& tree);
+  // Item `index` of a page of files.
+  TreeNode(PagePtr page, size_t index);
+
+  // Null for a subtree.
+  const FileEntry* file() const;
+  uint64_t rows() const;
+  uint64_t files() const;
+  uint64_t row_groups() const;
+  Bounds BoundsOf(const Column& column) const;
+
+ private:
+  friend Result<std::vector<TreeNode>> OpenNodes(std::span<const TreeNode>, PageSource&);
+  const Page::Child& child() const;
+
+  PagePtr page_;
+  size_t index_ = 0;
+};
+
+// Replaces each subtree with its children, in order, loading all their pages together. Files pass
+// through. This is the step from which callers build other orders, such as best first for a top-N.
+Result<std::vector<TreeNode>> OpenNodes(std::span<const TreeNode> nodes, PageSource& source);
+
+// Returns false only if no row under the node can matter. An empty function keeps everything.
+using NodeFilter = std::function<bool(const TreeNode&)>;
+
+// The files that `keep` accepts, in append order, with one round of loads a level.
+Result<std::vector<FileEntry>> ListFiles(const Tree& tree, PageSource& source,
+                                         const NodeFilter& keep = {});
+
+// Gives files one at a time, and loads only the pages on the way to each. `keep` is asked just
+// before a node is opened or returned, so it may grow stricter. `source` must outlive the cursor.
+class FileCursor {
+ public:
+  enum class Order : uint8_t { kOldestFirst, kNewestFirst };
+
+  FileCursor(const Tree& tree, PageSource& source, NodeFilter keep = {},
+             Order order = Order::kOldestFirst);
+  // Empty at the end. A call that failed may be repeated.
+  Result<std::optional<FileEntry>> Next();
+
+ private:
+  PageSource* source_;
+  NodeFilter keep_;
+  Order order_;
+  std::vector<TreeNode> pending_;  // the next is last
+};
+
+// What a name stands for in a version.
+struct NamedFile {
+  Digest id;  // of the file that was published under the name
+  // That file, or, if `absorbed`, the compacted file that now has its rows.
+  FileEntry entry;
+  bool absorbed = false;
+};
+
+// One result for each name: empty if the version has neither that file nor its rows.
+Result<std::vector<std::optional<NamedFile>>> FindFiles(const Tree& tree, PageSource& source,
+                                                        std::span<const std::string> names);
+
+// Finds every blob that a tree needs, the name index included. `visit_page` is called before a
+// page is loaded and returns false to skip it with all below it, so a caller that walks many
+// versions passes over shared pages. If the walk fails, what it has visited is incomplete.
+Status WalkBlobs(const Tree& tree, PageSource& source,
+                 const std::function<bool(const Digest& page)>& visit_page,
+                 const std::function<void(const FileEntry& file)>& visit_file);
+
+}  // namespace lacuna::format

@@ -1,0 +1,47 @@
+// Making the tree of a new version from that of an old one.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "format/file_entry.h"
+#include "format/page.h"
+#include "format/root.h"
+#include "format/schema.h"
+
+namespace lacuna::format {
+
+// Every removal applies before any addition. To replace all files, edit an empty Tree.
+struct TreeEdit {
+  // Files that take the place in the order of those that they replace.
+  struct Replacement {
+    std::vector<std::string> inputs;  // at least one
+    std::vector<FileEntry> outputs;
+  };
+  // One file with exactly the rows of its inputs. It takes the place of the earliest, and
+  // FindFiles goes on knowing their names for as long as their rows stay.
+  struct Compaction {
+    std::vector<std::string> inputs;  // at least one
+    FileEntry output;                 // under a name that no input has
+  };
+
+  std::vector<std::string> remove;
+  std::vector<Replacement> replace;
+  std::vector<Compaction> compact;
+  std::vector<FileEntry> append;
+};
+
+struct EditedTree {
+  Tree tree;
+  std::vector<PagePtr> pages;  // those that the edit made, to be stored before the commit
+};
+
+// Reads and makes O(log n) pages for each run of neighbouring changes. `columns` are those of the
+// new version. Deterministic. Fails with kNotFound (no_such_file) if a name to be taken out is not
+// a file of `base`, kConflict (name_in_use) if two files would share a name, and kInvalid.
+Result<EditedTree> EditTree(const Tree& base, std::span<const Column> columns, const TreeEdit& edit,
+                            PageSource& source);
+
+}  // namespace lacuna::format
