@@ -1,0 +1,61 @@
+// One fill: all the chunks that one query lacks, fetched in the background and held all together
+// or not at all.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/result.h"
+
+namespace lacuna::fill {
+
+// Counts the chunks given to Filler::Start. Once all have arrived, needed = held + carried +
+// missing, and missing = from origins + from peers.
+struct FillProgress {
+  uint64_t chunks_needed = 0;
+  uint64_t chunks_missing = 0;  // Neither held nor carried over at the start.
+  uint64_t chunks_arrived = 0;  // Of the missing ones, so far.
+  uint64_t bytes_needed = 0;
+  uint64_t bytes_held = 0;
+  uint64_t bytes_carried = 0;
+  uint64_t bytes_missing = 0;
+  // So far. A transfer that two fills share counts in both, and so does the refetch of damage.
+  uint64_t bytes_from_origins = 0;
+  uint64_t bytes_from_peers = 0;
+};
+
+struct RowGroupRef {
+  size_t file = 0;  // A place in the list given to Filler::Start.
+  uint32_t row_group = 0;
+
+  bool operator==(const RowGroupRef&) const = default;
+};
+
+// Thread-safe. It pins its chunks while it exists. Destroying it before Finish() has succeeded
+// gives up its transfers and leaves nothing newly held.
+//
+// A call fails with kMissing (a refusal, with its reason and advice), kDenied, or kCancelled once
+// the stop token given to Filler::Start has fired. After one failure every wait fails.
+class Fill {
+ public:
+  virtual ~Fill() = default;
+
+  // Copies a chunk into `buffer`, which has exactly its length, and checks it there. Waits for it
+  // to arrive, and fetches it again if the local copy is damaged. `file` is a place in the list
+  // given to Filler::Start, and `chunk` must be one of those listed there.
+  virtual Status Read(size_t file, uint32_t chunk, std::span<char> buffer) = 0;
+
+  // Waits for a row group whose listed chunks can all be read without waiting. Each is returned
+  // once, and then nothing. Chunks arrive roughly in the order listed, so a scan may ignore this.
+  virtual Result<std::optional<RowGroupRef>> NextComplete() = 0;
+
+  virtual FillProgress Progress() const = 0;
+
+  // Waits for every chunk, then makes them all durable and held. It may be called again, and
+  // Read() still works afterwards.
+  virtual Status Finish() = 0;
+};
+
+}  // namespace lacuna::fill
