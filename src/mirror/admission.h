@@ -1,0 +1,42 @@
+// One fill's hold on the mirror.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "format/footer.h"
+#include "mirror/types.h"
+
+namespace lacuna::mirror {
+
+// While it lives, none of its chunks is evicted, so keep it until the query's last read. Ending it
+// without a Commit sets no bit. Thread-safe. Admissions share chunks: what one writes, all that
+// need it can read and commit. Naming a chunk that was not given to Begin is kInvalid.
+class Admission {
+ public:
+  virtual ~Admission() = default;
+
+  // The chunks that the mirror can't supply now, to be fetched. Files with none are left out. It
+  // shrinks with each Write, and grows again after damage or a failed sync.
+  virtual std::vector<format::FileChunks> Wanted() const = 0;
+  virtual bool Has(const format::Footer& footer, uint32_t index) const = 0;
+  // What Begin found. `lacking` counts the first Wanted().
+  virtual const Coverage& coverage() const = 0;
+
+  // Writes in place and starts write-back. The chunk can then be read, but is not yet held.
+  virtual Status Write(const format::VerifiedChunk& chunk) = 0;
+
+  // Fills `buffer`, which must be as long as the chunk, and checks it against the footer. Fails
+  // with kMissing (chunk_absent) for a hole, and with kCorrupt (chunk_damaged) for a chunk that it
+  // has just stopped holding. After either, fetch the chunk, Write it and Commit again.
+  virtual Status Read(const format::Footer& footer, uint32_t index, std::span<char> buffer) = 0;
+
+  // Makes every chunk held, with its footer, in one durable step, or makes none. It touches no disk
+  // if all are held already. Fails with kMissing (fill_incomplete) while Wanted() is not empty, and
+  // with kIo or kNoSpace. It may be called again.
+  virtual Status Commit() = 0;
+};
+
+}  // namespace lacuna::mirror

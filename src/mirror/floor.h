@@ -1,0 +1,85 @@
+// The version floor: for each table, the newest version that this host has used to answer a query
+// for the latest. It is the one thing on a host that can't be refetched.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "format/token.h"
+
+namespace lacuna::mirror {
+
+struct Head {
+  format::Token token;
+  std::string uuid;
+  // Wall time of the last release at this version. Only a label, so it is saved lazily.
+  int64_t released_unix_us = 0;
+};
+
+// Thread-safe. Kept as two checksummed copies, so that the loss of one loses nothing. With both
+// lost the floor is damaged, and refuses with kStale (floor_damaged) until AcceptLoss.
+class Floor {
+ public:
+  enum class IfAbsent : uint8_t { kCreate, kDamaged };
+
+  // The caller must hold the folder's lock. Fails with kInvalid on a newer format.
+  static Result<std::unique_ptr<Floor>> Open(FileSystem& file_system, const Path& folder,
+                                             IfAbsent if_absent);
+
+  // Empty if the table has no floor yet.
+  Result<std::optional<Head>> Get(std::string_view table) const;
+  std::vector<Head> List() const;
+  bool damaged() const;
+
+  // Compares each head with its table's floor and raises them all, or none, durably. Returns the
+  // release's sequence number, which grows across all tables and across restarts, with gaps. It
+  // touches the disk only if a floor moves. The caller has checked that each head descends from
+  // the floor. Refuses with kStale: `overtaken` if a head is below its floor, `history_diverged`
+  // if it has the floor's number and another root, `table_replaced` if it has another UUID.
+  Result<uint64_t> Release(std::span<const Head> heads);
+
+  // These lower the floor, so only a user's explicit command may lead to them.
+  // Drops one table's floor, so that its next release may be of any history.
+  Status Forget(std::string_view table);
+  // Starts again with no floors if the floor is damaged. Otherwise does nothing.
+  Status AcceptLoss();
+
+  // Writes both copies again from memory, unless the floor is damaged.
+  Status Rewrite();
+
+ private:
+  struct State {
+    uint64_t generation = 0;
+    uint64_t sequence_end = 1;  // No number from here on has been given out.
+    std::map<std::string, Head, std::less<>> heads;
+  };
+
+  Floor(FileSystem& file_system, const Path& folder);
+
+  static std::string Encode(const State& state);
+  static Result<State> Decode(std::string_view bytes);
+  Status Load(IfAbsent if_absent);
+  Status SaveLocked(State state);
+  Status WriteCopy(const Path& path, std::string_view bytes);
+
+  FileSystem& file_system_;
+  const Path folder_;
+  mutable std::mutex mutex_;
+  std::array<Path, 2> copies_;  // In the order of writing: the second is always whole.
+  State state_;
+  uint64_t next_sequence_ = 1;
+  bool damaged_ = false;
+};
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,112 @@
+// A host's partial copy of its tables: sparse files, what is held in them, and the version floor.
+// Every call blocks and is thread-safe. docs/mirror.md gives the stored formats.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "base/result.h"
+#include "format/footer.h"
+#include "format/page.h"
+#include "format/root.h"
+#include "format/token.h"
+#include "mirror/admission.h"
+#include "mirror/floor.h"
+#include "mirror/types.h"
+
+namespace lacuna::mirror {
+
+struct Parts;
+
+// Admissions and reservations must end before the mirror does.
+class Mirror {
+ public:
+  // Makes the folder if need be and locks it: a second opener gets kConflict (folder_in_use). Its
+  // time does not depend on what is held. A damaged presence database is replaced by an empty one.
+  static Result<std::unique_ptr<Mirror>> Open(FileSystem& file_system, Options options);
+  Mirror(const Mirror&) = delete;
+  Mirror& operator=(const Mirror&) = delete;
+  ~Mirror();
+
+  Floor& floor();
+  // Null takes it away, which waits for calls to it to return.
+  void SetVersionSource(VersionSource* source);
+
+  // Metadata. A Get checks what it reads from disk, and returns null for what is absent or
+  // damaged. Metadata belongs to each table that it was put under. A Put is readable at once and
+  // syncs nothing: see Flush. It fails with kNoSpace if eviction can't make room.
+  std::shared_ptr<const format::Root> GetRoot(const std::string& table, const Digest& id);
+  format::PagePtr GetPage(const std::string& table, const Digest& id);
+  format::FooterPtr GetFooter(const std::string& table, const Digest& id);
+  Status PutRoot(const format::Root& root);
+  Status PutPages(const std::string& table, std::span<const format::PagePtr> pages);
+  Status PutFooters(const std::string& table, std::span<const format::FooterPtr> footers);
+
+  // Call it before an answer leaves, with the id of each root, page and footer that the query
+  // used. It makes them durable together, and costs next to nothing if they already are.
+  Status Flush(std::span<const Digest> ids);
+
+  // The token of the last root that was put with this table and number, if it is still held.
+  std::optional<format::Token> Recall(const std::string& table, uint64_t number);
+  // For when the user accepts a new history, in which the numbers mean other versions.
+  Status ForgetNumbers(const std::string& table);
+
+  // Starts a fill. Pins what is held, carries over what is held under other offsets, and reserves
+  // space for the rest, evicting if it must. If all is held, it touches no disk. Fails with
+  // kNoSpace (over_budget or disk_full), having evicted nothing, if the fill can't fit.
+  Result<std::unique_ptr<Admission>> Begin(std::vector<format::FileChunks> needed,
+                                           const std::stop_token& stop = {});
+  // Admission::Write, for whichever admissions need the chunk. If none does, it is dropped.
+  Status Write(const std::string& table, const format::VerifiedChunk& chunk);
+  // What Begin would find, without changing anything.
+  Coverage Examine(std::span<const format::FileChunks> needed);
+
+  // For peers: the checked bytes of chunk `index` of file `id`, held or only written so far, or
+  // else of any chunk of the table that is held with this hash. Fails with kNotFound.
+  Result<std::string> ReadByHash(const std::string& table, const Digest& sha256,
+                                 const Digest& id = {}, uint32_t index = 0);
+
+  // Counts `bytes` against the budget, evicting if it must, until the result is destroyed. For
+  // query spill. Fails as Begin does.
+  Result<std::shared_ptr<void>> Reserve(uint64_t bytes);
+
+  // Keeps every copy of these chunks, and the roots, pages and footers in `metadata`, from
+  // eviction. A pin goes by hash, so it outlasts restarts and compactions. It replaces a pin of the
+  // same name. Make it while an admission holds the chunks.
+  Status Pin(const std::string& name, std::span<const format::FileChunks> chunks,
+             std::span<const Digest> metadata);
+  // Fails with kNotFound.
+  Status Unpin(const std::string& name);
+  Result<std::vector<PinInfo>> Pins();
+
+  // Frees what is neither pinned nor in use by a query.
+  Result<EvictReport> Evict(const EvictRequest& request);
+  // Checks the database, and every held byte by SHA-256. Drops what is damaged, so that it is
+  // fetched again, and frees every byte that is neither held nor in a running fill.
+  Result<VerifyReport> Verify(const VerifyProgress& progress = {},
+                              const std::stop_token& stop = {});
+  // Does the work that calls put off: indexing hashes, saving use, and reclaiming leftovers.
+  Status Tidy();
+
+  // Takes constant time.
+  Usage usage();
+  // These read no footer.
+  Result<std::vector<TableUsage>> Tables();
+  // The table's files that have a chunk held, in the order in which they were first seen.
+  Result<std::vector<FilePresence>> Presence(const std::string& table);
+
+ private:
+  explicit Mirror(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace lacuna::mirror

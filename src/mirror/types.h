@@ -1,0 +1,143 @@
+// The plain values that the mirror takes and returns.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/hash.h"
+#include "base/result.h"
+#include "format/footer.h"
+#include "format/page.h"
+#include "format/root.h"
+
+namespace lacuna::mirror {
+
+struct Options {
+  // The host's data folder. Sparse files go in its mirror/, and nothing else does.
+  Path folder;
+  // Allocated bytes of sparse files, the presence database and spill. The default is half of what
+  // the disk could give the mirror at startup. Either way a margin of the disk is left free.
+  std::optional<uint64_t> budget_bytes;
+  // Memory for parsed footers and pages that no query is using.
+  uint64_t cache_bytes = uint64_t{96} << 20U;
+  size_t descriptors_max = 64;
+  // The most threads that one call uses to sync, copy or verify. None outlives the call.
+  size_t io_threads_max = 16;
+  // How long a fill waits for other queries to release the space that it needs.
+  Duration room_wait = std::chrono::seconds(5);
+  // How long the verified bytes of a fill that failed wait for a retry.
+  Duration leftover_wait = std::chrono::seconds(30);
+  // How often a background thread calls Mirror::Tidy. Zero leaves that to the caller.
+  Duration tidy_interval = std::chrono::seconds(2);
+  // A use of a chunk counts half as much once this many budgets of chunks have been admitted
+  // since. Near zero, eviction is LRU.
+  double half_life_budgets = 4;
+};
+
+// Tells eviction which chunks no current version has. It is asked only when the budget is full,
+// with no lock held, and may call the mirror. An error only costs eviction that knowledge.
+class VersionSource {
+ public:
+  virtual ~VersionSource() = default;
+  // The newest version of the table that this host has heard of, even if it has not released it.
+  virtual Result<format::Root> Newest(const std::string& table) = 0;
+  virtual Result<std::vector<format::PagePtr>> Pages(const std::string& table,
+                                                     std::span<const Digest> ids) = 0;
+  virtual Result<std::vector<format::FooterPtr>> Footers(
+      const std::string& table, std::span<const format::FileEntry> files) = 0;
+};
+
+struct ChunkCount {
+  uint64_t chunks = 0;
+  uint64_t bytes = 0;
+
+  void Add(uint64_t length) {
+    ++chunks;
+    bytes += length;
+  }
+  bool operator==(const ChunkCount&) const = default;
+};
+
+// How the chunks that a query needs divide up. Chunks of no bytes are in none of these.
+struct Coverage {
+  ChunkCount held;       // at their own offsets
+  ChunkCount elsewhere;  // held under another offset, so they need no fetch
+  ChunkCount lacking;
+};
+
+struct Usage {
+  ChunkCount held;
+  uint64_t files = 0;
+  uint64_t footer_bytes = 0;
+  uint64_t budget_bytes = 0;
+  // What counts against the budget: allocated bytes, and those reserved for fills and spill.
+  uint64_t used_bytes = 0;
+
+  // Since the mirror was opened.
+  ChunkCount carried;
+  ChunkCount evicted;
+  uint64_t damaged_chunks = 0;
+  uint64_t damaged_files = 0;
+  uint64_t failed_syncs = 0;
+  uint64_t database_rebuilds = 0;
+};
+
+struct TableUsage {
+  std::string table;
+  ChunkCount held;
+  uint64_t files = 0;
+  uint64_t footer_bytes = 0;
+};
+
+struct FilePresence {
+  Digest id;
+  uint32_t row_groups = 0;
+  uint32_t leaves = 0;
+  ChunkCount held;
+  std::vector<bool> map;  // by chunk index
+};
+
+struct PinInfo {
+  std::string name;
+  ChunkCount pinned;
+  int64_t made_unix_us = 0;
+};
+
+struct VerifyReport {
+  uint64_t files = 0;
+  ChunkCount checked;
+  // These are no longer held. A damaged file's chunks count as damaged too.
+  uint64_t damaged_chunks = 0;
+  uint64_t damaged_files = 0;
+  uint64_t damaged_pages = 0;
+  bool database_rebuilt = false;
+  uint64_t reclaimed_bytes = 0;
+};
+
+// Called from any thread, one call at a time.
+using VerifyProgress = std::function<void(uint64_t bytes_done, uint64_t bytes_total)>;
+
+struct EvictRequest {
+  // Empty means every table.
+  std::string table;
+  // Only what no current version has.
+  bool dead_only = false;
+  // Stops, coldest first, once the mirror uses no more than this.
+  uint64_t keep_bytes = 0;
+};
+
+struct EvictReport {
+  ChunkCount evicted;
+  uint64_t files_removed = 0;
+  uint64_t freed_bytes = 0;
+};
+
+}  // namespace lacuna::mirror
