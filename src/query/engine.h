@@ -1,0 +1,114 @@
+// Read-only SQL over pinned versions. docs/sql.md describes the language and what gets fetched.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "query/source.h"
+
+// The Arrow C data interface.
+struct ArrowArray;
+struct ArrowArrayStream;
+struct ArrowSchema;
+
+namespace lacuna::query {
+
+inline constexpr size_t kSqlBytesMax = size_t{4} << 20;
+
+struct EngineOptions {
+  // For all queries together: operators, chunks being decoded and users' tables.
+  uint64_t memory_bytes_max = uint64_t{4} << 30;
+  // The footers that one scan keeps at a time. A scan that needs more is several fills.
+  uint64_t scan_footer_bytes_max = uint64_t{512} << 20;
+  // 0 means one for each core. The thread that calls Run counts as one.
+  size_t threads = 0;
+  // A private folder for sorts, joins and windows that outgrow memory. The engine creates it when
+  // needed. If it is empty, such queries fail.
+  std::filesystem::path spill_folder;
+  uint64_t spill_bytes_max = uint64_t{16} << 30;
+};
+
+enum class Mode : uint8_t {
+  kRun,
+  kExplain,  // Tells the source what the query needs, and starts no fill.
+  kFetch,    // Makes the query's fills, and runs it only if they depend on data.
+};
+
+// Streams in a request are read during Run and stay the caller's to release.
+struct UserTable {
+  std::string name;  // hides a published table of the same name
+  ArrowArrayStream* rows = nullptr;
+};
+
+struct Request {
+  std::string sql;
+  // One row, whose columns are named 1, 2, ... for `?` and `$1`, or after `$name`. May be null.
+  ArrowArrayStream* parameters = nullptr;
+  std::string time_zone = "UTC";
+  std::vector<UserTable> tables;
+  Mode mode = Mode::kRun;
+};
+
+// Receives the answer in Mode::kRun, on the thread that called Run. Before each call, every fill
+// started so far is durable. The sink takes ownership of each struct by moving from it, as Arrow's
+// import functions do; the engine releases one that is left. Batches may outlive Run and the
+// engine. An error ends the query, and Run returns it unchanged.
+class Sink {
+ public:
+  virtual ~Sink() = default;
+
+  // Called once, when the first batch is ready or the result is known to be empty.
+  virtual Status Begin(ArrowSchema* schema) = 0;
+  // A struct array of at least one row, and of about 64,000 rows or 4 MB at most.
+  virtual Status Write(ArrowArray* batch) = 0;
+};
+
+// How the chunks given to Source::Explain relate to those that a run would need.
+enum class Foresight : uint8_t {
+  kExact,
+  kAtMost,   // Values found during the run, such as a join's keys, may rule more out.
+  kAtLeast,  // The run starts with these, and goes on until it has its rows.
+};
+
+struct Outcome {
+  uint64_t rows = 0;                        // given to the sink
+  Foresight foresight = Foresight::kExact;  // in Mode::kExplain
+};
+
+struct EngineUsage {
+  uint64_t memory_bytes = 0;
+  uint64_t spill_bytes = 0;
+};
+
+// Thread-safe. It starts its threads and takes its memory at the first query.
+class Engine {
+ public:
+  explicit Engine(EngineOptions options);
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+  // No call may be running.
+  ~Engine();
+
+  // Does now what the first query would otherwise do.
+  Status Start();
+
+  // Answers one statement. On success every fill is durable and the sink has had the whole answer.
+  // Its own errors are kCancelled, kMissing (out_of_memory) and kInvalid (bad_sql, not_read_only,
+  // forbidden, sql_too_long, bad_parameters, bad_table, bad_time_zone).
+  Result<Outcome> Run(const Request& request, Source& source, Sink& sink,
+                      const std::stop_token& stop);
+
+  EngineUsage usage() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace lacuna::query

@@ -1,0 +1,121 @@
+#include "query/file_types.h"
+
+#include <utility>
+
+#include "duckdb/common/extra_type_info.hpp"
+#include "duckdb/common/type_visitor.hpp"
+#include "parquet_reader.hpp"
+
+namespace lacuna::query {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+using duckdb_parquet::SchemaElement;
+
+// Kept in `scale`, which a timestamp does not use.
+constexpr int32_t kZonedMark = -9;
+
+LogicalType Aliased(const char* alias) {
+  LogicalType type(LogicalTypeId::TIMESTAMP_NS);
+  type.SetAlias(alias);
+  return type;
+}
+
+LogicalType TypeOf(const duckdb::ParquetColumnSchema& column,
+                   const duckdb::vector<SchemaElement>& schema) {
+  switch (column.type.id()) {
+    case LogicalTypeId::TIMESTAMP_NS:
+      return schema[column.schema_index].scale == kZonedMark ? ZonedNanosType() : LocalNanosType();
+    case LogicalTypeId::LIST:
+      return LogicalType::LIST(TypeOf(column.children[0], schema));
+    case LogicalTypeId::MAP: {
+      const auto& entry = column.children[0].children;
+      return LogicalType::MAP(TypeOf(entry[0], schema), TypeOf(entry[1], schema));
+    }
+    case LogicalTypeId::STRUCT: {
+      auto fields = duckdb::StructType::GetChildTypes(column.type);
+      for (size_t i = 0; i < fields.size(); ++i) {
+        fields[i].second = TypeOf(column.children[i], schema);
+      }
+      return LogicalType::STRUCT(std::move(fields));
+    }
+    default:
+      return column.type;
+  }
+}
+
+// The parser leaves most names unresolved, as types of the user's own.
+LogicalType ResolveName(const LogicalType& type) {
+  if (type.id() == LogicalTypeId::TIMESTAMP_NS) return LocalNanosType();
+  if (type.id() != LogicalTypeId::USER) return type;
+  const std::string& name = duckdb::UserType::GetTypeName(type);
+  if (name == "TIMESTAMPTZ_NS") return ZonedNanosType();
+  if (name == "JSON") return LogicalType::JSON();
+  if (name == "NULL") return LogicalType::SQLNULL;
+  throw duckdb::InvalidInputException("Unknown column type %s", name);
+}
+
+}  // namespace
+
+void KeepNanoseconds(duckdb::vector<SchemaElement>& schema) {
+  for (SchemaElement& element : schema) {
+    if (!element.__isset.logicalType || !element.logicalType.__isset.TIMESTAMP) continue;
+    auto& timestamp = element.logicalType.TIMESTAMP;
+    if (!timestamp.unit.__isset.NANOS) continue;
+    element.scale = timestamp.isAdjustedToUTC ? kZonedMark : 0;
+    timestamp.isAdjustedToUTC = false;
+  }
+}
+
+LogicalType FileColumnType(const duckdb::ParquetReader& reader, size_t column) {
+  return TypeOf(reader.root_schema->children[column], reader.GetFileMetadata()->schema);
+}
+
+const LogicalType& LocalNanosType() {
+  static const LogicalType type = Aliased("TIMESTAMP_NS");
+  return type;
+}
+
+const LogicalType& ZonedNanosType() {
+  static const LogicalType type = Aliased("TIMESTAMPTZ_NS");
+  return type;
+}
+
+std::string TypeText(const LogicalType& type) { return type.ToString(); }
+
+LogicalType ParseType(const std::string& text) {
+  // The full parser takes some 20 microseconds, and most columns have a plain name.
+  LogicalType type = duckdb::TransformStringToLogicalTypeId(text);
+  if (type.id() == LogicalTypeId::USER) type = duckdb::TransformStringToLogicalType(text);
+  return duckdb::TypeVisitor::VisitReplace(type, ResolveName);
+}
+
+bool HasBounds(const LogicalType& type) {
+  switch (type.id()) {
+    case LogicalTypeId::BOOLEAN:
+    case LogicalTypeId::TINYINT:
+    case LogicalTypeId::SMALLINT:
+    case LogicalTypeId::INTEGER:
+    case LogicalTypeId::BIGINT:
+    case LogicalTypeId::UTINYINT:
+    case LogicalTypeId::USMALLINT:
+    case LogicalTypeId::UINTEGER:
+    case LogicalTypeId::UBIGINT:
+    case LogicalTypeId::DECIMAL:
+    case LogicalTypeId::FLOAT:
+    case LogicalTypeId::DOUBLE:
+    case LogicalTypeId::DATE:
+    case LogicalTypeId::TIME:
+    case LogicalTypeId::TIMESTAMP:
+    case LogicalTypeId::TIMESTAMP_TZ:
+    case LogicalTypeId::TIMESTAMP_NS:
+    case LogicalTypeId::VARCHAR:
+    case LogicalTypeId::BLOB:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace lacuna::query

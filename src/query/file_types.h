@@ -1,0 +1,40 @@
+// How a Parquet file's columns become SQL types. Publishing and querying both go through here, so
+// that the bounds taken at publish describe exactly the values that a query decodes.
+#pragma once
+
+#include <string>
+
+#include "duckdb/common/types.hpp"
+#include "parquet_types.h"
+
+namespace duckdb {
+class ParquetReader;
+}
+
+namespace lacuna::query {
+
+// DuckDB reads nanoseconds that have a time zone as microseconds. This changes a schema so that it
+// reads them as TIMESTAMP_NS, at any depth, and marks them for FileColumnType. Call it before
+// making the reader. INT96 stays a TIMESTAMP, as in plain DuckDB.
+void KeepNanoseconds(duckdb::vector<duckdb_parquet::SchemaElement>& schema);
+
+// The type of a top-level column, for a reader whose schema went through KeepNanoseconds. It is
+// the reader's own type, except that nanoseconds have the types below. Both hold values alike.
+duckdb::LogicalType FileColumnType(const duckdb::ParquetReader& reader, size_t column);
+
+// TIMESTAMP_NS and TIMESTAMPTZ_NS. Each is DuckDB's TIMESTAMP_NS under an alias, which makes it
+// the type that wins when it meets another, so that no comparison drops digits.
+const duckdb::LogicalType& LocalNanosType();
+const duckdb::LogicalType& ZonedNanosType();
+
+// The text in format::Column::type.
+std::string TypeText(const duckdb::LogicalType& type);
+// The reverse. Throws duckdb::Exception for text that names no type.
+duckdb::LogicalType ParseType(const std::string& text);
+
+// Whether format::Bounds can have ends for this type: booleans, integers of up to 64 bits,
+// decimals, FLOAT, DOUBLE, DATE, TIME, timestamps, VARCHAR and BLOB. Infinite dates and timestamps
+// are scaled like any other value. Other types have only the null and value flags.
+bool HasBounds(const duckdb::LogicalType& type);
+
+}  // namespace lacuna::query

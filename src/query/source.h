@@ -1,0 +1,64 @@
+// All that one query can reach: versions, their metadata, and fills of their chunks.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/result.h"
+#include "fill/fill.h"
+#include "format/file_entry.h"
+#include "format/footer.h"
+#include "format/page.h"
+#include "format/root.h"
+
+namespace lacuna::query {
+
+// The size of a scan that is too large to be one fill.
+struct ScanSize {
+  std::string table;
+  uint64_t bytes_needed = 0;   // all the chunks that it reads
+  uint64_t bytes_missing = 0;  // those of them that would be fetched
+};
+
+// One for each call of Engine::Run, which calls it from several threads at once and returns its
+// errors unchanged. Whatever it returns must have been checked against the hash that names it.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  // For SHOW TABLES.
+  virtual Result<std::vector<std::string>> ListTables() = 0;
+
+  // Pins the version of each table for this query, and returns their roots in order. Names are in
+  // lower case, and none is asked for twice. Most statements make one call, with all their tables.
+  // Fails with kNotFound if one is not a table.
+  virtual Result<std::vector<std::shared_ptr<const format::Root>>> Resolve(
+      std::span<const std::string> tables) = 0;
+
+  // Results are in the order asked.
+  virtual Result<std::vector<format::PagePtr>> Pages(const std::string& table,
+                                                     std::span<const Digest> ids) = 0;
+  virtual Result<std::vector<format::FooterPtr>> Footers(
+      const std::string& table, std::span<const format::FileEntry> files) = 0;
+
+  // Starts a fill, or refuses it for its size before anything is fetched. `needs` is not empty and
+  // names no file of a table twice. `stop` fires when the query is cancelled or has failed.
+  virtual Result<std::unique_ptr<fill::Fill>> StartFill(std::vector<format::FileChunks> needs,
+                                                        std::stop_token stop) = 0;
+
+  // A scan whose footers don't fit in memory together is several fills. Before the first, the
+  // engine adds up MissingBytes and asks CheckSize about the growing total, which fails as
+  // StartFill would for a fill of that size.
+  virtual Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) = 0;
+  virtual Status CheckSize(const ScanSize& size) = 0;
+
+  // In Mode::kExplain this takes the place of StartFill, and may be called several times.
+  virtual Status Explain(std::span<const format::FileChunks> needs) = 0;
+};
+
+}  // namespace lacuna::query
