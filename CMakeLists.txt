@@ -1,0 +1,48 @@
+cmake_minimum_required(VERSION 3.28)
+project(lacuna VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
+include(cmake/dependencies.cmake)
+include(cmake/folders.cmake)
+enable_testing()
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffunction-sections -fdata-sections)
+add_compile_definitions(LACUNA_VERSION="${PROJECT_VERSION}")
+add_link_options(-Wl,--as-needed -Wl,--gc-sections)
+include_directories(src)
+
+# Each folder may use only those above it.
+lacuna_folder(base OpenSSL::Crypto SQLite3::SQLite3 PkgConfig::xxhash Boost::headers spdlog::spdlog
+                   nlohmann_json::nlohmann_json)
+lacuna_folder(format lacuna_base PkgConfig::zstd)
+lacuna_folder(net lacuna_format OpenSSL::SSL prometheus-cpp::core)
+lacuna_folder(origin lacuna_net)
+lacuna_folder(publish lacuna_origin)
+lacuna_folder(mirror lacuna_format)
+lacuna_folder(fill lacuna_mirror lacuna_publish)
+lacuna_folder(query lacuna_fill duckdb Arrow::arrow_shared)
+lacuna_folder(host lacuna_query Parquet::parquet_shared)
+lacuna_folder(generate lacuna_base Parquet::parquet_shared)
+lacuna_folder(cli lacuna_host lacuna_publish lacuna_generate tomlplusplus::tomlplusplus)
+# Tests only: the power-cut simulator.
+lacuna_folder(sim lacuna_mirror lacuna_publish)
+
+# Loading DuckDB and Arrow takes longer than a warm query. So `lacuna` holds only the commands that
+# talk to the local host, and hands the others to `lacuna-core`.
+add_executable(lacuna-core src/cli/core_main.cc)
+target_link_libraries(lacuna-core PRIVATE lacuna_cli)
+add_executable(lacuna src/cli/client/main.cc)
+target_link_libraries(lacuna PRIVATE lacuna_cli)
+add_dependencies(lacuna lacuna-core)
+
+file(GLOB benchmarks CONFIGURE_DEPENDS bench/native/*.cc)
+foreach(source IN LISTS benchmarks)
+  cmake_path(GET source STEM name)
+  add_executable(bench_${name} ${source})
+  target_link_libraries(bench_${name} PRIVATE lacuna_cli_testing)
+endforeach()

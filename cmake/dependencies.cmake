@@ -1,0 +1,30 @@
+# Everything comes from the tool environment that `make env` creates.
+set(LACUNA_ENV ${CMAKE_SOURCE_DIR}/.conda CACHE PATH "The tool environment")
+list(PREPEND CMAKE_PREFIX_PATH ${LACUNA_ENV})
+set(CMAKE_BUILD_RPATH ${LACUNA_ENV}/lib)
+
+find_package(Arrow REQUIRED)
+find_package(Boost REQUIRED CONFIG)
+find_package(GTest REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(Parquet REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(prometheus-cpp REQUIRED CONFIG)
+find_package(spdlog REQUIRED)
+find_package(SQLite3 REQUIRED)
+find_package(tomlplusplus REQUIRED)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+
+# conda-forge's libduckdb has no headers; `make env` unpacks the matching ones.
+set(duckdb_source ${LACUNA_ENV}/opt/duckdb)
+add_library(duckdb SHARED IMPORTED)
+set_target_properties(duckdb PROPERTIES IMPORTED_LOCATION ${LACUNA_ENV}/lib/libduckdb.so)
+target_include_directories(duckdb INTERFACE
+  ${duckdb_source}/src/include
+  ${duckdb_source}/extension/parquet/include
+  ${duckdb_source}/third_party/concurrentqueue
+  ${duckdb_source}/third_party/parquet
+  ${duckdb_source}/third_party/thrift
+  ${duckdb_source}/third_party/utf8proc/include)

@@ -1,0 +1,63 @@
+#include "base/file.h"
+
+#include <cerrno>
+#include <system_error>
+
+namespace lacuna {
+namespace {
+
+Path ParentOf(const Path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
+
+}  // namespace
+
+Result<std::string> File::ReadString(uint64_t offset, size_t length) const {
+  std::string bytes(length, '\0');
+  LACUNA_TRY(Read(offset, bytes));
+  return bytes;
+}
+
+Status FileSystem::MakeDirectories(const Path& directory) {
+  const Path parent = ParentOf(directory);
+  if (parent != directory && !Stat(parent).ok()) {
+    LACUNA_TRY(MakeDirectories(parent));
+  }
+  LACUNA_TRY(MakeDirectory(directory));
+  // Synced even if it existed: a process may have died between making and syncing it.
+  return SyncDirectory(parent);
+}
+
+Result<std::string> FileSystem::ReadFile(const Path& path) {
+  LACUNA_ASSIGN(const auto file, Open(path, OpenMode::kRead));
+  LACUNA_ASSIGN(const FileInfo info, file->Stat());
+  return file->ReadString(0, info.size);
+}
+
+Status FileSystem::WriteFile(const Path& path, std::string_view bytes) {
+  const Path temporary = Path(path) += ".tmp";
+  LACUNA_ASSIGN(const auto file, Open(temporary, OpenMode::kReplace));
+  LACUNA_TRY(file->Write(0, bytes));
+  LACUNA_TRY(file->Sync());
+  LACUNA_TRY(Rename(temporary, path));
+  return SyncDirectory(ParentOf(path));
+}
+
+Error SystemError(int error_number, std::string_view verb, const Path& path) {
+  const auto fail = [&](Code code, std::string_view reason) {
+    return Fail(code, reason, "can't {} {}: {}", verb, path.string(),
+                std::generic_category().message(error_number));
+  };
+  switch (error_number) {
+    case ENOSPC:
+    case EDQUOT:
+      return fail(Code::kNoSpace, "disk_full");
+    case ENOENT:
+      return fail(Code::kNotFound, "no_such_file");
+    case EACCES:
+    case EPERM:
+      return fail(Code::kDenied, "permission_denied");
+    default:
+      return fail(Code::kIo, "disk_error");
+  }
+}
+
+}  // namespace lacuna

@@ -1,0 +1,121 @@
+#include "base/sqlite.h"
+
+#include <sqlite3.h>
+
+namespace lacuna {
+
+bool SqlRow::IsNull(int column) const {
+  return sqlite3_column_type(statement_, column) == SQLITE_NULL;
+}
+
+int64_t SqlRow::Int(int column) const { return sqlite3_column_int64(statement_, column); }
+
+std::string_view SqlRow::Bytes(int column) const {
+  const auto* data = static_cast<const char*>(sqlite3_column_blob(statement_, column));
+  return {data, static_cast<size_t>(sqlite3_column_bytes(statement_, column))};
+}
+
+Result<std::unique_ptr<Database>> Database::Open(FileSystem& file_system, const Path& path,
+                                                 int format_version, const std::string& schema) {
+  sqlite3* connection = nullptr;
+  const int code = sqlite3_open_v2(path.c_str(), &connection,
+                                   SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,
+                                   file_system.SqliteVfs());
+  std::unique_ptr<Database> database(new Database(connection, path));
+  LACUNA_TRY(database->Checked(code));
+  LACUNA_TRY(database->Initialize(format_version, schema));
+  // SQLite ignores a failure to sync the folder of a new file.
+  LACUNA_TRY(file_system.SyncDirectory(path.parent_path()));
+  return database;
+}
+
+Database::~Database() {
+  for (const auto& [sql, statement] : statements_) sqlite3_finalize(statement);
+  sqlite3_close(connection_);
+}
+
+Status Database::Initialize(int format_version, const std::string& schema) {
+  LACUNA_TRY(RunScript(
+      "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+      "PRAGMA temp_store = MEMORY; PRAGMA journal_size_limit = 4194304;"));
+  return Transaction([&]() -> Status {
+    int64_t stored = 0;
+    LACUNA_TRY(Query("PRAGMA user_version", [&](const SqlRow& row) { stored = row.Int(0); }));
+    if (stored == 0) {
+      return RunScript(std::format("{}; PRAGMA user_version = {}", schema, format_version));
+    }
+    if (stored == format_version) return {};
+    return Fail(Code::kInvalid, "unknown_format",
+                "{} has format version {}, and this release reads {}; upgrade Lacuna",
+                path_.string(), stored, format_version);
+  });
+}
+
+Status Database::RunScript(const std::string& sql) {
+  return Checked(sqlite3_exec(connection_, sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+Status Database::Transaction(const std::function<Status()>& body) {
+  LACUNA_TRY(Run("BEGIN IMMEDIATE"));
+  Status status = body();
+  if (status.ok()) status = Run("COMMIT");
+  // Some failures end the transaction by themselves.
+  if (!status.ok() && sqlite3_get_autocommit(connection_) == 0) {
+    LACUNA_TRY(Run("ROLLBACK"));
+  }
+  return status;
+}
+
+int64_t Database::Changes() const { return sqlite3_changes64(connection_); }
+
+Result<sqlite3_stmt*> Database::Prepare(std::string_view sql) {
+  if (const auto found = statements_.find(sql); found != statements_.end()) return found->second;
+  sqlite3_stmt* statement = nullptr;
+  LACUNA_TRY(Checked(sqlite3_prepare_v3(connection_, sql.data(), static_cast<int>(sql.size()),
+                                        SQLITE_PREPARE_PERSISTENT, &statement, nullptr)));
+  statements_.emplace(sql, statement);
+  return statement;
+}
+
+Status Database::Step(sqlite3_stmt* statement, const RowHandler& on_row) {
+  int code = sqlite3_step(statement);
+  for (; code == SQLITE_ROW; code = sqlite3_step(statement)) on_row(SqlRow(statement));
+  Status status = Checked(code);
+  sqlite3_reset(statement);
+  sqlite3_clear_bindings(statement);
+  return status;
+}
+
+Status Database::Checked(int code) const {
+  const auto fail = [&](Code kind, std::string_view reason) {
+    return Fail(kind, reason, "database {}: {}", path_.string(), sqlite3_errmsg(connection_));
+  };
+  switch (code) {
+    case SQLITE_OK:
+    case SQLITE_DONE:
+      return {};
+    case SQLITE_CORRUPT:
+    case SQLITE_NOTADB:
+      return fail(Code::kCorrupt, "damaged_database");
+    case SQLITE_FULL:
+      return fail(Code::kNoSpace, "disk_full");
+    case SQLITE_BUSY:
+    case SQLITE_CONSTRAINT:
+      return fail(Code::kConflict, "database_conflict");
+    default:
+      return fail(Code::kIo, "disk_error");
+  }
+}
+
+void Database::BindInt(sqlite3_stmt* statement, int index, int64_t value) {
+  LACUNA_CHECK(sqlite3_bind_int64(statement, index, value) == SQLITE_OK);
+}
+
+void Database::Bind(sqlite3_stmt* statement, int index, std::string_view value) {
+  // A null pointer would bind NULL instead of an empty blob.
+  const char* data = value.empty() ? "" : value.data();
+  LACUNA_CHECK(sqlite3_bind_blob64(statement, index, data, value.size(), SQLITE_STATIC) ==
+               SQLITE_OK);
+}
+
+}  // namespace lacuna

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace lacuna::cli {
+
+// The commands that only talk to the local host. They must not use DuckDB, Arrow or TLS.
+void AddClientCommands(CLI::App& app);
+
+}  // namespace lacuna::cli

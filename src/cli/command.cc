@@ -1,0 +1,160 @@
+#include "cli/command.h"
+
+#include <csignal>
+#include <iostream>
+#include <thread>
+
+#include "base/text.h"
+#include "cli/config_file.h"
+
+namespace lacuna::cli {
+namespace {
+
+int ExitCode(Code code) {
+  switch (code) {
+    case Code::kMissing:
+      return kExitMissing;
+    case Code::kStale:
+      return kExitStale;
+    case Code::kCancelled:
+      return kExitInterrupted;
+    default:
+      return kExitError;
+  }
+}
+
+// Ends the command by the exception that CLI11 uses to carry an exit code.
+void ExitOnError(const Status& status) {
+  if (status.ok()) return;
+  const Error& error = status.error();
+  std::string label = "error";
+  if (error.code == Code::kMissing) label = std::format("refused as missing ({})", error.reason);
+  if (error.code == Code::kStale) label = std::format("refused as stale ({})", error.reason);
+  std::cerr << std::format("lacuna: {}: {}\n", label, PrintableLines(error.message));
+  throw CLI::RuntimeError(ExitCode(error.code));
+}
+
+std::string Suggestion(const CLI::App& app) {
+  const CLI::App* command = &app;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  const std::vector<std::string> unknown = app.remaining(true);
+  if (unknown.empty()) return "";
+  std::vector<std::string> names;
+  for (const CLI::App* child : command->get_subcommands({})) names.push_back(child->get_name());
+  for (const CLI::Option* option : command->get_options()) names.push_back(option->get_name());
+  return std::format("'{}' is not a command or option here{}", unknown.front(),
+                     DidYouMean(unknown.front(), names));
+}
+
+}  // namespace
+
+CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& summary,
+                     const std::string& examples, std::function<Status()> run) {
+  CLI::App& command = *parent.add_subcommand(name, summary);
+  command.footer("Examples:\n" + examples);
+  auto config = std::make_shared<Path>();
+  command
+      .add_option("--config", *config,
+                  "Config file (default: ~/.config/lacuna/config.toml, "
+                  "then /etc/lacuna/config.toml)")
+      ->type_name("FILE")
+      ->envname("LACUNA_CONFIG");
+  command.callback([&command, config, run = std::move(run)] {
+    ExitOnError(ApplyConfigFile(*config, command));
+    ExitOnError(run());
+  });
+  return command;
+}
+
+CLI::App& CommandGroup(CLI::App& parent, const std::string& name, const std::string& summary) {
+  if (CLI::App* group = parent.get_subcommand_no_throw(name)) return *group;
+  return *parent.add_subcommand(name, summary)->require_subcommand(1);
+}
+
+CLI::Option* Setting(CLI::App& command, const std::string& name, Path& value,
+                     const std::string& help) {
+  return Setting<Path>(command, name, value, help)->type_name(kPathType);
+}
+
+CLI::Option* Setting(CLI::App& command, const std::string& name, Duration& value,
+                     const std::string& help) {
+  return DurationOption(command, "--" + name, value, help)->group(kSettingsGroup);
+}
+
+CLI::Option* DurationOption(CLI::App& command, const std::string& flag, Duration& value,
+                            const std::string& help) {
+  const auto store = [&value, flag](const std::string& text) {
+    const Result<Duration> parsed = ParseDuration(text);
+    if (!parsed.ok()) throw CLI::ValidationError(flag, parsed.error().message);
+    value = *parsed;
+  };
+  return command.add_option_function<std::string>(flag, store, help)->type_name("TIME");
+}
+
+CLI::Validator AsSize() {
+  const auto convert = [](std::string& text) -> std::string {
+    const Result<uint64_t> parsed = ParseSize(text);
+    if (!parsed.ok()) return parsed.error().message;
+    text = std::to_string(*parsed);
+    return "";
+  };
+  return {convert, "SIZE"};
+}
+
+Status RequireSetting(bool present, const std::string& name) {
+  if (present) return {};
+  return Fail(Code::kInvalid, "setting_missing",
+              "'{}' is not set; pass --{}, or name a config file with --config or LACUNA_CONFIG",
+              ConfigKey(name), name);
+}
+
+std::stop_token StopOnSignal() {
+  static const std::stop_token token = [] {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGINT);
+    sigaddset(&signals, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    const std::stop_source source;
+    std::thread([signals, source] {
+      int signal = 0;
+      sigwait(&signals, &signal);
+      source.request_stop();
+      sigwait(&signals, &signal);
+      std::_Exit(kExitInterrupted);
+    }).detach();
+    return source.get_token();
+  }();
+  return token;
+}
+
+void WaitUntilStopped(const std::stop_token& stop) {
+  while (SleepFor(std::chrono::hours(1), stop)) {
+  }
+}
+
+int RunProgram(CLI::App& app, int argc, char** argv) {
+  // A closed socket or pipe must be an error for the code that writes to it.
+  std::signal(SIGPIPE, SIG_IGN);
+  app.require_subcommand(1);
+  app.set_version_flag("--version", "lacuna " LACUNA_VERSION);
+  app.get_formatter()->enable_footer_formatting(false);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    if (error.get_exit_code() == 0) return app.exit(error);
+    const std::string suggestion = Suggestion(app);
+    std::cerr << std::format("lacuna: usage: {}\nAdd --help for the commands and options.\n",
+                             Printable(suggestion.empty() ? error.what() : suggestion));
+    return kExitUsage;
+  }
+  if (!std::cout.flush()) {
+    std::cerr << "lacuna: error: can't write to standard output\n";
+    return kExitError;
+  }
+  return 0;
+}
+
+}  // namespace lacuna::cli

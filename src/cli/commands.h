@@ -1,0 +1,15 @@
+// The commands of lacuna-core, each family in its own file.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace lacuna::cli {
+
+void AddCertCommands(CLI::App& app);
+void AddClusterCommands(CLI::App& app);
+void AddGenerateCommand(CLI::App& app);
+void AddHostCommands(CLI::App& app);
+void AddOriginCommands(CLI::App& app);
+void AddPublishCommands(CLI::App& app);
+
+}  // namespace lacuna::cli

@@ -1,0 +1,109 @@
+#include "cli/config_file.h"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <sstream>
+#include <vector>
+
+#include "base/text.h"
+#include "cli/command.h"
+
+namespace lacuna::cli {
+namespace {
+
+Path DefaultPlace() {
+  std::vector<Path> places = {"/etc/lacuna/config.toml"};
+  if (const char* home = std::getenv("HOME")) {
+    places.insert(places.begin(), Path(home) / ".config/lacuna/config.toml");
+  }
+  const auto found = std::ranges::find_if(
+      places, [](const Path& place) { return PosixFileSystem().Stat(place).ok(); });
+  return found == places.end() ? Path() : *found;
+}
+
+std::vector<CLI::Option*> SettingsOf(CLI::App& command) {
+  return command.get_options(
+      [](const CLI::Option* option) { return option->get_group() == kSettingsGroup; });
+}
+
+void CollectKeys(CLI::App& command, std::vector<std::string>& keys) {
+  for (const CLI::Option* option : SettingsOf(command)) {
+    keys.push_back(ConfigKey(option->get_single_name()));
+  }
+  for (CLI::App* child : command.get_subcommands({})) CollectKeys(*child, keys);
+}
+
+Status CheckKeys(const toml::table& table, CLI::App& command) {
+  CLI::App* program = &command;
+  while (program->get_parent() != nullptr) program = program->get_parent();
+  const bool knows_every_key = program->get_subcommand_no_throw("host") != nullptr;
+  std::vector<std::string> keys;
+  CollectKeys(*program, keys);
+  for (const auto& [key, value] : table) {
+    if (std::ranges::find(keys, key.str()) != keys.end()) continue;
+    // Every file that a host reads names its data folder, and the host has checked that file.
+    if (!knows_every_key && table.contains("data")) continue;
+    const std::string suggestion = DidYouMean(key.str(), keys);
+    if (!knows_every_key && suggestion.empty()) continue;
+    return Fail(Code::kInvalid, "unknown_key", "line {}: unknown key '{}'{}",
+                key.source().begin.line, key.str(), suggestion);
+  }
+  return {};
+}
+
+void AddValues(const toml::node& node, const Path& folder, CLI::Option& option) {
+  if (const toml::array* values = node.as_array()) {
+    for (const toml::node& value : *values) AddValues(value, folder, option);
+  } else if (const auto text = node.value_exact<std::string>()) {
+    const bool is_path = option.get_type_name().starts_with(kPathType);
+    option.add_result(is_path ? (folder / *text).string() : *text);
+  } else {
+    std::ostringstream printed;
+    printed << toml::node_view(node);
+    option.add_result(printed.str());
+  }
+}
+
+Status Apply(const std::string& text, const Path& folder, CLI::App& command) {
+  toml::table table;
+  try {
+    table = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return Fail(Code::kInvalid, "bad_config",
+                "line {}: {}; the file is UTF-8 TOML, as in disk_budget = \"500G\"",
+                error.source().begin.line, error.description());
+  }
+  LACUNA_TRY(CheckKeys(table, command));
+  for (CLI::Option* option : SettingsOf(command)) {
+    const toml::node* node = table.get(ConfigKey(option->get_single_name()));
+    if (node == nullptr || !option->empty()) continue;
+    try {
+      AddValues(*node, folder, *option);
+      if (!option->empty()) option->run_callback();
+    } catch (const CLI::Error& error) {
+      return Fail(Code::kInvalid, "bad_config", "line {}: {}", node->source().begin.line,
+                  error.what());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string ConfigKey(std::string flag_name) {
+  std::ranges::replace(flag_name, '-', '_');
+  return flag_name;
+}
+
+Status ApplyConfigFile(Path path, CLI::App& command) {
+  if (path.empty()) path = DefaultPlace();
+  if (path.empty()) return {};
+  LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(path));
+  const Status status = Apply(text, std::filesystem::absolute(path).parent_path(), command);
+  if (!status.ok()) return WithContext(path.string(), status.error());
+  return {};
+}
+
+}  // namespace lacuna::cli

@@ -1,0 +1,18 @@
+#include "cli/client/commands.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/logging.h"
+
+int main(int argc, char** argv) {
+  using namespace lacuna::cli;
+  StartLogging();
+  CLI::App app("Answers SQL from partial local copies of large Parquet tables.", "lacuna");
+  AddClientCommands(app);
+  AddPublishCommands(app);
+  AddGenerateCommand(app);
+  AddHostCommands(app);
+  AddOriginCommands(app);
+  AddClusterCommands(app);
+  AddCertCommands(app);
+  return RunProgram(app, argc, argv);
+}

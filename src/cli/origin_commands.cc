@@ -1,0 +1,7 @@
+#include "cli/commands.h"
+
+namespace lacuna::cli {
+
+void AddOriginCommands(CLI::App& /*app*/) {}
+
+}  // namespace lacuna::cli
