@@ -1,0 +1,1 @@
+"""Drives real Lacuna processes, for the tests, the demo and the benchmarks."""

@@ -1,0 +1,92 @@
+"""A local cluster, started by `lacuna cluster up`."""
+
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from harness.node import Node
+from harness.program import Argument, command_line, run, wait_until
+
+
+class Cluster:
+    """Use it in a `with` block. Keywords become config keys of every host or origin."""
+
+    def __init__(
+        self,
+        directory: Path,
+        origins: int = 1,
+        hosts: int = 1,
+        origin_settings: dict[str, Any] | None = None,
+        **host_settings: Any,
+    ) -> None:
+        self.directory = directory
+        self.nodes: list[Node] = []
+        flags = [f"--dir={directory}", f"--origins={origins}", f"--hosts={hosts}"]
+        for role, settings in (("host", host_settings), ("origin", origin_settings or {})):
+            flags += [
+                f"--{role}-setting={key}={json.dumps(value, default=str)}"
+                for key, value in settings.items()
+            ]
+        listing = directory / "cluster.json"
+        listing.unlink(missing_ok=True)
+        self._process = subprocess.Popen(
+            command_line("cluster", "up", *flags), stdout=subprocess.DEVNULL
+        )
+        try:
+            wait_until(lambda: listing.exists() or self._process.poll() is not None, "nodes", 180)
+            self._adopt(json.loads(listing.read_text()))
+        except BaseException:
+            self.close()
+            raise
+
+    def _adopt(self, listing: dict[str, Any]) -> None:
+        self.publisher_config = Path(listing["publisher"]["config"])
+        for entry in listing["nodes"]:
+            config, data, log = (Path(entry[key]) for key in ("config", "data", "log"))
+            node = Node(
+                entry["name"], entry["role"], entry["argv"], config, data, log, entry["address"]
+            )
+            node.adopt(entry["pid"])
+            self.nodes.append(node)
+        self.hosts = [node for node in self.nodes if node.role == "host"]
+        self.origins = [node for node in self.nodes if node.role == "origin"]
+        self.catalogs = [node for node in self.nodes if node.role == "catalog"]
+
+    @property
+    def host(self) -> Node:
+        return self.hosts[0]
+
+    @property
+    def origin(self) -> Node:
+        return self.origins[0]
+
+    def run(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess[Any]:
+        """Runs a command as the publisher."""
+        return run(*arguments, config=self.publisher_config, **options)
+
+    def publish(self, table: str, *arguments: Argument) -> str:
+        """Returns the new version's token."""
+        return str(self.run("publish", table, *arguments).stdout.strip())
+
+    def crashes(self) -> list[str]:
+        """What the nodes' logs say of failed assertions and sanitizer findings."""
+        marks = ("lacuna: internal error", "Sanitizer:", "runtime error:", "terminate called")
+        return [
+            f"{node.log}: {line}"
+            for node in self.nodes
+            for line in node.log.read_text(errors="replace").splitlines()
+            if any(mark in line for mark in marks)
+        ]
+
+    def close(self) -> None:
+        for node in self.nodes:
+            node.kill()
+        self._process.terminate()
+        self._process.wait()
+
+    def __enter__(self) -> "Cluster":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

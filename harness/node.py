@@ -1,0 +1,162 @@
+"""One origin, catalog member or host: its process, its files and the faults it can suffer."""
+
+import contextlib
+import json
+import os
+import select
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from harness.config import read_config, write_config
+from harness.host_client import connect_unix
+from harness.program import Argument, run, wait_until
+
+if TYPE_CHECKING:
+    import pyarrow
+
+
+def _at_flags(at: str | Iterable[str]) -> list[str]:
+    return [f"--at={version}" for version in ([at] if isinstance(at, str) else at)]
+
+
+@dataclass
+class Node:
+    name: str
+    role: str
+    argv: list[str]
+    config: Path
+    data: Path
+    log: Path
+    address: str  # "host:port", or a host's socket
+    pid: int = 0
+    _handle: int | None = field(default=None, repr=False)
+    _child: subprocess.Popen[bytes] | None = field(default=None, repr=False)
+
+    def adopt(self, pid: int) -> None:
+        """Signals go through a descriptor, so that a reused pid is never hit."""
+        self.pid = pid
+        self._handle = os.pidfd_open(pid)
+
+    def start(self, wait: bool = True, **options: Any) -> None:
+        """Starts a node that is down. `options` go to Popen."""
+        assert self._handle is None, f"{self.name} was not stopped"
+        with self.log.open("ab") as log:
+            self._child = subprocess.Popen(self.argv, stdout=log, stderr=log, **options)
+        self.adopt(self._child.pid)
+        if wait:
+            self.wait_ready()
+
+    def wait_ready(self) -> None:
+        wait_until(lambda: not self.running() or self.listening(), f"{self.name} to listen")
+        if not self.running():
+            raise RuntimeError(f"{self.name} ended at start: {self.log.read_text()[-2000:]}")
+
+    def running(self) -> bool:
+        return self._handle is not None and not self._ended_within(0)
+
+    def listening(self) -> bool:
+        try:
+            if self.role == "host":
+                connect_unix(self.socket).close()
+            else:
+                name, port = self.address.rsplit(":", 1)
+                socket.create_connection((name, int(port)), timeout=1).close()
+        except OSError:
+            return False
+        return True
+
+    def signal(self, number: int) -> None:
+        if self._handle is not None:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self._handle, number)
+
+    def pause(self) -> None:
+        self.signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.signal(signal.SIGCONT)
+
+    def stop(self, number: int = signal.SIGTERM) -> None:
+        if self._handle is None:
+            return
+        self.signal(number)
+        self.resume()
+        if not self._ended_within(60):
+            self.kill()
+            raise TimeoutError(f"{self.name} ignored signal {number}")
+        os.close(self._handle)
+        self._handle = None
+        if self._child:
+            self._child.wait()
+
+    def kill(self) -> None:
+        self.stop(signal.SIGKILL)
+
+    def destroy(self) -> None:
+        """Kills the node and empties its disk."""
+        self.kill()
+        shutil.rmtree(self.data, ignore_errors=True)
+
+    def restart(self, **settings: Any) -> None:
+        """Stops the node, changes its config and starts it."""
+        self.stop()
+        if settings:
+            self.configure(**settings)
+        self.start()
+
+    def _ended_within(self, timeout_s: float) -> bool:
+        assert self._handle is not None
+        poll = select.poll()
+        poll.register(self._handle, select.POLLIN)
+        return bool(poll.poll(timeout_s * 1000))
+
+    @property
+    def settings(self) -> dict[str, Any]:
+        return read_config(self.config)
+
+    def configure(self, **settings: Any) -> None:
+        """Changes config keys, for the next start. None removes one."""
+        write_config(self.config, self.settings | settings)
+
+    def run(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess[Any]:
+        """Runs a command with this node's config."""
+        return run(*arguments, config=self.config, **options)
+
+    # The rest is for hosts.
+
+    @property
+    def socket(self) -> Path:
+        return Path(self.address)
+
+    def query(self, sql: str, *flags: Argument, at: str | Iterable[str] = ()) -> dict[str, Any]:
+        """The CLI's JSON answer or refusal. Any other failure raises."""
+        done = self.run("query", sql, "--format=json", *_at_flags(at), *flags, check=False)
+        if done.returncode not in (0, 3, 4):
+            raise RuntimeError(f"{sql!r} exited with {done.returncode}: {done.stderr}")
+        reply: dict[str, Any] = json.loads(done.stdout)
+        assert done.returncode == {None: 0, "missing": 3, "stale": 4}[reply.get("refused")], reply
+        return reply
+
+    def rows(self, sql: str, *flags: Argument, at: str | Iterable[str] = ()) -> list[list[Any]]:
+        reply = self.query(sql, *flags, at=at)
+        assert "refused" not in reply, reply
+        return list(reply["rows"])
+
+    def arrow(self, sql: str, *flags: Argument, at: str | Iterable[str] = ()) -> "pyarrow.Table":
+        import pyarrow  # Machines that only run nodes need not have it.
+
+        done = self.run("query", sql, "--format=arrow", *_at_flags(at), *flags, text=False)
+        return pyarrow.ipc.open_stream(done.stdout).read_all()
+
+    def status(self) -> dict[str, Any]:
+        return dict(json.loads(self.run("status", "--json").stdout))
+
+    def chunk_bytes_fetched(self) -> int:
+        status = self.status()
+        return int(status["chunk_bytes_from_origins"] + status["chunk_bytes_from_peers"])

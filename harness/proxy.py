@@ -1,0 +1,79 @@
+"""A TCP relay on loopback that can delay, throttle or freeze a link. TLS passes through it."""
+
+import contextlib
+import math
+import queue
+import socket
+import threading
+import time
+
+
+class Proxy:
+    """Point a node's `origins` at `address`. The attributes may be changed at any time."""
+
+    def __init__(self, target: str, delay_s: float = 0) -> None:
+        self.delay_s = delay_s  # each way
+        self.bytes_per_s = math.inf  # of replies, on each connection
+        self.reply_bytes = 0
+        self.freeze_after_bytes = math.inf  # Nothing passes while reply_bytes is at or above it.
+        name, port = target.rsplit(":", 1)
+        self._target = (name, int(port))
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._sockets = [self._listener]
+        self._closed = False
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    @property
+    def frozen(self) -> bool:
+        return self.reply_bytes >= self.freeze_after_bytes
+
+    def freeze(self, after_more_bytes: int = 0) -> None:
+        self.freeze_after_bytes = self.reply_bytes + after_more_bytes
+
+    def thaw(self) -> None:
+        self.freeze_after_bytes = math.inf
+
+    def close(self) -> None:
+        self._closed = True
+        for connection in self._sockets:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+            connection.close()
+
+    def _accept(self) -> None:
+        while not self._closed:
+            with contextlib.suppress(OSError), contextlib.ExitStack() as unless_relayed:
+                client = unless_relayed.enter_context(self._listener.accept()[0])
+                server = socket.create_connection(self._target)
+                unless_relayed.pop_all()
+                self._relay(client, server, is_reply=False)
+                self._relay(server, client, is_reply=True)
+
+    def _relay(self, source: socket.socket, sink: socket.socket, is_reply: bool) -> None:
+        self._sockets.append(source)
+        source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        in_flight: queue.Queue[tuple[float, bytes]] = queue.Queue(256)
+
+        def receive() -> None:
+            with contextlib.suppress(OSError):
+                while data := source.recv(65536):
+                    in_flight.put((time.monotonic() + self.delay_s, data))
+            in_flight.put((0, b""))
+
+        def send() -> None:
+            with contextlib.suppress(OSError):
+                while (piece := in_flight.get())[1]:
+                    due, data = piece
+                    time.sleep(max(0, due - time.monotonic()))
+                    while self.frozen and not self._closed:
+                        time.sleep(0.005)
+                    if is_reply:
+                        self.reply_bytes += len(data)
+                        time.sleep(len(data) / self.bytes_per_s)
+                    sink.sendall(data)
+            with contextlib.suppress(OSError):
+                sink.shutdown(socket.SHUT_RDWR)
+
+        for work in (receive, send):
+            threading.Thread(target=work, daemon=True).start()

@@ -1,0 +1,52 @@
+import contextlib
+import itertools
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.program import ROOT
+from harness.proxy import Proxy
+
+
+@contextlib.contextmanager
+def checked_cluster(directory, **options):
+    with Cluster(directory, **options) as cluster:
+        yield cluster
+    assert not cluster.crashes()
+
+
+@pytest.fixture
+def make_cluster(tmp_path):
+    """make_cluster(origins=5, hosts=2, disk_budget="10M", origin_settings={...})"""
+    numbers = itertools.count()
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(
+            checked_cluster(tmp_path / f"cluster{next(numbers)}", **options)
+        )
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """One origin and one host, for this test alone."""
+    return make_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """One origin and one host for a whole file: inject no faults, and use your own tables."""
+    with checked_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def make_proxy():
+    with contextlib.ExitStack() as stack:
+        yield lambda *arguments: stack.enter_context(contextlib.closing(Proxy(*arguments)))
+
+
+@pytest.fixture(scope="session")
+def parquet_testing():
+    folder = ROOT.parent / "shared/parquet-testing"
+    if not folder.is_dir():
+        pytest.skip("../shared/parquet-testing is absent")
+    return folder
