@@ -1,0 +1,35 @@
+// The publisher's way into the engine's Parquet reader. The engine is never given a path, so
+// nothing in a file's name (a glob, a scheme, a `key=value` folder) can change what it reads.
+#pragma once
+
+#include <exception>
+#include <memory>
+#include <string>
+
+#include "format/byte_source.h"
+#include "parquet_reader.hpp"
+
+namespace lacuna::query {
+
+// One Parquet file with its parsed footer. Thread-safe. Throws what the engine throws.
+class InputParquet {
+ public:
+  // `bytes` must outlive this and its readers.
+  explicit InputParquet(const format::ByteSource& bytes);
+
+  // A reader that keeps nanoseconds, for use by one thread.
+  std::unique_ptr<duckdb::ParquetReader> NewReader() const;
+  const duckdb_parquet::FileMetaData& metadata() const { return *metadata_->metadata; }
+
+  // The in-memory database that all readers belong to, made on first use.
+  static duckdb::ClientContext& Context();
+
+ private:
+  duckdb::OpenFileInfo info_;
+  duckdb::shared_ptr<duckdb::ParquetFileMetadataCache> metadata_;
+};
+
+// The first line of what the engine has to say about a failure.
+std::string EngineMessage(const std::exception& exception);
+
+}  // namespace lacuna::query
