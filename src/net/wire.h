@@ -158,7 +158,6 @@ struct TableList {
 
 struct HeadRequest {
   std::optional<format::Token> floor;
-  std::string rendezvous;  // For the origin's rendezvous hook; text, and usually empty.
 };
 
 // From a catalog read that began after the request arrived.
@@ -166,7 +165,6 @@ struct HeadReply {
   Version head;
   bool descends = false;    // The head is `floor` or descends from it, or there was no floor.
   uint64_t membership = 0;  // Membership::revision: ask again if it has changed.
-  std::string rendezvous;
 };
 
 // The versions numbered `newest` and below, newest first. To resolve table@N, ask for one.

@@ -1,0 +1,103 @@
+#include "net/wire_json.h"
+
+#include <algorithm>
+#include <array>
+
+#include "net/wire.h"
+
+namespace lacuna::net {
+namespace {
+
+struct ErrorBody {
+  std::string code;
+  std::string reason;
+  std::string message;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorBody, code, reason, message)
+
+struct CodeOnWire {
+  Code code;
+  std::string_view name;
+  int http_status;
+};
+
+constexpr auto kCodes = std::to_array<CodeOnWire>({
+    {Code::kInvalid, "invalid", 400},
+    {Code::kNotFound, "not_found", 404},
+    {Code::kDenied, "denied", 403},
+    {Code::kConflict, "conflict", 409},
+    {Code::kMissing, "missing", 404},
+    {Code::kStale, "stale", 410},
+    {Code::kOverloaded, "overloaded", 503},
+    {Code::kUnavailable, "unavailable", 503},
+    {Code::kCorrupt, "corrupt", 422},
+    {Code::kNoSpace, "no_space", 507},
+    {Code::kIo, "io", 500},
+    {Code::kCancelled, "unavailable", 503},  // It is the origin that stopped, not the caller.
+});
+
+const CodeOnWire& OnWire(Code code) {
+  const auto* const found = std::ranges::find(kCodes, code, &CodeOnWire::code);
+  LACUNA_CHECK(found != kCodes.end());
+  return *found;
+}
+
+}  // namespace
+
+int HttpStatusOf(const Error& error) { return OnWire(error.code).http_status; }
+
+std::string EncodeError(const Error& error) {
+  return ToJson(ErrorBody{std::string(OnWire(error.code).name), error.reason, error.message});
+}
+
+Error DecodeError(int http_status, std::string_view body) {
+  if (const auto parsed = FromJson<ErrorBody>(body)) {
+    const auto* const found = std::ranges::find(kCodes, parsed->code, &CodeOnWire::name);
+    if (found != kCodes.end()) return {found->code, parsed->reason, parsed->message};
+  }
+  return Fail(Code::kUnavailable, "bad_reply",
+              "the reply has HTTP status {} and is not from a Lacuna origin; check the address",
+              http_status);
+}
+
+template <typename Message>
+std::string Encode(const Message& message) {
+  return ToJson(message);
+}
+
+template <typename Message>
+Result<Message> Decode(std::string_view json) {
+  return FromJson<Message>(json);
+}
+
+#define LACUNA_INSTANTIATE(Type)            \
+  template std::string Encode(const Type&); \
+  template Result<Type> Decode(std::string_view)
+// Every field is required: a default could expire versions, or pass for a head.
+#define LACUNA_MESSAGE(Type, ...)                       \
+  NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Type, __VA_ARGS__) \
+  LACUNA_INSTANTIATE(Type)
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadRequest, floor)
+LACUNA_INSTANTIATE(HeadRequest);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HistoryRequest, newest, limit)
+LACUNA_INSTANTIATE(HistoryRequest);
+
+LACUNA_MESSAGE(Version, token, uuid, time_ms, operation, publisher, commit_id, expired, kept);
+LACUNA_MESSAGE(TableList, heads);
+LACUNA_MESSAGE(HeadReply, head, descends, membership);
+LACUNA_MESSAGE(HistoryReply, versions);
+LACUNA_MESSAGE(FindCommitRequest, commit_id);
+LACUNA_MESSAGE(FindCommitReply, version);
+LACUNA_MESSAGE(CommitRequest, token, commit_id);
+LACUNA_MESSAGE(CommitReply, version, repeated);
+LACUNA_MESSAGE(ExpireRequest, keep_last, older_than_s, dry_run);
+LACUNA_MESSAGE(ExpireReply, expired, remaining);
+LACUNA_MESSAGE(KeepRequest, number, keep);
+LACUNA_MESSAGE(Member, address, retiring);
+LACUNA_MESSAGE(Membership, members, revision, lone);
+LACUNA_MESSAGE(OriginStatus, address, retiring, reachable, problem, catalog_ok, blobs, bytes,
+               disk_free_bytes, missing_copies, surplus_copies, unreadable_blobs, surveyed);
+LACUNA_MESSAGE(ClusterStatus, copies, origins);
+
+}  // namespace lacuna::net

@@ -1,0 +1,65 @@
+// JSON for the types that messages are made of. For source files that define a message.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "base/hash.h"
+#include "base/result.h"
+#include "format/token.h"
+
+// NOLINTBEGIN(readability-identifier-naming): the library chooses these names.
+template <>
+struct nlohmann::adl_serializer<lacuna::Digest> {
+  static void to_json(json& out, const lacuna::Digest& digest) { out = digest.Hex(); }
+  static void from_json(const json& in, lacuna::Digest& digest) {
+    const auto parsed = lacuna::Digest::FromHex(in.get<std::string>());
+    if (!parsed) throw std::invalid_argument("a digest must be 64 lower-case hex digits");
+    digest = *parsed;
+  }
+};
+
+template <>
+struct nlohmann::adl_serializer<lacuna::format::Token> {
+  static void to_json(json& out, const lacuna::format::Token& token) { out = token.ToString(); }
+  static void from_json(const json& in, lacuna::format::Token& token) {
+    auto parsed = lacuna::format::Token::Parse(in.get<std::string>());
+    if (!parsed) throw std::invalid_argument(parsed.error().message);
+    token = *std::move(parsed);
+  }
+};
+
+template <typename T>
+struct nlohmann::adl_serializer<std::optional<T>> {
+  static void to_json(json& out, const std::optional<T>& value) {
+    out = value ? json(*value) : json(nullptr);
+  }
+  static void from_json(const json& in, std::optional<T>& value) {
+    value = in.is_null() ? std::nullopt : std::optional<T>(in.get<T>());
+  }
+};
+// NOLINTEND(readability-identifier-naming)
+
+namespace lacuna::net {
+
+// Deterministic: equal messages give equal bytes.
+template <typename Message>
+std::string ToJson(const Message& message) {
+  return nlohmann::json(message).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+template <typename Message>
+Result<Message> FromJson(std::string_view text) {
+  try {
+    const nlohmann::json json = nlohmann::json::parse(text);
+    if (!json.is_object()) throw std::invalid_argument("it is not a JSON object");
+    return json.get<Message>();
+  } catch (const std::exception& error) {
+    return Fail(Code::kInvalid, "bad_message", "can't read the message: {:.300}", error.what());
+  }
+}
+
+}  // namespace lacuna::net
