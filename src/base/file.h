@@ -42,6 +42,8 @@ class File {
 
   // Fills all of `buffer`. Meeting the end of the file first is kCorrupt.
   virtual Status Read(uint64_t offset, std::span<char> buffer) const = 0;
+  // Fills all of `buffer`, but only if that needs no wait for the disk.
+  virtual bool ReadIfCached(uint64_t /*offset*/, std::span<char> /*buffer*/) const { return false; }
   virtual Status Write(uint64_t offset, std::string_view bytes) = 0;
   virtual Status Resize(uint64_t size) = 0;
   // Zeroes the range and frees its whole blocks, keeping the size.

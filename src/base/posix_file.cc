@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -46,6 +47,11 @@ class PosixFile final : public File {
       offset += count;
     }
     return {};
+  }
+
+  bool ReadIfCached(uint64_t offset, std::span<char> buffer) const override {
+    const iovec target{.iov_base = buffer.data(), .iov_len = buffer.size()};
+    return ::preadv2(descriptor_, &target, 1, Offset(offset), RWF_NOWAIT) == std::ssize(buffer);
   }
 
   Status Write(uint64_t offset, std::string_view bytes) override {
