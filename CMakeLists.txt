@@ -39,6 +39,9 @@ target_link_libraries(lacuna-core PRIVATE lacuna_cli)
 add_executable(lacuna src/cli/client/main.cc)
 target_link_libraries(lacuna PRIVATE lacuna_cli)
 add_dependencies(lacuna lacuna-core)
+# `lacuna cluster up` runs the etcd that lies beside it.
+file(MAKE_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+file(CREATE_LINK ${LACUNA_ENV}/bin/etcd ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/etcd SYMBOLIC)
 
 file(GLOB benchmarks CONFIGURE_DEPENDS bench/native/*.cc)
 foreach(source IN LISTS benchmarks)

@@ -1,47 +1,53 @@
 name: lacuna
 channels:
   - conda-forge
+  - nodefaults
 dependencies:
-  - gxx=15.3
-  - cmake=4.4
-  - ninja
-  - ccache
-  - pkg-config
-  - clang-tools=22
-  - clangxx=22
-  - compiler-rt=22
-  - libarrow=25
-  - libparquet=25
+  # Build
+  - gxx=15.3.0
+  - cmake=4.4.4
+  - ninja=1.13.2
+  - mold=2.40.4
+  - ccache=4.14
+  - pkg-config=0.29.2
+  - nodejs=26.10.0 # only to fetch DuckDB's headers
+  - patchelf=0.19.2
+  # Libraries
+  - cli11=2.7.2
+  - fmt=12.1.0
+  - libarrow=25.0.0
+  - libboost-devel=1.91.0
   - libduckdb=1.4.3
+  - libparquet=25.0.0
+  - libsqlite=3.54.1
+  - nlohmann_json=3.12.0
+  - openssl=3.6.5
+  - prometheus-cpp=1.3.0
+  - spdlog=1.17.0
+  - tomlplusplus=3.3.0
+  - xxhash=0.8.3
+  - zstd=1.5.7
+  # The catalog of several origins
+  - etcd=3.4.16
+  # Tests and benchmarks
+  - gmock=1.17.0
+  - gtest=1.17.0
+  - matplotlib-base=3.11.2
+  - numpy=2.5.4
+  - pandas=3.0.6
+  - pip=26.2.1
+  - polars=1.44.2
+  - pyarrow=25.0.0
+  - pytest=9.1.1
+  - pytest-timeout=2.4.0
+  - pytest-xdist=3.8.0
+  - python=3.12.15
   - python-duckdb=1.4.3
-  - libboost-headers=1.91
-  - libboost-devel=1.91
-  - openssl=3.6
-  - xxhash
-  - zstd
-  - libsqlite
-  - cli11
-  - spdlog
-  - fmt
-  - nlohmann_json
-  - tomlplusplus
-  - prometheus-cpp
-  - gtest
-  - gmock
-  - etcd
-  - nodejs
-  - patchelf
-  - python=3.12
-  - pyarrow=25
-  - numpy
-  - pandas
-  - polars
-  - pytz
-  - matplotlib-base
-  - pytest
-  - pytest-xdist
-  - pytest-timeout
-  - pip
-  - setuptools
-  - ruff
-  - mypy
+  - pytz=2026.5
+  - setuptools=84.0.0
+  # Lint and fuzzing
+  - clang-tools=22.1.0
+  - clangxx=22.1.0
+  - compiler-rt=22.1.0
+  - mypy=1.20.0
+  - ruff=0.16.9

@@ -25,6 +25,7 @@ target_include_directories(duckdb INTERFACE
   ${duckdb_source}/src/include
   ${duckdb_source}/extension/parquet/include
   ${duckdb_source}/third_party/concurrentqueue
+  ${duckdb_source}/third_party/fastpforlib
   ${duckdb_source}/third_party/parquet
   ${duckdb_source}/third_party/thrift
   ${duckdb_source}/third_party/utf8proc/include)

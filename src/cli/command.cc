@@ -48,21 +48,27 @@ std::string Suggestion(const CLI::App& app) {
 
 }  // namespace
 
+CLI::App& AddPlainCommand(CLI::App& parent, const std::string& name, const std::string& summary,
+                          const std::string& examples, std::function<Status()> run) {
+  return *parent.add_subcommand(name, summary)
+              ->footer("Examples:\n" + examples)
+              ->callback([run = std::move(run)] { ExitOnError(run()); });
+}
+
 CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& summary,
                      const std::string& examples, std::function<Status()> run) {
-  CLI::App& command = *parent.add_subcommand(name, summary);
-  command.footer("Examples:\n" + examples);
   auto config = std::make_shared<Path>();
+  CLI::App& command = AddPlainCommand(
+      parent, name, summary, examples, [&parent, name, config, run = std::move(run)]() -> Status {
+        LACUNA_TRY(ApplyConfigFile(*config, *parent.get_subcommand(name)));
+        return run();
+      });
   command
-      .add_option("--config", *config,
-                  "Config file (default: ~/.config/lacuna/config.toml, "
-                  "then /etc/lacuna/config.toml)")
+      .add_option(
+          "--config", *config,
+          "Config file (default: ~/.config/lacuna/config.toml, then /etc/lacuna/config.toml)")
       ->type_name("FILE")
       ->envname("LACUNA_CONFIG");
-  command.callback([&command, config, run = std::move(run)] {
-    ExitOnError(ApplyConfigFile(*config, command));
-    ExitOnError(run());
-  });
   return command;
 }
 

@@ -33,6 +33,10 @@ inline constexpr const char* kSettingsGroup = "Settings (also config keys, with 
 CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& summary,
                      const std::string& examples, std::function<Status()> run);
 
+// The same, for a command that has no settings and so reads no config file.
+CLI::App& AddPlainCommand(CLI::App& parent, const std::string& name, const std::string& summary,
+                          const std::string& examples, std::function<Status()> run);
+
 // The command that groups others, such as `cluster`; made on first use.
 CLI::App& CommandGroup(CLI::App& parent, const std::string& name, const std::string& summary);
 

@@ -11,8 +11,8 @@ int main(int argc, char** argv) {
   AddPublishCommands(app);
   AddGenerateCommand(app);
   AddHostCommands(app);
-  AddOriginCommands(app);
   AddClusterCommands(app);
+  AddOriginCommands(app);
   AddCertCommands(app);
   return RunProgram(app, argc, argv);
 }
