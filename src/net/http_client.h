@@ -19,6 +19,9 @@ struct ClientOptions {
   // The pool closes the least recently used connections past this many, over all servers.
   size_t idle_connections_max = 64;
   std::chrono::milliseconds idle_timeout = std::chrono::minutes(5);
+  // Connect once, on the first call, and never again: when that connection is lost or busy, a call
+  // fails with kUnavailable, unsent. For a caller that must notice a server's restart.
+  bool single_connection = false;
 };
 
 // Thread-safe, and has no threads: a call does its work on the thread or executor that made it.

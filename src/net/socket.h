@@ -1,10 +1,16 @@
 // Non-blocking sockets. Needs neither Asio nor OpenSSL.
 #pragma once
 
+#include <sys/socket.h>
+
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <string_view>
 #include <utility>
+#include <vector>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "net/address.h"
 
@@ -36,6 +42,17 @@ class Socket {
   int fd_ = -1;
 };
 
+struct Endpoint {
+  sockaddr_storage storage{};
+  socklen_t size = 0;
+};
+
+// Blocks for as long as the name service takes, unless the host is an IP address.
+Result<std::vector<Endpoint>> Resolve(const Address& address);
+
+// Starts to connect. The outcome is known once the socket is writable.
+Result<Socket> StartConnect(const Endpoint& endpoint);
+
 // Port 0 picks a free port.
 Result<Socket> ListenTcp(const Address& address);
 
@@ -45,5 +62,14 @@ Result<Socket> ListenUnix(const std::filesystem::path& path, std::filesystem::pe
 
 // Fails with kDenied without permission, and with kUnavailable ("unreachable") if nobody listens.
 Result<Socket> ConnectUnix(const std::filesystem::path& path);
+
+// The earlier of `deadline` and `wait` from now. `wait` may be milliseconds::max().
+Deadline Sooner(Deadline deadline, std::chrono::milliseconds wait);
+
+// The errors that every kind of connection shares.
+Error Unreachable(std::string_view cause);
+Error TimedOut();
+Error Closed();
+Error Cancelled();
 
 }  // namespace lacuna::net

@@ -4,10 +4,8 @@
 
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <exception>
+#include <boost/asio/this_coro.hpp>
 #include <memory>
-#include <optional>
 #include <stop_token>
 #include <utility>
 #include <vector>
@@ -16,20 +14,16 @@
 #include "base/result.h"
 
 // LACUNA_TRY and LACUNA_ASSIGN for coroutines.
-#define LACUNA_CO_TRY(expression)                                       \
-  do {                                                                  \
-    if (auto lacuna_co_status = (expression); !lacuna_co_status.ok()) { \
-      co_return std::move(lacuna_co_status).error();                    \
-    }                                                                   \
-  } while (false)
-#define LACUNA_CO_JOIN_INNER(a, b) a##b
-#define LACUNA_CO_JOIN(a, b) LACUNA_CO_JOIN_INNER(a, b)
-#define LACUNA_CO_ASSIGN_INNER(result, target, expression) \
-  auto result = (expression);                              \
-  if (!result.ok()) co_return std::move(result).error();   \
-  target = *std::move(result)
-#define LACUNA_CO_ASSIGN(target, expression) \
-  LACUNA_CO_ASSIGN_INNER(LACUNA_CO_JOIN(lacuna_co_result_, __COUNTER__), target, expression)
+#define LACUNA_CO_TRY(...)                                          \
+  if (const auto lacuna_tried = (__VA_ARGS__); lacuna_tried.ok()) { \
+  } else                                                            \
+    co_return lacuna_tried.error()
+// NOLINTBEGIN(bugprone-macro-parentheses): `target` may be a declaration.
+#define LACUNA_CO_ASSIGN(target, ...)                                                         \
+  auto LACUNA_JOIN(result_, __LINE__) = (__VA_ARGS__);                                        \
+  if (!LACUNA_JOIN(result_, __LINE__).ok()) co_return LACUNA_JOIN(result_, __LINE__).error(); \
+  target = std::move(LACUNA_JOIN(result_, __LINE__).value())
+// NOLINTEND(bugprone-macro-parentheses)
 
 namespace lacuna::net {
 
@@ -40,15 +34,17 @@ using Executor = boost::asio::any_io_executor;
 // Starts `task` in the background. An exception that escapes it ends the process.
 void Spawn(const Executor& executor, Task<> task);
 
-// Runs `task`, and whatever it spawns, to the end on the calling thread.
-void RunHere(Task<> task);
+// Runs `task`, and whatever it spawns, to the end on the calling thread. Fails, without running
+// it, only if the process is out of descriptors.
+Status RunHere(Task<> task);
 
+// T is a Status or a Result.
 template <typename T>
 T RunHere(Task<T> task) {
-  std::optional<T> result;
-  const auto keep = [&]() -> Task<> { result.emplace(co_await std::move(task)); };
-  RunHere(keep());
-  return std::move(*result);  // NOLINT(bugprone-unchecked-optional-access): it has just run.
+  T result = Error{};
+  const auto keep = [&]() -> Task<> { result = co_await std::move(task); };
+  LACUNA_TRY(RunHere(keep()));
+  return result;
 }
 
 // Runs the tasks side by side, and returns when all have ended.

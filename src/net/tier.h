@@ -1,0 +1,141 @@
+// The one client of the origin tier, for hosts and publishers.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/hash.h"
+#include "base/result.h"
+#include "format/token.h"
+#include "net/address.h"
+#include "net/tls.h"
+#include "net/wire.h"
+
+namespace lacuna::net {
+
+struct TierOptions {
+  std::shared_ptr<TlsContext> tls;
+  std::vector<Address> seeds;  // Any one that answers is enough to find the rest.
+
+  // An origin that has been silent this long is joined, not replaced, by the next one.
+  std::chrono::milliseconds hedge_delay{200};
+  // An origin that has been silent this long has failed.
+  std::chrono::milliseconds stall_timeout = std::chrono::seconds(10);
+  // How long a call keeps coming back to origins that say "overloaded", without any progress.
+  std::chrono::milliseconds overload_patience = std::chrono::seconds(60);
+  size_t idle_connections_max = 6;
+};
+
+// What ends a call early, with kUnavailable ("timeout") or kCancelled.
+struct Limit {
+  Deadline deadline = Deadline::max();
+  std::stop_token stop;
+};
+
+// Since the Tier was made.
+struct TierStats {
+  uint64_t requests = 0;
+  uint64_t hedges = 0;  // Requests sent because another origin was silent or slow.
+  uint64_t overloaded_replies = 0;
+  uint64_t failed_requests = 0;
+  uint64_t rejected_copies = 0;
+  uint64_t chunk_bytes = 0;     // All that arrived, discarded bytes too.
+  uint64_t metadata_bytes = 0;  // As they arrived, compressed.
+  uint64_t uploaded_bytes = 0;  // Every copy.
+};
+
+// Takes the item at `index` of the batch, on the thread that made the call. Return kCorrupt to
+// have it read from another copy; any other error ends the call with that error. An item that was
+// accepted is not offered again.
+using ItemSink = std::function<Status(size_t index, std::string bytes)>;
+
+// Fills `buffer` from `offset` of a sealed file. Each copy reads the file from its start.
+using FileReader = std::function<Status(uint64_t offset, std::span<char> buffer)>;
+
+// Thread-safe. Calls block, and do their work on the calling thread: a Tier has no threads, and
+// connects to nothing until it is asked. Only a server with an origin's certificate is believed.
+//
+// A call goes round origins that are dead, silent, slow or overloaded. It fails with:
+//   kUnavailable  no origin answered ("origins_unreachable"), or the deadline came ("timeout")
+//   kOverloaded   origins stayed overloaded
+//   kMissing      every origin answered, and none has the blob ("not_here")
+//   kCorrupt      every copy that was found is bad
+//   otherwise     what an origin said, such as kDenied, kNotFound or kConflict (net/wire.h)
+class Tier {
+ public:
+  explicit Tier(TierOptions options);
+  ~Tier();
+
+  // The catalog.
+
+  Result<TableList> Tables(const Limit& limit = {});
+  // Uses a reply that comes at any time before the deadline, and tries again until then while
+  // origins are down or can't vouch. Without a deadline it tries each origin once.
+  Result<HeadReply> Latest(std::string_view table, const std::optional<format::Token>& floor,
+                           const Limit& limit = {});
+  // TABLE@NUMBER. An expired version is returned, with `expired` set.
+  Result<Version> Resolve(std::string_view table, uint64_t number, const Limit& limit = {});
+  // Newest first. `request.limit` may be more than one page.
+  Result<std::vector<Version>> History(std::string_view table, HistoryRequest request,
+                                       const Limit& limit = {});
+  Result<std::optional<Version>> FindCommit(std::string_view table, std::string_view commit_id,
+                                            const Limit& limit = {});
+  Result<ClusterStatus> GetClusterStatus(const Limit& limit = {});
+  Result<Membership> GetMembership(const Limit& limit = {});
+
+  // Reading. A batch may have any size. It costs one request for each origin that it uses, and a
+  // small one uses as few origins as cover it.
+
+  // Roots, pages and footers, uncompressed and checked against their digests.
+  Status GetMetadata(std::string_view table, std::span<const BlobId> blobs, const ItemSink& sink,
+                     const Limit& limit = {});
+  Result<std::vector<std::string>> GetMetadata(std::string_view table,
+                                               std::span<const BlobId> blobs,
+                                               const Limit& limit = {});
+  // Each range has the length asked for; the sink must check its hash. Ranges arrive roughly in
+  // the order given. A range is held in memory whole.
+  Status ReadChunks(std::string_view table, std::span<const FileRange> ranges, const ItemSink& sink,
+                    const Limit& limit = {});
+
+  // Writing. What is uploaded or claimed is kept from collection until the table's next Commit().
+  // An upload returns once it is durable on three origins (or all, in a smaller tier), the next in
+  // rank taking the place of one that is dead or full. With too few left it fails, with kNoSpace
+  // if a disk was the cause.
+
+  // Which blobs need no upload, because a rightful owner has them. Commit() tops up their copies.
+  Result<std::vector<bool>> Claim(std::string_view table, std::span<const BlobId> blobs,
+                                  const Limit& limit = {});
+  Status PutFile(std::string_view table, const Digest& file, uint64_t size, const FileReader& read,
+                 const Limit& limit = {});
+  // Encoded roots and pages, uncompressed.
+  Status PutMetadata(std::string_view table, std::span<const std::string_view> pages,
+                     const Limit& limit = {});
+  // Sends the same commit again while its outcome is unknown. If it stays unknown the reason is
+  // reason::kOutcomeUnknown; any other error means that nothing was committed.
+  Result<CommitReply> Commit(const CommitRequest& request, const Limit& limit = {});
+  Result<ExpireReply> Expire(std::string_view table, const ExpireRequest& request,
+                             const Limit& limit = {});
+  Result<Version> Keep(std::string_view table, const KeepRequest& request, const Limit& limit = {});
+
+  // Any other small request that is safe to repeat, asked of origins in the rank order of `key`,
+  // those lately seen dead last. Returns the body of the first 200.
+  Result<std::string> Post(const Digest& key, std::string_view path, std::string_view body,
+                           const Limit& limit = {});
+
+  TierStats stats() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lacuna::net
