@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -31,7 +32,7 @@ class Exchange {
   virtual const RequestHead& request() const = 0;
   // The client's certificate; null without TLS.
   virtual const Identity* peer() const = 0;
-  // Stops when the client has gone (noticed once its body has been read) or the server stops.
+  // Stops when the client has gone or the server stops. One token serves a whole connection.
   virtual std::stop_token stop_token() const = 0;
 
   // The next piece of the body, valid until the next call; empty at the end. A body that is cut

@@ -1,0 +1,52 @@
+#include "net/blocking_pool.h"
+
+#include <chrono>
+#include <utility>
+
+namespace lacuna::net {
+
+BlockingPool::~BlockingPool() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+  if (retired_.joinable()) retired_.join();
+}
+
+void BlockingPool::Submit(std::function<void()> work) {
+  {
+    const std::scoped_lock lock(mutex_);
+    queue_.push_back(std::move(work));
+    if (queue_.size() > idle_ && threads_.size() < threads_max_) {
+      const auto slot = threads_.emplace(threads_.end());
+      *slot = std::thread([this, slot] { Work(slot); });
+      return;
+    }
+  }
+  changed_.notify_one();
+}
+
+void BlockingPool::Work(Threads::iterator self) {
+  constexpr auto kIdleMax = std::chrono::seconds(30);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    ++idle_;
+    changed_.wait_for(lock, kIdleMax, [this] { return stopping_ || !queue_.empty(); });
+    --idle_;
+    if (queue_.empty()) break;
+    std::function<void()> work = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    std::exchange(work, nullptr)();
+    lock.lock();
+  }
+  if (stopping_) return;
+  std::thread previous = std::exchange(retired_, std::move(*self));
+  threads_.erase(self);
+  lock.unlock();
+  if (previous.joinable()) previous.join();
+}
+
+}  // namespace lacuna::net
