@@ -9,8 +9,6 @@
 #include <variant>
 #include <vector>
 
-#include "base/result.h"
-
 namespace lacuna::format {
 
 using Int128 = __int128;
@@ -42,7 +40,7 @@ Bounds Union(const Bounds& a, const Bounds& b);
 class BoundsSet {
  public:
   BoundsSet() = default;
-  // Ids must be distinct.
+  // Ids must be distinct. Doubles and strings are rounded outwards, to keep pages small.
   explicit BoundsSet(std::vector<std::pair<uint32_t, Bounds>> columns);
   // Bytes that can't be decoded read as unknown bounds.
   static BoundsSet FromBytes(std::string bytes);

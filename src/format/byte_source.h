@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/file.h"
@@ -16,9 +17,13 @@ struct ByteSource {
   // Fills all of `buffer` or fails. It is never asked for bytes past `size`.
   std::function<Status(uint64_t offset, std::span<char> buffer)> read;
 
+  Result<std::string> ReadString(uint64_t offset, size_t length) const;
+  // Passes the first `length` bytes to `consume`, in order and in pieces of bounded size.
+  Status Stream(uint64_t length, const std::function<Status(std::string_view)>& consume) const;
+
   // What these are given must outlive the source.
   static ByteSource Of(std::string_view bytes);
-  static Result<ByteSource> Of(File& file);
+  static Result<ByteSource> Of(const File& file);
 };
 
 }  // namespace lacuna::format

@@ -29,7 +29,7 @@ class FileChecker {
 
   // Takes the whole file, footer included, in order and in pieces of any size.
   Status Update(std::string_view piece);
-  // The file is good only if this succeeds.
+  // The file is good only if this succeeds. Call it once.
   Status Finish();
 
  private:

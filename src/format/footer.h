@@ -17,6 +17,7 @@
 
 namespace lacuna::format {
 
+inline constexpr std::string_view kParquetMagic = "PAR1";
 inline constexpr uint64_t kFooterBytesMax = uint64_t{256} << 20;
 inline constexpr uint64_t kChunkBytesMax = (uint64_t{2} << 30) - 1;
 
@@ -141,6 +142,9 @@ class Footer {
   std::string_view bounds_base64_;
   std::vector<uint32_t> bounds_offsets_;  // where each column's bounds start, then the end
 };
+
+// The kCorrupt error for bytes that are not this chunk.
+[[nodiscard]] Error ChunkMismatch(const Footer& footer, uint32_t index);
 
 // Some chunks of one file.
 struct FileChunks {

@@ -26,11 +26,23 @@ struct TestFileShape {
   uint64_t seed = 1;
 };
 
+// Ways in which real writers, or damage, depart from the usual file. They apply to every chunk.
+struct WriterQuirks {
+  bool dictionary = false;              // each chunk starts with a dictionary page
+  bool dictionary_offset_zero = false;  // and the data's offset points at it
+  int64_t length_error = 0;             // added to the length that the footer claims
+  int64_t offset_error = 0;             // added to the offsets that it claims for the last chunk
+  std::string gap;                      // follows each chunk, as an index might
+  std::string file_path;                // says that the chunks are in another file
+};
+
 struct UnsealedTestFile {
   std::string bytes;
   FileFacts facts;
+  std::vector<ByteRange> ranges;  // where the chunks really are
 };
-UnsealedTestFile MakeUnsealedTestFile(const TestFileShape& shape = {});
+UnsealedTestFile MakeUnsealedTestFile(const TestFileShape& shape = {},
+                                      const WriterQuirks& quirks = {});
 
 struct TestFile {
   std::string bytes;  // the whole sealed file
@@ -40,6 +52,7 @@ struct TestFile {
   VerifiedChunk Verified(uint32_t index) const;
   FileChunks AllChunks(std::string table) const;
 };
+TestFile SealTestFile(const UnsealedTestFile& file);
 TestFile MakeTestFile(const TestFileShape& shape = {});
 // What a compaction makes of these files.
 TestFile MergeTestFiles(std::span<const TestFile> inputs);

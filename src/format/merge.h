@@ -2,15 +2,12 @@
 #pragma once
 
 #include <span>
-#include <string_view>
 
 #include "base/hash.h"
 #include "base/result.h"
 #include "format/footer.h"
 
 namespace lacuna::format {
-
-inline constexpr std::string_view kParquetMagic = "PAR1";
 
 // Files can be merged if their keys are equal: they have the same Parquet schema and types.
 Digest MergeKey(const Footer& footer);

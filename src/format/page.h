@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/hash.h"
@@ -66,6 +67,7 @@ class Page {
   const std::vector<Name>& names() const { return names_; }
 
  private:
+  static Result<PagePtr> Decode(std::string bytes, const Digest& id);
   static PagePtr Finish(Page page);
 
   Digest id_;
@@ -76,6 +78,12 @@ class Page {
   std::vector<File> files_;
   std::vector<Name> names_;
 };
+
+// Items are in the byte order of these keys.
+std::string FileKey(uint64_t position, std::string_view name);
+inline std::string KeyOf(const Page::File& file) { return FileKey(file.position, file.entry.name); }
+inline const std::string& KeyOf(const Page::Name& name) { return name.name; }
+inline const std::string& KeyOf(const Page::Child& child) { return child.first_key; }
 
 // Where readers of the tree get pages. They ask for a whole level at once, in batches of at most
 // kPageBatchMax.

@@ -35,6 +35,7 @@ struct Root {
   int64_t time_unix_us = 0;
   std::string operation;  // such as "append" or "compact"; for people to read
   std::string commit_id;
+  std::string publisher;  // as the publisher names itself
   uint64_t files_added = 0;
   uint64_t files_removed = 0;
   std::vector<Column> columns;

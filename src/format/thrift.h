@@ -64,6 +64,7 @@ class Reader {
   uint8_t Byte();
   void Advance(uint64_t count);
   void SkipValue(Type type, int depth);
+  void SkipStruct(int depth);
   void SkipElement(Type type, int depth);
   size_t ListHead(Type& element);
   void Invalidate();

@@ -1,0 +1,90 @@
+#include "format/bounds.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "format/codec.h"
+#include "format/loosen.h"
+
+namespace lacuna::format {
+namespace {
+
+bool Comparable(const std::optional<Value>& a, const std::optional<Value>& b) {
+  return a && b && a->index() == b->index();
+}
+
+// Calls `visit` with each id and its encoded bounds, for as long as it returns true.
+template <typename Visit>
+void ForEachEncoded(std::string_view bytes, const Visit& visit) {
+  ByteReader in(bytes);
+  for (uint32_t id = 0; !in.rest().empty(); ++id) {
+    id += ReadVarint32(in);
+    const std::string_view encoded = in.String();
+    if (!in.ok() || !visit(id, encoded)) return;
+  }
+}
+
+Bounds Decode(std::string_view encoded) {
+  ByteReader in(encoded);
+  return ReadBounds(in);
+}
+
+}  // namespace
+
+Bounds Union(const Bounds& a, const Bounds& b) {
+  Bounds both;
+  if (!a.may_have_value) {
+    both = b;
+  } else if (!b.may_have_value) {
+    both = a;
+  } else {
+    if (Comparable(a.min, b.min)) both.min = std::min(a.min, b.min);
+    if (Comparable(a.max, b.max)) both.max = std::max(a.max, b.max);
+  }
+  both.may_have_null = a.may_have_null || b.may_have_null;
+  both.may_have_nan = a.may_have_nan || b.may_have_nan;
+  return both;
+}
+
+BoundsSet::BoundsSet(std::vector<std::pair<uint32_t, Bounds>> columns) {
+  std::ranges::sort(columns, {}, &std::pair<uint32_t, Bounds>::first);
+  ByteWriter out;
+  uint64_t next_id = 0;
+  for (auto& [id, bounds] : columns) {
+    LACUNA_CHECK(id >= next_id);
+    if (bounds == Bounds{}) continue;
+    ByteWriter encoded;
+    WriteBounds(RoundOutwards(std::move(bounds)), encoded);
+    out.Varint(id - next_id);
+    out.String(encoded.view());
+    next_id = uint64_t{id} + 1;
+  }
+  bytes_ = out.Take();
+}
+
+BoundsSet BoundsSet::FromBytes(std::string bytes) {
+  BoundsSet set;
+  set.bytes_ = std::move(bytes);
+  return set;
+}
+
+Bounds BoundsSet::Get(uint32_t column_id) const {
+  Bounds found;
+  ForEachEncoded(bytes_, [&](uint32_t id, std::string_view encoded) {
+    if (id == column_id) found = Decode(encoded);
+    return id < column_id;
+  });
+  return found;
+}
+
+std::vector<std::pair<uint32_t, Bounds>> BoundsSet::All() const {
+  std::vector<std::pair<uint32_t, Bounds>> columns;
+  ForEachEncoded(bytes_, [&](uint32_t id, std::string_view encoded) {
+    columns.emplace_back(id, Decode(encoded));
+    return true;
+  });
+  return columns;
+}
+
+}  // namespace lacuna::format

@@ -1,0 +1,208 @@
+#include "format/chunk_ranges.h"
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+
+#include "base/text.h"
+#include "format/parquet_fields.h"
+#include "format/range_hasher.h"
+#include "format/thrift.h"
+
+namespace lacuna::format {
+namespace {
+
+using thrift::Field;
+
+constexpr uint64_t kWindowBytes = uint64_t{16} << 10U;
+// Headers hold statistics, which some writers never cut short. Arrow has the same limit.
+constexpr uint64_t kPageHeaderBytesMax = uint64_t{16} << 20U;
+constexpr int64_t kFirstDataOffset = kParquetMagic.size();
+constexpr int64_t kPageNumberMax = std::numeric_limits<int32_t>::max();
+
+struct Claim {
+  int64_t values = -1;
+  int64_t length = -1;
+  int64_t data_offset = 0;
+  int64_t dictionary_offset = 0;
+
+  // Some writers set the dictionary's offset to 0, whether or not there is one
+  // (dict-page-offset-zero.parquet). Arrow sets the data's to 0 in an empty row group.
+  int64_t start() const {
+    if (dictionary_offset < kFirstDataOffset) return data_offset;
+    if (data_offset < kFirstDataOffset) return dictionary_offset;
+    return std::min(dictionary_offset, data_offset);
+  }
+};
+
+Claim ReadColumnMetadata(std::string_view encoded) {
+  Claim claim;
+  thrift::Reader reader(encoded);
+  for (Field field; reader.NextWholeField(field);) {
+    if (field.id == column_metadata::kNumValues) claim.values = thrift::Integer(field);
+    if (field.id == column_metadata::kTotalCompressedSize) claim.length = thrift::Integer(field);
+    if (field.id == column_metadata::kDataPageOffset) claim.data_offset = thrift::Integer(field);
+    if (field.id == column_metadata::kDictionaryPageOffset) {
+      claim.dictionary_offset = thrift::Integer(field);
+    }
+  }
+  return claim;
+}
+
+Result<Claim> ReadClaim(std::string_view encoded_chunk) {
+  Claim claim;
+  thrift::Reader reader(encoded_chunk);
+  for (Field field; reader.NextWholeField(field);) {
+    if (field.id == column_chunk::kCryptoMetadata) return Encrypted();
+    if (field.id == column_chunk::kFilePath && !thrift::Binary(field).empty()) {
+      return Fail(Code::kInvalid, "external_chunks",
+                  "the file only points to data in '{}', as a _metadata summary does; publish the "
+                  "data files themselves",
+                  Printable(thrift::Binary(field).substr(0, 200)));
+    }
+    if (field.id == column_chunk::kMetadata && field.type == thrift::Type::kStruct) {
+      claim = ReadColumnMetadata(field.value);
+    }
+  }
+  if (claim.values < 0 || claim.length < 0) return BadFooter("a chunk has no size or no count");
+  return claim;
+}
+
+Error BadChunk(const Layout& layout, size_t index, std::string_view reason,
+               std::string_view cause) {
+  const size_t leaf = index % layout.leaf_count;
+  const auto column = std::ranges::find_if(layout.columns, [&](const FileColumn& candidate) {
+    return leaf < candidate.first_leaf + candidate.leaf_count;
+  });
+  return Fail(Code::kInvalid, reason, "column '{}' of row group {} {}; write the file again",
+              Printable(column->name), index / layout.leaf_count, cause);
+}
+
+struct PageSize {
+  uint64_t bytes = 0;  // with the header
+  int64_t values = 0;
+};
+
+int64_t ReadValueCount(std::string_view data_page_header) {
+  thrift::Reader reader(data_page_header);
+  for (Field field; reader.NextWholeField(field);) {
+    if (field.id == page_header::kNumValues) return thrift::Integer(field);
+  }
+  return -1;
+}
+
+std::optional<PageSize> ParsePageHeader(std::string_view bytes) {
+  int64_t body = -1;
+  int64_t values = 0;
+  thrift::Reader reader(bytes);
+  for (Field field; reader.NextWholeField(field);) {
+    if (field.id == page_header::kCompressedSize && field.type == thrift::Type::kI32) {
+      body = thrift::Integer(field);
+    } else if (field.id == page_header::kDataPage || field.id == page_header::kDataPageV2) {
+      values = ReadValueCount(field.value);
+    }
+  }
+  if (!reader.ok() || std::min(body, values) < 0 || std::max(body, values) > kPageNumberMax) {
+    return std::nullopt;
+  }
+  return PageSize{static_cast<uint64_t>(reader.position() - bytes.data() + body), values};
+}
+
+// Reads page headers through a window, so that a run of small pages costs one read.
+class PageWalker {
+ public:
+  struct Walk {
+    uint64_t end = 0;      // of the last whole page
+    bool overran = false;  // the next page would have crossed the limit
+    int64_t values_left = 0;
+  };
+
+  explicit PageWalker(const ByteSource& file) : file_(file) {}
+
+  // Goes on until it has both seen the values and reached the claimed end, or can go no further.
+  Result<Walk> Follow(const ByteRange& claimed, int64_t values, uint64_t limit) {
+    Walk walk{claimed.offset, false, values};
+    while (walk.end < limit && (walk.values_left > 0 || walk.end < claimed.end())) {
+      LACUNA_ASSIGN(const std::optional<PageSize> page, PageAt(walk.end));
+      if (!page) break;
+      walk.overran = page->bytes > limit - walk.end;
+      if (walk.overran) break;
+      walk.end += page->bytes;
+      walk.values_left -= page->values;
+    }
+    return walk;
+  }
+
+ private:
+  Result<std::optional<PageSize>> PageAt(uint64_t offset) {
+    if (offset >= window_offset_ && offset - window_offset_ < window_.size()) {
+      const auto page = ParsePageHeader(std::string_view(window_).substr(offset - window_offset_));
+      if (page) return page;
+    }
+    const uint64_t length_max = std::min(kPageHeaderBytesMax, file_.size - offset);
+    for (uint64_t length = kWindowBytes;; length *= 32) {
+      LACUNA_ASSIGN(window_, file_.ReadString(offset, std::min(length, length_max)));
+      window_offset_ = offset;
+      const auto page = ParsePageHeader(window_);
+      if (page || length >= length_max) return page;
+    }
+  }
+
+  const ByteSource& file_;
+  std::string window_;
+  uint64_t window_offset_ = 0;
+};
+
+}  // namespace
+
+Result<ChunkClaims> ReadChunkClaims(const Layout& layout, uint64_t footer_offset) {
+  ChunkClaims claims;
+  for (size_t index = 0; index < layout.chunks.size(); ++index) {
+    LACUNA_ASSIGN(const Claim claim, ReadClaim(layout.chunks[index]));
+    const auto start = static_cast<uint64_t>(claim.start());
+    const bool has_bytes =
+        claim.length > 0 && claim.start() >= kFirstDataOffset && start < footer_offset;
+    if (!has_bytes && claim.values > 0) {
+      return BadChunk(layout, index, "truncated",
+                      "lies outside the file's data, so it is truncated");
+    }
+    claims.ranges.push_back(has_bytes ? ByteRange{start, static_cast<uint64_t>(claim.length)}
+                                      : ByteRange{kFirstDataOffset, 0});
+    claims.values.push_back(claim.values);
+  }
+  return claims;
+}
+
+Result<std::vector<ByteRange>> FindTrueRanges(const ByteSource& file, uint64_t footer_offset,
+                                              const Layout& layout, const ChunkClaims& claims) {
+  std::vector<ByteRange> ranges = claims.ranges;
+  const std::vector<uint32_t> order = InFileOrder(ranges);
+  PageWalker walker(file);
+  for (size_t place = 0; place < order.size(); ++place) {
+    const uint32_t index = order[place];
+    const ByteRange claimed = claims.ranges[index];
+    const bool is_last = place + 1 == order.size();
+    const uint64_t limit = is_last ? footer_offset : claims.ranges[order[place + 1]].offset;
+    LACUNA_ASSIGN(const PageWalker::Walk walk, walker.Follow(claimed, claims.values[index], limit));
+
+    if (walk.values_left > 0 && walk.end < claimed.end()) {
+      if (!walk.overran && walk.end < limit) {
+        return BadChunk(layout, index, "bad_chunk", "has a damaged page header");
+      }
+      return is_last ? BadChunk(layout, index, "truncated", "is truncated")
+                     : BadChunk(layout, index, "overlapping_chunks", "overlaps another chunk");
+    }
+    // The pages may go on past the claimed end: parquet-mr up to 1.2.8 left the dictionary's
+    // header out of the length (PARQUET-816, nation.dict-malformed.parquet). If they stop short
+    // of it, the rest is padding that readers will ask for.
+    ranges[index].length = std::max(walk.end, std::min(claimed.end(), limit)) - claimed.offset;
+    if (ranges[index].length > kChunkBytesMax) {
+      return BadChunk(layout, index, "chunk_too_large",
+                      std::format("takes {}, so it needs smaller row groups to stay under {}",
+                                  FormatSize(ranges[index].length), FormatSize(kChunkBytesMax)));
+    }
+  }
+  return ranges;
+}
+
+}  // namespace lacuna::format

@@ -1,0 +1,26 @@
+// Finding where the chunks of an unsealed file really are, whatever its writer claimed.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/result.h"
+#include "format/byte_source.h"
+#include "format/footer.h"
+#include "format/layout.h"
+
+namespace lacuna::format {
+
+struct ChunkClaims {
+  std::vector<ByteRange> ranges;  // as the footer has them; they may be wrong at the end
+  std::vector<int64_t> values;
+};
+
+// Reads no data. `footer_offset` is where the data ends.
+Result<ChunkClaims> ReadChunkClaims(const Layout& layout, uint64_t footer_offset);
+
+// Follows each chunk's page headers. The ranges do not overlap, and end by `footer_offset`.
+Result<std::vector<ByteRange>> FindTrueRanges(const ByteSource& file, uint64_t footer_offset,
+                                              const Layout& layout, const ChunkClaims& claims);
+
+}  // namespace lacuna::format

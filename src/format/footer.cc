@@ -1,0 +1,273 @@
+#include "format/footer.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "base/bytes.h"
+#include "base/text.h"
+#include "format/codec.h"
+#include "format/layout.h"
+#include "format/range_hasher.h"
+#include "format/seal_record.h"
+#include "format/thrift.h"
+
+namespace lacuna::format {
+namespace {
+
+constexpr uint64_t kFooterOffsetMax = uint64_t{1} << 56U;
+// Columns may share one type text, so a small seal could otherwise ask for a great deal.
+constexpr size_t kTypeBytesMax = size_t{64} << 20U;
+
+Error BadSeal(std::string_view cause) {
+  return Fail(Code::kCorrupt, "bad_seal", "the file's seal is damaged: {}", cause);
+}
+
+size_t Base64Length(size_t bytes) { return (bytes + 2) / 3 * 4; }
+
+// Some of the bytes that `text` encodes, or none if it is malformed there.
+std::string DecodePart(std::string_view text, size_t offset, size_t length) {
+  const size_t lead = offset % 3;
+  std::string bytes = Base64Decode(text.substr(offset / 3 * 4, Base64Length(lead + length)))
+                          .value_or(std::string());
+  if (bytes.size() < lead + length) return {};
+  bytes.resize(lead + length);
+  bytes.erase(0, lead);
+  return bytes;
+}
+
+template <typename T>
+size_t HeapBytes(const std::vector<T>& items) {
+  return items.capacity() * sizeof(T);
+}
+
+}  // namespace
+
+class FooterParser {
+ public:
+  static Result<FooterPtr> Parse(std::string bytes, const Digest& id) {
+    const std::shared_ptr<Footer> footer(new Footer());
+    footer->bytes_ = std::move(bytes);
+    footer->bytes_.shrink_to_fit();
+    footer->id_ = id;
+    Result<Layout> layout = ParseLayout(footer->bytes_);
+    if (!layout.ok()) return AsDamage(layout.error());
+    LACUNA_TRY(FooterParser(*footer).Fill(*std::move(layout)));
+    return footer;
+  }
+
+ private:
+  explicit FooterParser(Footer& footer) : footer_(footer) {}
+
+  Status Fill(Layout layout) {
+    if (!layout.seal) return Fail(Code::kCorrupt, "not_sealed", "the footer has no seal");
+    footer_.rows_ = layout.rows;
+    footer_.leaf_count_ = layout.leaf_count;
+    footer_.columns_ = std::move(layout.columns);
+    footer_.column_elements_ = std::move(layout.column_elements);
+    footer_.schema_ = std::move(layout.schema);
+    footer_.key_values_ = std::move(layout.key_values);
+    footer_.created_by_ = layout.created_by;
+    footer_.row_groups_.reserve(layout.row_groups.size());
+    for (const auto& [rows, thrift] : layout.row_groups) {
+      footer_.row_groups_.push_back({rows, thrift});
+    }
+
+    LACUNA_ASSIGN(const std::string head_bytes, SplitSeal(*layout.seal));
+    ByteReader head(head_bytes);
+    footer_.footer_offset_ = head.Varint();
+    footer_.gaps_sha256_ = head.Hash();
+    if (footer_.footer_offset_ < kParquetMagic.size() ||
+        footer_.footer_offset_ > kFooterOffsetMax) {
+      return BadSeal("the footer's offset is impossible");
+    }
+    LACUNA_TRY(ReadColumns(head));
+    LACUNA_TRY(ReadChunks(head, layout.chunks));
+    if (!head.done() ||
+        footer_.hashes_base64_.size() != Base64Length(layout.chunks.size() * kChunkHashBytes) ||
+        footer_.bounds_base64_.size() != Base64Length(footer_.bounds_offsets_.back())) {
+      return BadSeal("it does not match the footer's columns and chunks");
+    }
+    return {};
+  }
+
+  // Returns the decoded head.
+  Result<std::string> SplitSeal(std::string_view seal) {
+    const auto next_part = [&seal] {
+      const std::string_view part = seal.substr(0, seal.find(kSealSeparator));
+      seal.remove_prefix(std::min(seal.size(), part.size() + 1));
+      return part;
+    };
+    if (const std::string_view version = next_part(); version != kSealVersion) {
+      return Fail(Code::kCorrupt, "unknown_format",
+                  "the seal has format '{}', and this program reads format {}; upgrade Lacuna",
+                  Printable(version.substr(0, 16)), kSealVersion);
+    }
+    std::optional<std::string> head = Base64Decode(next_part());
+    if (!head) return BadSeal("it is not base64");
+    footer_.hashes_base64_ = next_part();
+    footer_.bounds_base64_ = seal;
+    return *std::move(head);
+  }
+
+  Status ReadColumns(ByteReader& head) {
+    std::vector<std::string_view> types;
+    size_t type_bytes = 0;
+    uint64_t bounds_end = 0;
+    footer_.bounds_offsets_.push_back(0);
+    for (FileColumn& column : footer_.columns_) {
+      if (const std::string_view name = head.String(); !name.empty()) column.name = name;
+      const uint64_t type = head.Varint();
+      if (type == types.size()) types.push_back(head.String());
+      if (type >= types.size()) return BadSeal("a column has no type");
+      type_bytes += types[type].size();
+      bounds_end += ReadVarint32(head);
+      if (type_bytes > kTypeBytesMax || bounds_end > kFooterBytesMax) {
+        return BadSeal("its columns are too large");
+      }
+      column.type = types[type];
+      footer_.bounds_offsets_.push_back(static_cast<uint32_t>(bounds_end));
+    }
+    return {};
+  }
+
+  Status ReadChunks(ByteReader& head, std::span<const std::string_view> encoded_chunks) {
+    std::vector<ByteRange> ranges;
+    ranges.reserve(encoded_chunks.size());
+    footer_.chunks_.reserve(encoded_chunks.size());
+    const Int128 data_end = footer_.footer_offset_;
+    Int128 previous_end = 0;
+    for (const std::string_view encoded : encoded_chunks) {
+      const Int128 offset = previous_end + std::clamp(ReadSigned(head), -data_end, data_end + 1);
+      const uint32_t length = ReadVarint32(head);
+      previous_end = offset + length;
+      if (offset < Int128{kParquetMagic.size()} || previous_end > data_end ||
+          length > kChunkBytesMax) {
+        return BadSeal("a chunk lies outside the file's data");
+      }
+      ranges.push_back({static_cast<uint64_t>(offset), length});
+      footer_.chunks_.push_back({static_cast<uint64_t>(offset), length,
+                                 static_cast<uint32_t>(encoded.data() - footer_.bytes_.data())});
+    }
+    uint64_t end = 0;
+    for (const uint32_t index : InFileOrder(ranges)) {
+      if (ranges[index].offset < end) return BadSeal("two chunks overlap");
+      end = ranges[index].end();
+    }
+    return {};
+  }
+
+  Footer& footer_;
+};
+
+Result<FooterPtr> Footer::Parse(std::string bytes) {
+  const Digest id = Sha256(bytes);
+  return FooterParser::Parse(std::move(bytes), id);
+}
+
+Result<FooterPtr> Footer::Parse(std::string bytes, const Digest& id) {
+  if (Sha256(bytes) != id) {
+    return Fail(Code::kCorrupt, "hash_mismatch", "the footer of file {} does not match its hash",
+                id.Hex());
+  }
+  return FooterParser::Parse(std::move(bytes), id);
+}
+
+size_t Footer::memory_bytes() const {
+  size_t total = sizeof(Footer) + bytes_.capacity() + HeapBytes(columns_) +
+                 HeapBytes(column_elements_) + HeapBytes(schema_) + HeapBytes(row_groups_) +
+                 HeapBytes(chunks_) + HeapBytes(key_values_) + HeapBytes(bounds_offsets_);
+  for (const FileColumn& column : columns_) total += column.name.size() + column.type.size();
+  return total;
+}
+
+std::optional<uint32_t> Footer::FindColumn(std::string_view name) const {
+  const auto found = std::ranges::find_if(
+      columns_, [&](const FileColumn& column) { return SameColumnName(column.name, name); });
+  if (found == columns_.end()) return std::nullopt;
+  return static_cast<uint32_t>(found - columns_.begin());
+}
+
+uint64_t Footer::rows(uint32_t row_group) const {
+  LACUNA_CHECK(row_group < row_groups_.size());
+  return row_groups_[row_group].rows;
+}
+
+ByteRange Footer::chunk_range(uint32_t index) const {
+  LACUNA_CHECK(index < chunks_.size());
+  return {chunks_[index].offset, chunks_[index].length};
+}
+
+Chunk Footer::chunk(uint32_t index) const {
+  const ByteRange range = chunk_range(index);
+  // Malformed text gives hashes of zero, which no bytes match.
+  const std::string hashes = DecodePart(hashes_base64_, index * kChunkHashBytes, kChunkHashBytes);
+  ByteReader in(hashes);
+  return {range.offset, range.length, in.Hash(), in.U64()};
+}
+
+std::vector<Bounds> Footer::bounds(uint32_t column) const {
+  LACUNA_CHECK(column < columns_.size());
+  const std::string encoded = DecodePart(bounds_base64_, bounds_offsets_[column],
+                                         bounds_offsets_[column + 1] - bounds_offsets_[column]);
+  ByteReader in(encoded);
+  std::vector<Bounds> all(row_groups_.size());
+  for (Bounds& in_row_group : all) in_row_group = ReadBounds(in);
+  // What is in doubt must be kept.
+  if (!in.done()) std::ranges::fill(all, Bounds{});
+  return all;
+}
+
+std::string_view Footer::file_metadata_thrift() const {
+  return std::string_view(bytes_).substr(0, bytes_.size() - kFooterEndBytes);
+}
+
+std::span<const std::string_view> Footer::column_schema_thrift(uint32_t column) const {
+  LACUNA_CHECK(column < columns_.size());
+  return schema_thrift().subspan(column_elements_[column],
+                                 column_elements_[column + 1] - column_elements_[column]);
+}
+
+std::string_view Footer::row_group_thrift(uint32_t row_group) const {
+  LACUNA_CHECK(row_group < row_groups_.size());
+  return row_groups_[row_group].thrift;
+}
+
+std::string_view Footer::chunk_thrift(uint32_t index) const {
+  LACUNA_CHECK(index < chunks_.size());
+  return thrift::Reader(file_metadata_thrift().substr(chunks_[index].thrift_offset))
+      .Skip(thrift::Type::kStruct);
+}
+
+VerifiedChunk::VerifiedChunk(FooterPtr footer, uint32_t index,
+                             std::shared_ptr<const std::string> bytes)
+    : footer_(std::move(footer)),
+      index_(index),
+      chunk_(footer_->chunk(index)),
+      bytes_(std::move(bytes)) {}
+
+Result<VerifiedChunk> VerifiedChunk::Verify(FooterPtr footer, uint32_t index, std::string bytes) {
+  VerifiedChunk claimed(std::move(footer), index,
+                        std::make_shared<const std::string>(std::move(bytes)));
+  if (claimed.bytes().size() != claimed.chunk_.length ||
+      Sha256(claimed.bytes()) != claimed.chunk_.sha256) {
+    return ChunkMismatch(*claimed.footer_, index);
+  }
+  return claimed;
+}
+
+Result<VerifiedChunk> VerifiedChunk::As(FooterPtr footer, uint32_t index) const {
+  VerifiedChunk claimed(std::move(footer), index, bytes_);
+  if (claimed.chunk_.length != chunk_.length || claimed.chunk_.sha256 != chunk_.sha256) {
+    return ChunkMismatch(*claimed.footer_, index);
+  }
+  return claimed;
+}
+
+Error ChunkMismatch(const Footer& footer, uint32_t index) {
+  return Fail(Code::kCorrupt, "hash_mismatch",
+              "chunk {} (row group {}) of file {} does not match its hash", index,
+              index / footer.leaf_count(), footer.id().Hex());
+}
+
+}  // namespace lacuna::format

@@ -1,0 +1,28 @@
+#include "format/magic.h"
+
+namespace lacuna::format {
+
+void Magic::Write(ByteWriter& out) const {
+  out.Raw(letters);
+  out.U8(version);
+}
+
+Status Magic::Read(ByteReader& in) const {
+  if (in.Raw(letters.size()) != letters) return Malformed();
+  const unsigned found = in.U8();
+  if (found == version) return {};
+  return Fail(Code::kCorrupt, "unknown_format",
+              "the {} has format {}, and this program reads format {}; upgrade Lacuna", noun, found,
+              version);
+}
+
+Status Magic::CheckHash(std::string_view bytes, const Digest& id) const {
+  if (Sha256(bytes) == id) return {};
+  return Fail(Code::kCorrupt, "hash_mismatch", "{} {} does not match its hash", noun, id.Hex());
+}
+
+Error Magic::Malformed() const {
+  return Fail(Code::kCorrupt, "bad_metadata", "the bytes are not a well-formed {}", noun);
+}
+
+}  // namespace lacuna::format

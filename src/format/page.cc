@@ -1,0 +1,154 @@
+#include "format/page.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "format/codec.h"
+#include "format/magic.h"
+
+namespace lacuna::format {
+namespace {
+
+constexpr Magic kMagic{"LCPG", 1, "page"};
+
+void Write(const Page::Child& child, ByteWriter& out) {
+  out.String(child.first_key);
+  out.Hash(child.page);
+  WriteSummary(child.summary, out);
+}
+
+void Read(ByteReader& in, Page::Child& child) {
+  child.first_key = in.String();
+  child.page = in.Hash();
+  child.summary = ReadSummary(in);
+}
+
+void Write(const Page::File& file, ByteWriter& out) {
+  out.Varint(file.position);
+  WriteFileEntry(file.entry, out);
+}
+
+void Read(ByteReader& in, Page::File& file) {
+  file.position = in.Varint();
+  file.entry = ReadFileEntry(in);
+}
+
+void Write(const Page::Name& name, ByteWriter& out) {
+  out.String(name.name);
+  out.Hash(name.id);
+  out.Varint(name.position);
+  out.String(name.absorber_name);
+  if (!name.absorber_name.empty()) out.Hash(name.absorber_id);
+}
+
+void Read(ByteReader& in, Page::Name& name) {
+  name.name = in.String();
+  name.id = in.Hash();
+  name.position = in.Varint();
+  name.absorber_name = in.String();
+  if (!name.absorber_name.empty()) name.absorber_id = in.Hash();
+}
+
+template <typename Item>
+void WriteItems(const std::vector<Item>& items, ByteWriter& out) {
+  LACUNA_CHECK(!items.empty());
+  out.Varint(items.size());
+  for (const Item& item : items) Write(item, out);
+}
+
+template <typename Item>
+void ReadItems(ByteReader& in, std::vector<Item>& items) {
+  items.resize(in.Count(Digest::kSize));
+  for (Item& item : items) Read(in, item);
+  const auto out_of_order = [](const Item& a, const Item& b) { return KeyOf(a) >= KeyOf(b); };
+  if (items.empty() || std::ranges::adjacent_find(items, out_of_order) != items.end()) in.Reject();
+}
+
+}  // namespace
+
+std::string FileKey(uint64_t position, std::string_view name) {
+  ByteWriter key;
+  key.U64(__builtin_bswap64(position));
+  key.Raw(name);
+  return key.Take();
+}
+
+Result<PagePtr> Page::Parse(std::string bytes) {
+  const Digest id = Sha256(bytes);
+  return Decode(std::move(bytes), id);
+}
+
+Result<PagePtr> Page::Parse(std::string bytes, const Digest& id) {
+  LACUNA_TRY(kMagic.CheckHash(bytes, id));
+  return Decode(std::move(bytes), id);
+}
+
+Result<PagePtr> Page::Decode(std::string bytes, const Digest& id) {
+  if (bytes.size() > kPageBytesMax) return kMagic.Malformed();
+  auto page = std::make_shared<Page>();
+  page->id_ = id;
+  page->bytes_ = std::move(bytes);
+  ByteReader in(page->bytes_);
+  LACUNA_TRY(kMagic.Read(in));
+  const uint8_t kind = in.U8();
+  if (kind > static_cast<uint8_t>(Kind::kNames)) return kMagic.Malformed();
+  page->kind_ = static_cast<Kind>(kind);
+  page->level_ = in.U8();
+  if (page->level_ > 0) {
+    ReadItems(in, page->children_);
+  } else if (page->kind_ == Kind::kFiles) {
+    ReadItems(in, page->files_);
+  } else {
+    ReadItems(in, page->names_);
+  }
+  if (!in.done()) return kMagic.Malformed();
+  return page;
+}
+
+PagePtr Page::Make(Kind kind, uint8_t level, std::vector<Child> children) {
+  LACUNA_CHECK(level > 0);
+  Page page;
+  page.kind_ = kind;
+  page.level_ = level;
+  page.children_ = std::move(children);
+  return Finish(std::move(page));
+}
+
+PagePtr Page::Make(std::vector<File> files) {
+  Page page;
+  page.files_ = std::move(files);
+  return Finish(std::move(page));
+}
+
+PagePtr Page::Make(std::vector<Name> names) {
+  Page page;
+  page.kind_ = Kind::kNames;
+  page.names_ = std::move(names);
+  return Finish(std::move(page));
+}
+
+PagePtr Page::Finish(Page page) {
+  ByteWriter out;
+  kMagic.Write(out);
+  out.U8(static_cast<uint8_t>(page.kind_));
+  out.U8(page.level_);
+  if (page.level_ > 0) {
+    WriteItems(page.children_, out);
+  } else if (page.kind_ == Kind::kFiles) {
+    WriteItems(page.files_, out);
+  } else {
+    WriteItems(page.names_, out);
+  }
+  page.bytes_ = out.Take();
+  page.bytes_.shrink_to_fit();
+  page.id_ = Sha256(page.bytes_);
+  return std::make_shared<const Page>(std::move(page));
+}
+
+size_t Page::memory_bytes() const {
+  // The items' strings are a second copy of nearly all the bytes.
+  return sizeof(Page) + bytes_.capacity() + bytes_.size() + (children_.size() * sizeof(Child)) +
+         (files_.size() * sizeof(File)) + (names_.size() * sizeof(Name));
+}
+
+}  // namespace lacuna::format

@@ -1,0 +1,87 @@
+#include "format/schema.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <limits>
+
+namespace lacuna::format {
+namespace {
+
+constexpr int kDecimalDigitsMax = 38;
+constexpr auto kIntegerTypes =
+    std::to_array<std::string_view>({"TINYINT", "SMALLINT", "INTEGER", "BIGINT", "HUGEINT",
+                                     "UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT"});
+constexpr auto kFloatTypes = std::to_array<std::string_view>({"FLOAT", "DOUBLE"});
+constexpr auto kLocalTimestampTypes =
+    std::to_array<std::string_view>({"TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"});
+constexpr auto kZonedTimestampTypes =
+    std::to_array<std::string_view>({"TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ", "TIMESTAMPTZ_NS"});
+
+bool IsOneOf(std::string_view type, std::span<const std::string_view> family) {
+  return std::ranges::find(family, type) != family.end();
+}
+
+// The digits after the point, for integers and decimals.
+std::optional<int> ScaleOf(std::string_view type) {
+  if (IsOneOf(type, kIntegerTypes)) return 0;
+  if (!type.starts_with("DECIMAL(") || !type.ends_with(')')) return std::nullopt;
+  const std::string_view digits = type.substr(type.find_last_of(", (") + 1);
+  int scale = 0;
+  if (std::from_chars(digits.begin(), digits.end(), scale).ec != std::errc()) return std::nullopt;
+  if (scale < 0 || scale > kDecimalDigitsMax) return std::nullopt;
+  return scale;
+}
+
+std::optional<Value> ConvertEnd(const std::optional<Value>& end, std::string_view from,
+                                std::string_view to) {
+  const std::optional<int> from_scale = ScaleOf(from);
+  if (!end || !std::holds_alternative<Int128>(*end) || !from_scale) return std::nullopt;
+  Int128 value = std::get<Int128>(*end);
+
+  if (IsOneOf(to, kFloatTypes)) {
+    const int exact_bits =
+        to == "FLOAT" ? std::numeric_limits<float>::digits : std::numeric_limits<double>::digits;
+    const auto converted = static_cast<double>(value);
+    if (from_scale != 0 || std::abs(converted) >= std::ldexp(1.0, exact_bits)) return std::nullopt;
+    return converted;
+  }
+  const std::optional<int> to_scale = ScaleOf(to);
+  if (!to_scale || *to_scale < *from_scale) return std::nullopt;
+  for (int scale = *from_scale; scale < *to_scale; ++scale) {
+    if (__builtin_mul_overflow(value, 10, &value)) return std::nullopt;
+  }
+  return value;
+}
+
+}  // namespace
+
+bool SameColumnName(std::string_view a, std::string_view b) {
+  const auto lower = [](char c) { return c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c; };
+  return std::ranges::equal(a, b, {}, lower, lower);
+}
+
+const Column* FindColumn(std::span<const Column> columns, std::string_view name) {
+  const auto found = std::ranges::find_if(
+      columns, [&](const Column& column) { return SameColumnName(column.name, name); });
+  return found == columns.end() ? nullptr : &*found;
+}
+
+bool HoldBoundsAlike(std::string_view type_a, std::string_view type_b) {
+  if (type_a == type_b) return true;
+  if (const std::optional<int> scale = ScaleOf(type_a)) return scale == ScaleOf(type_b);
+  const auto both_in = [&](std::span<const std::string_view> family) {
+    return IsOneOf(type_a, family) && IsOneOf(type_b, family);
+  };
+  return both_in(kFloatTypes) || both_in(kLocalTimestampTypes) || both_in(kZonedTimestampTypes);
+}
+
+Bounds ConvertBounds(Bounds bounds, std::string_view from, std::string_view to) {
+  if (HoldBoundsAlike(from, to)) return bounds;
+  bounds.min = ConvertEnd(bounds.min, from, to);
+  bounds.max = ConvertEnd(bounds.max, from, to);
+  return bounds;
+}
+
+}  // namespace lacuna::format

@@ -1,0 +1,105 @@
+#include "format/token.h"
+
+#include <algorithm>
+#include <charconv>
+#include <format>
+#include <limits>
+#include <ranges>
+
+#include "base/text.h"
+
+namespace lacuna::format {
+namespace {
+
+constexpr size_t kQuotedBytesMax = 200;
+// Numbers are stored in SQLite, whose integers are signed.
+constexpr uint64_t kVersionNumberMax = std::numeric_limits<int64_t>::max();
+
+std::string Quoted(std::string_view text) {
+  return std::format("'{}{}'", Printable(text.substr(0, kQuotedBytesMax)),
+                     text.size() > kQuotedBytesMax ? "..." : "");
+}
+
+bool IsDigit(char c) { return c >= '0' && c <= '9'; }
+bool IsNameCharacter(char c) { return (c >= 'a' && c <= 'z') || c == '_' || IsDigit(c); }
+
+std::optional<uint64_t> ParseVersionNumber(std::string_view text) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end() || text.starts_with('0')) return std::nullopt;
+  if (number > kVersionNumberMax) return std::nullopt;
+  return number;
+}
+
+}  // namespace
+
+Status CheckTableName(std::string_view name) {
+  if (name.empty() || name.size() > kTableNameBytesMax || IsDigit(name.front()) ||
+      !std::ranges::all_of(name, IsNameCharacter)) {
+    return Fail(Code::kInvalid, "bad_table_name",
+                "{} can't name a table: use 1 to {} lower-case letters, digits and underscores, "
+                "not starting with a digit",
+                Quoted(name), kTableNameBytesMax);
+  }
+  return {};
+}
+
+Status CheckFileName(std::string_view name) {
+  const auto refuse = [&](std::string_view cause) {
+    return Fail(Code::kInvalid, "bad_file_name", "{} can't name a file, as it {}; rename the file",
+                Quoted(name), cause);
+  };
+  if (name.empty()) return refuse("is empty");
+  if (name.size() > kFileNameBytesMax) {
+    return refuse(std::format("is longer than {} bytes", kFileNameBytesMax));
+  }
+  if (Printable(name) != name) return refuse("has a control character or is not UTF-8");
+  for (const auto piece : std::views::split(name, '/')) {
+    const std::string_view part(piece.begin(), piece.end());
+    if (part.empty() || part == "." || part == "..") return refuse("is not a plain relative path");
+  }
+  return {};
+}
+
+std::string FoldCase(std::string_view name) { return ToLower(name); }
+
+Result<Token> Token::Parse(std::string_view text) {
+  LACUNA_ASSIGN(const VersionName name, VersionName::Parse(text));
+  if (std::optional<Token> token = name.token()) return *std::move(token);
+  return Fail(Code::kInvalid, "bad_version",
+              "{} is not a whole token: it lacks '-' and the root's 64 hex digits", Quoted(text));
+}
+
+std::string Token::ToString() const { return VersionName{table, number, root}.ToString(); }
+
+Result<VersionName> VersionName::Parse(std::string_view text) {
+  const auto refuse = [&](std::string_view advice) {
+    return Fail(Code::kInvalid, "bad_version", "{} is not a version: {}", Quoted(text), advice);
+  };
+  const size_t at = text.find('@');
+  if (at == std::string_view::npos)
+    return refuse("give TABLE@NUMBER, or a token from `lacuna log`");
+  std::string table = FoldCase(text.substr(0, at));
+  LACUNA_TRY(CheckTableName(table));
+
+  const std::string_view rest = text.substr(at + 1);
+  const size_t dash = rest.find('-');
+  const std::optional<uint64_t> number = ParseVersionNumber(rest.substr(0, dash));
+  if (!number) return refuse("after '@' comes a version number, 1 or more");
+  if (dash == std::string_view::npos) return VersionName{std::move(table), *number, std::nullopt};
+
+  const std::optional<Digest> root = Digest::FromHex(rest.substr(dash + 1));
+  if (!root) return refuse("a token ends in 64 hex digits; copy all of it, or give TABLE@NUMBER");
+  return VersionName{std::move(table), *number, root};
+}
+
+std::string VersionName::ToString() const {
+  return std::format("{}@{}{}", table, number, root ? "-" + root->Hex() : "");
+}
+
+std::optional<Token> VersionName::token() const {
+  if (!root) return std::nullopt;
+  return Token{table, number, *root};
+}
+
+}  // namespace lacuna::format
