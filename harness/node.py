@@ -36,7 +36,7 @@ class Node:
     address: str  # "host:port", or a host's socket
     pid: int = 0
     _handle: int | None = field(default=None, repr=False)
-    _child: subprocess.Popen[bytes] | None = field(default=None, repr=False)
+    child: subprocess.Popen[bytes] | None = field(default=None, repr=False)
 
     def adopt(self, pid: int) -> None:
         """Signals go through a descriptor, so that a reused pid is never hit."""
@@ -47,8 +47,9 @@ class Node:
         """Starts a node that is down. `options` go to Popen."""
         assert self._handle is None, f"{self.name} was not stopped"
         with self.log.open("ab") as log:
-            self._child = subprocess.Popen(self.argv, stdout=log, stderr=log, **options)
-        self.adopt(self._child.pid)
+            options = {"stdout": log, "stderr": log, **options}
+            self.child = subprocess.Popen(self.argv, **options)
+        self.adopt(self.child.pid)
         if wait:
             self.wait_ready()
 
@@ -92,8 +93,8 @@ class Node:
             raise TimeoutError(f"{self.name} ignored signal {number}")
         os.close(self._handle)
         self._handle = None
-        if self._child:
-            self._child.wait()
+        if self.child:
+            self.child.wait()
 
     def kill(self) -> None:
         self.stop(signal.SIGKILL)
@@ -115,6 +116,14 @@ class Node:
         poll = select.poll()
         poll.register(self._handle, select.POLLIN)
         return bool(poll.poll(timeout_s * 1000))
+
+    def peak_memory_bytes(self) -> int:
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) * 1024
+
+    def cpu_seconds(self) -> float:
+        fields = Path(f"/proc/{self.pid}/stat").read_text().rsplit(")", 1)[1].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
     @property
     def settings(self) -> dict[str, Any]:

@@ -1,0 +1,1 @@
+"""Benchmarks. Each checks every answer that it times."""

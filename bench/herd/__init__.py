@@ -1,0 +1,1 @@
+"""The herd: many hosts, on capped links, want the same new chunks."""

@@ -1,0 +1,110 @@
+"""A Lacuna cluster, asked through each host's socket."""
+
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from bench.herd.system import HOST_TIMEOUT_S, System
+from bench.herd.workloads import Plan, Shape
+from bench.ticks import Question, same_rows
+from harness.deployment import Placement, node_of_bundle, write_bundles
+from harness.host_client import HostConnection
+from harness.metrics import metric_sum
+from harness.network import Network
+from harness.node import Node
+from harness.program import Argument, wait_until
+
+METRICS = "127.0.0.1:9100"
+
+
+class Lacuna(System):
+    def __init__(
+        self,
+        shape: Shape,
+        plan: Plan,
+        network: Network,
+        folder: Path,
+        program: Path,
+        host_settings: dict[str, object],
+    ) -> None:
+        super().__init__(shape, plan, network, folder)
+        self._program = program
+        self._host_settings = host_settings
+        self._tokens: list[str] = []
+
+    def start(self) -> None:
+        # One catalog member is enough here, where it never fails.
+        machines = {
+            name: machine
+            for name, machine in self.network.machines.items()
+            if name != "catalog" or self.shape.origins > 1
+        }
+        placements = [Placement(n, n.split("-")[0], m.address) for n, m in machines.items()]
+        write_bundles(self.folder, placements)
+        self._start_all(placements, "catalog", {})
+        self.origins = self._start_all(placements, "origin", {"metrics_listen": METRICS})
+        wait_until(lambda: all(self._fetch(o, "health") for o in self.origins), "the origins")
+        # The hosts share this machine, so none may take all of its cores or disk.
+        settings = {"threads": 2, "disk_budget": "4G", **self._host_settings}
+        self.hosts = self._start_all(placements, "host", settings)
+        if earlier := self.plan.earlier_question:
+            self._publish(*self.plan.replaced_files)
+            with ThreadPoolExecutor(len(self.hosts)) as pool:
+                assert all(pool.map(lambda host: self.ask(host, earlier), range(len(self.hosts))))
+        removals = [f"--remove={file.name}" for file in self.plan.replaced_files]
+        self._tokens.clear()
+        self._publish(*self.plan.files, *removals)
+
+    def _start_all(
+        self, placements: list[Placement], role: str, settings: dict[str, object]
+    ) -> list[Node]:
+        nodes = [
+            node_of_bundle(self.folder / p.name, role, self._program, self._enter(p.name))
+            for p in placements
+            if p.role == role
+        ]
+        for node in nodes:
+            if settings:
+                node.configure(**settings)
+            node.start(wait=False)
+            self.cleanup.callback(node.kill)
+        if role == "host":
+            for node in nodes:
+                node.wait_ready()
+        return nodes
+
+    def _enter(self, name: str) -> list[str]:
+        return self.network.machines[name].enter
+
+    def _publish(self, *arguments: Argument) -> None:
+        config = self.folder / "publisher/config.toml"
+        command = [self._program, "publish", "ticks", *arguments, "--config", config]
+        token = subprocess.check_output([*self._enter("publisher"), *map(str, command)], text=True)
+        self._tokens.append(token.strip())
+
+    def append(self) -> None:
+        self._publish(*self.plan.appended_files)
+
+    def ask(self, host: int, question: Question) -> bool:
+        confirmed = self._tokens[-1]
+        reply = HostConnection(self.hosts[host].socket, HOST_TIMEOUT_S).query(question.sql())
+        if "refused" in reply:
+            print(f"host-{host}: {reply}")
+            return False
+        assert "rows" in reply and same_rows(reply["rows"], question.expected), reply
+        assert _number(reply["versions"]["ticks"]) >= _number(confirmed), reply
+        return True
+
+    def _fetch(self, origin: Node, page: str) -> str:
+        command = [*self._enter(origin.name), "curl", "-sf", "--noproxy", "*", f"{METRICS}/{page}"]
+        return subprocess.run(command, capture_output=True, text=True).stdout
+
+    def origin_requests(self) -> int:
+        pages = (self._fetch(origin, "metrics") for origin in self.origins)
+        return sum(
+            int(metric_sum(page, "lacuna_origin_requests_total", role="host")) for page in pages
+        )
+
+
+def _number(token: str) -> int:
+    return int(token.rsplit("@", 1)[1].split("-")[0])

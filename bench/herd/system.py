@@ -1,0 +1,71 @@
+"""What the herd benchmark needs of each system that it times."""
+
+import abc
+import contextlib
+import json
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from bench.herd.workloads import Plan, Shape
+from bench.ticks import Question
+from harness.network import Machine, Network
+from harness.node import Node
+
+HOST_TIMEOUT_S = 1200
+
+
+def machine_names(role: str, count: int) -> list[str]:
+    return [f"{role}-{index}" for index in range(count)]
+
+
+class System(abc.ABC):
+    def __init__(self, shape: Shape, plan: Plan, network: Network, folder: Path) -> None:
+        self.shape = shape
+        self.plan = plan
+        self.network = network
+        self.folder = folder
+        self.hosts: list[Node] = []
+        self.origins: list[Node] = []
+        self.cleanup = contextlib.ExitStack()
+
+    @abc.abstractmethod
+    def start(self) -> None:
+        """Starts every process and publishes the plan's files. Links are not yet capped."""
+
+    @abc.abstractmethod
+    def ask(self, host: int, question: Question) -> bool:
+        """Whether the host answered. A wrong answer raises."""
+
+    def append(self) -> None:
+        """Publishes the plan's appended files."""
+        raise NotImplementedError
+
+    def check(self) -> None:  # noqa: B027
+        """Checks, after the timing, what `ask` could not."""
+
+    def origin_requests(self) -> int | None:
+        """How many the running origins have had so far, if that is known."""
+        return None
+
+    def machines(self, role: str, count: int) -> list[Machine]:
+        return [self.network.machines[name] for name in machine_names(role, count)]
+
+    def launch(self, machine: Machine, argv: Sequence[str | Path]) -> Node:
+        """Starts a program that is not Lacuna. It is driven by lines of JSON, with `tell`."""
+        folder = self.folder / machine.name
+        folder.mkdir(parents=True, exist_ok=True)
+        command = [*machine.enter, *map(str, argv)]
+        node = Node(machine.name, "other", command, folder, folder, folder / "log", machine.address)
+        node.start(wait=False, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=folder)
+        self.cleanup.callback(node.kill)
+        return node
+
+
+def tell(node: Node, message: object) -> Any:
+    """The program's reply, or None if it has ended."""
+    assert node.child and node.child.stdin and node.child.stdout
+    node.child.stdin.write(json.dumps(message).encode() + b"\n")
+    node.child.stdin.flush()
+    return json.loads(node.child.stdout.readline() or "null")

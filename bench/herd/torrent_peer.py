@@ -1,0 +1,76 @@
+"""One libtorrent peer, for the system's Python with python3-libtorrent.
+
+It finds no peers by itself, and only dials the addresses that it is given.
+"""
+
+import hashlib
+import json
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+import libtorrent
+
+PORT = 6881
+PIECE_BYTES = 64 * 1024
+
+
+def make(torrent: str, folder: str) -> None:
+    files = libtorrent.file_storage()
+    libtorrent.add_files(files, f"{folder}/payload")
+    creator = libtorrent.create_torrent(files, PIECE_BYTES, libtorrent.create_torrent.v1_only)
+    libtorrent.set_piece_hashes(creator, folder)
+    Path(torrent).write_bytes(libtorrent.bencode(creator.generate()))
+
+
+def start_session(address: str) -> Any:
+    off = ["dht", "lsd", "upnp", "natpmp", "outgoing_utp", "incoming_utp"]
+    return libtorrent.session(
+        {
+            "listen_interfaces": f"{address}:{PORT}",
+            "dht_bootstrap_nodes": "",
+            "unchoke_slots_limit": -1,
+            "min_reconnect_time": 1,
+            "connection_speed": 500,
+            "aio_threads": 2,
+            "alert_mask": libtorrent.alert.category_t.status_notification,
+            **{f"enable_{feature}": False for feature in off},
+        },
+        0,  # No peer exchange.
+    )
+
+
+def add(session: Any, torrent: str, folder: str, flags: int = 0) -> Any:
+    parameters = libtorrent.add_torrent_params()
+    parameters.ti = libtorrent.torrent_info(torrent)
+    parameters.save_path = folder
+    parameters.flags = flags
+    return session.add_torrent(parameters)
+
+
+def serve(role: str, torrent: str, folder: str, address: str) -> None:
+    session = start_session(address)
+    for line in sys.stdin:
+        message = json.loads(line)
+        reply: object = True
+        if message["do"] == "start" and role == "seed":
+            add(session, torrent, folder, libtorrent.torrent_flags.seed_mode)
+        elif message["do"] == "fetch":
+            handle = add(session, torrent, folder)
+            for neighbour in message["neighbours"]:
+                handle.connect_peer((neighbour, PORT))
+            while not handle.status(0).is_seeding:
+                session.wait_for_alert(200)
+                session.pop_alerts()
+                time.sleep(0.005)
+        elif message["do"] == "hash":
+            reply = hashlib.sha256(Path(folder, "payload").read_bytes()).hexdigest()
+        print(json.dumps(reply), flush=True)
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "make":
+        make(*sys.argv[2:])
+    else:
+        serve(*sys.argv[1:])

@@ -1,0 +1,167 @@
+"""Who asks what and when, and what goes wrong meanwhile. Each run makes new data."""
+
+import itertools
+import random
+import statistics
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pyarrow.parquet
+
+from bench.ticks import Question, footer, generate, numeric_columns
+
+FILES = 10
+COLUMNS_ASKED = 7  # and the time
+
+
+@dataclass(frozen=True)
+class Shape:
+    hosts: int
+    origins: int
+    link_mbit_s: float
+    origin_share: float  # of the hosts' total link speed
+    row_groups: int
+    rows: int  # in a row group
+
+    @property
+    def origin_mbit_s(self) -> float:
+        return self.hosts * self.link_mbit_s * self.origin_share / self.origins
+
+    def floor_s(self, question: Question) -> float:
+        return question.needed_bytes * 8 / (self.link_mbit_s * 1e6)
+
+
+@dataclass(frozen=True)
+class Ask:
+    host: int
+    at_s: float
+    question: Question
+
+
+@dataclass
+class Plan:
+    files: list[Path]  # The table when the first timed query is sent.
+    asks: list[Ask]
+    # The table before that, and what every host asked of it.
+    replaced_files: list[Path] = field(default_factory=list)
+    earlier_question: Question | None = None
+    # These happen at event_at_s.
+    event_at_s: float = 0
+    appended_files: list[Path] = field(default_factory=list)
+    killed_hosts: list[int] = field(default_factory=list)
+    paused_hosts: list[int] = field(default_factory=list)
+    kill_origin: bool = False
+    # These have a tenth of the link speed throughout.
+    slow_hosts: list[int] = field(default_factory=list)
+
+
+class Planner:
+    def __init__(self, shape: Shape, folder: Path, seed: int) -> None:
+        self._shape = shape
+        self._folder = folder
+        self._seed = seed
+        self._random = random.Random(seed)
+
+    def _generate(self, files: int = FILES, first_file: int = 0) -> list[Path]:
+        return generate(
+            self._folder / f"from-{first_file}",
+            files=files,
+            first_file=first_file,
+            row_groups=max(1, self._shape.row_groups // FILES),
+            rows=self._shape.rows,
+            seed=self._seed,
+        )
+
+    def _large_columns(self, file: Path) -> list[str]:
+        """The larger half of the numeric columns, in a random order."""
+        sizes = numeric_columns(file)
+        middle = statistics.median(sizes.values())
+        names = [name for name, size in sizes.items() if size >= middle]
+        return self._random.sample(names, len(names))
+
+    def _zipf(self, count: int) -> int:
+        return self._random.choices(range(count), [1 / (rank + 1) for rank in range(count)])[0]
+
+    def together(self) -> Plan:
+        files = self._generate()
+        question = Question(tuple(files), tuple(self._large_columns(files[0])[:COLUMNS_ASKED]))
+        plan = Plan(files, [Ask(host, 0, question) for host in range(self._shape.hosts)])
+        plan.event_at_s = 0.4 * self._shape.floor_s(question)
+        return plan
+
+    def spread(self) -> Plan:
+        plan = self.together()
+        span_s = 3 * self._shape.floor_s(plan.asks[0].question)
+        plan.asks = [Ask(a.host, self._random.uniform(0, span_s), a.question) for a in plan.asks]
+        return plan
+
+    def uneven(self) -> Plan:
+        files = self._generate()
+        columns = self._large_columns(files[0])
+        asks = []
+        for host in range(self._shape.hosts):
+            chosen: set[str] = set()
+            while len(chosen) < COLUMNS_ASKED:
+                chosen.add(columns[self._zipf(len(columns))])
+            end = FILES - self._zipf(FILES // 2)
+            start = self._zipf(end)
+            asks.append(Ask(host, 0, Question(tuple(files[start:end]), tuple(sorted(chosen)))))
+        return Plan(files, asks)
+
+    def resorted(self) -> Plan:
+        before = self.together()
+        earlier = before.asks[0].question
+        files = [self._folder / f"sorted-{file.name}" for file in before.files]
+        for source, target in zip(before.files, files, strict=True):
+            rows = pyarrow.parquet.read_table(source).sort_by("symbol")
+            codec = (
+                footer(source).row_group(0).column(0).compression.replace("UNCOMPRESSED", "NONE")
+            )
+            pyarrow.parquet.write_table(
+                rows, target, self._shape.rows, compression=codec, use_dictionary=["symbol"]
+            )
+        question = Question(tuple(files), earlier.columns)
+        asks = [Ask(ask.host, 0, question) for ask in before.asks]
+        return Plan(files, asks, replaced_files=before.files, earlier_question=earlier)
+
+    def second_publish(self) -> Plan:
+        """Half of the hosts come a floor later, while the first half are ending, and want both."""
+        plan = self.together()
+        first = plan.asks[0].question
+        plan.appended_files = self._generate(FILES // 2, first_file=FILES)
+        plan.event_at_s = 0
+        both = Question((*first.files, *plan.appended_files), first.columns)
+        at_s = 0.9 * self._shape.floor_s(first)
+        plan.asks = [Ask(a.host, at_s, both) if a.host % 2 else a for a in plan.asks]
+        return plan
+
+    def private(self) -> Plan:
+        """A few hosts, which the origins can serve at link speed, each ask for their own hours."""
+        askers = max(1, min(4, int(self._shape.hosts * self._shape.origin_share / 1.5)))
+        files = self._generate(askers * 3)
+        columns = tuple(self._large_columns(files[0])[:COLUMNS_ASKED])
+        hosts = self._random.sample(range(self._shape.hosts), askers)
+        questions = (Question(own, columns) for own in itertools.batched(files, 3))
+        return Plan(files, [Ask(h, 0, q) for h, q in zip(hosts, questions, strict=True)])
+
+    def faults(self) -> Plan:
+        plan = self.together()
+        count = max(2, round(self._shape.hosts * 0.05))
+        victims = self._random.sample(range(self._shape.hosts), 2 * count)
+        plan.killed_hosts = victims[: count // 2]
+        plan.paused_hosts = victims[count // 2 : count]
+        plan.slow_hosts = victims[count:]
+        plan.kill_origin = self._shape.origins > 1
+        return plan
+
+
+WORKLOADS: dict[str, Callable[[Planner], Plan]] = {
+    "together": Planner.together,
+    "spread": Planner.spread,
+    "uneven": Planner.uneven,
+    "resorted": Planner.resorted,
+    "second-publish": Planner.second_publish,
+    "private": Planner.private,
+    "faults": Planner.faults,
+}

@@ -1,0 +1,32 @@
+"""DuckDB with httpfs, which needs DuckDB 1.5.1 and so an environment of its own."""
+
+import subprocess
+from pathlib import Path
+
+from harness.program import ROOT
+
+ENVIRONMENT = ROOT / ".conda-httpfs"
+
+
+def client_argv() -> list[str]:
+    """A process that answers each line of JSON {"sql": ...} with a line of rows."""
+    if not ENVIRONMENT.exists():
+        subprocess.run(
+            [ROOT / "scripts/conda-create", ENVIRONMENT, ROOT / "bench/httpfs-environment.yml"],
+            check=True,
+        )
+    return [str(ENVIRONMENT / "bin/python"), str(Path(__file__).with_name("httpfs_client.py"))]
+
+
+def nginx_argv(folder: Path, root: Path, listen: str) -> list[str]:
+    """nginx in the foreground, as one process, serving `root` over plain HTTP."""
+    folder.mkdir(parents=True, exist_ok=True)
+    config = folder / "nginx.conf"
+    config.write_text(f"""
+        daemon off; master_process off; pid nginx.pid; error_log stderr;
+        events {{ worker_connections 8192; }}
+        http {{
+          access_log access.log; sendfile on; keepalive_requests 100000; send_timeout 1200s;
+          server {{ listen {listen} backlog=4096; root "{root}"; }}
+        }}""")
+    return ["nginx", "-e", "stderr", "-p", str(folder), "-c", str(config)]

@@ -1,0 +1,56 @@
+#include "cli/cluster/child.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <utility>
+
+namespace lacuna::cli {
+
+Result<Child> Child::Start(const std::vector<std::string>& argv, const Path& log) {
+  if (::access(argv[0].c_str(), X_OK) != 0) return SystemError(errno, "run", argv[0]);
+  std::vector<const char*> pointers;
+  pointers.reserve(argv.size() + 1);
+  for (const std::string& argument : argv) pointers.push_back(argument.c_str());
+  pointers.push_back(nullptr);
+
+  const pid_t pid = ::fork();
+  if (pid < 0) return SystemError(errno, "start", argv[0]);
+  if (pid > 0) return Child(pid);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  const int output = ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
+  ::dup2(output, STDOUT_FILENO);
+  ::dup2(output, STDERR_FILENO);
+  ::close(output);
+  ::execv(pointers[0], const_cast<char* const*>(pointers.data()));
+  ::_exit(EXIT_FAILURE);
+}
+
+Child::Child(Child&& other) noexcept
+    : pid_(other.pid_), running_(std::exchange(other.running_, false)) {}
+
+void Child::Kill() {
+  if (!std::exchange(running_, false)) return;
+  ::kill(pid_, SIGKILL);
+  ::waitpid(pid_, nullptr, 0);
+}
+
+bool Child::Running() {
+  running_ = running_ && ::waitpid(pid_, nullptr, WNOHANG) == 0;
+  return running_;
+}
+
+void Child::AskToStop() {
+  if (!Running()) return;
+  ::kill(pid_, SIGTERM);
+  ::kill(pid_, SIGCONT);
+}
+
+}  // namespace lacuna::cli
