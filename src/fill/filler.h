@@ -54,7 +54,7 @@ class Filler {
  public:
   // `mirror` and `tier` must outlive the filler, and the filler its fills.
   static Result<std::unique_ptr<Filler>> Create(mirror::Mirror& mirror, net::Tier& tier,
-                                                FillerOptions options);
+                                                const FillerOptions& options);
   virtual ~Filler() = default;
 
   // Metadata comes from the mirror if it is there, with no network. Otherwise it is fetched and

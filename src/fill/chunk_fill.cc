@@ -1,0 +1,285 @@
+#include "fill/chunk_fill.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <string>
+#include <utility>
+
+#include "fill/refusal.h"
+
+namespace lacuna::fill {
+namespace {
+
+// How often one read or commit fetches again before it blames the disk.
+constexpr int kRefetchesMax = 2;
+
+// The state of a fill's chunks, which it shares with their transfers. A slot is a chunk's place
+// among all the chunks listed, file by file.
+class Chunks final : public Waiter {
+ public:
+  Chunks(std::vector<format::FileChunks> files, std::unique_ptr<mirror::Admission> admission)
+      : files_(std::move(files)), admission_(std::move(admission)) {
+    for (size_t file = 0; file < files_.size(); ++file) AddSlots(file);
+    const mirror::Coverage& found = admission_->coverage();
+    progress_ = {.chunks_needed = found.held.chunks + found.elsewhere.chunks + found.lacking.chunks,
+                 .chunks_missing = found.lacking.chunks,
+                 .bytes_needed = found.held.bytes + found.elsewhere.bytes + found.lacking.bytes,
+                 .bytes_held = found.held.bytes,
+                 .bytes_carried = found.elsewhere.bytes,
+                 .bytes_missing = found.lacking.bytes};
+  }
+
+  mirror::Admission& admission() { return *admission_; }
+  const format::FileChunks& FileOf(size_t slot) const {
+    return files_[groups_[slots_[slot].group].ref.file];
+  }
+
+  Result<size_t> SlotOf(size_t file, uint32_t chunk) const {
+    if (file < files_.size()) {
+      const std::vector<uint32_t>& listed = files_[file].chunks;
+      const auto found = std::ranges::lower_bound(listed, chunk);
+      if (found != listed.end() && *found == chunk) {
+        return first_slots_[file] + static_cast<size_t>(found - listed.begin());
+      }
+    }
+    return Fail(Code::kInvalid, "chunk_not_in_fill", "chunk {} of file {} is not in this fill",
+                chunk, file);
+  }
+
+  // Marks the chunks that the mirror lacks, and that are not yet awaited, as awaited. Returns them
+  // by table, for the caller to order.
+  std::map<std::string, std::vector<Need>> AwaitLacking() {
+    std::map<std::string, std::vector<Need>> needs;
+    const bool lacks_any = !admission_->Wanted().empty();
+    const std::scoped_lock lock(mutex_);
+    for (size_t slot = 0; lacks_any && slot < slots_.size(); ++slot) {
+      if (slots_[slot].awaited || Has(slot)) continue;
+      slots_[slot].awaited = true;
+      ++groups_[slots_[slot].group].awaited;
+      ++awaited_;
+      const format::FileChunks& file = FileOf(slot);
+      needs[file.table].push_back({slot, ChunkPiece(file.footer, slots_[slot].index)});
+    }
+    for (Group& group : groups_) ReportIfCompleteLocked(group);
+    return needs;
+  }
+
+  bool Recheck(size_t slot) override {
+    if (!Has(slot)) return false;
+    Settle(slot, std::nullopt);
+    return true;
+  }
+
+  void Arrived(size_t slot, const VerifiedPiece& piece, Source source) override {
+    if (const Status stored = Store(slot, std::get<format::VerifiedChunk>(piece)); !stored.ok()) {
+      Failed(stored.error());
+      return;
+    }
+    Settle(slot, source);
+  }
+
+  void Failed(const Error& error) override {
+    const std::scoped_lock lock(mutex_);
+    if (!error_) error_ = AsRefusal(error);
+    changed_.notify_all();
+  }
+
+  Status WaitFor(size_t slot, const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    slots_[slot].watched = true;
+    return WaitLocked(lock, stop, [&] { return !slots_[slot].awaited; });
+  }
+
+  Status WaitForAll(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    return WaitLocked(lock, stop, [&] { return awaited_ == 0; });
+  }
+
+  Result<std::optional<RowGroupRef>> NextComplete(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    groups_watched_ = true;
+    LACUNA_TRY(WaitLocked(lock, stop, [&] { return !complete_.empty() || awaited_ == 0; }));
+    if (complete_.empty()) return std::nullopt;
+    const RowGroupRef next = complete_.front();
+    complete_.pop_front();
+    return next;
+  }
+
+  FillProgress progress() const {
+    const std::scoped_lock lock(mutex_);
+    return progress_;
+  }
+
+ private:
+  struct Slot {
+    uint32_t index = 0;
+    uint32_t group = 0;
+    bool awaited = false;
+    bool watched = false;  // Spares readers a wake-up for each chunk that is not theirs.
+  };
+  struct Group {
+    RowGroupRef ref;
+    uint32_t awaited = 0;
+    bool reported = false;
+  };
+
+  void AddSlots(size_t file) {
+    first_slots_.push_back(slots_.size());
+    for (const uint32_t index : files_[file].chunks) {
+      const RowGroupRef ref{file, index / files_[file].footer->leaf_count()};
+      if (groups_.empty() || groups_.back().ref != ref) groups_.push_back({.ref = ref});
+      slots_.push_back({.index = index, .group = static_cast<uint32_t>(groups_.size() - 1)});
+    }
+  }
+
+  bool Has(size_t slot) const {
+    const format::Footer& footer = *FileOf(slot).footer;
+    const uint32_t index = slots_[slot].index;
+    return footer.chunk_range(index).length == 0 || admission_->Has(footer, index);
+  }
+
+  Status Store(size_t slot, const format::VerifiedChunk& arrived) {
+    if (Has(slot)) return {};  // Another fill has written it.
+    LACUNA_ASSIGN(const auto chunk, arrived.As(FileOf(slot).footer, slots_[slot].index));
+    return admission_->Write(chunk);
+  }
+
+  void Settle(size_t place, std::optional<Source> source) {
+    const std::scoped_lock lock(mutex_);
+    Slot& slot = slots_[place];
+    const uint64_t bytes = FileOf(place).footer->chunk_range(slot.index).length;
+    if (source == Source::kOrigin) progress_.bytes_from_origins += bytes;
+    if (source == Source::kPeer) progress_.bytes_from_peers += bytes;
+    slot.awaited = false;
+    --awaited_;
+    progress_.chunks_arrived =
+        progress_.chunks_missing - std::min<uint64_t>(progress_.chunks_missing, awaited_);
+    Group& group = groups_[slot.group];
+    --group.awaited;
+    ReportIfCompleteLocked(group);
+    if (slot.watched || awaited_ == 0 || (groups_watched_ && group.awaited == 0)) {
+      changed_.notify_all();
+    }
+  }
+
+  void ReportIfCompleteLocked(Group& group) {
+    if (group.awaited == 0 && !std::exchange(group.reported, true)) complete_.push_back(group.ref);
+  }
+
+  template <typename Ready>
+  Status WaitLocked(std::unique_lock<std::mutex>& lock, const std::stop_token& stop, Ready ready) {
+    changed_.wait(lock, stop, [&] { return error_.has_value() || ready(); });
+    if (stop.stop_requested()) return Cancelled();
+    if (error_) return *error_;
+    return {};
+  }
+
+  const std::vector<format::FileChunks> files_;
+  const std::unique_ptr<mirror::Admission> admission_;
+  std::vector<size_t> first_slots_;  // By file.
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::vector<Slot> slots_;
+  std::vector<Group> groups_;
+  std::deque<RowGroupRef> complete_;
+  size_t awaited_ = 0;
+  bool groups_watched_ = false;
+  std::optional<Error> error_;
+  FillProgress progress_;
+};
+
+class ChunkFill final : public Fill {
+ public:
+  ChunkFill(Transfers& transfers, FillTally& tally, std::shared_ptr<Chunks> chunks,
+            std::stop_token stop)
+      : transfers_(transfers), tally_(tally), chunks_(std::move(chunks)), stop_(std::move(stop)) {
+    ++tally_.active;
+    OrderLacking();
+  }
+  ChunkFill(const ChunkFill&) = delete;
+  ChunkFill& operator=(const ChunkFill&) = delete;
+  ~ChunkFill() override {
+    if (ordered_) transfers_.Leave(*chunks_);
+    --tally_.active;
+  }
+
+  Status Read(size_t file, uint32_t chunk, std::span<char> buffer) override {
+    LACUNA_ASSIGN(const size_t slot, chunks_->SlotOf(file, chunk));
+    const format::Footer& footer = *chunks_->FileOf(slot).footer;
+    LACUNA_TRY(Retry([&]() -> Status {
+      LACUNA_TRY(chunks_->WaitFor(slot, stop_));
+      return chunks_->admission().Read(footer, chunk, buffer);
+    }));
+    // An answered query leaves its chunks held, and nobody will call Finish() for a late refetch.
+    return finished_ && refetched_.exchange(false) ? Finish() : Status();
+  }
+
+  Result<std::optional<RowGroupRef>> NextComplete() override {
+    return chunks_->NextComplete(stop_);
+  }
+
+  FillProgress Progress() const override { return chunks_->progress(); }
+
+  Status Finish() override {
+    finished_ = true;
+    return Retry([&]() -> Status {
+      LACUNA_TRY(chunks_->WaitForAll(stop_));
+      return chunks_->admission().Commit();
+    });
+  }
+
+ private:
+  size_t OrderLacking() {
+    size_t count = 0;
+    for (auto& [table, needs] : chunks_->AwaitLacking()) {
+      count += needs.size();
+      ordered_ = true;
+      transfers_.Join(chunks_, table, PieceKind::kChunk, std::move(needs));
+    }
+    return count;
+  }
+
+  // The mirror drops a chunk that it finds damaged, so fetching what it lacks repairs it.
+  template <typename Step>
+  Status Retry(Step step) {
+    for (int refetches = 0;; ++refetches) {
+      const Status status = step();
+      if (status.ok() || status.error().code == Code::kInvalid) return status;
+      if (!IsLostChunk(status.error()) || refetches == kRefetchesMax) {
+        return AsRefusal(status.error());
+      }
+      refetched_ = true;
+      tally_.chunks_refetched += OrderLacking();
+    }
+  }
+
+  static bool IsLostChunk(const Error& error) {
+    return error.reason == "chunk_damaged" || error.reason == "chunk_absent" ||
+           error.reason == "fill_incomplete";
+  }
+
+  Transfers& transfers_;
+  FillTally& tally_;
+  const std::shared_ptr<Chunks> chunks_;
+  const std::stop_token stop_;
+  std::atomic<bool> ordered_ = false;
+  std::atomic<bool> finished_ = false;
+  std::atomic<bool> refetched_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Fill>> StartFill(mirror::Mirror& mirror, Transfers& transfers,
+                                        FillTally& tally, std::vector<format::FileChunks> needs,
+                                        std::stop_token stop) {
+  auto admission = mirror.Begin(needs, stop);
+  if (!admission.ok()) return AsRefusal(admission.error());
+  auto chunks = std::make_shared<Chunks>(std::move(needs), *std::move(admission));
+  return std::make_unique<ChunkFill>(transfers, tally, std::move(chunks), std::move(stop));
+}
+
+}  // namespace lacuna::fill

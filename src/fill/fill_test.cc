@@ -1,0 +1,186 @@
+// Fills on a real mirror, with a supplier that the test drives by hand.
+#include <gtest/gtest.h>
+
+#include <condition_variable>
+#include <deque>
+#include <filesystem>
+#include <fstream>
+#include <future>
+#include <mutex>
+
+#include "base/result_testing.h"
+#include "base/scratch_testing.h"
+#include "fill/chunk_fill.h"
+#include "fill/metadata_fetch.h"
+#include "format/format_testing.h"
+
+namespace lacuna::fill {
+namespace {
+
+class ManualSupplier final : public Supplier {
+ public:
+  void Supply(std::shared_ptr<Order> order) override {
+    const std::scoped_lock lock(mutex_);
+    orders_.push_back(std::move(order));
+    arrived_.notify_all();
+  }
+
+  std::shared_ptr<Order> Next() {
+    std::unique_lock lock(mutex_);
+    arrived_.wait(lock, [this] { return !orders_.empty(); });
+    auto order = std::move(orders_.front());
+    orders_.pop_front();
+    return order;
+  }
+
+  size_t waiting() {
+    const std::scoped_lock lock(mutex_);
+    return orders_.size();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable arrived_;
+  std::deque<std::shared_ptr<Order>> orders_;
+};
+
+class FillTest : public ::testing::Test {
+ protected:
+  FillTest() { transfers_.SetSupplier(supplier_); }
+
+  std::unique_ptr<Fill> Start(std::vector<uint32_t> chunks, std::stop_token stop = {}) {
+    return *StartFill(*mirror_, transfers_, tally_, {{"ticks", file_.footer, std::move(chunks)}},
+                      std::move(stop));
+  }
+
+  void Deliver(Order& order, size_t first = 0, size_t end = SIZE_MAX) {
+    for (size_t at = first; at < std::min(end, order.pieces().size()); ++at) {
+      ASSERT_OK(order.Deliver(at, file_.ChunkBytes(order.pieces()[at].index), Source::kOrigin));
+    }
+  }
+
+  Result<std::string> Read(Fill& fill, uint32_t chunk) {
+    std::string bytes(file_.footer->chunk_range(chunk).length, '\0');
+    LACUNA_TRY(fill.Read(0, chunk, bytes));
+    return bytes;
+  }
+
+  void Damage(uint32_t chunk) {
+    for (const auto& entry :
+         std::filesystem::recursive_directory_iterator(scratch_.path() / "mirror")) {
+      if (!entry.is_regular_file()) continue;
+      std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
+      file.seekp(static_cast<std::streamoff>(file_.footer->chunk_range(chunk).offset));
+      file << "damage";
+    }
+  }
+
+  uint64_t Held() { return mirror_->usage().held.chunks; }
+
+  const format::TestFile file_ = format::MakeTestFile({.row_groups = 3, .columns = 3});
+  ScratchDirectory scratch_;
+  std::unique_ptr<mirror::Mirror> mirror_ =
+      *mirror::Mirror::Open(PosixFileSystem(), {.folder = scratch_.path()});
+  FillTally tally_;
+  Transfers transfers_;
+  ManualSupplier supplier_;
+};
+
+TEST_F(FillTest, ChunksAreReadableOnArrivalAndHeldOnlyAfterFinish) {
+  const auto fill = Start({1, 4, 7});
+  const auto order = supplier_.Next();
+  Deliver(*order, 1, 2);
+  EXPECT_EQ(*Read(*fill, 4), file_.ChunkBytes(4));
+  EXPECT_EQ(*fill->NextComplete(), (RowGroupRef{0, 1}));
+  Deliver(*order);
+  EXPECT_EQ(Held(), 0);
+  ASSERT_OK(fill->Finish());
+  EXPECT_EQ(Held(), 3);
+  EXPECT_EQ(fill->Progress().bytes_from_origins, fill->Progress().bytes_missing);
+
+  ASSERT_OK(Start({1, 4, 7})->Finish());
+  EXPECT_EQ(supplier_.waiting(), 0);
+}
+
+TEST_F(FillTest, ConcurrentFillsOrderASharedChunkOnce) {
+  const auto first = Start({1, 4});
+  const auto second = Start({4, 7});
+  Deliver(*supplier_.Next());
+  const auto rest = supplier_.Next();
+  ASSERT_EQ(rest->pieces().size(), 1);
+  Deliver(*rest);
+  ASSERT_OK(second->Finish());
+  ASSERT_OK(first->Finish());
+  EXPECT_EQ(Held(), 3);
+}
+
+TEST_F(FillTest, AFillThatLeavesStopsOnlyWhatNobodyElseNeeds) {
+  auto first = Start({1, 4, 7});
+  const auto second = Start({4});
+  const auto order = supplier_.Next();
+  first.reset();
+  EXPECT_TRUE(order->stop().stop_requested());
+  const auto rest = supplier_.Next();
+  ASSERT_EQ(rest->pieces().size(), 1);
+  order->Fail(Fail(Code::kCancelled, "cancelled", "stopped"));
+  Deliver(*rest);
+  ASSERT_OK(second->Finish());
+  EXPECT_EQ(Held(), 1);
+}
+
+TEST_F(FillTest, AFailedOrderIsRefusedAsMissingAndHoldsNothing) {
+  const auto fill = Start({1, 4, 7});
+  const auto order = supplier_.Next();
+  Deliver(*order, 0, 2);
+  order->Fail(Fail(Code::kOverloaded, "overloaded", "come back later"));
+  const Status status = fill->Finish();
+  EXPECT_EQ(status.error().code, Code::kMissing);
+  EXPECT_EQ(status.error().reason, "overloaded");
+  EXPECT_EQ(Held(), 0);
+}
+
+TEST_F(FillTest, WrongBytesAreRejectedAndTheChunkIsStillAwaited) {
+  const auto fill = Start({1});
+  const auto order = supplier_.Next();
+  EXPECT_EQ(order->Deliver(0, file_.ChunkBytes(4), Source::kPeer).error().code, Code::kCorrupt);
+  EXPECT_EQ(fill->Progress().chunks_arrived, 0);
+  Deliver(*order);
+  EXPECT_EQ(*Read(*fill, 1), file_.ChunkBytes(1));
+}
+
+TEST_F(FillTest, StoppingWakesAReader) {
+  std::stop_source stop;
+  const auto fill = Start({1}, stop.get_token());
+  auto read = std::async(std::launch::async, [&] { return Read(*fill, 1); });
+  stop.request_stop();
+  EXPECT_EQ(read.get().error().code, Code::kCancelled);
+}
+
+TEST_F(FillTest, DamageFoundAfterFinishIsRefetchedAndHeldAgain) {
+  const auto fill = Start({1, 4});
+  Deliver(*supplier_.Next());
+  ASSERT_OK(fill->Finish());
+  Damage(4);
+  auto read = std::async(std::launch::async, [&] { return Read(*fill, 4); });
+  Deliver(*supplier_.Next());
+  EXPECT_EQ(*read.get(), file_.ChunkBytes(4));
+  EXPECT_EQ(tally_.chunks_refetched, 1);
+  EXPECT_EQ(Held(), 2);
+}
+
+TEST_F(FillTest, AFooterIsFetchedOnceAndThenComesFromTheMirror) {
+  const auto fetch = [&] {
+    return FetchMetadata(*mirror_, transfers_, "ticks", PieceKind::kFooter,
+                         {{.hash = file_.footer->id()}, {.hash = file_.footer->id()}}, {});
+  };
+  auto first = std::async(std::launch::async, fetch);
+  const auto order = supplier_.Next();
+  ASSERT_EQ(order->pieces().size(), 1);
+  ASSERT_OK(order->Deliver(0, file_.footer->bytes(), Source::kOrigin));
+  EXPECT_EQ(std::get<format::FooterPtr>(first.get()->at(1))->id(), file_.footer->id());
+  ASSERT_OK(fetch());
+  EXPECT_EQ(supplier_.waiting(), 0);
+}
+
+}  // namespace
+}  // namespace lacuna::fill

@@ -1,0 +1,122 @@
+#include "fill/metadata_fetch.h"
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <utility>
+
+#include "fill/refusal.h"
+
+namespace lacuna::fill {
+namespace {
+
+Status Store(mirror::Mirror& mirror, const std::string& table, const VerifiedPiece& piece) {
+  if (const auto* page = std::get_if<format::PagePtr>(&piece)) {
+    return mirror.PutPages(table, {page, 1});
+  }
+  if (const auto* footer = std::get_if<format::FooterPtr>(&piece)) {
+    return mirror.PutFooters(table, {footer, 1});
+  }
+  const auto& root = std::get<format::Root>(piece);
+  if (root.table != table) {
+    return Fail(Code::kCorrupt, "bad_root", "the root belongs to table {}, not {}; check the token",
+                root.table, table);
+  }
+  return mirror.PutRoot(root);
+}
+
+class MetadataWaiter final : public Waiter {
+ public:
+  MetadataWaiter(mirror::Mirror& mirror, std::string table, PieceKind kind,
+                 std::vector<Piece> pieces)
+      : mirror_(mirror),
+        table_(std::move(table)),
+        kind_(kind),
+        pieces_(std::move(pieces)),
+        results_(pieces_.size()),
+        absent_(pieces_.size()) {}
+
+  // Takes what the mirror has, and returns the rest.
+  std::vector<Need> Lacking() {
+    std::vector<Need> needs;
+    for (size_t slot = 0; slot < pieces_.size(); ++slot) {
+      if (!Recheck(slot)) needs.push_back({slot, pieces_[slot]});
+    }
+    return needs;
+  }
+
+  bool Recheck(size_t slot) override {
+    auto piece = FindMetadata(mirror_, table_, kind_, pieces_[slot].hash);
+    if (!piece) return false;
+    Keep(slot, *std::move(piece));
+    return true;
+  }
+
+  void Arrived(size_t slot, const VerifiedPiece& piece, Source /*source*/) override {
+    if (Recheck(slot)) return;  // Another waiter has stored it.
+    if (const Status stored = Store(mirror_, table_, piece); !stored.ok()) {
+      Failed(stored.error());
+      return;
+    }
+    Keep(slot, piece);
+  }
+
+  void Failed(const Error& error) override {
+    const std::scoped_lock lock(mutex_);
+    error_ = error;
+    changed_.notify_all();
+  }
+
+  Result<std::vector<VerifiedPiece>> Wait(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, stop, [this] { return absent_ == 0 || error_.has_value(); });
+    if (absent_ == 0) return std::move(results_);
+    return error_ ? AsRefusal(*error_) : Cancelled();
+  }
+
+ private:
+  void Keep(size_t slot, VerifiedPiece piece) {
+    const std::scoped_lock lock(mutex_);
+    results_[slot] = std::move(piece);
+    if (--absent_ == 0) changed_.notify_all();
+  }
+
+  mirror::Mirror& mirror_;
+  const std::string table_;
+  const PieceKind kind_;
+  const std::vector<Piece> pieces_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::vector<VerifiedPiece> results_;
+  size_t absent_;
+  std::optional<Error> error_;
+};
+
+}  // namespace
+
+std::optional<VerifiedPiece> FindMetadata(mirror::Mirror& mirror, const std::string& table,
+                                          PieceKind kind, const Digest& hash) {
+  if (kind == PieceKind::kRoot) {
+    if (const auto root = mirror.GetRoot(table, hash)) return *root;
+  } else if (kind == PieceKind::kPage) {
+    if (auto page = mirror.GetPage(table, hash)) return page;
+  } else if (auto footer = mirror.GetFooter(table, hash)) {
+    return footer;
+  }
+  return std::nullopt;
+}
+
+Result<std::vector<VerifiedPiece>> FetchMetadata(mirror::Mirror& mirror, Transfers& transfers,
+                                                 const std::string& table, PieceKind kind,
+                                                 std::vector<Piece> pieces,
+                                                 const std::stop_token& stop) {
+  const auto waiter = std::make_shared<MetadataWaiter>(mirror, table, kind, std::move(pieces));
+  if (auto needs = waiter->Lacking(); !needs.empty()) {
+    transfers.Join(waiter, table, kind, std::move(needs));
+  }
+  auto results = waiter->Wait(stop);
+  if (!results.ok()) transfers.Leave(*waiter);
+  return results;
+}
+
+}  // namespace lacuna::fill

@@ -1,0 +1,45 @@
+#include "fill/origin_supplier.h"
+
+#include <numeric>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace lacuna::fill {
+
+Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t> places,
+                        const std::function<void(uint32_t)>& delivered) {
+  const net::Limit limit{.stop = order.stop()};
+  const net::ItemSink sink = [&](size_t at, std::string bytes) -> Status {
+    LACUNA_TRY(order.Deliver(places[at], std::move(bytes), Source::kOrigin));
+    if (delivered) delivered(places[at]);
+    return {};
+  };
+
+  if (order.kind() == PieceKind::kChunk) {
+    std::vector<net::FileRange> ranges;
+    for (const uint32_t place : places) {
+      const Piece& piece = order.pieces()[place];
+      const format::ByteRange range = piece.footer->chunk_range(piece.index);
+      ranges.push_back({piece.footer->id(), range.offset, range.length});
+    }
+    return tier.ReadChunks(order.table(), ranges, sink, limit);
+  }
+  const auto kind =
+      order.kind() == PieceKind::kFooter ? net::BlobKind::kFile : net::BlobKind::kPage;
+  std::vector<net::BlobId> blobs;
+  for (const uint32_t place : places) blobs.push_back({kind, order.pieces()[place].hash});
+  return tier.GetMetadata(order.table(), blobs, sink, limit);
+}
+
+void OriginSupplier::Supply(std::shared_ptr<Order> order) {
+  workers_.Run([this, order = std::move(order)] {
+    std::vector<uint32_t> places(order->pieces().size());
+    std::iota(places.begin(), places.end(), 0);
+    if (const Status status = FetchFromOrigins(tier_, *order, places); !status.ok()) {
+      order->Fail(status.error());
+    }
+  });
+}
+
+}  // namespace lacuna::fill

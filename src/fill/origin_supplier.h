@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "base/result.h"
+#include "fill/transfers.h"
+#include "fill/workers.h"
+#include "net/tier.h"
+
+namespace lacuna::fill {
+
+// Fetches some of an order's pieces in one batch, and blocks until they are delivered or the order
+// stops. It tells `delivered` the place of each.
+Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t> places,
+                        const std::function<void(uint32_t)>& delivered = {});
+
+// Supplies each order whole from the origins.
+class OriginSupplier final : public Supplier {
+ public:
+  explicit OriginSupplier(net::Tier& tier) : tier_(tier) {}
+
+  void Supply(std::shared_ptr<Order> order) override;
+
+ private:
+  // Further orders wait their turn.
+  static constexpr size_t kOrdersMax = 64;
+
+  net::Tier& tier_;
+  Workers workers_{kOrdersMax};
+};
+
+}  // namespace lacuna::fill

@@ -1,0 +1,33 @@
+#include "fill/piece.h"
+
+#include <utility>
+
+namespace lacuna::fill {
+
+Piece ChunkPiece(const format::FooterPtr& footer, uint32_t index) {
+  const format::Chunk chunk = footer->chunk(index);
+  return {.hash = chunk.sha256, .length = chunk.length, .footer = footer, .index = index};
+}
+
+Result<VerifiedPiece> VerifyPiece(PieceKind kind, const Piece& piece, std::string bytes) {
+  const auto widen = [](auto result) -> Result<VerifiedPiece> {
+    if (!result.ok()) return result.error();
+    return VerifiedPiece(*std::move(result));
+  };
+  switch (kind) {
+    case PieceKind::kRoot:
+      if (Sha256(bytes) != piece.hash) {
+        return Fail(Code::kCorrupt, "bad_root", "the bytes are not root {}", piece.hash.Hex());
+      }
+      return widen(format::Root::Parse(bytes));
+    case PieceKind::kPage:
+      return widen(format::Page::Parse(std::move(bytes), piece.hash));
+    case PieceKind::kFooter:
+      return widen(format::Footer::Parse(std::move(bytes), piece.hash));
+    case PieceKind::kChunk:
+      return widen(format::VerifiedChunk::Verify(piece.footer, piece.index, std::move(bytes)));
+  }
+  Abort("unknown kind of piece");
+}
+
+}  // namespace lacuna::fill

@@ -1,0 +1,136 @@
+// The pieces that are on their way to this host. Whoever needs one joins its transfer, so no
+// piece is ordered twice at the same time.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/result.h"
+#include "fill/piece.h"
+
+namespace lacuna::fill {
+
+// Needs some pieces, which it knows by their slots. It is called from any thread.
+class Waiter {
+ public:
+  virtual ~Waiter() = default;
+  // Whether the piece has been stored since the waiter found it absent. Called under a lock.
+  virtual bool Recheck(size_t slot) = 0;
+  // Stores the piece before it returns.
+  virtual void Arrived(size_t slot, const VerifiedPiece& piece, Source source) = 0;
+  virtual void Failed(const Error& error) = 0;
+};
+
+struct Need {
+  size_t slot = 0;
+  Piece piece;
+};
+
+class Transfers;
+
+// Distinct pieces of one table and kind, in the order in which they will be used. Thread-safe.
+class Order {
+ public:
+  Order(Transfers& transfers, std::string table, PieceKind kind, std::vector<Piece> pieces);
+
+  const std::string& table() const { return table_; }
+  PieceKind kind() const { return kind_; }
+  const std::vector<Piece>& pieces() const { return pieces_; }
+  // Fires when the order fails or is given up.
+  std::stop_token stop() const { return stop_.get_token(); }
+
+  // Verifies the bytes and has them stored, so it may wait for the disk. Fails, with kCorrupt,
+  // only if they are not the piece. A second copy is harmless.
+  Status Deliver(size_t piece, std::string bytes, Source source);
+  // Fails whoever waits for a piece that has not been delivered.
+  void Fail(const Error& error);
+
+ private:
+  friend class Transfers;
+
+  Transfers& transfers_;
+  const std::string table_;
+  const PieceKind kind_;
+  const std::vector<Piece> pieces_;
+  std::stop_source stop_;
+};
+
+class Supplier {
+ public:
+  // Returns once the supplier has stopped touching its orders.
+  virtual ~Supplier() = default;
+  // Returns at once. In the background it delivers every piece or fails the order, unless the
+  // order stops first.
+  virtual void Supply(std::shared_ptr<Order> order) = 0;
+};
+
+// Bytes that have arrived, whether or not they were good or still wanted.
+struct Arrivals {
+  std::atomic<uint64_t> chunk_bytes_from_origins = 0;
+  std::atomic<uint64_t> chunk_bytes_from_peers = 0;
+  std::atomic<uint64_t> metadata_bytes = 0;
+  std::atomic<uint64_t> bad_pieces = 0;
+
+  void Count(PieceKind kind, Source source, uint64_t bytes);
+};
+
+// Thread-safe. It must outlive its supplier's work.
+class Transfers {
+ public:
+  // Call it once, before anything else.
+  void SetSupplier(Supplier& supplier) { supplier_ = &supplier; }
+
+  // Makes one order for those of the pieces that are not on their way already.
+  void Join(const std::shared_ptr<Waiter>& waiter, const std::string& table, PieceKind kind,
+            std::vector<Need> needs);
+  // Stops the transfers that only `waiter` needs. A call to it that has begun may still end later.
+  void Leave(const Waiter& waiter);
+
+  Arrivals& arrivals() { return arrivals_; }
+  const Arrivals& arrivals() const { return arrivals_; }
+
+ private:
+  friend class Order;
+
+  struct Key {
+    std::string table;
+    PieceKind kind;
+    Digest hash;
+    bool operator==(const Key&) const = default;
+  };
+  struct KeyHash {
+    size_t operator()(const Key& key) const { return key.hash.Prefix(); }
+  };
+  struct Claim {
+    std::shared_ptr<Waiter> waiter;
+    size_t slot;
+  };
+  struct Transfer {
+    std::shared_ptr<Order> order;  // Null while the piece is being stored.
+    std::vector<Claim> claims;
+  };
+
+  static Key KeyOf(const Order& order, const Piece& piece);
+  // Null unless `order` still has to deliver the piece.
+  Transfer* FindLocked(const Order& order, const Piece& piece);
+  std::shared_ptr<Order> OrderLocked(const std::string& table, PieceKind kind,
+                                     std::vector<Piece> pieces);
+  std::shared_ptr<Order> ReorderLocked(const Order& order);
+  void Complete(const Order& order, const Piece& piece, const VerifiedPiece& verified,
+                Source source);
+  void Fail(Order& order, const Error& error);
+
+  Supplier* supplier_ = nullptr;
+  Arrivals arrivals_;
+  std::mutex mutex_;
+  std::unordered_map<Key, Transfer, KeyHash> transfers_;
+};
+
+}  // namespace lacuna::fill
