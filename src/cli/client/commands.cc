@@ -2,6 +2,10 @@
 
 namespace lacuna::cli {
 
-void AddClientCommands(CLI::App& /*app*/) {}
+void AddClientCommands(CLI::App& app) {
+  AddQueryCommands(app);
+  AddStatusCommand(app);
+  AddUpkeepCommands(app);
+}
 
 }  // namespace lacuna::cli

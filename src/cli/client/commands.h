@@ -7,4 +7,9 @@ namespace lacuna::cli {
 // The commands that only talk to the local host. They must not use DuckDB, Arrow or TLS.
 void AddClientCommands(CLI::App& app);
 
+// Its parts.
+void AddQueryCommands(CLI::App& app);
+void AddStatusCommand(CLI::App& app);
+void AddUpkeepCommands(CLI::App& app);
+
 }  // namespace lacuna::cli

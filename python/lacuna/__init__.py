@@ -1,0 +1,36 @@
+"""Query the Lacuna host on this machine.
+
+import lacuna
+
+host = lacuna.connect()
+result = host.sql("SELECT symbol, max(price) FROM ticks WHERE size > ? GROUP BY 1", [100])
+result.versions, result.to_pandas()
+"""
+
+from lacuna._discovery import connect
+from lacuna._errors import (
+    Confirmed,
+    ConnectionLost,
+    Error,
+    Missing,
+    QueryError,
+    Refused,
+    Stale,
+)
+from lacuna._host import Host
+from lacuna._result import Result
+from lacuna._snapshot import Snapshot
+
+__all__ = [
+    "Confirmed",
+    "ConnectionLost",
+    "Error",
+    "Host",
+    "Missing",
+    "QueryError",
+    "Refused",
+    "Result",
+    "Snapshot",
+    "Stale",
+    "connect",
+]

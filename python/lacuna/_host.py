@@ -1,0 +1,154 @@
+"""The calls that a host answers."""
+
+import json
+import os
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any
+
+from lacuna._inputs import Params, encode_params, encode_table
+from lacuna._progress import Progress, ProgressCallback, showing
+from lacuna._result import Result
+from lacuna._snapshot import Snapshot, read_versions
+from lacuna._transport import Frame, Json, Reply, call_json
+
+At = str | Iterable[str] | Mapping[str, str] | Snapshot | None
+Tables = Mapping[str, Any] | None
+
+
+class Host:
+    """A host's socket. Get one from `lacuna.connect`. Threads may share it."""
+
+    def __init__(self, socket: str | os.PathLike[str], time_zone: str = "UTC") -> None:
+        self.socket = Path(socket).absolute()
+        self.time_zone = time_zone
+        self._snapshots: list[Snapshot] = []
+
+    def sql(
+        self,
+        query: str,
+        params: Params | None = None,
+        *,
+        at: At = None,
+        tables: Tables = None,
+        time_zone: str | None = None,
+        fetch_limit: int | str | None = None,
+        progress: Progress = None,
+    ) -> Result:
+        """Answers one read-only statement, fetching what is not held. An interrupt cancels it.
+
+        Args:
+            query: DuckDB's SQL.
+            params: A list for `?` and `$1`, or a dict for `$name`. Values may be lists.
+            at: Tokens or `TABLE@NUMBER`, a result's `versions` or a snapshot. Other tables are
+                read at the open snapshot's version, or else at their latest.
+            tables: The caller's own data, by the name that the query uses.
+            time_zone: An IANA name, in place of the one given to `connect`.
+            fetch_limit: The most to fetch, such as "500G", in place of the host's limit.
+            progress: Whether to show a long fill, or a function of (bytes done, bytes in all).
+
+        Raises:
+            Missing, Stale: The host refused.
+            QueryError: The query is wrong.
+        """
+        request = self._request(query, at, time_zone, format="arrow", fetch_limit=fetch_limit)
+        with showing(progress) as callback:
+            return Result(self._start("query", request, params, tables, callback))
+
+    def explain(
+        self,
+        query: str,
+        params: Params | None = None,
+        *,
+        at: At = None,
+        tables: Tables = None,
+        time_zone: str | None = None,
+    ) -> Json:
+        """Says, for each table, what `sql` would need, what is held and what it would fetch."""
+        request = self._request(query, at, time_zone)
+        return self._start("explain", request, params, tables, None).finish()
+
+    def fetch(
+        self,
+        query: str,
+        params: Params | None = None,
+        *,
+        pin: str | None = None,
+        at: At = None,
+        tables: Tables = None,
+        time_zone: str | None = None,
+        fetch_limit: int | str | None = None,
+        progress: Progress = None,
+    ) -> Json:
+        """Fills what `sql` would need. `pin` names the chunks and keeps them from eviction.
+
+        Pass the reply's "versions" as `at` to query them with no network.
+        """
+        request = self._request(query, at, time_zone, pin=pin, fetch_limit=fetch_limit)
+        with showing(progress) as callback:
+            return self._start("fetch", request, params, tables, callback).finish()
+
+    def unpin(self, pin: str) -> None:
+        """Lets the chunks that `fetch` pinned under this name be evicted again."""
+        call_json(self.socket, "unpin", {"pin": pin})
+
+    def status(self) -> Json:
+        """What the host holds, as `lacuna status --json` prints it."""
+        return call_json(self.socket, "status")
+
+    def snapshot(self, *tables: str, at: At = None) -> Snapshot:
+        """Pins the versions that a query on these tables (by default, all) would read now."""
+        request = {"tables": tables, "at": self._versions(at)}
+        return Snapshot(call_json(self.socket, "resolve", request)["versions"], self._snapshots)
+
+    def load_snapshot(self, path: str | os.PathLike[str]) -> Snapshot:
+        """Reads what `Snapshot.save` wrote. Needs no network."""
+        return Snapshot(read_versions(path), self._snapshots)
+
+    def __repr__(self) -> str:
+        return f"<lacuna.Host at {self.socket}>"
+
+    def _request(self, query: str, at: At, time_zone: str | None, **options: object) -> Json:
+        return {
+            "sql": query,
+            "at": self._versions(at),
+            "time_zone": time_zone or self.time_zone,
+            **{key: value for key, value in options.items() if value is not None},
+        }
+
+    def _versions(self, at: At) -> list[str]:
+        named = _version_names(at)
+        pinned = {
+            table.lower(): token
+            for snapshot in self._snapshots
+            for table, token in snapshot.versions.items()
+        }
+        for name in named:
+            pinned.pop(name.partition("@")[0].lower(), None)
+        return [*named, *pinned.values()]
+
+    def _start(
+        self,
+        call: str,
+        request: Json,
+        params: Params | None,
+        tables: Tables,
+        progress: ProgressCallback | None,
+    ) -> Reply:
+        tables = tables or {}
+        request = {**request, "tables": list(tables), "progress": progress is not None}
+        frames: list[Frame] = [(b"Q", json.dumps(request).encode())]
+        frames += [(b"T", encode_table(table)) for table in tables.values()]
+        if params is not None and len(params) > 0:
+            frames.append((b"A", encode_params(params)))
+        return Reply(self.socket, call, frames, progress)
+
+
+def _version_names(at: At) -> list[str]:
+    if at is None:
+        return []
+    if isinstance(at, str):
+        return [at]
+    if isinstance(at, Snapshot):
+        return list(at.versions.values())
+    return list(at.values() if isinstance(at, Mapping) else at)

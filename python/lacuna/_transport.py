@@ -1,0 +1,176 @@
+"""HTTP over the host's Unix socket, and the frames of docs/host-api.md."""
+
+import http.client
+import json
+import os
+import socket
+import struct
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+
+from lacuna._errors import ConnectionLost, error_from_reply
+from lacuna._progress import ProgressCallback
+
+FRAMES = "application/vnd.lacuna.frames.v1"
+_FRAME_HEAD = struct.Struct("<cI")
+_SOCKET_PATH_BYTES_MAX = 107
+
+Json = dict[str, Any]
+Frame = tuple[bytes, bytes | pa.Buffer]
+
+
+class _UnixConnection(http.client.HTTPConnection):
+    def __init__(self, path: Path) -> None:
+        super().__init__("host")
+        self._path = path
+
+    def connect(self) -> None:
+        self.sock = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        if len(os.fsencode(self._path)) <= _SOCKET_PATH_BYTES_MAX:
+            self.sock.connect(str(self._path))
+            return
+        # The kernel limits the address, not the path, so name the folder by its descriptor.
+        folder = os.open(self._path.parent, os.O_PATH)
+        try:
+            self.sock.connect(f"/proc/self/fd/{folder}/{self._path.name}")
+        finally:
+            os.close(folder)
+
+
+class Reply:
+    """One call in progress. Any failure or interrupt closes it, which cancels the host's work.
+
+    It is a file for Arrow's stream reader: `read` returns the bytes of the data frames.
+    """
+
+    def __init__(
+        self, path: Path, call: str, frames: Sequence[Frame], progress: ProgressCallback | None
+    ) -> None:
+        self._path = path
+        self._progress = progress
+        self._connection = _UnixConnection(path)
+        self._data_left = 0
+        self.closed = False
+        self.head: Json = {}
+        self.end: Json | None = None
+        with self._closing_on_failure():
+            self._response = self._send(call, frames)
+
+    def read(self, size: int) -> pa.Buffer:
+        """Returns `size` bytes of the result, or fewer only at its successful end."""
+        buffer = pa.allocate_buffer(size)
+        view, filled = memoryview(buffer).cast("B"), 0
+        with self._closing_on_failure():
+            while filled < size and self._find_data():
+                count = min(size - filled, self._data_left)
+                self._read_into(view[filled : filled + count])
+                filled += count
+                self._data_left -= count
+        return buffer.slice(0, filled)
+
+    def finish(self) -> Json:
+        """Waits for the last frame and returns its payload."""
+        with self._closing_on_failure():
+            if self._find_data() or self.end is None:
+                raise ConnectionLost("the host sent data past the end of the result", "bad_reply")
+        self.close()
+        return self.end
+
+    def close(self) -> None:
+        self.closed = True
+        self._connection.close()
+
+    def _send(self, call: str, frames: Sequence[Frame]) -> http.client.HTTPResponse:
+        body = [
+            piece
+            for kind, payload in frames
+            for piece in (_FRAME_HEAD.pack(kind, len(payload)), payload)
+        ]
+        headers = {
+            "Accept": FRAMES,
+            "Content-Type": FRAMES,
+            "Content-Length": str(sum(len(piece) for piece in body)),
+        }
+        return _exchange(self._connection, "POST", f"/v1/{call}", body, headers)
+
+    def _find_data(self) -> bool:
+        while self._data_left == 0 and self.end is None:
+            kind, size = _FRAME_HEAD.unpack(self._read_bytes(_FRAME_HEAD.size))
+            if kind == b"D":
+                self._data_left = size
+            else:
+                self._take_note(kind, json.loads(self._read_bytes(size)))
+        return self._data_left > 0
+
+    def _take_note(self, kind: bytes, note: Json) -> None:
+        if kind == b"X":
+            raise error_from_reply(note)
+        if kind == b"H":
+            self.head = note
+        elif kind == b"E":
+            self.end = note
+        elif kind == b"P" and self._progress:
+            self._progress(note["bytes_done"], note["bytes_total"])
+
+    def _read_bytes(self, size: int) -> bytearray:
+        buffer = bytearray(size)
+        self._read_into(memoryview(buffer))
+        return buffer
+
+    def _read_into(self, view: memoryview) -> None:
+        if self._response.readinto(view) != len(view):
+            raise http.client.IncompleteRead(b"")
+
+    @contextmanager
+    def _closing_on_failure(self) -> Iterator[None]:
+        try:
+            with _translating_errors(self._path):
+                yield
+        except BaseException:
+            self.close()
+            raise
+
+
+def call_json(path: Path, call: str, request: Json | None = None) -> Json:
+    """Makes a call whose reply is one JSON object. Without a request, it is a GET."""
+    method, body = ("GET", []) if request is None else ("POST", [json.dumps(request).encode()])
+    headers = {"Content-Length": str(sum(len(piece) for piece in body))}
+    with closing(_UnixConnection(path)) as connection, _translating_errors(path):
+        reply: Json = json.load(_exchange(connection, method, f"/v1/{call}", body, headers))
+    return reply
+
+
+def _exchange(
+    connection: _UnixConnection,
+    method: str,
+    target: str,
+    body: Sequence[bytes | pa.Buffer],
+    headers: dict[str, str],
+) -> http.client.HTTPResponse:
+    # The host answers an oversized request without reading it. Its answer says more than this.
+    with suppress(BrokenPipeError):
+        connection.request(method, target, body, headers)
+    response = connection.getresponse()
+    if response.status != http.HTTPStatus.OK:
+        raise error_from_reply(json.load(response))
+    return response
+
+
+@contextmanager
+def _translating_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (FileNotFoundError, ConnectionRefusedError, PermissionError) as error:
+        raise ConnectionLost(
+            f"cannot reach a host at {path} ({error.strerror}). "
+            "Start `lacuna host`, or pass its config to lacuna.connect().",
+            "no_host",
+        ) from None
+    except (ConnectionError, http.client.HTTPException) as error:
+        raise ConnectionLost(
+            f"the reply from the host at {path} was cut short. Run the query again.", "cut_short"
+        ) from error

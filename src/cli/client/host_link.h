@@ -1,0 +1,40 @@
+// Calls to the local host, for the client commands.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "host/json.h"
+
+namespace lacuna::cli {
+
+using host::Json;
+
+// Each is optional.
+struct ReplyHandlers {
+  // If set, and standard error is a terminal, long work shows a bar with this label.
+  std::string progress_label;
+  std::function<void(const Json& head)> on_head;
+  // Gets only whole frames, which the host ends at places where a cut is safe.
+  std::function<Status(std::string_view piece)> on_data;
+  // Gets the host's own description of an error or refusal.
+  std::function<void(const Json& failure)> on_failure;
+};
+
+class HostLink {
+ public:
+  // Adds the setting `socket`. The link must not move afterwards.
+  void AddSettings(CLI::App& command);
+
+  // Returns the payload of the reply's last frame. A null `request` makes it a GET.
+  Result<Json> Call(std::string_view name, Json request, const ReplyHandlers& handlers = {}) const;
+
+ private:
+  Path socket_;
+};
+
+}  // namespace lacuna::cli

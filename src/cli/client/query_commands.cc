@@ -1,0 +1,180 @@
+// query, explain and fetch.
+
+#include <iostream>
+#include <iterator>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/client/commands.h"
+#include "cli/client/report.h"
+#include "cli/client/result_output.h"
+#include "cli/command.h"
+
+namespace lacuna::cli {
+namespace {
+
+constexpr uint64_t kTerminalRowsDefault = 40;
+
+struct SqlArguments {
+  std::string sql;
+  std::vector<std::string> at;
+  std::string params;
+  std::string time_zone = "UTC";
+  std::optional<uint64_t> fetch_limit_bytes;
+
+  void AddOptions(CLI::App& command) {
+    command.add_option("SQL", sql, "One read-only statement, or - to read it from standard input")
+        ->required();
+    command.add_option("--at", at, "Read a table at a token or TABLE@NUMBER, not at its latest")
+        ->type_name("VERSION")
+        ->allow_extra_args(false);
+    command.add_option("--params", params, "An array for ? and $1, or an object for $name")
+        ->type_name("JSON");
+    command.add_option("--time-zone", time_zone, "As in America/New_York (default: UTC)");
+    command
+        .add_option("--fetch-limit", fetch_limit_bytes, "The most to fetch (default: the host's)")
+        ->transform(AsSize());
+  }
+
+  Result<Json> Request() const {
+    Json request = {{"sql", sql}, {"at", at}, {"time_zone", time_zone}};
+    if (sql == "-") request["sql"] = std::string(std::istreambuf_iterator<char>(std::cin), {});
+    if (fetch_limit_bytes) request["fetch_limit"] = *fetch_limit_bytes;
+    if (params.empty()) return request;
+    request["params"] = Json::parse(params, nullptr, false);
+    if (request["params"].is_structured()) return request;
+    return Fail(Code::kInvalid, "bad_parameters",
+                R"(--params takes JSON such as '[100, "AAPL"]', not {})", params);
+  }
+};
+
+struct QueryArguments {
+  HostLink link;
+  SqlArguments sql;
+  std::string format = "table";
+  std::optional<uint64_t> max_rows;
+  std::optional<uint64_t> max_width;
+};
+
+struct FillArguments {
+  Reporter reporter;
+  SqlArguments sql;
+  std::string pin;
+};
+
+std::string TokenLines(const Json& reply) {
+  std::string lines;
+  for (const Json& token : reply.at("versions")) lines += token.get<std::string>() + '\n';
+  return lines;
+}
+
+Status RunQuery(const QueryArguments& arguments) {
+  const std::string& format = arguments.format;
+  const uint64_t terminal_width = TerminalWidth();
+  if (terminal_width > 0 && (format == "arrow" || format == "parquet")) {
+    return Fail(Code::kInvalid, "binary_to_terminal", "{} is binary; send it to a file or a pipe",
+                format);
+  }
+  LACUNA_ASSIGN(Json request, arguments.sql.Request());
+  request["format"] = format;
+  request["max_rows"] = arguments.max_rows.value_or(terminal_width > 0 ? kTerminalRowsDefault : 0);
+  request["max_width"] = arguments.max_width.value_or(terminal_width);
+
+  ResultOutput output(format);
+  ReplyHandlers handlers{.progress_label = "Fetching"};
+  handlers.on_data = [&output](std::string_view piece) { return output.Write(piece); };
+  if (format == "csv") handlers.on_head = [](const Json& head) { std::cerr << TokenLines(head); };
+  handlers.on_failure = [&](const Json& failure) {
+    if (format == "json" && !output.begun()) std::cout << host::Dump(failure) << '\n';
+  };
+  const Result<Json> stats = arguments.link.Call("query", std::move(request), handlers);
+  if (!stats.ok()) output.MarkCutShort();
+  return stats.status();
+}
+
+std::string DescribeExplanation(const Json& reply) {
+  std::string text;
+  for (const auto& [table, need] : reply.at("tables").items()) {
+    text += std::format(
+        "{}\n  needs     {} in {} chunks, of {} row groups in {} files\n"
+        "  held      {} in {} chunks\n  to fetch  {}\n",
+        reply.at("versions").at(table).get<std::string>(), SizeAt(need, "bytes_needed"),
+        CountAt(need, "chunks_needed"), CountAt(need, "row_groups"), CountAt(need, "files"),
+        SizeAt(need, "bytes_held"), CountAt(need, "chunks_held"), SizeAt(need, "bytes_to_fetch"));
+  }
+  if (text.empty()) return "The query reads no table.\n";
+  if (reply.at("estimate") == "at_most") text += "Values found as it runs may rule more out.\n";
+  if (reply.at("estimate") == "at_least") text += "It goes on from these until it has its rows.\n";
+  return text;
+}
+
+std::string DescribeFetch(const Json& reply) {
+  const Json& stats = reply.at("stats");
+  std::string text = std::format("Holding {} in {} chunks; fetched {} in {}\n",
+                                 SizeAt(stats, "bytes_needed"), CountAt(stats, "chunks_needed"),
+                                 SizeAt(stats, "bytes_fetched"), SecondsAt(stats, "seconds"));
+  if (!reply.at("pin").is_null()) {
+    text +=
+        std::format("Pinned as '{}'. To query it offline, add --at with:\n", TextAt(reply, "pin"));
+  }
+  return text + TokenLines(reply);
+}
+
+void AddQuery(CLI::App& app) {
+  auto arguments = std::make_shared<QueryArguments>();
+  CLI::App& command = AddCommand(
+      app, "query", "Answer SQL on this host, fetching what it lacks",
+      "lacuna query \"SELECT symbol, avg(price) FROM ticks GROUP BY 1\"\n"
+      "lacuna query \"FROM ticks WHERE symbol = ?\" --params '[\"AAPL\"]' --at ticks@42\n"
+      "lacuna query - --format parquet < study.sql > study.parquet",
+      [arguments] { return RunQuery(*arguments); });
+  arguments->sql.AddOptions(command);
+  command.add_option("--format", arguments->format, "How to write the result (default: table)")
+      ->check(CLI::IsMember({"table", "csv", "json", "arrow", "parquet"}));
+  command.add_option("--max-rows", arguments->max_rows,
+                     "Rows that a table shows; 0 for all (default: 40 on a terminal, else all)");
+  command.add_option("--max-width", arguments->max_width,
+                     "Width of a table; 0 for any (default: the terminal's)");
+  arguments->link.AddSettings(command);
+}
+
+void AddExplain(CLI::App& app) {
+  auto arguments = std::make_shared<FillArguments>();
+  CLI::App& command = AddCommand(
+      app, "explain", "Say what a query needs, how much is held and how much it would fetch",
+      "lacuna explain \"SELECT avg(price) FROM ticks WHERE ts::DATE = '2027-01-05'\"",
+      [arguments]() -> Status {
+        LACUNA_ASSIGN(const Json request, arguments->sql.Request());
+        return arguments->reporter.Run("explain", request, DescribeExplanation);
+      });
+  arguments->sql.AddOptions(command);
+  arguments->reporter.AddOptions(command);
+}
+
+void AddFetch(CLI::App& app) {
+  auto arguments = std::make_shared<FillArguments>();
+  CLI::App& command = AddCommand(
+      app, "fetch", "Fill what a query would need, ahead of time or for offline use",
+      "lacuna fetch \"SELECT ts, price FROM ticks WHERE ts > now() - INTERVAL 7 DAY\" --pin week",
+      [arguments]() -> Status {
+        LACUNA_ASSIGN(Json request, arguments->sql.Request());
+        request["pin"] = arguments->pin;
+        return arguments->reporter.Run("fetch", request, DescribeFetch, "Fetching");
+      });
+  arguments->sql.AddOptions(command);
+  command.add_option("--pin", arguments->pin, "Keep the chunks until `lacuna unpin NAME`")
+      ->type_name("NAME");
+  arguments->reporter.AddOptions(command);
+}
+
+}  // namespace
+
+void AddQueryCommands(CLI::App& app) {
+  AddQuery(app);
+  AddExplain(app);
+  AddFetch(app);
+}
+
+}  // namespace lacuna::cli

@@ -1,0 +1,31 @@
+// A query's result on standard output.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace lacuna::cli {
+
+// 0 unless standard output is a terminal.
+uint64_t TerminalWidth();
+
+// At most one may exist at a time, as it handles signals.
+class ResultOutput {
+ public:
+  explicit ResultOutput(const std::string& format);
+
+  Status Write(std::string_view piece);
+  bool begun() const { return begun_; }
+  // Makes sure that no reader takes what has been written for a whole result.
+  void MarkCutShort() const;
+
+ private:
+  const bool is_csv_;
+  const bool needs_escaping_;
+  bool begun_ = false;
+};
+
+}  // namespace lacuna::cli

@@ -1,0 +1,108 @@
+#include "host/api.h"
+
+#include <prometheus/text_serializer.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <string>
+
+#include "host/calls.h"
+
+namespace lacuna::host {
+namespace {
+
+struct Route {
+  std::string_view method;
+  std::string_view path;
+  Status (*run)(const Call&);
+};
+
+// Counts a call that runs SQL, and bounds how many do.
+template <Status (*Run)(const Call&)>
+Status AsQuery(const Call& call) {
+  const Clock::time_point start = Clock::now();
+  Status status = Fail(Code::kMissing, "host_busy",
+                       "this host is already running {} queries; try again when some have ended",
+                       kQueriesRunningMax);
+  if (call.parts.metrics.QueryBegan() <= kQueriesRunningMax) status = Run(call);
+  if (!status.ok()) {
+    // A client that has gone shows up as whichever call noticed first.
+    status = call.stop.stop_requested() || call.reply.broken()
+                 ? Fail(Code::kCancelled, "cancelled", "the query was cancelled")
+                 : AsSeenByClient(status.error());
+  }
+  call.parts.metrics.QueryEnded(status, Clock::now() - start);
+  if (!status.ok() &&
+      (status.error().code == Code::kMissing || status.error().code == Code::kStale)) {
+    spdlog::warn("refused a query ({}): {}", status.error().reason, status.error().message);
+  }
+  return status;
+}
+
+constexpr std::array<Route, 10> kRoutes = {{
+    {"POST", "/v1/query", AsQuery<Query>},
+    {"POST", "/v1/explain", AsQuery<Explain>},
+    {"POST", "/v1/fetch", AsQuery<Fetch>},
+    {"POST", "/v1/resolve", AsQuery<Resolve>},
+    {"GET", "/v1/status", ReportStatus},
+    {"POST", "/v1/picture", Picture},
+    {"POST", "/v1/verify", Verify},
+    {"POST", "/v1/evict", Evict},
+    {"POST", "/v1/unpin", Unpin},
+    {"POST", "/v1/accept-history", AcceptHistory},
+}};
+
+Status Dispatch(const Parts& parts, net::Exchange& exchange, Reply& reply) {
+  const net::RequestHead& head = exchange.request();
+  const auto route = std::ranges::find(kRoutes, head.Path(), &Route::path);
+  if (route == kRoutes.end()) {
+    return Fail(Code::kNotFound, "no_such_call", "there is no call {:.100}; see docs/host-api.md",
+                head.Path());
+  }
+  if (head.method != route->method) {
+    return BadRequest("{} takes {}, not {:.20}", route->path, route->method, head.method);
+  }
+  LACUNA_ASSIGN(Request request, Request::Read(exchange));
+  return route->run({parts, request, reply, exchange.stop_token()});
+}
+
+net::Response MetricsPage(const Parts& parts) {
+  net::Response page{.headers = {{"Content-Type", "text/plain; version=0.0.4"}}};
+  for (const auto& source : MetricSources(parts)) {
+    page.body += prometheus::TextSerializer().Serialize(source->Collect());
+  }
+  return page;
+}
+
+net::Response HealthPage(const Parts& parts) {
+  const Status health = CheckHealth(parts);
+  if (health.ok()) return {.body = "ok\n"};
+  return {.status = 503, .body = health.error().message + '\n'};
+}
+
+}  // namespace
+
+void Serve(const Parts& parts, net::Exchange& exchange) {
+  const std::string_view path = exchange.request().Path();
+  if (path == "/metrics" || path == "/health") {
+    // It fails only if the client has gone.
+    static_cast<void>(exchange.Respond(path == "/health" ? HealthPage(parts) : MetricsPage(parts)));
+    return;
+  }
+  Reply reply(exchange);
+  const Status status = Dispatch(parts, exchange, reply);
+  if (!status.ok()) reply.EndWithError(status.error());
+}
+
+std::vector<std::shared_ptr<prometheus::Collectable>> MetricSources(const Parts& parts) {
+  return {parts.metrics.registry(), CollectFigures([&parts] { return Figures(parts); })};
+}
+
+Status CheckHealth(const Parts& parts) {
+  if (!parts.mirror.floor().damaged()) return {};
+  return Fail(Code::kStale, "floor_damaged",
+              "the version floor is lost, so latest is refused; run `lacuna accept-history`");
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,24 @@
+// Routes the requests of the host's socket to its calls.
+#pragma once
+
+#include <prometheus/collectable.h>
+
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "host/parts.h"
+#include "net/http_server.h"
+
+namespace lacuna::host {
+
+// Each running query has a thread. Further ones are refused, which leaves threads for status.
+inline constexpr size_t kQueriesRunningMax = 256;
+
+void Serve(const Parts& parts, net::Exchange& exchange);
+
+std::vector<std::shared_ptr<prometheus::Collectable>> MetricSources(const Parts& parts);
+// Fails if the host needs an operator. Unreachable origins are not its own ill health.
+Status CheckHealth(const Parts& parts);
+
+}  // namespace lacuna::host

@@ -1,0 +1,41 @@
+// The calls of docs/host-api.md. Each ends its reply if it succeeds.
+#pragma once
+
+#include <stop_token>
+#include <vector>
+
+#include "base/result.h"
+#include "host/metrics.h"
+#include "host/parts.h"
+#include "host/reply.h"
+#include "host/request.h"
+
+namespace lacuna::host {
+
+struct Call {
+  const Parts& parts;
+  Request& request;
+  Reply& reply;
+  std::stop_token stop;
+};
+
+// query_calls.cc
+Status Query(const Call& call);
+Status Explain(const Call& call);
+Status Fetch(const Call& call);
+Status Resolve(const Call& call);
+
+// status_call.cc
+Status ReportStatus(const Call& call);
+std::vector<Figure> Figures(const Parts& parts);
+
+// picture_call.cc
+Status Picture(const Call& call);
+
+// upkeep_calls.cc
+Status Verify(const Call& call);
+Status Evict(const Call& call);
+Status Unpin(const Call& call);
+Status AcceptHistory(const Call& call);
+
+}  // namespace lacuna::host

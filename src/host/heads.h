@@ -1,0 +1,113 @@
+// What this host knows of each table's versions: asking origins for them, and the rules by which
+// an answer at the latest version may leave.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "fill/filler.h"
+#include "format/root.h"
+#include "format/token.h"
+#include "mirror/mirror.h"
+#include "net/tier.h"
+
+namespace lacuna::host {
+
+// How long one query may wait for origins to name its versions, for all its tables together.
+inline constexpr Duration kConfirmTimeout = std::chrono::seconds(5);
+
+// The two refusals after which a query for the latest version is worth running again.
+inline constexpr std::string_view kOvertaken = "overtaken";
+inline constexpr std::string_view kVersionExpired = "version_expired";
+
+// A version that a query reads.
+struct Pinned {
+  format::Token token;
+  std::shared_ptr<const format::Root> root;
+  bool latest = false;
+  // If `latest`: the floor that an origin vouched it descends from.
+  std::optional<format::Token> floor;
+};
+
+// Thread-safe. It is also the mirror's source of current versions.
+class Heads final : public mirror::VersionSource {
+ public:
+  Heads(mirror::Mirror& mirror, net::Tier& tier, fill::Filler& filler);
+  Heads(const Heads&) = delete;
+  Heads& operator=(const Heads&) = delete;
+  ~Heads() override;
+
+  // Asks an origin, every time. Refuses as stale without a reply by the deadline, or if the head is
+  // not the floor or one of its descendants. The deadline does not cover fetching the root.
+  Result<Pinned> PinLatest(const std::string& table, const net::Limit& limit);
+  // Needs no network if this host has the version's root.
+  Result<Pinned> PinNamed(const format::VersionName& name, const net::Limit& limit);
+  Result<std::vector<std::string>> ListTables(const net::Limit& limit);
+
+  // Fails if the catalog says that the version has expired or never existed. Named versions must
+  // work without a catalog, so after a short silence it succeeds.
+  Status CheckStillServed(const format::Token& token, const std::stop_token& stop);
+
+  // Raises the floors to these latest versions, all or none, and returns the sequence number.
+  // Refuses with kOvertaken if a floor has moved to a version that a head does not descend from.
+  Result<uint64_t> Release(std::vector<Pinned> heads, const std::stop_token& stop);
+
+  // Moves the table's floor to the origins' head, wherever that is, and returns it. Empty if the
+  // origins have no such table any more, in which case the floor is dropped.
+  Result<std::optional<format::Token>> AcceptHistory(const std::string& table,
+                                                     const std::stop_token& stop);
+
+  // The last head that an origin confirmed and this host accepted, and when.
+  struct Confirmed {
+    format::Token token;
+    Duration age;
+  };
+  std::optional<Confirmed> LastConfirmed(const std::string& table) const;
+  // The newest version that was confirmed or named, without asking anyone.
+  std::optional<format::Token> NewestKnown(const std::string& table) const;
+
+  Result<format::Root> Newest(const std::string& table) override;
+  Result<std::vector<format::PagePtr>> Pages(const std::string& table,
+                                             std::span<const Digest> ids) override;
+  Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
+                                                 std::span<const format::FileEntry> files) override;
+  // Cancels the calls above, for shutdown.
+  void Stop() { stopping_.request_stop(); }
+
+ private:
+  struct Heard {
+    std::optional<format::Token> latest;
+    Clock::time_point confirmed_at;
+    std::optional<format::Token> named;  // The one with the highest number.
+  };
+
+  Result<net::Version> AskHead(const std::string& table, const std::optional<mirror::Head>& floor,
+                               const net::Limit& limit);
+  Result<format::Token> AskNumber(const format::VersionName& name, const net::Limit& limit);
+  Result<std::shared_ptr<const format::Root>> LoadRoot(const format::Token& token,
+                                                       const std::stop_token& stop);
+  Error NoSuchTable(const std::string& table, const std::stop_token& stop);
+  Result<std::optional<format::Token>> FloorOf(const std::string& table) const;
+  bool Descends(const Pinned& head, const format::Token& ancestor, const std::stop_token& stop);
+
+  mirror::Mirror& mirror_;
+  net::Tier& tier_;
+  fill::Filler& filler_;
+  std::stop_source stopping_;
+  // Held from the last look at the floors until they are raised. Never held over the network.
+  std::mutex release_mutex_;
+  mutable std::mutex heard_mutex_;
+  std::map<std::string, Heard> heard_;
+};
+
+}  // namespace lacuna::host

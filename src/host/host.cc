@@ -1,0 +1,138 @@
+#include "host/host.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+#include "host/api.h"
+#include "host/metrics.h"
+#include "host/spill_account.h"
+#include "net/metrics_server.h"
+#include "net/unix_client.h"
+
+namespace lacuna::host {
+namespace {
+
+// A person may page through a result, or come back to it in a notebook.
+constexpr auto kClientStallTimeout = std::chrono::hours(1);
+constexpr size_t kThreadsBesideQueries = 32;
+
+uint64_t MachineMemoryBytes() {
+  return static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
+}
+
+// The server replaces a leftover socket file, which must not be another host's live one.
+Status CheckSocketIsFree(const Path& socket) {
+  const auto reply =
+      net::CallUnix(socket, {.target = "/health"}, {.deadline = After(std::chrono::seconds(2))});
+  if (!reply.ok() && reply.error().reason != "timeout") return {};
+  return Fail(Code::kConflict, "socket_in_use",
+              "another host is listening on {}; stop it, or choose another socket",
+              socket.string());
+}
+
+class RunningHost final : public Host {
+ public:
+  RunningHost() = default;
+  RunningHost(const RunningHost&) = delete;
+  RunningHost& operator=(const RunningHost&) = delete;
+  ~RunningHost() override {
+    // A query may be waiting for an eviction that is waiting for an origin.
+    if (heads_) heads_->Stop();
+  }
+
+  Status Open(FileSystem& file_system, HostOptions options) {
+    const uint64_t memory = options.memory_bytes.value_or(MachineMemoryBytes() / 4);
+    if (memory < kMemoryBytesMin) {
+      return Fail(Code::kInvalid, "bad_setting", "memory_limit is {}, but a host needs at least {}",
+                  FormatSize(memory), FormatSize(kMemoryBytesMin));
+    }
+    // First, since it locks the folder.
+    LACUNA_TRY(OpenMirror(file_system, options, memory));
+    LACUNA_TRY(CheckSocketIsFree(options.socket));
+    tier_.emplace(options.tier);
+    options.filler.tls = options.tier.tls;
+    LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
+    heads_.emplace(*mirror_, *tier_, *filler_);
+    LACUNA_TRY(StartEngine(options, memory));
+    spill_.emplace(*mirror_, *engine_);
+    parts_.emplace(
+        Parts{*mirror_, *filler_, *engine_, *heads_, metrics_, *spill_, options.fetch_limit_bytes});
+    LACUNA_TRY(Listen(file_system, options));
+    spdlog::info("host ready on {}, with a disk budget of {} and {} of memory",
+                 options.socket.string(), FormatSize(mirror_->usage().budget_bytes),
+                 FormatSize(memory));
+    return {};
+  }
+
+ private:
+  // Of the memory, 1/8 each may go to cached metadata and to a scan's footers, and 5/8 to the
+  // engine. The last eighth is for transfers and results on their way.
+  Status OpenMirror(FileSystem& file_system, const HostOptions& options, uint64_t memory) {
+    mirror::Options settings{.folder = options.data, .budget_bytes = options.disk_budget_bytes};
+    settings.cache_bytes = std::min<uint64_t>(memory / 8, uint64_t{1} << 30);
+    LACUNA_ASSIGN(mirror_, mirror::Mirror::Open(file_system, settings));
+    return {};
+  }
+
+  Status StartEngine(const HostOptions& options, uint64_t memory) {
+    query::EngineOptions settings{.memory_bytes_max = memory / 8 * 5,
+                                  .threads = options.threads,
+                                  .spill_folder = options.data / "spill",
+                                  .spill_bytes_max = mirror_->usage().budget_bytes / 2};
+    settings.scan_footer_bytes_max = std::min(settings.scan_footer_bytes_max, memory / 8);
+    // What a crashed host had spilled.
+    std::error_code error;
+    std::filesystem::remove_all(settings.spill_folder, error);
+    if (error) return SystemError(error.value(), "empty", settings.spill_folder);
+    return engine_.emplace(settings).Start();
+  }
+
+  Status Listen(FileSystem& file_system, const HostOptions& options) {
+    if (options.metrics_listen) {
+      LACUNA_ASSIGN(metrics_server_,
+                    net::StartMetricsServer({.listen = *options.metrics_listen,
+                                             .sources = MetricSources(*parts_),
+                                             .health = [this] { return CheckHealth(*parts_); },
+                                             .tls = options.tier.tls}));
+    }
+    LACUNA_TRY(
+        file_system.MakeDirectories(std::filesystem::absolute(options.socket).parent_path()));
+    net::ServerOptions settings{.socket_path = options.socket,
+                                .blocking_threads_max = kQueriesRunningMax + kThreadsBesideQueries,
+                                .stall_timeout = kClientStallTimeout};
+    if (options.socket_for_group) {
+      using std::filesystem::perms;
+      settings.socket_mode |= perms::group_read | perms::group_write;
+    }
+    LACUNA_ASSIGN(server_, net::HttpServer::Start(settings, [this](net::Exchange& exchange) {
+                    Serve(*parts_, exchange);
+                  }));
+    return {};
+  }
+
+  // Each may use those above it, and they end from the bottom up.
+  std::unique_ptr<mirror::Mirror> mirror_;
+  std::optional<net::Tier> tier_;
+  std::unique_ptr<fill::Filler> filler_;
+  std::optional<Heads> heads_;
+  std::optional<query::Engine> engine_;
+  std::optional<SpillAccount> spill_;
+  HostMetrics metrics_;
+  std::optional<Parts> parts_;
+  std::unique_ptr<net::HttpServer> metrics_server_;
+  std::unique_ptr<net::HttpServer> server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Host>> Host::Start(FileSystem& file_system, HostOptions options) {
+  auto host = std::make_unique<RunningHost>();
+  LACUNA_TRY(host->Open(file_system, std::move(options)));
+  return host;
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,49 @@
+// A query's rows in each output format, streamed in bounded memory.
+#pragma once
+
+#include <arrow/type_fwd.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "base/result.h"
+#include "host/json.h"
+
+namespace lacuna::host {
+
+// Takes the next piece of the encoded result. A piece is the unit that clients pass on, so text
+// formats end each at a row, and Arrow ends each where a reader would notice a cut.
+using Output = std::function<Status(std::string_view piece)>;
+
+// What is known before the first row.
+struct Answer {
+  std::shared_ptr<arrow::Schema> schema;
+  Json versions;  // Table name to token.
+  Json releases;  // Table name to sequence number.
+};
+
+// For the table format. Zero means no limit.
+struct TableLimits {
+  uint64_t rows_max = 0;
+  uint64_t width_max = 0;
+};
+
+// Destroying an encoder before Finish() writes nothing more, so the result stays visibly cut.
+class Encoder {
+ public:
+  virtual ~Encoder() = default;
+  virtual Status Write(const arrow::RecordBatch& batch) = 0;
+  virtual Status Finish(const Json& stats) = 0;
+};
+
+struct Format {
+  std::string_view name;
+  std::string_view content_type;
+  Result<std::unique_ptr<Encoder>> (*open)(const Answer&, const TableLimits&, Output);
+};
+
+Result<const Format*> FindFormat(std::string_view name);
+
+}  // namespace lacuna::host

@@ -1,0 +1,137 @@
+// Aligned columns for people. The first rows set the widths, and the rest stream.
+
+#include <arrow/array.h>
+#include <arrow/record_batch.h>
+#include <arrow/type.h>
+
+#include <algorithm>
+#include <format>
+#include <utility>
+#include <vector>
+
+#include "base/text.h"
+#include "host/output/cell.h"
+#include "host/output/formats.h"
+
+namespace lacuna::host {
+namespace {
+
+constexpr size_t kSampleBytesMax = size_t{256} << 10;
+// A longer cell is still shown whole, but does not widen the other rows.
+constexpr size_t kColumnWidthMax = 80;
+constexpr std::string_view kGap = "  ";
+
+using Row = std::vector<std::string>;
+
+size_t Width(std::string_view text) {
+  return std::ranges::count_if(text,
+                               [](char c) { return (static_cast<uint8_t>(c) & 0xc0U) != 0x80; });
+}
+
+class TableEncoder final : public Encoder {
+ public:
+  TableEncoder(Answer answer, const TableLimits& limits, Output output)
+      : answer_(std::move(answer)), limits_(limits), buffer_(std::move(output)) {}
+
+  Status Write(const arrow::RecordBatch& batch) override {
+    LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kBare));
+    for (int64_t row = 0; row < batch.num_rows() && HasRoom(); ++row) {
+      Row cells;
+      for (size_t column = 0; column < printers.size(); ++column) {
+        std::string text;
+        printers[column](row, text);
+        cells.push_back(batch.columns()[column]->IsNull(row) ? "NULL" : Printable(text));
+      }
+      Add(std::move(cells));
+      LACUNA_TRY(buffer_.SendIfFull());
+    }
+    rows_ += batch.num_rows();
+    return {};
+  }
+
+  Status Finish(const Json& stats) override {
+    if (widths_.empty()) LayOut();
+    const auto seconds = std::chrono::duration<double>(stats.at("seconds").get<double>());
+    std::string& out = buffer_.bytes();
+    out += std::format("\n{} row{} in {}, {} fetched\n", rows_, rows_ == 1 ? "" : "s",
+                       FormatDuration(std::chrono::duration_cast<Duration>(seconds)),
+                       FormatSize(stats.at("bytes_fetched").get<uint64_t>()));
+    if (rows_shown_ < rows_) {
+      out += std::format("Showing the first {}; --max-rows 0 shows all\n", rows_shown_);
+    }
+    if (std::cmp_less(widths_.size(), answer_.schema->num_fields())) {
+      out += std::format("Showing {} of {} columns; --max-width 0 shows all\n", widths_.size(),
+                         answer_.schema->num_fields());
+    }
+    for (const auto& token : answer_.versions) out += token.get<std::string>() + '\n';
+    return buffer_.Send();
+  }
+
+ private:
+  bool HasRoom() const { return limits_.rows_max == 0 || rows_shown_ < limits_.rows_max; }
+
+  void Add(Row cells) {
+    ++rows_shown_;
+    if (!widths_.empty()) {
+      Print(cells);
+      return;
+    }
+    for (const std::string& cell : cells) sample_bytes_ += sizeof(std::string) + cell.size();
+    sample_.push_back(std::move(cells));
+    if (sample_bytes_ >= kSampleBytesMax) LayOut();
+  }
+
+  // Chooses the columns and their widths, and prints the header and the sample.
+  void LayOut() {
+    Row names;
+    Row rules;
+    size_t line_width = 0;
+    for (const auto& field : answer_.schema->fields()) {
+      const size_t column = names.size();
+      std::string name = Printable(field->name());
+      size_t width = Width(name);
+      for (const Row& row : sample_) width = std::max(width, Width(row[column]));
+      width = std::min(width, kColumnWidthMax);
+      if (column > 0 && limits_.width_max > 0 && line_width + width > limits_.width_max) break;
+      line_width += width + kGap.size();
+      widths_.push_back(width);
+      names.push_back(std::move(name));
+      rules.emplace_back(width, '-');
+    }
+    Print(names);
+    Print(rules);
+    for (const Row& row : std::exchange(sample_, {})) Print(row);
+  }
+
+  void Print(const Row& cells) {
+    std::string& out = buffer_.bytes();
+    for (size_t column = 0; column < widths_.size(); ++column) {
+      const size_t padding = widths_[column] - std::min(widths_[column], Width(cells[column]));
+      const arrow::Type::type type = answer_.schema->fields()[column]->type()->id();
+      const bool is_number = arrow::is_numeric(type) || arrow::is_decimal(type);
+      if (column > 0) out += kGap;
+      if (is_number) out.append(padding, ' ');
+      out += cells[column];
+      if (!is_number && column + 1 < widths_.size()) out.append(padding, ' ');
+    }
+    out += '\n';
+  }
+
+  Answer answer_;
+  TableLimits limits_;
+  PieceBuffer buffer_;
+  std::vector<Row> sample_;
+  size_t sample_bytes_ = 0;
+  std::vector<size_t> widths_;  // Of the columns that are shown. Empty until LayOut().
+  uint64_t rows_ = 0;
+  uint64_t rows_shown_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Encoder>> OpenTable(const Answer& answer, const TableLimits& limits,
+                                           Output output) {
+  return std::make_unique<TableEncoder>(answer, limits, std::move(output));
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,38 @@
+// Dates and times as ISO 8601 text, with every digit of their unit.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+namespace lacuna::host {
+
+// `digits` is 0, 3, 6 or 9: the value counts seconds, milliseconds, microseconds or nanoseconds.
+struct Ticks {
+  int64_t count = 0;
+  int digits = 0;
+};
+
+// The engine's infinite dates and timestamps are written as "infinity" and "-infinity".
+void AppendDate(std::string& out, int32_t days);
+void AppendTimestamp(std::string& out, Ticks since_1970);
+// Hours may pass 24, and a negative time has a sign.
+void AppendTime(std::string& out, Ticks time);
+// As in "1 months 2 days 03:04:05.000000000", which SQL can cast back.
+void AppendInterval(std::string& out, int32_t months, int32_t days, int64_t nanoseconds);
+
+// Writes instants as the local time of one zone, with its offset.
+class ZonedTimeWriter {
+ public:
+  // A zone that this machine does not know is written as UTC, which is the same instant.
+  explicit ZonedTimeWriter(const std::string& zone);
+  void Append(std::string& out, Ticks since_1970);
+
+ private:
+  int64_t OffsetSeconds(int64_t seconds);
+
+  const std::chrono::time_zone* zone_ = nullptr;
+  std::chrono::sys_info rule_{};  // The last one used; neighbouring rows nearly always share it.
+};
+
+}  // namespace lacuna::host

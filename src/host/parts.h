@@ -1,0 +1,26 @@
+// What the calls of a running host work with.
+#pragma once
+
+#include <cstdint>
+
+#include "fill/filler.h"
+#include "host/heads.h"
+#include "mirror/mirror.h"
+#include "query/engine.h"
+
+namespace lacuna::host {
+
+class HostMetrics;
+class SpillAccount;
+
+struct Parts {
+  mirror::Mirror& mirror;
+  fill::Filler& filler;
+  query::Engine& engine;
+  Heads& heads;
+  HostMetrics& metrics;
+  SpillAccount& spill;
+  uint64_t fetch_limit_bytes = 0;
+};
+
+}  // namespace lacuna::host

@@ -1,0 +1,49 @@
+#include "host/spill_account.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/clock.h"
+
+namespace lacuna::host {
+namespace {
+
+constexpr Duration kInterval = std::chrono::milliseconds(50);
+constexpr uint64_t kStepBytesMax = uint64_t{64} << 20;
+
+}  // namespace
+
+SpillAccount::SpillAccount(mirror::Mirror& mirror, const query::Engine& engine)
+    : mirror_(mirror),
+      engine_(engine),
+      step_bytes_(std::clamp<uint64_t>(mirror.usage().budget_bytes / 32, 1, kStepBytesMax)),
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+std::shared_ptr<void> SpillAccount::Watch() {
+  const std::scoped_lock lock(mutex_);
+  if (queries_++ == 0) query_began_.notify_one();
+  return {nullptr, [this](void*) {
+            const std::scoped_lock ending(mutex_);
+            --queries_;
+          }};
+}
+
+void SpillAccount::Run(const std::stop_token& stop) {
+  while (SleepFor(kInterval, stop)) {
+    Settle(engine_.usage().spill_bytes);
+    std::unique_lock lock(mutex_);
+    query_began_.wait(lock, stop, [this] { return queries_ > 0 || !steps_.empty(); });
+  }
+}
+
+void SpillAccount::Settle(uint64_t spilled_bytes) {
+  const size_t steps = spilled_bytes == 0 ? 0 : (spilled_bytes / step_bytes_) + 2;
+  if (steps_.size() > steps) steps_.resize(steps);
+  while (steps_.size() < steps) {
+    auto reservation = mirror_.Reserve(step_bytes_);
+    if (!reservation.ok()) return;  // All is pinned or being read. Try again at the next look.
+    steps_.push_back(std::move(*reservation));
+  }
+}
+
+}  // namespace lacuna::host

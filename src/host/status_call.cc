@@ -1,0 +1,90 @@
+#include <map>
+
+#include "host/calls.h"
+
+namespace lacuna::host {
+namespace {
+
+Result<Json> DescribeTables(const Parts& parts) {
+  LACUNA_ASSIGN(const std::vector<mirror::TableUsage> usages, parts.mirror.Tables());
+  struct Table {
+    mirror::TableUsage usage;
+    Json floor;
+  };
+  std::map<std::string, Table> tables;
+  for (const mirror::TableUsage& usage : usages) tables[usage.table].usage = usage;
+  for (const mirror::Head& floor : parts.mirror.floor().List()) {
+    tables[floor.token.table].floor = floor.token.ToString();
+  }
+
+  Json described = Json::array();
+  for (const auto& [name, table] : tables) {
+    const std::optional<Heads::Confirmed> confirmed = parts.heads.LastConfirmed(name);
+    described.push_back(
+        {{"name", name},
+         {"floor", table.floor},
+         {"confirmed_age_seconds", confirmed ? Json(Seconds(confirmed->age)) : Json()},
+         {"held_chunks", table.usage.held.chunks},
+         {"held_bytes", table.usage.held.bytes},
+         {"files", table.usage.files}});
+  }
+  return described;
+}
+
+Result<Json> DescribePins(mirror::Mirror& mirror) {
+  LACUNA_ASSIGN(const std::vector<mirror::PinInfo> pins, mirror.Pins());
+  Json described = Json::array();
+  for (const mirror::PinInfo& pin : pins) {
+    described.push_back({{"name", pin.name},
+                         {"chunks", pin.pinned.chunks},
+                         {"bytes", pin.pinned.bytes},
+                         {"made", FormatWallMicros(pin.made_unix_us)}});
+  }
+  return described;
+}
+
+}  // namespace
+
+std::vector<Figure> Figures(const Parts& parts) {
+  constexpr auto kGauge = Figure::Kind::kGauge;
+  constexpr auto kCounter = Figure::Kind::kCounter;
+  const mirror::Usage usage = parts.mirror.usage();
+  const fill::FillCounters fills = parts.filler.counters();
+  const query::EngineUsage engine = parts.engine.usage();
+  return {
+      {"held_chunks", kGauge, usage.held.chunks, "Chunks held"},
+      {"held_bytes", kGauge, usage.held.bytes, "Bytes of the chunks held"},
+      {"footer_bytes", kGauge, usage.footer_bytes, "Bytes of the footers held"},
+      {"disk_bytes", kGauge, usage.used_bytes, "Disk space in use or reserved"},
+      {"disk_budget", kGauge, usage.budget_bytes, "The limit on disk space"},
+      {"chunk_bytes_from_origins", kCounter, fills.chunk_bytes_from_origins, "From origins"},
+      {"chunk_bytes_from_peers", kCounter, fills.chunk_bytes_from_peers, "From other hosts"},
+      {"chunk_bytes_carried", kCounter, fills.chunk_bytes_carried, "Copied from held chunks"},
+      {"chunk_bytes_evicted", kCounter, usage.evicted.bytes, "Evicted"},
+      {"metadata_bytes_fetched", kCounter, fills.metadata_bytes_fetched, "Roots, pages, footers"},
+      {"bytes_served_to_peers", kCounter, fills.bytes_served_to_peers, "Sent to other hosts"},
+      {"bad_transfers", kCounter, fills.bad_transfers, "Arrivals that did not match their hash"},
+      {"chunks_refetched", kCounter, fills.chunks_refetched, "Fetched again after local damage"},
+      {"damaged_chunks", kCounter, usage.damaged_chunks, "Held chunks found damaged"},
+      {"damaged_files", kCounter, usage.damaged_files, "Sparse files found damaged"},
+      {"failed_syncs", kCounter, usage.failed_syncs, "Syncs that failed"},
+      {"database_rebuilds", kCounter, usage.database_rebuilds, "Presence databases replaced"},
+      {"floor_damaged", kGauge, parts.mirror.floor().damaged() ? 1U : 0U, "1 if the floor is lost"},
+      {"fills_active", kGauge, fills.fills_active, "Fills running now"},
+      {"peers_connected", kGauge, fills.peers_connected, "Links to other hosts"},
+      {"engine_memory_bytes", kGauge, engine.memory_bytes, "Memory that queries use"},
+      {"spill_bytes", kGauge, engine.spill_bytes, "Disk space that queries have spilled to"},
+  };
+}
+
+Status ReportStatus(const Call& call) {
+  LACUNA_TRY(call.request.Check());
+  Json status = Json::object();
+  for (const Figure& figure : Figures(call.parts)) status[figure.name] = figure.value;
+  status["queries"] = call.parts.metrics.QueryCounts();
+  LACUNA_ASSIGN(status["tables"], DescribeTables(call.parts));
+  LACUNA_ASSIGN(status["pins"], DescribePins(call.parts.mirror));
+  return call.reply.EndWith(status);
+}
+
+}  // namespace lacuna::host
