@@ -79,6 +79,7 @@ class Floor {
   std::array<Path, 2> copies_;  // In the order of writing: the second is always whole.
   State state_;
   uint64_t next_sequence_ = 1;
+  bool name_unsynced_ = true;  // The last process may have died before it synced the folder.
   bool damaged_ = false;
 };
 

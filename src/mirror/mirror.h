@@ -74,6 +74,10 @@ class Mirror {
   Result<std::string> ReadByHash(const std::string& table, const Digest& sha256,
                                  const Digest& id = {}, uint32_t index = 0);
 
+  // Whether each hash is that of a held chunk of the table. It reads no footer, so on rare
+  // occasions ReadByHash then finds nothing.
+  std::vector<bool> HasByHash(const std::string& table, std::span<const Digest> hashes);
+
   // Counts `bytes` against the budget, evicting if it must, until the result is destroyed. For
   // query spill. Fails as Begin does.
   Result<std::shared_ptr<void>> Reserve(uint64_t bytes);

@@ -1,0 +1,119 @@
+#include "mirror/carry.h"
+
+#include <optional>
+#include <utility>
+
+namespace lacuna::mirror {
+namespace {
+
+struct RowGroup {
+  SparseFilePtr file;
+  uint32_t first_chunk = 0;
+};
+
+// Whether most of the two row groups' bytes are in equal chunks. A correction changes a few.
+bool SameRows(const format::Footer& footer, uint32_t first_chunk, const RowGroup& other) {
+  const format::Footer& other_footer = *other.file->footer();
+  if (other_footer.leaf_count() != footer.leaf_count()) return false;
+  uint64_t equal_bytes = 0;
+  uint64_t bytes = 0;
+  for (uint32_t leaf = 0; leaf < footer.leaf_count(); ++leaf) {
+    const format::Chunk chunk = footer.chunk(first_chunk + leaf);
+    bytes += chunk.length;
+    if (chunk.sha256 == other_footer.chunk(other.first_chunk + leaf).sha256) {
+      equal_bytes += chunk.length;
+    }
+  }
+  return equal_bytes * 2 > bytes;
+}
+
+// The search for the holes of one file.
+class SourceFinder {
+ public:
+  SourceFinder(FileSet& files, const std::string& table, const format::Footer& footer)
+      : files_(files), table_(table), footer_(footer) {}
+
+  // All of `holes` are in one row group.
+  Status Search(std::span<const uint32_t> holes, std::span<const std::vector<Place>> places) {
+    const uint32_t first_chunk = holes.front() - (holes.front() % footer_.leaf_count());
+    std::vector<Source> any;
+    std::optional<RowGroup> twin;
+    for (size_t i = 0; i < holes.size(); ++i) {
+      LACUNA_ASSIGN(std::optional<Source> source, FirstHeld(holes[i], places[i]));
+      if (!source) continue;
+      const uint32_t leaves = source->file()->footer()->leaf_count();
+      const RowGroup group{source->file(), source->index() - (source->index() % leaves)};
+      if (!twin && group.file->name().table == table_ && group.file->name().id != footer_.id() &&
+          SameRows(footer_, first_chunk, group)) {
+        twin = group;
+      }
+      any.push_back(std::move(*source));
+    }
+    // Of many equal chunks, the one to move is the one that the compaction did.
+    for (Source& source : any) {
+      std::optional<Source> better;
+      if (twin) {
+        better = Take(source.wanted, twin->file, twin->first_chunk + source.wanted - first_chunk);
+      }
+      if (better) better->same_rows = true;
+      sources_.push_back(std::move(better ? *better : source));
+    }
+    return {};
+  }
+
+  std::vector<Source> TakeSources() { return std::move(sources_); }
+
+ private:
+  std::optional<Source> Take(uint32_t wanted, const SparseFilePtr& file, uint32_t index) const {
+    if (file->footer()->chunk(index).sha256 != footer_.chunk(wanted).sha256) return std::nullopt;
+    // Claimed before it is looked at, so that it can't be evicted in between.
+    Source source{wanted, Claim(file, {index})};
+    if (!file->Held(index)) return std::nullopt;
+    return source;
+  }
+
+  Result<std::optional<Source>> FirstHeld(uint32_t wanted, std::span<const Place> places) {
+    for (const Place& place : places) {
+      LACUNA_ASSIGN(const SparseFilePtr file,
+                    ConfirmPlace(files_, place, footer_.chunk(wanted).sha256));
+      if (!file) continue;
+      if (std::optional<Source> source = Take(wanted, file, place.index)) return source;
+    }
+    return std::nullopt;
+  }
+
+  FileSet& files_;
+  const std::string& table_;
+  const format::Footer& footer_;
+  std::vector<Source> sources_;
+};
+
+}  // namespace
+
+Result<SparseFilePtr> ConfirmPlace(FileSet& files, const Place& place, const Digest& sha256) {
+  LACUNA_ASSIGN(SparseFilePtr file, files.Find(place.file));
+  if (!file || place.index >= file->footer_slot() ||
+      file->footer()->chunk(place.index).sha256 != sha256 || !file->Readable(place.index)) {
+    return nullptr;
+  }
+  return file;
+}
+
+Result<std::vector<Source>> FindSources(Presence& presence, FileSet& files,
+                                        const std::string& table, const format::Footer& footer,
+                                        std::span<const uint32_t> holes) {
+  std::vector<Digest> hashes;
+  hashes.reserve(holes.size());
+  for (const uint32_t index : holes) hashes.push_back(footer.chunk(index).sha256);
+  LACUNA_ASSIGN(const auto places, presence.FindPlaces(hashes));
+  SourceFinder finder(files, table, footer);
+  for (size_t first = 0, end = 0; first < holes.size(); first = end) {
+    const uint32_t row_group = holes[first] / footer.leaf_count();
+    while (end < holes.size() && holes[end] / footer.leaf_count() == row_group) ++end;
+    LACUNA_TRY(finder.Search(holes.subspan(first, end - first),
+                             std::span(places).subspan(first, end - first)));
+  }
+  return finder.TakeSources();
+}
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,248 @@
+#include "mirror/floor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/hash.h"
+
+namespace lacuna::mirror {
+namespace {
+
+constexpr std::string_view kMagic = "LCNFLOOR";
+constexpr uint32_t kFormatVersion = 1;
+// Sequence numbers are leased in blocks, so that a release which moves no floor needs no sync.
+constexpr uint64_t kSequenceLease = 1'000'000;
+
+Error DamagedError(const Path& folder) {
+  return Fail(Code::kStale, "floor_damaged",
+              "both copies of the version floor in {} are damaged or gone, so this host can't tell "
+              "which versions it has answered from; name a version, or run `lacuna accept` to "
+              "start again from the current ones",
+              folder.string());
+}
+
+Status CheckAgainst(const Head& floor, const Head& head) {
+  const std::string offered = head.token.ToString();
+  const std::string used = floor.token.ToString();
+  if (head.uuid != floor.uuid) {
+    return Fail(Code::kStale, "table_replaced",
+                "{} is of another table than {}, which this host has answered from; if the table "
+                "was made anew on purpose, run `lacuna accept {}`",
+                offered, used, head.token.table);
+  }
+  if (head.token.number < floor.token.number) {
+    return Fail(Code::kStale, "overtaken",
+                "{} is older than {}, which this host has answered from; run the query again",
+                offered, used);
+  }
+  if (head.token.number == floor.token.number && head.token.root != floor.token.root) {
+    return Fail(Code::kStale, "history_diverged",
+                "{} differs from {}, which this host has answered from; if the history was "
+                "rewritten on purpose, run `lacuna accept {}`",
+                offered, used, head.token.table);
+  }
+  return {};
+}
+
+}  // namespace
+
+Floor::Floor(FileSystem& file_system, const Path& folder)
+    : file_system_(file_system), folder_(folder), copies_{folder / "floor.a", folder / "floor.b"} {}
+
+Result<std::unique_ptr<Floor>> Floor::Open(FileSystem& file_system, const Path& folder,
+                                           IfAbsent if_absent) {
+  std::unique_ptr<Floor> floor(new Floor(file_system, folder));
+  LACUNA_TRY(floor->Load(if_absent));
+  return floor;
+}
+
+std::string Floor::Encode(const State& state) {
+  ByteWriter body;
+  body.U64(state.generation);
+  body.U64(state.sequence_end);
+  body.Varint(state.heads.size());
+  for (const auto& [table, head] : state.heads) {
+    body.String(table);
+    body.U64(head.token.number);
+    body.Hash(head.token.root);
+    body.String(head.uuid);
+    body.U64(static_cast<uint64_t>(head.released_unix_us));
+  }
+  ByteWriter file;
+  file.Raw(kMagic);
+  file.U32(kFormatVersion);
+  file.String(body.view());
+  file.Hash(Sha256(file.view()));
+  return file.Take();
+}
+
+Result<Floor::State> Floor::Decode(std::string_view bytes) {
+  const Error damaged = Fail(Code::kCorrupt, "floor_damaged", "its checksum is wrong");
+  ByteReader file(bytes);
+  const std::string_view magic = file.Raw(kMagic.size());
+  const uint32_t version = file.U32();
+  ByteReader body(file.String());
+  const Digest checksum = Sha256(bytes.substr(0, bytes.size() - file.rest().size()));
+  if (file.Hash() != checksum || magic != kMagic) return damaged;
+  if (version != kFormatVersion) {
+    return Fail(Code::kInvalid, "unknown_format",
+                "it has format version {}, and this release reads {}; upgrade Lacuna", version,
+                kFormatVersion);
+  }
+  State state;
+  state.generation = body.U64();
+  state.sequence_end = body.U64();
+  for (size_t left = body.Count(); left > 0; --left) {
+    Head head;
+    head.token.table = body.String();
+    head.token.number = body.U64();
+    head.token.root = body.Hash();
+    head.uuid = body.String();
+    head.released_unix_us = static_cast<int64_t>(body.U64());
+    state.heads.emplace(head.token.table, head);
+  }
+  if (!body.done()) return damaged;
+  return state;
+}
+
+Status Floor::Load(IfAbsent if_absent) {
+  // A release needs both copies to be durable, so either one alone is at least every release.
+  std::optional<size_t> newest;
+  for (size_t i = 0; i < copies_.size(); ++i) {
+    const Result<std::string> bytes = file_system_.ReadFile(copies_[i]);
+    if (!bytes.ok() && bytes.error().code == Code::kDenied) return bytes.error();
+    Result<State> state = bytes.ok() ? Decode(*bytes) : bytes.error();
+    if (!state.ok() && state.error().code == Code::kInvalid) {
+      return WithContext(copies_[i].string(), state.error());
+    }
+    if (state.ok() && (!newest || state->generation >= state_.generation)) {
+      state_ = std::move(*state);
+      newest = i;
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!newest) {
+    // The second copy is made only once the first is whole, so it proves that there was a floor.
+    damaged_ = if_absent == IfAbsent::kDamaged || file_system_.Stat(copies_[1]).ok();
+    if (!damaged_) return SaveLocked(state_);
+    spdlog::error("{}", DamagedError(folder_).message);
+    return {};
+  }
+  if (*newest == 0) std::swap(copies_[0], copies_[1]);
+  next_sequence_ = state_.sequence_end;
+  // If the last process was killed, the copy that we rely on may be only in the page cache.
+  LACUNA_ASSIGN(const auto relied_on, file_system_.Open(copies_[1], OpenMode::kWrite));
+  LACUNA_TRY(relied_on->Sync());
+  // On failure the lease stays empty, so the first release tries again.
+  if (const Status saved = SaveLocked(state_); !saved.ok()) {
+    spdlog::warn("{}", saved.error().message);
+  }
+  return {};
+}
+
+Status Floor::WriteCopy(const Path& path, std::string_view bytes) {
+  // In place, so that it works on a full disk. Old bytes past the checksum are ignored.
+  LACUNA_ASSIGN(const auto file, file_system_.Open(path, OpenMode::kCreate));
+  LACUNA_ASSIGN(const FileInfo before, file->Stat());
+  name_unsynced_ = name_unsynced_ || before.size == 0;
+  LACUNA_TRY(file->Write(0, bytes));
+  LACUNA_TRY(file->Sync());
+  if (name_unsynced_) {
+    LACUNA_TRY(file_system_.SyncDirectory(folder_));
+    name_unsynced_ = false;
+  }
+  return {};
+}
+
+Status Floor::SaveLocked(State state) {
+  state.generation = ++state_.generation;
+  state.sequence_end = next_sequence_ + kSequenceLease;
+  const std::string bytes = Encode(state);
+  // A crash here tears one copy, and the other has the old floor.
+  LACUNA_TRY(WriteCopy(copies_[0], bytes));
+  std::swap(copies_[0], copies_[1]);
+  // A crash here tears the other, and the first has the new floor, which no answer has used yet.
+  LACUNA_TRY(WriteCopy(copies_[0], bytes));
+  state_ = std::move(state);
+  return {};
+}
+
+Result<std::optional<Head>> Floor::Get(std::string_view table) const {
+  const std::scoped_lock lock(mutex_);
+  if (damaged_) return DamagedError(folder_);
+  const auto found = state_.heads.find(table);
+  if (found == state_.heads.end()) return std::nullopt;
+  return found->second;
+}
+
+std::vector<Head> Floor::List() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Head> heads;
+  heads.reserve(state_.heads.size());
+  for (const auto& [table, head] : state_.heads) heads.push_back(head);
+  return heads;
+}
+
+bool Floor::damaged() const {
+  const std::scoped_lock lock(mutex_);
+  return damaged_;
+}
+
+Result<uint64_t> Floor::Release(std::span<const Head> heads) {
+  const std::scoped_lock lock(mutex_);
+  if (damaged_) return DamagedError(folder_);
+  bool must_save = next_sequence_ >= state_.sequence_end;
+  for (const Head& head : heads) {
+    const auto floor = state_.heads.find(head.token.table);
+    if (floor != state_.heads.end() && floor->second.token == head.token &&
+        floor->second.uuid == head.uuid) {
+      continue;
+    }
+    if (floor != state_.heads.end()) {
+      LACUNA_TRY(CheckAgainst(floor->second, head));
+    }
+    must_save = true;
+  }
+  const auto raise = [&, now = WallMicros()](State& state) {
+    for (const Head& head : heads) {
+      state.heads.insert_or_assign(head.token.table, head).first->second.released_unix_us = now;
+    }
+  };
+  if (must_save) {
+    State raised = state_;
+    raise(raised);
+    LACUNA_TRY(SaveLocked(std::move(raised)));
+  } else {
+    raise(state_);
+  }
+  return next_sequence_++;
+}
+
+Status Floor::Forget(std::string_view table) {
+  const std::scoped_lock lock(mutex_);
+  if (damaged_) return DamagedError(folder_);
+  State lowered = state_;
+  lowered.heads.erase(std::string(table));
+  return SaveLocked(std::move(lowered));
+}
+
+Status Floor::AcceptLoss() {
+  const std::scoped_lock lock(mutex_);
+  if (!damaged_) return {};
+  // The count was lost too. The time in microseconds is far ahead of any that it can have reached.
+  next_sequence_ = static_cast<uint64_t>(std::max<int64_t>(WallMicros(), 1));
+  LACUNA_TRY(SaveLocked(state_));
+  damaged_ = false;
+  return {};
+}
+
+Status Floor::Rewrite() {
+  const std::scoped_lock lock(mutex_);
+  return damaged_ ? Status() : SaveLocked(state_);
+}
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,64 @@
+// The work that no query waits for: leftovers, deferred writes and verification.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "mirror/file_set.h"
+#include "mirror/ledger.h"
+#include "mirror/presence.h"
+#include "mirror/sparse_file.h"
+#include "mirror/types.h"
+
+namespace lacuna::mirror {
+
+// Thread-safe.
+class Janitor {
+ public:
+  // Starts the background thread, if the options ask for one.
+  Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files, Ledger& ledger);
+  Janitor(const Janitor&) = delete;
+  Janitor& operator=(const Janitor&) = delete;
+  // Stops the thread, then frees leftovers and saves heat.
+  ~Janitor();
+
+  // Has the background thread tidy now.
+  void Wake();
+  Status Tidy();
+  // Compares the folder with the database and frees what a crash left, once for each database.
+  // Until then the budget does not know of those bytes.
+  Status ScanOnce();
+  Result<VerifyReport> Verify(const VerifyProgress& progress, const std::stop_token& stop);
+
+ private:
+  void Run(const std::stop_token& stop);
+  Status Scan();
+  Status Inspect(const FileName& name);
+  Result<ChunkCount> VerifyFile(const FileName& name, const std::stop_token& stop);
+  Status VerifyFiles(const VerifyProgress& progress, const std::stop_token& stop,
+                     VerifyReport& report);
+
+  const Options& options_;
+  Disk& disk_;
+  Presence& presence_;
+  FileSet& files_;
+  Ledger& ledger_;
+
+  std::mutex scan_mutex_;
+  std::optional<uint64_t> scanned_rebuilds_;
+  std::atomic<Deadline> heat_due_;
+
+  std::mutex mutex_;
+  std::condition_variable_any woken_;
+  bool awake_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,395 @@
+#include "mirror/mirror.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/parallel.h"
+#include "base/text.h"
+#include "mirror/carry.h"
+#include "mirror/open_admission.h"
+#include "mirror/parts.h"
+
+namespace lacuna::mirror {
+namespace {
+
+constexpr std::string_view kSparseFolder = "mirror";
+constexpr std::string_view kDatabaseName = "presence.db";
+constexpr uint64_t kBudgetBytesMax = uint64_t{1} << 60U;
+// The database's write-ahead log counts against the budget, so a small budget gets a small log.
+constexpr uint64_t kLogShare = 64;
+constexpr uint64_t kLogBytesMin = uint64_t{128} << 10U;
+constexpr uint64_t kLogBytesMax = uint64_t{4} << 20U;
+constexpr uint64_t kPendingPageBytesMax = uint64_t{8} << 20U;
+// The share of the cache's memory that goes to pages. Footers get the rest.
+constexpr uint64_t kPageCacheShare = 4;
+
+Result<std::unique_ptr<File>> LockFolder(FileSystem& file_system, const Path& folder) {
+  LACUNA_TRY(file_system.MakeDirectories(folder));
+  LACUNA_ASSIGN(std::unique_ptr<File> lock, file_system.Open(folder / "lock", OpenMode::kCreate));
+  const Status locked = lock->Lock();
+  if (locked.ok()) return lock;
+  if (locked.error().code != Code::kConflict) return locked.error();
+  return Fail(
+      Code::kConflict, "folder_in_use",
+      "another host is already running on {}; stop it, or give this one its own data folder",
+      folder.string());
+}
+
+Result<uint64_t> ChooseBudget(FileSystem& file_system, const Options& options, const Totals& held) {
+  if (options.budget_bytes) return std::min(*options.budget_bytes, kBudgetBytesMax);
+  LACUNA_ASSIGN(const DiskSpace space, file_system.Space(options.folder));
+  return (space.free_bytes + held.allocated_bytes) / 2;
+}
+
+Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
+  OpenFolder opened;
+  LACUNA_ASSIGN(opened.lock, LockFolder(file_system, options.folder));
+  // The floor is made before anything else, so anything else proves that there was one.
+  const bool used_before = file_system.Stat(options.folder / kSparseFolder).ok() ||
+                           file_system.Stat(options.folder / kDatabaseName).ok();
+  LACUNA_ASSIGN(opened.floor,
+                Floor::Open(file_system, options.folder,
+                            used_before ? Floor::IfAbsent::kDamaged : Floor::IfAbsent::kCreate));
+  LACUNA_TRY(file_system.MakeDirectories(options.folder / kSparseFolder));
+  LACUNA_ASSIGN(opened.presence, Presence::Open(file_system, options.folder / kDatabaseName));
+  LACUNA_ASSIGN(opened.budget_bytes, ChooseBudget(file_system, options, opened.presence->totals()));
+  LACUNA_TRY(opened.presence->LimitLog(
+      std::clamp(opened.budget_bytes / kLogShare, kLogBytesMin, kLogBytesMax)));
+  return opened;
+}
+
+// For lookups, to which a failure is the same as absence.
+template <typename Action>
+auto OrNothing(Parts& parts, const Action& action) {
+  auto outcome = parts.ledger.Healing(action);
+  using Value = std::remove_cvref_t<decltype(*outcome)>;
+  if (outcome.ok()) return Value(std::move(*outcome));
+  spdlog::warn("{}", outcome.error().message);
+  return Value();
+}
+
+Status AfterPuttingPages(Parts& parts) {
+  if (parts.pages.pending_bytes() > kPendingPageBytesMax) {
+    LACUNA_TRY(parts.ledger.Commit({}));
+  }
+  return parts.ledger.Healing([&] {
+    return parts.budget.MakeRoom(parts.budget.TakeTurn(0, Budget::Dead::kAsKnown),
+                                 "the list of a version's files");
+  });
+}
+
+Status StoreFooters(Parts& parts, const std::string& table,
+                    std::span<const format::FooterPtr> footers) {
+  std::vector<Claim> claims;
+  for (const format::FooterPtr& footer : footers) {
+    LACUNA_ASSIGN(const SparseFilePtr file, parts.files.Obtain(table, footer));
+    file->Warm(file->footer_slot(), static_cast<float>(parts.clock.now()));
+    claims.emplace_back(file, std::vector<uint32_t>());
+  }
+  {
+    const Budget::Turn turn = parts.budget.TakeTurn(0, Budget::Dead::kAsKnown);
+    for (const Claim& claim : claims) claim.file()->Reserve({});
+    const Status room = parts.budget.MakeRoom(turn, "footers of " + table);
+    if (!room.ok()) claims.clear();
+    LACUNA_TRY(room);
+  }
+  for (const Claim& claim : claims) LACUNA_TRY(claim.file()->WriteFooter());
+  return {};
+}
+
+Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& coverage) {
+  LACUNA_ASSIGN(const SparseFilePtr file, parts.files.Obtain(needed.table, needed.footer));
+  const std::vector<uint32_t> holes = file->Holes(needed.chunks);
+  LACUNA_ASSIGN(const std::vector<Source> sources,
+                FindSources(parts.presence, parts.files, needed.table, *needed.footer, holes));
+  for (const uint32_t index : needed.chunks) {
+    const uint64_t length = needed.footer->chunk_range(index).length;
+    if (length == 0) continue;
+    if (!std::ranges::binary_search(holes, index)) {
+      coverage.held.Add(length);
+    } else if (std::ranges::binary_search(sources, index, {}, &Source::wanted)) {
+      coverage.elsewhere.Add(length);
+    } else {
+      coverage.lacking.Add(length);
+    }
+  }
+  return {};
+}
+
+Result<std::optional<std::string>> ReadPlace(Parts& parts, const Place& place,
+                                             const Digest& sha256) {
+  LACUNA_ASSIGN(const SparseFilePtr file, ConfirmPlace(parts.files, place, sha256));
+  if (!file) return std::nullopt;
+  const Claim claim(file, {place.index});
+  std::string bytes(file->footer()->chunk_range(place.index).length, '\0');
+  if (!parts.ledger.ReadChecked(file, place.index, bytes).ok()) return std::nullopt;
+  return bytes;
+}
+
+class Reservation {
+ public:
+  Reservation(Parts& parts, uint64_t bytes)
+      : tenant_(parts.budget),
+        total_(parts.disk.reserved_bytes),
+        bytes_(static_cast<int64_t>(bytes)) {
+    total_ += bytes_;
+  }
+  Reservation(const Reservation&) = delete;
+  Reservation& operator=(const Reservation&) = delete;
+  ~Reservation() { total_ -= bytes_; }
+
+ private:
+  Budget::Tenant tenant_;
+  std::atomic<int64_t>& total_;
+  const int64_t bytes_;
+};
+
+}  // namespace
+
+Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
+    : options(std::move(given)),
+      folder(std::move(opened)),
+      presence(*folder.presence),
+      disk{file_system, options.folder / kSparseFolder,
+           DescriptorCache(file_system, options.descriptors_max, options.io_threads_max)},
+      clock(presence.totals().clock,
+            options.half_life_budgets * static_cast<double>(folder.budget_bytes)),
+      files(disk, presence, options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
+      pages(presence, clock, options.cache_bytes / kPageCacheShare),
+      ledger(disk, presence, files, pages, clock, options.io_threads_max),
+      evictor(presence, files, ledger, clock),
+      survey(presence, files, ledger),
+      budget(folder.budget_bytes, disk, presence, files, pages, ledger, evictor, survey),
+      janitor(options, disk, presence, files, ledger) {}
+
+Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+Mirror::~Mirror() {
+  if (const Status saved = floor().Rewrite(); !saved.ok())
+    spdlog::warn("{}", saved.error().message);
+}
+
+Result<std::unique_ptr<Mirror>> Mirror::Open(FileSystem& file_system, Options options) {
+  LACUNA_ASSIGN(OpenFolder opened, OpenStores(file_system, options));
+  return std::unique_ptr<Mirror>(
+      new Mirror(std::make_unique<Parts>(file_system, std::move(options), std::move(opened))));
+}
+
+Floor& Mirror::floor() { return *parts_->folder.floor; }
+
+void Mirror::SetVersionSource(VersionSource* source) { parts_->survey.SetSource(source); }
+
+std::shared_ptr<const format::Root> Mirror::GetRoot(const std::string& table, const Digest& id) {
+  return OrNothing(*parts_, [&] { return parts_->pages.GetRoot({table, id}); });
+}
+
+format::PagePtr Mirror::GetPage(const std::string& table, const Digest& id) {
+  return OrNothing(*parts_, [&] { return parts_->pages.GetPage({table, id}); });
+}
+
+format::FooterPtr Mirror::GetFooter(const std::string& table, const Digest& id) {
+  const SparseFilePtr file = OrNothing(*parts_, [&] { return parts_->files.Find({table, id}); });
+  if (!file) return nullptr;
+  const uint32_t slot = file->footer_slot();
+  if (!file->Readable(slot)) return nullptr;
+  file->Use({&slot, 1}, parts_->clock.now());
+  parts_->ledger.TrimCache();
+  return file->footer();
+}
+
+Status Mirror::PutRoot(const format::Root& root) {
+  parts_->pages.Put(root);
+  return AfterPuttingPages(*parts_);
+}
+
+Status Mirror::PutPages(const std::string& table, std::span<const format::PagePtr> pages) {
+  for (const format::PagePtr& page : pages) parts_->pages.Put(table, page);
+  return AfterPuttingPages(*parts_);
+}
+
+Status Mirror::PutFooters(const std::string& table, std::span<const format::FooterPtr> footers) {
+  Status status = parts_->ledger.Healing([&] { return StoreFooters(*parts_, table, footers); });
+  parts_->ledger.TrimCache();
+  return status;
+}
+
+Status Mirror::Flush(std::span<const Digest> ids) {
+  Batch batch;
+  std::vector<Claim> claims;
+  for (const SparseFilePtr& file : parts_->files.PeekAll(ids)) {
+    if (!file->chores().hold_footer) continue;
+    claims.emplace_back(file, std::vector<uint32_t>());
+    batch[file].hold_footer = true;
+  }
+  if (batch.empty() && !parts_->pages.AnyPending(ids)) return {};
+  return parts_->ledger.Commit(batch);
+}
+
+std::optional<format::Token> Mirror::Recall(const std::string& table, uint64_t number) {
+  const std::optional<Digest> id =
+      OrNothing(*parts_, [&] { return parts_->pages.FindRoot(table, number); });
+  if (!id) return std::nullopt;
+  // The root vouches for the row, which has no checksum of its own.
+  const auto root = GetRoot(table, *id);
+  if (!root || root->table != table || root->number != number) return std::nullopt;
+  return format::Token{table, number, *id};
+}
+
+Status Mirror::ForgetNumbers(const std::string& table) {
+  LACUNA_TRY(parts_->ledger.Commit({}));
+  return parts_->ledger.Healing([&] { return parts_->presence.ForgetNumbers(table); });
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): callers hand over what they built for it.
+Result<std::unique_ptr<Admission>> Mirror::Begin(std::vector<format::FileChunks> needed,
+                                                 const std::stop_token& stop) {
+  return parts_->ledger.Healing([&] { return OpenAdmission(*parts_, needed, stop); });
+}
+
+Status Mirror::Write(const std::string& table, const format::VerifiedChunk& chunk) {
+  const SparseFilePtr file = parts_->files.Peek({table, chunk.footer()->id()});
+  return file ? file->Write(chunk) : Status();
+}
+
+Coverage Mirror::Examine(std::span<const format::FileChunks> needed) {
+  Coverage coverage;
+  for (const format::FileChunks& file : needed) {
+    if (!parts_->ledger.Healing([&] { return ExamineFile(*parts_, file, coverage); }).ok()) {
+      for (const uint32_t index : file.chunks) {
+        coverage.lacking.Add(file.footer->chunk_range(index).length);
+      }
+    }
+    parts_->ledger.TrimCache();
+  }
+  return coverage;
+}
+
+Result<std::string> Mirror::ReadByHash(const std::string& table, const Digest& sha256,
+                                       const Digest& id, uint32_t index) {
+  std::optional<std::string> bytes;
+  if (id != Digest()) {
+    LACUNA_ASSIGN(bytes, ReadPlace(*parts_, {{table, id}, index}, sha256));
+  }
+  if (!bytes) {
+    LACUNA_ASSIGN(const auto places, parts_->presence.FindPlaces({&sha256, 1}));
+    for (const Place& place : places.front()) {
+      if (bytes || place.file.table != table) continue;
+      LACUNA_ASSIGN(bytes, ReadPlace(*parts_, place, sha256));
+    }
+  }
+  parts_->ledger.TrimCache();
+  if (bytes) return std::move(*bytes);
+  return Fail(Code::kNotFound, "chunk_absent", "this host has no chunk {} of {}", sha256.Hex(),
+              Printable(table));
+}
+
+std::vector<bool> Mirror::HasByHash(const std::string& table, std::span<const Digest> hashes) {
+  const auto places = OrNothing(*parts_, [&] { return parts_->presence.FindPlaces(hashes); });
+  std::vector<bool> held(hashes.size());
+  for (size_t i = 0; i < places.size(); ++i) {
+    held[i] = std::ranges::any_of(places[i],
+                                  [&](const Place& place) { return place.file.table == table; });
+  }
+  return held;
+}
+
+Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes) {
+  return parts_->ledger.Healing([&]() -> Result<std::shared_ptr<void>> {
+    const Budget::Turn turn = parts_->budget.TakeTurn(bytes, Budget::Dead::kFindFirst);
+    auto reservation = std::make_shared<Reservation>(*parts_, std::min(bytes, kBudgetBytesMax));
+    LACUNA_TRY(parts_->budget.MakeRoom(turn, FormatSize(bytes) + " of a query's working space"));
+    return reservation;
+  });
+}
+
+Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> chunks,
+                   std::span<const Digest> metadata) {
+  PinInfo pin{.name = name, .pinned = {}, .made_unix_us = WallMicros()};
+  std::vector<Digest> hashes(metadata.begin(), metadata.end());
+  for (const format::FileChunks& file : chunks) {
+    hashes.push_back(file.footer->id());
+    for (const uint32_t index : file.chunks) {
+      const format::Chunk chunk = file.footer->chunk(index);
+      hashes.push_back(chunk.sha256);
+      pin.pinned.Add(chunk.length);
+    }
+  }
+  std::ranges::sort(hashes);
+  const Budget::Turn no_eviction = parts_->budget.TakeTurn(0, Budget::Dead::kAsKnown);
+  return parts_->ledger.Healing([&] { return parts_->presence.Pin(pin, hashes); });
+}
+
+Status Mirror::Unpin(const std::string& name) {
+  LACUNA_ASSIGN(const bool existed,
+                parts_->ledger.Healing([&] { return parts_->presence.Unpin(name); }));
+  if (existed) return {};
+  LACUNA_ASSIGN(const std::vector<PinInfo> pins, Pins());
+  std::vector<std::string> names;
+  names.reserve(pins.size());
+  for (const PinInfo& pin : pins) names.push_back(pin.name);
+  return Fail(Code::kNotFound, "no_such_pin", "there is no pin named '{}'{}", Printable(name),
+              DidYouMean(name, names));
+}
+
+Result<std::vector<PinInfo>> Mirror::Pins() {
+  return parts_->ledger.Healing([&] { return parts_->presence.ListPins(); });
+}
+
+Result<EvictReport> Mirror::Evict(const EvictRequest& request) {
+  return parts_->ledger.Healing([&]() -> Result<EvictReport> {
+    LACUNA_TRY(parts_->janitor.ScanOnce());
+    return parts_->budget.Evict(request);
+  });
+}
+
+Result<VerifyReport> Mirror::Verify(const VerifyProgress& progress, const std::stop_token& stop) {
+  const uint64_t used_before = parts_->budget.used_bytes();
+  LACUNA_TRY(floor().Rewrite());
+  LACUNA_ASSIGN(VerifyReport report, parts_->janitor.Verify(progress, stop));
+  if (report.damaged_pages > 0) parts_->pages.DropCache();
+  report.reclaimed_bytes = used_before - std::min(used_before, parts_->budget.used_bytes());
+  return report;
+}
+
+Status Mirror::Tidy() { return parts_->janitor.Tidy(); }
+
+Usage Mirror::usage() {
+  const Totals totals = parts_->presence.totals();
+  return {.held = totals.held,
+          .files = totals.files,
+          .footer_bytes = totals.footer_bytes,
+          .budget_bytes = parts_->budget.bytes(),
+          .used_bytes = parts_->budget.used_bytes(),
+          .carried = {parts_->carried_chunks, parts_->carried_bytes},
+          .evicted = parts_->evictor.evicted(),
+          .damaged_chunks = parts_->disk.damaged_chunks,
+          .damaged_files = parts_->disk.damaged_files,
+          .failed_syncs = parts_->disk.failed_syncs,
+          .database_rebuilds = parts_->presence.rebuilds()};
+}
+
+Result<std::vector<TableUsage>> Mirror::Tables() {
+  return parts_->ledger.Healing([&] { return parts_->presence.ListTables(); });
+}
+
+Result<std::vector<FilePresence>> Mirror::Presence(const std::string& table) {
+  return parts_->ledger.Healing([&]() -> Result<std::vector<FilePresence>> {
+    LACUNA_ASSIGN(const std::vector<FileRow> rows, parts_->presence.ListFiles(table));
+    std::vector<FilePresence> files;
+    for (const FileRow& listed : rows) {
+      if (listed.held.chunks == 0) continue;
+      LACUNA_ASSIGN(const std::optional<FileRow> row, parts_->presence.FindFile(listed.name));
+      if (!row) continue;
+      const size_t chunks = size_t{row->row_groups} * row->leaves;
+      if ((chunks + 7) / 8 != row->map.size()) continue;
+      std::vector<bool> map(chunks);
+      for (size_t index = 0; index < chunks; ++index) map[index] = row->Holds(index);
+      files.push_back({row->name.id, row->row_groups, row->leaves, row->held, std::move(map)});
+    }
+    return files;
+  });
+}
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,356 @@
+#include "mirror/open_admission.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+#include <unordered_set>
+#include <utility>
+#include <vector>
+
+#include "base/parallel.h"
+#include "base/text.h"
+#include "mirror/carry.h"
+
+namespace lacuna::mirror {
+namespace {
+
+// A held chunk on its way to a new offset.
+struct Carry {
+  SparseFilePtr to;
+  Source from;
+  bool move = false;  // the old copy goes when the new one is held
+  bool copied = false;
+};
+
+// What a fill needs of one file.
+struct Need {
+  Claim claim;
+  uint64_t asked_before = 0;
+  // Chunks that are read from another file's copy. Fixed once the admission is open.
+  std::map<uint32_t, Source> borrowed;
+
+  const SparseFilePtr& file() const { return claim.file(); }
+  const Source* Lender(uint32_t index) const {
+    const auto source = borrowed.find(index);
+    if (source == borrowed.end() || file()->Readable(index)) return nullptr;
+    return source->second.file()->Readable(source->second.index()) ? &source->second : nullptr;
+  }
+  std::vector<uint32_t> Lacking() const {
+    std::vector<uint32_t> holes = file()->Holes(claim.indexes());
+    std::erase_if(holes, [&](uint32_t index) { return Lender(index) != nullptr; });
+    return holes;
+  }
+};
+
+uint64_t Length(const SparseFilePtr& file, uint32_t index) {
+  return file->footer()->chunk_range(index).length;
+}
+
+class FillAdmission final : public Admission {
+ public:
+  explicit FillAdmission(Parts& parts) : parts_(parts), number_(++parts.fills_begun) {}
+  FillAdmission(const FillAdmission&) = delete;
+  FillAdmission& operator=(const FillAdmission&) = delete;
+  ~FillAdmission() override {
+    needs_.clear();
+    moves_.clear();
+    parts_.ledger.TrimCache();
+  }
+
+  Status Open(std::span<const format::FileChunks> needed) {
+    LACUNA_TRY(ClaimAll(needed));
+    if (std::ranges::any_of(needs_, LacksAnything)) {
+      LACUNA_TRY(FindHeldCopies());
+      LACUNA_ASSIGN(std::vector<Carry> carries, Reserve());
+      LACUNA_TRY(CarryOver(std::move(carries)));
+    }
+    tenant_.emplace(parts_.budget);
+    return {};
+  }
+
+  // Whether it could fit once other queries have ended.
+  bool WorthWaiting() const {
+    return coverage_.held.bytes + coverage_.lacking.bytes < parts_.budget.bytes();
+  }
+
+  std::vector<format::FileChunks> Wanted() const override {
+    std::vector<format::FileChunks> wanted;
+    for (const Need& need : needs_) {
+      std::vector<uint32_t> lacking = need.Lacking();
+      if (lacking.empty()) continue;
+      wanted.push_back({need.file()->name().table, need.file()->footer(), std::move(lacking)});
+    }
+    return wanted;
+  }
+
+  bool Has(const format::Footer& footer, uint32_t index) const override {
+    const Result<const Need*> need = FindNeed(footer, index);
+    return need.ok() && ((*need)->file()->Readable(index) || (*need)->Lender(index) != nullptr);
+  }
+
+  const Coverage& coverage() const override { return coverage_; }
+
+  Status Write(const format::VerifiedChunk& chunk) override {
+    LACUNA_TRY(FindNeed(*chunk.footer(), chunk.index()));
+    // Two tables may have the same file.
+    for (auto [place, end] = by_id_.equal_range(chunk.footer()->id()); place != end; ++place) {
+      LACUNA_TRY(needs_[place->second].file()->Write(chunk));
+    }
+    return {};
+  }
+
+  Status Read(const format::Footer& footer, uint32_t index, std::span<char> buffer) override {
+    LACUNA_ASSIGN(const Need* const need, FindNeed(footer, index));
+    if (const Source* const lender = need->Lender(index)) {
+      return parts_.ledger.ReadChecked(lender->file(), lender->index(), buffer);
+    }
+    return parts_.ledger.ReadChecked(need->file(), index, buffer);
+  }
+
+  Status Commit() override {
+    const std::scoped_lock lock(commit_mutex_);
+    // If the database is replaced on the way, more is unheld than the batch says.
+    for (uint64_t rebuilds = parts_.presence.rebuilds();;) {
+      LACUNA_ASSIGN(const Batch batch, Changes());
+      if (!std::exchange(use_counted_, true)) CountUse();
+      if (batch.empty()) return {};
+      LACUNA_TRY(parts_.ledger.Commit(batch));
+      if (!std::exchange(moves_, {}).empty()) parts_.janitor.Wake();
+      if (std::exchange(rebuilds, parts_.presence.rebuilds()) == rebuilds) return {};
+    }
+  }
+
+ private:
+  static bool LacksAnything(const Need& need) {
+    return !need.file()->Readable(need.file()->footer_slot()) ||
+           !need.file()->Holes(need.claim.indexes()).empty();
+  }
+
+  Result<const Need*> FindNeed(const format::Footer& footer, uint32_t index) const {
+    for (auto [place, end] = by_id_.equal_range(footer.id()); place != end; ++place) {
+      const Need& need = needs_[place->second];
+      if (std::ranges::binary_search(need.claim.indexes(), index)) return &need;
+    }
+    return Fail(Code::kInvalid, "chunk_not_admitted", "chunk {} of file {} is not in this fill",
+                index, footer.id().Hex());
+  }
+
+  Status ClaimAll(std::span<const format::FileChunks> needed) {
+    // A self-join names a file twice.
+    std::map<FileName, std::pair<size_t, std::vector<uint32_t>>> merged;
+    for (size_t i = 0; i < needed.size(); ++i) {
+      auto& [first, indexes] =
+          merged.try_emplace({needed[i].table, needed[i].footer->id()}, i, std::vector<uint32_t>())
+              .first->second;
+      indexes.insert(indexes.end(), needed[i].chunks.begin(), needed[i].chunks.end());
+    }
+    needs_.reserve(merged.size());
+    for (size_t i = 0; i < needed.size(); ++i) {
+      auto& [first, indexes] = merged.at({needed[i].table, needed[i].footer->id()});
+      if (first != i) continue;
+      std::ranges::sort(indexes);
+      indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+      LACUNA_CHECK(indexes.empty() || indexes.back() < needed[i].footer->chunk_count());
+      LACUNA_ASSIGN(const SparseFilePtr file,
+                    parts_.files.Obtain(needed[i].table, needed[i].footer));
+      by_id_.emplace(file->name().id, needs_.size());
+      needs_.push_back({Claim(file, std::move(indexes)), file->Ask(number_), {}});
+    }
+    Count();
+    return {};
+  }
+
+  void Count() {
+    coverage_ = {};
+    for (const Need& need : needs_) {
+      const std::vector<uint32_t> holes = need.file()->Holes(need.claim.indexes());
+      for (const uint32_t index : need.claim.indexes()) {
+        const uint64_t length = Length(need.file(), index);
+        if (length == 0) continue;
+        if (!std::ranges::binary_search(holes, index)) {
+          coverage_.held.Add(length);
+        } else {
+          (need.borrowed.contains(index) ? coverage_.elsewhere : coverage_.lacking).Add(length);
+        }
+      }
+    }
+  }
+
+  Status FindHeldCopies() {
+    for (Need& need : needs_) {
+      if (!LacksAnything(need)) continue;
+      const SparseFilePtr& file = need.file();
+      // A cached descriptor would let us write on into a file that has been deleted.
+      if (file->Readable(file->footer_slot()) && !file->SizeIntact()) {
+        LACUNA_TRY(parts_.ledger.Repair(file, {}));
+      }
+      LACUNA_ASSIGN(std::vector<Source> sources,
+                    FindSources(parts_.presence, parts_.files, file->name().table, *file->footer(),
+                                file->Holes(need.claim.indexes())));
+      for (Source& source : sources) {
+        const uint32_t index = source.wanted;
+        need.borrowed.emplace(index, std::move(source));
+      }
+    }
+    Count();
+    return {};
+  }
+
+  // Reserves for what must be fetched, and returns the carries that there is room for as well.
+  Result<std::vector<Carry>> Reserve() {
+    const auto has_footer = [](const Need& need) {
+      return need.file()->Readable(need.file()->footer_slot());
+    };
+    const bool must_grow = coverage_.lacking.chunks > 0 || !std::ranges::all_of(needs_, has_footer);
+    if (!must_grow) return ChooseCarries(parts_.budget.TakeTurn(0, Budget::Dead::kAsKnown));
+    LACUNA_TRY(parts_.janitor.ScanOnce());
+    const uint64_t bytes = coverage_.lacking.bytes + (coverage_.lacking.chunks * 2 * kBlockBytes);
+    const Budget::Turn turn = parts_.budget.TakeTurn(
+        bytes, WorthWaiting() ? Budget::Dead::kFindFirst : Budget::Dead::kAsKnown);
+    for (const Need& need : needs_) need.file()->Reserve(need.Lacking());
+    const Status room = parts_.budget.MakeRoom(turn, Describe());
+    if (room.ok()) return ChooseCarries(turn);
+    // Before the next fill's turn, so that it does not count what this one had reserved.
+    needs_.clear();
+    return room.error();
+  }
+
+  std::string Describe() const {
+    std::string tables;
+    std::unordered_set<std::string> named;
+    for (const Need& need : needs_) {
+      const std::string& table = need.file()->name().table;
+      if (named.insert(table).second) tables += (tables.empty() ? "" : " and ") + table;
+    }
+    return std::format("{} of {}", FormatSize(coverage_.lacking.bytes), tables);
+  }
+
+  // Nothing is evicted to make room for a copy: the chunk is read where it is instead.
+  std::vector<Carry> ChooseCarries(const Budget::Turn& /*turn*/) {
+    std::vector<Carry> carries;
+    if (coverage_.elsewhere.chunks == 0) return carries;
+    int64_t spare = parts_.budget.SpareBytes();
+    for (Need& need : needs_) {
+      std::vector<uint32_t> chosen;
+      for (auto entry = need.borrowed.begin(); entry != need.borrowed.end();) {
+        const auto place = entry++;
+        Source& source = place->second;
+        const bool move = source.same_rows && source.file()->asked() != number_;
+        // Chunks move to the newer file. They move back only once the older has been asked for
+        // twice running, so that queries on two versions do not push them to and fro.
+        const bool stay = move && source.file()->key() > need.file()->key() &&
+                          source.file()->asked() >= need.asked_before;
+        const auto cost =
+            static_cast<int64_t>(Length(need.file(), place->first) + (2 * kBlockBytes));
+        if (stay || cost > spare) continue;
+        spare -= cost;
+        chosen.push_back(place->first);
+        carries.push_back({need.file(), std::move(source), move});
+        need.borrowed.erase(place);
+      }
+      if (!chosen.empty()) need.file()->Reserve(chosen);
+    }
+    return carries;
+  }
+
+  Status Copy(Carry& carry) {
+    const Source& from = carry.from;
+    std::string bytes(Length(from.file(), from.index()), '\0');
+    // If the old copy turns out to be damaged, the chunk is simply wanted.
+    if (!parts_.ledger.ReadChecked(from.file(), from.index(), bytes).ok()) return {};
+    LACUNA_ASSIGN(const auto chunk,
+                  format::VerifiedChunk::Verify(carry.to->footer(), from.wanted, std::move(bytes)));
+    LACUNA_TRY(carry.to->Write(chunk));
+    if (carry.move) carry.to->Warm(from.wanted, from.file()->heat(from.index()));
+    carry.copied = true;
+    return {};
+  }
+
+  Status CarryOver(std::vector<Carry> carries) {
+    const size_t threads = std::min(parts_.options.io_threads_max, CoreCount());
+    LACUNA_TRY(ParallelFor(carries.size(), threads, [&](size_t i) { return Copy(carries[i]); }));
+    for (Carry& carry : carries) {
+      const uint64_t length = Length(carry.to, carry.from.wanted);
+      if (!carry.copied) {
+        --coverage_.elsewhere.chunks;
+        coverage_.elsewhere.bytes -= length;
+        coverage_.lacking.Add(length);
+        continue;
+      }
+      ++parts_.carried_chunks;
+      parts_.carried_bytes += length;
+      if (carry.move) moves_.push_back(std::move(carry.from));
+    }
+    return {};
+  }
+
+  // Nothing is synced for a fill that can't be completed.
+  Result<Batch> Changes() const {
+    Batch batch;
+    for (const Need& need : needs_) {
+      const SparseFilePtr& file = need.file();
+      if (!file->Held(file->footer_slot())) batch[file].hold_footer = true;
+      for (const uint32_t index : file->Unheld(need.claim.indexes())) {
+        if (const Source* const lender = need.Lender(index)) {
+          if (!lender->file()->Held(lender->index())) {
+            batch[lender->file()].hold.push_back(lender->index());
+          }
+        } else if (file->Readable(index)) {
+          batch[file].hold.push_back(index);
+        } else {
+          return Fail(Code::kMissing, "fill_incomplete",
+                      "chunk {} of {} has not been written, or was lost; run the query again",
+                      index, file->name().ToString());
+        }
+      }
+    }
+    // In the same transaction, so that a crash leaves exactly one of the two copies held.
+    for (const Source& source : moves_) batch[source.file()].release.push_back(source.index());
+    return batch;
+  }
+
+  void CountUse() {
+    parts_.clock.Advance(coverage_.lacking.bytes);
+    const double now = parts_.clock.now();
+    for (const Need& need : needs_) {
+      need.file()->Use(need.claim.indexes(), now);
+      for (const auto& [index, source] : need.borrowed) {
+        source.file()->Use(source.claim.indexes(), now);
+      }
+    }
+  }
+
+  Parts& parts_;
+  const uint64_t number_;
+  std::optional<Budget::Tenant> tenant_;
+  std::vector<Need> needs_;
+  std::unordered_multimap<Digest, size_t> by_id_;
+  Coverage coverage_;
+
+  std::mutex commit_mutex_;
+  std::vector<Source> moves_;  // old copies, to be released by the commit
+  bool use_counted_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Admission>> OpenAdmission(Parts& parts,
+                                                 std::span<const format::FileChunks> needed,
+                                                 const std::stop_token& stop) {
+  const Deadline deadline = After(parts.options.room_wait);
+  while (true) {
+    const uint64_t departures = parts.budget.departures();
+    auto admission = std::make_unique<FillAdmission>(parts);
+    const Status opened = admission->Open(needed);
+    if (opened.ok()) return admission;
+    if (opened.error().code != Code::kNoSpace || !admission->WorthWaiting()) return opened.error();
+    admission.reset();
+    if (parts.budget.AwaitDeparture(departures, deadline, stop)) continue;
+    if (stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "the fill was cancelled");
+    return opened.error();
+  }
+}
+
+}  // namespace lacuna::mirror
