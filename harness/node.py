@@ -72,21 +72,21 @@ class Node:
             return False
         return True
 
-    def signal(self, number: int) -> None:
+    def send_signal(self, number: int) -> None:
         if self._handle is not None:
             with contextlib.suppress(ProcessLookupError):
                 signal.pidfd_send_signal(self._handle, number)
 
     def pause(self) -> None:
-        self.signal(signal.SIGSTOP)
+        self.send_signal(signal.SIGSTOP)
 
     def resume(self) -> None:
-        self.signal(signal.SIGCONT)
+        self.send_signal(signal.SIGCONT)
 
     def stop(self, number: int = signal.SIGTERM) -> None:
         if self._handle is None:
             return
-        self.signal(number)
+        self.send_signal(number)
         self.resume()
         if not self._ended_within(60):
             self.kill()
