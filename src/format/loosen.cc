@@ -7,7 +7,7 @@ namespace lacuna::format {
 namespace {
 
 constexpr size_t kDistinctBytes = 8;
-constexpr int kDistinctBits = 12;
+constexpr int kDistinctBits = 6;
 
 template <typename T>
 T* EndAs(std::optional<Value>& end) {
