@@ -79,19 +79,20 @@ class HttpClient::Impl {
   Task<Status> Call(const Address& address, const Request& request, const ResponseSink& sink,
                     const CallOptions& options) {
     std::unique_ptr<Stream> stream = TakeIdle(address);
-    bool may_repeat = stream && !request.source && !options_.single_connection;
+    const bool may_repeat = stream && !request.source && !options_.single_connection;
     if (stream) stream->Attach(co_await boost::asio::this_coro::executor);
-    while (true) {
+    for (bool repeating = false;; repeating = true) {
       if (!stream) {
-        LACUNA_CO_ASSIGN(stream, co_await Connect(address, options));
+        Result<std::unique_ptr<Stream>> opened = co_await Connect(address, options);
+        // "unreachable" promises that nothing was sent, and the first try may have arrived.
+        if (!opened.ok() && repeating && opened.error().reason == "unreachable") co_return Closed();
+        LACUNA_CO_ASSIGN(stream, std::move(opened));
       }
       RoundTrip trip(*stream, request, options);
       const Status status = co_await trip.Run(address.ToString(), sink);
       if (status.ok() && trip.reusable()) KeepIdle(address, std::move(stream));
-      if (status.ok() || trip.heard() || status.error().reason != "closed" ||
-          !std::exchange(may_repeat, false)) {
-        co_return status;
-      }
+      const bool found_dead = !status.ok() && status.error().reason == "closed" && !trip.heard();
+      if (!found_dead || !may_repeat || repeating) co_return status;
       stream.reset();
     }
   }

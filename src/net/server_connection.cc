@@ -201,9 +201,10 @@ class ServerExchange final : public AsyncExchange {
 
   Task<bool> Conclude() {
     if (!framer_) {
-      static_cast<void>(co_await Respond(read_failure_
-                                             ? Plain(400, read_failure_->message)
-                                             : Plain(500, "the request went unanswered")));
+      // Not inside the co_await, where GCC 15 evaluates both arms of a conditional.
+      Response response = read_failure_ ? Plain(400, read_failure_->message)
+                                        : Plain(500, "the request went unanswered");
+      static_cast<void>(co_await Respond(std::move(response)));
     }
     if (!finished_) co_return false;
     if (!keep_alive_) {

@@ -1,0 +1,333 @@
+#include "net/tier.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+#include "base/bytes.h"
+#include "net/tier/ask.h"
+#include "net/tier/directory.h"
+#include "net/tier/read.h"
+#include "net/tier/spread.h"
+
+namespace lacuna::net {
+namespace {
+
+constexpr size_t kUploadPieceBytes = 448 << 10;
+constexpr uint64_t kPagesBytesPerRequest = kRequestBytesMax / 4;
+
+enum class Mode : uint8_t { kRead, kReadUntilDeadline, kChange };
+
+template <typename Reply>
+Status AnyReply(const Reply& /*reply*/) {
+  return {};
+}
+
+// A reply about another table would be a bug, or worse, and must not reach a host's floor.
+Status CheckTable(const Version& version, std::string_view table) {
+  return version.token.table == table ? Status() : BadReply("is about another table");
+}
+
+Status CheckHistory(const HistoryReply& reply, std::string_view table,
+                    std::optional<uint64_t> newest) {
+  if (reply.versions.empty()) return BadReply("lists no version");
+  uint64_t number = newest.value_or(reply.versions.front().token.number);
+  for (const Version& version : reply.versions) {
+    LACUNA_TRY(CheckTable(version, table));
+    if (version.token.number != number--) return BadReply("lists other versions than asked for");
+  }
+  return {};
+}
+
+}  // namespace
+
+struct Tier::State {
+  explicit State(TierOptions options) : origins(std::move(options)) {}
+
+  template <typename Reply>
+  Result<Reply> Ask(Request request, Mode mode, const Limit& limit,
+                    const std::function<Status(const Reply&)>& check = AnyReply<Reply>) {
+    Reply reply;
+    Question question{.request = std::move(request),
+                      .accept = [&](const Address& /*from*/, std::string_view body) -> Status {
+                        LACUNA_ASSIGN(reply, Decode<Reply>(body));
+                        return check(reply);
+                      },
+                      .persistent = mode == Mode::kReadUntilDeadline};
+    const auto ask = mode == Mode::kChange ? AskInTurn : AskAny;
+    LACUNA_TRY(RunHere(ask(origins, directory.AnyOrder(), std::move(question), limit)));
+    return reply;
+  }
+
+  // Runs `attempt`, and once more if it fails and the tier has changed since, or may have moved a
+  // blob up the ranking while the attempt walked down it.
+  Status WithRoster(std::string_view table, const Limit& limit,
+                    const std::function<Status(const Roster&)>& attempt) {
+    LACUNA_TRY(format::CheckTableName(table));
+    LACUNA_ASSIGN(const auto roster, directory.Current(limit));
+    const Status status = attempt(*roster);
+    if (status.ok()) return {};
+    const Code code = status.error().code;
+    if ((code != Code::kUnavailable && code != Code::kMissing && code != Code::kNoSpace) ||
+        Clock::now() >= limit.deadline) {
+      return status;
+    }
+    directory.MarkStale();
+    LACUNA_ASSIGN(const auto fresh, directory.Current(limit));
+    const bool may_have_moved = code == Code::kMissing && fresh->addresses.size() > kCopies;
+    return fresh->revision != roster->revision || may_have_moved ? attempt(*fresh) : status;
+  }
+
+  Status Read(std::string_view table, const Batch& batch, const ItemSink& sink,
+              const Limit& limit) {
+    if (batch.size() == 0) return {};
+    ReadJob job{std::string(table), batch, sink, limit, std::vector<bool>(batch.size())};
+    Status status;
+    LACUNA_TRY(WithRoster(table, limit, [&](const Roster& roster) {
+      status = RunHere(ReadBatch(origins, roster, job));
+      return job.sink_failed ? Status() : status;  // No other roster would mend the sink.
+    }));
+    return status;
+  }
+
+  Status Spread(std::string_view table, std::span<const Digest> blobs, size_t copies_max,
+                const Courier& courier, const Limit& limit) {
+    return WithRoster(table, limit, [&](const Roster& roster) {
+      const size_t copies = std::min(copies_max, roster.placement.copies());
+      return RunHere(net::Spread(origins, roster, blobs, copies, courier, limit));
+    });
+  }
+
+  Request Staged(std::string_view table, Request request) {
+    const std::scoped_lock lock(mutex);
+    std::string& stage = stages[std::string(table)];
+    if (stage.empty()) stage = HexEncode(RandomBytes(16));
+    request.headers.Add(std::string(kStageHeader), stage);
+    return request;
+  }
+
+  Origins origins;
+  Directory directory{origins};
+  std::mutex mutex;
+  std::map<std::string, std::string> stages;  // By table.
+};
+
+Tier::Tier(TierOptions options) : state_(std::make_unique<State>(std::move(options))) {}
+Tier::~Tier() = default;
+
+Result<TableList> Tier::Tables(const Limit& limit) {
+  return state_->Ask<TableList>(RequestFor(Call::kTables), Mode::kRead, limit);
+}
+
+Result<HeadReply> Tier::Latest(std::string_view table, const std::optional<format::Token>& floor,
+                               const Limit& limit) {
+  LACUNA_TRY(format::CheckTableName(table));
+  const std::string body = Encode(HeadRequest{floor});
+  const Mode mode = limit.deadline == Deadline::max() ? Mode::kRead : Mode::kReadUntilDeadline;
+  const auto check = [&](const HeadReply& reply) { return CheckTable(reply.head, table); };
+  auto reply = state_->Ask<HeadReply>(RequestFor(Call::kHead, table, body), mode, limit, check);
+  if (reply.ok()) state_->directory.NoteRevision(reply->membership);
+  return reply;
+}
+
+Result<Version> Tier::Resolve(std::string_view table, uint64_t number, const Limit& limit) {
+  LACUNA_ASSIGN(const auto versions, History(table, {.newest = number, .limit = 1}, limit));
+  return versions.front();
+}
+
+Result<std::vector<Version>> Tier::History(std::string_view table, HistoryRequest request,
+                                           const Limit& limit) {
+  LACUNA_TRY(format::CheckTableName(table));
+  std::vector<Version> versions;
+  const auto check = [&](const HistoryReply& page) {
+    return CheckHistory(page, table, request.newest);
+  };
+  while (versions.size() < request.limit && (versions.empty() || request.newest > 0U)) {
+    const uint64_t count = std::min<uint64_t>(request.limit - versions.size(), kHistoryPageMax);
+    const std::string body = Encode(HistoryRequest{request.newest, count});
+    LACUNA_ASSIGN(const HistoryReply page,
+                  state_->Ask<HistoryReply>(RequestFor(Call::kHistory, table, body), Mode::kRead,
+                                            limit, check));
+    versions.insert(versions.end(), page.versions.begin(), page.versions.end());
+    request.newest = versions.back().token.number - 1;
+  }
+  return versions;
+}
+
+Result<std::optional<Version>> Tier::FindCommit(std::string_view table, std::string_view commit_id,
+                                                const Limit& limit) {
+  LACUNA_TRY(format::CheckTableName(table));
+  const std::string body = Encode(FindCommitRequest{std::string(commit_id)});
+  LACUNA_ASSIGN(
+      const auto reply,
+      state_->Ask<FindCommitReply>(RequestFor(Call::kFindCommit, table, body), Mode::kRead, limit));
+  return reply.version;
+}
+
+Result<ClusterStatus> Tier::GetClusterStatus(const Limit& limit) {
+  return state_->Ask<ClusterStatus>(RequestFor(Call::kClusterStatus), Mode::kRead, limit);
+}
+
+Result<Membership> Tier::GetMembership(const Limit& limit) {
+  return state_->directory.Fetch(limit);
+}
+
+Status Tier::GetMetadata(std::string_view table, std::span<const BlobId> blobs,
+                         const ItemSink& sink, const Limit& limit) {
+  return state_->Read(table, *MetadataBatch(blobs), sink, limit);
+}
+
+Result<std::vector<std::string>> Tier::GetMetadata(std::string_view table,
+                                                   std::span<const BlobId> blobs,
+                                                   const Limit& limit) {
+  std::vector<std::string> items(blobs.size());
+  const auto keep = [&](size_t index, std::string bytes) {
+    items[index] = std::move(bytes);
+    return Status();
+  };
+  LACUNA_TRY(GetMetadata(table, blobs, keep, limit));
+  return items;
+}
+
+Status Tier::ReadChunks(std::string_view table, std::span<const FileRange> ranges,
+                        const ItemSink& sink, const Limit& limit) {
+  return state_->Read(table, *RangeBatch(ranges), sink, limit);
+}
+
+Result<std::vector<bool>> Tier::Claim(std::string_view table, std::span<const BlobId> blobs,
+                                      const Limit& limit) {
+  std::vector<bool> present(blobs.size());
+  for (size_t first = 0; first < blobs.size(); first += kBatchItemsMax) {
+    const auto part = blobs.subspan(first, std::min(kBatchItemsMax, blobs.size() - first));
+    const auto courier = [&](Address origin, std::vector<size_t> indexes,
+                             bool has_stand_in) -> Task<Outcome> {
+      const std::string body = EncodeBlobs(Pick(part, indexes));
+      Response response;
+      const Outcome outcome = co_await state_->origins.SendWatched(
+          origin, state_->Staged(table, RequestFor(Call::kClaim, table, body)),
+          CollectInto(response, kRequestBytesMax), limit, has_stand_in);
+      if (outcome.kind != Outcome::Kind::kDone) co_return outcome;
+      const auto here = DecodePresence(response.body, indexes.size());
+      if (!here.ok()) {
+        co_return Outcome{Outcome::Kind::kFailed, WithContext(origin.ToString(), here.error())};
+      }
+      for (size_t i = 0; i < indexes.size(); ++i) present[first + indexes[i]] = (*here)[i];
+      co_return outcome;
+    };
+    std::vector<Digest> digests;
+    for (const BlobId& blob : part) digests.push_back(blob.digest);
+    LACUNA_TRY(state_->Spread(table, digests, 1, courier, limit));
+  }
+  return present;
+}
+
+Status Tier::PutFile(std::string_view table, const Digest& file, uint64_t size,
+                     const FileReader& read, const Limit& limit) {
+  const auto courier = [&](Address origin, std::vector<size_t> /*indexes*/,
+                           bool has_stand_in) -> Task<Outcome> {
+    std::string buffer;
+    uint64_t offset = 0;
+    std::stop_source abandon;
+    const std::stop_callback on_stop(limit.stop, [&] { abandon.request_stop(); });
+    Status file_status;
+    Request request = state_->Staged(table, RequestFor(Call::kPutFile, table, {}, file));
+    request.source_length = size;
+    request.source = [&]() -> Result<std::string_view> {
+      buffer.resize(std::min<uint64_t>(kUploadPieceBytes, size - offset));
+      if (!buffer.empty()) file_status = read(offset, buffer);
+      if (!file_status.ok()) {
+        abandon.request_stop();  // The origin is not to blame.
+        return file_status.error();
+      }
+      offset += buffer.size();
+      state_->origins.counters().uploaded_bytes += buffer.size();
+      return std::string_view(buffer);
+    };
+    const Limit own{limit.deadline, abandon.get_token()};
+    const Outcome outcome =
+        co_await state_->origins.SendWatched(origin, std::move(request), {}, own, has_stand_in);
+    if (!file_status.ok()) co_return Outcome{Outcome::Kind::kFinal, file_status.error()};
+    co_return outcome;
+  };
+  return state_->Spread(table, std::span(&file, 1), kCopies, courier, limit);
+}
+
+Status Tier::PutMetadata(std::string_view table, std::span<const std::string_view> pages,
+                         const Limit& limit) {
+  while (!pages.empty()) {
+    std::vector<Digest> digests;
+    std::vector<std::string> compressed;
+    for (uint64_t bytes = 0;
+         !pages.empty() && bytes < kPagesBytesPerRequest && digests.size() < kBatchItemsMax;
+         pages = pages.subspan(1)) {
+      digests.push_back(Sha256(pages.front()));
+      bytes += compressed.emplace_back(Compress(pages.front())).size();
+    }
+    const auto courier = [&](Address origin, std::vector<size_t> indexes,
+                             bool has_stand_in) -> Task<Outcome> {
+      std::string body;
+      for (const size_t index : indexes) {
+        AppendMetadataItem(body, {ItemState::kHere, compressed[index]});
+      }
+      state_->origins.counters().uploaded_bytes += body.size();
+      co_return co_await state_->origins.SendWatched(
+          origin, state_->Staged(table, RequestFor(Call::kPutMetadata, table, body)), {}, limit,
+          has_stand_in);
+    };
+    LACUNA_TRY(state_->Spread(table, digests, kCopies, courier, limit));
+  }
+  return {};
+}
+
+Result<CommitReply> Tier::Commit(const CommitRequest& request, const Limit& limit) {
+  const std::string& table = request.token.table;
+  LACUNA_TRY(format::CheckTableName(table));
+  const std::string body = Encode(request);
+  const auto check = [&](const CommitReply& reply) { return CheckTable(reply.version, table); };
+  auto reply = state_->Ask<CommitReply>(
+      state_->Staged(table, RequestFor(Call::kCommit, table, body)), Mode::kChange, limit, check);
+  const std::scoped_lock lock(state_->mutex);
+  if (reply.ok()) state_->stages.erase(table);
+  return reply;
+}
+
+Result<ExpireReply> Tier::Expire(std::string_view table, const ExpireRequest& request,
+                                 const Limit& limit) {
+  LACUNA_TRY(format::CheckTableName(table));
+  const std::string body = Encode(request);
+  return state_->Ask<ExpireReply>(RequestFor(Call::kExpire, table, body), Mode::kChange, limit);
+}
+
+Result<Version> Tier::Keep(std::string_view table, const KeepRequest& request, const Limit& limit) {
+  LACUNA_TRY(format::CheckTableName(table));
+  const std::string body = Encode(request);
+  return state_->Ask<Version>(RequestFor(Call::kKeep, table, body), Mode::kChange, limit);
+}
+
+Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::string_view body,
+                               const Limit& limit) {
+  LACUNA_ASSIGN(const auto roster, state_->directory.Current(limit));
+  std::string reply;
+  Question question{.request = {.method = "POST", .target = std::string(path), .body = body},
+                    .accept = [&](const Address& /*from*/, std::string_view answer) {
+                      reply = answer;
+                      return Status();
+                    }};
+  LACUNA_TRY(RunHere(AskAny(state_->origins, state_->directory.RankOrder(*roster, key),
+                            std::move(question), limit)));
+  return reply;
+}
+
+TierStats Tier::stats() const {
+  const Origins::Counters& counters = state_->origins.counters();
+  return {.requests = counters.requests,
+          .hedges = counters.hedges,
+          .overloaded_replies = counters.overloaded_replies,
+          .failed_requests = counters.failed_requests,
+          .rejected_copies = counters.rejected_copies,
+          .chunk_bytes = counters.chunk_bytes,
+          .metadata_bytes = counters.metadata_bytes,
+          .uploaded_bytes = counters.uploaded_bytes};
+}
+
+}  // namespace lacuna::net

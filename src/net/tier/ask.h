@@ -1,0 +1,29 @@
+// A small request that any origin can answer.
+#pragma once
+
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "net/tier/origins.h"
+
+namespace lacuna::net {
+
+struct Question {
+  Request request;
+  // Takes the body of a 200, once. An error sends the question on to the next origin.
+  std::function<Status(const Address& from, std::string_view body)> accept;
+  // Go on asking origins that have failed, until the deadline.
+  bool persistent = false;
+};
+
+// For reads. Asks in the order given, and when an origin is silent asks the next one as well. The
+// first good answer wins, however late.
+Task<Status> AskAny(Origins& origins, std::vector<Address> order, Question question, Limit limit);
+
+// For changes. Asks one origin at a time. Once a request may have arrived without its answer coming
+// back, it goes on for a while, and then fails with reason::kOutcomeUnknown.
+Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question question,
+                       Limit limit);
+
+}  // namespace lacuna::net

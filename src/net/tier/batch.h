@@ -1,0 +1,62 @@
+// The two kinds of batched read, ranges and metadata, as the code that schedules them sees them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "net/http.h"
+#include "net/tier/origins.h"
+
+namespace lacuna::net {
+
+// Where a reply's items go, by their positions in the request and in that order.
+struct ItemEvents {
+  std::function<Status(size_t position, std::string bytes)> arrived;
+  std::function<void(size_t position)> absent;
+  std::function<void(size_t position)> damaged;
+};
+
+// Reads one reply. An error means that the reply breaks the protocol, or is `arrived`'s own.
+class ReplyReader {
+ public:
+  virtual ~ReplyReader() = default;
+
+  virtual Status OnHead(const ResponseHead& head) = 0;
+  virtual Status OnBody(std::string_view piece) = 0;
+  // Items with no event by now may be asked for again.
+  virtual Status OnEnd() = 0;
+};
+
+class Batch {
+ public:
+  virtual ~Batch() = default;
+
+  virtual Call call() const = 0;
+  virtual size_t size() const = 0;
+  virtual BlobId BlobOf(size_t index) const = 0;
+  // An estimate, for metadata.
+  virtual uint64_t BytesOf(size_t index) const = 0;
+
+  virtual std::string RequestFor(std::span<const size_t> indexes) const = 0;
+  virtual std::unique_ptr<ReplyReader> ReaderFor(std::span<const size_t> indexes,
+                                                 ItemEvents events) const = 0;
+};
+
+// The spans must outlive the batches. Metadata is checked against its digest before it arrives.
+std::unique_ptr<Batch> RangeBatch(std::span<const FileRange> ranges);
+std::unique_ptr<Batch> MetadataBatch(std::span<const BlobId> blobs);
+
+// The items at `indexes`.
+template <typename T>
+std::vector<T> Pick(std::span<const T> items, std::span<const size_t> indexes) {
+  std::vector<T> picked;
+  picked.reserve(indexes.size());
+  for (const size_t index : indexes) picked.push_back(items[index]);
+  return picked;
+}
+
+}  // namespace lacuna::net

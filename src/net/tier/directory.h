@@ -1,0 +1,40 @@
+// Which origins there are: the seeds, and the membership last heard from any of them.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "net/tier/origins.h"
+#include "net/tier/roster.h"
+
+namespace lacuna::net {
+
+// Thread-safe. The membership is fetched when first needed, and again only when a head reply
+// shows that it has changed, or a call has failed in a way that a change would explain.
+class Directory {
+ public:
+  explicit Directory(Origins& origins) : origins_(origins) {}
+
+  Result<std::shared_ptr<const Roster>> Current(const Limit& limit);
+  // Asks now, and adopts the answer.
+  Result<Membership> Fetch(const Limit& limit);
+  void NoteRevision(uint64_t revision);
+  void MarkStale();
+
+  // Every origin known, for a question that any can answer: connected ones first, suspects last.
+  std::vector<Address> AnyOrder() const;
+  // The members in the rank order of `key`, suspects last.
+  std::vector<Address> RankOrder(const Roster& roster, const Digest& key) const;
+
+ private:
+  Status Adopt(const Address& from, Membership membership);
+  void PutSuspectsLast(std::vector<Address>& order) const;
+
+  Origins& origins_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Roster> roster_;
+  bool stale_ = false;
+};
+
+}  // namespace lacuna::net

@@ -1,0 +1,225 @@
+#include "net/tier/origins.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "net/socket.h"
+
+namespace lacuna::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kErrorBodyBytesMax = 64 << 10;
+constexpr Duration kSuspicionFirst = 5s;
+constexpr unsigned kStrikesMax = 4;  // So 80 s at most.
+constexpr unsigned kRetryAfterSecondsMax = 30;
+// Until something has been measured. A lone read under a quarter of it is compared with another.
+constexpr double kAssumedRate = 4e6;
+constexpr Duration kRestAfterFutileProbe = 10s;
+
+constexpr Duration kPingInterval = 500ms;
+constexpr Duration kPingTimeout = 1500ms;
+constexpr auto kWatchedSilenceMax = 30min;
+
+// From one to two times what the origin asked for, so that those refused together don't return
+// together.
+Duration RetryWait(const Headers& headers) {
+  const std::string_view text = headers.Find("Retry-After").value_or("");
+  unsigned seconds = 1;
+  std::from_chars(text.begin(), text.end(), seconds);
+  const Duration asked =
+      std::max<Duration>(std::chrono::seconds(std::min(seconds, kRetryAfterSecondsMax)), 50ms);
+  return asked / 2 + Jitter(asked);
+}
+
+bool IsAboutOneOrigin(const Error& error) {
+  return error.code == Code::kUnavailable || error.code == Code::kIo ||
+         error.code == Code::kNoSpace || error.code == Code::kCancelled ||
+         error.reason == reason::kNotHere;
+}
+
+}  // namespace
+
+Origins::Origins(TierOptions options)
+    : options_(std::move(options)),
+      client_({.tls = options_.tls,
+               .server_role = Role::kOrigin,
+               .idle_connections_max = options_.idle_connections_max}),
+      expected_rate_(kAssumedRate) {
+  LACUNA_CHECK(options_.tls != nullptr);
+}
+
+Task<Outcome> Origins::Send(Address origin, Request request, ResponseSink sink,
+                            CallOptions options) {
+  Response refusal;
+  const ResponseSink refusal_sink = CollectInto(refusal, kErrorBodyBytesMax);
+  const ResponseSink* chosen = &sink;
+  ResponseSink router{.on_head =
+                          [&](const ResponseHead& head) {
+                            if (head.status != 200) chosen = &refusal_sink;
+                            return chosen->on_head ? chosen->on_head(head) : Status();
+                          },
+                      .on_body =
+                          [&](std::string_view piece) {
+                            return chosen->on_body ? chosen->on_body(piece) : Status();
+                          }};
+  ++counters_.requests;
+  const Status status =
+      co_await client_.AsyncCall(origin, std::move(request), std::move(router), options);
+  if (!status.ok() && options.stop.stop_requested()) {
+    co_return Outcome{Outcome::Kind::kFinal, Cancelled()};
+  }
+  co_return Judge(origin, status, refusal);
+}
+
+Outcome Origins::Judge(const Address& origin, const Status& status, const Response& refusal) {
+  if (status.ok() && refusal.status == 200) {
+    const std::scoped_lock lock(mutex_);
+    // A slow origin answers too, so only one that has served its time starts afresh.
+    if (Health& health = health_[origin]; Clock::now() > health.suspect_until) health.strikes = 0;
+    return {};
+  }
+  Error error = status.ok() ? DecodeError(refusal.status, refusal.body) : status.error();
+  const bool answered = status.ok() && error.reason != "bad_reply";
+  if (status.ok() && (error.code == Code::kOverloaded || (!answered && refusal.status == 503))) {
+    ++counters_.overloaded_replies;
+    error.code = Code::kOverloaded;
+    const std::scoped_lock lock(mutex_);
+    health_[origin].busy_until = After(RetryWait(refusal.headers));
+    return {Outcome::Kind::kBusy, WithContext(origin.ToString(), std::move(error)), answered};
+  }
+  if (answered && !IsAboutOneOrigin(error)) return {Outcome::Kind::kFinal, std::move(error), true};
+  ++counters_.failed_requests;
+  if (!answered) Suspect(origin);
+  if (!error.message.starts_with(origin.ToString())) error = WithContext(origin.ToString(), error);
+  return {Outcome::Kind::kFailed, std::move(error), answered};
+}
+
+Task<Outcome> Origins::SendWatched(Address origin, Request request, ResponseSink sink, Limit limit,
+                                   bool has_stand_in) {
+  std::stop_source ended;
+  const std::stop_callback on_stop(limit.stop, [&] { ended.request_stop(); });
+  bool moved = false;
+  if (request.source) {
+    request.source = [&moved, source = std::move(request.source)] {
+      moved = true;
+      return source();
+    };
+  }
+  std::optional<Outcome> outcome;  // Of whichever ends first.
+
+  const auto send = [&]() -> Task<> {
+    const CallOptions options{
+        .deadline = limit.deadline, .stall_timeout = kWatchedSilenceMax, .stop = ended.get_token()};
+    Outcome sent = co_await Send(origin, std::move(request), std::move(sink), options);
+    if (!outcome || sent.kind == Outcome::Kind::kDone) outcome = std::move(sent);
+    ended.request_stop();
+  };
+  const auto watch = [&]() -> Task<> {
+    while (co_await SleepUntil(After(kPingInterval), ended.get_token())) {
+      if (std::exchange(moved, false)) continue;
+      const Request ping = RequestFor(Call::kMembership);
+      const CallOptions options{
+          .deadline = After(has_stand_in ? kPingTimeout : options_.stall_timeout),
+          .stop = ended.get_token()};
+      Outcome pinged = co_await Send(origin, ping, {}, options);
+      if (pinged.kind == Outcome::Kind::kFailed && !pinged.answered && !moved && !outcome) {
+        outcome = Outcome{Outcome::Kind::kFailed, WithContext(origin.ToString(), TimedOut())};
+        ended.request_stop();
+      }
+    }
+  };
+  std::vector<Task<>> tasks;
+  tasks.push_back(send());
+  tasks.push_back(watch());
+  co_await All(std::move(tasks));
+  co_return *outcome;
+}
+
+void Origins::Suspect(const Address& origin) {
+  const std::scoped_lock lock(mutex_);
+  Health& health = health_[origin];
+  if (Clock::now() < health.suspect_until) return;
+  health.suspect_until = After(Jitter(kSuspicionFirst * (1U << health.strikes)));
+  health.strikes = std::min(health.strikes + 1, kStrikesMax);
+}
+
+bool Origins::IsSuspect(const Address& origin) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = health_.find(origin);
+  return found != health_.end() && Clock::now() < found->second.suspect_until;
+}
+
+Deadline Origins::BusyUntil(const Address& origin) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = health_.find(origin);
+  return found != health_.end() ? found->second.busy_until : Deadline();
+}
+
+Duration Origins::HedgeDelay() const {
+  const std::scoped_lock lock(mutex_);
+  return std::clamp<Duration>(2 * answer_time_, options_.hedge_delay, 3 * options_.hedge_delay);
+}
+
+void Origins::NoteAnswerTime(Duration time) {
+  const std::scoped_lock lock(mutex_);
+  answer_time_ = (answer_time_ + std::min<Duration>(time, 3 * options_.hedge_delay)) / 2;
+}
+
+double Origins::ExpectedRate() const {
+  const std::scoped_lock lock(mutex_);
+  return expected_rate_;
+}
+
+void Origins::NoteRate(double bytes_per_second) {
+  const std::scoped_lock lock(mutex_);
+  expected_rate_ = std::max(expected_rate_, bytes_per_second);
+}
+
+void Origins::NoteFutileProbe(double bytes_per_second) {
+  const std::scoped_lock lock(mutex_);
+  expected_rate_ = bytes_per_second;
+  next_probe_ = After(kRestAfterFutileProbe);
+}
+
+bool Origins::MayProbe() const {
+  const std::scoped_lock lock(mutex_);
+  return Clock::now() >= next_probe_;
+}
+
+Request RequestFor(Call call, std::string_view table, std::string_view body, const Digest& file) {
+  return {.method = std::string(MethodOf(call)), .target = PathOf(call, table, file), .body = body};
+}
+
+Error Exhausted(const std::vector<Error>& failures) {
+  if (failures.empty()) {
+    return Fail(Code::kInvalid, "no_origins",
+                "no origin is configured; set `origins` to one or more HOST:PORT");
+  }
+  // What an origin said about us, or about itself, tells more than a dead connection.
+  for (const Error& failure : failures) {
+    if (failure.reason == "certificate_refused") return failure;
+  }
+  for (const Error& failure : failures) {
+    if (failure.code == Code::kOverloaded || failure.code == Code::kNoSpace ||
+        failure.code == Code::kIo || failure.reason == reason::kCatalogUnavailable ||
+        failure.reason == reason::kTooFewOrigins) {
+      return failure;
+    }
+  }
+  constexpr size_t kShownMax = 3;
+  std::string causes;
+  for (size_t i = 0; i < std::min(failures.size(), kShownMax); ++i) {
+    causes += (i > 0 ? "; " : "") + failures[i].message;
+  }
+  if (failures.size() > kShownMax) causes += std::format("; {} more", failures.size() - kShownMax);
+  return Fail(Code::kUnavailable, "origins_unreachable",
+              "can't reach an origin ({}); check the network and `lacuna cluster status`", causes);
+}
+
+Error BadReply(std::string_view what) {
+  return Fail(Code::kUnavailable, "bad_reply", "its reply {}", what);
+}
+
+}  // namespace lacuna::net

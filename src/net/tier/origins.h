@@ -1,0 +1,108 @@
+// What all of a Tier's calls share: the connections, and what has been learnt about each origin
+// and about this node's own link.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "net/http_client.h"
+#include "net/task.h"
+#include "net/tier.h"
+
+namespace lacuna::net {
+
+// How one request to one origin ended.
+struct Outcome {
+  enum class Kind : uint8_t {
+    kDone,
+    kFinal,   // Every origin would say the same, or the caller gave up.
+    kFailed,  // Another origin may do better.
+    kBusy,    // So may this one, after Origins::BusyUntil().
+  };
+
+  Kind kind = Kind::kDone;
+  Error error;
+  bool answered = false;  // The error is the origin's own word.
+};
+
+// Thread-safe.
+class Origins {
+ public:
+  struct Counters {
+    std::atomic<uint64_t> requests = 0;
+    std::atomic<uint64_t> hedges = 0;
+    std::atomic<uint64_t> overloaded_replies = 0;
+    std::atomic<uint64_t> failed_requests = 0;
+    std::atomic<uint64_t> rejected_copies = 0;
+    std::atomic<uint64_t> chunk_bytes = 0;
+    std::atomic<uint64_t> metadata_bytes = 0;
+    std::atomic<uint64_t> uploaded_bytes = 0;
+    std::atomic<uint64_t> reads_running = 0;
+  };
+
+  explicit Origins(TierOptions options);
+
+  const TierOptions& options() const { return options_; }
+  Counters& counters() { return counters_; }
+
+  // Gives `sink` only a 200. An error from the sink counts against the origin.
+  Task<Outcome> Send(Address origin, Request request, ResponseSink sink, CallOptions options);
+
+  // For a request that must not run on two origins at once, and may rightly be silent for long,
+  // as a commit or a large sync is. While it is silent the origin is pinged, and the request fails
+  // if a ping does. `has_stand_in` shortens the wait for a ping.
+  Task<Outcome> SendWatched(Address origin, Request request, ResponseSink sink, Limit limit,
+                            bool has_stand_in);
+
+  // An origin that failed or was overtaken is tried last for a while, longer each time.
+  void Suspect(const Address& origin);
+  bool IsSuspect(const Address& origin) const;
+  bool IsConnected(const Address& origin) const { return client_.HasIdleConnection(origin); }
+  Deadline BusyUntil(const Address& origin) const;
+
+  // The configured delay, or up to three times that while every origin is slow to answer. Hedging
+  // then would only add to their load.
+  Duration HedgeDelay() const;
+  void NoteAnswerTime(Duration time);
+
+  // Bytes a second that this node has reason to expect, over all of its reads together.
+  double ExpectedRate() const;
+  void NoteRate(double bytes_per_second);
+  // A second origin proved no faster than `bytes_per_second`, so expect no more, and rest.
+  void NoteFutileProbe(double bytes_per_second);
+  bool MayProbe() const;
+
+ private:
+  struct Health {
+    Deadline suspect_until;
+    unsigned strikes = 0;
+    Deadline busy_until;
+  };
+
+  Outcome Judge(const Address& origin, const Status& status, const Response& refusal);
+
+  const TierOptions options_;
+  HttpClient client_;
+  Counters counters_;
+  mutable std::mutex mutex_;
+  std::map<Address, Health> health_;
+  Duration answer_time_{};
+  double expected_rate_;
+  Deadline next_probe_;
+};
+
+// `body` must outlive the request.
+Request RequestFor(Call call, std::string_view table = {}, std::string_view body = {},
+                   const Digest& file = {});
+
+// The error of a call that no origin could serve, from the failure of each.
+Error Exhausted(const std::vector<Error>& failures);
+
+// A message that breaks the protocol.
+Error BadReply(std::string_view what);
+
+}  // namespace lacuna::net

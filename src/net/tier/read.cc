@@ -1,0 +1,343 @@
+// Each origin runs at most one request (a lane) of a read at a time. Whatever goes wrong with a
+// lane, its items go back to waiting, and Dispatch() finds them another origin.
+#include "net/tier/read.h"
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <ranges>
+
+#include "net/socket.h"
+#include "net/tier/lane.h"
+#include "net/tier/share_out.h"
+#include "net/tier/sources.h"
+
+namespace lacuna::net {
+namespace {
+
+using Kind = Outcome::Kind;
+using Standings = std::vector<Sources::Standing>;
+
+// A lane under this part of its fair share of the expected rate is worth a probe.
+constexpr double kSlowShare = 0.25;
+// A probe must be this many times faster to prove the lane's origin slow.
+constexpr double kProbeMargin = 3;
+constexpr double kProbeBytesMin = 64 << 10;
+
+class Read {
+ public:
+  Read(Origins& origins, const Roster& roster, ReadJob& job, const Executor& executor)
+      : origins_(origins),
+        roster_(roster),
+        job_(job),
+        executor_(executor),
+        changed_(executor),
+        hedge_delay_(origins.HedgeDelay()),
+        sources_(origins, roster, job.batch),
+        waiting_(std::ranges::count(job.accepted, false)) {}
+
+  Task<Status> Run() {
+    const std::stop_callback on_stop(job_.limit.stop, [this] { changed_.Notify(); });
+    for (Deadline next_tick = After(hedge_delay_ / kTicksPerHedge); waiting_ > 0 && !failure_;) {
+      if (job_.limit.stop.stop_requested()) {
+        failure_ = Cancelled();
+      } else if (Clock::now() >= job_.limit.deadline) {
+        failure_ = sources_.Late();
+      } else if (Clock::now() >= replan_at_) {
+        Dispatch();
+      } else if (Clock::now() >= next_tick) {
+        Tick();
+        next_tick = After(hedge_delay_ / kTicksPerHedge);
+      } else {
+        co_await changed_.Wait(std::min({next_tick, replan_at_, job_.limit.deadline}));
+      }
+    }
+    for (Lane& lane : lanes_) Drop(lane, /*blame=*/lane.doubted && waiting_ == 0);
+    while (!lanes_.empty()) co_await changed_.Wait();
+    co_await sources_.ReportDamage(job_.table);
+    co_return waiting_ == 0 ? Status() : Status(*failure_);
+  }
+
+ private:
+  // Planning.
+
+  void Replan() {
+    if (std::exchange(replan_at_, Deadline()) != Deadline()) changed_.Notify();
+  }
+
+  Standings CurrentStandings() const {
+    Standings standings = sources_.Standings();
+    for (const Lane& lane : lanes_) {
+      standings[lane.member].silent = lane.doubted;
+      standings[lane.member].free_at = Deadline::max();
+    }
+    return standings;
+  }
+
+  bool Owes(const Lane& lane, size_t item) const {
+    return !job_.accepted[item] && sources_.MayHave(lane.member, item);
+  }
+
+  template <typename Which>
+  std::vector<bool> OwedBy(const Which& which) const {
+    std::vector<bool> owed(job_.batch.size());
+    for (const Lane& lane : lanes_ | std::views::filter(which)) {
+      for (const size_t item : lane.items) owed[item] = owed[item] || Owes(lane, item);
+    }
+    return owed;
+  }
+
+  void Dispatch() {
+    replan_at_ = Deadline::max();
+    const Deadline now = Clock::now();
+    const Standings standings = CurrentStandings();
+    const std::vector<bool> coming = OwedBy([](const Lane& lane) { return !lane.doubted; });
+    std::vector<size_t> items;
+    std::deque<std::vector<size_t>> options;
+    std::vector<Want> wants;
+    for (size_t item = 0; item < job_.batch.size(); ++item) {
+      if (job_.accepted[item] || coming[item]) continue;
+      std::vector<size_t> candidates = sources_.Candidates(item, standings);
+      const auto may_yet_answer = [&](const Lane& lane) { return Owes(lane, item); };
+      if (candidates.empty() && std::ranges::none_of(lanes_, may_yet_answer)) {
+        failure_ = sources_.Unobtainable(item);
+        return;
+      }
+      std::erase_if(candidates, [&](size_t member) {
+        const Deadline free_at = standings[member].free_at;
+        if (free_at > now) replan_at_ = std::min(replan_at_, free_at);
+        return free_at > now;
+      });
+      if (candidates.empty()) continue;
+      items.push_back(item);
+      wants.push_back({job_.batch.BytesOf(item), options.emplace_back(std::move(candidates))});
+    }
+    StartShares(items, ShareOut(wants, sources_.preference()));
+  }
+
+  void StartShares(const std::vector<size_t>& items, const std::vector<size_t>& members) {
+    std::map<size_t, std::vector<size_t>> loads;
+    for (size_t i = 0; i < items.size(); ++i) {
+      if (loads[members[i]].size() < kBatchItemsMax) loads[members[i]].push_back(items[i]);
+    }
+    const std::vector<bool> doubted = OwedBy([](const Lane& lane) { return lane.doubted; });
+    for (auto& [member, load] : loads) {
+      const bool hedge = std::ranges::any_of(load, [&](size_t item) { return doubted[item]; });
+      if (hedge) ++origins_.counters().hedges;
+      Start(member, std::move(load)).hedge = hedge;
+    }
+  }
+
+  // Running a lane.
+
+  Lane& Start(size_t member, std::vector<size_t> items) {
+    Lane& lane = lanes_.emplace_back(Lane{.member = member, .items = std::move(items)});
+    for (const size_t item : lane.items) lane.bytes_expected += job_.batch.BytesOf(item);
+    Spawn(executor_, Drive(std::prev(lanes_.end())));
+    return lane;
+  }
+
+  void Drop(Lane& lane, bool blame) {
+    if (blame) origins_.Suspect(roster_.addresses[lane.member]);
+    lane.stop.request_stop();
+  }
+
+  Task<> Drive(std::list<Lane>::iterator lane) {
+    co_await Yield();  // So that lanes_ does not change under the code that started this one.
+    ++origins_.counters().reads_running;
+    Outcome outcome = co_await Fetch(*lane);
+    if (!lane->dropped()) {
+      if (lane->probed && outcome.kind == Kind::kDone) JudgeProbe(*lane);
+      if (outcome.kind == Kind::kFinal) {
+        failure_ = std::move(outcome.error);
+      } else {
+        sources_.NoteOutcome(lane->member, std::move(outcome));
+      }
+    }
+    --origins_.counters().reads_running;
+    lanes_.erase(lane);
+    replan_at_ = Deadline();
+    changed_.Notify();
+  }
+
+  Task<Outcome> Fetch(Lane& lane) {
+    const std::unique_ptr<ReplyReader> reader = job_.batch.ReaderFor(lane.items, EventsOf(lane));
+    const auto on_head = [&](const ResponseHead& head) {
+      lane.bytes_expected = head.content_length.value_or(lane.bytes_expected);
+      return reader->OnHead(head);
+    };
+    const auto on_body = [&](std::string_view piece) {
+      NoteBytes(lane, piece.size());
+      return reader->OnBody(piece);
+    };
+    const Address& origin = roster_.addresses[lane.member];
+    const std::string body = job_.batch.RequestFor(lane.items);
+    const ResponseSink sink{on_head, on_body};
+    const CallOptions options{.stall_timeout = origins_.options().stall_timeout,
+                              .stop = lane.stop.get_token()};
+    const Outcome outcome = co_await origins_.Send(
+        origin, RequestFor(job_.batch.call(), job_.table, body), sink, options);
+    if (outcome.kind != Kind::kDone) co_return outcome;
+    const Status ended = reader->OnEnd();
+    if (ended.ok()) co_return outcome;
+    co_return Outcome{Kind::kFailed, WithContext(origin.ToString(), ended.error())};
+  }
+
+  ItemEvents EventsOf(Lane& lane) {
+    return {.arrived =
+                [this, &lane](size_t position, std::string bytes) {
+                  return Offer(lane, lane.items[position], std::move(bytes));
+                },
+            .absent =
+                [this, &lane](size_t position) {
+                  sources_.NoteAbsent(lane.member, lane.items[position]);
+                  Replan();
+                },
+            .damaged = [this, &lane](size_t position) { Reject(lane, lane.items[position]); }};
+  }
+
+  void NoteBytes(Lane& lane, size_t bytes) {
+    Origins::Counters& counters = origins_.counters();
+    const bool ranges = job_.batch.call() == Call::kReadRanges;
+    (ranges ? counters.chunk_bytes : counters.metadata_bytes) += bytes;
+    if (lane.bytes_received == 0) origins_.NoteAnswerTime(Clock::now() - lane.started);
+    lane.bytes_received += bytes;
+    lane.silent_ticks = 0;
+    if (std::exchange(lane.doubted, false)) Replan();
+  }
+
+  Status Offer(Lane& lane, size_t item, std::string bytes) {
+    if (job_.accepted[item]) return {};
+    const Status taken = failure_ ? Status(*failure_) : job_.sink(item, std::move(bytes));
+    if (taken.ok()) {
+      job_.accepted[item] = true;
+      sources_.NoteDelivered(lane.member);
+      if (--waiting_ == 0) changed_.Notify();
+    } else if (!failure_ && taken.error().code == Code::kCorrupt) {
+      Reject(lane, item);
+    } else {
+      job_.sink_failed = job_.sink_failed || !failure_;
+      failure_ = taken.error();
+      Drop(lane, /*blame=*/false);
+      return taken;
+    }
+    return {};
+  }
+
+  void Reject(const Lane& lane, size_t item) {
+    sources_.NoteDamaged(lane.member, item);
+    Replan();
+  }
+
+  // Watching the lanes.
+
+  void Tick() {
+    link_.Tick(origins_.counters().chunk_bytes + origins_.counters().metadata_bytes);
+    const double link_rate = link_.BytesPerSecond().value_or(0);
+    origins_.NoteRate(link_rate);
+    // On a link that other transfers fill, a pause may be no more than a lost packet.
+    const unsigned patience = kTicksPerHedge * (link_rate > origins_.ExpectedRate() / 2 ? 2 : 1);
+    for (Lane& lane : lanes_) {
+      ++lane.ticks;
+      if (lane.bytes_received > 0) lane.meter.Tick(lane.bytes_received);
+      if (++lane.silent_ticks >= patience && !std::exchange(lane.doubted, true)) Replan();
+      if (lane.probed && lane.ticks >= 2 * kTicksPerHedge) JudgeProbe(lane);
+    }
+    if (std::ranges::any_of(lanes_, &Lane::hedge)) SettleHedges();
+    if (origins_.MayProbe() &&
+        std::ranges::none_of(lanes_, [](const Lane& lane) { return lane.probed.has_value(); })) {
+      for (const Lane& lane : lanes_) {
+        if (SeemsSlow(lane) && StartProbe(lane)) break;
+      }
+    }
+  }
+
+  // Of lanes that owe the same item, the oldest that is bringing bytes goes on alone.
+  void SettleHedges() {
+    for (const Lane& winner : lanes_) {
+      if (!winner.flowing() || winner.probed) continue;
+      const std::vector<bool> owed = OwedBy([&](const Lane& lane) { return &lane == &winner; });
+      for (Lane& rival : lanes_) {
+        const auto shared = [&](size_t item) { return owed[item] && Owes(rival, item); };
+        if (&rival != &winner && (rival.hedge || winner.hedge) && !rival.probed &&
+            std::ranges::any_of(rival.items, shared)) {
+          Drop(rival, /*blame=*/rival.doubted && rival.started < winner.started);
+        }
+      }
+    }
+  }
+
+  bool SeemsSlow(const Lane& lane) const {
+    const std::optional<double> rate = lane.meter.BytesPerSecond();
+    if (!lane.flowing() || !rate) return false;
+    const auto left =
+        static_cast<double>(lane.bytes_expected) - static_cast<double>(lane.bytes_received);
+    return *rate * ReadsRunning() < kSlowShare * origins_.ExpectedRate() &&
+           left > *rate * Seconds(2 * hedge_delay_);
+  }
+
+  double ReadsRunning() const {
+    return static_cast<double>(std::max<uint64_t>(origins_.counters().reads_running, 1));
+  }
+
+  // Asks an idle origin for the last few items of `slow`.
+  bool StartProbe(const Lane& slow) {
+    const double rate = *slow.meter.BytesPerSecond();
+    const Standings standings = CurrentStandings();
+    std::optional<size_t> chosen;
+    std::vector<size_t> items;
+    double bytes_left = std::max(kProbeBytesMin, rate * Seconds(hedge_delay_));
+    for (const size_t item : slow.items | std::views::reverse) {
+      if (!Owes(slow, item)) continue;
+      for (const size_t member : sources_.Candidates(item, standings)) {
+        if (standings[member].free_at > Clock::now() || chosen.value_or(member) != member) continue;
+        chosen = member;
+        items.push_back(item);
+        bytes_left -= static_cast<double>(job_.batch.BytesOf(item));
+      }
+      if (bytes_left <= 0) break;
+    }
+    if (!chosen) return false;
+    ++origins_.counters().hedges;
+    Start(*chosen, std::move(items)).probed = {.member = slow.member, .bytes_per_second = rate};
+    return true;
+  }
+
+  void JudgeProbe(Lane& probe) {
+    const Lane::Probed probed = *std::exchange(probe.probed, std::nullopt);
+    const double rate =
+        static_cast<double>(probe.bytes_received) / Seconds(Clock::now() - probe.started);
+    const auto lacked = [&](size_t item) { return !sources_.MayHave(probe.member, item); };
+    if (probe.doubted || std::ranges::any_of(probe.items, lacked)) {
+      Drop(probe, /*blame=*/probe.doubted);  // It shows nothing about the other origin.
+    } else if (rate > kProbeMargin * probed.bytes_per_second) {
+      const auto slow = std::ranges::find(lanes_, probed.member, &Lane::member);
+      if (slow != lanes_.end()) Drop(*slow, /*blame=*/true);
+    } else {
+      origins_.NoteFutileProbe(probed.bytes_per_second * ReadsRunning());
+      Drop(probe, /*blame=*/false);
+    }
+  }
+
+  Origins& origins_;
+  const Roster& roster_;
+  ReadJob& job_;
+  const Executor executor_;
+  const Signal changed_;
+  const Duration hedge_delay_;
+  Sources sources_;
+  size_t waiting_;
+  std::list<Lane> lanes_;  // Oldest first.
+  Deadline replan_at_;
+  RateMeter link_;  // All of the Tier's reads together.
+  std::optional<Error> failure_;
+};
+
+}  // namespace
+
+Task<Status> ReadBatch(Origins& origins, const Roster& roster, ReadJob& job) {
+  Read read(origins, roster, job, co_await boost::asio::this_coro::executor);
+  co_return co_await read.Run();
+}
+
+}  // namespace lacuna::net

@@ -1,0 +1,18 @@
+// The members of the tier at one moment.
+#pragma once
+
+#include <vector>
+
+#include "net/address.h"
+#include "net/placement.h"
+#include "net/wire.h"
+
+namespace lacuna::net {
+
+struct Roster {
+  uint64_t revision = 0;
+  Placement placement;
+  std::vector<Address> addresses;  // Of placement.members(), in the same order. Never empty.
+};
+
+}  // namespace lacuna::net

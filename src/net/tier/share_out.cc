@@ -1,0 +1,54 @@
+#include "net/tier/share_out.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace lacuna::net {
+namespace {
+
+// One origin can fill a host's link. A few hide each other's disk waits; more add only requests.
+constexpr size_t kOriginsForSpeedMax = 4;
+
+// The origin not yet chosen that could supply the most, if any could supply anything.
+std::optional<size_t> BestAddition(std::span<const Want> wants, std::span<const size_t> preference,
+                                   const std::vector<bool>& chosen, bool only_uncovered) {
+  std::vector<uint64_t> gain(chosen.size());
+  const auto is_chosen = [&](size_t origin) { return chosen[origin]; };
+  for (const Want& want : wants) {
+    if (only_uncovered && std::ranges::any_of(want.origins, is_chosen)) continue;
+    for (const size_t origin : want.origins) gain[origin] += chosen[origin] ? 0 : want.bytes + 1;
+  }
+  const size_t best = std::ranges::max(preference, {}, [&](size_t origin) { return gain[origin]; });
+  return gain[best] > 0 ? std::optional(best) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<size_t> ShareOut(std::span<const Want> wants, std::span<const size_t> preference) {
+  uint64_t total_bytes = 0;
+  for (const Want& want : wants) total_bytes += want.bytes;
+  const size_t for_speed = std::min<uint64_t>(total_bytes / kBytesPerOrigin, kOriginsForSpeedMax);
+
+  std::vector<bool> chosen(preference.size());
+  for (size_t count = 0;; ++count) {
+    std::optional<size_t> next = BestAddition(wants, preference, chosen, /*only_uncovered=*/true);
+    if (!next && count < for_speed) {
+      next = BestAddition(wants, preference, chosen, /*only_uncovered=*/false);
+    }
+    if (!next) break;
+    chosen[*next] = true;
+  }
+
+  std::vector<uint64_t> load(chosen.size());
+  std::vector<size_t> shares;
+  shares.reserve(wants.size());
+  for (const Want& want : wants) {
+    const size_t origin = std::ranges::min(
+        want.origins, {}, [&](size_t option) { return std::pair(!chosen[option], load[option]); });
+    load[origin] += want.bytes;
+    shares.push_back(origin);
+  }
+  return shares;
+}
+
+}  // namespace lacuna::net

@@ -1,0 +1,24 @@
+// Which origin to ask for each item of a batch.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace lacuna::net {
+
+// Below this many bytes, a further origin saves less time than its request costs the tier.
+inline constexpr uint64_t kBytesPerOrigin = 16 << 20;
+
+struct Want {
+  uint64_t bytes = 0;
+  std::span<const size_t> origins;  // Those that could supply it. Not empty.
+};
+
+// Returns an origin for each want. It uses as few as cover them all, and more for a large batch,
+// with the bytes dealt out in turn so that items arrive roughly in order. `preference` lists every
+// origin, and breaks ties.
+std::vector<size_t> ShareOut(std::span<const Want> wants, std::span<const size_t> preference);
+
+}  // namespace lacuna::net
