@@ -88,7 +88,7 @@ class Question:
 
     @functools.cached_property
     def expected(self) -> list[Any]:
-        with duckdb.connect(config={"TimeZone": "UTC"}) as plain:
+        with duckdb.connect() as plain:
             files = [str(file) for file in self.files]
             return plain.execute(self.sql("read_parquet(?)"), [files]).fetchall()
 

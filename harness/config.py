@@ -1,10 +1,9 @@
 """Reads and writes the flat TOML config files."""
 
 import json
+import tomllib
 from pathlib import Path
 from typing import Any
-
-import tomllib
 
 
 def read_config(path: Path) -> dict[str, Any]:

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from harness import pidfd
 from harness.config import read_config, write_config
 from harness.host_client import connect_unix
 from harness.program import Argument, run, wait_until
@@ -41,7 +42,7 @@ class Node:
     def adopt(self, pid: int) -> None:
         """Signals go through a descriptor, so that a reused pid is never hit."""
         self.pid = pid
-        self._handle = os.pidfd_open(pid)
+        self._handle = pidfd.open_process(pid)
 
     def start(self, wait: bool = True, **options: Any) -> None:
         """Starts a node that is down. `options` go to Popen."""
@@ -75,7 +76,7 @@ class Node:
     def send_signal(self, number: int) -> None:
         if self._handle is not None:
             with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(self._handle, number)
+                pidfd.send_signal(self._handle, number)
 
     def pause(self) -> None:
         self.send_signal(signal.SIGSTOP)

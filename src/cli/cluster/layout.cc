@@ -93,6 +93,7 @@ class Preparer {
 
     ClusterLayout layout{.publisher_config = publisher.node.config()};
     publisher.config.insert("origins", origin_addresses);
+    publisher.config.insert("state_dir", "state");
     LACUNA_TRY(Save(publisher, {}));
     for (Draft& member : members) {
       member.node.address = member.Text("listen");

@@ -1,0 +1,108 @@
+"""One step of a run on separate machines. docs/fleet.md gives their order."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+from bench.fleet import gauges
+from bench.fleet.load import Load, run_load
+from bench.fleet.machine import Machine, prepare, sleep_until
+from bench.fleet.publisher import Publisher
+from bench.fleet.report import report
+
+ROLES = ("catalog", "origin", "publisher", "host")
+
+
+def hour_range(text: str) -> range:
+    """FIRST:END, without END."""
+    return range(*map(int, text.split(":")))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("bench.fleet", description=__doc__)
+    parser.add_argument("--plan", type=Path, help="the folder that `prepare` writes")
+    parser.add_argument("--machine", help="this machine's address")
+    parser.add_argument("--data", type=Path, help="for the nodes' data")
+    parser.add_argument("--out", type=Path, help="for logs and records")
+    parser.add_argument("--table", default="ticks")
+    parser.add_argument("--at", type=float, default=0, help="when to act, in seconds since 1970")
+    add_step = parser.add_subparsers(dest="step", required=True).add_parser
+
+    step = add_step("prepare", help="write the plan, on any machine")
+    for role in ROLES:
+        step.add_argument(f"--{role}", nargs="+", required=True, metavar="ADDRESS")
+    step.add_argument("--hosts-per-machine", type=int, default=1)
+    step = add_step("start", help="start this machine's nodes that are down")
+    step.add_argument("settings", nargs="*", metavar="KEY=JSON")
+    for name in ("append", "stage", "commit", "compact", "resort"):
+        step = add_step(name, help="on a publisher")
+        step.add_argument("hours", type=hour_range)
+        step.add_argument("lists", nargs="*", type=Path, help="for commit: what `stage` wrote")
+        step.add_argument("--row-groups", type=int, default=25, help="in a file")
+        step.add_argument("--rows", type=int, default=600, help="in a row group")
+        step.add_argument("--batch", type=int, default=20, help="files on the disk at a time")
+    step = add_step("load", help="on every machine: hosts are asked, and all nodes are measured")
+    step.add_argument("name")
+    step.add_argument("--duration", type=float, required=True)
+    step.add_argument("--steady", type=float, default=0, help="queries a second, for one host")
+    step.add_argument("--steady-hours", type=hour_range, default=range(0))
+    step.add_argument("--herd-hours", type=hour_range, default=range(0))
+    step.add_argument("--herd-at", type=float, default=0)
+    step.add_argument("--herd-spread", type=float, default=0)
+    step = add_step("floor", help="on host machines: time a plain transfer")
+    step.add_argument("machines", type=int)
+    step.add_argument("bytes_per_host", type=int)
+    add_step("verify", help="on host machines: read back all that is held")
+    add_step("report", help="check the records").add_argument("folders", nargs="+", type=Path)
+    return parser.parse_args()
+
+
+def publish(machine: Machine, options: argparse.Namespace) -> None:
+    publisher = Publisher(machine, options.table, options.at)
+    shape = [f"--row-groups={options.row_groups}", f"--rows={options.rows}"]
+    lists = options.lists
+    if options.step in ("append", "stage"):
+        lists = publisher.stage(options.hours, shape, options.batch)
+    if options.step in ("append", "commit"):
+        publisher.commit(options.hours, lists)
+    elif options.step == "compact":
+        publisher.compact(options.hours)
+    elif options.step == "resort":
+        publisher.resort(options.hours, shape)
+
+
+def load(machine: Machine, options: argparse.Namespace) -> None:
+    gauges.sample(machine, options.name, "before")
+    if machine.role == "host":
+        timing = (options.at, options.duration, options.steady, options.steady_hours)
+        herd = (options.herd_hours, options.herd_at, options.herd_spread)
+        run_load(machine, Load(options.name, options.table, *timing, *herd))
+    sleep_until(options.at + options.duration)
+    gauges.sample(machine, options.name, "after")
+
+
+def main() -> None:
+    options = parse_arguments()
+    machine = Machine(options.machine, options.plan, options.data, options.out)
+    match options.step:
+        case "prepare":
+            addresses = {role: getattr(options, role) for role in ROLES}
+            prepare(options.plan, addresses, options.hosts_per_machine)
+        case "start":
+            pairs = (setting.split("=", 1) for setting in options.settings)
+            machine.start({key: json.loads(value) for key, value in pairs})
+        case "load":
+            load(machine, options)
+        case "floor":
+            gauges.plain_transfer(machine, options.machines, options.bytes_per_host, options.at)
+        case "verify":
+            gauges.verify(machine)
+        case "report":
+            sys.exit(0 if report(options.folders) else 1)
+        case _:
+            publish(machine, options)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,77 @@
+"""What a machine has spent so far, and what a plain transfer costs on it."""
+
+import socket
+import threading
+import time
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+from bench.fleet.machine import ORIGIN_METRICS, Machine, sleep_until
+from harness.host_client import HostConnection
+from harness.metrics import metric_sum
+from harness.node import Node
+
+FLOOR_PORT = 7600
+
+
+def _counters(node: Node) -> dict[str, Any]:
+    if node.role == "host":
+        status = HostConnection(node.socket).call("/v1/status")
+        return {key: value for key, value in status.items() if "bytes" in key}
+    if node.role != "origin":
+        return {}
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    page = direct.open(f"http://{ORIGIN_METRICS}/metrics").read().decode()
+    return {
+        name: metric_sum(page, f"lacuna_origin_{name}_total", role="host")
+        for name in ("requests", "sent_bytes")
+    }
+
+
+def sample(machine: Machine, load: str, moment: str) -> None:
+    nodes = {
+        node.name: {
+            "pid": node.pid,
+            "cpu_s": node.cpu_seconds(),
+            "peak_memory_bytes": node.peak_memory_bytes(),
+            **_counters(node),
+        }
+        for node in machine.running_nodes()
+    }
+    loopback = int(Path("/sys/class/net/lo/statistics/tx_bytes").read_text())
+    machine.record("samples", load=load, moment=moment, nodes=nodes, loopback_bytes=loopback)
+
+
+def verify(machine: Machine) -> None:
+    """Has each host read back all that it holds."""
+    for host in machine.running_nodes():
+        reply = HostConnection(host.socket).call("/v1/verify", {})
+        machine.record("verifications", host=host.name, reply=reply)
+
+
+def plain_transfer(machine: Machine, machines: int, bytes_per_host: int, start: float) -> None:
+    """Each of the first `machines` host machines sends its hosts' bytes to the next, over TCP."""
+    ring = machine.addresses("host")[:machines]
+    if machine.address not in ring:
+        return
+    total = bytes_per_host * len(machine.fleet[machine.address])
+
+    def send() -> None:
+        following = ring[(ring.index(machine.address) + 1) % len(ring)]
+        sleep_until(start)
+        with socket.create_connection((following, FLOOR_PORT)) as connection:
+            block = memoryview(bytes(1 << 20))
+            for offset in range(0, total, len(block)):
+                connection.sendall(block[: total - offset])
+
+    with socket.create_server((machine.address, FLOOR_PORT)) as listener:
+        listener.settimeout(start - time.time() + 60)
+        sender = threading.Thread(target=send)
+        sender.start()
+        connection, _ = listener.accept()
+        buffer = bytearray(1 << 20)
+        received = sum(iter(lambda: connection.recv_into(buffer), 0))
+        seconds = time.time() - start
+        sender.join()
+    machine.record("floors", machines=len(ring), bytes=received, seconds=seconds)
