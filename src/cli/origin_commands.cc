@@ -1,7 +1,111 @@
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <memory>
+
+#include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/connection.h"
+#include "cli/origin_tier_commands.h"
+#include "origin/origin.h"
 
 namespace lacuna::cli {
+namespace {
 
-void AddOriginCommands(CLI::App& /*app*/) {}
+struct OriginArguments {
+  ConnectionSettings connection;
+  origin::Options options;
+  std::string listen = "0.0.0.0:7700";
+  std::string metrics_listen;
+  std::vector<std::string> catalog;
+};
+
+Result<origin::Options> ToOptions(const OriginArguments& arguments) {
+  const ConnectionSettings& connection = arguments.connection;
+  origin::Options options = arguments.options;
+  LACUNA_TRY(RequireSetting(!options.data.empty(), "data"));
+  LACUNA_TRY(RequireSetting(!connection.ca.empty(), "ca"));
+  LACUNA_TRY(RequireSetting(!connection.cert.empty(), "cert"));
+  LACUNA_TRY(RequireSetting(!connection.key.empty(), "key"));
+  LACUNA_ASSIGN(options.tls,
+                net::TlsContext::Load({connection.ca, connection.cert, connection.key}));
+  LACUNA_ASSIGN(options.listen, net::Address::Parse(arguments.listen));
+  if (!arguments.metrics_listen.empty()) {
+    LACUNA_ASSIGN(options.metrics_listen, net::Address::Parse(arguments.metrics_listen));
+  }
+  for (const std::string& member : arguments.catalog) {
+    LACUNA_ASSIGN(options.catalog.emplace_back(), net::Address::Parse(member));
+  }
+  options.origins = connection.origins;
+  return options;
+}
+
+// Every host keeps a connection open, and the usual soft limit is 1,024.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Status RunOrigin(const OriginArguments& arguments) {
+  const std::stop_token stop = StopOnSignal();
+  RaiseOpenFileLimit();
+  LACUNA_ASSIGN(const origin::Options options, ToOptions(arguments));
+  LACUNA_ASSIGN(const auto origin, origin::Origin::Start(PosixFileSystem(), options));
+  spdlog::info("serving {} on port {}, {}", options.data.string(), origin->port(),
+               options.lone() ? "as a lone origin" : "in a tier");
+  WaitUntilStopped(stop);
+  return {};
+}
+
+void AddUpkeepSettings(CLI::App& command, origin::Options& options) {
+  Setting(command, "disk-reserve", options.disk_reserve_bytes,
+          "Space that uploads leave free (default: 2% of the disk, up to 1 GB)")
+      ->transform(AsSize());
+  Setting(command, "repair-rate", options.repair_bytes_per_s,
+          "Most bytes a second to copy from other origins (default: 100 MB)")
+      ->transform(AsSize());
+  Setting(command, "repair-after", options.repair_after,
+          "Replace the copies of an origin that has been silent this long");
+  Setting(command, "scrub-rate", options.scrub_bytes_per_s,
+          "Most bytes a second to reread in search of damage (default: 20 MB)")
+      ->transform(AsSize());
+  Setting(command, "scrub-interval", options.scrub_interval, "Reread everything this often");
+  Setting(command, "staging-grace", options.staging_grace,
+          "Free what a publish has uploaded once it has been silent this long");
+}
+
+}  // namespace
+
+void AddOriginCommands(CLI::App& app) {
+  auto arguments = std::make_shared<OriginArguments>();
+  origin::Options& options = arguments->options;
+  CLI::App& command = AddCommand(app, "origin", "Run an origin, which stores and serves tables",
+                                 "lacuna origin --config /etc/lacuna/origin.toml",
+                                 [arguments] { return RunOrigin(*arguments); });
+  AddConnectionSettings(command, arguments->connection);
+  Setting(command, "data", options.data, "The folder for this origin's copies and records");
+  Setting(command, "listen", arguments->listen, "HOST:PORT to serve on")->capture_default_str();
+  Setting(command, "advertise", options.advertise,
+          "HOST:PORT at which others reach it, and its name in the tier (default: --listen)");
+  Setting(command, "metrics-listen", arguments->metrics_listen,
+          "HOST:PORT for /metrics and /health");
+  Setting(command, "catalog", arguments->catalog,
+          "etcd's members, as HOST:PORT,... (default: a lone origin with its own catalog)")
+      ->delimiter(',');
+  Setting(command, "threads", options.threads, "Threads for TLS (default: one a core, up to 8)")
+      ->check(CLI::Range(1, 1024));
+  Setting(command, "transfers-max", options.transfers_max,
+          "Reads served at once (default: 32 a thread)")
+      ->check(CLI::Range(1, 65'536));
+  Setting(command, "queue-max", options.queue_max, "Reads that may wait before others get 503")
+      ->capture_default_str();
+  Setting(command, "metadata-cache", options.metadata_cache_bytes,
+          "Memory for compressed footers and pages (default: 256 MiB)")
+      ->transform(AsSize());
+  AddUpkeepSettings(command, options);
+  AddTierCommands(app);
+}
 
 }  // namespace lacuna::cli

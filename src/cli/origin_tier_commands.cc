@@ -1,0 +1,141 @@
+#include "cli/origin_tier_commands.h"
+
+#include <algorithm>
+#include <iostream>
+#include <memory>
+
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/tier_options.h"
+#include "net/placement.h"
+#include "origin/messages.h"
+
+namespace lacuna::cli {
+namespace {
+
+constexpr Duration kTimeout = std::chrono::seconds(30);
+
+struct TierArguments {
+  ConnectionSettings connection;
+  std::string address;
+  bool json = false;
+  bool undo = false;
+};
+
+std::string_view StateOf(const net::OriginStatus& origin) {
+  if (!origin.reachable) return "down";
+  if (!origin.catalog_ok) return "no catalog";
+  if (!origin.problem.empty() || origin.unreadable_blobs > 0) return "trouble";
+  if (origin.retiring)
+    return origin.surveyed && origin.surplus_copies == 0 ? "retired" : "retiring";
+  return origin.missing_copies > 0 ? "repairing" : "ok";
+}
+
+void PrintStatus(const net::ClusterStatus& cluster) {
+  size_t width = std::string_view("origin").size();
+  for (const auto& origin : cluster.origins) width = std::max(width, origin.address.size());
+  const auto row = [&](std::string_view address, std::string_view state, const auto&... figures) {
+    std::cout << std::format("{:<{}}  {:<10}", Printable(address), width, state);
+    ((std::cout << std::format("  {:>9}", figures)), ...) << '\n';
+  };
+  row("origin", "state", "blobs", "stored", "free", "missing", "surplus");
+  for (const net::OriginStatus& origin : cluster.origins) {
+    if (!origin.reachable) {
+      row(origin.address, StateOf(origin), "-", "-", "-", "-", "-");
+      continue;
+    }
+    row(origin.address, StateOf(origin), origin.blobs, FormatSize(origin.bytes),
+        FormatSize(origin.disk_free_bytes), origin.missing_copies, origin.surplus_copies);
+  }
+  std::cout << std::format("\n{} of {} origins up. Copies wanted of each blob: {}.\n",
+                           std::ranges::count(cluster.origins, true, &net::OriginStatus::reachable),
+                           cluster.origins.size(), cluster.copies);
+  for (const net::OriginStatus& origin : cluster.origins) {
+    const std::string address = Printable(origin.address);
+    if (!origin.problem.empty()) std::cout << address << ": " << Printable(origin.problem) << '\n';
+    if (origin.unreadable_blobs == 0) continue;
+    std::cout << std::format(
+        "{}: no origin that answers has a good copy of {} of its blobs; start the origins that "
+        "are down, or publish those files again\n",
+        address, origin.unreadable_blobs);
+  }
+}
+
+Status RunStatus(net::Tier& tier, const TierArguments& arguments) {
+  LACUNA_ASSIGN(const net::ClusterStatus cluster, tier.GetClusterStatus({After(kTimeout)}));
+  if (arguments.json) {
+    std::cout << net::Encode(cluster) << '\n';
+  } else {
+    PrintStatus(cluster);
+  }
+  return {};
+}
+
+Status SetStanding(net::Tier& tier, const std::string& address, origin::Standing standing,
+                   std::string_view outcome) {
+  const std::string request = net::ToJson(origin::StandingRequest{address, standing});
+  LACUNA_ASSIGN(const std::string reply,
+                tier.Post({}, origin::kStandingPath, request, {After(kTimeout)}));
+  LACUNA_ASSIGN(const net::Membership membership, net::Decode<net::Membership>(reply));
+  std::cout << Printable(address) << ' ' << outcome << '\n';
+  if (const size_t copies = net::Placement(membership.members).copies(); copies < net::kCopies) {
+    std::cerr << std::format("warning: the origins that remain can keep only {} of {} copies\n",
+                             copies, net::kCopies);
+  }
+  return {};
+}
+
+Status RunRetire(net::Tier& tier, const TierArguments& arguments) {
+  if (arguments.undo) {
+    return SetStanding(tier, arguments.address, origin::Standing::kActive, "is active again.");
+  }
+  return SetStanding(tier, arguments.address, origin::Standing::kRetiring,
+                     "is handing over its copies. Once `lacuna cluster status` shows it as "
+                     "retired, stop it and run `lacuna cluster forget`.");
+}
+
+Status RunForget(net::Tier& tier, const TierArguments& arguments) {
+  return SetStanding(tier, arguments.address, origin::Standing::kForgotten,
+                     "is no longer in the tier.");
+}
+
+Status RunRecover(net::Tier& tier, const TierArguments& /*arguments*/) {
+  LACUNA_ASSIGN(const std::string reply, tier.Post({}, origin::kRecoverPath, "{}"));
+  LACUNA_ASSIGN(const net::TableList tables, net::Decode<net::TableList>(reply));
+  std::cerr << "The catalog has every confirmed commit. Its heads:\n";
+  for (const net::Version& head : tables.heads) std::cout << head.token.ToString() << '\n';
+  return {};
+}
+
+}  // namespace
+
+void AddTierCommands(CLI::App& app) {
+  CLI::App& cluster =
+      CommandGroup(app, "cluster", "Start a local cluster, or look after the origins");
+  const auto arguments = std::make_shared<TierArguments>();
+  const auto add = [&](const std::string& name, const std::string& summary,
+                       const std::string& examples, auto run) -> CLI::App& {
+    CLI::App& command = AddCommand(cluster, name, summary, examples, [arguments, run]() -> Status {
+      LACUNA_ASSIGN(net::TierOptions options, LoadTierOptions(arguments->connection));
+      net::Tier tier(std::move(options));
+      return run(tier, *arguments);
+    });
+    AddConnectionSettings(command, arguments->connection);
+    return command;
+  };
+  add("status", "Show each origin's health, space and missing copies", "lacuna cluster status",
+      RunStatus)
+      .add_flag("--json", arguments->json, "Print JSON");
+  CLI::App& retire = add("retire", "Move an origin's copies to the others",
+                         "lacuna cluster retire 10.0.0.7:7700", RunRetire);
+  retire.add_flag("--undo", arguments->undo, "Make a retiring or forgotten origin active again");
+  CLI::App& forget = add("forget", "Take a retired or lost origin out of the tier",
+                         "lacuna cluster forget 10.0.0.7:7700", RunForget);
+  for (CLI::App* command : {&retire, &forget}) {
+    command->add_option("ADDRESS", arguments->address, "As `cluster status` shows it")->required();
+  }
+  add("recover", "Roll a lost or restored catalog forward from the origins' commit records",
+      "lacuna cluster recover", RunRecover);
+}
+
+}  // namespace lacuna::cli

@@ -1,0 +1,72 @@
+// Shares a fixed number of turns fairly between clients, with a bounded queue.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+
+namespace lacuna::origin {
+
+// Thread-safe. A free turn goes to the waiting client that has fewest, and among those to the one
+// that has waited longest. No client gets another while it has twice as many as are free, so one
+// that stalls with all that it can get still leaves a third. A full queue turns away the latest
+// request of the client with most in it.
+class Admission {
+ public:
+  // One request's place in the queue, or its turn. Destroying it gives up either.
+  class Ticket {
+   public:
+    enum class State : uint8_t { kWaiting, kAdmitted, kRefused };
+
+    // `on_decided` is called, under a lock and on any thread, when kWaiting ends.
+    Ticket(Admission& admission, std::string client, std::function<void()> on_decided);
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket();
+
+    State state() const;
+
+   private:
+    friend class Admission;
+
+    Admission& admission_;
+    const std::string client_;
+    std::function<void()> on_decided_;
+    State state_ = State::kWaiting;
+  };
+
+  struct Load {
+    size_t admitted = 0;
+    size_t waiting = 0;
+  };
+
+  Admission(size_t turns, size_t queue_max) : turns_(turns), queue_max_(queue_max) {}
+
+  size_t turns() const { return turns_; }
+  Load load() const;
+
+ private:
+  struct Client {
+    size_t admitted = 0;
+    std::deque<Ticket*> waiting;
+    uint64_t waiting_since = 0;  // Its arrival or its last turn, by clock_.
+  };
+
+  bool MayTakeLocked(const Client& client) const;
+  void DecideLocked(Client& client, Ticket& ticket, Ticket::State state);
+  void AdmitWaitersLocked();
+  void ShedLocked(Client& newcomer);
+
+  const size_t turns_;
+  const size_t queue_max_;
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Client> clients_;  // Only those with a turn or a place.
+  Load load_;
+  uint64_t clock_ = 0;
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,137 @@
+// One origin's copies of sealed files, pages and roots, each in a file named by its digest.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "base/result.h"
+#include "net/wire.h"
+
+namespace lacuna::origin {
+
+using net::BlobId;
+using net::BlobKind;
+
+// Thread-safe. A blob gets its name only once its bytes are checked and durable, so the folder is
+// the only index. Callers have checked the table names that they pass. A blob that is not here is
+// kMissing.
+class BlobStore {
+ public:
+  struct Stored {
+    BlobId id;
+    uint64_t size = 0;
+    bool damaged = false;
+  };
+
+  struct OpenFile {
+    std::unique_ptr<File> file;
+    uint64_t size = 0;
+  };
+
+  // A blob on its way in. Dropping it before Install() leaves nothing behind.
+  class Upload {
+   public:
+    Upload(BlobStore& store, Path path, uint64_t size);
+    Upload(const Upload&) = delete;
+    Upload& operator=(const Upload&) = delete;
+    ~Upload();
+
+    Status Append(std::string_view bytes);
+
+   private:
+    friend class BlobStore;
+
+    BlobStore& store_;
+    const Path path_;
+    const uint64_t size_;
+    uint64_t written_ = 0;
+    std::unique_ptr<File> file_;
+  };
+
+  // The only way to remove a copy. It spares each blob that was put or held since it was made: so
+  // make one, then decide what can go, then remove that. One at a time.
+  class Collector {
+   public:
+    explicit Collector(BlobStore& store);
+    Collector(const Collector&) = delete;
+    Collector& operator=(const Collector&) = delete;
+    ~Collector();
+
+    // Returns false if the blob was spared.
+    Result<bool> Remove(const std::string& table, const BlobId& blob);
+
+   private:
+    BlobStore& store_;
+  };
+
+  // Fails with kConflict if another process has the folder. See Options for `reserve_bytes`.
+  static Result<std::unique_ptr<BlobStore>> Open(FileSystem& file_system, const Path& folder,
+                                                 std::optional<uint64_t> reserve_bytes = {});
+
+  // Fails with kNoSpace, naming the disk, unless `size` bytes fit.
+  Result<std::unique_ptr<Upload>> BeginUpload(uint64_t size);
+  // Checks every byte against `id` (kCorrupt), and returns once the file is durable.
+  Status Install(Upload& upload, const std::string& table, const Digest& id);
+  // Stores roots and pages under their own digests, and returns once they are durable.
+  Status PutPages(const std::string& table, std::span<const std::string> pages);
+
+  // Which of `blobs` are durably here, and not known to be damaged.
+  Result<std::vector<bool>> Hold(const std::string& table, std::span<const BlobId> blobs);
+
+  // A page, a root or a file's footer, checked against its digest.
+  Result<std::string> ReadMetadata(const std::string& table, const BlobId& blob);
+  Result<std::shared_ptr<const OpenFile>> OpenBlob(const std::string& table, const BlobId& blob);
+  // Never waits for the disk: null unless OpenBlob() ran since the last CloseFiles().
+  std::shared_ptr<const OpenFile> FindOpen(const std::string& table, const BlobId& blob);
+  void CloseFiles();
+
+  // The copy stops counting, but is served until a good one replaces it: most of its chunks may
+  // be sound, and it may be the last.
+  void MarkDamaged(const std::string& table, const BlobId& blob, const Error& damage);
+  uint64_t damage_count() const { return damage_count_; }
+
+  Result<std::vector<std::string>> Tables();
+  Result<std::vector<Stored>> List(const std::string& table);
+  Result<uint64_t> FreeBytes();
+  // The error that an upload of `size` bytes would get for want of space.
+  Status CheckRoom(uint64_t size);
+
+ private:
+  using Key = std::pair<std::string, BlobId>;
+
+  BlobStore(FileSystem& file_system, Path folder, std::unique_ptr<File> lock, uint64_t reserve);
+
+  Path PathOf(const std::string& table, const BlobId& blob) const;
+  Status MakeTableFolder(const std::string& table);
+  Status Name(Upload& upload, const Key& key);
+  Status SyncNames(const std::string& table, std::span<const BlobId> blobs);
+  void TouchLocked(const Key& key);
+
+  FileSystem& file_system_;
+  const Path folder_;
+  const std::unique_ptr<File> lock_;
+  const uint64_t reserve_bytes_;
+  std::atomic<uint64_t> promised_bytes_ = 0;  // To uploads, and not yet written.
+  std::atomic<uint64_t> uploads_begun_ = 0;
+  std::atomic<uint64_t> damage_count_ = 0;
+
+  std::mutex names_mutex_;                // Orders each removal against puts and holds.
+  std::optional<std::set<Key>> touched_;  // While there is a Collector.
+  std::set<Key> damaged_;
+
+  std::mutex open_mutex_;  // Never held across a call to the disk.
+  std::map<Key, std::shared_ptr<const OpenFile>> open_;
+};
+
+}  // namespace lacuna::origin

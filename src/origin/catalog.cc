@@ -1,0 +1,251 @@
+#include "origin/catalog.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <future>
+
+#include "origin/messages.h"
+#include "origin/recovery.h"
+
+namespace lacuna::origin {
+namespace {
+
+// Keeps the ledger current on an origin that nobody asks.
+constexpr Duration kPollInterval = std::chrono::seconds(1);
+// Questions sit out a failure this young, which may be an election or one dead member.
+constexpr Duration kPatience = std::chrono::seconds(3);
+constexpr Duration kRetryPause = std::chrono::milliseconds(50);
+constexpr Duration kWitnessTimeout = std::chrono::seconds(10);
+constexpr int kRosterAttempts = 20;
+
+Error Unavailable(std::string_view cause) {
+  return Fail(Code::kUnavailable, net::reason::kCatalogUnavailable,
+              "can't vouch for the catalog: {}", cause);
+}
+
+}  // namespace
+
+Catalog::Catalog(std::unique_ptr<CatalogStore> store, Ledger& ledger, Peers& peers)
+    : store_(std::move(store)),
+      ledger_(ledger),
+      peers_(peers),
+      health_(Unavailable("this origin is starting")),
+      reader_([this](const std::stop_token& stop) { Serve(stop); }) {}
+
+Catalog::~Catalog() = default;
+
+void Catalog::WhenFresh(std::function<void(const Status&)> done) {
+  {
+    const std::scoped_lock lock(mutex_);
+    waiters_.push_back(std::move(done));
+  }
+  asked_.notify_one();
+}
+
+Status Catalog::Refresh() {
+  const auto outcome = std::make_shared<std::promise<Status>>();
+  std::future<Status> future = outcome->get_future();
+  WhenFresh([outcome](const Status& status) { outcome->set_value(status); });
+  return future.get();
+}
+
+Status Catalog::Recover() {
+  recovery_wanted_ = true;
+  return Refresh();
+}
+
+void Catalog::Serve(const std::stop_token& stop) {
+  std::vector<Waiter> served;
+  std::optional<Deadline> patience_ends;
+  for (Duration idle{}; !stop.stop_requested();) {
+    {
+      std::unique_lock lock(mutex_);
+      asked_.wait_for(lock, stop, idle, [&] { return !waiters_.empty() || !served.empty(); });
+      // Whoever asks from now on waits for the next read: this one may miss a commit before them.
+      std::ranges::move(std::exchange(waiters_, {}), std::back_inserter(served));
+    }
+    const Deadline began = Clock::now();
+    Status status = ReadOnce();
+    if (status) {
+      patience_ends.reset();
+    } else {
+      status = Unavailable(status.error().message);
+      patience_ends = patience_ends.value_or(began + kPatience);
+    }
+    if (status || Clock::now() >= *patience_ends) {
+      Report(status);
+      for (const Waiter& waiter : std::exchange(served, {})) waiter(status);
+    }
+    if (!status) SleepFor(kRetryPause, stop);
+    idle = status ? kPollInterval : 4 * kRetryPause;
+  }
+}
+
+void Catalog::Report(const Status& status) {
+  const std::scoped_lock lock(mutex_);
+  if (status && !health_) spdlog::info("the catalog is up to date");
+  if (!status && health_) spdlog::warn("{}", status.error().message);
+  health_ = status;
+}
+
+Status Catalog::health() const {
+  const std::scoped_lock lock(mutex_);
+  return health_;
+}
+
+Status Catalog::ReadOnce() {
+  ++reads_;
+  if (recovery_wanted_.exchange(false)) followed_ = {};
+  LACUNA_ASSIGN(const CatalogStore::Position position, store_->Probe());
+  if (position == followed_) return {};
+  bool current = false;
+  if (position.session == followed_.session) {
+    LACUNA_ASSIGN(current, Follow(position.session, /*overwrite=*/false));
+  }
+  if (!current) {
+    followed_ = {};
+    LACUNA_TRY(Reconcile(position.session));
+  }
+  followed_ = position;
+  trusted_ = position.session;
+  return {};
+}
+
+Status Catalog::Reconcile(Session session) {
+  LACUNA_ASSIGN(const uint64_t restored, RollForward(*store_, session, ledger_, peers_));
+  versions_restored_ += restored;
+  LACUNA_TRY(Follow(session, /*overwrite=*/true));
+  ledger_.MarkWhole();
+  if (peers_.lone() || ledger_.roster().seats.contains(peers_.self())) return {};
+  return Join(session);
+}
+
+Status Catalog::Join(Session session) {
+  // A member counts as a witness, so its ledger must be whole on disk first.
+  LACUNA_TRY(ledger_.Flush());
+  while (!ledger_.roster().seats.contains(peers_.self())) {
+    const Roster from = ledger_.roster();
+    Roster to = from;
+    to.seats[peers_.self()] = {};
+    LACUNA_TRY(SwapRoster(*store_, session, from, to));
+    LACUNA_TRY(Follow(session, /*overwrite=*/true));
+  }
+  spdlog::info("joined the tier as {}", peers_.self());
+  return {};
+}
+
+// Copies the catalog into the ledger. Where it does not continue what the ledger has, returns
+// false or, after a roll-forward, overwrites the ledger.
+Result<bool> Catalog::Follow(Session session, bool overwrite) {
+  LACUNA_ASSIGN(Summary catalog, ReadSummary(*store_, session));
+  const Summary ours = ledger_.Summarize();
+  for (const auto& [table, state] : ours.tables) catalog.tables.try_emplace(table);
+  for (const auto& [table, state] : catalog.tables) {
+    LACUNA_ASSIGN(const bool followed, FollowTable(session, table, state));
+    if (followed) continue;
+    if (!overwrite) return false;
+    spdlog::error(
+        "table {} has another history in the catalog (head {}) than in this origin's commit "
+        "records (head {}); the catalog's stands",
+        table, state.head, ours.StateOf(table).head);
+    LACUNA_ASSIGN(auto records, ReadRecords(*store_, session, table, 1, state.head));
+    ledger_.Update(table, state, std::move(records));
+  }
+  Roster merged = catalog.roster;
+  merged.Merge(ours.roster);
+  if (merged != catalog.roster && !overwrite) return false;
+  ledger_.Update(catalog.roster);
+  peers_.SetRoster(catalog.roster);
+  return true;
+}
+
+Result<bool> Catalog::FollowTable(Session session, const std::string& table,
+                                  const TableState& state) {
+  const TableState ours = ledger_.StateOf(table);
+  if (state == ours) return true;
+  if (state.head < ours.head || state.retention.revision < ours.retention.revision) return false;
+  LACUNA_ASSIGN(auto newest, ReadRecords(*store_, session, table, ours.head + 1, state.head));
+  if ((newest.empty() ? state.root : newest.front().parent) != ours.root) return false;
+  ledger_.Update(table, state, std::move(newest));
+  return true;
+}
+
+Result<Catalog::Snapshot> Catalog::Read(const std::string& table) {
+  LACUNA_TRY(Refresh());
+  const Session session = trusted_;
+  return Snapshot{session, ledger_.StateOf(table)};
+}
+
+Result<bool> Catalog::Swap(const std::string& table, const Snapshot& from, const TableState& to,
+                           const std::vector<Record>& added) {
+  return SwapTable(*store_, from.session, table, from.state, to, added);
+}
+
+Status Catalog::Reached(const Mark& mark) {
+  LACUNA_TRY(Refresh());
+  const bool reached = ledger_.Read(mark.table, [&](const History& history) {
+    return history.Contains(mark.number, mark.root) &&
+           history.state.retention.revision >= mark.retention_revision;
+  });
+  if (reached) return {};
+  return Unavailable(std::format("it lost a change to table {} as it was made", mark.table));
+}
+
+Status Catalog::Witness(const Mark& mark) {
+  LACUNA_TRY(Reached(mark));
+  return ledger_.Flush();
+}
+
+Status Catalog::Confirm(const std::string& table, const TableState& state) {
+  const Mark mark{table, state.head, state.root, state.retention.revision};
+  const Status own = Witness(mark);
+  if (peers_.lone()) return own;
+
+  const std::set<std::string> voters = ledger_.roster().With(Standing::kActive);
+  const size_t needed = WitnessesNeeded(voters.size());
+  std::set<std::string> witnesses;
+  std::string cause = own ? "" : own.error().message;
+  if (own && voters.contains(peers_.self())) witnesses.insert(peers_.instance());
+  peers_.Ask(peers_.ToOthers(voters, kWitnessPath, net::ToJson(mark)),
+             {kWitnessTimeout, [&](size_t /*question*/, const Result<std::string>& answer) {
+                if (const auto reply = ParseReply<WitnessReply>(answer)) {
+                  witnesses.insert(reply->instance);
+                } else {
+                  cause = reply.error().message;
+                }
+                return witnesses.size() >= needed;
+              }});
+  if (witnesses.size() < needed) {
+    return Fail(Code::kUnavailable, "too_few_ledgers",
+                "only {} of the {} origins needed stored the commit record ({})", witnesses.size(),
+                needed, cause);
+  }
+  // A catalog that was restored before the witnesses had the record was rolled forward without it.
+  return Reached(mark);
+}
+
+Status Catalog::SetStanding(const std::string& address, Standing standing) {
+  for (int attempt = 0; attempt < kRosterAttempts; ++attempt) {
+    const auto position = store_->Probe();
+    if (!position) return Unavailable(position.error().message);
+    LACUNA_ASSIGN(const Summary catalog, ReadSummary(*store_, position->session));
+    Roster to = catalog.roster;
+    to.Merge(ledger_.roster());
+    const auto seat = to.seats.find(address);
+    if (seat == to.seats.end()) {
+      return Fail(Code::kNotFound, "no_such_origin",
+                  "{} was never in the tier; `lacuna cluster status` lists the addresses", address);
+    }
+    seat->second = {standing, seat->second.revision + 1};
+    if (to.With(Standing::kActive).empty()) {
+      return Fail(Code::kInvalid, "last_origin", "{} is the last active origin; add another first",
+                  address);
+    }
+    LACUNA_ASSIGN(const bool swapped, SwapRoster(*store_, position->session, catalog.roster, to));
+    if (swapped) return {};
+  }
+  return Unavailable("the list of origins keeps changing; try again");
+}
+
+}  // namespace lacuna::origin

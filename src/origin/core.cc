@@ -1,0 +1,76 @@
+#include "origin/core.h"
+
+#include "origin/database.h"
+#include "origin/sqlite_store.h"
+
+namespace lacuna::origin {
+namespace {
+
+Result<std::unique_ptr<CatalogStore>> OpenCatalogStore(FileSystem& file_system,
+                                                       const Options& options,
+                                                       const Ledger& ledger) {
+  if (!options.lone()) {
+    return MakeEtcdStore(options.tls, options.catalog, FastHash(options.advertise));
+  }
+  // It would vouch for the heads that it last saw, while the tier moves on without it.
+  if (!ledger.roster().seats.empty()) {
+    return Fail(Code::kInvalid, "tier_folder",
+                "{} belongs to a tier of origins; set --catalog to the addresses of its etcd",
+                options.data.string());
+  }
+  const Path path = options.data / "catalog.db";
+  auto store = SqliteStore::Open(file_system, path);
+  if (!store && store.error().code == Code::kCorrupt && ledger.whole()) {
+    LACUNA_TRY(SetAside(file_system, path, store.error()));
+    store = SqliteStore::Open(file_system, path);
+  }
+  LACUNA_TRY(store);
+  return *std::move(store);
+}
+
+}  // namespace
+
+Core::Core(const Options& options, std::unique_ptr<BlobStore> store, std::unique_ptr<Leases> leases,
+           std::unique_ptr<Ledger> ledger, std::unique_ptr<CatalogStore> catalog_store)
+    : store_(std::move(store)),
+      leases_(std::move(leases)),
+      ledger_(std::move(ledger)),
+      peers_(options, ledger_->roster()),
+      catalog_(std::move(catalog_store), *ledger_, peers_) {}
+
+Core::~Core() { peers_.Shutdown(); }
+
+Result<std::unique_ptr<Core>> Core::Open(FileSystem& file_system, const Options& options) {
+  const Path& data = options.data;
+  LACUNA_ASSIGN(auto store, BlobStore::Open(file_system, data, options.disk_reserve_bytes));
+  LACUNA_ASSIGN(auto leases, Leases::Open(file_system, data / "leases.db", options.staging_grace));
+  LACUNA_ASSIGN(auto ledger, Ledger::Open(file_system, data / "ledger.db"));
+  LACUNA_ASSIGN(auto catalog_store, OpenCatalogStore(file_system, options, *ledger));
+  return std::unique_ptr<Core>(new Core(options, std::move(store), std::move(leases),
+                                        std::move(ledger), std::move(catalog_store)));
+}
+
+Status Core::PutFile(const std::string& table, const std::string& stage, const Digest& id,
+                     BlobStore::Upload& upload) {
+  const BlobId blob{BlobKind::kFile, id};
+  LACUNA_TRY(leases_->Add(table, stage, {&blob, 1}));
+  return store_->Install(upload, table, id);
+}
+
+Status Core::PutPages(const std::string& table, const std::string& stage,
+                      const std::vector<std::string>& pages) {
+  std::vector<BlobId> blobs;
+  blobs.reserve(pages.size());
+  for (const std::string& page : pages) blobs.push_back({BlobKind::kPage, Sha256(page)});
+  LACUNA_TRY(store_->CheckRoom(0));
+  LACUNA_TRY(leases_->Add(table, stage, blobs));
+  return store_->PutPages(table, pages);
+}
+
+Result<std::vector<bool>> Core::Claim(const std::string& table, const std::string& stage,
+                                      const std::vector<BlobId>& blobs) {
+  LACUNA_TRY(leases_->Add(table, stage, blobs));
+  return store_->Hold(table, blobs);
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,62 @@
+// An origin without its server and its background work.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "origin/blob_store.h"
+#include "origin/catalog.h"
+#include "origin/committer.h"
+#include "origin/copies.h"
+#include "origin/fetcher.h"
+#include "origin/graph.h"
+#include "origin/leases.h"
+#include "origin/ledger.h"
+#include "origin/options.h"
+#include "origin/peers.h"
+
+namespace lacuna::origin {
+
+// Thread-safe. A lone one needs only Options::data, and touches nothing but `file_system`, so
+// that the power-cut simulator can run a whole publish on it.
+class Core {
+ public:
+  static Result<std::unique_ptr<Core>> Open(FileSystem& file_system, const Options& options);
+  ~Core();
+
+  // A publisher's side of the blob store. The lease is durable before the blob is named, so a
+  // sweep sees the lease, or the put or hold that followed it.
+  Status PutFile(const std::string& table, const std::string& stage, const Digest& id,
+                 BlobStore::Upload& upload);
+  Status PutPages(const std::string& table, const std::string& stage,
+                  const std::vector<std::string>& pages);
+  Result<std::vector<bool>> Claim(const std::string& table, const std::string& stage,
+                                  const std::vector<BlobId>& blobs);
+
+  BlobStore& store() { return *store_; }
+  Leases& leases() { return *leases_; }
+  Ledger& ledger() { return *ledger_; }
+  Peers& peers() { return peers_; }
+  Catalog& catalog() { return catalog_; }
+  Fetcher& fetcher() { return fetcher_; }
+  Graph& graph() { return graph_; }
+  Copies& copies() { return copies_; }
+  Committer& committer() { return committer_; }
+
+ private:
+  Core(const Options& options, std::unique_ptr<BlobStore> store, std::unique_ptr<Leases> leases,
+       std::unique_ptr<Ledger> ledger, std::unique_ptr<CatalogStore> catalog_store);
+
+  const std::unique_ptr<BlobStore> store_;
+  const std::unique_ptr<Leases> leases_;
+  const std::unique_ptr<Ledger> ledger_;
+  Peers peers_;
+  Catalog catalog_;
+  Fetcher fetcher_{*store_, peers_};
+  Graph graph_{fetcher_};
+  Copies copies_{*store_, *leases_, peers_, fetcher_};
+  Committer committer_{catalog_, *ledger_, graph_, copies_};
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,63 @@
+#include "origin/operations.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "origin/messages.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr Duration kStatusTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
+  const auto placement = core.peers().placement();
+  std::set<std::string> addresses;
+  for (const net::Member& member : placement->members()) addresses.insert(member.address);
+  const auto answers =
+      core.peers().Ask(core.peers().ToOthers(addresses, kStatusPath), {kStatusTimeout});
+
+  net::ClusterStatus cluster{.copies = placement->copies()};
+  auto answer = answers.begin();  // Members are in order of address too.
+  for (const net::Member& member : placement->members()) {
+    Result<net::OriginStatus> status = steward.status();
+    if (member.address != core.peers().self()) {
+      status = *answer ? net::Decode<net::OriginStatus>(**answer) : answer->error();
+      ++answer;
+    }
+    cluster.origins.push_back(status ? *status
+                                     : net::OriginStatus{.problem = status.error().message});
+    cluster.origins.back().address = member.address;
+    cluster.origins.back().retiring = member.retiring;
+  }
+  return cluster;
+}
+
+Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,
+                                       const StandingRequest& request) {
+  if (core.peers().lone()) {
+    return Fail(Code::kInvalid, "lone_origin", "a lone origin has no tier to leave or join");
+  }
+  if (request.standing == Standing::kForgotten) {
+    for (const net::OriginStatus& origin : GatherStatus(core, steward).origins) {
+      if (origin.address != request.address || !origin.reachable) continue;
+      if (origin.retiring && origin.surveyed && origin.surplus_copies == 0) continue;
+      return Fail(Code::kConflict, "origin_in_use",
+                  "{0} is running and may have copies that others lack; run `lacuna cluster retire "
+                  "{0}` and wait until `lacuna cluster status` shows it as retired",
+                  request.address);
+    }
+  }
+  LACUNA_TRY(core.catalog().SetStanding(request.address, request.standing));
+  spdlog::info("origin {} is now {}", request.address, net::ToJson(request.standing));
+  // The change stands even if too few origins are left to vouch for the catalog.
+  if (const Status fresh = core.catalog().Refresh(); !fresh) {
+    spdlog::warn("{}", fresh.error().message);
+  }
+  return core.peers().membership();
+}
+
+}  // namespace lacuna::origin

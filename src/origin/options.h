@@ -1,0 +1,47 @@
+// An origin's settings. docs/origins.md explains how to choose them.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "net/address.h"
+#include "net/tls.h"
+
+namespace lacuna::origin {
+
+struct Options {
+  Path data;
+  std::shared_ptr<net::TlsContext> tls;
+  net::Address listen;
+  std::string advertise;  // This origin's address and name in the tier.
+  std::optional<net::Address> metrics_listen;
+
+  // etcd's members. With none, this is a lone origin with an embedded catalog.
+  std::vector<net::Address> catalog;
+  // The first members of a new tier. Later, only where to look for the others.
+  std::vector<std::string> origins;
+
+  size_t threads = 0;        // For TLS. 0: one a core, up to 8.
+  size_t transfers_max = 0;  // Reads served at once. 0: 32 a thread.
+  size_t queue_max = 1024;   // Reads waiting for a turn.
+  uint64_t metadata_cache_bytes = uint64_t{256} << 20;
+  // Uploads leave this much free, so that the catalog can still record an expiry.
+  // Absent: 2% of the disk, up to 1 GB.
+  std::optional<uint64_t> disk_reserve_bytes;
+
+  uint64_t repair_bytes_per_s = 100'000'000;
+  Duration repair_after = std::chrono::minutes(1);  // An origin silent for this long is lost.
+  uint64_t scrub_bytes_per_s = 20'000'000;
+  Duration scrub_interval = std::chrono::hours(24);  // From the start of one pass to the next.
+  Duration staging_grace = std::chrono::days(7);
+
+  bool lone() const { return catalog.empty(); }
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,221 @@
+#include "origin/origin.h"
+
+#include <prometheus/collectable.h>
+#include <prometheus/metric_family.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/parallel.h"
+#include "net/metrics_server.h"
+#include "origin/router.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr size_t kDefaultThreadsMax = 8;
+constexpr size_t kDefaultTransfersPerThread = 32;
+constexpr Duration kTickInterval = std::chrono::milliseconds(250);
+constexpr Duration kChoreInterval = std::chrono::seconds(1);
+
+Error BadSetting(std::string_view message) {
+  return Fail(Code::kInvalid, "bad_setting", "{}", message);
+}
+
+Status CheckTierSettings(const Options& options) {
+  if (options.lone()) {
+    if (options.origins.size() <= 1) return {};
+    return BadSetting("several --origins need a shared catalog; set --catalog to etcd's addresses");
+  }
+  LACUNA_ASSIGN(const net::Address self, net::Address::Parse(options.advertise));
+  if (self.host == "0.0.0.0" || self.host == "::" || self.port == 0) {
+    return BadSetting(std::format("others can't reach this origin at {}; set --advertise HOST:PORT",
+                                  options.advertise));
+  }
+  if (options.origins.empty()) {
+    return BadSetting("with --catalog, set --origins to the addresses of the tier's origins");
+  }
+  for (const std::string& address : options.origins) LACUNA_TRY(net::Address::Parse(address));
+  return {};
+}
+
+Result<Options> Complete(Options options) {
+  const net::Identity identity = options.tls->identity();
+  if (identity.role != net::Role::kOrigin) {
+    return BadSetting(std::format("--cert is for {} {}; an origin needs one with the origin role",
+                                  net::RoleName(identity.role), identity.name));
+  }
+  if (options.repair_bytes_per_s == 0 || options.scrub_bytes_per_s == 0) {
+    return BadSetting("--repair-rate and --scrub-rate must be above 0");
+  }
+  if (options.advertise.empty()) options.advertise = options.listen.ToString();
+  LACUNA_TRY(CheckTierSettings(options));
+  if (options.threads == 0) options.threads = std::min(CoreCount(), kDefaultThreadsMax);
+  if (options.transfers_max == 0) {
+    options.transfers_max = options.threads * kDefaultTransfersPerThread;
+  }
+  return options;
+}
+
+// Reads the parts' own counters at each scrape.
+class Metrics final : public prometheus::Collectable {
+ public:
+  Metrics(Core& core, const Steward& steward, const Scrubber& scrubber, const Router& router,
+          const net::HttpServer& server)
+      : core_(core), steward_(steward), scrubber_(scrubber), router_(router), server_(server) {}
+
+  std::vector<prometheus::MetricFamily> Collect() const override {
+    const net::OriginStatus status = steward_.status();
+    const net::ServerStats server = server_.stats();
+    const Transfers& transfers = router_.transfers();
+    const Admission::Load load = router_.read_load();
+    return {
+        Labelled("requests_total", "Requests of any kind", "role", router_.requests()),
+        Labelled("failures_total", "Requests refused or failed", "reason", router_.failures()),
+        Labelled("sent_bytes_total", "Bytes of chunks, files and metadata", "role",
+                 transfers.sent_bytes()),
+        One("head_checks_total", "Questions about the latest version", router_.head_checks()),
+        One("connections", "Open connections", server.connections_open),
+        One("handshake_failures_total", "Failed TLS handshakes", server.handshakes_failed),
+        One("reads_active", "Reads being served", load.admitted),
+        One("reads_queued", "Reads waiting for a turn", load.waiting),
+        One("received_bytes_total", "Bytes uploaded by publishers", transfers.bytes_received()),
+        One("catalog_up", "1 if it can vouch for heads", status.catalog_ok ? 1 : 0),
+        One("catalog_reads_total", "Reads of the catalog", core_.catalog().reads()),
+        One("versions_restored_total", "Versions put back into a catalog that had lost them",
+            core_.catalog().versions_restored()),
+        One("origins_down", "Other origins that do not answer", core_.peers().DownFor({}).size()),
+        One("blobs", "Copies stored, at the last survey", status.blobs),
+        One("stored_bytes", "Their size", status.bytes),
+        One("disk_free_bytes", "Free space on the data disk", status.disk_free_bytes),
+        One("missing_copies", "Copies that it should hold and does not", status.missing_copies),
+        One("surplus_copies", "Copies that belong on other origins", status.surplus_copies),
+        One("unreadable_blobs", "Missing copies that no origin could supply",
+            status.unreadable_blobs),
+        One("damaged_copies_total", "Copies found damaged", core_.store().damage_count()),
+        One("repaired_bytes_total", "Bytes copied from other origins", steward_.repaired_bytes()),
+        One("scrubbed_bytes_total", "Bytes reread by the scrub", scrubber_.scrubbed_bytes()),
+        One("freed_bytes_total", "Bytes freed by sweeps", steward_.freed_bytes()),
+    };
+  }
+
+ private:
+  static prometheus::MetricFamily Family(std::string_view name, std::string_view help) {
+    using prometheus::MetricType;
+    return {std::format("lacuna_origin_{}", name), std::string(help),
+            name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge};
+  }
+
+  static prometheus::ClientMetric Sample(uint64_t value) {
+    prometheus::ClientMetric sample;
+    sample.counter.value = sample.gauge.value = static_cast<double>(value);
+    return sample;
+  }
+
+  static prometheus::MetricFamily One(std::string_view name, std::string_view help,
+                                      uint64_t value) {
+    prometheus::MetricFamily family = Family(name, help);
+    family.metric.push_back(Sample(value));
+    return family;
+  }
+
+  static prometheus::MetricFamily Labelled(std::string_view name, std::string_view help,
+                                           const std::string& label, const Counts& counts) {
+    prometheus::MetricFamily family = Family(name, help);
+    for (const auto& [value, count] : counts.values()) {
+      family.metric.emplace_back(Sample(count)).label = {{label, value}};
+    }
+    return family;
+  }
+
+  Core& core_;
+  const Steward& steward_;
+  const Scrubber& scrubber_;
+  const Router& router_;
+  const net::HttpServer& server_;
+};
+
+class RunningOrigin final : public Origin {
+ public:
+  RunningOrigin(std::unique_ptr<Core> core, const Options& options)
+      : core_(std::move(core)),
+        steward_(*core_, options, stop_.get_token()),
+        scrubber_(core_->store(), options, stop_.get_token()),
+        router_(*core_, steward_, scrubber_, options) {}
+
+  ~RunningOrigin() override {
+    stop_.request_stop();
+    core_->peers().Shutdown();
+    metrics_server_.reset();
+    server_.reset();
+    threads_.clear();
+    FlushLedger();
+  }
+
+  Status Start(const Options& options) {
+    const net::ServerOptions server{.listen = options.listen,
+                                    .tls = options.tls,
+                                    .io_threads = options.threads,
+                                    .blocking_threads_max = router_.blocking_threads_needed()};
+    const net::AsyncHandler handler{[this](auto& exchange) { return router_.Serve(exchange); }};
+    LACUNA_ASSIGN(server_, net::HttpServer::Start(server, handler));
+    if (options.metrics_listen) LACUNA_TRY(StartMetrics(options));
+    Repeat(kTickInterval, [this] { steward_.Tick(); });
+    Repeat(kTickInterval, [this] { scrubber_.Tick(); });
+    Repeat(kChoreInterval, [this] {
+      core_->store().CloseFiles();
+      steward_.CheckDisk();
+      FlushLedger();
+    });
+    if (!options.lone()) Repeat(kChoreInterval, [this] { core_->peers().Ping(); });
+    return {};
+  }
+
+  uint16_t port() const override { return server_->port(); }
+
+ private:
+  Status StartMetrics(const Options& options) {
+    const auto metrics = std::make_shared<Metrics>(*core_, steward_, scrubber_, router_, *server_);
+    LACUNA_ASSIGN(metrics_server_,
+                  net::StartMetricsServer({.listen = *options.metrics_listen,
+                                           .sources = {metrics},
+                                           .health = [this] { return core_->catalog().health(); },
+                                           .tls = options.tls}));
+    return {};
+  }
+
+  void Repeat(Duration pause, std::function<void()> work) {
+    threads_.emplace_back([pause, work = std::move(work), stop = stop_.get_token()] {
+      while (SleepFor(pause, stop)) work();
+    });
+  }
+
+  void FlushLedger() {
+    const Status flushed = core_->ledger().Flush();
+    if (!flushed && !flush_failing_) spdlog::warn("{}", flushed.error().message);
+    flush_failing_ = !flushed;
+  }
+
+  std::stop_source stop_;
+  const std::unique_ptr<Core> core_;
+  Steward steward_;
+  Scrubber scrubber_;
+  Router router_;
+  bool flush_failing_ = false;
+  std::unique_ptr<net::HttpServer> server_;
+  std::unique_ptr<net::HttpServer> metrics_server_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Origin>> Origin::Start(FileSystem& file_system, Options options) {
+  LACUNA_ASSIGN(options, Complete(std::move(options)));
+  LACUNA_ASSIGN(auto core, Core::Open(file_system, options));
+  auto origin = std::make_unique<RunningOrigin>(std::move(core), options);
+  LACUNA_TRY(origin->Start(options));
+  return origin;
+}
+
+}  // namespace lacuna::origin
