@@ -57,6 +57,8 @@ Status FindColumns(Layout& layout) {
       if (node.children == 0 && node.has_type) ++column.leaf_count;
       awaited += node.children;
     }
+    // The format forbids empty groups, and they would cost bounds without costing footer bytes.
+    if (column.leaf_count == 0) return BadFooter("a column is a group with nothing in it");
     layout.leaf_count += column.leaf_count;
     layout.column_elements.push_back(first);
     layout.columns.push_back(std::move(column));

@@ -174,7 +174,9 @@ class Rewriter {
   Result<Rewritten> Finish(Page::Child top) {
     while (true) {
       const auto made = std::ranges::find(made_, top.page, &Page::id);
-      if (made == made_.end()) LACUNA_TRY(search_.Load({top.page}));
+      if (made == made_.end()) {
+        LACUNA_TRY(search_.Load({top.page}));
+      }
       const Page& page = made == made_.end() ? search_.Loaded(top.page) : **made;
       if (page.children().size() != 1) break;
       top.page = page.children().front().page;

@@ -55,7 +55,7 @@ Result<Root> Root::Parse(std::string_view bytes) {
   root.tree.next_position = in.Varint();
 
   if (!in.done() || root.Encode() != bytes || !CheckTableName(root.table).ok() ||
-      root.number == 0 || !HasDistinctIds(root.columns)) {
+      root.number == 0 || root.number > kVersionNumberMax || !HasDistinctIds(root.columns)) {
     return kMagic.Malformed();
   }
   return root;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <charconv>
 #include <format>
-#include <limits>
 #include <ranges>
 
 #include "base/text.h"
@@ -12,8 +11,6 @@ namespace lacuna::format {
 namespace {
 
 constexpr size_t kQuotedBytesMax = 200;
-// Numbers are stored in SQLite, whose integers are signed.
-constexpr uint64_t kVersionNumberMax = std::numeric_limits<int64_t>::max();
 
 std::string Quoted(std::string_view text) {
   return std::format("'{}{}'", Printable(text.substr(0, kQuotedBytesMax)),

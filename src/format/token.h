@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,6 +15,8 @@ namespace lacuna::format {
 
 inline constexpr size_t kTableNameBytesMax = 128;
 inline constexpr size_t kFileNameBytesMax = 1024;
+// Numbers are stored in SQLite, whose integers are signed.
+inline constexpr uint64_t kVersionNumberMax = std::numeric_limits<int64_t>::max();
 
 // A table's name is a lower-case ASCII letter or '_', then those or digits. It is safe in a path,
 // a URL and a header. SQL ignores case, so callers pass what users type through FoldCase first.

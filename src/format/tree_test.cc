@@ -252,6 +252,12 @@ TEST(Root, SurvivesEncodingAndIsBoundToItsToken) {
   }
 }
 
+TEST(Root, NumberThatNoTokenCanNameIsRefused) {
+  EXPECT_OK(Root::Parse(Root{.table = "ticks", .number = kVersionNumberMax}.Encode()));
+  EXPECT_FALSE(Root::Parse(Root{.table = "ticks", .number = kVersionNumberMax + 1}.Encode()).ok());
+  EXPECT_FALSE(Root::Parse(Root{.table = "ticks", .number = 0}.Encode()).ok());
+}
+
 TEST(FileEntry, BoundsFollowTheTablesColumns) {
   const TestFile file = MakeTestFile();
   const std::vector<Column> columns = {{0, "C0", "DOUBLE", 1},

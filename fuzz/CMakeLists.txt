@@ -1,0 +1,31 @@
+# A build of its own, because libFuzzer needs Clang. Each NAME_fuzzer.cc is one target. See ./run.
+cmake_minimum_required(VERSION 3.28)
+project(lacuna_fuzz LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+cmake_path(GET CMAKE_SOURCE_DIR PARENT_PATH root)
+set(LACUNA_ENV ${root}/.conda CACHE PATH "The tool environment")
+include(${root}/cmake/dependencies.cmake)
+
+set(sanitizers -fsanitize=address,undefined -fno-sanitize-recover=undefined)
+add_compile_options(-O1 -g -D_GLIBCXX_ASSERTIONS ${sanitizers} -fsanitize=fuzzer-no-link)
+add_link_options(${sanitizers})
+
+file(GLOB sources CONFIGURE_DEPENDS ${root}/src/base/*.cc ${root}/src/format/*.cc
+     ${root}/src/net/wire*.cc)
+list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+add_library(parsers STATIC ${sources})
+target_include_directories(parsers PUBLIC ${root}/src)
+target_link_libraries(parsers PUBLIC OpenSSL::Crypto SQLite3::SQLite3 PkgConfig::xxhash
+                      PkgConfig::zstd Boost::headers spdlog::spdlog nlohmann_json::nlohmann_json)
+
+add_executable(write_seeds write_seeds.cc)
+target_link_libraries(write_seeds PRIVATE parsers)
+
+file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source IN LISTS fuzzers)
+  cmake_path(GET source STEM name)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} PRIVATE parsers -fsanitize=fuzzer)
+endforeach()

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "format/file_entry.h"
+#include "format/footer.h"
+#include "format/merge.h"
+#include "format/relocate.h"
+
+namespace lacuna::format {
+
+// Does with a footer all that hosts and publishers do, since much of it is decoded late.
+inline void UseFooter(const FooterPtr& footer) {
+  std::string moved;
+  for (uint32_t index = 0; index < footer->chunk_count(); ++index) {
+    const Chunk chunk = footer->chunk(index);
+    LACUNA_CHECK(chunk.offset + chunk.length <= footer->footer_offset());
+    AppendMovedChunk(*footer, index, uint64_t{1} << 40U, Statistics::kDrop, moved);
+  }
+  std::vector<Column> columns;
+  for (uint32_t id = 0; id < footer->columns().size(); ++id) {
+    LACUNA_CHECK(footer->bounds(id).size() == footer->row_group_count());
+    LACUNA_CHECK(!footer->column_schema_thrift(id).empty());
+    columns.push_back(
+        {id, footer->columns()[id].name, id % 2 == 0 ? "DECIMAL(38,9)" : "DOUBLE", 1});
+  }
+  LACUNA_CHECK(DescribeFile("name", *footer, columns, 1).rows == footer->rows());
+  if (const Result<FooterPtr> merged = MergeFooters({{footer, footer}}); merged.ok()) {
+    LACUNA_CHECK(merged.value()->chunk_count() == 2 * footer->chunk_count());
+  }
+}
+
+}  // namespace lacuna::format

@@ -1,0 +1,123 @@
+// `write_seeds CORPUS SAMPLES` gives each fuzzer valid inputs to start from. SAMPLES is a folder of
+// Parquet files, and may be absent.
+#include <filesystem>
+#include <iostream>
+#include <ranges>
+
+#include "base/bytes.h"
+#include "base/file.h"
+#include "format/format_testing.h"
+#include "format/layout.h"
+#include "net/wire.h"
+
+namespace lacuna::format {
+namespace {
+
+constexpr size_t kSeedBytesMax = 16'384;
+
+class Seeds {
+ public:
+  explicit Seeds(Path corpus) : corpus_(std::move(corpus)) {}
+
+  void AddParquet(const UnsealedTestFile& file) const {
+    Add("parquet", file.bytes);
+    Add("footer", SealTestFile(file).footer->file_metadata_thrift());
+  }
+
+  void AddSamples(const Path& folder) const {
+    std::error_code absent;
+    for (const auto& entry : std::filesystem::directory_iterator(folder, absent)) {
+      if (entry.path().extension() != ".parquet") continue;
+      UnsealedTestFile file{PosixFileSystem().ReadFile(entry.path()).value()};
+      const std::string tail = ReadTail(ByteSource::Of(file.bytes)).value();
+      file.facts.columns.resize(ParseLayout(tail).value().columns.size());
+      AddParquet(file);
+    }
+  }
+
+  void AddSeal() const {
+    UnsealedTestFile file = MakeUnsealedTestFile();
+    file.facts.bounds[0][1] = {-0.5, 1e9};
+    file.facts.bounds[1][2] = {"abc", "abd"};
+    const FooterPtr footer = SealTestFile(file).footer;
+    const std::string_view seal = ParseLayout(footer->bytes()).value().seal.value();
+    ByteWriter parts;
+    for (const auto part : std::views::split(seal, ':') | std::views::drop(1)) {
+      parts.String(Base64Decode({part.begin(), part.end()}).value());
+    }
+    Add("seal", parts.view());
+  }
+
+  // Two levels of each kind of page, linked as pages_fuzzer.cc expects.
+  void AddPages() const {
+    const FileEntry a = DescribeFile("a", *MakeTestFile().footer, {{{0, "c0", "BIGINT", 1}}}, 1,
+                                     {{{{"day", "1"}, {}}}});
+    const auto child = [](std::string key, uint8_t place) {
+      return Page::Child{std::move(key), {{place}}};
+    };
+    ByteWriter pages;
+    for (const PagePtr& page :
+         {Page::Make(std::vector<Page::File>{{0, a}}),
+          Page::Make(std::vector<Page::File>{{1, {"c"}}}),
+          Page::Make(std::vector<Page::Name>{{"a", a.id, 0}, {"b", {}, 1, "c"}}),
+          Page::Make(std::vector<Page::Name>{{"c", {}, 1}}),
+          Page::Make(Page::Kind::kFiles, 1, {child(FileKey(0, "a"), 0), child(FileKey(1, "c"), 1)}),
+          Page::Make(Page::Kind::kNames, 1, {child("a", 2), child("c", 3)})}) {
+      pages.String(page->bytes());
+    }
+    Add("pages", pages.view());
+  }
+
+  void AddVersion() const {
+    const Root root = TestTable().Append(MakeTestFile());
+    const Token token = root.token();
+    Add("root", root.Encode());
+    Add("token", token.ToString());
+    Add("token", "date=2027-01-05/café.parquet");
+
+    std::string items;
+    net::AppendMetadataItem(items, {net::ItemState::kHere, net::Compress(root.Encode())});
+    const net::Version version{token};
+    for (const std::string& message :
+         {items, net::EncodeBlobs({{net::BlobKind::kFile, token.root}}),
+          net::EncodeRanges({{token.root, 4, 100}}), net::EncodePresence(std::vector<bool>(11)),
+          net::EncodeError({Code::kStale, "expired", "gone"}),
+          net::PathOf(net::Call::kGetFile, "ticks", token.root),
+          net::Encode(net::HeadRequest{token}), net::Encode(net::HeadReply{version}),
+          net::Encode(net::HistoryReply{{version}}), net::Encode(net::TableList{{version}}),
+          net::Encode(net::CommitRequest{token, "id"}), net::Encode(net::CommitReply{version}),
+          net::Encode(net::HistoryRequest{3}), net::Encode(net::ExpireRequest{}),
+          net::Encode(net::ExpireReply{{1}}), net::Encode(net::KeepRequest{}),
+          net::Encode(net::Membership{{{"a:1"}}}), net::Encode(net::ClusterStatus{3, {{"a:1"}}})}) {
+      Add("wire", message);
+    }
+  }
+
+ private:
+  void Add(const std::string& fuzzer, std::string_view input) const {
+    if (input.size() > kSeedBytesMax) return;
+    std::filesystem::create_directories(corpus_ / fuzzer);
+    LACUNA_CHECK(PosixFileSystem().WriteFile(corpus_ / fuzzer / Sha256(input).Hex(), input).ok());
+  }
+
+  Path corpus_;
+};
+
+}  // namespace
+}  // namespace lacuna::format
+
+int main(int argc, char** argv) {
+  using namespace lacuna::format;
+  if (argc != 3) {
+    std::cerr << "usage: write_seeds CORPUS SAMPLES\n";
+    return 2;
+  }
+  const Seeds seeds(argv[1]);
+  seeds.AddParquet(MakeUnsealedTestFile({.rows_per_row_group = 2}));
+  seeds.AddParquet(
+      MakeUnsealedTestFile({.rows_per_row_group = 2}, {.dictionary = true, .gap = "gap"}));
+  seeds.AddSamples(argv[2]);
+  seeds.AddSeal();
+  seeds.AddPages();
+  seeds.AddVersion();
+}
