@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--link", type=float, default=40, help="each host's link, in Mbit/s")
     add("--origin-share", type=float, default=0.05, help="of the hosts' total link speed")
     add("--row-groups", type=int, default=250, help=" ")
-    add("--rows", type=int, default=8000, help="in a row group")
+    add("--rows", type=int, default=7000, help="in a row group")
     add("--workloads", nargs="+", default=list(WORKLOADS), choices=WORKLOADS, help=" ")
     add(
         "--systems",
