@@ -1,7 +1,207 @@
-#include "cli/commands.h"
+// `publish` and `rollback`.
+#include <locale>
+#include <sstream>
+
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/publish_output.h"
+#include "format/token.h"
+#include "publish/partition.h"
+#include "publish/publish.h"
+#include "publish/rollback.h"
 
 namespace lacuna::cli {
+namespace {
 
-void AddPublishCommands(CLI::App& /*app*/) {}
+using publish::Outcome;
+
+struct PublishArguments : TableArguments {
+  publish::PublishRequest request;
+  Path remove_list;
+  std::vector<std::string> partition_types;
+  Path stage;
+  bool dry_run = false;
+};
+
+struct RollbackArguments : TableArguments {
+  std::string version;
+  std::string commit_id;
+};
+
+Status Deliver(Session& session, const publish::Receipt& receipt, bool json) {
+  if (receipt.outcome.kind == Outcome::Kind::kRepeated) {
+    session.Tell(std::format("an earlier attempt already made this commit, as version {}",
+                             receipt.outcome.version.token.number));
+  } else if (receipt.outcome.kind == Outcome::Kind::kUnchanged) {
+    session.Tell("the table already has these files, so no version was made");
+  }
+  LACUNA_TRY(PrintOutcome(session, receipt.outcome, json));
+  receipt.pending.Settle();
+  return {};
+}
+
+Status ReadRemoveList(const Path& path, std::vector<std::string>& names) {
+  LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(path));
+  std::istringstream lines(text);
+  const size_t before = names.size();
+  for (std::string line; std::getline(lines, line);) {
+    if (line.ends_with('\r')) line.pop_back();
+    if (!line.empty()) names.push_back(line);
+  }
+  if (names.size() > before) return {};
+  return Fail(Code::kInvalid, "empty_remove_list",
+              "{} names no file; leave out --remove-list to only add files", path.string());
+}
+
+Status ReadPartitionType(const std::string& choice, std::map<std::string, std::string>& types) {
+  const size_t equals = choice.find('=');
+  std::string type = choice.substr(equals + 1);
+  for (char& letter : type) letter = std::toupper(letter, std::locale::classic());
+  if (equals == std::string::npos || !publish::IsPartitionType(type)) {
+    return Fail(Code::kInvalid, "bad_partition_type",
+                "'{}' is not COLUMN=TYPE, where TYPE is VARCHAR, DATE, TIMESTAMP, BOOLEAN or an "
+                "integer type",
+                choice);
+  }
+  types[format::FoldCase(choice.substr(0, equals))] = type;
+  return {};
+}
+
+Status RunDryRun(Session& session, const PublishArguments& arguments) {
+  LACUNA_ASSIGN(const publish::Rehearsal found,
+                publish::Rehearse(session.table(), arguments.request, session.workspace()));
+  const Json json = {
+      {"ok", found.verdict.ok()},     {"files_read", found.files_read},
+      {"files_new", found.files_new}, {"rows", found.rows},
+      {"bytes", found.bytes},         {"bytes_with_copies", found.bytes_with_copies}};
+  const std::string text = std::format(
+      "{} readable, of which {} would be added, with {}.\nSpace needed: {}, or {} with every copy.",
+      Count(found.files_read, "file"), WithCommas(found.files_new), Count(found.rows, "row"),
+      FormatSize(found.bytes), FormatSize(found.bytes_with_copies));
+  LACUNA_TRY(session.Print(arguments.json ? JsonText(json) : text));
+  return found.verdict;
+}
+
+Status RunStage(Session& session, const PublishArguments& arguments) {
+  LACUNA_ASSIGN(const size_t files, publish::Stage(session.table(), arguments.request,
+                                                   arguments.stage, session.workspace()));
+  session.Tell(std::format("staged {}; commit with `lacuna publish {} --staged {}`",
+                           Count(files, "file"), arguments.table, arguments.stage.string()));
+  if (!arguments.json) return {};
+  return session.Print(JsonText({{"list", arguments.stage.string()}, {"files", files}}));
+}
+
+Status RunPublish(Session& session, PublishArguments& arguments) {
+  publish::PublishRequest& request = arguments.request;
+  if (!arguments.remove_list.empty()) {
+    LACUNA_TRY(ReadRemoveList(arguments.remove_list, request.remove));
+  }
+  const bool only_takes_away =
+      !request.replace_all && !(request.remove.empty() && request.drop_columns.empty());
+  if (request.paths.empty() && request.staged_lists.empty() && !only_takes_away) {
+    throw CLI::RequiredError("PATH");  // CLI11 turns this into a usage error.
+  }
+  for (const std::string& choice : arguments.partition_types) {
+    LACUNA_TRY(ReadPartitionType(choice, request.partition_types));
+  }
+  if (arguments.dry_run) return RunDryRun(session, arguments);
+  if (!arguments.stage.empty()) return RunStage(session, arguments);
+  LACUNA_ASSIGN(const publish::Receipt receipt,
+                publish::Publish(session.table(), request, session.workspace()));
+  return Deliver(session, receipt, arguments.json);
+}
+
+// An empty value is most likely an unset shell variable, and must not switch a safeguard off.
+CLI::Validator NotEmpty() {
+  return {[](const std::string& text) { return text.empty() ? "must not be empty" : ""; }, ""};
+}
+
+template <typename T>
+CLI::Option* AddValue(CLI::App& command, const std::string& flag, const std::string& type_name,
+                      T& value, const std::string& help) {
+  return command.add_option(flag, value, help)
+      ->type_name(type_name)
+      ->allow_extra_args(false)
+      ->check(NotEmpty());
+}
+
+CLI::Option* AddIdOption(CLI::App& command, std::string& id) {
+  return AddValue(command, "--id", "ID", id,
+                  "Name the commit, so that no retry from any machine applies it twice");
+}
+
+void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
+  publish::PublishRequest& request = arguments.request;
+  CLI::Option* paths =
+      command.add_option("PATH", request.paths, "Parquet files, or folders of them");
+  AddValue(command, "--staged", "LIST", request.staged_lists,
+           "Also add the files of a list that --stage wrote");
+  CLI::Option* remove = AddValue(command, "--remove", "NAME", request.remove,
+                                 "Take a file out first; NAME/ takes out a whole folder");
+  CLI::Option* remove_list = AddValue(command, "--remove-list", "FILE", arguments.remove_list,
+                                      "Take out the files that FILE names, one a line");
+  CLI::Option* replace_all =
+      command
+          .add_flag("--replace-all", request.replace_all,
+                    "Take out every file first, and start the columns afresh")
+          ->excludes(remove, remove_list);
+  CLI::Option* drop =
+      AddValue(command, "--drop-column", "NAME", request.drop_columns, "Drop a column");
+  CLI::Option* id = AddIdOption(command, request.commit_id);
+  CLI::Option* based_on = AddValue(command, "--based-on", "VERSION", request.based_on,
+                                   "Fail if what is being replaced has changed since this version");
+  CLI::Option* if_latest = AddValue(command, "--if-latest", "VERSION", request.if_latest,
+                                    "Fail if anything at all was committed after this version");
+  AddValue(command, "--base", "DIR", request.base, "Name files by their paths below this folder");
+  CLI::Option* types = AddValue(command, "--partition-type", "COLUMN=TYPE",
+                                arguments.partition_types, "The type of a new column from folders");
+  CLI::Option* dry_run = command.add_flag(
+      "--dry-run", arguments.dry_run, "List every bad file and the space needed; change nothing");
+  AddValue(command, "--stage", "LIST", arguments.stage,
+           "Upload the files and write a list of them, to be committed with --staged")
+      ->needs(paths)
+      ->excludes(remove, remove_list, replace_all, drop, id, based_on, if_latest, types, dry_run);
+}
+
+void AddPublish(CLI::App& app) {
+  auto arguments = std::make_shared<PublishArguments>();
+  CLI::App& command = AddTableCommand(
+      app, "publish", "Make a new version of a table from Parquet files, and print its token",
+      "lacuna publish ticks 2027-01-05T09.parquet\n"
+      "lacuna publish ticks lake/ --dry-run\n"
+      "lacuna publish ticks fixed/09.parquet --remove 09.parquet\n"
+      "lacuna publish ticks sorted/ --remove-list old.txt --based-on ticks@41\n"
+      "lacuna publish ticks lake/2026 --base lake --stage 2026.staged\n"
+      "lacuna publish ticks --staged 2025.staged --staged 2026.staged --id import-1",
+      *arguments, [arguments](Session& session) { return RunPublish(session, *arguments); });
+  AddPublishOptions(command, *arguments);
+  AddJobsSetting(command, *arguments);
+  AddStateDirSetting(command, *arguments);
+}
+
+void AddRollback(CLI::App& app) {
+  auto arguments = std::make_shared<RollbackArguments>();
+  CLI::App& command =
+      AddTableCommand(app, "rollback", "Make a new version with the contents of an earlier one",
+                      "lacuna rollback ticks 41\nlacuna rollback ticks ticks@41 --id undo-bad-load",
+                      *arguments, [arguments](Session& session) -> Status {
+                        LACUNA_ASSIGN(const publish::Receipt receipt,
+                                      publish::Rollback(session.table(), arguments->version,
+                                                        arguments->commit_id, session.workspace()));
+                        return Deliver(session, receipt, arguments->json);
+                      });
+  command.add_option("VERSION", arguments->version, "A token, TABLE@NUMBER or NUMBER")
+      ->required()
+      ->check(NotEmpty());
+  AddIdOption(command, arguments->commit_id);
+  AddStateDirSetting(command, *arguments);
+}
+
+}  // namespace
+
+void AddWritingCommands(CLI::App& app) {
+  AddPublish(app);
+  AddRollback(app);
+}
 
 }  // namespace lacuna::cli

@@ -17,14 +17,6 @@ namespace {
 constexpr uint64_t kPieceBytesMin = uint64_t{8} << 20;
 constexpr size_t kPieceColumnsMax = 8;
 
-// A rectangle of the file's row groups and top-level columns.
-struct Piece {
-  size_t first_row_group = 0;
-  size_t end_row_group = 0;
-  size_t first_column = 0;
-  size_t end_column = 0;
-};
-
 uint64_t DecodedBytes(const duckdb_parquet::RowGroup& row_group) {
   uint64_t bytes = 0;
   for (const duckdb_parquet::ColumnChunk& chunk : row_group.columns) {
@@ -33,8 +25,9 @@ uint64_t DecodedBytes(const duckdb_parquet::RowGroup& row_group) {
   return bytes;
 }
 
-std::vector<Piece> SplitIntoPieces(const duckdb_parquet::FileMetaData& metadata, size_t columns) {
-  std::vector<Piece> pieces;
+std::vector<ScanArea> SplitIntoPieces(const duckdb_parquet::FileMetaData& metadata,
+                                      size_t columns) {
+  std::vector<ScanArea> pieces;
   const size_t row_groups = metadata.row_groups.size();
   for (size_t first = 0, end = 0; first < row_groups; first = end) {
     uint64_t bytes = 0;
@@ -50,30 +43,13 @@ std::vector<Piece> SplitIntoPieces(const duckdb_parquet::FileMetaData& metadata,
 }
 
 // Writes only the piece's own cells of `facts.bounds`.
-void Decode(const InputParquet& file, const Piece& piece, format::FileFacts& facts) {
-  duckdb::ClientContext& context = InputParquet::Context();
-  const auto reader = file.NewReader();
-  duckdb::vector<duckdb::LogicalType> types;
-  for (size_t column = piece.first_column; column < piece.end_column; ++column) {
-    reader->column_ids.push_back(duckdb::MultiFileLocalColumnId(column));
-    reader->column_indexes.emplace_back(column);
-    types.push_back(reader->columns[column].type);
-  }
-  duckdb::vector<duckdb::idx_t> row_groups;
-  for (size_t i = piece.first_row_group; i < piece.end_row_group; ++i) row_groups.push_back(i);
-
-  duckdb::ParquetReaderScanState state;
-  reader->InitializeScan(context, state, row_groups);
-  duckdb::DataChunk batch;
-  batch.Initialize(context, types);
-  for (reader->Scan(context, state, batch); batch.size() > 0; reader->Scan(context, state, batch)) {
-    // A batch never spans row groups.
-    auto& row_group = facts.bounds[row_groups[static_cast<size_t>(state.current_group)]];
-    for (size_t i = 0; i < types.size(); ++i) {
-      format::Bounds& bounds = row_group[piece.first_column + i];
+void Decode(const InputParquet& file, const ScanArea& piece, format::FileFacts& facts) {
+  for (InputScan scan(file, piece); scan.Next();) {
+    duckdb::DataChunk& batch = scan.batch();
+    for (size_t i = 0; i < batch.ColumnCount(); ++i) {
+      format::Bounds& bounds = facts.bounds[scan.row_group()][piece.first_column + i];
       bounds = format::Union(bounds, BoundsOfVector(batch.data[i], batch.size()));
     }
-    batch.Reset();
   }
 }
 
@@ -99,7 +75,7 @@ Result<format::FileFacts> InspectFile(const format::ByteSource& file, size_t thr
   try {
     const InputParquet parquet(file);
     format::FileFacts facts = FactsOfNoRows(parquet);
-    const std::vector<Piece> pieces = SplitIntoPieces(parquet.metadata(), facts.columns.size());
+    const std::vector<ScanArea> pieces = SplitIntoPieces(parquet.metadata(), facts.columns.size());
     LACUNA_TRY(ParallelFor(pieces.size(), threads_max, [&](size_t i) -> Status {
       try {
         Decode(parquet, pieces[i], facts);

@@ -102,7 +102,9 @@ InputParquet::InputParquet(const format::ByteSource& bytes) : info_(kPath) {
   info_.extended_info = duckdb::make_shared_ptr<duckdb::ExtendedOpenFileInfo>();
   info_.extended_info->options[kSourceOption] =
       duckdb::Value::POINTER(duckdb::cast_pointer_to_uint64(&bytes));
-  metadata_ = NewReader()->metadata;
+  const auto reader = NewReader();
+  metadata_ = reader->metadata;
+  column_count_ = reader->columns.size();
   // The engine hands out the footer as const, but this is its only owner.
   KeepNanoseconds(const_cast<duckdb_parquet::FileMetaData&>(metadata()).schema);
 }
@@ -116,6 +118,29 @@ duckdb::ClientContext& InputParquet::Context() {
   static duckdb::DuckDB database = OpenDatabase();
   static const duckdb::Connection connection(database);
   return *connection.context;
+}
+
+InputScan::InputScan(const InputParquet& file, const ScanArea& area) : reader_(file.NewReader()) {
+  duckdb::vector<duckdb::LogicalType> types;
+  for (size_t column = area.first_column; column < area.end_column; ++column) {
+    reader_->column_ids.push_back(duckdb::MultiFileLocalColumnId(column));
+    reader_->column_indexes.emplace_back(column);
+    types.push_back(reader_->columns[column].type);
+  }
+  duckdb::vector<duckdb::idx_t> row_groups;
+  for (size_t i = area.first_row_group; i < area.end_row_group; ++i) row_groups.push_back(i);
+  reader_->InitializeScan(InputParquet::Context(), state_, std::move(row_groups));
+  batch_.Initialize(InputParquet::Context(), types);
+}
+
+bool InputScan::Next() {
+  batch_.Reset();
+  reader_->Scan(InputParquet::Context(), state_, batch_);
+  return batch_.size() > 0;
+}
+
+size_t InputScan::row_group() const {
+  return state_.group_idx_list[static_cast<size_t>(state_.current_group)];
 }
 
 std::string EngineMessage(const std::exception& exception) {

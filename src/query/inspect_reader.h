@@ -20,6 +20,7 @@ class InputParquet {
   // A reader that keeps nanoseconds, for use by one thread.
   std::unique_ptr<duckdb::ParquetReader> NewReader() const;
   const duckdb_parquet::FileMetaData& metadata() const { return *metadata_->metadata; }
+  size_t column_count() const { return column_count_; }
 
   // The in-memory database that all readers belong to, made on first use.
   static duckdb::ClientContext& Context();
@@ -27,6 +28,31 @@ class InputParquet {
  private:
   duckdb::OpenFileInfo info_;
   duckdb::shared_ptr<duckdb::ParquetFileMetadataCache> metadata_;
+  size_t column_count_ = 0;
+};
+
+// A rectangle of a file's row groups and top-level columns.
+struct ScanArea {
+  size_t first_row_group = 0;
+  size_t end_row_group = 0;
+  size_t first_column = 0;
+  size_t end_column = 0;
+};
+
+// Decodes an area in batches, none of which spans row groups. Throws what the engine throws.
+class InputScan {
+ public:
+  InputScan(const InputParquet& file, const ScanArea& area);
+
+  // False at the end.
+  bool Next();
+  duckdb::DataChunk& batch() { return batch_; }
+  size_t row_group() const;
+
+ private:
+  const std::unique_ptr<duckdb::ParquetReader> reader_;
+  duckdb::ParquetReaderScanState state_;
+  duckdb::DataChunk batch_;
 };
 
 // The first line of what the engine has to say about a failure.

@@ -1,0 +1,73 @@
+#include "cli/publish_output.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/text.h"
+
+namespace lacuna::cli {
+namespace {
+
+size_t Characters(std::string_view text) {
+  return static_cast<size_t>(std::ranges::count_if(
+      text, [](char byte) { return (static_cast<uint8_t>(byte) & 0xc0U) != 0x80U; }));
+}
+
+}  // namespace
+
+std::string JsonText(const Json& value) {
+  return value.dump(2, ' ', true, Json::error_handler_t::replace);
+}
+
+Json VersionJson(const net::Version& version) {
+  return {{"table", version.token.table},
+          {"number", version.token.number},
+          {"token", version.token.ToString()},
+          {"time", FormatWallMicros(version.time_ms * 1000)},
+          {"operation", version.operation},
+          {"publisher", version.publisher},
+          {"commit_id", version.commit_id},
+          {"expired", version.expired},
+          {"kept", version.kept}};
+}
+
+std::string WithCommas(uint64_t number) {
+  if (number < 1000) return std::to_string(number);
+  return std::format("{},{:03}", WithCommas(number / 1000), number % 1000);
+}
+
+std::string Count(uint64_t count, std::string_view noun) {
+  return std::format("{} {}{}", WithCommas(count), noun, count == 1 ? "" : "s");
+}
+
+std::string LayOut(std::vector<std::vector<std::string>> rows, std::string_view alignment) {
+  std::vector<size_t> widths(alignment.size());
+  for (std::vector<std::string>& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) {
+      row[i] = Printable(row[i]);
+      widths[i] = std::max(widths[i], Characters(row[i]));
+    }
+  }
+  std::string text;
+  for (const std::vector<std::string>& row : rows) {
+    if (!text.empty()) text += '\n';
+    for (size_t i = 0; i < row.size(); ++i) {
+      const std::string padding(widths[i] - Characters(row[i]), ' ');
+      text += (alignment[i] == 'r' ? padding + row[i] : row[i] + padding) + "  ";
+    }
+    text.erase(text.find_last_not_of(' ') + 1);
+  }
+  return text;
+}
+
+Status PrintOutcome(Session& session, const publish::Outcome& outcome, bool json,
+                    const Json& details) {
+  if (!json) return session.Print(outcome.version.token.ToString());
+  constexpr std::array kNames = {"committed", "repeated", "unchanged"};
+  Json result = VersionJson(outcome.version);
+  result["outcome"] = kNames.at(static_cast<size_t>(outcome.kind));
+  result.update(details);
+  return session.Print(JsonText(result));
+}
+
+}  // namespace lacuna::cli

@@ -1,0 +1,32 @@
+// How the publisher's commands lay out their results.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cli/publish_session.h"
+#include "publish/commit.h"
+
+namespace lacuna::cli {
+
+using Json = nlohmann::ordered_json;
+
+// Names in files are not always UTF-8; such bytes become U+FFFD.
+std::string JsonText(const Json& value);
+Json VersionJson(const net::Version& version);
+
+// "1 file", "37,500 files".
+std::string Count(uint64_t count, std::string_view noun);
+std::string WithCommas(uint64_t number);
+
+// Aligns cells under the first row. `alignment` has 'l' or 'r' for each column.
+std::string LayOut(std::vector<std::vector<std::string>> rows, std::string_view alignment);
+
+// Prints the token, or with `json` the version, what became of the commit, and `details`.
+Status PrintOutcome(Session& session, const publish::Outcome& outcome, bool json,
+                    const Json& details = Json::object());
+
+}  // namespace lacuna::cli

@@ -1,0 +1,71 @@
+// What the publisher's commands share: their settings, and a connection to one table.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/parallel.h"
+#include "cli/connection.h"
+#include "cli/progress.h"
+#include "publish/table.h"
+#include "publish/workspace.h"
+
+namespace lacuna::cli {
+
+struct TableArguments {
+  std::string table;
+  ConnectionSettings connection;
+  bool json = false;
+  size_t jobs = CoreCount();
+  Path state_dir;
+  Path temp_dir;
+};
+
+// Some of the files of one version.
+struct FileSelection {
+  std::string version;  // empty for the latest
+  std::string where;
+  std::string prefix;
+};
+
+// Neither copied nor moved, since its parts refer to each other.
+class Session {
+ public:
+  Session(const TableArguments& arguments, const net::TierOptions& options,
+          const std::string& verb);
+
+  publish::Table& table() { return table_; }
+  const publish::Workspace& workspace() const { return workspace_; }
+  // A line for people, on standard error.
+  void Tell(const std::string& text);
+  // A line of the command's result. Fails if it could not be written.
+  Status Print(const std::string& text);
+  // In the version's order.
+  Result<std::vector<format::FileEntry>> Select(const format::Root& root,
+                                                const FileSelection& selection);
+
+ private:
+  net::Tier tier_;
+  publish::Table table_;
+  ProgressBar bar_;
+  publish::Workspace workspace_;
+};
+
+// Adds a command whose first argument is a table, and which has --json. `arguments` must live as
+// long as `run` does.
+CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::string& summary,
+                          const std::string& examples, TableArguments& arguments,
+                          std::function<Status(Session&)> run);
+void AddJobsSetting(CLI::App& command, TableArguments& arguments);
+void AddStateDirSetting(CLI::App& command, TableArguments& arguments);
+void AddVersionOption(CLI::App& command, std::string& version);
+void AddFileFilterOptions(CLI::App& command, FileSelection& selection);
+
+void AddWritingCommands(CLI::App& app);
+void AddUpkeepCommands(CLI::App& app);
+void AddListingCommands(CLI::App& app);
+
+}  // namespace lacuna::cli

@@ -1,0 +1,176 @@
+// `compact`, `expire`, `keep` and `export`.
+#include <chrono>
+
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/publish_output.h"
+#include "publish/compact.h"
+#include "publish/export.h"
+#include "query/inspect_rewrite.h"
+
+namespace lacuna::cli {
+namespace {
+
+struct CompactArguments : TableArguments {
+  FileSelection selection;
+  publish::CompactOptions options;
+};
+
+struct ExpireArguments : TableArguments {
+  Duration older_than = std::chrono::days(7);
+  uint64_t keep_last = 10;
+  bool dry_run = false;
+};
+
+struct KeepArguments : TableArguments {
+  std::string version;
+  bool release = false;
+};
+
+struct ExportArguments : TableArguments {
+  FileSelection selection;
+  Path folder;
+};
+
+Status RunCompact(Session& session, const CompactArguments& arguments) {
+  LACUNA_ASSIGN(const publish::Snapshot head, session.table().Open(""));
+  LACUNA_ASSIGN(const auto files, session.Select(head.root, arguments.selection));
+  LACUNA_ASSIGN(
+      const publish::Compacted done,
+      publish::Compact(session.table(), head, files, arguments.options, session.workspace()));
+  if (done.outputs == 0) {
+    session.Tell("there are no small files to merge, so no version was made");
+  } else {
+    session.Tell(std::format("{} {} ({}) into {}",
+                             arguments.options.dry_run ? "would merge" : "merged",
+                             Count(done.inputs, "file"), FormatSize(done.bytes), done.outputs));
+  }
+  if (done.groups_overtaken > 0) {
+    session.Tell(std::format("left out {} whose files other commits changed meanwhile",
+                             Count(done.groups_overtaken, "merge")));
+  }
+  return PrintOutcome(session, done.outcome, arguments.json,
+                      {{"inputs", done.inputs}, {"outputs", done.outputs}, {"bytes", done.bytes}});
+}
+
+// As in "1-5, 8".
+std::string Runs(const std::vector<uint64_t>& numbers) {
+  std::string text;
+  for (size_t first = 0, last = 0; first < numbers.size(); first = ++last) {
+    while (last + 1 < numbers.size() && numbers[last + 1] == numbers[last] + 1) ++last;
+    text += std::format("{}{}", text.empty() ? "" : ", ", numbers[first]);
+    if (last > first) text += std::format("-{}", numbers[last]);
+  }
+  return text;
+}
+
+Status RunExpire(Session& session, const ExpireArguments& arguments) {
+  const auto seconds = std::chrono::ceil<std::chrono::seconds>(arguments.older_than).count();
+  const net::ExpireRequest request{arguments.keep_last, static_cast<uint64_t>(seconds),
+                                   arguments.dry_run};
+  LACUNA_ASSIGN(const net::ExpireReply reply,
+                session.table().tier().Expire(arguments.table, request));
+  if (arguments.json) {
+    return session.Print(JsonText({{"expired", reply.expired},
+                                   {"remaining", reply.remaining},
+                                   {"keep_last", request.keep_last},
+                                   {"older_than_s", request.older_than_s},
+                                   {"dry_run", request.dry_run}}));
+  }
+  return session.Print(std::format(
+      "{} {}{}, leaving {}.\nThe rule keeps the last {}, any that was the latest in the past {}, "
+      "and any marked with `lacuna keep`.",
+      arguments.dry_run ? "Would expire" : "Expired", Count(reply.expired.size(), "version"),
+      reply.expired.empty() ? "" : std::format(" ({})", Runs(reply.expired)), reply.remaining,
+      arguments.keep_last, FormatDuration(arguments.older_than)));
+}
+
+Status RunKeep(Session& session, const KeepArguments& arguments) {
+  LACUNA_ASSIGN(const net::Version named, session.table().Resolve(arguments.version));
+  LACUNA_ASSIGN(
+      const net::Version version,
+      session.table().tier().Keep(arguments.table, {named.token.number, !arguments.release}));
+  return session.Print(arguments.json ? JsonText(VersionJson(version)) : version.token.ToString());
+}
+
+Status RunExport(Session& session, const ExportArguments& arguments) {
+  LACUNA_ASSIGN(const publish::Snapshot snapshot,
+                session.table().Open(arguments.selection.version));
+  LACUNA_ASSIGN(const auto files, session.Select(snapshot.root, arguments.selection));
+  LACUNA_TRY(publish::Export(session.table(), snapshot.root, files, arguments.folder,
+                             query::RewriteFile, session.workspace()));
+  if (!arguments.json) return session.Print(snapshot.version.token.ToString());
+  Json result = VersionJson(snapshot.version);
+  result["files"] = Json::array();
+  for (const format::FileEntry& file : files) result["files"].push_back(file.name);
+  return session.Print(JsonText(result));
+}
+
+void AddCompact(CLI::App& app) {
+  auto arguments = std::make_shared<CompactArguments>();
+  CLI::App& command = AddTableCommand(
+      app, "compact", "Merge small files, so that hosts keep the chunks they hold; print the token",
+      "lacuna compact ticks\n"
+      "lacuna compact ticks --where \"ts >= '2027-01-05' AND ts < '2027-01-06'\"\n"
+      "lacuna compact ticks --prefix date=2027-01-05/ --dry-run",
+      *arguments, [arguments](Session& session) { return RunCompact(session, *arguments); });
+  AddFileFilterOptions(command, arguments->selection);
+  publish::CompactionLimits& limits = arguments->options.limits;
+  command.add_option("--max-row-groups", limits.row_groups_max, "In a merged file")
+      ->capture_default_str()
+      ->check(CLI::Range(2, 32767));
+  command.add_option("--max-size", limits.bytes_max, "Of a merged file (default: 1 GiB)")
+      ->transform(AsSize());
+  command.add_flag("--dry-run", arguments->options.dry_run, "Only say what would be merged");
+  AddJobsSetting(command, *arguments);
+  Setting(command, "temp-dir", arguments->temp_dir,
+          "Where merged files are made (default: $TMPDIR, or /var/tmp)");
+}
+
+void AddExpire(CLI::App& app) {
+  auto arguments = std::make_shared<ExpireArguments>();
+  CLI::App& command = AddTableCommand(
+      app, "expire", "Give up old versions, so that the origins can free their space",
+      "lacuna expire ticks\nlacuna expire ticks --older-than 30d --keep-last 100 --dry-run",
+      *arguments, [arguments](Session& session) { return RunExpire(session, *arguments); });
+  DurationOption(command, "--older-than", arguments->older_than,
+                 "Keep any version that was the latest within this time (default: 7d)");
+  command.add_option("--keep-last", arguments->keep_last, "Keep this many of the newest versions")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 1'000'000'000));
+  command.add_flag("--dry-run", arguments->dry_run, "Only say what would expire");
+}
+
+void AddKeep(CLI::App& app) {
+  auto arguments = std::make_shared<KeepArguments>();
+  CLI::App& command =
+      AddTableCommand(app, "keep", "Keep a version for good, whatever `expire` is told",
+                      "lacuna keep ticks 41\nlacuna keep ticks 41 --release", *arguments,
+                      [arguments](Session& session) { return RunKeep(session, *arguments); });
+  command.add_option("VERSION", arguments->version, "A token, TABLE@NUMBER or NUMBER")->required();
+  command.add_flag("--release", arguments->release, "Let it expire like any other");
+}
+
+void AddExport(CLI::App& app) {
+  auto arguments = std::make_shared<ExportArguments>();
+  CLI::App& command = AddTableCommand(
+      app, "export", "Write a version out as plain Parquet files, and print its token",
+      "lacuna export ticks backup/\n"
+      "lacuna export ticks day/ --at 41 --where \"ts::DATE = '2027-01-05'\"",
+      *arguments, [arguments](Session& session) { return RunExport(session, *arguments); });
+  command.add_option("DIR", arguments->folder, "A new or empty folder")->required();
+  AddVersionOption(command, arguments->selection.version);
+  AddFileFilterOptions(command, arguments->selection);
+  AddJobsSetting(command, *arguments);
+}
+
+}  // namespace
+
+void AddUpkeepCommands(CLI::App& app) {
+  AddCompact(app);
+  AddExpire(app);
+  AddKeep(app);
+  AddExport(app);
+}
+
+}  // namespace lacuna::cli

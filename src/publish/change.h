@@ -1,0 +1,49 @@
+// One publish, as a change that can be drafted on top of any head.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "format/tree.h"
+#include "publish/commit.h"
+#include "publish/problems.h"
+#include "publish/staged_file.h"
+#include "publish/table.h"
+
+namespace lacuna::publish {
+
+struct Removal {
+  std::string name;
+  // Of the file that the publisher saw under that name, if it saw one. No other is removed.
+  std::optional<Digest> id;
+};
+
+struct Change {
+  std::vector<StagedFile> files;  // with distinct names
+  std::vector<Removal> removals;  // likewise
+  bool replace_all = false;
+  std::vector<std::string> drop_columns;
+  std::map<std::string, std::string> partition_types;  // by folded name
+  // The version from which the new files were made. What they replace must not have changed since.
+  std::optional<format::Root> based_on;
+};
+
+// A Drafter for `change`. Whatever stands in its way is added to `problems`, which then make up
+// the error. Files that the head already has are left out.
+Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
+                                         const Change& change, Problems& problems);
+
+// Whether the file's rows are in a version, given what its name stands for there. Fails with
+// kConflict (name_in_use) if another file has the name.
+Result<bool> IsPublished(const StagedFile& file, const std::optional<format::NamedFile>& named);
+
+// Fails unless the name stands for the very file that is to be removed.
+Status CheckRemovable(const Removal& removal, const std::optional<format::NamedFile>& named);
+
+// Whether a version has all that the change adds, and nothing that it takes away.
+Result<bool> Reflects(Table& table, const format::Root& root, const Change& change);
+
+}  // namespace lacuna::publish

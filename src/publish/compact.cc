@@ -1,0 +1,180 @@
+#include "publish/compact.h"
+
+#include <algorithm>
+#include <atomic>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/parallel.h"
+#include "format/tree.h"
+#include "format/tree_edit.h"
+#include "publish/merge_files.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::FileEntry;
+
+constexpr size_t kFooterBatchMax = 32;
+// Merges run side by side only while their temporary files fit in this.
+constexpr uint64_t kTemporaryBytesMax = uint64_t{4} << 30;
+
+struct Merge {
+  std::vector<FileEntry> inputs;
+  uint64_t bytes = 0;
+  FileEntry output;
+};
+
+Result<std::vector<Digest>> KeysOfSmallFiles(Table& table, const format::Root& root,
+                                             std::span<const FileEntry> files,
+                                             const CompactionLimits& limits, size_t jobs) {
+  std::vector<size_t> places;
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (IsSmall(files[i], limits)) places.push_back(i);
+  }
+  std::vector<Digest> keys(files.size());
+  const size_t batches = (places.size() + kFooterBatchMax - 1) / kFooterBatchMax;
+  LACUNA_TRY(ParallelFor(batches, jobs, [&](size_t batch) -> Status {
+    const size_t first = batch * kFooterBatchMax;
+    std::vector<FileEntry> some;
+    for (size_t i = first; i < std::min(first + kFooterBatchMax, places.size()); ++i) {
+      some.push_back(files[places[i]]);
+    }
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(some));
+    for (size_t i = 0; i < some.size(); ++i) {
+      keys[places[first + i]] = CompatibilityKey(some[i], *footers[i], root.columns);
+    }
+    return {};
+  }));
+  return keys;
+}
+
+// In the first input's folder, so that `column=value` folders go on matching their files.
+std::string OutputName(std::span<const FileEntry> inputs, uint64_t read_at) {
+  ByteWriter identity;
+  identity.Varint(read_at);
+  for (const FileEntry& input : inputs) identity.String(input.name);
+  const std::string& first = inputs.front().name;
+  return std::format("{}compacted-{}.parquet", first.substr(0, first.rfind('/') + 1),
+                     Sha256(identity.view()).Hex().substr(0, 16));
+}
+
+// The inputs agree on which columns they supply, so the newest one's `written_at` suits them all.
+FileEntry DescribeOutput(std::span<const FileEntry> inputs, const format::Footer& footer,
+                         const format::Root& root) {
+  const FileEntry& newest = *std::ranges::max_element(inputs, {}, &FileEntry::written_at);
+  std::vector<format::TypedPartitionValue> partition;
+  for (const format::PartitionValue& value : newest.partition) {
+    const format::Column* column = format::FindColumn(root.columns, value.column);
+    partition.push_back({value, column == nullptr ? format::Bounds() : newest.BoundsOf(*column)});
+  }
+  return format::DescribeFile(OutputName(inputs, root.number), footer, root.columns,
+                              newest.written_at, partition);
+}
+
+Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& merges,
+                 uint64_t total_bytes, const Workspace& workspace) {
+  const uint64_t largest = std::ranges::max_element(merges, {}, &Merge::bytes)->bytes;
+  const size_t at_once =
+      std::clamp<size_t>(kTemporaryBytesMax / largest, 1, std::min(workspace.jobs, merges.size()));
+  std::atomic<uint64_t> done_bytes = 0;
+  return ParallelFor(merges.size(), at_once, [&](size_t i) -> Status {
+    Merge& merge = merges[i];
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(merge.inputs));
+    const auto merged = MergeFiles(table, footers, workspace.jobs / at_once, workspace);
+    if (!merged.ok()) {
+      return WithContext(
+          std::format("merging {} to {}", merge.inputs.front().name, merge.inputs.back().name),
+          merged.error());
+    }
+    merge.output = DescribeOutput(merge.inputs, **merged, root);
+    workspace.progress(done_bytes += merge.bytes, total_bytes);
+    return {};
+  });
+}
+
+// A rollback can bring back a dropped column, which the inputs might not have agreed on.
+bool OldColumnReturned(const format::Root& read, const format::Root& head) {
+  return std::ranges::any_of(head.columns, [&](const format::Column& column) {
+    const format::Column* then = format::FindColumn(read.columns, column.name);
+    return column.added_at <= read.number && (then == nullptr || then->added_at != column.added_at);
+  });
+}
+
+Result<std::vector<const Merge*>> MergesThatStillApply(Table& table, const format::Root& read,
+                                                       const format::Root& head,
+                                                       std::span<const Merge> merges) {
+  std::vector<const Merge*> valid;
+  if (head.uuid != read.uuid || OldColumnReturned(read, head)) return valid;
+  std::vector<std::string> names;
+  for (const Merge& merge : merges) {
+    for (const FileEntry& input : merge.inputs) names.push_back(input.name);
+  }
+  LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, names));
+  auto now = found.begin();
+  for (const Merge& merge : merges) {
+    bool intact = true;
+    for (const FileEntry& input : merge.inputs) {
+      const std::optional<format::NamedFile>& named = *now++;
+      intact = intact && named && named->entry == input;
+    }
+    if (intact) valid.push_back(&merge);
+  }
+  return valid;
+}
+
+Result<std::optional<Draft>> DraftMerges(Table& table, const Snapshot& read,
+                                         const std::optional<Snapshot>& head,
+                                         std::span<const Merge> merges, Compacted& counts) {
+  Draft draft = DraftAfter(table, head);
+  LACUNA_ASSIGN(const auto valid, MergesThatStillApply(table, read.root, draft.root, merges));
+  if (valid.empty()) {
+    return Fail(Code::kConflict, "table_changed",
+                "other commits changed the files that were being merged, so nothing was "
+                "committed; compact again");
+  }
+  counts = {.outputs = valid.size(), .groups_overtaken = merges.size() - valid.size()};
+  format::TreeEdit edit;
+  for (const Merge* merge : valid) {
+    edit.compact.push_back({{}, merge->output});
+    for (const FileEntry& input : merge->inputs) edit.compact.back().inputs.push_back(input.name);
+    counts.inputs += merge->inputs.size();
+    counts.bytes += merge->bytes;
+  }
+  LACUNA_ASSIGN(auto edited, format::EditTree(draft.root.tree, draft.root.columns, edit, table));
+  draft.root.operation = "compact";
+  draft.root.files_added = counts.outputs;
+  draft.root.files_removed = counts.inputs;
+  draft.root.tree = std::move(edited.tree);
+  draft.pages = std::move(edited.pages);
+  return draft;
+}
+
+}  // namespace
+
+Result<Compacted> Compact(Table& table, const Snapshot& snapshot, std::span<const FileEntry> files,
+                          const CompactOptions& options, const Workspace& workspace) {
+  LACUNA_ASSIGN(const std::vector<Digest> keys,
+                KeysOfSmallFiles(table, snapshot.root, files, options.limits, workspace.jobs));
+  Compacted result{.outcome = {Outcome::Kind::kUnchanged, snapshot.version}};
+  std::vector<Merge> merges;
+  for (const std::vector<size_t>& group : PlanCompaction(files, keys, options.limits)) {
+    Merge& merge = merges.emplace_back();
+    for (const size_t place : group) {
+      merge.inputs.push_back(files[place]);
+      merge.bytes += files[place].size;
+    }
+    result.inputs += group.size();
+    result.outputs += 1;
+    result.bytes += merge.bytes;
+  }
+  if (merges.empty() || options.dry_run) return result;
+  LACUNA_TRY(RunMerges(table, snapshot.root, merges, result.bytes, workspace));
+  LACUNA_ASSIGN(result.outcome,
+                Commit(table, NewCommitId(), [&](const std::optional<Snapshot>& head) {
+                  return DraftMerges(table, snapshot, head, merges, result);
+                }));
+  return result;
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,36 @@
+// Which files a compaction merges.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/hash.h"
+#include "format/file_entry.h"
+
+namespace lacuna::publish {
+
+// Of each output. A host fetches a whole footer to read any of a file, and it takes about 20 KB a
+// row group at 120 columns.
+struct CompactionLimits {
+  uint64_t row_groups_max = 128;
+  uint64_t bytes_max = uint64_t{1} << 30;
+};
+
+// Only files within half of both limits are merged, so that a nearly full file is not copied again
+// each night for the sake of a few more rows.
+bool IsSmall(const format::FileEntry& file, const CompactionLimits& limits);
+
+// Equal for files that can be merged without changing any answer: their Parquet schemas and
+// folder values are the same, and the same ones of their columns are in the table.
+Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& footer,
+                        std::span<const format::Column> columns);
+
+// Groups of two or more small files with equal keys, as ascending places in `files`. No group
+// spans a large file of its own partition, so that each covers a narrow range of time. Only the
+// keys of small files are looked at.
+std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntry> files,
+                                                std::span<const Digest> keys,
+                                                const CompactionLimits& limits);
+
+}  // namespace lacuna::publish

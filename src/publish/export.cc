@@ -1,0 +1,209 @@
+#include "publish/export.h"
+
+#include <algorithm>
+#include <atomic>
+#include <fstream>
+#include <set>
+#include <vector>
+
+#include "base/parallel.h"
+#include "format/file_check.h"
+#include "publish/input_files.h"
+#include "publish/partition.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::Column;
+using format::FileEntry;
+
+constexpr std::string_view kUnfinishedFolder = ".lacuna-export";
+constexpr uint64_t kGapPieceBytesMax = uint64_t{8} << 20;
+
+// The bytes before the footer that are in no chunk: the magic, page indexes and bloom filters.
+std::vector<net::FileRange> GapsOf(const format::Footer& footer) {
+  std::vector<format::ByteRange> taken = {{footer.footer_offset(), 0}};
+  for (uint32_t i = 0; i < footer.chunk_count(); ++i) {
+    if (footer.chunk_range(i).length > 0) taken.push_back(footer.chunk_range(i));
+  }
+  std::ranges::sort(taken, {}, &format::ByteRange::offset);
+  std::vector<net::FileRange> gaps;
+  uint64_t at = 0;
+  for (const format::ByteRange& range : taken) {
+    for (; at < range.offset; at += gaps.back().length) {
+      gaps.push_back({footer.id(), at, std::min(range.offset - at, kGapPieceBytesMax)});
+    }
+    at = range.end();
+  }
+  return gaps;
+}
+
+Status Download(Table& table, const format::FooterPtr& footer, File& out) {
+  LACUNA_TRY(table.ReadChunks({&footer, 1}, [&](size_t, const format::VerifiedChunk& chunk) {
+    return out.Write(chunk.chunk().offset, chunk.bytes());
+  }));
+  const std::vector<net::FileRange> gaps = GapsOf(*footer);
+  LACUNA_TRY(table.tier().ReadChunks(table.name(), gaps, [&](size_t i, const std::string& bytes) {
+    return out.Write(gaps[i].offset, bytes);
+  }));
+  LACUNA_TRY(out.Write(footer->footer_offset(), footer->bytes()));
+  LACUNA_ASSIGN(const format::ByteSource written, format::ByteSource::Of(out));
+  return format::CheckFile(written, footer->id()).status();
+}
+
+// Whether readers that understand `column=value` folders would get just the version's values from
+// the files' names. That takes the same folders for every file, and types that they would infer.
+bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) {
+  if (files.empty()) return false;
+  const std::vector<format::PartitionValue>& first = files.front().partition;
+  for (const FileEntry& file : files) {
+    const auto named = PartitionOf(file.name);
+    const auto column = &format::PartitionValue::column;
+    if (!named.ok() || *named != file.partition ||
+        !std::ranges::equal(file.partition, first, {}, column, column)) {
+      return false;
+    }
+  }
+  for (size_t i = 0; i < first.size(); ++i) {
+    const Column* column = format::FindColumn(root.columns, first[i].column);
+    std::vector<std::string_view> texts;
+    for (const FileEntry& file : files) {
+      if (column == nullptr || file.written_at < column->added_at) return false;
+      if (const auto& text = file.partition[i].text) texts.emplace_back(*text);
+    }
+    if (InferPartitionType(texts) != column->type) return false;
+  }
+  return true;
+}
+
+class Exporter {
+ public:
+  Exporter(Table& table, const format::Root& root, std::span<const FileEntry> files, Path folder,
+           const Rewriter& rewrite)
+      : table_(table),
+        root_(root),
+        folder_(std::move(folder)),
+        rewrite_(rewrite),
+        keep_folders_(FoldersSuffice(root, files)) {}
+
+  // Without this a reader would take a folder for a column that the file has, or should not have.
+  Path PathOf(const FileEntry& file) const {
+    std::string folders = file.name.substr(0, file.name.rfind('/') + 1);
+    if (!keep_folders_) std::ranges::replace(folders, '=', '-');
+    return folder_ / folders / Path(file.name).filename();
+  }
+
+  Status Write(const FileEntry& file) const {
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers({&file, 1}));
+    const Path path = PathOf(file);
+    LACUNA_ASSIGN(const auto copy, Create(path));
+    LACUNA_TRY(Download(table_, footers.front(), *copy));
+    const std::vector<ExportColumn> columns = ColumnsOf(file, footers.front().get());
+    if (AreTheFilesOwn(columns, *footers.front())) return copy->Sync();
+    LACUNA_TRY(PosixFileSystem().Remove(path));
+    LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
+    return rewrite_(&input, columns, path);
+  }
+
+  // A version with no files still has columns.
+  Status WriteEmpty() const {
+    return rewrite_(nullptr, ColumnsOf({}, nullptr), folder_ / "empty.parquet");
+  }
+
+ private:
+  // These are the user's own files, so their modes follow the umask.
+  static Result<std::unique_ptr<File>> Create(const Path& path) {
+    std::error_code error;
+    std::filesystem::create_directories(path.parent_path(), error);
+    if (error) return SystemError(error.value(), "create", path.parent_path());
+    if (!std::ofstream(path)) return SystemError(errno, "create", path);
+    return PosixFileSystem().Open(path, OpenMode::kWrite);
+  }
+
+  std::vector<ExportColumn> ColumnsOf(const FileEntry& file, const format::Footer* footer) const {
+    std::vector<ExportColumn> columns;
+    for (const Column& column : root_.columns) {
+      const auto value = std::ranges::find_if(file.partition, [&](const auto& given) {
+        return format::SameColumnName(given.column, column.name);
+      });
+      const bool from_folder = value != file.partition.end() && file.written_at >= column.added_at;
+      if (from_folder && keep_folders_) continue;
+      columns.push_back({column.name, column.type});
+      if (from_folder) columns.back().constant = value->text;
+      if (footer != nullptr) columns.back().source = format::SupplyingColumn(file, *footer, column);
+    }
+    return columns;
+  }
+
+  static bool AreTheFilesOwn(std::span<const ExportColumn> columns, const format::Footer& footer) {
+    return std::ranges::equal(
+        columns, footer.columns(), [](const ExportColumn& wanted, const format::FileColumn& own) {
+          return wanted.source && wanted.name == own.name && wanted.type == own.type;
+        });
+  }
+
+  Table& table_;
+  const format::Root& root_;
+  const Path folder_;
+  const Rewriter& rewrite_;
+  const bool keep_folders_;
+};
+
+Status WriteAll(const Exporter& exporter, std::span<const FileEntry> files,
+                const Workspace& workspace) {
+  if (files.empty()) return exporter.WriteEmpty();
+  uint64_t total_bytes = 0;
+  std::set<Path> paths;
+  std::set<Path> folders;
+  for (const FileEntry& file : files) {
+    total_bytes += file.size;
+    const Path path = exporter.PathOf(file);
+    folders.insert(path.parent_path());
+    if (!paths.insert(path).second) {
+      return Fail(Code::kConflict, "name_in_use",
+                  "'{}' would overwrite another file; export them apart with --prefix", file.name);
+    }
+  }
+  std::atomic<uint64_t> done_bytes = 0;
+  LACUNA_TRY(ParallelFor(files.size(), workspace.jobs, [&](size_t i) -> Status {
+    if (const Status written = exporter.Write(files[i]); !written.ok()) {
+      return WithContext(files[i].name, written.error());
+    }
+    workspace.progress(done_bytes += files[i].size, total_bytes);
+    return {};
+  }));
+  for (const Path& folder : folders) LACUNA_TRY(PosixFileSystem().SyncDirectory(folder));
+  return {};
+}
+
+}  // namespace
+
+Status Export(Table& table, const format::Root& root, std::span<const FileEntry> files,
+              const Path& folder, const Rewriter& rewrite, const Workspace& workspace) {
+  FileSystem& disk = PosixFileSystem();
+  const Path unfinished = AbsolutePath(folder) / kUnfinishedFolder;
+  if (const auto names = disk.List(folder); names.ok()) {
+    if (std::ranges::any_of(*names, [](const auto& name) { return name != kUnfinishedFolder; })) {
+      return Fail(Code::kInvalid, "folder_not_empty",
+                  "{} is not empty; export to a new folder, so that no other rows mix with the "
+                  "version's",
+                  folder.string());
+    }
+  }
+  std::error_code error;
+  std::filesystem::remove_all(unfinished, error);  // What a killed export left.
+  std::filesystem::create_directories(unfinished, error);
+  if (error) return SystemError(error.value(), "create", folder);
+
+  const Status written = WriteAll({table, root, files, unfinished, rewrite}, files, workspace);
+  if (!written.ok()) {
+    std::filesystem::remove_all(unfinished, error);
+    return written;
+  }
+  LACUNA_ASSIGN(const std::vector<std::string> names, disk.List(unfinished));
+  for (const std::string& name : names) LACUNA_TRY(disk.Rename(unfinished / name, folder / name));
+  LACUNA_TRY(disk.Remove(unfinished));
+  return disk.SyncDirectory(folder);
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,58 @@
+// What a publisher remembers on its own disk between an interrupted command and its retry. Records
+// that nobody comes back for are deleted after 30 days.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "publish/staged_file.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+// The id of a commit that has been sent, and whose token the user has not yet been given.
+class PendingCommit {
+ public:
+  PendingCommit() = default;
+  // `command` identifies what was asked, as far as is known before any file is read.
+  PendingCommit(const Workspace& workspace, const Digest& command);
+
+  // Whether an earlier run of this command was left unconfirmed.
+  bool exists() const { return !id_.empty(); }
+  // That run's id if it had the same `contents`. Otherwise a new one, which is stored durably.
+  std::string IdFor(const Workspace& workspace, const Digest& contents);
+  // Call once the outcome has reached the user. The same command is then a new commit.
+  void Settle() const;
+
+ private:
+  Path path_;
+  std::string contents_;
+  std::string id_;
+};
+
+// The files that an import has sealed and uploaded so far. Losing it only costs time, so it is
+// never synced, and a failure to write it is ignored. Thread-safe.
+class ResumeLog {
+ public:
+  ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command);
+
+  // What an earlier run made of this file, if the file has not changed since.
+  const StagedFile* Find(const InputFile& input) const;
+  void Add(const StagedFile& file);
+  void Discard();
+
+ private:
+  const Path path_;
+  std::unordered_map<std::string, StagedFile> earlier_;  // by source
+  std::mutex mutex_;
+  std::unique_ptr<File> file_;  // null if another process has it
+  uint64_t size_ = 0;
+  StagedListEncoder encoder_;
+};
+
+}  // namespace lacuna::publish

@@ -1,0 +1,35 @@
+// Hive-style `column=value` folders.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "format/file_entry.h"
+
+namespace lacuna::publish {
+
+// The value that one folder's name gives, if it has that form. %XX escapes are undone, and
+// __HIVE_DEFAULT_PARTITION__ and NULL stand for null.
+std::optional<format::PartitionValue> ParsePartitionFolder(std::string_view folder);
+
+// The values in the folders of a file's name, outermost first. Fails with kInvalid (bad_partition)
+// if one is not printable text, or a column has two.
+Result<std::vector<format::PartitionValue>> PartitionOf(std::string_view file_name);
+
+// The first of BIGINT, DATE and TIMESTAMP that keeps every one of the texts, or else VARCHAR.
+// "007" is text, since a number would lose its zeros.
+std::string InferPartitionType(std::span<const std::string_view> texts);
+
+// Whether folders can supply a column of this type.
+bool IsPartitionType(std::string_view type);
+
+// Reads a value as its column's type. It accepts only spellings that the engine casts to the same
+// value, and fails with kInvalid (bad_partition) on others. An empty text is null, except as text.
+Result<format::TypedPartitionValue> ReadPartitionValue(format::PartitionValue value,
+                                                       std::string_view type);
+
+}  // namespace lacuna::publish

@@ -1,0 +1,39 @@
+#include "publish/problems.h"
+
+#include <algorithm>
+#include <string>
+
+#include "base/text.h"
+
+namespace lacuna::publish {
+
+bool Problems::Check(std::string_view subject, const Status& status) {
+  if (status.ok()) return true;
+  Error error = WithContext(subject, status.error());
+  // A line break in a file's name must not pass for the start of another problem.
+  error.message = Printable(error.message);
+  const std::scoped_lock lock(mutex_);
+  errors_.push_back(std::move(error));
+  return false;
+}
+
+bool Problems::empty() const {
+  const std::scoped_lock lock(mutex_);
+  return errors_.empty();
+}
+
+Status Problems::ToStatus() const {
+  const std::scoped_lock lock(mutex_);
+  if (errors_.empty()) return {};
+  std::vector<std::string> lines;
+  for (const Error& error : errors_) {
+    lines.push_back(std::format("{} [{}]", error.message, error.reason));
+  }
+  std::ranges::sort(lines);
+  Error all = errors_.front();
+  all.message = "nothing was committed";
+  for (const std::string& line : lines) all.message += (lines.size() == 1 ? ": " : "\n  ") + line;
+  return all;
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,26 @@
+// Gathers what is wrong with each file, so that one run reports them all.
+#pragma once
+
+#include <mutex>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace lacuna::publish {
+
+// Thread-safe.
+class Problems {
+ public:
+  // Does nothing for a success. Returns whether it was one.
+  bool Check(std::string_view subject, const Status& status);
+  bool empty() const;
+  // One error with a line for each problem, or success if there is none.
+  Status ToStatus() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<Error> errors_;
+};
+
+}  // namespace lacuna::publish

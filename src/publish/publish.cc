@@ -1,0 +1,304 @@
+#include "publish/publish.h"
+
+#include <algorithm>
+#include <set>
+#include <unordered_map>
+#include <utility>
+
+#include "base/bytes.h"
+#include "format/tree.h"
+#include "net/placement.h"
+#include "publish/change.h"
+#include "publish/schema_change.h"
+#include "publish/stage.h"
+
+namespace lacuna::publish {
+namespace {
+
+// The state of one command, from finding its files to drafting its version.
+class Publication {
+ public:
+  Publication(Table& table, const PublishRequest& request, const Workspace& workspace)
+      : table_(table), request_(request), workspace_(workspace) {}
+
+  // Finds the files, and reads the version that removals refer to.
+  Status Prepare() {
+    LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base));
+    inputs_ = std::move(found.files);
+    if (!found.ignored.empty()) {
+      workspace_.note(std::format("ignoring {} files that are not named as Parquet, such as {}",
+                                  found.ignored.size(), found.ignored.front().string()));
+    }
+    for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
+    LACUNA_ASSIGN(head_, table_.Head());
+    if (!head_ && inputs_.empty() && change_.files.empty()) return table_.Resolve("").status();
+    start_ = DraftAfter(table_, head_).root;
+    change_.replace_all = request_.replace_all;
+    change_.drop_columns = request_.drop_columns;
+    change_.partition_types = request_.partition_types;
+    if (!request_.if_latest.empty()) {
+      LACUNA_ASSIGN(required_head_, table_.Resolve(request_.if_latest));
+    }
+    if (!request_.based_on.empty()) {
+      LACUNA_ASSIGN(Snapshot basis, table_.Open(request_.based_on));
+      change_.based_on = std::move(basis.root);
+    }
+    return ResolveRemovals(change_.based_on ? change_.based_on->tree : start_.tree);
+  }
+
+  // Refuses, before a long upload, what is bound to be refused after it. A command whose files
+  // all seem to be in the table may be a retry, which only their bytes can tell.
+  Status CheckEarly() {
+    std::vector<std::string> names;
+    for (const InputFile& input : inputs_) names.push_back(input.name);
+    LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
+    if (std::ranges::all_of(found, [](const auto& named) { return named.has_value(); })) return {};
+    LACUNA_TRY(CheckHead(head_));
+    if (change_.removals.empty() && change_.drop_columns.empty()) return {};
+    Problems problems;
+    std::ignore = DraftChange(table_, head_, change_, problems);
+    return problems.ToStatus();
+  }
+
+  // Whether the table lacks the file. Fails if the table can't take it.
+  Result<bool> IsNew(const StagedFile& file) const {
+    if (change_.replace_all) return true;
+    if (!removed_.contains(file.entry.name)) {
+      LACUNA_ASSIGN(const auto found,
+                    format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
+      LACUNA_ASSIGN(const bool published, IsPublished(file, found.front()));
+      if (published) return false;
+    }
+    format::Root root = start_;
+    SchemaChange schema(root);
+    for (const std::string& name : change_.drop_columns) std::ignore = schema.Drop(name);
+    LACUNA_TRY(schema.Admit(file));
+    return true;
+  }
+
+  Status StageInputs(StageOptions options, Problems& problems) {
+    options.columns = start_.columns;
+    LACUNA_ASSIGN(auto files, StageFiles(table_, inputs_, options, workspace_, problems));
+    for (StagedFile& file : files) {
+      const std::string source = file.source;
+      problems.Check(source, Include(std::move(file)));
+    }
+    return {};
+  }
+
+  Result<std::optional<Draft>> DraftOn(const std::optional<Snapshot>& head,
+                                       Problems& problems) const {
+    LACUNA_ASSIGN(std::optional<Draft> draft, DraftChange(table_, head, change_, problems));
+    if (draft) {
+      LACUNA_TRY(CheckHead(head));
+    }
+    return draft;
+  }
+
+  // An id that was used for something else must not pass for a success.
+  Status CheckSameCommit(const net::Version& earlier) const {
+    if (earlier.expired) return {};
+    LACUNA_ASSIGN(const Snapshot snapshot, table_.Open(earlier));
+    LACUNA_ASSIGN(const bool same, Reflects(table_, snapshot.root, change_));
+    return same ? Status() : CommitIdInUse(earlier);
+  }
+
+  // Equal for two runs of the same command on files of the same names.
+  Digest CommandDigest() const {
+    ByteWriter out;
+    out.String(table_.name());
+    for (const InputFile& input : inputs_) out.String(input.name);
+    for (const Path& list : request_.staged_lists) out.String(list.filename().native());
+    for (const std::string& name : request_.remove) out.String("--remove=" + name);
+    for (const std::string& name : request_.drop_columns) out.String("--drop-column=" + name);
+    out.U8(request_.replace_all ? 1 : 0);
+    return Sha256(out.view());
+  }
+
+  Digest ContentsDigest() const {
+    ByteWriter out;
+    for (const StagedFile& file : change_.files) {
+      out.String(file.entry.name);
+      out.Hash(file.entry.id);
+      for (const auto& value : file.entry.partition) out.String(value.text.value_or(""));
+    }
+    return Sha256(out.view());
+  }
+
+  // Equal for two runs on the same paths, even if a bad file was taken out between them.
+  Digest PathsDigest() const {
+    ByteWriter out;
+    out.String(table_.name());
+    for (const Path& path : request_.paths) out.String(AbsolutePath(path).native());
+    return Sha256(out.view());
+  }
+
+  const std::optional<Snapshot>& head() const { return head_; }
+  const std::vector<StagedFile>& files() const { return change_.files; }
+
+ private:
+  Status ReadList(const Path& path) {
+    LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(path));
+    StagedList list = DecodeStagedList(bytes);
+    if (!list.complete) {
+      return Fail(Code::kInvalid, "bad_staged_list",
+                  "{} is not a whole list from `lacuna publish --stage`; copy or stage it again",
+                  path.string());
+    }
+    if (list.table != table_.name()) {
+      return Fail(Code::kInvalid, "bad_staged_list", "{} was staged for the table '{}', not '{}'",
+                  path.string(), list.table, table_.name());
+    }
+    for (StagedFile& file : list.files) {
+      if (const Status added = Include(std::move(file)); !added.ok()) {
+        return WithContext(path.native(), added.error());
+      }
+    }
+    return {};
+  }
+
+  Status Include(StagedFile file) {
+    const auto [earlier, first] = included_.emplace(file.entry.name, file.entry.id);
+    if (earlier->second != file.entry.id) {
+      return Fail(Code::kInvalid, "duplicate_name",
+                  "two different files are staged under the name '{}'; stage them with --base",
+                  file.entry.name);
+    }
+    if (first) change_.files.push_back(std::move(file));
+    return {};
+  }
+
+  Status ResolveRemovals(const format::Tree& tree) {
+    std::optional<std::vector<format::FileEntry>> all;
+    for (const std::string& name : request_.remove) {
+      if (name.ends_with('/') && !all) {
+        LACUNA_ASSIGN(all, format::ListFiles(tree, table_));
+      }
+      bool folder = false;
+      for (size_t i = 0; name.ends_with('/') && all && i < all->size(); ++i) {
+        if (!(*all)[i].name.starts_with(name)) continue;
+        removed_.insert((*all)[i].name);
+        folder = true;
+      }
+      if (!folder) removed_.insert(name);
+    }
+    const std::vector<std::string> names(removed_.begin(), removed_.end());
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, names));
+    for (size_t i = 0; i < names.size(); ++i) {
+      const auto& named = found[i];
+      change_.removals.push_back({names[i], named ? std::optional(named->id) : std::nullopt});
+    }
+    return {};
+  }
+
+  Status CheckHead(const std::optional<Snapshot>& head) const {
+    if (!required_head_ || (head && head->version.token == required_head_->token)) return {};
+    return Fail(Code::kConflict, "table_changed",
+                "{} is no longer the latest version, so nothing was committed", request_.if_latest);
+  }
+
+  Table& table_;
+  const PublishRequest& request_;
+  const Workspace& workspace_;
+  std::vector<InputFile> inputs_;
+  std::optional<Snapshot> head_;  // when the command began
+  format::Root start_;            // a draft on top of that
+  std::optional<net::Version> required_head_;
+  std::set<std::string> removed_;
+  std::unordered_map<std::string, Digest> included_;
+  Change change_;
+};
+
+}  // namespace
+
+Result<Receipt> Publish(Table& table, const PublishRequest& request, const Workspace& workspace) {
+  Publication publication(table, request, workspace);
+  LACUNA_TRY(publication.Prepare());
+  Receipt receipt;
+  std::optional<net::Version> earlier;
+  if (request.commit_id.empty()) {
+    receipt.pending = PendingCommit(workspace, publication.CommandDigest());
+  } else {
+    LACUNA_ASSIGN(earlier, FindCommit(table, request.commit_id));
+  }
+  // What stands in the way of a retry may be its own first attempt, or a later correction of it.
+  const bool retry = earlier || receipt.pending.exists();
+  if (!retry) {
+    LACUNA_TRY(publication.CheckEarly());
+  }
+
+  ResumeLog log(workspace, table.name(), publication.PathsDigest());
+  const auto should_upload = [&](const StagedFile& file) -> Result<bool> {
+    if (retry) return !earlier;
+    LACUNA_TRY(publication.IsNew(file));
+    // Even if the table has it: it may be removed and freed before the commit.
+    return true;
+  };
+  Problems bad_files;
+  LACUNA_TRY(publication.StageInputs({.should_upload = should_upload, .log = &log}, bad_files));
+  LACUNA_TRY(bad_files.ToStatus());
+
+  const std::string id = request.commit_id.empty()
+                             ? receipt.pending.IdFor(workspace, publication.ContentsDigest())
+                             : request.commit_id;
+  LACUNA_ASSIGN(receipt.outcome, Commit(table, id, [&](const std::optional<Snapshot>& head) {
+                  Problems problems;
+                  return publication.DraftOn(head, problems);
+                }));
+  if (receipt.outcome.kind == Outcome::Kind::kRepeated && !request.commit_id.empty()) {
+    LACUNA_TRY(publication.CheckSameCommit(receipt.outcome.version));
+  }
+  log.Discard();
+  return receipt;
+}
+
+Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request,
+                           const Workspace& workspace) {
+  Publication publication(table, request, workspace);
+  LACUNA_TRY(publication.Prepare());
+  Problems problems;
+  const auto never = [](const StagedFile&) { return false; };
+  LACUNA_TRY(publication.StageInputs({.should_upload = never, .keep_going = true}, problems));
+  Rehearsal rehearsal;
+  rehearsal.verdict = publication.DraftOn(publication.head(), problems).status();
+  for (const StagedFile& file : publication.files()) {
+    ++rehearsal.files_read;
+    if (const Result<bool> is_new = publication.IsNew(file); !is_new.ok() || !*is_new) continue;
+    ++rehearsal.files_new;
+    rehearsal.rows += file.entry.rows;
+    rehearsal.bytes += file.entry.size;
+  }
+  LACUNA_ASSIGN(const net::Membership tier, table.tier().GetMembership());
+  rehearsal.bytes_with_copies = rehearsal.bytes * net::Placement(tier.members).copies();
+  return rehearsal;
+}
+
+Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& list,
+                     const Workspace& workspace) {
+  // The list replaces an earlier list, and never a file of the user's.
+  if (const auto info = PosixFileSystem().Stat(list); info.ok() && info->size > 0) {
+    LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(list, OpenMode::kRead));
+    LACUNA_ASSIGN(const std::string start,
+                  file->ReadString(0, std::min<uint64_t>(info->size, 1024)));
+    if (DecodeStagedList(start).table.empty()) {
+      return Fail(Code::kInvalid, "not_a_staged_list",
+                  "--stage would overwrite {}; give it the name of a new file", list.string());
+    }
+  }
+  Publication publication(table, request, workspace);
+  LACUNA_TRY(publication.Prepare());
+  ResumeLog log(workspace, table.name(), publication.PathsDigest());
+  // Names and types are judged by the commit, which may remove what is in their way.
+  const auto always = [](const StagedFile&) { return true; };
+  Problems problems;
+  LACUNA_TRY(publication.StageInputs({.should_upload = always, .log = &log}, problems));
+  LACUNA_TRY(problems.ToStatus());
+  StagedListEncoder encoder;
+  std::string bytes = StagedListEncoder::Begin(table.name());
+  for (const StagedFile& file : publication.files()) bytes += encoder.Add(file);
+  LACUNA_TRY(PosixFileSystem().WriteFile(AbsolutePath(list), bytes + StagedListEncoder::End()));
+  log.Discard();
+  return publication.files().size();
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,56 @@
+// `lacuna publish`: from paths and flags to one new version.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "publish/commit.h"
+#include "publish/local_state.h"
+#include "publish/table.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+struct PublishRequest {
+  std::vector<Path> paths;
+  Path base;                        // see FindInputFiles
+  std::vector<Path> staged_lists;   // written by Stage(), perhaps on other machines
+  std::vector<std::string> remove;  // a name that ends in '/' stands for every file below it
+  bool replace_all = false;
+  std::vector<std::string> drop_columns;
+  std::map<std::string, std::string> partition_types;  // by folded name
+  std::string commit_id;                               // empty: one is chosen and remembered
+  std::string based_on;                                // a version; see Change
+  std::string if_latest;                               // a version that must still be the head
+};
+
+struct Receipt {
+  Outcome outcome;
+  PendingCommit pending;  // to be settled once the token has been shown
+};
+
+// Makes at most one version. Any error but outcome_unknown means that nothing was committed.
+Result<Receipt> Publish(Table& table, const PublishRequest& request, const Workspace& workspace);
+
+struct Rehearsal {
+  uint64_t files_read = 0;  // sound ones
+  uint64_t files_new = 0;   // that the table lacks; the next three count these
+  uint64_t rows = 0;
+  uint64_t bytes = 0;
+  uint64_t bytes_with_copies = 0;
+  Status verdict;  // lists every problem
+};
+
+// Does all that Publish does, except write to the origins.
+Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request, const Workspace& workspace);
+
+// Uploads the files and writes their list, for a later Publish. Returns their number.
+Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& list,
+                     const Workspace& workspace);
+
+}  // namespace lacuna::publish

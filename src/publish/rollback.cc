@@ -1,0 +1,36 @@
+#include "publish/rollback.h"
+
+namespace lacuna::publish {
+
+Result<Receipt> Rollback(Table& table, const std::string& version, const std::string& commit_id,
+                         const Workspace& workspace) {
+  LACUNA_ASSIGN(const net::Version seen, table.Resolve(""));
+  LACUNA_ASSIGN(const net::Version target, table.Resolve(version));
+  const std::string operation = std::format("rollback to {}", target.token.number);
+  const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
+    if (!head || head->version.token != seen.token) {
+      return Fail(Code::kConflict, "table_changed",
+                  "another commit landed meanwhile, so nothing was rolled back; look at `lacuna "
+                  "log {}` and try again",
+                  table.name());
+    }
+    LACUNA_ASSIGN(const Snapshot earlier, table.Open(target));
+    Draft draft = DraftAfter(table, head);
+    draft.root.operation = operation;
+    draft.root.columns = earlier.root.columns;
+    draft.root.tree = earlier.root.tree;
+    return draft;
+  };
+
+  Receipt receipt;
+  std::string id = commit_id;
+  if (id.empty()) {
+    receipt.pending = PendingCommit(workspace, Sha256("rollback " + target.token.ToString()));
+    id = receipt.pending.IdFor(workspace, target.token.root);
+  }
+  LACUNA_ASSIGN(receipt.outcome, Commit(table, id, drafter));
+  if (receipt.outcome.version.operation != operation) return CommitIdInUse(receipt.outcome.version);
+  return receipt;
+}
+
+}  // namespace lacuna::publish

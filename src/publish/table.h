@@ -1,0 +1,64 @@
+// One table, as the origins have it. All that it returns has been checked against its hash.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "base/result.h"
+#include "format/footer.h"
+#include "format/page.h"
+#include "format/root.h"
+#include "net/tier.h"
+
+namespace lacuna::publish {
+
+struct Snapshot {
+  net::Version version;
+  format::Root root;
+};
+
+// Thread-safe.
+class Table : public format::PageSource {
+ public:
+  // `name` has passed CheckTableName, and `tier` outlives this.
+  Table(net::Tier& tier, std::string name, std::string publisher)
+      : tier_(tier), name_(std::move(name)), publisher_(std::move(publisher)) {}
+
+  net::Tier& tier() const { return tier_; }
+  const std::string& name() const { return name_; }
+  // The name in this process's certificate.
+  const std::string& publisher() const { return publisher_; }
+
+  // Empty if there is no such table yet.
+  Result<std::optional<Snapshot>> Head();
+  // `version` is a token, TABLE@NUMBER or NUMBER, or is empty for the latest.
+  Result<net::Version> Resolve(std::string_view version);
+  // Fails with kStale if the version has expired.
+  Result<Snapshot> Open(std::string_view version);
+  Result<Snapshot> Open(const net::Version& version);
+  // The roots of versions that have not expired.
+  Result<std::vector<format::Root>> Roots(std::span<const format::Token> tokens);
+
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override;
+  Result<std::vector<format::FooterPtr>> Footers(std::span<const format::FileEntry> files);
+
+  // Gives `sink` each chunk of these files that has any bytes, in no fixed order.
+  using ChunkSink = std::function<Status(size_t file, const format::VerifiedChunk& chunk)>;
+  Status ReadChunks(std::span<const format::FooterPtr> files, const ChunkSink& sink);
+
+ private:
+  net::Tier& tier_;
+  const std::string name_;
+  const std::string publisher_;
+  std::mutex mutex_;
+  std::unordered_map<Digest, format::PagePtr> pages_;
+  size_t page_bytes_ = 0;
+};
+
+}  // namespace lacuna::publish

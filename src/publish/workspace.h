@@ -1,0 +1,28 @@
+// What the publisher's commands take from the program that runs them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "format/byte_source.h"
+#include "format/seal.h"
+
+namespace lacuna::publish {
+
+// The functions may be called from several threads at once.
+struct Workspace {
+  // Decodes a whole file with the engine: see query/inspect.h.
+  std::function<Result<format::FileFacts>(const format::ByteSource&, size_t threads_max)> inspect;
+  std::function<void(uint64_t done_bytes, uint64_t total_bytes)> progress = [](uint64_t, uint64_t) {
+  };
+  // Something that the user should know, though nothing has failed.
+  std::function<void(const std::string&)> note = [](const std::string&) {};
+  size_t jobs = 1;  // files in hand at once
+  Path state_dir;   // for local_state.h; one for each tier
+  Path temp_dir;    // for the files that a compaction makes
+};
+
+}  // namespace lacuna::publish

@@ -1,0 +1,18 @@
+// Writes a Parquet file again with a version's columns, for `lacuna export`.
+#pragma once
+
+#include <span>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "format/byte_source.h"
+#include "publish/export.h"
+
+namespace lacuna::query {
+
+// A publish::Rewriter. It keeps the order of rows and every digit of nanoseconds, holds one row
+// group at a time, and syncs the output, whose path must be absolute. Thread-safe.
+Status RewriteFile(const format::ByteSource* input, std::span<const publish::ExportColumn> columns,
+                   const Path& output);
+
+}  // namespace lacuna::query
