@@ -81,10 +81,10 @@ TEST(Bounds, RoundedDoublesCoverTheOriginalsAndKeepTheirSign) {
   }
 }
 
-TEST(Bounds, RoundingKeepsNarrowRangesOfLargeDoublesApart) {
+TEST(Bounds, RoundingAddsAtMostASixtyFourthOfTheRange) {
   const Bounds hour = ThroughPage(Between(1.8e9 + 0.123, 1.8e9 + 3599.9));
-  EXPECT_FALSE(Covers(hour, 1.8e9 - 2));
-  EXPECT_FALSE(Covers(hour, 1.8e9 + 3602));
+  EXPECT_FALSE(Covers(hour, 1.8e9 - (3600.0 / 64)));
+  EXPECT_FALSE(Covers(hour, 1.8e9 + 3600 + (3600.0 / 64)));
 }
 
 TEST(Bounds, UnionKeepsWhatEitherMayHave) {

@@ -46,7 +46,7 @@ size_t HeapBytes(const std::vector<T>& items) {
 class FooterParser {
  public:
   static Result<FooterPtr> Parse(std::string bytes, const Digest& id) {
-    const std::shared_ptr<Footer> footer(new Footer());
+    std::shared_ptr<Footer> footer(new Footer());
     footer->bytes_ = std::move(bytes);
     footer->bytes_.shrink_to_fit();
     footer->id_ = id;

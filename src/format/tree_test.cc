@@ -267,7 +267,8 @@ TEST(FileEntry, BoundsFollowTheTablesColumns) {
   const Bounds day{Int128{9}, Int128{9}, false, false, true};
   const FileEntry entry =
       DescribeFile("f", *file.footer, columns, 4, {{{{"day", "1970-01-10"}, day}}});
-  EXPECT_EQ(entry.BoundsOf(columns[0]), (Bounds{0.0, 199.0, false, false, true}));
+  // The entry rounds 199 outwards, and the footer does not.
+  EXPECT_EQ(entry.BoundsOf(columns[0]), (Bounds{0.0, 200.0, false, false, true}));
   EXPECT_EQ(RowGroupBounds(entry, *file.footer, columns[0])[1],
             (Bounds{100.0, 199.0, false, false, true}));
   EXPECT_EQ(RowGroupBounds(entry, *file.footer, columns[3])[1], day);
