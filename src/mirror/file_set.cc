@@ -6,7 +6,6 @@
 #include <ranges>
 #include <utility>
 
-#include "format/file_check.h"
 #include "format/token.h"
 
 namespace lacuna::mirror {
@@ -52,8 +51,12 @@ SparseFilePtr FileSet::Insert(SparseFilePtr file) {
 Result<format::FooterPtr> FileSet::ReadFooter(const FileRow& row) {
   LACUNA_ASSIGN(const auto file,
                 disk_.file_system.Open(disk_.folder / row.name.ToString(), OpenMode::kRead));
-  LACUNA_ASSIGN(const format::ByteSource source, format::ByteSource::Of(*file));
-  Result<format::FooterPtr> footer = format::ReadFooter(source, row.name.id);
+  const auto read = [&]() -> Result<format::FooterPtr> {
+    const uint64_t size = std::min(row.footer_size, format::kFooterBytesMax);
+    LACUNA_ASSIGN(std::string bytes, file->ReadString(row.file_size - size, size));
+    return format::Footer::Parse(std::move(bytes), row.name.id);
+  };
+  Result<format::FooterPtr> footer = read();
   if (footer.ok()) return footer;
   // Unlike a failure to open, which may be for want of descriptors, this is the file's fault.
   return Fail(Code::kCorrupt, "footer_damaged", "{}", footer.error().message);

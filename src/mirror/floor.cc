@@ -18,11 +18,12 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kSequenceLease = 1'000'000;
 
 Error DamagedError(const Path& folder) {
-  return Fail(Code::kStale, "floor_damaged",
-              "both copies of the version floor in {} are damaged or gone, so this host can't tell "
-              "which versions it has answered from; name a version, or run `lacuna accept` to "
-              "start again from the current ones",
-              folder.string());
+  return Fail(
+      Code::kStale, "floor_damaged",
+      "both copies of the version floor in {} are damaged or gone, so this host can't tell "
+      "which versions it has answered from; name a version, or run `lacuna accept-history` to "
+      "start again from the current ones",
+      folder.string());
 }
 
 Status CheckAgainst(const Head& floor, const Head& head) {
@@ -31,7 +32,7 @@ Status CheckAgainst(const Head& floor, const Head& head) {
   if (head.uuid != floor.uuid) {
     return Fail(Code::kStale, "table_replaced",
                 "{} is of another table than {}, which this host has answered from; if the table "
-                "was made anew on purpose, run `lacuna accept {}`",
+                "was made anew on purpose, run `lacuna accept-history {}`",
                 offered, used, head.token.table);
   }
   if (head.token.number < floor.token.number) {
@@ -42,7 +43,7 @@ Status CheckAgainst(const Head& floor, const Head& head) {
   if (head.token.number == floor.token.number && head.token.root != floor.token.root) {
     return Fail(Code::kStale, "history_diverged",
                 "{} differs from {}, which this host has answered from; if the history was "
-                "rewritten on purpose, run `lacuna accept {}`",
+                "rewritten on purpose, run `lacuna accept-history {}`",
                 offered, used, head.token.table);
   }
   return {};

@@ -148,8 +148,7 @@ Status Janitor::VerifyFiles(const VerifyProgress& progress, const std::stop_toke
     LACUNA_ASSIGN(const ChunkCount checked, VerifyFile(rows[i].name, stop));
     ledger_.TrimCache();
     const std::scoped_lock lock(mutex);
-    report.checked.chunks += checked.chunks;
-    report.checked.bytes += checked.bytes;
+    report.checked += checked;
     bytes_done += rows[i].held.bytes;
     if (progress) progress(bytes_done, bytes_total);
     return {};

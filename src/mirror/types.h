@@ -63,6 +63,10 @@ struct ChunkCount {
     ++chunks;
     bytes += length;
   }
+  void operator+=(const ChunkCount& other) {
+    chunks += other.chunks;
+    bytes += other.bytes;
+  }
   bool operator==(const ChunkCount&) const = default;
 };
 

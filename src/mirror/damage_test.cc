@@ -1,0 +1,127 @@
+#include <filesystem>
+#include <functional>
+
+#include "mirror/fixture_testing.h"
+
+namespace lacuna::mirror {
+namespace {
+
+using format::TestFile;
+
+class DamageTest : public MirrorFixture {
+ protected:
+  DamageTest() {
+    Fetches(first_);
+    Fetches(second_);
+  }
+
+  Path DatabasePath() const { return options_.folder / "presence.db"; }
+
+  // Both files answer, and what was mended lasts.
+  void ExpectHealing() {
+    Fetches(first_);
+    Fetches(second_);
+    Restart();
+    EXPECT_EQ(Fetches(first_) + Fetches(second_), 0);
+    EXPECT_EQ(mirror_->Verify().value().damaged_chunks, 0);
+    EXPECT_EQ(HeldChunks(), 2 * kChunks);
+  }
+
+  const TestFile first_ = File(0);
+  const TestFile second_ = File(1);
+};
+
+TEST_F(DamageTest, HoleInAHeldChunkCostsOneFetch) {
+  const uint64_t offset = first_.footer->chunk_range(3).offset + 8192;
+  ASSERT_OK(disk_.Open(PathOf(first_), OpenMode::kWrite).value()->PunchHole(offset, 4096));
+  EXPECT_EQ(Fetches(first_), 1);
+  EXPECT_EQ(mirror_->usage().damaged_chunks, 1);
+  ExpectHealing();
+}
+
+TEST_F(DamageTest, VerifyDropsExactlyWhatIsDamaged) {
+  Overwrite(PathOf(first_), first_.footer->chunk_range(3).offset + 50, "rot");
+  std::filesystem::remove(PathOf(second_));
+  uint64_t last_done = 0;
+  const VerifyReport report =
+      mirror_->Verify([&](uint64_t done, uint64_t /*total*/) { last_done = done; }).value();
+  EXPECT_EQ(report.damaged_chunks, 1 + kChunks);
+  EXPECT_EQ(report.damaged_files, 1);
+  EXPECT_GT(last_done, kFileBytes);
+  EXPECT_EQ(HeldChunks(), kChunks - 1);
+  ExpectHealing();
+}
+
+TEST_F(DamageTest, FillDoesNotWriteIntoADeletedFile) {
+  const TestFile third = File(2);
+  Fetches(third, {0});
+  std::filesystem::remove_all(options_.folder / "mirror");
+  EXPECT_EQ(Fetches(third), kChunks);
+  Restart();
+  EXPECT_EQ(Fetches(third), 0);
+}
+
+TEST_F(DamageTest, TruncatedFileHealsWhileRunning) {
+  std::filesystem::resize_file(PathOf(first_), kFileBytes / 2);
+  ExpectHealing();
+}
+
+TEST_F(DamageTest, DeletedAndTruncatedFilesHealAfterARestart) {
+  mirror_.reset();
+  std::filesystem::remove(PathOf(first_));
+  std::filesystem::resize_file(PathOf(second_), 100);
+  Restart();
+  EXPECT_EQ(mirror_->GetFooter(kTable, first_.footer->id()), nullptr);
+  ExpectHealing();
+}
+
+TEST_F(DamageTest, SwappedFilesHeal) {
+  mirror_.reset();
+  const Path spare = options_.folder / "spare";
+  std::filesystem::rename(PathOf(first_), spare);
+  std::filesystem::rename(PathOf(second_), PathOf(first_));
+  std::filesystem::rename(spare, PathOf(second_));
+  Restart();
+  EXPECT_EQ(mirror_->GetFooter(kTable, first_.footer->id()), nullptr);
+  ExpectHealing();
+}
+
+TEST_F(DamageTest, DeletedDatabaseLeavesNoStrayFiles) {
+  mirror_.reset();
+  std::filesystem::remove(DatabasePath());
+  Restart();
+  ASSERT_OK(mirror_->Tidy());
+  EXPECT_LT(SparseBytes(), kChunkBytes);
+  ExpectHealing();
+}
+
+TEST_F(DamageTest, DamageToAnyPageOfTheDatabaseHealsAndKeepsTheFloor) {
+  const Head head{.token = {kTable, 7, Sha256("root")}, .uuid = "u"};
+  ASSERT_OK(mirror_->floor().Release({&head, 1}));
+  ASSERT_OK(mirror_->Tidy());
+  mirror_.reset();
+  const uint64_t size = disk_.Stat(DatabasePath())->size;
+  for (uint64_t offset = 0; offset < size; offset += 4096) {
+    SCOPED_TRACE(offset);
+    mirror_.reset();
+    Overwrite(DatabasePath(), offset, std::string(4096, '\xa5'));
+    Restart();
+    Fetches(first_);
+    ASSERT_OK(mirror_->Verify());
+    ExpectHealing();
+    EXPECT_EQ(mirror_->floor().Get(kTable).value().value_or(Head()).token, head.token);
+  }
+}
+
+TEST_F(DamageTest, LostFloorIsNotTakenForANewHost) {
+  mirror_.reset();
+  std::filesystem::remove(options_.folder / "floor.a");
+  std::filesystem::remove(options_.folder / "floor.b");
+  Restart();
+  Restart();
+  EXPECT_TRUE(mirror_->floor().damaged());
+  EXPECT_EQ(Fetches(first_), 0);
+}
+
+}  // namespace
+}  // namespace lacuna::mirror

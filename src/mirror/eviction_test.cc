@@ -1,0 +1,184 @@
+#include <thread>
+
+#include "mirror/fixture_testing.h"
+
+namespace lacuna::mirror {
+namespace {
+
+using format::TestFile;
+
+class EvictionTest : public MirrorFixture {
+ protected:
+  static constexpr int kBudgetFiles = 10;
+  static constexpr uint64_t kBudget = kBudgetFiles * kFileBytes;
+
+  EvictionTest() { SetBudget(kBudget); }
+
+  // Reads new files once each.
+  void Sweep(int files) {
+    for (int i = 0; i < files; ++i) {
+      ASSERT_EQ(Fetches(File(next_file_++)), kChunks);
+      ASSERT_LE(FolderBytes(), kBudget);
+    }
+  }
+
+  int next_file_ = 100;
+};
+
+TEST_F(EvictionTest, DefaultBudgetLeavesHalfOfTheFreeSpace) {
+  options_.budget_bytes.reset();
+  Restart();
+  EXPECT_GT(mirror_->usage().budget_bytes, 0);
+  EXPECT_LT(mirror_->usage().budget_bytes, disk_.Space(options_.folder)->free_bytes / 3 * 2);
+}
+
+TEST_F(EvictionTest, HotSetSurvivesASweepOfThreeBudgetsAndARestart) {
+  const std::vector<TestFile> hot = {File(0), File(1), File(2), File(3)};
+  for (int round = 0; round < 2; ++round) {
+    for (const TestFile& file : hot) Fetches(file);
+  }
+  Restart();
+  Sweep(3 * kBudgetFiles);
+  for (const TestFile& file : hot) EXPECT_EQ(Fetches(file), 0);
+  EXPECT_GT(FolderBytes(), kBudget / 4 * 3);
+}
+
+TEST_F(EvictionTest, NewHotSetDisplacesTheOld) {
+  const auto read_set = [&](int first) {
+    uint64_t fetched = 0;
+    for (int i = first; i < first + 7; ++i) fetched += Fetches(File(i));
+    return fetched;
+  };
+  for (int round = 0; round < 40; ++round) read_set(0);
+  for (int round = 0; round < 16; ++round) read_set(10);
+  EXPECT_EQ(read_set(10), 0);
+}
+
+TEST_F(EvictionTest, FillThatCannotFitEvictsNothing) {
+  Sweep(3);
+  std::vector<format::FileChunks> needed;
+  needed.reserve(kBudgetFiles);
+  for (int i = 0; i < kBudgetFiles; ++i) needed.push_back(File(i).AllChunks(kTable));
+  const auto refused = mirror_->Begin(needed);
+  EXPECT_EQ(refused.error().reason, "over_budget");
+  EXPECT_NE(refused.error().message.find("of ticks"), std::string::npos);
+  EXPECT_EQ(HeldChunks(), 3 * kChunks);
+  Sweep(1);
+}
+
+TEST_F(EvictionTest, RunningQueryKeepsItsChunks) {
+  const TestFile file = File(0);
+  Fetches(file);
+  const auto running = Begin(file).value();
+  Sweep(2 * kBudgetFiles);
+  ASSERT_OK(mirror_->Evict({}));
+  EXPECT_EQ(HeldChunks(), kChunks);
+  EXPECT_EQ(Fetches(file), 0);
+}
+
+TEST_F(EvictionTest, FillWaitsForRoomThatAnotherQueryHas) {
+  options_.room_wait = std::chrono::seconds(60);
+  Restart();
+  auto spill = mirror_->Reserve(kBudget - (3 * kFileBytes / 2)).value();
+  const std::jthread release([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    spill.reset();
+  });
+  EXPECT_EQ(Fetches(File(0)), kChunks);
+}
+
+TEST_F(EvictionTest, SpillCountsAgainstTheBudget) {
+  Sweep(kBudgetFiles);
+  const auto spill = mirror_->Reserve(kBudget / 2).value();
+  EXPECT_LE(FolderBytes(), kBudget / 2);
+  EXPECT_EQ(mirror_->Reserve(kBudget / 2).error().reason, "over_budget");
+}
+
+TEST_F(EvictionTest, FootersAloneStayWithinTheBudget) {
+  for (int i = 0; i < 400; ++i) {
+    const TestFile file = format::MakeTestFile(
+        {.row_groups = 8, .columns = 12, .rows_per_row_group = 1, .first_row = i});
+    ASSERT_OK(mirror_->PutFooters(kTable, {&file.footer, 1}));
+    ASSERT_LE(FolderBytes(), kBudget);
+  }
+}
+
+TEST_F(EvictionTest, PinOutlastsRestartCompactionSweepAndEvict) {
+  const std::vector<TestFile> inputs = {File(0), File(1)};
+  const TestFile merged = format::MergeTestFiles(inputs);
+  Fetches(inputs[0]);
+  const format::FileChunks pinned = inputs[0].AllChunks(kTable);
+  ASSERT_OK(mirror_->Pin("trip", {&pinned, 1}, {}));
+  Restart();
+  Fetches(merged);
+  Sweep(3 * kBudgetFiles);
+  ASSERT_OK(mirror_->Evict({}));
+  EXPECT_EQ(HeldChunks(), kChunks);
+  EXPECT_EQ(Fetches(inputs[0]), 0);
+  EXPECT_EQ(mirror_->Pins().value().at(0).pinned.chunks, kChunks);
+
+  EXPECT_NE(mirror_->Unpin("trap").error().message.find("'trip'"), std::string::npos);
+  ASSERT_OK(mirror_->Unpin("trip"));
+  ASSERT_OK(mirror_->Evict({}));
+  EXPECT_TRUE(disk_.List(options_.folder / "mirror").value().empty());
+}
+
+TEST_F(EvictionTest, EvictKeepsPinnedMetadataAndOtherTables) {
+  format::TestTable table;
+  const TestFile file = File(0);
+  const format::Token first = table.Append(file).token();
+  const format::Token second = table.Append(File(1)).token();
+  for (const format::Root& root : table.roots) ASSERT_OK(mirror_->PutRoot(root));
+  ASSERT_OK(mirror_->Pin("root", {}, {&first.root, 1}));
+  Fetches(File(2));
+  const Wish other{&file, {}};
+  ASSERT_OK(RunQuery(*mirror_, "other", {&other, 1}));
+  const EvictReport report = mirror_->Evict({.table = kTable}).value();
+  EXPECT_EQ(report.evicted.chunks, kChunks);
+  EXPECT_GE(report.freed_bytes, kFileBytes);
+  EXPECT_EQ(HeldChunks(), kChunks);
+  EXPECT_NE(mirror_->GetRoot(kTable, first.root), nullptr);
+  EXPECT_EQ(mirror_->GetRoot(kTable, second.root), nullptr);
+}
+
+TEST_F(EvictionTest, DeadChunksGoFirstHoweverHotAndCompactedOnesAreNotDead) {
+  const std::vector<TestFile> files = {File(0), File(1), File(2), File(3)};
+  format::TestTable table;
+  TestVersions versions(table);
+  table.Commit(files);
+  mirror_->SetVersionSource(&versions);
+  for (const TestFile& file : files) Fetches(file);
+  for (int round = 0; round < 5; ++round) Fetches(files[3]);
+  const TestFile merged = format::MergeTestFiles(std::span(files).first(2));
+  table.Commit({&merged, 1}, {"f0.parquet", "f1.parquet", "f3.parquet"});
+
+  for (int i = 10; mirror_->usage().evicted.chunks == 0; ++i) {
+    const TestFile appended = File(i);
+    table.Append(appended);
+    Fetches(appended, {0, 1});
+  }
+  EXPECT_GT(Lacking(files[3]), 0);
+  EXPECT_EQ(Lacking(merged) + Lacking(files[2]), 0);
+
+  ASSERT_OK(mirror_->Evict({.dead_only = true}));
+  EXPECT_FALSE(disk_.Stat(PathOf(files[3])).ok());
+  EXPECT_EQ(Lacking(merged) + Lacking(files[2]), 0);
+  mirror_->SetVersionSource(nullptr);
+}
+
+TEST_F(EvictionTest, RollbackRevivesDeadChunks) {
+  const std::vector<TestFile> files = {File(0), File(1)};
+  format::TestTable table;
+  TestVersions versions(table);
+  table.Commit(files);
+  mirror_->SetVersionSource(&versions);
+  Fetches(files[0]);
+  table.Commit({}, {"f0.parquet"});
+  ASSERT_OK(mirror_->Evict({.keep_bytes = kBudget}));
+  table.Append(files[0]);
+  EXPECT_EQ(mirror_->Evict({.dead_only = true}).value().evicted.chunks, 0);
+  mirror_->SetVersionSource(nullptr);
+}
+
+}  // namespace
+}  // namespace lacuna::mirror

@@ -1,0 +1,82 @@
+#include "mirror/mirror_testing.h"
+
+#include <algorithm>
+
+namespace lacuna::mirror {
+namespace {
+
+Status ReadAndCompare(Admission& admission, const format::TestFile& file, uint32_t index) {
+  const std::string expected = file.ChunkBytes(index);
+  std::string bytes(expected.size(), '\0');
+  LACUNA_TRY(admission.Read(*file.footer, index, bytes));
+  LACUNA_CHECK(bytes == expected);
+  return {};
+}
+
+}  // namespace
+
+format::FileChunks Wish::ToChunks(const std::string& table) const {
+  return chunks.empty() ? file->AllChunks(table) : format::FileChunks{table, file->footer, chunks};
+}
+
+Result<ChunkCount> Supply(Admission& admission, std::span<const Wish> wishes) {
+  ChunkCount fetched;
+  for (const format::FileChunks& wanted : admission.Wanted()) {
+    const auto wish = std::ranges::find(wishes, wanted.footer->id(),
+                                        [](const Wish& of) { return of.file->footer->id(); });
+    for (const uint32_t index : wanted.chunks) {
+      LACUNA_TRY(admission.Write(wish->file->Verified(index)));
+      fetched.Add(wanted.footer->chunk_range(index).length);
+    }
+  }
+  return fetched;
+}
+
+Result<ChunkCount> RunQuery(Mirror& mirror, const std::string& table,
+                            std::span<const Wish> wishes) {
+  std::vector<format::FileChunks> needed;
+  for (const Wish& wish : wishes) needed.push_back(wish.ToChunks(table));
+  LACUNA_ASSIGN(const auto admission, mirror.Begin(needed));
+  LACUNA_ASSIGN(ChunkCount fetched, Supply(*admission, wishes));
+  LACUNA_TRY(admission->Commit());
+  for (size_t i = 0; i < wishes.size(); ++i) {
+    for (const uint32_t index : needed[i].chunks) {
+      if (ReadAndCompare(*admission, *wishes[i].file, index).ok()) continue;
+      LACUNA_ASSIGN(const ChunkCount again, Supply(*admission, wishes));
+      fetched += again;
+      LACUNA_TRY(admission->Commit());
+      LACUNA_TRY(ReadAndCompare(*admission, *wishes[i].file, index));
+    }
+  }
+  return fetched;
+}
+
+Result<format::Root> TestVersions::Newest(const std::string& table) {
+  if (table != table_.name) return Fail(Code::kNotFound, "no_such_table", "no table {}", table);
+  return table_.roots.back();
+}
+
+Result<std::vector<format::PagePtr>> TestVersions::Pages(const std::string& /*table*/,
+                                                         std::span<const Digest> ids) {
+  return table_.pages.Load(ids);
+}
+
+Result<std::vector<format::FooterPtr>> TestVersions::Footers(
+    const std::string& /*table*/, std::span<const format::FileEntry> files) {
+  std::vector<format::FooterPtr> footers;
+  for (const format::FileEntry& file : files) footers.push_back(table_.files.at(file.id).footer);
+  return footers;
+}
+
+uint64_t AllocatedBytes(FileSystem& file_system, const Path& folder) {
+  const Result<FileInfo> info = file_system.Stat(folder);
+  if (!info.ok()) return 0;
+  uint64_t bytes = info->allocated_bytes;
+  if (!info->is_directory) return bytes;
+  for (const std::string& name : file_system.List(folder).value()) {
+    bytes += AllocatedBytes(file_system, folder / name);
+  }
+  return bytes;
+}
+
+}  // namespace lacuna::mirror
