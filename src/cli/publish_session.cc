@@ -117,7 +117,7 @@ void AddFileFilterOptions(CLI::App& command, FileSelection& selection) {
 
 void AddPublishCommands(CLI::App& app) {
   AddWritingCommands(app);
-  AddUpkeepCommands(app);
+  AddTableUpkeepCommands(app);
   AddListingCommands(app);
 }
 

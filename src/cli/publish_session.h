@@ -65,7 +65,7 @@ void AddVersionOption(CLI::App& command, std::string& version);
 void AddFileFilterOptions(CLI::App& command, FileSelection& selection);
 
 void AddWritingCommands(CLI::App& app);
-void AddUpkeepCommands(CLI::App& app);
+void AddTableUpkeepCommands(CLI::App& app);
 void AddListingCommands(CLI::App& app);
 
 }  // namespace lacuna::cli

@@ -166,7 +166,7 @@ void AddExport(CLI::App& app) {
 
 }  // namespace
 
-void AddUpkeepCommands(CLI::App& app) {
+void AddTableUpkeepCommands(CLI::App& app) {
   AddCompact(app);
   AddExpire(app);
   AddKeep(app);

@@ -22,6 +22,21 @@ namespace thrift = format::thrift;
 
 constexpr const char* kRowsFunction = "lacuna_rewritten_rows";
 
+// The engine has no cast to nanoseconds from a timestamp with a zone, so that goes by way of UTC.
+void Widen(duckdb::Vector& in, duckdb::Vector& out, size_t count) {
+  if (in.GetType() == out.GetType()) {
+    out.Reference(in);
+    return;
+  }
+  duckdb::Vector in_utc(
+      duckdb::TypeVisitor::VisitReplace(in.GetType(), [](const LogicalType& type) {
+        return type.id() == LogicalTypeId::TIMESTAMP_TZ ? LogicalType(LogicalType::TIMESTAMP)
+                                                        : type;
+      }));
+  duckdb::VectorOperations::DefaultCast(in, in_utc, count);
+  duckdb::VectorOperations::DefaultCast(in_utc, out, count);
+}
+
 // The rows of the input, as the output's columns.
 class Rows {
  public:
@@ -47,7 +62,7 @@ class Rows {
     for (size_t i = 0; i < columns_.size(); ++i) {
       const publish::ExportColumn& column = columns_[i];
       if (column.source) {
-        duckdb::VectorOperations::DefaultCast(in.data[*column.source], out.data[i], in.size());
+        Widen(in.data[*column.source], out.data[i], in.size());
       } else {
         const duckdb::Value text = column.constant ? *column.constant : duckdb::Value();
         out.data[i].Reference(text.DefaultCastAs(types_[i]));
