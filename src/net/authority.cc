@@ -161,6 +161,8 @@ Result<std::unique_ptr<File>> LockFolder(const Path& folder) {
   return lock;
 }
 
+bool IsReserved(std::string_view address) { return ToLower(address).ends_with(".lacuna.invalid"); }
+
 bool Exists(const Path& path) { return PosixFileSystem().Stat(path).ok(); }
 
 Status ValidateGrants(const Identity& identity) {
@@ -251,8 +253,7 @@ Status Authority::Validate(const CertificateRequest& request) {
                 Printable(name), kNameBytesMax);
   }
   for (const std::string& address : request.addresses) {
-    const bool reserved = ToLower(address).ends_with(".lacuna.invalid");
-    if (reserved || (!IsIpAddress(address) && !IsDnsName(address))) {
+    if (IsReserved(address) || (!IsIpAddress(address) && !IsDnsName(address))) {
       return Fail(Code::kInvalid, "bad_address",
                   "'{}' is not a machine's IP address or DNS name (give it without a port)",
                   Printable(address));
@@ -271,6 +272,11 @@ Result<TlsFiles> Authority::Issue(const CertificateRequest& request, const Path&
   FileSystem& files = PosixFileSystem();
   const TlsFiles paths = {
       .ca = bundle / kCertificateFile, .cert = bundle / "cert.pem", .key = bundle / "key.pem"};
+  if (Exists(bundle / kKeyFile)) {
+    return Fail(Code::kInvalid, "bad_bundle",
+                "{} holds an authority's key, which must reach no node; choose another folder",
+                bundle.string());
+  }
   LACUNA_ASSIGN(const std::string ca, files.ReadFile(state_->folder / kCertificateFile));
   LACUNA_ASSIGN(const std::string revoked, files.ReadFile(revocation_list()));
   if (const auto present = files.ReadFile(paths.ca);
@@ -348,7 +354,10 @@ Result<IssuedCertificate> ReadCertificate(const Path& file) {
   const X509& certificate = *certificates.front();
   Result<Identity> identity = IdentityOf(certificate);
   if (!identity.ok()) return WithContext(file.string(), identity.error());
+  std::vector<std::string> addresses = AddressesOf(certificate);
+  std::erase_if(addresses, IsReserved);
   return IssuedCertificate{.identity = *std::move(identity),
+                           .addresses = std::move(addresses),
                            .serial = SerialOf(certificate),
                            .expires = ExpiryOf(certificate)};
 }

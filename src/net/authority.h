@@ -30,6 +30,7 @@ struct CertificateRequest {
 
 struct IssuedCertificate {
   Identity identity;
+  std::vector<std::string> addresses;
   std::string serial;  // Hexadecimal.
   std::chrono::sys_seconds expires;
   bool revoked = false;

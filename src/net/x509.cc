@@ -1,9 +1,11 @@
 #include "net/x509.h"
 
+#include <arpa/inet.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
 #include <format>
 #include <optional>
@@ -35,6 +37,19 @@ Error NotPem(const Path& file, std::string_view what) {
   return Fail(Code::kInvalid, "bad_credentials",
               "{} is not {} in PEM form; copy it again from the bundle that `lacuna cert` wrote",
               file.string(), what);
+}
+
+// `wanted` is a type whose value is a string of bytes.
+std::vector<std::string> AlternativeNames(const X509& certificate, int wanted) {
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> values;
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    int type = 0;
+    const void* name = GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), i), &type);
+    if (type == wanted) values.emplace_back(View(static_cast<const ASN1_STRING*>(name)));
+  }
+  return values;
 }
 
 }  // namespace
@@ -74,15 +89,9 @@ std::vector<std::string> IdentityUris(const Identity& identity) {
 }
 
 Result<Identity> IdentityOf(const X509& certificate) {
-  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
-      X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
   Identity identity;
   std::vector<std::string> roles;
-  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
-    int type = 0;
-    const void* name = GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), i), &type);
-    if (type != GEN_URI) continue;
-    std::string_view uri = View(static_cast<const ASN1_STRING*>(name));
+  for (std::string_view uri : AlternativeNames(certificate, GEN_URI)) {
     if (!uri.starts_with(kUriPrefix)) continue;
     uri.remove_prefix(kUriPrefix.size());
     const size_t colon = uri.find(':');
@@ -100,6 +109,17 @@ Result<Identity> IdentityOf(const X509& certificate) {
   }
   identity.role = *role;
   return identity;
+}
+
+std::vector<std::string> AddressesOf(const X509& certificate) {
+  std::vector<std::string> addresses = AlternativeNames(certificate, GEN_DNS);
+  for (const std::string& raw : AlternativeNames(certificate, GEN_IPADD)) {
+    if (raw.size() != sizeof(in_addr) && raw.size() != sizeof(in6_addr)) continue;
+    std::array<char, INET6_ADDRSTRLEN> text{};
+    const int family = raw.size() == sizeof(in_addr) ? AF_INET : AF_INET6;
+    addresses.emplace_back(inet_ntop(family, raw.data(), text.data(), text.size()));
+  }
+  return addresses;
 }
 
 std::string SerialOf(const X509& certificate) {

@@ -37,6 +37,9 @@ std::vector<std::string> IdentityUris(const Identity& identity);
 // Fails with kDenied on a certificate that has none.
 Result<Identity> IdentityOf(const X509& certificate);
 
+// The IP addresses and DNS names among them.
+std::vector<std::string> AddressesOf(const X509& certificate);
+
 std::string SerialOf(const X509& certificate);
 std::chrono::sys_seconds ExpiryOf(const X509& certificate);
 

@@ -64,6 +64,9 @@ struct Lane {
   };
   std::optional<Probed> probed;
 
+  double MeanRate() const {
+    return static_cast<double>(bytes_received) / Seconds(Clock::now() - started);
+  }
   bool dropped() const { return stop.stop_requested(); }
   bool flowing() const { return bytes_received > 0 && !doubted && !dropped(); }
 };

@@ -19,7 +19,7 @@ constexpr double kAssumedRate = 4e6;
 constexpr Duration kRestAfterFutileProbe = 10s;
 
 constexpr Duration kPingInterval = 500ms;
-constexpr Duration kPingTimeout = 1500ms;
+constexpr auto kPingTimeout = 1500ms;
 constexpr auto kWatchedSilenceMax = 30min;
 
 // From one to two times what the origin asked for, so that those refused together don't return
@@ -121,7 +121,7 @@ Task<Outcome> Origins::SendWatched(Address origin, Request request, ResponseSink
       if (std::exchange(moved, false)) continue;
       const Request ping = RequestFor(Call::kMembership);
       const CallOptions options{
-          .deadline = After(has_stand_in ? kPingTimeout : options_.stall_timeout),
+          .stall_timeout = (has_stand_in ? kPingTimeout : options_.stall_timeout),
           .stop = ended.get_token()};
       Outcome pinged = co_await Send(origin, ping, {}, options);
       if (pinged.kind == Outcome::Kind::kFailed && !pinged.answered && !moved && !outcome) {
@@ -177,7 +177,7 @@ void Origins::NoteRate(double bytes_per_second) {
   expected_rate_ = std::max(expected_rate_, bytes_per_second);
 }
 
-void Origins::NoteFutileProbe(double bytes_per_second) {
+void Origins::NoteFutileProbes(double bytes_per_second) {
   const std::scoped_lock lock(mutex_);
   expected_rate_ = bytes_per_second;
   next_probe_ = After(kRestAfterFutileProbe);

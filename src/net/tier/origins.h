@@ -72,8 +72,8 @@ class Origins {
   // Bytes a second that this node has reason to expect, over all of its reads together.
   double ExpectedRate() const;
   void NoteRate(double bytes_per_second);
-  // A second origin proved no faster than `bytes_per_second`, so expect no more, and rest.
-  void NoteFutileProbe(double bytes_per_second);
+  // No other origin proved faster than `bytes_per_second`, so expect no more, and rest.
+  void NoteFutileProbes(double bytes_per_second);
   bool MayProbe() const;
 
  private:

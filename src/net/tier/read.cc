@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "net/socket.h"
 #include "net/tier/lane.h"
@@ -23,6 +24,8 @@ constexpr double kSlowShare = 0.25;
 // A probe must be this many times faster to prove the lane's origin slow.
 constexpr double kProbeMargin = 3;
 constexpr double kProbeBytesMin = 64 << 10;
+// Fewer bytes than this can pass a limited link in one burst.
+constexpr uint64_t kRateSampleBytesMin = 2 << 20;
 
 class Read {
  public:
@@ -146,6 +149,7 @@ class Read {
     co_await Yield();  // So that lanes_ does not change under the code that started this one.
     ++origins_.counters().reads_running;
     Outcome outcome = co_await Fetch(*lane);
+    if (lane->bytes_received >= kRateSampleBytesMin) origins_.NoteRate(lane->MeanRate());
     if (!lane->dropped()) {
       if (lane->probed && outcome.kind == Kind::kDone) JudgeProbe(*lane);
       if (outcome.kind == Kind::kFinal) {
@@ -244,11 +248,20 @@ class Read {
       if (lane.probed && lane.ticks >= 2 * kTicksPerHedge) JudgeProbe(lane);
     }
     if (std::ranges::any_of(lanes_, &Lane::hedge)) SettleHedges();
-    if (origins_.MayProbe() &&
-        std::ranges::none_of(lanes_, [](const Lane& lane) { return lane.probed.has_value(); })) {
-      for (const Lane& lane : lanes_) {
-        if (SeemsSlow(lane) && StartProbe(lane)) break;
-      }
+    const auto probing = [](const Lane& lane) { return lane.probed || lane.dropped(); };
+    if (origins_.MayProbe() && std::ranges::none_of(lanes_, probing)) ProbeSlowLanes();
+  }
+
+  void ProbeSlowLanes() {
+    std::optional<double> slow_rate;
+    for (const Lane& lane : lanes_) {
+      if (!SeemsSlow(lane)) continue;
+      slow_rate = lane.meter.BytesPerSecond();
+      if (StartProbe(lane, *slow_rate)) return;
+    }
+    // Every other copy has been compared, so the limit is our own link, or the whole tier's.
+    if (slow_rate && !std::exchange(no_faster_, {}).empty()) {
+      origins_.NoteFutileProbes(*slow_rate * ReadsRunning());
     }
   }
 
@@ -280,17 +293,20 @@ class Read {
     return static_cast<double>(std::max<uint64_t>(origins_.counters().reads_running, 1));
   }
 
-  // Asks an idle origin for the last few items of `slow`.
-  bool StartProbe(const Lane& slow) {
-    const double rate = *slow.meter.BytesPerSecond();
+  // Asks an idle origin, not compared yet, for the last few items of `slow`.
+  bool StartProbe(const Lane& slow, double rate) {
     const Standings standings = CurrentStandings();
+    const Deadline now = Clock::now();
     std::optional<size_t> chosen;
     std::vector<size_t> items;
     double bytes_left = std::max(kProbeBytesMin, rate * Seconds(hedge_delay_));
     for (const size_t item : slow.items | std::views::reverse) {
       if (!Owes(slow, item)) continue;
       for (const size_t member : sources_.Candidates(item, standings)) {
-        if (standings[member].free_at > Clock::now() || chosen.value_or(member) != member) continue;
+        if (standings[member].free_at > now || no_faster_.contains(member) ||
+            chosen.value_or(member) != member) {
+          continue;
+        }
         chosen = member;
         items.push_back(item);
         bytes_left -= static_cast<double>(job_.batch.BytesOf(item));
@@ -305,16 +321,17 @@ class Read {
 
   void JudgeProbe(Lane& probe) {
     const Lane::Probed probed = *std::exchange(probe.probed, std::nullopt);
-    const double rate =
-        static_cast<double>(probe.bytes_received) / Seconds(Clock::now() - probe.started);
     const auto lacked = [&](size_t item) { return !sources_.MayHave(probe.member, item); };
-    if (probe.doubted || std::ranges::any_of(probe.items, lacked)) {
-      Drop(probe, /*blame=*/probe.doubted);  // It shows nothing about the other origin.
-    } else if (rate > kProbeMargin * probed.bytes_per_second) {
+    if (std::ranges::any_of(probe.items, lacked)) {
+      Drop(probe, /*blame=*/false);  // It shows nothing about speed.
+    } else if (probe.MeanRate() > kProbeMargin * probed.bytes_per_second) {
       const auto slow = std::ranges::find(lanes_, probed.member, &Lane::member);
       if (slow != lanes_.end()) Drop(*slow, /*blame=*/true);
+      for (const size_t member : std::exchange(no_faster_, {})) {
+        origins_.Suspect(roster_.addresses[member]);
+      }
     } else {
-      origins_.NoteFutileProbe(probed.bytes_per_second * ReadsRunning());
+      no_faster_.insert(probe.member);
       Drop(probe, /*blame=*/false);
     }
   }
@@ -327,7 +344,8 @@ class Read {
   const Duration hedge_delay_;
   Sources sources_;
   size_t waiting_;
-  std::list<Lane> lanes_;  // Oldest first.
+  std::list<Lane> lanes_;       // Oldest first.
+  std::set<size_t> no_faster_;  // Members whose probes have lost.
   Deadline replan_at_;
   RateMeter link_;  // All of the Tier's reads together.
   std::optional<Error> failure_;

@@ -1,0 +1,173 @@
+#include "net/tier/mock_origin_testing.h"
+
+#include <algorithm>
+
+#include "net/net_testing.h"
+
+namespace lacuna::net {
+namespace {
+
+using Reply = Faults::Reply;
+
+Version VersionOf(const std::string& table, uint64_t number) {
+  return {.token = {table, number, Sha256(table)}, .uuid = "uuid"};
+}
+
+std::string Spoil(std::string body, Reply reply) {
+  const auto half = body.begin() + std::ssize(body) / 2;
+  if (reply == Reply::kShort) body.pop_back();
+  if (reply == Reply::kShifted) std::rotate(half, half + 1, body.end());
+  if (reply == Reply::kZeroed) std::fill(half, body.end(), '\0');
+  if (reply == Reply::kWholeFile) return "PAR1" + std::string(body.size() - 4, 'x');
+  if (reply == Reply::kErrorPage) return "<html>Something went wrong</html>";
+  return body;
+}
+
+void Send(Exchange& exchange, std::string_view body, const Faults& faults) {
+  if (!exchange.Begin({.content_length = body.size()}).ok()) return;
+  if (faults.reply == Reply::kCut) body.remove_suffix(body.size() / 2);
+  const size_t piece_bytes = faults.link ? 4 << 10 : 64 << 10;
+  for (size_t sent = 0; sent < body.size(); sent += piece_bytes) {
+    if (sent >= faults.pause_after_bytes.value_or(SIZE_MAX)) {
+      SleepFor(std::chrono::hours(1), exchange.stop_token());
+    }
+    const std::string_view piece = body.substr(sent, piece_bytes);
+    if (faults.link) faults.link->Pass(piece.size(), exchange.stop_token());
+    if (!exchange.Write(piece).ok()) return;
+  }
+  static_cast<void>(exchange.Finish());
+}
+
+}  // namespace
+
+void MockLink::Pass(size_t bytes, const std::stop_token& stop) {
+  const std::chrono::duration<double> time(static_cast<double>(bytes) / bytes_per_second_);
+  std::unique_lock lock(mutex_);
+  free_ = std::max(free_, Clock::now()) + std::chrono::duration_cast<Duration>(time);
+  const Duration wait = free_ - Clock::now();
+  lock.unlock();
+  SleepFor(wait, stop);
+}
+
+MockOrigin::MockOrigin(std::shared_ptr<TlsContext> tls)
+    : server_(*HttpServer::Start(LoopbackOptions(std::move(tls)),
+                                 [this](Exchange& exchange) { Serve(exchange); })),
+      address_(AddressOf(*server_)) {}
+
+void MockOrigin::Set(Faults faults) {
+  const std::scoped_lock lock(mutex_);
+  faults_ = std::move(faults);
+}
+
+void MockOrigin::Set(Membership membership) {
+  const std::scoped_lock lock(mutex_);
+  membership_ = std::move(membership);
+}
+
+void MockOrigin::Store(const Digest& digest, std::string bytes) {
+  const std::scoped_lock lock(mutex_);
+  blobs_[digest] = std::move(bytes);
+}
+
+bool MockOrigin::Has(const Digest& digest) const {
+  const std::scoped_lock lock(mutex_);
+  return blobs_.contains(digest);
+}
+
+std::vector<Deadline> MockOrigin::Calls(Call call) const {
+  const std::scoped_lock lock(mutex_);
+  return calls_.contains(call) ? calls_.at(call) : std::vector<Deadline>();
+}
+
+void MockOrigin::Serve(Exchange& exchange) {
+  const Route route = *ParseRoute(exchange.request().method, exchange.request().Path());
+  std::unique_lock lock(mutex_);
+  calls_[route.call].push_back(Clock::now());
+  const Faults faults = faults_;
+  const bool refuse = faults.refusal && route.call != Call::kMembership && faults_.refusals_max > 0;
+  if (refuse) --faults_.refusals_max;
+  lock.unlock();
+
+  if (!SleepFor(faults.delay, exchange.stop_token())) return;
+  if (refuse) {
+    static_cast<void>(exchange.Respond(
+        {HttpStatusOf(*faults.refusal), {{"Retry-After", "1"}}, EncodeError(*faults.refusal)}));
+    return;
+  }
+  const Result<std::string> body = exchange.ReadBody(kRequestBytesMax);
+  if (!body.ok()) return;
+  std::string answer = Answer(route, *body);
+  if (route.call == Call::kMembership) return Send(exchange, answer, {});
+  if (route.call == Call::kCommit && faults.lose_commit_reply) {
+    return Send(exchange, answer, {.reply = Reply::kCut});
+  }
+  Send(exchange, Spoil(std::move(answer), faults.reply), faults);
+}
+
+std::string MockOrigin::Answer(const Route& route, const std::string& body) {
+  const std::scoped_lock lock(mutex_);
+  switch (route.call) {
+    case Call::kMembership:
+      return Encode(membership_);
+    case Call::kHead:
+      return Encode(HeadReply{VersionOf(route.table, kHeadNumber), true, membership_.revision});
+    case Call::kHistory: {
+      const auto request = *Decode<HistoryRequest>(body);
+      HistoryReply reply;
+      for (uint64_t number = request.newest.value_or(kHeadNumber);
+           number > 0 && reply.versions.size() < request.limit; --number) {
+        reply.versions.push_back(VersionOf(route.table, number));
+      }
+      return Encode(reply);
+    }
+    case Call::kCommit:
+      return Encode(CommitReply{.version = {.token = Decode<CommitRequest>(body)->token}});
+    case Call::kReadRanges:
+      return ReadRanges(body);
+    case Call::kGetMetadata:
+      return GetMetadata(body);
+    case Call::kPutFile:
+      Store(route.file, body);
+      return "";
+    case Call::kPutMetadata:
+      for (const MetadataItem& item : *DecodeMetadataItems(body)) {
+        const std::string page = *Decompress(item.compressed);
+        Store(Sha256(page), page);
+      }
+      return "";
+    case Call::kClaim: {
+      std::vector<bool> present;
+      for (const BlobId& blob : *DecodeBlobs(body)) present.push_back(Has(blob.digest));
+      return EncodePresence(present);
+    }
+    default:
+      return "  ";
+  }
+}
+
+std::string MockOrigin::ReadRanges(const std::string& body) const {
+  std::vector<bool> present;
+  std::string bytes;
+  for (const FileRange& range : *DecodeRanges(body)) {
+    present.push_back(Has(range.file));
+    if (present.back()) bytes.append(blobs_.at(range.file), range.offset, range.length);
+  }
+  return EncodePresence(present) + bytes;
+}
+
+std::string MockOrigin::GetMetadata(const std::string& body) const {
+  constexpr size_t kReplyBytesSoft = 1 << 20;
+  std::string reply;
+  for (const BlobId& blob : *DecodeBlobs(body)) {
+    if (reply.size() > kReplyBytesSoft) {
+      AppendMetadataItem(reply, {ItemState::kAskAgain});
+    } else if (Has(blob.digest)) {
+      AppendMetadataItem(reply, {ItemState::kHere, Compress(blobs_.at(blob.digest))});
+    } else {
+      AppendMetadataItem(reply, {ItemState::kNotHere});
+    }
+  }
+  return reply;
+}
+
+}  // namespace lacuna::net
