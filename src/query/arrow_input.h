@@ -1,0 +1,22 @@
+// Brings a user's Arrow data into the engine, with every digit of its timestamps.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "duckdb/common/types/column/column_data_collection.hpp"
+#include "query/duck.h"
+
+struct ArrowArrayStream;
+
+namespace lacuna::query {
+
+struct InputTable {
+  duck::vector<std::string> names;
+  std::unique_ptr<duck::ColumnDataCollection> rows;  // counts towards the memory cap, and can spill
+};
+
+// Reads the stream to its end.
+InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream);
+
+}  // namespace lacuna::query

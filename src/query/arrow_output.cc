@@ -1,0 +1,111 @@
+#include "query/arrow_output.h"
+
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "duckdb/common/arrow/arrow_converter.hpp"
+#include "duckdb/common/type_visitor.hpp"
+#include "duckdb/function/table/arrow/arrow_duck_schema.hpp"
+#include "query/file_types.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::idx_t;
+using duck::LogicalType;
+
+constexpr size_t kBatchRowsMax = size_t{64} << 10;
+constexpr size_t kBatchBytesMax = size_t{4} << 20;
+
+// `are_nanos` has an entry for each zoned timestamp in the schema, depth first.
+void MarkNanos(ArrowSchema& schema, std::vector<bool>::const_iterator& are_nanos) {
+  constexpr std::string_view kMicros = "tsu:";
+  const std::string_view format = schema.format;
+  // The exporter allocates each format that names a zone, so it can be changed in place.
+  if (format.starts_with(kMicros) && format != kMicros && *are_nanos++) {
+    const_cast<char*>(schema.format)[2] = 'n';
+  }
+  for (int64_t i = 0; i < schema.n_children; ++i) MarkNanos(*schema.children[i], are_nanos);
+}
+
+size_t VectorBytes(duck::Vector& values, idx_t count) {
+  const duck::PhysicalType type = values.GetType().InternalType();
+  if (duck::TypeIsConstantSize(type)) return count * duck::GetTypeIdSize(type);
+  size_t bytes = count * sizeof(int32_t);
+  if (type == duck::PhysicalType::VARCHAR) {
+    duck::UnifiedVectorFormat data;
+    values.ToUnifiedFormat(count, data);
+    const auto* texts = duck::UnifiedVectorFormat::GetData<duck::string_t>(data);
+    for (idx_t row = 0; row < count; ++row) {
+      const idx_t index = data.sel->get_index(row);
+      if (data.validity.RowIsValid(index)) bytes += texts[index].GetSize();
+    }
+    return bytes;
+  }
+  values.Flatten(count);
+  if (type == duck::PhysicalType::LIST) {
+    return bytes +
+           VectorBytes(duck::ListVector::GetEntry(values), duck::ListVector::GetListSize(values));
+  }
+  if (type == duck::PhysicalType::ARRAY) {
+    return VectorBytes(duck::ArrayVector::GetEntry(values),
+                       count * duck::ArrayType::GetSize(values.GetType()));
+  }
+  for (auto& field : duck::StructVector::GetEntries(values)) bytes += VectorBytes(*field, count);
+  return bytes;
+}
+
+}  // namespace
+
+void ExportSchema(duck::ClientContext& context, const duck::vector<LogicalType>& types,
+                  const duck::vector<std::string>& names, ArrowSchema& schema) {
+  // DuckDB has no zoned nanoseconds, so they are exported as microseconds and then marked.
+  std::vector<bool> are_nanos;
+  const auto disguise = [&](const LogicalType& type) -> LogicalType {
+    if (type != ZonedNanosType() && type.id() != duck::LogicalTypeId::TIMESTAMP_TZ) return type;
+    are_nanos.push_back(type == ZonedNanosType());
+    return LogicalType::TIMESTAMP_TZ;
+  };
+  duck::vector<LogicalType> exported;
+  for (const LogicalType& type : types) {
+    exported.push_back(duck::TypeVisitor::VisitReplace(type, disguise));
+  }
+  auto properties = context.GetClientProperties();
+  duck::ArrowConverter::ToArrowSchema(&schema, exported, names, properties);
+  auto next = are_nanos.cbegin();
+  MarkNanos(schema, next);
+}
+
+size_t ArrowBytes(duck::DataChunk& rows) {
+  size_t bytes = 0;
+  for (duck::Vector& values : rows.data) bytes += VectorBytes(values, rows.size());
+  return bytes;
+}
+
+BatchBuilder::BatchBuilder(duck::ClientContext& context, duck::vector<LogicalType> types)
+    : context_(context), types_(std::move(types)) {}
+
+void BatchBuilder::Append(duck::DataChunk& rows) {
+  if (!appender_) {
+    appender_.emplace(types_, std::max(rows.size(), rows_expected_), context_.GetClientProperties(),
+                      duck::ArrowTypeExtensionData::GetExtensionTypes(context_, types_));
+  }
+  bytes_ += ArrowBytes(rows);
+  appender_->Append(rows, 0, rows.size(), rows.size());
+}
+
+bool BatchBuilder::full() const {
+  return appender_ && (appender_->RowCount() >= kBatchRowsMax || bytes_ >= kBatchBytesMax);
+}
+
+std::unique_ptr<duck::ArrowArrayWrapper> BatchBuilder::Finish() {
+  auto batch = std::make_unique<duck::ArrowArrayWrapper>();
+  rows_expected_ = appender_->RowCount();
+  batch->arrow_array = appender_->Finalize();
+  appender_.reset();
+  bytes_ = 0;
+  return batch;
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,144 @@
+#include "query/engine.h"
+
+#include <mutex>
+#include <optional>
+#include <utility>
+
+#include "base/parallel.h"
+#include "base/text.h"
+#include "duckdb/storage/buffer_manager.hpp"
+#include "query/execution.h"
+#include "query/fill_planner.h"
+#include "query/nanoseconds.h"
+#include "query/query_state.h"
+#include "query/row_group_reader.h"
+#include "query/sandbox.h"
+#include "query/table_scan.h"
+
+namespace lacuna::query {
+namespace {
+
+// DuckDB's operators set aside memory for each thread, and fail if they can't spill below that.
+constexpr uint64_t kMemoryPerThreadMin = uint64_t{32} << 20;
+
+std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
+  duck::DBConfig config;
+  config.options.maximum_memory = options.memory_bytes_max;
+  config.options.maximum_threads =
+      std::clamp<uint64_t>(options.memory_bytes_max / kMemoryPerThreadMin, 1,
+                           options.threads != 0 ? options.threads : CoreCount());
+  config.options.pin_threads = duck::ThreadPinMode::OFF;
+  // Threads take turns at all queries' tasks, so a long scan does not keep them to itself.
+  config.options.scheduler_process_partial = true;
+  config.options.use_temporary_directory = !options.spill_folder.empty();
+  config.options.temporary_directory = options.spill_folder;
+  config.options.maximum_swap_space = options.spill_bytes_max;
+  config.options.autoload_known_extensions = false;
+  config.options.autoinstall_known_extensions = false;
+  config.options.enable_external_file_cache = false;
+  // Otherwise one query that hits a bug in DuckDB would fail all later ones.
+  config.options.disable_database_invalidation = true;
+  auto database = std::make_unique<duck::DuckDB>(nullptr, &config);
+
+  duck::DatabaseInstance& instance = *database->instance;
+  // Both default to the machine's.
+  duck::DBConfig::GetConfig(instance).SetOption("TimeZone", duck::Value("UTC"));
+  duck::DBConfig::GetConfig(instance).SetOption("Calendar", duck::Value("gregorian"));
+  RegisterChunkFileSystem(instance);
+  RegisterNanoseconds(instance);
+  RegisterTableScan(instance);
+  RegisterFillPlanner(instance);
+  LockDown(instance);
+  return database;
+}
+
+Error Describe(const std::exception& exception, const EngineOptions& options) {
+  const duck::ErrorData error(exception);
+  const std::string& message = error.RawMessage();
+  switch (error.Type()) {
+    case duck::ExceptionType::OUT_OF_MEMORY:
+      return Fail(Code::kMissing, "out_of_memory",
+                  "the query does not fit in the engine's {} of memory and {} of spill space; "
+                  "narrow it, or raise the host's limits ({})",
+                  FormatSize(options.memory_bytes_max),
+                  FormatSize(options.spill_folder.empty() ? 0 : options.spill_bytes_max),
+                  message.substr(0, message.find('\n')));
+    case duck::ExceptionType::PERMISSION:
+      return {Code::kInvalid, "forbidden", message};
+    case duck::ExceptionType::IO:
+      return {Code::kIo, "engine_io", message};
+    default:
+      return {Code::kInvalid, "bad_sql", error.Message()};
+  }
+}
+
+}  // namespace
+
+class Engine::Impl {
+ public:
+  explicit Impl(EngineOptions options) : options_(std::move(options)) {}
+
+  Result<duck::DuckDB*> Database() {
+    const std::lock_guard lock(mutex_);
+    try {
+      if (!database_) database_ = OpenDatabase(options_);
+    } catch (const std::exception& exception) {
+      return Fail(Code::kIo, "engine_start", "the SQL engine did not start: {}",
+                  duck::ErrorData(exception).RawMessage());
+    }
+    return database_.get();
+  }
+
+  Result<Outcome> Run(const Request& request, Source& source, Sink& sink,
+                      const std::stop_token& stop) {
+    LACUNA_ASSIGN(duck::DuckDB * database, Database());
+    const auto query = duck::make_shared_ptr<QueryState>(options_, source);
+    std::optional<Outcome> outcome;
+    {
+      duck::Connection connection(*database);
+      QueryState::Attach(*connection.context, query);
+      const std::stop_callback cancel(stop, [&] {
+        query->Stop({Code::kCancelled, "cancelled", "the query was cancelled"});
+        connection.Interrupt();
+      });
+      try {
+        outcome = Execute(*connection.context, request, sink);
+      } catch (const std::exception& exception) {
+        query->Stop(Describe(exception, options_));
+        connection.Interrupt();
+      }
+      // Waits for the query's tasks.
+      connection.context->Destroy();
+    }
+    query->Close();
+    if (outcome) return *outcome;
+    return *query->error();
+  }
+
+  EngineUsage usage() const {
+    const std::lock_guard lock(mutex_);
+    if (!database_) return {};
+    const auto& buffers = duck::BufferManager::GetBufferManager(*database_->instance);
+    return {buffers.GetUsedMemory(), buffers.GetUsedSwap()};
+  }
+
+ private:
+  const EngineOptions options_;
+  mutable std::mutex mutex_;
+  std::unique_ptr<duck::DuckDB> database_;
+};
+
+Engine::Engine(EngineOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
+
+Engine::~Engine() = default;
+
+Status Engine::Start() { return impl_->Database().status(); }
+
+Result<Outcome> Engine::Run(const Request& request, Source& source, Sink& sink,
+                            const std::stop_token& stop) {
+  return impl_->Run(request, source, sink, stop);
+}
+
+EngineUsage Engine::usage() const { return impl_->usage(); }
+
+}  // namespace lacuna::query

@@ -1,0 +1,233 @@
+#include "query/execution.h"
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+#include <utility>
+
+#include "query/arrow_output.h"
+#include "query/query_state.h"
+#include "query/result_queue.h"
+#include "query/statement.h"
+
+namespace lacuna::query {
+namespace {
+
+using std::chrono::microseconds;
+using Parameters = duck::case_insensitive_map_t<duck::BoundParameterData>;
+using SteadyClock = std::chrono::steady_clock;
+
+constexpr uint64_t kQueueBytesMax = uint64_t{128} << 20;
+// The queue wakes the waiting thread, but DuckDB does not when it has a task for it.
+constexpr microseconds kIdleWaitMin(50);
+constexpr microseconds kIdleWaitMax(10'000);
+// How long rows that trickle in may wait for others to share a batch with.
+constexpr std::chrono::seconds kLooseRowsWaitMax(1);
+
+std::string MessageOf(const std::exception& exception) {
+  return duck::ErrorData(exception).RawMessage();
+}
+
+void SetTimeZone(duck::ClientContext& context, const std::string& zone) {
+  if (zone == "UTC") return;
+  try {
+    duck::Value value(zone);
+    duck::DBConfig::GetConfig(context)
+        .extension_parameters.at("TimeZone")
+        .set_function(context, duck::SetScope::SESSION, value);
+    duck::ClientConfig::GetConfig(context).set_variables["TimeZone"] = std::move(value);
+  } catch (const duck::Exception&) {
+    QueryState::Of(context).Check(
+        Fail(Code::kInvalid, "bad_time_zone",
+             "\"{}\" is not a time zone; use an IANA name such as America/New_York", zone));
+  }
+}
+
+InputTable ReadInput(duck::ClientContext& context, ArrowArrayStream& stream,
+                     std::string_view reason, const std::string& what) {
+  try {
+    return ReadArrow(context, stream);
+  } catch (const duck::OutOfMemoryException&) {
+    throw;
+  } catch (const duck::Exception& exception) {
+    QueryState::Of(context).Stop(
+        Fail(Code::kInvalid, reason, "{} can't be used: {}", what, MessageOf(exception)));
+    throw;
+  }
+}
+
+void ReadUserTables(duck::ClientContext& context, const std::vector<UserTable>& tables) {
+  QueryState& query = QueryState::Of(context);
+  for (const auto& [name, rows] : tables) {
+    InputTable table = ReadInput(context, *rows, "bad_table", std::format("table \"{}\"", name));
+    if (query.user_tables.emplace(name, std::move(table)).second) continue;
+    query.Check(Fail(Code::kInvalid, "bad_table", "two tables are named \"{}\"; rename one", name));
+  }
+}
+
+Parameters ReadParameters(duck::ClientContext& context, ArrowArrayStream* stream) {
+  Parameters parameters;
+  if (stream == nullptr) return parameters;
+  const InputTable table = ReadInput(context, *stream, "bad_parameters", "the parameters");
+  if (table.rows->Count() != 1) {
+    QueryState::Of(context).Check(Fail(Code::kInvalid, "bad_parameters",
+                                       "the parameters have {} rows; send exactly one",
+                                       table.rows->Count()));
+  }
+  const auto rows = table.rows->GetRows();
+  for (size_t i = 0; i < table.names.size(); ++i) {
+    parameters.emplace(table.names[i], duck::BoundParameterData(rows.GetValue(i, 0)));
+  }
+  return parameters;
+}
+
+void CheckParameters(QueryState& query, const duck::SQLStatement& statement,
+                     const Parameters& parameters) {
+  for (const auto& [name, position] : statement.named_param_map) {
+    if (parameters.contains(name)) continue;
+    query.Check(Fail(Code::kInvalid, "bad_parameters", "parameter ${} has no value", name));
+  }
+  for (const auto& [name, value] : parameters) {
+    if (statement.named_param_map.contains(name)) continue;
+    query.Check(Fail(Code::kInvalid, "bad_parameters",
+                     "a value was given for parameter ${}, which the SQL does not use", name));
+  }
+}
+
+// Gives the sink the pieces of a result, each only once the fills behind it are durable.
+class Sender {
+ public:
+  Sender(duck::ClientContext& context, const duck::PendingQueryResult& result, Sink& sink)
+      : query_(QueryState::Of(context)), sink_(sink), loose_(context, result.types) {
+    ExportSchema(context, result.types, result.names, schema_.arrow_schema);
+  }
+
+  void Send(ResultQueue::Piece piece) {
+    if (piece.batch) {
+      SendLooseRows();
+      Write(*piece.batch);
+      return;
+    }
+    if (loose_.empty()) loose_since_ = SteadyClock::now();
+    loose_.Append(*piece.rows);
+    if (loose_.full()) SendLooseRows();
+  }
+
+  void SendOverdueRows() {
+    if (!loose_.empty() && SteadyClock::now() - loose_since_ > kLooseRowsWaitMax) SendLooseRows();
+  }
+
+  // Returns the number of rows sent.
+  uint64_t Finish() {
+    SendLooseRows();
+    Release();
+    return rows_;
+  }
+
+ private:
+  void SendLooseRows() {
+    if (!loose_.empty()) Write(*loose_.Finish());
+  }
+
+  void Release() {
+    query_.FinishFills();
+    query_.ThrowIfStopped();
+    if (!std::exchange(begun_, true)) query_.Check(sink_.Begin(&schema_.arrow_schema));
+  }
+
+  void Write(duck::ArrowArrayWrapper& batch) {
+    Release();
+    rows_ += batch.arrow_array.length;
+    query_.Check(sink_.Write(&batch.arrow_array));
+  }
+
+  QueryState& query_;
+  Sink& sink_;
+  duck::ArrowSchemaWrapper schema_;
+  bool begun_ = false;
+  BatchBuilder loose_;
+  SteadyClock::time_point loose_since_;
+  uint64_t rows_ = 0;
+};
+
+class StatementRun {
+ public:
+  StatementRun(duck::ClientContext& context, duck::unique_ptr<duck::SQLStatement> statement,
+               Parameters& parameters)
+      : query_(QueryState::Of(context)),
+        queue_(std::make_shared<ResultQueue>(
+            std::min(kQueueBytesMax, query_.options().memory_bytes_max / 8))) {
+    CollectInto(context, queue_);
+    query_.ThrowIfStopped();
+    pending_ = context.PendingQuery(std::move(statement), parameters, false);
+    if (pending_->HasError()) pending_->ThrowError();
+  }
+
+  const duck::PendingQueryResult& result() const { return *pending_; }
+
+  // Works on the statement, as one of the engine's threads would, whenever it has nothing to send.
+  // So a short query goes ahead even while a long one keeps all of those busy.
+  void Run(Sender* sender) {
+    using State = duck::PendingExecutionResult;
+    microseconds wait = kIdleWaitMin;
+    State state = State::RESULT_NOT_READY;
+    while (true) {
+      query_.ThrowIfStopped();
+      if (auto piece = queue_->Pop()) {
+        if (sender != nullptr) sender->Send(*std::move(piece));
+        wait = kIdleWaitMin;
+        continue;
+      }
+      if (state == State::EXECUTION_FINISHED) break;
+      if (sender != nullptr) sender->SendOverdueRows();
+      state = pending_->ExecuteTask();
+      if (state == State::EXECUTION_ERROR) pending_->ThrowError();
+      if (state == State::RESULT_NOT_READY || state == State::EXECUTION_FINISHED) {
+        wait = kIdleWaitMin;
+      } else if (queue_->closed()) {
+        std::this_thread::yield();
+      } else {
+        queue_->Wait(std::exchange(wait, std::min(2 * wait, kIdleWaitMax)));
+      }
+    }
+    if (const auto end = pending_->Execute(); end->HasError()) end->ThrowError();
+  }
+
+ private:
+  QueryState& query_;
+  std::shared_ptr<ResultQueue> queue_;
+  duck::unique_ptr<duck::PendingQueryResult> pending_;
+};
+
+}  // namespace
+
+Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink) {
+  QueryState& query = QueryState::Of(context);
+  SetTimeZone(context, request.time_zone);
+  ReadUserTables(context, request.tables);
+  Parameters parameters = ReadParameters(context, request.parameters);
+  Statement statement = ParseStatement(context, request.sql);
+  CheckParameters(query, *statement.query, parameters);
+
+  const bool explaining = request.mode == Mode::kExplain;
+  query.mode = explaining ? Mode::kExplain : Mode::kRun;
+  for (auto& preparation : statement.preparations) {
+    Parameters none;
+    StatementRun(context, std::move(preparation), none).Run(nullptr);
+  }
+  // The query itself can't be planned without the values that the preparations would have found.
+  if (explaining && !statement.preparations.empty()) return {.foresight = Foresight::kAtLeast};
+
+  query.mode = request.mode;
+  StatementRun run(context, std::move(statement.query), parameters);
+  if (request.mode != Mode::kRun) {
+    run.Run(nullptr);
+    query.FinishFills();
+    return {.foresight = query.foresight};
+  }
+  Sender sender(context, run.result(), sink);
+  run.Run(&sender);
+  return {.rows = sender.Finish()};
+}
+
+}  // namespace lacuna::query

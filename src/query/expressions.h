@@ -1,0 +1,26 @@
+// Small tools for DuckDB's bound expressions.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "query/duck.h"
+
+namespace lacuna::query {
+
+ExpressionPtr Constant(duck::Value value);
+// Column `index` of the chunk on which the expression will be evaluated.
+ExpressionPtr Reference(const duck::LogicalType& type, size_t index);
+ExpressionPtr Call(duck::ClientContext& context, const std::string& function, ExpressionPtr first,
+                   ExpressionPtr second);
+ExpressionPtr IsIn(ExpressionPtr value, const duck::vector<duck::Value>& list);
+
+// Empty if the expression is not constant, or fails.
+std::optional<duck::Value> ConstantValue(duck::ClientContext& context,
+                                         const duck::Expression& expression);
+
+void ForEachReference(const duck::Expression& expression, const std::function<void(size_t)>& visit);
+
+}  // namespace lacuna::query

@@ -1,0 +1,97 @@
+#include "query/query_state.h"
+
+#include <algorithm>
+
+#include "query/file_types.h"
+
+namespace lacuna::query {
+namespace {
+
+constexpr const char* kStateKey = "lacuna";
+
+}  // namespace
+
+void QueryState::Attach(duck::ClientContext& context, duck::shared_ptr<QueryState> state) {
+  context.registered_state->Insert(kStateKey, std::move(state));
+}
+
+QueryState& QueryState::Of(duck::ClientContext& context) {
+  return *context.registered_state->Get<QueryState>(kStateKey);
+}
+
+void QueryState::Stop(Error error) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!error_) error_ = std::move(error);
+  }
+  stop_.request_stop();
+}
+
+std::optional<Error> QueryState::error() const {
+  const std::lock_guard lock(mutex_);
+  return error_;
+}
+
+void QueryState::Check(const Status& status) {
+  if (status.ok()) return;
+  Stop(status.error());
+  ThrowIfStopped();
+}
+
+void QueryState::ThrowIfStopped() const {
+  // No SQL construct, such as TRY, catches this exception.
+  if (stop_.stop_requested()) throw duck::InterruptException();
+}
+
+void QueryState::PinTables(std::vector<std::string> names) {
+  const std::lock_guard lock(tables_mutex_);
+  std::erase_if(names, [&](const std::string& name) { return tables_.contains(name); });
+  if (names.empty()) return;
+  ThrowIfStopped();
+  auto roots = Take(source_.Resolve(names));
+  for (size_t i = 0; i < names.size(); ++i) {
+    auto table = std::make_shared<Table>(Table{.root = std::move(roots[i])});
+    table->types.reserve(table->root->columns.size());
+    for (const format::Column& column : table->root->columns) {
+      table->types.push_back(ParseType(column.type));
+    }
+    tables_[names[i]] = std::move(table);
+  }
+}
+
+std::shared_ptr<const Table> QueryState::FindTable(const std::string& name) {
+  PinTables({name});
+  const std::lock_guard lock(tables_mutex_);
+  return tables_.at(name);
+}
+
+std::shared_ptr<SharedFill> QueryState::StartFill(std::vector<format::FileChunks> needs) {
+  if (needs.empty()) return nullptr;
+  auto shared =
+      std::make_shared<SharedFill>(Take(source_.StartFill(std::move(needs), stop_.get_token())));
+  const std::lock_guard lock(mutex_);
+  std::erase_if(fills_, [](const auto& fill) { return fill.expired(); });
+  fills_.push_back(shared);
+  unfinished_.push_back(shared);
+  return shared;
+}
+
+void QueryState::FinishFills() {
+  std::unique_lock lock(mutex_);
+  // A fill stays listed until it is durable, so that a second caller waits for it too.
+  for (const auto& shared : std::vector(unfinished_)) {
+    lock.unlock();
+    Check(shared->fill->Finish());
+    lock.lock();
+    std::erase(unfinished_, shared);
+  }
+}
+
+void QueryState::Close() {
+  for (const auto& weak : fills_) {
+    if (const auto shared = weak.lock()) shared->fill.reset();
+  }
+  unfinished_.clear();
+}
+
+}  // namespace lacuna::query

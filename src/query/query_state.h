@@ -1,0 +1,85 @@
+// What the parts of the engine share while one query runs.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "duckdb/main/client_context_state.hpp"
+#include "query/arrow_input.h"
+#include "query/duck.h"
+#include "query/engine.h"
+
+namespace lacuna::query {
+
+// The version of a published table that this query has pinned.
+struct Table {
+  std::shared_ptr<const format::Root> root;
+  duck::vector<duck::LogicalType> types;  // of root->columns
+};
+
+// A fill that stays pinned for as long as a scan needs it. DuckDB's threads may let go of a scan
+// after Run has returned, so QueryState::Close empties these first.
+struct SharedFill {
+  std::unique_ptr<fill::Fill> fill;
+};
+
+// Thread-safe, once the public members are set.
+class QueryState : public duck::ClientContextState {
+ public:
+  QueryState(const EngineOptions& options, Source& source) : options_(options), source_(source) {}
+
+  static void Attach(duck::ClientContext& context, duck::shared_ptr<QueryState> state);
+  static QueryState& Of(duck::ClientContext& context);
+
+  const EngineOptions& options() const { return options_; }
+  Source& source() const { return source_; }
+
+  // Ends the query with this error, unless it already has one, and wakes all that wait for a fill.
+  void Stop(Error error);
+  std::optional<Error> error() const;
+  // Each stops the query and throws if given an error.
+  void Check(const Status& status);
+  template <typename T>
+  T Take(Result<T> result) {
+    Check(result.status());
+    return *std::move(result);
+  }
+  void ThrowIfStopped() const;
+
+  // Pins those of the tables that are not pinned yet, all in one call of the source.
+  void PinTables(std::vector<std::string> names);
+  std::shared_ptr<const Table> FindTable(const std::string& name);
+
+  // Null if `needs` is empty.
+  std::shared_ptr<SharedFill> StartFill(std::vector<format::FileChunks> needs);
+  // Returns once every fill started so far is durable.
+  void FinishFills();
+  // Gives up all fills. No scan may be running.
+  void Close();
+
+  Mode mode = Mode::kRun;
+  Foresight foresight = Foresight::kExact;
+  duck::case_insensitive_map_t<InputTable> user_tables;
+
+ private:
+  const EngineOptions& options_;
+  Source& source_;
+  std::stop_source stop_;
+
+  std::mutex tables_mutex_;
+  std::map<std::string, std::shared_ptr<const Table>> tables_;
+
+  mutable std::mutex mutex_;
+  std::optional<Error> error_;
+  std::vector<std::shared_ptr<SharedFill>> unfinished_;
+  std::vector<std::weak_ptr<SharedFill>> fills_;
+};
+
+}  // namespace lacuna::query

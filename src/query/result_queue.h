@@ -1,0 +1,64 @@
+// Carries a result from the threads that compute it to the one that sends it, in order and in
+// bounded memory. Those threads also convert it to Arrow, which one thread could not keep up with.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "duckdb/common/arrow/arrow_wrapper.hpp"
+#include "duckdb/parallel/interrupt.hpp"
+#include "query/duck.h"
+
+namespace lacuna::query {
+
+// Thread-safe. The result is made of parts, numbered in order, which threads fill at once.
+class ResultQueue {
+ public:
+  // Either a batch, or a few rows that are not worth one of their own.
+  struct Piece {
+    std::unique_ptr<duck::ArrowArrayWrapper> batch;
+    std::unique_ptr<duck::DataChunk> rows;
+    size_t bytes = 0;
+  };
+
+  explicit ResultQueue(size_t bytes_max) : bytes_max_(bytes_max) {}
+
+  // If it returns false, the task must yield, and `task` is called when it may try again.
+  bool HasRoom(uint64_t part, const duck::InterruptState& task);
+  void Push(uint64_t part, Piece piece);
+  // No piece will be pushed to an earlier part.
+  void Advance(uint64_t part);
+  // No piece will be pushed at all.
+  void Close();
+
+  // Empty if the next piece is not there yet.
+  std::optional<Piece> Pop();
+  // Returns early if something changed since the last wait.
+  void Wait(std::chrono::microseconds time_max);
+  bool closed() const;
+
+ private:
+  void WakeTasks(std::unique_lock<std::mutex>& lock);
+  void NotifyLocked();
+
+  const size_t bytes_max_;
+  mutable std::mutex mutex_;
+  std::condition_variable change_;
+  bool changed_ = false;
+  std::map<uint64_t, std::deque<Piece>> parts_;  // none is empty
+  uint64_t first_open_part_ = 0;
+  size_t bytes_ = 0;
+  std::vector<duck::InterruptState> waiting_;
+};
+
+// Makes the connection's next query send its rows to `queue`.
+void CollectInto(duck::ClientContext& context, std::shared_ptr<ResultQueue> queue);
+
+}  // namespace lacuna::query

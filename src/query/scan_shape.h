@@ -1,0 +1,88 @@
+// What one scan of a table reads, and the row groups in which it reads it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "duckdb/common/column_index.hpp"
+#include "duckdb/planner/table_filter.hpp"
+#include "format/tree.h"
+#include "query/duck.h"
+#include "query/query_state.h"
+
+namespace lacuna::query {
+
+// A column that a scan reads. The scan's expressions refer to these by position.
+struct Slot {
+  const format::Column* column = nullptr;  // null for DuckDB's placeholder in a scan of no column
+  duck::LogicalType type;
+  duck::vector<duck::ColumnIndex> fields;  // the parts of a struct that are used; empty for all
+  bool output = false;                     // its values are used above the scan
+};
+
+struct SlotFilter {
+  size_t slot = 0;
+  std::shared_ptr<const duck::TableFilter> filter;
+
+  // DuckDB gives some filters only as hints for pruning, and applies them itself.
+  bool enforced() const { return filter->filter_type != duck::TableFilterType::OPTIONAL_FILTER; }
+};
+
+using Condition = std::shared_ptr<const duck::Expression>;
+
+// One file as a scan sees it.
+struct ScanFile {
+  format::TreeNode node;
+  format::FooterPtr footer;
+  // For each slot, the place in footer->columns() that supplies it, if one does.
+  std::vector<std::optional<uint32_t>> columns;
+};
+
+// The unit of a scan's work.
+struct RowGroup {
+  // Null for a run of rows that all match and of which no column is used.
+  std::shared_ptr<const ScanFile> file;
+  uint32_t index = 0;
+  uint64_t first_row = 0;  // in the version
+  uint64_t rows = 0;
+  uint64_t proven_filters = 0;  // bit i: the bounds show that every row passes filter i
+  bool all_match = false;       // the same for all filters and conditions
+  size_t fill_file = 0;         // the file's place in the fill that has its chunks
+
+  bool Proves(size_t filter) const { return filter < 64 && ((proven_filters >> filter) & 1) != 0; }
+};
+
+// Into the table's order.
+void SortAndDeduplicate(std::vector<RowGroup>& row_groups);
+
+struct ScanShape {
+  // `outputs` lists the slots that are used above the scan; empty means all.
+  ScanShape(std::shared_ptr<const Table> scanned, const duck::vector<duck::ColumnIndex>& columns,
+            const duck::vector<duck::idx_t>& outputs);
+
+  // Leaves no slot as an output, and no chunk to be fetched unless it is decoded.
+  void DropOutputs();
+  bool HasOutputs() const;
+
+  bool Decodes(const RowGroup& row_group, size_t slot) const;
+  // Calls `visit` with each leaf of `file` that the slot is decoded from, in order.
+  void ForEachLeaf(const ScanFile& file, size_t slot,
+                   const std::function<void(uint32_t)>& visit) const;
+  // Whether ForEachLeaf leaves out the unused fields of a struct.
+  bool SkipsFields(const ScanFile& file, size_t slot) const;
+  // Appends the indexes of the chunks that are fetched for the row group, in no order.
+  void AppendChunks(const RowGroup& row_group, std::vector<uint32_t>& chunks) const;
+
+  std::shared_ptr<const Table> table;
+  std::vector<Slot> slots;
+  std::vector<SlotFilter> filters;
+  // Rows that fail these are dropped above the scan, so it may leave them out.
+  std::vector<Condition> conditions;
+  // A column whose filter the bounds prove is not decoded. It is fetched all the same, so that a
+  // host that has answered for a day can answer for any hour of it while cut off.
+  bool fetches_proven_filters = true;
+};
+
+}  // namespace lacuna::query

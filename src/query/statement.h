@@ -1,0 +1,21 @@
+// Parses a request's SQL, and accepts only one statement that reads.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "query/duck.h"
+
+namespace lacuna::query {
+
+struct Statement {
+  // For a PIVOT that does not list its values: steps that find them, to be run first. They create
+  // types that only this connection sees.
+  std::vector<duck::unique_ptr<duck::SQLStatement>> preparations;
+  duck::unique_ptr<duck::SQLStatement> query;
+};
+
+// Also pins the tables that the statement names, and answers SHOW TABLES.
+Statement ParseStatement(duck::ClientContext& context, const std::string& sql);
+
+}  // namespace lacuna::query
