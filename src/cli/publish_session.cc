@@ -12,6 +12,7 @@
 #include "format/token.h"
 #include "format/tree.h"
 #include "query/inspect.h"
+#include "query/inspect_filter.h"
 
 namespace lacuna::cli {
 namespace {
@@ -66,8 +67,9 @@ Status Session::Print(const std::string& text) {
 Result<std::vector<format::FileEntry>> Session::Select(const format::Root& root,
                                                        const FileSelection& selection) {
   format::NodeFilter keep;
-  if (!selection.where.empty())
-    return Fail(Code::kInvalid, "unsupported", "--where is not built yet");
+  if (!selection.where.empty()) {
+    LACUNA_ASSIGN(keep, query::CompileFileFilter(selection.where, root.columns));
+  }
   LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(root.tree, table_, keep));
   std::erase_if(files, [&](const auto& file) { return !file.name.starts_with(selection.prefix); });
   return files;

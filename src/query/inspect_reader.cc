@@ -7,6 +7,7 @@
 #include "duckdb.hpp"
 #include "duckdb/common/error_data.hpp"
 #include "query/file_types.h"
+#include "query/nanoseconds.h"
 
 namespace lacuna::query {
 namespace {
@@ -93,6 +94,9 @@ duckdb::DuckDB OpenDatabase() {
   config.options.use_temporary_directory = false;
   duckdb::DuckDB database(nullptr, &config);
   database.GetFileSystem().RegisterSubSystem(duckdb::make_uniq<InputFileSystem>());
+  duckdb::DBConfig::GetConfig(*database.instance).SetOption("TimeZone", duckdb::Value("UTC"));
+  duckdb::DBConfig::GetConfig(*database.instance).SetOption("Calendar", duckdb::Value("gregorian"));
+  RegisterNanoseconds(*database.instance);
   return database;
 }
 
