@@ -32,7 +32,6 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   config.options.scheduler_process_partial = true;
   config.options.use_temporary_directory = !options.spill_folder.empty();
   config.options.temporary_directory = options.spill_folder;
-  config.options.maximum_swap_space = options.spill_bytes_max;
   config.options.autoload_known_extensions = false;
   config.options.autoinstall_known_extensions = false;
   config.options.enable_external_file_cache = false;
@@ -41,6 +40,7 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   auto database = std::make_unique<duck::DuckDB>(nullptr, &config);
 
   duck::DatabaseInstance& instance = *database->instance;
+  duck::BufferManager::GetBufferManager(instance).SetSwapLimit(options.spill_bytes_max);
   // Both default to the machine's.
   duck::DBConfig::GetConfig(instance).SetOption("TimeZone", duck::Value("UTC"));
   duck::DBConfig::GetConfig(instance).SetOption("Calendar", duck::Value("gregorian"));

@@ -50,16 +50,24 @@ class ThriftParser {
  public:
   template <typename Struct>
   Struct Parse(std::string_view bytes) {
-    memory_->resetBuffer(reinterpret_cast<uint8_t*>(const_cast<char*>(bytes.data())),
-                         static_cast<uint32_t>(bytes.size()));
+    memory_->left = bytes;
     Struct parsed;
     parsed.read(&protocol_);
     return parsed;
   }
 
  private:
-  using Memory = thrift::transport::TMemoryBuffer;
-  std::shared_ptr<Memory> memory_ = std::make_shared<Memory>(nullptr, 0);
+  // libduckdb does not export Thrift's own TMemoryBuffer.
+  struct Memory : thrift::transport::TVirtualTransport<Memory> {
+    uint32_t read(uint8_t* out, uint32_t length) {  // NOLINT(*-shadowing-*): Thrift's convention
+      const size_t copied = left.copy(reinterpret_cast<char*>(out), length);
+      left.remove_prefix(copied);
+      return static_cast<uint32_t>(copied);
+    }
+    std::string_view left;
+  };
+
+  std::shared_ptr<Memory> memory_ = std::make_shared<Memory>();
   thrift::protocol::TCompactProtocolT<Memory> protocol_{memory_};
 };
 
