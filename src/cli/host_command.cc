@@ -1,7 +1,64 @@
+#include <memory>
+#include <string>
+
+#include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/connection.h"
+#include "cli/tier_options.h"
+#include "host/host.h"
 
 namespace lacuna::cli {
+namespace {
 
-void AddHostCommands(CLI::App& /*app*/) {}
+struct HostArguments {
+  ConnectionSettings connection;
+  std::string metrics_listen;
+  std::string peer_listen;
+  host::HostOptions options;
+};
+
+Status RunHost(HostArguments& arguments) {
+  const std::stop_token stop = StopOnSignal();
+  host::HostOptions& options = arguments.options;
+  LACUNA_TRY(RequireSetting(!options.data.empty(), "data"));
+  LACUNA_TRY(RequireSetting(!options.socket.empty(), "socket"));
+  LACUNA_ASSIGN(options.tier, LoadTierOptions(arguments.connection));
+  if (!arguments.metrics_listen.empty()) {
+    LACUNA_ASSIGN(options.metrics_listen, net::Address::Parse(arguments.metrics_listen));
+  }
+  LACUNA_ASSIGN(const auto running, host::Host::Start(PosixFileSystem(), options));
+  WaitUntilStopped(stop);
+  return {};
+}
+
+}  // namespace
+
+void AddHostCommands(CLI::App& app) {
+  auto arguments = std::make_shared<HostArguments>();
+  host::HostOptions& options = arguments->options;
+  CLI::App& command = AddCommand(app, "host", "Run this machine's host, which answers its queries",
+                                 "lacuna host --config host.toml\n"
+                                 "lacuna host --disk-budget 500G --memory-limit 16G",
+                                 [arguments] { return RunHost(*arguments); });
+  AddConnectionSettings(command, arguments->connection);
+  Setting(command, "data", options.data, "The folder for the mirror and the version floor");
+  Setting(command, "socket", options.socket, "The Unix socket that clients use");
+  Setting(command, "socket-for-group", options.socket_for_group,
+          "Let the socket's group query too, and not only its owner (default: false)");
+  Setting(command, "disk-budget", options.disk_budget_bytes,
+          "The most disk space to use (default: half of what is free)")
+      ->transform(AsSize());
+  Setting(command, "memory-limit", options.memory_bytes,
+          "The most memory to use, queries included (default: a quarter of the machine's)")
+      ->transform(AsSize());
+  Setting(command, "threads", options.threads, "Threads that run SQL (default: one a core)")
+      ->check(CLI::Range(0, 4096));
+  Setting(command, "fetch-limit", options.fetch_limit_bytes,
+          "The most that one query fetches unless it asks for more (default: 100G)")
+      ->transform(AsSize());
+  Setting(command, "metrics-listen", arguments->metrics_listen,
+          "HOST:PORT for /metrics and /health");
+  Setting(command, "peer-listen", arguments->peer_listen, "HOST:PORT reserved for other hosts");
+}
 
 }  // namespace lacuna::cli

@@ -13,6 +13,7 @@ constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
 Status CheckIsHeld(mirror::Mirror& mirror, const std::string& table) {
   LACUNA_ASSIGN(const std::vector<mirror::TableUsage> usages, mirror.Tables());
   std::vector<std::string> tables;
+  tables.reserve(usages.size());
   for (const mirror::TableUsage& usage : usages) tables.push_back(usage.table);
   for (const mirror::Head& floor : mirror.floor().List()) tables.push_back(floor.token.table);
   if (std::ranges::find(tables, table) != tables.end()) return {};

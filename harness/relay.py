@@ -1,0 +1,127 @@
+"""Stands between a test cluster's host and its lone origin, and can hold or spoil replies.
+
+It speaks TLS to both, with the certificates that `cluster up` made for them.
+"""
+
+import contextlib
+import http.client
+import http.server
+import ssl
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from harness.node import Node
+
+
+@dataclass
+class Reply:
+    status: int
+    body: bytes
+    declared_bytes: int | None = None  # If it is more than the body, the connection is cut.
+
+
+def _tls(node: Node, protocol: Any) -> ssl.SSLContext:
+    files = {key: node.config.parent / node.settings[key] for key in ("ca", "cert", "key")}
+    context = ssl.SSLContext(protocol)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_verify_locations(files["ca"])
+    context.load_cert_chain(files["cert"], files["key"])
+    return context
+
+
+class Relay:
+    """Restarts `host` so that it goes through the relay. A call is named by its path's last part.
+
+    `spoil` maps a call, such as "ranges" or "metadata", to a function that changes its replies.
+    """
+
+    def __init__(self, origin: Node, host: Node) -> None:
+        self.spoil: dict[str, Callable[[Reply], Reply]] = {}
+        self.calls: list[str] = []
+        self.holding = threading.Event()
+        self._hold: tuple[str, bool] | None = None
+        self._resumed = threading.Event()
+        self._origin = origin.address
+        self._client_tls = _tls(host, ssl.PROTOCOL_TLS_CLIENT)
+        self._server_tls = _tls(origin, ssl.PROTOCOL_TLS_SERVER)
+        self._server = _Server(self)
+        threading.Thread(target=self._server.serve_forever, args=(0.02,), daemon=True).start()
+        host.restart(origins=[f"127.0.0.1:{self._server.server_port}"])
+
+    def hold(self, call: str, midway: bool = False) -> None:
+        """Until `resume`, the call waits before it reaches the origin, or halfway through its reply.
+
+        `holding` is set once one is waiting.
+        """
+        self.holding.clear()
+        self._resumed.clear()
+        self._hold = (call, midway)
+
+    def resume(self) -> None:
+        self._hold = None
+        self._resumed.set()
+
+    def close(self) -> None:
+        self.resume()
+        self._server.shutdown()
+        self._server.server_close()
+
+    def _wait_if_held(self, call: str, midway: bool) -> None:
+        if self._hold == (call, midway):
+            self.holding.set()
+            self._resumed.wait()
+
+    def _forward(self, handler: http.server.BaseHTTPRequestHandler) -> None:
+        call = handler.path.rsplit("/", 1)[-1]
+        request = handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
+        self.calls.append(call)
+        self._wait_if_held(call, midway=False)
+        connection = http.client.HTTPSConnection(self._origin, context=self._client_tls)
+        with contextlib.closing(connection):
+            connection.request(handler.command, handler.path, request, dict(handler.headers))
+            response = connection.getresponse()
+            reply = Reply(response.status, response.read())
+        if spoil := self.spoil.get(call):
+            reply = spoil(reply)
+
+        handler.send_response(reply.status)
+        handler.send_header("Content-Length", str(reply.declared_bytes or len(reply.body)))
+        handler.end_headers()
+        half = len(reply.body) // 2
+        handler.wfile.write(reply.body[:half])
+        self._wait_if_held(call, midway=True)
+        handler.wfile.write(reply.body[half:])
+        handler.close_connection = reply.declared_bytes is not None
+
+
+class _Server(http.server.ThreadingHTTPServer):
+    request_queue_size = 128
+
+    def __init__(self, relay: Relay) -> None:
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.relay = relay
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        # Hosts hang up on replies that they no longer want.
+        with (
+            contextlib.suppress(OSError),
+            self.relay._server_tls.wrap_socket(request, server_side=True) as connection,
+        ):
+            super().finish_request(connection, client_address)
+
+
+class _Handler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    server: _Server
+
+    def do_GET(self) -> None:
+        self.server.relay._forward(self)
+
+    do_POST = do_GET
+
+    def log_message(self, *_: Any) -> None:
+        pass

@@ -1,0 +1,212 @@
+"""The mirror over a table's life: carry-over, expiry, the budget, pins and healing (promise 8)."""
+
+import json
+import os
+import resource
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pytest
+from host_support import (
+    CHUNK_BYTES,
+    SUM,
+    numbers,
+    publish,
+    refusal,
+    relay_for,
+    sparse_files,
+    sum_of,
+    write,
+)
+
+from harness.program import wait_until
+
+
+def allocated_bytes(host):
+    return sum(path.stat().st_blocks * 512 for path in sparse_files(host))
+
+
+def publish_parts(cluster, count, groups=2):
+    parts = [numbers(groups, start=i * 1_000_000) for i in range(count)]
+    for part in parts:
+        publish(cluster, part)
+    return parts
+
+
+def part_query(index, column="a"):
+    return f"SELECT sum({column}), count(*) FROM t WHERE id BETWEEN {index}000000 AND {index}999999"
+
+
+def test_a_compaction_costs_no_chunk_and_no_second_copy(cluster):
+    parts = publish_parts(cluster, 4)
+    before = cluster.host.query(SUM)
+    fetched, held = cluster.host.chunk_bytes_fetched(), cluster.host.status()["held_bytes"]
+    token = cluster.run("compact", "t").stdout.strip()
+
+    after = cluster.host.query(SUM)
+    assert (after["versions"], after["rows"]) == ({"t": token}, sum_of(*parts))
+    assert after["stats"]["bytes_carried"] == held
+    assert cluster.host.chunk_bytes_fetched() == fetched
+    wait_until(lambda: allocated_bytes(cluster.host) < 1.3 * held, "the old copy to go", 30)
+
+    cluster.origin.stop()
+    assert cluster.host.rows(SUM, at=before["versions"]["t"]) == sum_of(*parts)
+
+
+def expire_all_but_latest(cluster):
+    """Returns once the origin has freed the old file."""
+
+    def stored():
+        return sum(path.stat().st_size > CHUNK_BYTES * 20 for path in files())
+
+    def files():
+        return [path for path in cluster.origin.data.rglob("*") if len(path.name) >= 60]
+
+    assert stored() == 2
+    cluster.run("expire", "t", "--keep-last=1", "--older-than=0")
+    wait_until(lambda: stored() == 1, "the origin's sweep")
+
+
+@pytest.mark.parametrize("named", [True, False])
+def test_a_version_that_expires_under_a_fill(make_cluster, named):
+    cluster = make_cluster(origin_settings={"staging_grace": "1s"})
+    new = numbers(seed=2)
+    first = publish(cluster, numbers(seed=1))
+    with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
+        relay.hold("ranges")
+        slow = pool.submit(cluster.host.query, SUM, at=[first] if named else [])
+        assert relay.holding.wait(30)
+        second = publish(cluster, new, "--replace-all")
+        expire_all_but_latest(cluster)
+        relay.resume()
+        reply = slow.result()
+    if named:
+        assert refusal(reply) == ("stale", "version_expired")
+    else:
+        assert (reply["versions"], reply["rows"]) == ({"t": second}, sum_of(new))
+
+
+def test_an_expired_version_is_answered_only_from_what_is_held(make_cluster):
+    cluster = make_cluster(hosts=2)
+    old = numbers(seed=1)
+    first = publish(cluster, old)
+    cluster.host.rows(SUM)
+    publish(cluster, numbers(seed=2), "--replace-all")
+    cluster.run("expire", "t", "--keep-last=1", "--older-than=0")
+
+    assert cluster.host.rows(SUM, at=first) == sum_of(old)
+    expired = ("stale", "version_expired")
+    assert refusal(cluster.host.query("SELECT sum(b) FROM t", at=first)) == expired
+    assert refusal(cluster.hosts[1].query(SUM, at=first)) == expired
+    assert refusal(cluster.hosts[1].query(SUM, at="t@1")) == expired
+
+
+def test_the_budget_holds_through_a_sweep_and_keeps_the_hot_set(make_cluster):
+    budget = 8_000_000
+    cluster = make_cluster(disk_budget=budget)
+    parts = publish_parts(cluster, 20, groups=8)
+    for _ in range(5):
+        cluster.host.rows(part_query(0))
+    for index in range(1, 20):
+        assert cluster.host.rows(part_query(index)) == sum_of(parts[index])
+        assert allocated_bytes(cluster.host) <= budget
+    assert cluster.host.chunk_bytes_fetched() > 3 * budget
+    assert cluster.host.query(part_query(0))["stats"]["bytes_fetched"] == 0
+
+    fetched = cluster.host.chunk_bytes_fetched()
+    reply = cluster.host.query(SUM)
+    assert refusal(reply) == ("missing", "over_budget")
+    assert "12.8 MB of t" in reply["message"]
+    assert cluster.host.chunk_bytes_fetched() == fetched
+
+
+def test_a_pin_outlasts_sweeps_evict_and_restarts(make_cluster):
+    cluster = make_cluster(disk_budget="6M")
+    host = cluster.host
+    parts = publish_parts(cluster, 8, groups=8)
+    pinned = json.loads(host.run("fetch", part_query(0), "--pin=week", "--json").stdout)
+    for index in [*range(1, 8)] * 2:
+        host.rows(part_query(index))
+    host.run("evict", "--all")
+    cluster.origin.stop()
+    host.restart()
+
+    token = pinned["versions"]["t"]
+    assert host.rows(part_query(0), at=token) == sum_of(parts[0])
+    [pin] = host.status()["pins"]
+    assert (pin["name"], pin["bytes"]) == ("week", pinned["stats"]["bytes_needed"])
+    assert host.status()["held_bytes"] == pin["bytes"]
+
+    host.run("unpin", "week")
+    host.run("evict", "t")
+    assert host.status()["held_bytes"] == 0
+    assert refusal(host.query(part_query(0), at=token))[0] == "missing"
+
+
+def swap(files):
+    spare = files[0].with_name("spare")
+    for source, target in [(files[0], spare), (files[1], files[0]), (spare, files[1])]:
+        source.rename(target)
+
+
+def spoil_database(host):
+    for path in host.data.glob("presence*"):
+        path.write_bytes(os.urandom(path.stat().st_size))
+
+
+DAMAGE = {
+    "deleted": lambda host: sparse_files(host)[0].unlink(),
+    "truncated": lambda host: os.truncate(sparse_files(host)[0], 100_000),
+    "swapped": lambda host: swap(sparse_files(host)),
+    "database": spoil_database,
+}
+
+
+@pytest.mark.parametrize("while_running", [True, False])
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_damage_heals_by_itself_and_keeps_the_floor(cluster, damage, while_running):
+    host = cluster.host
+    parts = publish_parts(cluster, 2)
+    token = host.query(SUM)["versions"]["t"]
+    if not while_running:
+        host.stop()
+    DAMAGE[damage](host)
+    if not while_running:
+        host.start()
+        assert host.status()["tables"][0]["floor"] == token
+
+    assert host.rows(SUM) == sum_of(*parts)
+    assert host.rows("SELECT sum(b), count(*) FROM t") == sum_of(*parts, column="b")
+    host.restart()
+    assert host.rows(SUM) == sum_of(*parts)
+    cluster.origin.stop()
+    assert host.rows(SUM, at=token) == sum_of(*parts)
+
+
+def test_verify_finds_damage_that_no_query_has_met(cluster):
+    def verify():
+        return json.loads(cluster.host.run("verify", "--json").stdout)
+
+    data = numbers()
+    publish(cluster, data)
+    cluster.host.rows(SUM)
+    assert (verify()["chunks_checked"], verify()["damaged_chunks"]) == (8, 0)
+    with sparse_files(cluster.host)[0].open("r+b") as file:
+        file.seek(CHUNK_BYTES * 3 // 2)
+        file.write(b"damage")
+    assert verify()["damaged_chunks"] == 1
+    assert cluster.host.status()["held_chunks"] == 7
+    assert cluster.host.rows(SUM) == sum_of(data)
+    assert "No damage" in cluster.host.run("verify").stdout
+
+
+def test_5000_files_under_256_descriptors(cluster, tmp_path):
+    (tmp_path / "many").mkdir()
+    for index in range(5000):
+        write(tmp_path / f"many/{index}.parquet", pa.table({"a": [index, 1]}))
+    cluster.publish("t", tmp_path / "many")
+    cluster.host.stop()
+    cluster.host.start(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256)))
+    for _ in ("cold", "warm"):
+        assert cluster.host.rows(SUM) == [[sum(range(5000)) + 5000, 10_000]]
+    assert cluster.host.status()["held_chunks"] == 5000
