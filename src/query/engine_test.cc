@@ -52,6 +52,13 @@ TEST_F(EngineTest, AggregatesTakeRowGroupsAsTheyArriveUnlessOrderMatters) {
   EXPECT_THAT(one_thread.Run("SELECT first(i) FROM numbers").rows, ElementsAre("0"));
 }
 
+TEST_F(EngineTest, EachChunkHasItsOwnDictionary) {
+  host_.Append("words", {MakeFile("SELECT 'a' || i % 2 AS w FROM range(999) t(i)"),
+                         MakeFile("SELECT 'b' || i % 2 AS w FROM range(999) t(i)")});
+  EXPECT_THAT(host_.Run("SELECT w FROM words GROUP BY w ORDER BY w").rows,
+              ElementsAre("a0", "a1", "b0", "b1"));
+}
+
 TEST_F(EngineTest, NothingIsSentUnlessTheFillIsDurable) {
   host_.on_finish = Refusal;
   const Trace trace = host_.Run("SELECT i FROM numbers");

@@ -1,6 +1,7 @@
 // What the parts of the engine share while one query runs.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -53,6 +54,9 @@ class QueryState : public duck::ClientContextState {
   }
   void ThrowIfStopped() const;
 
+  // 1, 2, 3, ...
+  uint64_t NextSerial() { return ++serial_; }
+
   // Pins those of the tables that are not pinned yet, all in one call of the source.
   void PinTables(std::vector<std::string> names);
   std::shared_ptr<const Table> FindTable(const std::string& name);
@@ -72,6 +76,7 @@ class QueryState : public duck::ClientContextState {
   const EngineOptions& options_;
   Source& source_;
   std::stop_source stop_;
+  std::atomic<uint64_t> serial_ = 0;
 
   std::mutex tables_mutex_;
   std::map<std::string, std::shared_ptr<const Table>> tables_;

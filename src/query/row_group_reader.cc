@@ -18,7 +18,8 @@ using duck::idx_t;
 using ChunkProtocol = thrift::protocol::TCompactProtocolT<duck::ThriftFileTransport>;
 
 constexpr const char* kNoFilePath = "lacuna://chunks";
-// Each chunk has its own range of addresses, so a read past the end of one finds no other.
+// Each chunk that a query reads has its own range of addresses. A read past the end of one then
+// finds no other, and DuckDB, which caches work on a dictionary by its address, confuses no two.
 constexpr idx_t kChunkSpacing = idx_t{1} << 32;
 
 // The reader insists on an open file. This one is all hole: every read of it fails.
@@ -260,7 +261,7 @@ class RowGroupReader::Impl {
     const size_t length = file_->footer->chunk_range(index).length;
     query_.Check(
         fill_->fill->Read(row_group_.fill_file, index, {reinterpret_cast<char*>(buffer), length}));
-    const idx_t address = (place + 1) * kChunkSpacing;
+    const idx_t address = query_.NextSerial() * kChunkSpacing;
     transport.RegisterPrefetch(address, length, false);
     if (auto held = transport.GetReadHead(address)) {
       held->buffer_ptr = buffer;

@@ -1,0 +1,73 @@
+"""Generated queries on generated tables, against plain DuckDB on the source rows.
+
+LACUNA_SEEDS=100:200 runs other seeds. A failure shows its seed, time zone and SQL.
+"""
+
+import os
+import random
+
+import duckdb
+import pyarrow as pa
+import pytest
+from sql_generator import ZONES, Queries, write_table
+from sql_support import ask, plain_duckdb, rows_of
+
+from harness.host_client import HostConnection
+
+SEEDS = range(*map(int, os.environ.get("LACUNA_SEEDS", "0:6").split(":")))
+QUERIES_PER_SEED = 250
+
+
+def in_microseconds(table):
+    fields = [
+        field.with_type(pa.timestamp("us", field.type.tz))
+        if pa.types.is_timestamp(field.type)
+        else field
+        for field in table.schema
+    ]
+    return table.cast(pa.schema(fields))
+
+
+def sampler(rng, oracle, table, rows):
+    def sample(expression):
+        sql = f"SELECT v::VARCHAR, typeof(v) FROM (SELECT {expression} AS v FROM {table} WHERE id = ?)"
+        text, kind = oracle.execute(sql, [rng.randrange(rows)]).fetchone()
+        if text is None:
+            return "NULL"
+        return f"'{text}'" if rng.random() < 0.3 else f"CAST('{text}' AS {kind})"
+
+    return sample
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
+    rng = random.Random(seed)
+    table, zone = f"t{seed}", ZONES[seed % len(ZONES)]
+    folder = tmp_path / table
+    folder.mkdir()
+    paths, rows = write_table(rng, folder)
+    for some in (paths[:2], paths[2:]):
+        shared_cluster.publish(table, *some)
+    oracle = plain_duckdb(zone)
+    oracle.from_arrow(in_microseconds(rows)).create(table)
+    queries = Queries(rng, sampler(rng, oracle, table, len(rows)))
+    host = HostConnection(shared_cluster.host.socket)
+
+    def row_groups_read(sql):
+        explained = host.call("/v1/explain", {"sql": sql, "time_zone": zone})
+        return explained["tables"][table]["row_groups"]
+
+    all_row_groups = row_groups_read(f"FROM {table}")
+    compared = pruned = 0
+    for _ in range(QUERIES_PER_SEED):
+        try:
+            sql = queries.query(table)
+            expected = rows_of(oracle.execute(sql).fetch_arrow_table())
+        except (duckdb.DataError, duckdb.BinderException, duckdb.InvalidInputException):
+            continue  # An overflow, say, which a host may rightly never meet.
+        answer = in_microseconds(ask(shared_cluster.host, sql, time_zone=zone))
+        assert rows_of(answer) == expected, f"seed {seed}, {zone}: {sql}"
+        compared += 1
+        pruned += row_groups_read(sql) < all_row_groups
+    assert compared > 0.8 * QUERIES_PER_SEED
+    assert pruned > 0.3 * compared
