@@ -1,7 +1,236 @@
+// `lacuna cert ...` and `lacuna cluster plan`: the commands that use the authority.
+#include <algorithm>
+#include <boost/algorithm/string/join.hpp>
+#include <iostream>
+#include <memory>
+
+#include "base/text.h"
+#include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/config_file.h"
+#include "cli/plan/bundles.h"
+#include "cli/plan/machine_list.h"
+#include "net/authority.h"
 
 namespace lacuna::cli {
+namespace {
 
-void AddCertCommands(CLI::App& /*app*/) {}
+using net::Authority;
+using net::IssuedCertificate;
+
+struct Arguments {
+  Path authority;
+  Path out;
+  Path file;
+  std::vector<Path> bundles;
+  std::string role;
+  net::CertificateRequest request;
+  Duration lifetime = request.lifetime;
+  bool renew = false;
+
+  std::chrono::seconds Lifetime() const {
+    return std::chrono::ceil<std::chrono::seconds>(lifetime);
+  }
+};
+
+std::string Describe(const IssuedCertificate& certificate) {
+  const net::Identity& identity = certificate.identity;
+  std::string line = std::format("{} {}", identity.name, net::RoleName(identity.role));
+  const auto add = [&](std::string_view key, const std::vector<std::string>& values) {
+    if (!values.empty()) line += std::format(" {}={}", key, boost::algorithm::join(values, ","));
+  };
+  add("read", identity.read_tables);
+  add("publish", identity.publish_tables);
+  add("address", certificate.addresses);
+  return Printable(std::format("{} expires={:%FT%TZ} serial={}{}", line, certificate.expires,
+                               certificate.serial, certificate.revoked ? " revoked" : ""));
+}
+
+Status Show(const Path& path) {
+  std::error_code ignored;
+  const Path file = is_directory(path, ignored) ? path / "cert.pem" : path;
+  LACUNA_ASSIGN(const IssuedCertificate certificate, net::ReadCertificate(file));
+  std::cout << Describe(certificate) << '\n';
+  return {};
+}
+
+Result<Authority> OpenOrCreate(const Path& folder) {
+  const bool existed = Authority::Open(folder).ok();
+  LACUNA_ASSIGN(Authority authority, Authority::OpenOrCreate(folder));
+  if (!existed) {
+    std::cerr << std::format("Created a new authority in {}. Keep it safe, and off the nodes.\n",
+                             Printable(folder.string()));
+  }
+  return authority;
+}
+
+Status RunIssue(const Arguments& arguments) {
+  net::CertificateRequest request = arguments.request;
+  LACUNA_ASSIGN(request.identity.role, net::ParseRole(arguments.role));
+  for (auto* tables : {&request.identity.read_tables, &request.identity.publish_tables}) {
+    std::ranges::transform(*tables, tables->begin(), ToLower);
+  }
+  AddDefaultGrants(request.identity);
+  request.lifetime = arguments.Lifetime();
+  LACUNA_TRY(Authority::Validate(request));
+  LACUNA_ASSIGN(const Authority authority, OpenOrCreate(arguments.authority));
+  const Path bundle = arguments.out.empty() ? Path(request.identity.name) : arguments.out;
+  if (const auto present = net::ReadCertificate(bundle / "cert.pem");
+      present.ok() && present->identity.name != request.identity.name) {
+    return Fail(Code::kConflict, "bundle_in_use", "{} is the bundle of '{}'; choose another --out",
+                bundle.string(), present->identity.name);
+  }
+  LACUNA_ASSIGN(const net::TlsFiles files, authority.Issue(request, bundle));
+  return Show(files.cert);
+}
+
+Status RunRenew(const Arguments& arguments) {
+  LACUNA_ASSIGN(const Authority authority, Authority::Open(arguments.authority));
+  LACUNA_ASSIGN(const std::vector<IssuedCertificate> issued, authority.List());
+  std::vector<net::CertificateRequest> requests;
+  for (const Path& bundle : arguments.bundles) {
+    LACUNA_ASSIGN(const IssuedCertificate present, net::ReadCertificate(bundle / "cert.pem"));
+    // The grants come from the authority's own record: the bundle has been on another machine.
+    const auto record = std::ranges::find(issued, present.serial, &IssuedCertificate::serial);
+    if (record == issued.end() || record->revoked) {
+      return Fail(Code::kDenied, "not_renewable",
+                  "the certificate in {} {}, so nothing was renewed; use `lacuna cert issue`",
+                  bundle.string(),
+                  record == issued.end() ? "is not this authority's" : "is revoked");
+    }
+    requests.push_back({record->identity, record->addresses, arguments.Lifetime()});
+  }
+  for (size_t i = 0; i < requests.size(); ++i) {
+    LACUNA_ASSIGN(const net::TlsFiles files, authority.Issue(requests[i], arguments.bundles[i]));
+    LACUNA_TRY(Show(files.cert));
+  }
+  return {};
+}
+
+Status RunRevoke(const Arguments& arguments) {
+  LACUNA_ASSIGN(const Authority authority, Authority::Open(arguments.authority));
+  const std::string& name = arguments.request.identity.name;
+  LACUNA_ASSIGN(const size_t count, authority.Revoke(name));
+  std::cout << std::format(
+      "Revoked {} certificate{} of {}. Now copy {} beside ca.pem on every node, origins first.\n",
+      count, count == 1 ? "" : "s", name, Printable(authority.revocation_list().string()));
+  return {};
+}
+
+Status RunList(const Arguments& arguments) {
+  LACUNA_ASSIGN(const Authority authority, Authority::Open(arguments.authority));
+  LACUNA_ASSIGN(const std::vector<IssuedCertificate> issued, authority.List());
+  for (const IssuedCertificate& certificate : issued) std::cout << Describe(certificate) << '\n';
+  return {};
+}
+
+RoleKeys KeysOfRoles(CLI::App& app) {
+  RoleKeys keys;
+  for (const auto& [role, name] :
+       {std::pair(net::Role::kHost, "host"), std::pair(net::Role::kOrigin, "origin"),
+        std::pair(net::Role::kPublisher, "publish")}) {
+    CLI::App* command = app.get_subcommand_no_throw(name);
+    if (command == nullptr) continue;
+    for (const CLI::Option* option : command->get_options()) {
+      if (option->get_group() == kSettingsGroup) {
+        keys[role].push_back(ConfigKey(option->get_single_name()));
+      }
+    }
+  }
+  return keys;
+}
+
+Status RunPlan(const Arguments& arguments, const RoleKeys& keys) {
+  LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(arguments.file));
+  const Result<std::vector<Machine>> machines = ParseMachineList(text, keys);
+  if (!machines.ok()) return WithContext(arguments.file.string(), machines.error());
+  LACUNA_ASSIGN(const Authority authority,
+                OpenOrCreate(arguments.authority.empty() ? arguments.out / "authority"
+                                                         : arguments.authority));
+  LACUNA_ASSIGN(
+      const size_t issued,
+      WriteBundles(*machines, authority, {arguments.out, arguments.Lifetime(), arguments.renew}));
+  std::cout << std::format("{} bundles are in {}, {} of them with a new certificate.\n",
+                           machines->size(), Printable(arguments.out.string()), issued);
+  return {};
+}
+
+void AddAuthorityOption(CLI::App& command, Arguments& arguments) {
+  command.add_option("--authority", arguments.authority, "The authority's folder")->required();
+}
+
+void AddLifetimeOption(CLI::App& command, Arguments& arguments) {
+  DurationOption(command, "--lifetime", arguments.lifetime, "How long certificates are valid");
+}
+
+void AddIssue(CLI::App& cert, const std::shared_ptr<Arguments>& arguments) {
+  CLI::App& command = AddCommand(
+      cert, "issue", "Issue a certificate, creating the authority if there is none",
+      "lacuna cert issue desk-7 --role host --read trades,quotes --authority ca\n"
+      "lacuna cert issue loader --role publisher --publish trades --authority ca --out /tmp/loader",
+      [arguments] { return RunIssue(*arguments); });
+  net::CertificateRequest& request = arguments->request;
+  command.add_option("NAME", request.identity.name, "Who it is for")->required();
+  command.add_option("--role", arguments->role, "host, publisher, origin or catalog")->required();
+  AddAuthorityOption(command, *arguments);
+  command.add_option("--out", arguments->out, "The bundle's folder (default: NAME)");
+  const auto add_list = [&](const char* flag, std::vector<std::string>& values, const char* help) {
+    command.add_option(flag, values, help)->delimiter(',')->allow_extra_args(false);
+  };
+  add_list("--read", request.identity.read_tables, "Tables it may read (a host's default: all)");
+  add_list("--publish", request.identity.publish_tables,
+           "Tables it may publish and read (a publisher's default: all)");
+  add_list("--address", request.addresses, "The machine's names or IP addresses, for etcd");
+  AddLifetimeOption(command, *arguments);
+}
+
+void AddPlan(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
+  CLI::App& command = AddCommand(
+      CommandGroup(app, "cluster", "Start a local cluster, or look after the origins"), "plan",
+      "Write a config and certificates for each line of NAME ROLE HOST[:PORT] KEY=VALUE...",
+      "lacuna cluster plan machines.txt --out fleet\n"
+      "lacuna cluster plan machines.txt --out fleet --renew",
+      [arguments, &app] { return RunPlan(*arguments, KeysOfRoles(app)); });
+  command.add_option("MACHINES", arguments->file, "The list of machines")->required();
+  command.add_option("--out", arguments->out, "Gets one folder for each node")->required();
+  command.add_option("--authority", arguments->authority,
+                     "The authority's folder, created if need be (default: OUT/authority)");
+  command.add_flag("--renew", arguments->renew, "Replace every certificate");
+  AddLifetimeOption(command, *arguments);
+}
+
+}  // namespace
+
+void AddCertCommands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& cert = CommandGroup(app, "cert", "Issue, renew and revoke certificates");
+  AddIssue(cert, arguments);
+
+  CLI::App& renew =
+      AddCommand(cert, "renew", "Replace certificates with new ones that say the same",
+                 "lacuna cert renew fleet/desk-7 --authority fleet/authority",
+                 [arguments] { return RunRenew(*arguments); });
+  renew.add_option("BUNDLE", arguments->bundles, "Folders that hold a cert.pem")->required();
+  AddAuthorityOption(renew, *arguments);
+  AddLifetimeOption(renew, *arguments);
+
+  CLI::App& revoke = AddCommand(cert, "revoke", "Shut out a node, by revoking all its certificates",
+                                "lacuna cert revoke desk-7 --authority fleet/authority",
+                                [arguments] { return RunRevoke(*arguments); });
+  revoke.add_option("NAME", arguments->request.identity.name, "The name in them")->required();
+  AddAuthorityOption(revoke, *arguments);
+
+  CLI::App& list = AddCommand(cert, "list", "List what an authority has issued",
+                              "lacuna cert list --authority fleet/authority",
+                              [arguments] { return RunList(*arguments); });
+  AddAuthorityOption(list, *arguments);
+
+  AddCommand(cert, "show", "Print a certificate's role, grants and expiry",
+             "lacuna cert show /etc/lacuna/cert.pem", [arguments] { return Show(arguments->file); })
+      .add_option("PATH", arguments->file, "A certificate, or a bundle")
+      ->required();
+
+  AddPlan(app, arguments);
+}
 
 }  // namespace lacuna::cli

@@ -26,6 +26,7 @@ class AsyncExchange {
 
   virtual const RequestHead& request() const = 0;
   virtual const Identity* peer() const = 0;
+  virtual Address remote_address() const = 0;
   virtual std::stop_token stop_token() const = 0;
 
   virtual Task<Result<std::string_view>> ReadSome() = 0;

@@ -1,26 +1,21 @@
 #include "net/authority.h"
 
-#include <openssl/pem.h>
-
 #include <algorithm>
 #include <format>
 #include <tuple>
 
-#include "base/bytes.h"
 #include "base/file.h"
 #include "base/text.h"
 #include "format/token.h"
 #include "net/address.h"
-#include "net/x509.h"
+#include "net/signing.h"
 
 namespace lacuna::net {
 
 struct Authority::State {
   Path folder;
-  std::vector<CertificatePtr> certificates;  // The first one signs.
-  KeyPtr key;
-
-  X509* certificate() const { return certificates.front().get(); }
+  KeyedCertificate fleet;  // Signs for hosts and publishers, and signs the revocation list.
+  KeyedCertificate tier;   // Signs for origins and catalog members.
 };
 
 namespace {
@@ -29,128 +24,13 @@ using std::chrono::seconds;
 
 constexpr std::string_view kCertificateFile = "ca.pem";
 constexpr std::string_view kKeyFile = "ca-key.pem";
+constexpr std::string_view kTierKeyFile = "tier-key.pem";
 constexpr std::string_view kLockFile = "lock";
 constexpr std::string_view kIssuedFolder = "issued";
 constexpr seconds kAuthorityLifetime = std::chrono::days(20 * 365);
-// A machine whose clock is behind still accepts a certificate made just now.
-constexpr seconds kBackdating = std::chrono::days(1);
 // Keeps a certificate under OpenSSL's limit of 100 KB.
 constexpr size_t kGrantsMax = 500;
 constexpr size_t kNameBytesMax = 253;
-
-using NamePtr = Owned<X509_NAME, X509_NAME_free>;
-using TimePtr = Owned<ASN1_TIME, ASN1_TIME_free>;
-using IntegerPtr = Owned<ASN1_INTEGER, ASN1_INTEGER_free>;
-
-// The OpenSSL calls checked with LACUNA_CHECK get validated input, and fail only without memory.
-
-template <typename Write>
-std::string ToPem(const Write& write) {
-  const BioPtr bio(BIO_new(BIO_s_mem()));
-  LACUNA_CHECK(write(bio.get()) == 1);
-  char* data = nullptr;
-  const auto size = static_cast<size_t>(BIO_get_mem_data(bio.get(), &data));
-  return {data, size};
-}
-
-std::string CertificatePem(const X509* certificate) {
-  return ToPem([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate); });
-}
-
-std::string KeyPem(const KeyPtr& key) {
-  return ToPem([&](BIO* bio) {
-    return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
-}
-
-KeyPtr NewKey() {
-  KeyPtr key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
-  LACUNA_CHECK(key);
-  return key;
-}
-
-TimePtr TimeIn(seconds offset) { return TimePtr(X509_gmtime_adj(nullptr, offset.count())); }
-
-IntegerPtr SerialFromHex(const std::string& hex) {
-  IntegerPtr serial(s2i_ASN1_INTEGER(nullptr, ("0x" + hex).c_str()));
-  LACUNA_CHECK(serial);
-  return serial;
-}
-
-NamePtr Subject(std::string_view unit, std::string_view common_name) {
-  NamePtr name(X509_NAME_new());
-  const auto add = [&](int field, std::string_view value) {
-    LACUNA_CHECK(X509_NAME_add_entry_by_NID(name.get(), field, MBSTRING_ASC,
-                                            reinterpret_cast<const unsigned char*>(value.data()),
-                                            static_cast<int>(value.size()), -1, 0) == 1);
-  };
-  add(NID_organizationalUnitName, unit);
-  add(NID_commonName, common_name.substr(0, ub_common_name));
-  return name;
-}
-
-CertificatePtr NewCertificate(const NamePtr& subject, const KeyPtr& key, seconds lifetime) {
-  CertificatePtr certificate(X509_new());
-  X509* raw = certificate.get();
-  // The leading byte keeps the number positive and of one length.
-  const IntegerPtr serial = SerialFromHex("01" + HexEncode(RandomBytes(15)));
-  LACUNA_CHECK(X509_set_version(raw, X509_VERSION_3) && X509_set_serialNumber(raw, serial.get()) &&
-               X509_set_subject_name(raw, subject.get()) && X509_set_pubkey(raw, key.get()) &&
-               X509_set1_notBefore(raw, TimeIn(-kBackdating).get()) &&
-               X509_set1_notAfter(raw, TimeIn(lifetime).get()));
-  return certificate;
-}
-
-using Extensions = std::vector<std::pair<int, std::string>>;
-
-void Sign(X509* certificate, Extensions extensions, X509* issuer, const KeyPtr& issuer_key) {
-  LACUNA_CHECK(X509_set_issuer_name(certificate, X509_get_subject_name(issuer)));
-  X509V3_CTX context{};
-  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
-  extensions.emplace_back(NID_subject_key_identifier, "hash");
-  extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
-  for (const auto& [kind, value] : extensions) {
-    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
-        X509V3_EXT_nconf_nid(nullptr, &context, kind, value.c_str()));
-    LACUNA_CHECK(extension && X509_add_ext(certificate, extension.get(), -1));
-  }
-  LACUNA_CHECK(X509_sign(certificate, issuer_key.get(), EVP_sha256()) > 0);
-}
-
-// None of the parts can hold a comma: they are validated or percent-encoded.
-std::string AlternativeNames(const CertificateRequest& request) {
-  std::string names;
-  for (const std::string& uri : IdentityUris(request.identity)) names += ",URI:" + uri;
-  for (const std::string& address : request.addresses) {
-    names += (IsIpAddress(address) ? ",IP:" : ",DNS:") + address;
-  }
-  const Role role = request.identity.role;
-  if (role == Role::kOrigin || role == Role::kCatalog) {
-    names += std::format(",DNS:{}", kCatalogClientName);
-  }
-  if (role == Role::kCatalog) names += std::format(",DNS:{}", kCatalogPeerName);
-  return names.substr(1);
-}
-
-std::string RevocationPem(const Revocations& revocations, X509* issuer, const KeyPtr& key) {
-  const CrlPtr list(X509_CRL_new());
-  // The list only grows, so its length serves as its number.
-  const IntegerPtr number = SerialFromHex(std::format("{:x}", revocations.size()));
-  const TimePtr now = TimeIn(seconds(0));
-  LACUNA_CHECK(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) &&
-               X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(issuer)) &&
-               X509_CRL_set1_lastUpdate(list.get(), now.get()) &&
-               X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(issuer)) &&
-               X509_CRL_add1_ext_i2d(list.get(), NID_crl_number, number.get(), 0, 0));
-  for (const std::string& serial : revocations) {
-    X509_REVOKED* entry = X509_REVOKED_new();
-    LACUNA_CHECK(X509_REVOKED_set_serialNumber(entry, SerialFromHex(serial).get()) &&
-                 X509_REVOKED_set_revocationDate(entry, now.get()) &&
-                 X509_CRL_add0_revoked(list.get(), entry));
-  }
-  LACUNA_CHECK(X509_CRL_sign(list.get(), key.get(), EVP_sha256()) > 0);
-  return ToPem([&](BIO* bio) { return PEM_write_bio_X509_CRL(bio, list.get()); });
-}
 
 Result<std::unique_ptr<File>> LockFolder(const Path& folder) {
   LACUNA_ASSIGN(auto lock, PosixFileSystem().Open(folder / kLockFile, OpenMode::kCreate));
@@ -164,6 +44,19 @@ Result<std::unique_ptr<File>> LockFolder(const Path& folder) {
 bool IsReserved(std::string_view address) { return ToLower(address).ends_with(".lacuna.invalid"); }
 
 bool Exists(const Path& path) { return PosixFileSystem().Stat(path).ok(); }
+
+Result<KeyedCertificate> ReadRoot(const Path& folder, std::string_view key_file) {
+  LACUNA_ASSIGN(auto certificates, ReadCertificates(folder / kCertificateFile));
+  LACUNA_ASSIGN(KeyPtr key, ReadKey(folder / key_file));
+  for (CertificatePtr& certificate : certificates) {
+    if (EVP_PKEY_eq(X509_get0_pubkey(certificate.get()), key.get()) == 1) {
+      return KeyedCertificate{std::move(certificate), std::move(key)};
+    }
+  }
+  return Fail(Code::kInvalid, "bad_credentials",
+              "{} and {} in {} don't belong together; restore the folder", key_file,
+              kCertificateFile, folder.string());
+}
 
 Status ValidateGrants(const Identity& identity) {
   if (identity.role != Role::kPublisher && !identity.publish_tables.empty()) {
@@ -204,17 +97,13 @@ Result<Authority> Authority::Create(const Path& folder) {
                 folder.string());
   }
 
-  const KeyPtr key = NewKey();
-  const CertificatePtr certificate = NewCertificate(
-      Subject("authority", "Lacuna " + HexEncode(RandomBytes(6))), key, kAuthorityLifetime);
-  Sign(certificate.get(),
-       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-        {NID_key_usage, "critical,keyCertSign,cRLSign"}},
-       certificate.get(), key);
-  LACUNA_TRY(files.WriteFile(folder / kKeyFile, KeyPem(key)));
-  LACUNA_TRY(
-      files.WriteFile(folder / kRevocationFileName, RevocationPem({}, certificate.get(), key)));
-  LACUNA_TRY(files.WriteFile(folder / kCertificateFile, CertificatePem(certificate.get())));
+  const KeyedCertificate fleet = NewRoot("fleet authority", kAuthorityLifetime);
+  const KeyedCertificate tier = NewRoot("tier authority", kAuthorityLifetime);
+  LACUNA_TRY(files.WriteFile(folder / kKeyFile, KeyPem(fleet.key)));
+  LACUNA_TRY(files.WriteFile(folder / kTierKeyFile, KeyPem(tier.key)));
+  LACUNA_TRY(files.WriteFile(folder / kRevocationFileName, RevocationPem({}, fleet)));
+  LACUNA_TRY(files.WriteFile(folder / kCertificateFile,
+                             CertificatePem(fleet.certificate) + CertificatePem(tier.certificate)));
   return Open(folder);
 }
 
@@ -227,13 +116,8 @@ Result<Authority> Authority::Open(const Path& folder) {
   }
   auto state = std::make_shared<State>();
   state->folder = folder;
-  LACUNA_ASSIGN(state->certificates, ReadCertificates(folder / kCertificateFile));
-  LACUNA_ASSIGN(state->key, ReadKey(folder / kKeyFile));
-  if (X509_check_private_key(state->certificate(), state->key.get()) != 1) {
-    return Fail(Code::kInvalid, "bad_credentials",
-                "the key and the certificate in {} don't belong together; restore the folder",
-                folder.string());
-  }
+  LACUNA_ASSIGN(state->fleet, ReadRoot(folder, kKeyFile));
+  LACUNA_ASSIGN(state->tier, ReadRoot(folder, kTierKeyFile));
   return Authority(std::move(state));
 }
 
@@ -280,29 +164,27 @@ Result<TlsFiles> Authority::Issue(const CertificateRequest& request, const Path&
   LACUNA_ASSIGN(const std::string ca, files.ReadFile(state_->folder / kCertificateFile));
   LACUNA_ASSIGN(const std::string revoked, files.ReadFile(revocation_list()));
   if (const auto present = files.ReadFile(paths.ca);
-      present.ok() && present->find(CertificatePem(state_->certificate())) == std::string::npos) {
+      present.ok() &&
+      present->find(CertificatePem(state_->fleet.certificate)) == std::string::npos) {
     return Fail(Code::kConflict, "other_authority",
                 "{} belongs to another authority; remove that bundle or choose another folder",
                 paths.ca.string());
   }
 
-  const Identity& identity = request.identity;
-  const KeyPtr key = NewKey();
-  const CertificatePtr certificate =
-      NewCertificate(Subject(RoleName(identity.role), identity.name), key, request.lifetime);
-  Sign(certificate.get(),
-       {{NID_basic_constraints, "critical,CA:FALSE"},
-        {NID_key_usage, "critical,digitalSignature"},
-        {NID_ext_key_usage, "clientAuth,serverAuth"},
-        {NID_subject_alt_name, AlternativeNames(request)}},
-       state_->certificate(), state_->key);
-  const std::string pem = CertificatePem(certificate.get());
+  const Role role = request.identity.role;
+  const bool in_tier = role == Role::kOrigin || role == Role::kCatalog;
+  const auto [certificate, key] = NewLeaf(request, in_tier ? state_->tier : state_->fleet);
+  const std::string pem = CertificatePem(certificate);
 
   LACUNA_TRY(files.MakeDirectories(bundle));
   // The record comes first, so that no certificate exists which can't be revoked.
   LACUNA_TRY(
       files.WriteFile(state_->folder / kIssuedFolder / (SerialOf(*certificate) + ".pem"), pem));
   LACUNA_TRY(files.WriteFile(paths.ca, ca));
+  if (role == Role::kCatalog) {
+    LACUNA_TRY(
+        files.WriteFile(bundle / kTierAuthorityFileName, CertificatePem(state_->tier.certificate)));
+  }
   LACUNA_TRY(files.WriteFile(bundle / kRevocationFileName, revoked));
   LACUNA_TRY(files.WriteFile(paths.key, KeyPem(key)));
   LACUNA_TRY(files.WriteFile(paths.cert, pem));
@@ -311,7 +193,8 @@ Result<TlsFiles> Authority::Issue(const CertificateRequest& request, const Path&
 
 Result<size_t> Authority::Revoke(std::string_view name) const {
   LACUNA_ASSIGN(const auto lock, LockFolder(state_->folder));
-  LACUNA_ASSIGN(Revocations revocations, ReadRevocations(revocation_list(), state_->certificates));
+  LACUNA_ASSIGN(Revocations revocations,
+                ReadRevocations(revocation_list(), {&state_->fleet.certificate, 1}));
   LACUNA_ASSIGN(const std::vector<IssuedCertificate> issued, List());
   size_t count = 0;
   std::vector<std::string> names;
@@ -325,14 +208,14 @@ Result<size_t> Authority::Revoke(std::string_view name) const {
     return Fail(Code::kNotFound, "no_certificate", "no certificate was issued to '{}'{}",
                 Printable(name), DidYouMean(name, names));
   }
-  LACUNA_TRY(PosixFileSystem().WriteFile(
-      revocation_list(), RevocationPem(revocations, state_->certificate(), state_->key)));
+  LACUNA_TRY(
+      PosixFileSystem().WriteFile(revocation_list(), RevocationPem(revocations, state_->fleet)));
   return count;
 }
 
 Result<std::vector<IssuedCertificate>> Authority::List() const {
   LACUNA_ASSIGN(const Revocations revocations,
-                ReadRevocations(revocation_list(), state_->certificates));
+                ReadRevocations(revocation_list(), {&state_->fleet.certificate, 1}));
   LACUNA_ASSIGN(const auto names, PosixFileSystem().List(state_->folder / kIssuedFolder));
   std::vector<IssuedCertificate> issued;
   for (const std::string& name : names) {

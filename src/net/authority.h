@@ -15,10 +15,10 @@
 
 namespace lacuna::net {
 
-// Only origin and catalog certificates carry the first name, and only catalog certificates the
-// second. Give them to etcd as --client-cert-allowed-hostname and --peer-cert-allowed-hostname,
-// so that no host or publisher can talk to it.
-inline constexpr std::string_view kCatalogClientName = "catalog-client.lacuna.invalid";
+// etcd knows nothing of roles. So origins and catalog members have a root of their own, and a
+// catalog member's bundle has that root alone in this file, for etcd to trust.
+inline constexpr std::string_view kTierAuthorityFileName = "tier-ca.pem";
+// Only catalog members' certificates carry this name, for etcd's --peer-cert-allowed-hostname.
 inline constexpr std::string_view kCatalogPeerName = "catalog-peer.lacuna.invalid";
 
 struct CertificateRequest {

@@ -53,7 +53,7 @@ TEST_F(AuthorityTest, RefusesRequestsThatWouldWidenACertificate) {
            {.identity = {Role::kHost, "h", {"a,URI:lacuna:v1:role:origin"}}},
            {.identity = {Role::kHost, "../h"}},
            {.identity = {Role::kHost, "h"}, .addresses = {"a,DNS:b"}},
-           {.identity = {Role::kHost, "h"}, .addresses = {"Catalog-Client.Lacuna.invalid"}},
+           {.identity = {Role::kHost, "h"}, .addresses = {"Catalog-Peer.Lacuna.invalid"}},
            {.identity = {Role::kHost, "h"}, .addresses = {"*.lacuna.invalid"}},
            {.identity = {Role::kHost, "h"}, .lifetime = 0s}}) {
     EXPECT_EQ(issuer_.authority().Issue(request, issuer_.BundleOf("h")).error().code,

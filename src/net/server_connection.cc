@@ -89,6 +89,7 @@ class ServerExchange final : public AsyncExchange {
 
   const RequestHead& request() const override { return reader_.request(); }
   const Identity* peer() const override { return stream_.peer(); }
+  Address remote_address() const override { return stream_.socket().RemoteAddress(); }
   std::stop_token stop_token() const override { return gone_; }
   void SetStallTimeout(std::chrono::milliseconds timeout) override { stall_timeout_ = timeout; }
 

@@ -309,10 +309,12 @@ Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::st
   LACUNA_ASSIGN(const auto roster, state_->directory.Current(limit));
   std::string reply;
   Question question{.request = {.method = "POST", .target = std::string(path), .body = body},
-                    .accept = [&](const Address& /*from*/, std::string_view answer) {
-                      reply = answer;
-                      return Status();
-                    }};
+                    .accept =
+                        [&](const Address& /*from*/, std::string_view answer) {
+                          reply = answer;
+                          return Status();
+                        },
+                    .prefers_first = true};
   LACUNA_TRY(RunHere(AskAny(state_->origins, state_->directory.RankOrder(*roster, key),
                             std::move(question), limit)));
   return reply;

@@ -132,8 +132,7 @@ std::chrono::sys_seconds ExpiryOf(const X509& certificate) {
   return std::chrono::sys_seconds(std::chrono::seconds(timegm(&parts)));
 }
 
-Result<Revocations> ReadRevocations(const Path& file,
-                                    const std::vector<CertificatePtr>& authorities) {
+Result<Revocations> ReadRevocations(const Path& file, std::span<const CertificatePtr> authorities) {
   LACUNA_ASSIGN(const BioPtr bio, OpenPem(file));
   const CrlPtr list(PEM_read_bio_X509_CRL(bio.get(), nullptr, nullptr, nullptr));
   if (!list) return NotPem(file, "a revocation list");

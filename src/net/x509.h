@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,6 @@ using Revocations = std::set<std::string>;  // Serial numbers.
 
 // Fails unless one of `authorities` signed the list.
 Result<Revocations> ReadRevocations(const std::filesystem::path& file,
-                                    const std::vector<CertificatePtr>& authorities);
+                                    std::span<const CertificatePtr> authorities);
 
 }  // namespace lacuna::net

@@ -2,9 +2,10 @@
 
 #include <toml++/toml.h>
 
-#include <boost/algorithm/string/join.hpp>
+#include <algorithm>
 #include <sstream>
 
+#include "cli/etcd_flags.h"
 #include "net/authority.h"
 
 namespace lacuna::cli {
@@ -45,34 +46,17 @@ toml::array ListenAddresses(const std::vector<Draft>& drafts) {
   return addresses;
 }
 
-std::vector<std::string> EtcdArgv(const Path& programs, const Draft& member,
-                                  const std::vector<Draft>& members) {
-  std::vector<std::string> peers;
-  peers.reserve(members.size());
-  for (const Draft& peer : members) {
-    peers.push_back(std::format("{}=https://{}", peer.node.name, peer.Text("peer_listen")));
+Result<std::vector<std::string>> EtcdArgv(const Path& programs, const Draft& member,
+                                          const std::vector<Draft>& drafts) {
+  std::vector<CatalogMember> members;
+  for (const Draft& draft : drafts) {
+    LACUNA_ASSIGN(net::Address client, net::Address::Parse(draft.Text("listen")));
+    LACUNA_ASSIGN(net::Address peer, net::Address::Parse(draft.Text("peer_listen")));
+    members.push_back({draft.node.name, std::move(client), std::move(peer)});
   }
-  const std::string folder = member.node.folder;
-  std::vector<std::string> argv = {
-      programs / "etcd",
-      "--name=" + member.node.name,
-      "--data-dir=" + member.node.data().string(),
-      "--listen-client-urls=https://" + member.Text("listen"),
-      "--advertise-client-urls=https://" + member.Text("listen"),
-      "--listen-peer-urls=https://" + member.Text("peer_listen"),
-      "--initial-advertise-peer-urls=https://" + member.Text("peer_listen"),
-      "--initial-cluster=" + boost::algorithm::join(peers, ","),
-      std::format("--peer-cert-allowed-hostname={}", net::kCatalogPeerName),
-      "--pre-vote",
-      "--auto-compaction-retention=1h",
-      "--logger=zap",
-      "--log-level=warn"};
-  for (const std::string_view link : {"--", "--peer-"}) {
-    argv.push_back(std::format("{}client-cert-auth", link));
-    argv.push_back(std::format("{}trusted-ca-file={}/ca.pem", link, folder));
-    argv.push_back(std::format("{}cert-file={}/cert.pem", link, folder));
-    argv.push_back(std::format("{}key-file={}/key.pem", link, folder));
-  }
+  const auto own = std::ranges::find(members, member.node.name, &CatalogMember::name);
+  std::vector<std::string> argv = EtcdFlags(*own, members, member.node.folder);
+  argv.insert(argv.begin(), programs / "etcd");
   return argv;
 }
 
@@ -96,7 +80,7 @@ class Preparer {
     LACUNA_TRY(Save(publisher, {}));
     for (Draft& member : members) {
       member.node.address = member.Text("listen");
-      member.node.argv = EtcdArgv(programs_, member, members);
+      LACUNA_ASSIGN(member.node.argv, EtcdArgv(programs_, member, members));
       LACUNA_TRY(Save(member, {}));
       layout.nodes.push_back(member.node);
     }

@@ -13,6 +13,7 @@ using Kind = Outcome::Kind;
 
 constexpr Duration kRetryFirst = 100ms;
 constexpr Duration kRetryMax = 500ms;
+constexpr Duration kSilenceOfTheDead = 2s;
 constexpr Duration kUnknownOutcomePatience = 15s;
 
 Outcome Accept(const Question& question, const Address& from, const Response& response) {
@@ -30,7 +31,8 @@ class Race {
         limit_(limit),
         executor_(executor),
         changed_(executor),
-        hedge_delay_(origins.HedgeDelay()),
+        hedge_delay_(std::max(origins.HedgeDelay(),
+                              question.prefers_first ? kSilenceOfTheDead : Duration())),
         patience_end_(Sooner(limit.deadline, origins.options().overload_patience)) {
     for (const Address& address : order) runners_.push_back({.address = address});
   }
@@ -102,7 +104,9 @@ class Race {
       verdict_ = outcome.kind == Kind::kDone ? Status() : Status(std::move(outcome.error));
       origins_.NoteAnswerTime(Clock::now() - *runner.started);
       for (const Runner& other : runners_) {
-        if (other.started && other.started < runner.started) origins_.Suspect(other.address);
+        if (!other.started || other.started >= runner.started) continue;
+        origins_.Suspect(other.address);
+        if (Clock::now() - *other.started >= kSilenceOfTheDead) origins_.MarkDown(other.address);
       }
       return;
     }

@@ -15,6 +15,8 @@ struct Question {
   std::function<Status(const Address& from, std::string_view body)> accept;
   // Go on asking origins that have failed, until the deadline.
   bool persistent = false;
+  // The first origin in the order is worth a long wait.
+  bool prefers_first = false;
 };
 
 // For reads. Asks in the order given, and when an origin is silent asks the next one as well. The

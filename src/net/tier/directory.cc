@@ -66,20 +66,17 @@ std::vector<Address> Directory::AnyOrder() const {
   std::ranges::shuffle(order, std::minstd_rand(std::random_device()()));
   std::ranges::stable_partition(
       order, [&](const Address& origin) { return origins_.IsConnected(origin); });
-  PutSuspectsLast(order);
+  std::ranges::stable_partition(order,
+                                [&](const Address& origin) { return !origins_.IsSuspect(origin); });
   return order;
 }
 
 std::vector<Address> Directory::RankOrder(const Roster& roster, const Digest& key) const {
   std::vector<Address> order;
   for (const size_t member : roster.placement.Rank(key)) order.push_back(roster.addresses[member]);
-  PutSuspectsLast(order);
-  return order;
-}
-
-void Directory::PutSuspectsLast(std::vector<Address>& order) const {
   std::ranges::stable_partition(order,
-                                [&](const Address& origin) { return !origins_.IsSuspect(origin); });
+                                [&](const Address& origin) { return !origins_.IsDown(origin); });
+  return order;
 }
 
 }  // namespace lacuna::net

@@ -24,12 +24,11 @@ class Directory {
 
   // Every origin known, for a question that any can answer: connected ones first, suspects last.
   std::vector<Address> AnyOrder() const;
-  // The members in the rank order of `key`, suspects last.
+  // The members in the rank order of `key`, those that are down last.
   std::vector<Address> RankOrder(const Roster& roster, const Digest& key) const;
 
  private:
   Status Adopt(const Address& from, Membership membership);
-  void PutSuspectsLast(std::vector<Address>& order) const;
 
   Origins& origins_;
   mutable std::mutex mutex_;

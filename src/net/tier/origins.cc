@@ -76,6 +76,7 @@ Task<Outcome> Origins::Send(Address origin, Request request, ResponseSink sink,
 Outcome Origins::Judge(const Address& origin, const Status& status, const Response& refusal) {
   if (status.ok() && refusal.status == 200) {
     const std::scoped_lock lock(mutex_);
+    health_[origin].down_until = {};
     // A slow origin answers too, so only one that has served its time starts afresh.
     if (Health& health = health_[origin]; Clock::now() > health.suspect_until) health.strikes = 0;
     return {};
@@ -91,7 +92,7 @@ Outcome Origins::Judge(const Address& origin, const Status& status, const Respon
   }
   if (answered && !IsAboutOneOrigin(error)) return {Outcome::Kind::kFinal, std::move(error), true};
   ++counters_.failed_requests;
-  if (!answered) Suspect(origin);
+  if (!answered) MarkDown(origin);
   if (!error.message.starts_with(origin.ToString())) error = WithContext(origin.ToString(), error);
   return {Outcome::Kind::kFailed, std::move(error), answered};
 }
@@ -145,17 +146,28 @@ void Origins::Suspect(const Address& origin) {
   health.strikes = std::min(health.strikes + 1, kStrikesMax);
 }
 
-bool Origins::IsSuspect(const Address& origin) const {
+Origins::Health Origins::HealthOf(const Address& origin) const {
   const std::scoped_lock lock(mutex_);
   const auto found = health_.find(origin);
-  return found != health_.end() && Clock::now() < found->second.suspect_until;
+  return found != health_.end() ? found->second : Health();
 }
 
-Deadline Origins::BusyUntil(const Address& origin) const {
-  const std::scoped_lock lock(mutex_);
-  const auto found = health_.find(origin);
-  return found != health_.end() ? found->second.busy_until : Deadline();
+bool Origins::IsSuspect(const Address& origin) const {
+  return Clock::now() < HealthOf(origin).suspect_until;
 }
+
+void Origins::MarkDown(const Address& origin) {
+  Suspect(origin);
+  const std::scoped_lock lock(mutex_);
+  Health& health = health_[origin];
+  health.down_until = health.suspect_until;
+}
+
+bool Origins::IsDown(const Address& origin) const {
+  return Clock::now() < HealthOf(origin).down_until;
+}
+
+Deadline Origins::BusyUntil(const Address& origin) const { return HealthOf(origin).busy_until; }
 
 Duration Origins::HedgeDelay() const {
   const std::scoped_lock lock(mutex_);

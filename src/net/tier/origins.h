@@ -61,6 +61,9 @@ class Origins {
   // An origin that failed or was overtaken is tried last for a while, longer each time.
   void Suspect(const Address& origin);
   bool IsSuspect(const Address& origin) const;
+  // Stronger: it could not be reached, or was silent for seconds. It is a suspect too.
+  void MarkDown(const Address& origin);
+  bool IsDown(const Address& origin) const;
   bool IsConnected(const Address& origin) const { return client_.HasIdleConnection(origin); }
   Deadline BusyUntil(const Address& origin) const;
 
@@ -79,10 +82,12 @@ class Origins {
  private:
   struct Health {
     Deadline suspect_until;
+    Deadline down_until;
     unsigned strikes = 0;
     Deadline busy_until;
   };
 
+  Health HealthOf(const Address& origin) const;
   Outcome Judge(const Address& origin, const Status& status, const Response& refusal);
 
   const TierOptions options_;

@@ -1,0 +1,147 @@
+#include "cli/plan/bundles.h"
+
+#include <toml++/toml.h>
+
+#include <atomic>
+#include <boost/algorithm/string/join.hpp>
+#include <map>
+#include <set>
+#include <sstream>
+
+#include "base/parallel.h"
+#include "cli/etcd_flags.h"
+
+namespace lacuna::cli {
+namespace {
+
+using net::Role;
+
+constexpr std::string_view kConfigFile = "config.toml";
+constexpr std::string_view kBanner =
+    "# Written by `lacuna cluster plan`, which replaces it. Put changes in the list of machines.\n";
+// The work is mostly waiting for syncs.
+constexpr size_t kThreads = 32;
+
+CatalogMember MemberOf(const Machine& machine) {
+  const net::Address peer{machine.address.host, static_cast<uint16_t>(machine.address.port + 1)};
+  return {machine.identity.name, machine.address, peer};
+}
+
+Status WriteIfChanged(const Path& path, const std::string& bytes) {
+  const Result<std::string> present = PosixFileSystem().ReadFile(path);
+  return present.ok() && *present == bytes ? Status() : PosixFileSystem().WriteFile(path, bytes);
+}
+
+class Writer {
+ public:
+  Writer(const std::vector<Machine>& machines, const net::Authority& authority,
+         const BundleOptions& options, const std::vector<net::IssuedCertificate>& issued,
+         std::string revocations)
+      : authority_(authority), options_(options), revocations_(std::move(revocations)) {
+    for (const Machine& machine : machines) {
+      if (machine.identity.role == Role::kOrigin) origins_.push_back(machine.address.ToString());
+      if (machine.identity.role == Role::kCatalog) {
+        catalog_.push_back(machine.address.ToString());
+        members_.push_back(MemberOf(machine));
+      }
+    }
+    for (const net::IssuedCertificate& certificate : issued) {
+      std::set<std::string>& serials = unrevoked_[certificate.identity.name];
+      if (!certificate.revoked) serials.insert(certificate.serial);
+    }
+  }
+
+  Status Check(const Machine& machine) const {
+    const std::string& name = machine.identity.name;
+    if (const auto found = unrevoked_.find(name);
+        found != unrevoked_.end() && found->second.empty()) {
+      return Fail(Code::kConflict, "revoked",
+                  "line {}: '{}' has been shut out; remove the line, or let it back in with "
+                  "`lacuna cert issue`",
+                  machine.line, name);
+    }
+    const Path config = options_.out / name / kConfigFile;
+    if (const auto text = PosixFileSystem().ReadFile(config);
+        text.ok() && !text->starts_with(kBanner)) {
+      return Fail(Code::kConflict, "foreign_config",
+                  "{} was not written by this command; move it, or choose another --out",
+                  config.string());
+    }
+    return {};
+  }
+
+  Status Write(const Machine& machine) {
+    const Path folder = options_.out / machine.identity.name;
+    net::CertificateRequest request{.identity = machine.identity, .lifetime = options_.lifetime};
+    if (!machine.address.host.empty()) request.addresses = {machine.address.host};
+    if (options_.renew || !StillFits(folder, request)) {
+      LACUNA_TRY(authority_.Issue(request, folder));
+      ++issued_;
+    }
+    LACUNA_TRY(WriteIfChanged(folder / net::kRevocationFileName, revocations_));
+    if (machine.identity.role == Role::kCatalog) {
+      const std::vector<std::string> flags = EtcdFlags(MemberOf(machine), members_, {});
+      LACUNA_TRY(WriteIfChanged(folder / "etcd.args", boost::algorithm::join(flags, "\n") + "\n"));
+    }
+    std::ostringstream text;
+    text << kBanner << toml::toml_formatter(ConfigOf(machine), toml::format_flags::none) << '\n';
+    return WriteIfChanged(folder / kConfigFile, text.str());
+  }
+
+  size_t issued() const { return issued_; }
+
+ private:
+  bool StillFits(const Path& folder, const net::CertificateRequest& request) const {
+    const auto present = net::ReadCertificate(folder / "cert.pem");
+    const auto serials = unrevoked_.find(request.identity.name);
+    return present.ok() && present->identity == request.identity &&
+           present->addresses == request.addresses && serials != unrevoked_.end() &&
+           serials->second.contains(present->serial) &&
+           net::TlsContext::Load({folder / "ca.pem", folder / "cert.pem", folder / "key.pem"}).ok();
+  }
+
+  toml::table ConfigOf(const Machine& machine) const {
+    toml::table config{{"ca", "ca.pem"}, {"cert", "cert.pem"}, {"key", "key.pem"}};
+    const Role role = machine.identity.role;
+    const std::string listen = ListenAddressFor(machine.address).ToString();
+    if (role == Role::kOrigin) {
+      config.insert("data", "data");
+      config.insert("listen", listen);
+      config.insert("advertise", machine.address.ToString());
+      if (!catalog_.empty()) config.insert("catalog", catalog_);
+    } else if (role == Role::kHost) {
+      config.insert("data", "data");
+      config.insert("socket", "socket");
+      config.insert("peer_listen", listen);
+      config.insert("peer_advertise", machine.address.ToString());
+    }
+    if (role != Role::kOrigin || !catalog_.empty()) config.insert("origins", origins_);
+    for (const auto& [key, value] : machine.settings) config.insert_or_assign(key, value);
+    return config;
+  }
+
+  const net::Authority& authority_;
+  const BundleOptions& options_;
+  const std::string revocations_;
+  toml::array origins_;
+  toml::array catalog_;
+  std::vector<CatalogMember> members_;
+  std::map<std::string, std::set<std::string>> unrevoked_;  // Serials, by name.
+  std::atomic<size_t> issued_ = 0;
+};
+
+}  // namespace
+
+Result<size_t> WriteBundles(const std::vector<Machine>& machines, const net::Authority& authority,
+                            const BundleOptions& options) {
+  LACUNA_ASSIGN(const auto issued, authority.List());
+  LACUNA_ASSIGN(std::string revocations, PosixFileSystem().ReadFile(authority.revocation_list()));
+  Writer writer(machines, authority, options, issued, std::move(revocations));
+  for (const Machine& machine : machines) LACUNA_TRY(writer.Check(machine));
+  LACUNA_TRY(PosixFileSystem().MakeDirectories(options.out));
+  LACUNA_TRY(ParallelFor(machines.size(), kThreads,
+                         [&](size_t index) { return writer.Write(machines[index]); }));
+  return writer.issued();
+}
+
+}  // namespace lacuna::cli

@@ -1,0 +1,210 @@
+#include "cli/plan/machine_list.h"
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <boost/locale/encoding_utf.hpp>
+
+#include "base/text.h"
+#include "cli/config_file.h"
+
+namespace lacuna::cli {
+namespace {
+
+using net::Role;
+using Settings = std::map<std::string, std::string>;
+using Words = std::vector<std::string>;
+
+constexpr uint16_t kOriginPort = 7700;
+constexpr uint16_t kPeerPort = 7701;
+constexpr uint16_t kCatalogPort = 2379;
+constexpr size_t kProblemsShownMax = 20;
+
+template <typename... Args>
+Error Bad(std::format_string<Args...> format, Args&&... args) {
+  return Fail(Code::kInvalid, "bad_machine_list", format, std::forward<Args>(args)...);
+}
+
+// To UTF-8 with "\n" line ends and plain spaces.
+std::string Normalize(std::string_view bytes) {
+  std::string text(bytes);
+  if (const bool little = bytes.starts_with("\xff\xfe"); little || bytes.starts_with("\xfe\xff")) {
+    std::u16string units;
+    for (size_t i = 0; i + 1 < bytes.size(); i += 2) {
+      const auto byte = [&](size_t at) { return static_cast<unsigned char>(bytes[at]); };
+      units += static_cast<char16_t>(byte(little ? i + 1 : i) << 8U | byte(little ? i : i + 1));
+    }
+    text = boost::locale::conv::utf_to_utf<char>(units);
+  }
+  boost::erase_all(text, "\xef\xbb\xbf");     // Joined files have a mark in the middle too.
+  boost::replace_all(text, "\xc2\xa0", " ");  // No-break spaces come with text from a web page.
+  boost::replace_all(text, "\r\n", "\n");
+  std::ranges::replace(text, '\r', '\n');
+  return text;
+}
+
+// Double quotes keep spaces and '#' in a word.
+Result<Words> SplitWords(std::string_view line) {
+  Words words(1);
+  bool quoted = false;
+  for (const char c : line) {
+    if (c == '#' && !quoted) break;
+    if (c == '"') {
+      quoted = !quoted;
+    } else if (!quoted && (c == ' ' || c == '\t')) {
+      words.emplace_back();
+    } else {
+      words.back() += c;
+    }
+  }
+  if (quoted) return Bad("a quote is not closed");
+  std::erase(words, "");
+  return words;
+}
+
+Result<Settings> ParseSettings(std::span<const std::string> words, Role role,
+                               const RoleKeys& keys) {
+  Words known = keys.contains(role) ? keys.at(role) : Words();
+  if (role == Role::kHost || role == Role::kPublisher) known.emplace_back("read");
+  if (role == Role::kPublisher) known.emplace_back("publish");
+  Settings settings;
+  for (const std::string& word : words) {
+    const size_t equals = word.find('=');
+    if (equals == std::string::npos || equals + 1 == word.size()) {
+      return Bad("'{}' is not KEY=VALUE; put a value with spaces in double quotes",
+                 Printable(word));
+    }
+    const std::string key = ConfigKey(word.substr(0, equals));
+    if (std::ranges::count(known, key) == 0) {
+      return Bad("the role {} has no setting '{}'{}", net::RoleName(role), Printable(key),
+                 DidYouMean(key, known));
+    }
+    if (!settings.emplace(key, word.substr(equals + 1)).second) {
+      return Bad("'{}' is given twice; separate several values with commas", key);
+    }
+  }
+  return settings;
+}
+
+Result<net::Address> ParseAddress(const std::string& text, Role role) {
+  const uint16_t usual = role == Role::kOrigin    ? kOriginPort
+                         : role == Role::kCatalog ? kCatalogPort
+                                                  : kPeerPort;
+  if (net::IsIpAddress(text) || net::IsDnsName(text)) return net::Address{text, usual};
+  LACUNA_ASSIGN(
+      net::Address address,
+      net::Address::Parse(text.ends_with(']') ? std::format("{}:{}", text, usual) : text));
+  if (address.port == 0 || (role == Role::kCatalog && address.port == UINT16_MAX)) {
+    return Bad("'{}' has a port that can't be used", text);
+  }
+  return address;
+}
+
+Words TakeGrants(Settings& settings, const std::string& key) {
+  Words tables;
+  if (const auto grants = settings.extract(key)) {
+    boost::split(tables, ToLower(grants.mapped()), boost::is_any_of(","));
+  }
+  return tables;
+}
+
+class Parser {
+ public:
+  explicit Parser(const RoleKeys& keys) : keys_(keys) {}
+
+  Status ParseLine(std::string_view line, size_t number) {
+    LACUNA_ASSIGN(Words words, SplitWords(line));
+    if (words.empty()) return {};
+    const auto is_setting = [](const std::string& word) { return word.find('=') != word.npos; };
+    const auto leading =
+        static_cast<size_t>(std::ranges::find_if(words, is_setting) - words.begin());
+    if (leading == 0 || leading > 3)
+      return Bad("write a node as NAME ROLE HOST[:PORT] KEY=VALUE...");
+    LACUNA_ASSIGN(const Role role,
+                  net::ParseRole(leading > 1 ? Printable(ToLower(words[1])) : "host"));
+    LACUNA_ASSIGN(Settings settings, ParseSettings(std::span(words).subspan(leading), role, keys_));
+    if (words[0] == "*" && leading == 2) {
+      settings.merge(defaults_[role]);
+      defaults_[role] = std::move(settings);
+      return {};
+    }
+    Machine machine{.line = number, .identity = {role, words[0]}, .settings = std::move(settings)};
+    machine.settings.insert(defaults_[role].begin(), defaults_[role].end());
+    machine.identity.read_tables = TakeGrants(machine.settings, "read");
+    machine.identity.publish_tables = TakeGrants(machine.settings, "publish");
+    AddDefaultGrants(machine.identity);
+    LACUNA_TRY(net::Authority::Validate({machine.identity}));
+    // A publisher listens nowhere, so its name need not be a machine's.
+    if (leading == 3 || role != Role::kPublisher) {
+      LACUNA_ASSIGN(machine.address, ParseAddress(words[leading == 3 ? 2 : 0], role));
+      LACUNA_TRY(net::Authority::Validate({machine.identity, {machine.address.host}}));
+    }
+    LACUNA_TRY(ClaimNameAndPorts(machine));
+    machines.push_back(std::move(machine));
+    return {};
+  }
+
+  std::vector<Machine> machines;
+
+ private:
+  Status Claim(const std::string& what, size_t line) {
+    const auto [first, added] = claimed_.emplace(ToLower(what), line);
+    return added ? Status() : Bad("{} is already used on line {}", what, first->second);
+  }
+
+  Status ClaimNameAndPorts(const Machine& machine) {
+    LACUNA_TRY(Claim(std::format("the name '{}'", machine.identity.name), machine.line));
+    const Role role = machine.identity.role;
+    const int ports = role == Role::kPublisher ? 0 : role == Role::kCatalog ? 2 : 1;
+    for (int i = 0; i < ports; ++i) {
+      const net::Address address{machine.address.host,
+                                 static_cast<uint16_t>(machine.address.port + i)};
+      LACUNA_TRY(Claim(address.ToString(), machine.line));
+    }
+    return {};
+  }
+
+  const RoleKeys& keys_;
+  std::map<Role, Settings> defaults_;
+  std::map<std::string, size_t> claimed_;
+};
+
+Status CheckShape(const std::vector<Machine>& machines) {
+  const auto count = [&](Role role) {
+    return std::ranges::count(machines, role, [](const Machine& m) { return m.identity.role; });
+  };
+  if (count(Role::kOrigin) == 0) {
+    return Bad("it lists no origin; add a line such as: origin-1 origin 10.0.0.1");
+  }
+  if (count(Role::kOrigin) > 1 && count(Role::kCatalog) == 0) {
+    return Bad("several origins need a catalog; add three lines such as: etcd-1 catalog 10.0.0.1");
+  }
+  return {};
+}
+
+}  // namespace
+
+void AddDefaultGrants(net::Identity& identity) {
+  if (!identity.read_tables.empty() || !identity.publish_tables.empty()) return;
+  if (identity.role == Role::kHost) identity.read_tables.emplace_back(net::kAllTables);
+  if (identity.role == Role::kPublisher) identity.publish_tables.emplace_back(net::kAllTables);
+}
+
+Result<std::vector<Machine>> ParseMachineList(std::string_view bytes, const RoleKeys& keys) {
+  Words lines;
+  boost::split(lines, Normalize(bytes), boost::is_any_of("\n"));
+  Parser parser(keys);
+  std::string problems;
+  size_t count = 0;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    const Status parsed = parser.ParseLine(lines[index], index + 1);
+    if (!parsed.ok() && ++count <= kProblemsShownMax) {
+      problems += std::format("\n  line {}: {:.300}", index + 1, parsed.error().message);
+    }
+  }
+  if (count > 0)
+    return Bad("{} bad line{}, so nothing was written:{}", count, count > 1 ? "s" : "", problems);
+  LACUNA_TRY(CheckShape(parser.machines));
+  return std::move(parser.machines);
+}
+
+}  // namespace lacuna::cli

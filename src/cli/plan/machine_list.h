@@ -1,0 +1,32 @@
+// The list of machines that `lacuna cluster plan` reads. docs/security.md describes it.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "net/address.h"
+#include "net/authority.h"
+
+namespace lacuna::cli {
+
+struct Machine {
+  size_t line = 0;
+  net::Identity identity;
+  net::Address address;                         // With the role's usual port, if none was given.
+  std::map<std::string, std::string> settings;  // Config keys, the list's defaults included.
+};
+
+// The config keys that each role has.
+using RoleKeys = std::map<net::Role, std::vector<std::string>>;
+
+// Takes the file as editors and shells save it: UTF-8 or UTF-16 with a byte order mark, any line
+// ends, tabs, comments and blank lines. An error lists the bad lines by number.
+Result<std::vector<Machine>> ParseMachineList(std::string_view bytes, const RoleKeys& keys);
+
+// Hosts read, and publishers publish, every table unless they were granted particular ones.
+void AddDefaultGrants(net::Identity& identity);
+
+}  // namespace lacuna::cli
