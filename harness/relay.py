@@ -49,10 +49,12 @@ class Relay:
         self._server_tls = _tls(origin, ssl.PROTOCOL_TLS_SERVER)
         self._server = _Server(self)
         threading.Thread(target=self._server.serve_forever, args=(0.02,), daemon=True).start()
-        host.restart(origins=[f"127.0.0.1:{self._server.server_port}"])
+        self.address = f"127.0.0.1:{self._server.server_port}"
+        if host.role == "host":
+            host.restart(origins=[self.address])
 
     def hold(self, call: str, midway: bool = False) -> None:
-        """Until `resume`, the call waits before it reaches the origin, or halfway through its reply.
+        """Makes the call wait for `resume`, before the origin sees it or halfway through its reply.
 
         `holding` is set once one is waiting.
         """
@@ -69,7 +71,7 @@ class Relay:
         self._server.shutdown()
         self._server.server_close()
 
-    def _wait_if_held(self, call: str, midway: bool) -> None:
+    def wait_if_held(self, call: str, midway: bool) -> None:
         if self._hold == (call, midway):
             self.holding.set()
             self._resumed.wait()
@@ -78,7 +80,7 @@ class Relay:
         call = handler.path.rsplit("/", 1)[-1]
         request = handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
         self.calls.append(call)
-        self._wait_if_held(call, midway=False)
+        self.wait_if_held(call, midway=False)
         connection = http.client.HTTPSConnection(self._origin, context=self._client_tls)
         with contextlib.closing(connection):
             connection.request(handler.command, handler.path, request, dict(handler.headers))
@@ -92,7 +94,7 @@ class Relay:
         handler.end_headers()
         half = len(reply.body) // 2
         handler.wfile.write(reply.body[:half])
-        self._wait_if_held(call, midway=True)
+        self.wait_if_held(call, midway=True)
         handler.wfile.write(reply.body[half:])
         handler.close_connection = reply.declared_bytes is not None
 
@@ -121,7 +123,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.server.relay._forward(self)
 
-    do_POST = do_GET
+    do_POST = do_PUT = do_GET
 
     def log_message(self, *_: Any) -> None:
         pass
