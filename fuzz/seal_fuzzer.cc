@@ -3,6 +3,7 @@
 #include "format/format_testing.h"
 #include "format/layout.h"
 #include "format/parquet_fields.h"
+#include "format/seal_record.h"
 #include "format/thrift.h"
 #include "fuzzer.h"
 #include "use_footer.h"
@@ -18,10 +19,7 @@ std::string FooterWithSeal(std::string_view seal) {
     if (field.id != file_metadata::kKeyValues) writer.Copy(field);
   }
   writer.StructList(file_metadata::kKeyValues, 1);
-  thrift::Writer pair(out);
-  pair.Binary(key_value::kKey, kSealKey);
-  pair.Binary(key_value::kValue, seal);
-  pair.End();
+  out += EncodeKeyValue(kSealKey, seal);
   writer.End();
   AppendFooterEnd(out);
   return out;

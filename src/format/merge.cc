@@ -1,7 +1,7 @@
 #include "format/merge.h"
 
 #include <algorithm>
-#include <limits>
+#include <deque>
 
 #include "base/bytes.h"
 #include "format/parquet_fields.h"
@@ -43,35 +43,52 @@ void AppendRowGroup(const Footer& input, uint32_t row_group, SealRecord& record,
   writer.End();
 }
 
-// A FileMetaData with only the fields that differ from the first input's.
-Result<std::string> WriteChangedFields(std::span<const FooterPtr> inputs, SealRecord& record) {
-  int64_t rows = 0;
-  size_t row_groups = 0;
-  std::string_view created_by = inputs.front()->created_by();
-  for (const FooterPtr& input : inputs) {
-    if (__builtin_add_overflow(rows, input->rows(), &rows)) {
-      return Fail(Code::kInvalid, "cannot_merge", "the files have too many rows for one file");
+// The row groups of one input that go into the merged file.
+struct Part {
+  const Footer* input;
+  std::vector<uint32_t> row_groups;
+};
+
+std::vector<Part> KeptParts(std::span<const FooterPtr> inputs, const MergeOptions& options) {
+  std::vector<Part> parts;
+  for (size_t place = 0; place < inputs.size(); ++place) {
+    Part& part = parts.emplace_back(Part{inputs[place].get(), {}});
+    for (uint32_t row_group = 0; row_group < part.input->row_group_count(); ++row_group) {
+      if (!options.omitted.contains({place, row_group})) part.row_groups.push_back(row_group);
     }
-    row_groups += input->row_group_count();
+  }
+  return parts;
+}
+
+// A FileMetaData with only the fields that differ from the first input's.
+Result<std::string> WriteChangedFields(std::span<const Part> parts, SealRecord& record) {
+  int64_t rows = 0;
+  size_t row_group_count = 0;
+  std::string_view created_by = parts.front().input->created_by();
+  for (const auto& [input, row_groups] : parts) {
+    for (const uint32_t row_group : row_groups) {
+      if (__builtin_add_overflow(rows, input->rows(row_group), &rows)) {
+        return Fail(Code::kInvalid, "cannot_merge", "the files have too many rows for one file");
+      }
+    }
+    row_group_count += row_groups.size();
     if (input->created_by() != created_by) created_by = kMixedWriters;
   }
 
   std::string out;
   thrift::Writer writer(out);
   writer.I64(file_metadata::kNumRows, rows);
-  writer.StructList(file_metadata::kRowGroups, row_groups);
-  for (const FooterPtr& input : inputs) {
-    for (uint32_t row_group = 0; row_group < input->row_group_count(); ++row_group) {
-      AppendRowGroup(*input, row_group, record, out);
-    }
+  writer.StructList(file_metadata::kRowGroups, row_group_count);
+  for (const auto& [input, row_groups] : parts) {
+    for (const uint32_t row_group : row_groups) AppendRowGroup(*input, row_group, record, out);
   }
   if (!created_by.empty()) writer.Binary(file_metadata::kCreatedBy, created_by);
   writer.End();
   return out;
 }
 
-void RecordColumns(std::span<const FooterPtr> inputs, SealRecord& record) {
-  const Footer& first = *inputs.front();
+void RecordColumns(std::span<const Part> parts, SealRecord& record) {
+  const Footer& first = *parts.front().input;
   for (uint32_t column = 0; column < first.columns().size(); ++column) {
     std::string_view schema_name;
     for (const Field& field : thrift::Fields(first.column_schema_thrift(column).front())) {
@@ -79,9 +96,10 @@ void RecordColumns(std::span<const FooterPtr> inputs, SealRecord& record) {
     }
     const FileColumn& described = first.columns()[column];
     record.columns.push_back({StoredName(described.name, schema_name), described.type});
-    std::vector<Bounds>& bounds = record.bounds.emplace_back();
-    for (const FooterPtr& input : inputs) {
-      std::ranges::move(input->bounds(column), std::back_inserter(bounds));
+    std::vector<Bounds>& kept = record.bounds.emplace_back();
+    for (const auto& [input, row_groups] : parts) {
+      std::vector<Bounds> all = input->bounds(column);
+      for (const uint32_t row_group : row_groups) kept.push_back(std::move(all[row_group]));
     }
   }
 }
@@ -119,7 +137,7 @@ Digest MergeKey(const Footer& footer) {
   return Sha256(key.view());
 }
 
-Result<FooterPtr> MergeFooters(std::span<const FooterPtr> inputs) {
+Result<FooterPtr> MergeFooters(std::span<const FooterPtr> inputs, const MergeOptions& options) {
   if (inputs.empty()) return Fail(Code::kInvalid, "cannot_merge", "there are no files to merge");
   const Digest key = MergeKey(*inputs.front());
   for (const FooterPtr& input : inputs.subspan(1)) {
@@ -130,8 +148,9 @@ Result<FooterPtr> MergeFooters(std::span<const FooterPtr> inputs) {
   }
 
   SealRecord record{kParquetMagic.size(), Sha256(kParquetMagic), {}, {}, {}};
-  RecordColumns(inputs, record);
-  LACUNA_ASSIGN(const std::string changed, WriteChangedFields(inputs, record));
+  const std::vector<Part> parts = KeptParts(inputs, options);
+  RecordColumns(parts, record);
+  LACUNA_ASSIGN(const std::string changed, WriteChangedFields(parts, record));
   std::vector<Field> fields = thrift::Fields(changed);
   for (const Field& field : thrift::Fields(inputs.front()->file_metadata_thrift())) {
     // A file-level field that we don't know may describe the first input alone.
@@ -140,7 +159,14 @@ Result<FooterPtr> MergeFooters(std::span<const FooterPtr> inputs) {
       fields.push_back(field);
     }
   }
-  return WriteSealedFooter(std::move(fields), SharedKeyValues(inputs), record);
+
+  std::vector<Footer::KeyValue> key_values = SharedKeyValues(inputs);
+  std::deque<std::string> encoded;
+  for (const auto& [name, value] : options.key_values) {
+    std::erase_if(key_values, [&](const Footer::KeyValue& pair) { return pair.key == name; });
+    key_values.push_back({name, encoded.emplace_back(EncodeKeyValue(name, value))});
+  }
+  return WriteSealedFooter(std::move(fields), key_values, record);
 }
 
 }  // namespace lacuna::format

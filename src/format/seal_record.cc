@@ -60,6 +60,15 @@ std::string StoredName(std::string_view name, std::string_view schema_name) {
   return std::string(name == schema_name ? "" : name);
 }
 
+std::string EncodeKeyValue(std::string_view key, std::string_view value) {
+  std::string out;
+  thrift::Writer pair(out);
+  pair.Binary(key_value::kKey, key);
+  pair.Binary(key_value::kValue, value);
+  pair.End();
+  return out;
+}
+
 Result<FooterPtr> WriteSealedFooter(std::vector<thrift::Field> fields,
                                     std::span<const Footer::KeyValue> key_values,
                                     const SealRecord& record) {
@@ -76,10 +85,7 @@ Result<FooterPtr> WriteSealedFooter(std::vector<thrift::Field> fields,
     }
     writer.StructList(field.id, key_values.size() + 1);
     for (const Footer::KeyValue& pair : key_values) out += pair.thrift;
-    thrift::Writer pair(out);
-    pair.Binary(key_value::kKey, kSealKey);
-    pair.Binary(key_value::kValue, EncodeSeal(record));
-    pair.End();
+    out += EncodeKeyValue(kSealKey, EncodeSeal(record));
   }
   writer.End();
   if (out.size() + kFooterEndBytes > kFooterBytesMax) return FooterTooLarge(out.size());

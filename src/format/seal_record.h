@@ -30,6 +30,8 @@ struct SealRecord {
 // The seal's form of `name`, for a column that the Parquet schema calls `schema_name`.
 std::string StoredName(std::string_view name, std::string_view schema_name);
 
+std::string EncodeKeyValue(std::string_view key, std::string_view value);
+
 // The footer that has these FileMetaData fields, with its key-value metadata replaced by
 // `key_values` and the seal.
 Result<FooterPtr> WriteSealedFooter(std::vector<thrift::Field> fields,

@@ -211,6 +211,21 @@ TEST(Merge, MovesEveryOffsetAndNoHash) {
   EXPECT_EQ(SealTestFile({merged.bytes, source.facts}).footer->id(), merged.footer->id());
 }
 
+TEST(Merge, OmitsRowGroupsAndReplacesKeyValues) {
+  const TestFile file = MakeTestFile({.row_groups = 3});
+  const FooterPtr noted = MergeFooters({{file.footer}}, {.key_values = {{"note", "old"}}}).value();
+  const FooterPtr merged =
+      MergeFooters({{noted}}, {.omitted = {{0, 1}}, .key_values = {{"note", "new"}}}).value();
+  EXPECT_EQ(merged->rows(), 200U);
+  EXPECT_EQ(merged->bounds(0)[1], file.footer->bounds(0)[2]);
+  ASSERT_EQ(merged->key_values().size(), 1U);
+  EXPECT_EQ(thrift::Binary(thrift::Fields(merged->key_values()[0].thrift).at(1)), "new");
+
+  std::string bytes(kParquetMagic);
+  for (const uint32_t index : {0, 1, 2, 6, 7, 8}) bytes += file.ChunkBytes(index);
+  EXPECT_OK(CheckFile(ByteSource::Of(bytes + merged->bytes()), merged->id()));
+}
+
 TEST(Merge, RefusesDifferentSchemas) {
   EXPECT_FALSE(MergeFooters({{MakeTestFile().footer, MakeTestFile({.columns = 4}).footer}}).ok());
   EXPECT_FALSE(MergeFooters({}).ok());

@@ -22,6 +22,7 @@ std::vector<std::string> NamesInvolved(const TreeEdit& edit) {
     names.push_back(output.name);
   }
   std::ranges::transform(edit.append, std::back_inserter(names), &FileEntry::name);
+  std::ranges::copy(edit.forget, std::back_inserter(names));
   return names;
 }
 
@@ -37,6 +38,13 @@ class ChangePlanner {
   }
 
   Status Plan(const TreeEdit& edit) {
+    for (const std::string& name : edit.forget) {
+      if (live_.contains(name)) {
+        return Fail(Code::kInvalid, "not_absorbed",
+                    "'{}' is a file of its own, so remove it instead", Printable(name));
+      }
+      names_[name] = std::nullopt;
+    }
     for (const std::string& name : edit.remove) LACUNA_TRY(TakeOut(name, nullptr));
     std::vector<std::pair<uint64_t, const FileEntry*>> additions;
     for (const auto& [inputs, outputs] : edit.replace) {
@@ -121,13 +129,21 @@ Result<EditedTree> EditTree(const Tree& base, std::span<const Column> columns, c
   LACUNA_ASSIGN(const auto records, search.Find<Page::Name>(base.names, NamesInvolved(edit)));
   ChangePlanner planner(records, base.next_position);
   LACUNA_TRY(planner.Plan(edit));
-  if (planner.files().empty()) return EditedTree{base, {}};
 
-  LACUNA_ASSIGN(Rewritten files, RewritePages(base.files, planner.files(), columns, search));
-  LACUNA_ASSIGN(Rewritten names, RewritePages(base.names, planner.names(), columns, search));
-  std::ranges::move(names.pages, std::back_inserter(files.pages));
-  return EditedTree{{files.top, names.top, std::move(files.summary), planner.next_position()},
-                    std::move(files.pages)};
+  EditedTree edited{base, {}};
+  edited.tree.next_position = planner.next_position();
+  if (!planner.files().empty()) {
+    LACUNA_ASSIGN(Rewritten files, RewritePages(base.files, planner.files(), columns, search));
+    edited.tree.files = files.top;
+    edited.tree.summary = std::move(files.summary);
+    edited.pages = std::move(files.pages);
+  }
+  if (!planner.names().empty()) {
+    LACUNA_ASSIGN(Rewritten names, RewritePages(base.names, planner.names(), columns, search));
+    edited.tree.names = names.top;
+    std::ranges::move(names.pages, std::back_inserter(edited.pages));
+  }
+  return edited;
 }
 
 }  // namespace lacuna::format

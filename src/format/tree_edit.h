@@ -31,6 +31,9 @@ struct TreeEdit {
   std::vector<Replacement> replace;
   std::vector<Compaction> compact;
   std::vector<FileEntry> append;
+  // Absorbed files whose rows this edit takes out. Forgetting one that had itself absorbed others
+  // forgets those too.
+  std::vector<std::string> forget;
 };
 
 struct EditedTree {

@@ -159,6 +159,15 @@ TEST_F(TreeTest, AbsorbedNamesLastAsLongAsTheirRows) {
   EXPECT_FALSE(Find("a")->absorbed);
 }
 
+TEST_F(TreeTest, ForgettingOneAbsorbedNameKeepsTheOthers) {
+  Apply({.append = {Entry("a"), Entry("b")}});
+  Apply({.compact = {{{"a", "b"}, Entry("ab")}}});
+  EXPECT_EQ(Refusal({.forget = {"ab"}}), "not_absorbed");
+  Apply({.compact = {{{"ab"}, Entry("only-b")}}, .forget = {"a"}});
+  EXPECT_FALSE(Find("a"));
+  EXPECT_EQ(Find("b")->entry.name, "only-b");
+}
+
 TEST_F(TreeTest, CompactionLeavesNoNearlyEmptyPages) {
   Append(0, 4000);
   TreeEdit edit;

@@ -6,10 +6,16 @@ import hashlib
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from harness.program import run
 
 CHUNK_HASH_BYTES = 40
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(hosts=0)
 
 
 def stored_files(cluster):
