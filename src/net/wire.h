@@ -246,6 +246,7 @@ struct OriginStatus {
   uint64_t missing_copies = 0;
   uint64_t surplus_copies = 0;
   uint64_t unreadable_blobs = 0;  // Missing, and no origin that answered has them.
+  uint64_t membership = 0;        // The Membership::revision that it surveyed for.
   bool surveyed = false;          // The last survey was whole, and saw today's members and heads.
 };
 

@@ -97,7 +97,8 @@ LACUNA_MESSAGE(KeepRequest, number, keep);
 LACUNA_MESSAGE(Member, address, retiring);
 LACUNA_MESSAGE(Membership, members, revision, lone);
 LACUNA_MESSAGE(OriginStatus, address, retiring, reachable, problem, catalog_ok, blobs, bytes,
-               disk_free_bytes, missing_copies, surplus_copies, unreadable_blobs, surveyed);
+               disk_free_bytes, missing_copies, surplus_copies, unreadable_blobs, membership,
+               surveyed);
 LACUNA_MESSAGE(ClusterStatus, copies, origins);
 
 }  // namespace lacuna::net

@@ -11,18 +11,26 @@ namespace {
 
 constexpr Duration kStatusTimeout = std::chrono::seconds(2);
 
+// These commands are needed most when the catalog can't be vouched for.
+void RefreshIfPossible(Core& core) {
+  if (const Status fresh = core.catalog().Refresh(); !fresh) {
+    spdlog::debug("{}", fresh.error().message);
+  }
+}
+
 }  // namespace
 
 net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
-  const auto placement = core.peers().placement();
+  if (core.catalog().health()) RefreshIfPossible(core);
+  const net::Membership membership = core.peers().membership();
   std::set<std::string> addresses;
-  for (const net::Member& member : placement->members()) addresses.insert(member.address);
+  for (const net::Member& member : membership.members) addresses.insert(member.address);
   const auto answers =
       core.peers().Ask(core.peers().ToOthers(addresses, kStatusPath), {kStatusTimeout});
 
-  net::ClusterStatus cluster{.copies = placement->copies()};
+  net::ClusterStatus cluster{.copies = net::Placement(membership.members).copies()};
   auto answer = answers.begin();  // Members are in order of address too.
-  for (const net::Member& member : placement->members()) {
+  for (const net::Member& member : membership.members) {
     Result<net::OriginStatus> status = steward.status();
     if (member.address != core.peers().self()) {
       status = *answer ? net::Decode<net::OriginStatus>(**answer) : answer->error();
@@ -30,8 +38,11 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     }
     cluster.origins.push_back(status ? *status
                                      : net::OriginStatus{.problem = status.error().message});
-    cluster.origins.back().address = member.address;
-    cluster.origins.back().retiring = member.retiring;
+    net::OriginStatus& origin = cluster.origins.back();
+    origin.address = member.address;
+    origin.retiring = member.retiring;
+    // One that has yet to hear of its retirement has no surplus, and would look retired.
+    origin.surveyed = origin.surveyed && origin.membership == membership.revision;
   }
   return cluster;
 }
@@ -53,10 +64,7 @@ Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,
   }
   LACUNA_TRY(core.catalog().SetStanding(request.address, request.standing));
   spdlog::info("origin {} is now {}", request.address, net::ToJson(request.standing));
-  // The change stands even if too few origins are left to vouch for the catalog.
-  if (const Status fresh = core.catalog().Refresh(); !fresh) {
-    spdlog::warn("{}", fresh.error().message);
-  }
+  RefreshIfPossible(core);
   return core.peers().membership();
 }
 

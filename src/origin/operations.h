@@ -9,7 +9,7 @@ namespace lacuna::origin {
 
 struct StandingRequest;
 
-// Asks every member, and waits two seconds at most.
+// Asks every member, and waits two seconds at most for them.
 net::ClusterStatus GatherStatus(Core& core, const Steward& steward);
 
 // Refuses to forget an origin that answers and still has copies that others lack.

@@ -43,8 +43,8 @@ Steward::Steward(Core& core, const Options& options, std::stop_token stop)
 }
 
 Steward::Circumstances Steward::Now() const {
-  return {core_.ledger().changes(), core_.store().damage_count(), nudges_,
-          core_.peers().DownFor(repair_after_)};
+  return {core_.ledger().changes(), core_.peers().membership_revision(),
+          core_.store().damage_count(), nudges_, core_.peers().DownFor(repair_after_)};
 }
 
 void Steward::Tick() {
@@ -188,6 +188,7 @@ net::OriginStatus Steward::status() const {
           .missing_copies = last_.missing,
           .surplus_copies = last_.surplus,
           .unreadable_blobs = std::min(unreadable_, last_.missing),
+          .membership = last_.circumstances.membership,
           .surveyed = last_.complete && last_.circumstances == now};
 }
 

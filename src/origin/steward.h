@@ -39,6 +39,7 @@ class Steward {
   // What a survey's findings depend on.
   struct Circumstances {
     uint64_t ledger_changes = 0;
+    uint64_t membership = 0;
     uint64_t damage_count = 0;
     uint64_t nudges = 0;
     std::set<std::string> lost;

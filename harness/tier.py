@@ -1,0 +1,108 @@
+"""Looks into origins and their catalog, and changes their membership."""
+
+import http.client
+import json
+import os
+import ssl
+import subprocess
+import urllib.request
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import Cluster
+from harness.config import read_config
+from harness.metrics import metric_sum
+from harness.node import Node
+from harness.program import wait_until
+
+
+def tls_context(config: Path) -> ssl.SSLContext:
+    """A client with the certificate of the node or publisher that `config` belongs to."""
+    settings = read_config(config)
+    ca, cert, key = (config.parent / settings[name] for name in ("ca", "cert", "key"))
+    context = ssl.create_default_context(cafile=ca)
+    context.load_cert_chain(cert, key)
+    return context
+
+
+class OriginConnection(http.client.HTTPSConnection):
+    """One kept-alive connection to an origin or a catalog member. Not thread-safe."""
+
+    def __init__(self, node: Node, context: ssl.SSLContext, timeout_s: float = 60) -> None:
+        super().__init__(node.address, context=context, timeout=timeout_s)
+
+    def call(
+        self, method: str, path: str, body: bytes = b"", **headers: str
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        self.request(method, path, body, headers)
+        response = self.getresponse()
+        return response, response.read()
+
+    def post(self, path: str, **message: Any) -> dict[str, Any]:
+        """Returns the JSON reply, be it an answer or an error."""
+        return dict(json.loads(self.call("POST", path, json.dumps(message).encode())[1]))
+
+
+def metrics_page(origin: Node, path: str = "/metrics") -> str:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{origin.settings['metrics_listen']}{path}", timeout=30) as page:
+        return str(page.read().decode())
+
+
+def metric(origin: Node, name: str, **labels: str) -> float:
+    return metric_sum(metrics_page(origin), f"lacuna_origin_{name}", **labels)
+
+
+def tier_status(cluster: Cluster) -> dict[str, dict[str, Any]]:
+    """By address."""
+    origins = json.loads(cluster.run("cluster", "status", "--json").stdout)["origins"]
+    return {origin["address"]: origin for origin in origins}
+
+
+def blob_paths(origin: Node, pattern: str = "*") -> list[Path]:
+    return sorted(origin.data.glob(f"blobs/*/{pattern}"))
+
+
+def holders(origins: Iterable[Node], pattern: str = "*") -> dict[str, set[str]]:
+    """The names of the origins that have each blob on disk."""
+    found = defaultdict(set)
+    for origin in origins:
+        for path in blob_paths(origin, pattern):
+            found[f"{path.parent.name}/{path.name}"].add(origin.name)
+    return dict(found)
+
+
+def wait_settled(cluster: Cluster) -> None:
+    """Until each running origin has all the copies that it should, and no others."""
+    running = [origin.address for origin in cluster.origins if origin.running()]
+
+    def settled() -> bool:
+        status = tier_status(cluster)
+        origins = [status.get(address, {}) for address in running]
+        return all(
+            origin.get("surveyed") and origin["missing_copies"] == origin["surplus_copies"] == 0
+            for origin in origins
+        )
+
+    wait_until(settled, "the origins to settle")
+
+
+def etcdctl(member: Node, *arguments: str | Path) -> str:
+    folder = member.config.parent
+    flags = [f"--{flag}={folder / name}.pem" for flag, name in (("cacert", "ca"), ("cert", "cert"))]
+    program = Path(member.argv[0]).resolve().with_name("etcdctl")
+    return subprocess.run(
+        [program, f"--endpoints=https://{member.address}", *flags, f"--key={folder}/key.pem"]
+        + list(arguments),
+        env=os.environ | {"ETCDCTL_API": "3"},
+        check=True,
+        capture_output=True,
+        text=True,
+    ).stdout
+
+
+def etcd_flag(member: Node, name: str) -> str:
+    """The flag as the member was started with it, such as --name=catalog-0."""
+    return next(flag for flag in member.argv if flag.startswith(f"--{name}="))
