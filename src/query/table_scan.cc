@@ -8,7 +8,10 @@
 #include "duckdb/main/extension/extension_loader.hpp"
 #include "duckdb/parser/expression/constant_expression.hpp"
 #include "duckdb/parser/expression/function_expression.hpp"
+#include "duckdb/parser/expression/star_expression.hpp"
+#include "duckdb/parser/query_node/select_node.hpp"
 #include "duckdb/parser/tableref/column_data_ref.hpp"
+#include "duckdb/parser/tableref/subqueryref.hpp"
 #include "duckdb/parser/tableref/table_function_ref.hpp"
 #include "format/token.h"
 #include "query/row_group_reader.h"
@@ -179,6 +182,17 @@ void AddPlanning(duck::TableFunction& function) {
   };
 }
 
+// A name may stand for a subquery, but not for rows themselves.
+unique_ptr<duck::TableRef> SelectAll(const std::string& name, const InputTable& table) {
+  auto select = duck::make_uniq<duck::SelectNode>();
+  select->select_list.push_back(duck::make_uniq<duck::StarExpression>());
+  select->from_table = duck::make_uniq<duck::ColumnDataRef>(*table.rows, table.names);
+  select->from_table->alias = name;
+  auto statement = duck::make_uniq<duck::SelectStatement>();
+  statement->node = std::move(select);
+  return duck::make_uniq<duck::SubqueryRef>(std::move(statement), name);
+}
+
 unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementScanInput& input,
                                       duck::optional_ptr<duck::ReplacementScanData> /*data*/) {
   if (!input.schema_name.empty() && !duck::StringUtil::CIEquals(input.schema_name, "main")) {
@@ -186,7 +200,7 @@ unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementS
   }
   auto& user_tables = QueryState::Of(context).user_tables;
   if (const auto own = user_tables.find(input.table_name); own != user_tables.end()) {
-    return duck::make_uniq<duck::ColumnDataRef>(*own->second.rows, own->second.names);
+    return SelectAll(input.table_name, own->second);
   }
   duck::vector<unique_ptr<duck::ParsedExpression>> arguments;
   arguments.push_back(duck::make_uniq<duck::ConstantExpression>(duck::Value(input.table_name)));

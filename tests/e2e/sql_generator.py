@@ -205,11 +205,13 @@ class Queries:
         join = pick(["JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "SEMI JOIN", "ANTI JOIN"])
         few = f"(SELECT {key} AS k FROM {two} ORDER BY hash(id) LIMIT {pick([1, 3, 20])})"
         operator = pick(["=", "=", "<", ">="])
+        # Rows keep the table's order, except through the join that a long IN list becomes.
+        in_order = f"{one} ORDER BY id" if " IN (" in one else one
         return pick(
             [
-                f"SELECT {', '.join(TYPES)} FROM {one}",
-                f"SELECT id, {key} FROM {one}",
-                f"SELECT id, pair.b FROM {one} {limit}",
+                f"SELECT {', '.join(TYPES)} FROM {in_order}",
+                f"SELECT id, {key} FROM {in_order}",
+                f"SELECT id, pair.b FROM {in_order} {limit}",
                 f"SELECT count(*) FROM {one}",
                 f"SELECT count({column}), sum(money), sum(id) FROM {one}",
                 f"SELECT symbol, count(*), max({column}) FROM {one} GROUP BY ALL ORDER BY ALL",

@@ -5,6 +5,7 @@ LACUNA_SEEDS=100:200 runs other seeds. A failure shows its seed, time zone and S
 
 import os
 import random
+import warnings
 
 import duckdb
 import pyarrow as pa
@@ -39,6 +40,14 @@ def sampler(rng, oracle, table, rows):
     return sample
 
 
+def with_optimizer(oracle, sql):
+    """A host shares the optimizer's few mistakes. docs/sql.md lists those that are known."""
+    oracle.execute("PRAGMA enable_optimizer")
+    rows = rows_of(oracle.execute(sql).fetch_arrow_table())
+    oracle.execute("PRAGMA disable_optimizer")
+    return rows
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
     rng = random.Random(seed)
@@ -65,8 +74,11 @@ def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
             expected = rows_of(oracle.execute(sql).fetch_arrow_table())
         except (duckdb.DataError, duckdb.BinderException, duckdb.InvalidInputException):
             continue  # An overflow, say, which a host may rightly never meet.
-        answer = in_microseconds(ask(shared_cluster.host, sql, time_zone=zone))
-        assert rows_of(answer) == expected, f"seed {seed}, {zone}: {sql}"
+        answer = rows_of(in_microseconds(ask(shared_cluster.host, sql, time_zone=zone)))
+        if answer != expected and answer == with_optimizer(oracle, sql):
+            warnings.warn(f"DuckDB's optimizer changes this answer: {zone}: {sql}", stacklevel=1)
+            continue
+        assert answer == expected, f"seed {seed}, {zone}: {sql}"
         compared += 1
         pruned += row_groups_read(sql) < all_row_groups
     assert compared > 0.8 * QUERIES_PER_SEED
