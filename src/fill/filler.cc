@@ -13,7 +13,7 @@ namespace {
 
 class MirrorFiller final : public Filler {
  public:
-  explicit MirrorFiller(mirror::Mirror& mirror) : mirror_(mirror) {}
+  MirrorFiller(mirror::Mirror& mirror, net::Tier& tier) : mirror_(mirror), tier_(tier) {}
 
   Status Open(net::Tier& tier, const FillerOptions& /*options*/) {
     supplier_ = std::make_unique<OriginSupplier>(tier);
@@ -57,7 +57,7 @@ class MirrorFiller final : public Filler {
     return {.chunk_bytes_from_origins = arrivals.chunk_bytes_from_origins,
             .chunk_bytes_from_peers = arrivals.chunk_bytes_from_peers,
             .chunk_bytes_carried = mirror_.usage().carried.bytes,
-            .metadata_bytes_fetched = arrivals.metadata_bytes,
+            .metadata_bytes_fetched = tier_.stats().metadata_bytes,
             .bad_transfers = arrivals.bad_pieces,
             .chunks_refetched = tally_.chunks_refetched,
             .fills_active = tally_.active};
@@ -76,6 +76,7 @@ class MirrorFiller final : public Filler {
   }
 
   mirror::Mirror& mirror_;
+  net::Tier& tier_;
   FillTally tally_;
   Transfers transfers_;
   std::unique_ptr<Supplier> supplier_;  // Last, so that its work ends first.
@@ -85,7 +86,7 @@ class MirrorFiller final : public Filler {
 
 Result<std::unique_ptr<Filler>> Filler::Create(mirror::Mirror& mirror, net::Tier& tier,
                                                const FillerOptions& options) {
-  auto filler = std::make_unique<MirrorFiller>(mirror);
+  auto filler = std::make_unique<MirrorFiller>(mirror, tier);
   LACUNA_TRY(filler->Open(tier, options));
   return filler;
 }

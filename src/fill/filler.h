@@ -37,7 +37,7 @@ struct FillCounters {
   uint64_t chunk_bytes_from_origins = 0;
   uint64_t chunk_bytes_from_peers = 0;
   uint64_t chunk_bytes_carried = 0;
-  uint64_t metadata_bytes_fetched = 0;  // Roots, pages and footers, uncompressed.
+  uint64_t metadata_bytes_fetched = 0;  // Roots, pages and footers, as compressed in transit.
   uint64_t bytes_served_to_peers = 0;
   uint64_t bad_transfers = 0;     // Arrivals that did not match their hash.
   uint64_t chunks_refetched = 0;  // Because the local copy was damaged.
