@@ -44,6 +44,19 @@ const CodeOnWire& OnWire(Code code) {
 
 }  // namespace
 
+nlohmann::json ParseMessage(std::string_view text) {
+  nlohmann::json message = nlohmann::json::parse(text);
+  if (!message.is_object()) throw std::invalid_argument("it is not a JSON object");
+  for (std::vector<const nlohmann::json*> unseen = {&message}; !unseen.empty();) {
+    const nlohmann::json& value = *unseen.back();
+    unseen.pop_back();
+    if (value.is_number_float()) throw std::invalid_argument("numbers must be whole, in 64 bits");
+    if (!value.is_structured()) continue;
+    for (const nlohmann::json& item : value) unseen.push_back(&item);
+  }
+  return message;
+}
+
 int HttpStatusOf(const Error& error) { return OnWire(error.code).http_status; }
 
 std::string EncodeError(const Error& error) {

@@ -51,12 +51,14 @@ std::string ToJson(const Message& message) {
   return nlohmann::json(message).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
+// Throws unless `text` is an object whose numbers are all whole. The library would otherwise cast
+// 0.9 or 7e92 to an integer.
+nlohmann::json ParseMessage(std::string_view text);
+
 template <typename Message>
 Result<Message> FromJson(std::string_view text) {
   try {
-    const nlohmann::json json = nlohmann::json::parse(text);
-    if (!json.is_object()) throw std::invalid_argument("it is not a JSON object");
-    return json.get<Message>();
+    return ParseMessage(text).get<Message>();
   } catch (const std::exception& error) {
     return Fail(Code::kInvalid, "bad_message", "can't read the message: {:.300}", error.what());
   }

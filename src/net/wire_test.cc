@@ -68,6 +68,12 @@ TEST(Wire, ErrorsKeepTheirCodeAndAForeignPageIsUnavailable) {
   EXPECT_EQ(DecodeError(404, "<html>Not Found</html>").code, Code::kUnavailable);
 }
 
+TEST(Wire, ANumberThatIsNotWholeIsRefused) {
+  EXPECT_OK(Decode<ExpireReply>(R"({"expired":[7],"remaining":1})"));
+  EXPECT_FALSE(Decode<ExpireReply>(R"({"expired":[0.9],"remaining":1})").ok());
+  EXPECT_FALSE(Decode<ExpireReply>(R"({"expired":[7],"remaining":7e92})").ok());
+}
+
 TEST(Wire, OnlyHarmlessRequestsHaveDefaults) {
   EXPECT_OK(Decode<HeadRequest>("{}"));
   EXPECT_FALSE(Decode<ExpireRequest>("{}").ok());

@@ -13,8 +13,8 @@ constexpr Duration kSurveyInterval = std::chrono::minutes(1);  // When nothing h
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 // Fetching stops after this long for a new survey, so that it can't hold up a sweep.
 constexpr Duration kFetchSlice = std::chrono::minutes(1);
-// A survey is followed by this many times its length without one, up to kSurveyInterval.
-constexpr int kRestFactor = 10;
+// Surveys are spaced this far apart for each blob, so that a large table's take little of a core.
+constexpr Duration kRestPerBlob = std::chrono::microseconds(30);
 
 enum class Duty : uint8_t { kOwner, kStandIn, kNone };
 
@@ -60,7 +60,6 @@ void Steward::Tick() {
   auto all_chores = SurveyDisk(survey);
   note(all_chores.status());
   survey.complete = survey.complete && all_chores.ok();
-  const Duration rest = std::min((Clock::now() - began) * kRestFactor, kSurveyInterval);
   const std::string old_problem = last_.problem;
   {
     const std::scoped_lock lock(mutex_);
@@ -80,7 +79,7 @@ void Steward::Tick() {
   if (!survey.problem.empty() && survey.problem != old_problem) spdlog::warn("{}", survey.problem);
   const bool settled =
       survey.complete && survey.missing == 0 && survey.surplus == 0 && survey.problem.empty();
-  not_before_ = began + rest;
+  not_before_ = began + (kRestPerBlob * survey.needed);
   due_ = After(settled ? survey_interval_ : kRetryInterval);
   const std::scoped_lock lock(mutex_);
   last_.problem = survey.problem;
@@ -110,6 +109,7 @@ Result<Steward::Chores> Steward::SurveyTable(const std::string& table, Survey& s
     LACUNA_ASSIGN(inventory, TakeInventory(core_, table));
   }
   survey.complete = survey.complete && inventory.needed.complete;
+  survey.needed += inventory.needed.blobs.size();
 
   std::unordered_map<BlobId, bool, BlobHash> is_sound;
   for (const BlobStore::Stored& stored : inventory.stored) {

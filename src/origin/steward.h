@@ -56,6 +56,7 @@ class Steward {
   struct Survey {
     Circumstances circumstances;
     bool complete = true;
+    uint64_t needed = 0;  // Across the tier.
     uint64_t blobs = 0;
     uint64_t bytes = 0;
     uint64_t missing = 0;
