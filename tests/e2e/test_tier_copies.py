@@ -130,12 +130,17 @@ def test_concurrent_commits_through_different_origins_all_land(make_tier):
     ticks.assert_reads_whole()
 
 
-def test_one_seed_is_enough_and_reads_spread_over_the_origins(make_tier):
+def test_one_seed_is_enough_and_hosts_spread_their_reads(make_tier):
     cluster, ticks = make_tier()
     ticks.append(files=40, rows=100_000)
     cluster.host.configure(origins=[cluster.origin.address])
-    ticks.assert_reads_whole()
-    assert all(metric(origin, "sent_bytes_total", role="host") > 0 for origin in cluster.origins)
+
+    def all_have_served():
+        ticks.assert_reads_whole()  # Each new host chooses its own few origins.
+        sent = [metric(origin, "sent_bytes_total", role="host") for origin in cluster.origins]
+        return min(sent) > 0.05 * sum(sent)
+
+    wait_until(all_have_served, "every origin to serve chunks")
     cluster.origin.kill()
     ticks.append()
     ticks.assert_latest()
