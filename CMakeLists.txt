@@ -31,6 +31,8 @@ lacuna_folder(generate lacuna_base Parquet::parquet_shared)
 lacuna_folder(cli lacuna_host lacuna_publish lacuna_generate tomlplusplus::tomlplusplus)
 # Tests only: the power-cut simulator.
 lacuna_folder(sim lacuna_mirror lacuna_publish)
+add_executable(power_cuts src/sim/main.cc)
+target_link_libraries(power_cuts PRIVATE lacuna_sim_testing)
 
 # Loading DuckDB and Arrow takes longer than a warm query. So `lacuna` holds only the commands that
 # talk to the local host, and hands the others to `lacuna-core`.

@@ -8,7 +8,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 CXX_FILES = $(shell find src bench fuzz -name '*.cc' -o -name '*.h')
 
 .PHONY: build env demo test test-asan test-tsan lint format package install torture fuzz bench \
-        bench-herd bench-query clean
+        bench-herd bench-query power-cuts clean
 
 build: env
 	cmake --preset release --log-level=WARNING
@@ -50,6 +50,9 @@ install: build
 # ARGS passes options on, as in `make bench-herd ARGS=--help`.
 torture: build
 	$(PYTHON) -m torture $(ARGS)
+
+power-cuts: build
+	build/bin/power_cuts $(ARGS)
 
 fuzz: env
 	fuzz/run $(ARGS)

@@ -18,8 +18,10 @@ Result<std::string> File::ReadString(uint64_t offset, size_t length) const {
 
 Status FileSystem::MakeDirectories(const Path& directory) {
   const Path parent = ParentOf(directory);
-  if (parent != directory && !Stat(parent).ok()) {
-    LACUNA_TRY(MakeDirectories(parent));
+  // Even a parent that exists may be the unsynced work of a process that died before it got here.
+  if (parent != directory && !Stat(directory).ok()) {
+    const Status made = MakeDirectories(parent);
+    if (!made.ok() && (made.error().code != Code::kDenied || !Stat(parent).ok())) return made;
   }
   LACUNA_TRY(MakeDirectory(directory));
   // Synced even if it existed: a process may have died between making and syncing it.

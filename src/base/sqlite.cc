@@ -2,7 +2,28 @@
 
 #include <sqlite3.h>
 
+#include <algorithm>
+
 namespace lacuna {
+
+namespace {
+
+// After a failed sync, the page cache may hold commits that the disk will never get. A new process
+// would build on them, and lose its own commits with them at a power cut. So it writes them again.
+Status RewriteLog(FileSystem& file_system, const Path& database) {
+  constexpr uint64_t kPieceBytes = uint64_t{1} << 20U;
+  const auto log = file_system.Open(Path(database) += "-wal", OpenMode::kWrite);
+  if (!log.ok()) return log.error().code == Code::kNotFound ? Status() : log.status();
+  LACUNA_ASSIGN(const FileInfo info, (*log)->Stat());
+  for (uint64_t offset = 0; offset < info.size; offset += kPieceBytes) {
+    LACUNA_ASSIGN(const std::string piece,
+                  (*log)->ReadString(offset, std::min(kPieceBytes, info.size - offset)));
+    LACUNA_TRY((*log)->Write(offset, piece));
+  }
+  return (*log)->Sync();
+}
+
+}  // namespace
 
 bool SqlRow::IsNull(int column) const {
   return sqlite3_column_type(statement_, column) == SQLITE_NULL;
@@ -17,6 +38,7 @@ std::string_view SqlRow::Bytes(int column) const {
 
 Result<std::unique_ptr<Database>> Database::Open(FileSystem& file_system, const Path& path,
                                                  int format_version, const std::string& schema) {
+  LACUNA_TRY(RewriteLog(file_system, path));
   sqlite3* connection = nullptr;
   const int code = sqlite3_open_v2(path.c_str(), &connection,
                                    SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,

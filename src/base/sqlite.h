@@ -42,7 +42,8 @@ class Database {
   using RowHandler = std::function<void(const SqlRow&)>;
 
   // Opens or creates the file, and runs `schema` (any number of statements) if it is new. A
-  // database whose stored format number is not `format_version` is refused as kInvalid.
+  // database whose stored format number is not `format_version` is refused as kInvalid. The caller
+  // must have locked the folder against other processes.
   static Result<std::unique_ptr<Database>> Open(FileSystem& file_system, const Path& path,
                                                 int format_version, const std::string& schema);
   Database(const Database&) = delete;

@@ -135,9 +135,9 @@ Status Floor::Load(IfAbsent if_absent) {
   }
   if (*newest == 0) std::swap(copies_[0], copies_[1]);
   next_sequence_ = state_.sequence_end;
-  // If the last process was killed, the copy that we rely on may be only in the page cache.
-  LACUNA_ASSIGN(const auto relied_on, file_system_.Open(copies_[1], OpenMode::kWrite));
-  LACUNA_TRY(relied_on->Sync());
+  // The copy that we rely on may be only in the page cache, and after a failed sync it would stay
+  // there. Writing the same bytes over it can't tear it if it is on disk.
+  LACUNA_TRY(WriteCopy(copies_[1], Encode(state_)));
   // On failure the lease stays empty, so the first release tries again.
   if (const Status saved = SaveLocked(state_); !saved.ok()) {
     spdlog::warn("{}", saved.error().message);

@@ -26,10 +26,15 @@ Status Ledger::SyncData(const Batch& batch) {
   for (const auto& [key, item] : batch.items()) {
     if (item.change.hold_footer || !item.change.hold.empty()) written.push_back(item.file.get());
   }
-  return ParallelFor(written.size(), threads_max_, [&](size_t i) -> Status {
-    LACUNA_TRY(written[i]->WriteFooter());
-    return written[i]->Sync();
-  });
+  // All are synced even after a failure, so that one retry learns of everything that was lost.
+  std::vector<Status> outcomes(written.size());
+  LACUNA_TRY(ParallelFor(written.size(), threads_max_, [&](size_t i) {
+    outcomes[i] = written[i]->WriteFooter();
+    if (outcomes[i].ok()) outcomes[i] = written[i]->Sync();
+    return Status();
+  }));
+  for (const Status& outcome : outcomes) LACUNA_TRY(outcome);
+  return {};
 }
 
 Status Ledger::RecordLocked(const Batch& batch) {
@@ -77,6 +82,12 @@ Status Ledger::Reclaim(std::span<const SparseFilePtr> files, Deadline idle_since
   // A commit that reported failure could still set these chunks' bits after a crash.
   LACUNA_TRY(presence_.Settle());
   return ParallelFor(loose.size(), threads_max_, [&](size_t i) { return loose[i]->PunchHoles(); });
+}
+
+void Ledger::DropUnheld(SparseFile& file) {
+  // A Reclaim that has already settled the database must not punch these.
+  const std::scoped_lock lock(reclaim_mutex_);
+  file.DropUnclaimed();
 }
 
 void Ledger::TrimCache() {

@@ -59,6 +59,8 @@ class Ledger {
   Status Save(std::span<const SparseFilePtr> files, Heat heat);
   // Frees the unheld bytes that no fill has wanted since `idle_since`, and any that are useless.
   Status Reclaim(std::span<const SparseFilePtr> files, Deadline idle_since = Deadline::max());
+  // Turns the file's unheld, unclaimed chunks into holes, for a later Reclaim to punch.
+  void DropUnheld(SparseFile& file);
   // Brings the files in memory back within their bound.
   void TrimCache();
 

@@ -223,7 +223,7 @@ Status Mirror::Flush(std::span<const Digest> ids) {
     claims.emplace_back(file, std::vector<uint32_t>());
     batch[file].hold_footer = true;
   }
-  if (batch.empty() && !parts_->pages.AnyPending(ids)) return {};
+  if (batch.empty() && !parts_->pages.AnyPending(ids)) return parts_->presence.SettleRemovals();
   return parts_->ledger.Commit(batch);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
@@ -115,9 +116,9 @@ class FillAdmission final : public Admission {
     for (uint64_t rebuilds = parts_.presence.rebuilds();;) {
       LACUNA_ASSIGN(const Batch batch, Changes());
       if (!std::exchange(use_counted_, true)) CountUse();
-      if (batch.empty()) return {};
+      if (batch.empty()) return parts_.presence.SettleRemovals();
       LACUNA_TRY(parts_.ledger.Commit(batch));
-      if (!std::exchange(moves_, {}).empty()) parts_.janitor.Wake();
+      DropOldCopies();
       if (std::exchange(rebuilds, parts_.presence.rebuilds()) == rebuilds) return {};
     }
   }
@@ -309,6 +310,16 @@ class FillAdmission final : public Admission {
     // In the same transaction, so that a crash leaves exactly one of the two copies held.
     for (const Source& source : moves_) batch[source.file()].release.push_back(source.index());
     return batch;
+  }
+
+  // At once, or a query on the old version would hold them again. Only the punching can wait.
+  void DropOldCopies() {
+    if (moves_.empty()) return;
+    std::set<SparseFilePtr> files;
+    for (const Source& source : moves_) files.insert(source.file());
+    moves_.clear();
+    for (const SparseFilePtr& file : files) parts_.ledger.DropUnheld(*file);
+    parts_.janitor.Wake();
   }
 
   void CountUse() {

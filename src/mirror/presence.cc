@@ -184,7 +184,7 @@ Status Presence::Use(const Body& body) {
   return status;
 }
 
-Status Presence::Transact(const Body& body) {
+Status Presence::Transact(const Body& body, Effect effect) {
   return Use([&](Database& database) -> Status {
     const Status status = database.Transaction([&]() -> Status {
       // A commit that changes nothing would not overwrite a failed one in the log.
@@ -194,6 +194,9 @@ Status Presence::Transact(const Body& body) {
       return body(database);
     });
     in_doubt_ = !status.ok();
+    removal_in_doubt_ =
+        in_doubt_ &&
+        (removal_in_doubt_ || (effect == Effect::kRemoves && status.error().code == Code::kIo));
     LACUNA_TRY(status);
     // The commit stands even if the totals can't be read.
     std::ignore = Measure(database);
@@ -241,7 +244,7 @@ Status Presence::LimitLog(uint64_t bytes) {
 }
 
 Status Presence::Write(const Update& update) {
-  return Transact([&](Database& database) -> Status {
+  const auto write = [&](Database& database) -> Status {
     for (const int64_t key : update.removed_files) LACUNA_TRY(RemoveFile(database, key));
     for (const FileRow& file : update.files) LACUNA_TRY(WriteFile(database, file));
     for (const PageRow& page : update.pages) LACUNA_TRY(WritePage(database, page));
@@ -250,7 +253,10 @@ Status Presence::Write(const Update& update) {
     if (!update.clock) return {};
     return database.Run("UPDATE totals SET clock = ?",
                         static_cast<int64_t>(*update.clock * kClockStepsPerHalfLife));
-  });
+  };
+  const bool keeps =
+      update.removed_files.empty() && std::ranges::all_of(update.places, &PlaceChange::held);
+  return Transact(write, keeps ? Effect::kKeeps : Effect::kRemoves);
 }
 
 Status Presence::Settle() { return in_doubt_ ? Write({}) : Status(); }
@@ -365,7 +371,7 @@ Status Presence::ForgetNumbers(const std::string& table) {
 }
 
 Status Presence::TrimPages(const std::string& table, uint64_t keep_bytes) {
-  return Transact([&](Database& database) -> Status {
+  const auto trim = [&](Database& database) -> Status {
     LACUNA_ASSIGN(uint64_t bytes, QueryNumber(database, "SELECT page_bytes FROM totals"));
     std::vector<int64_t> doomed;
     LACUNA_TRY(database.Query(
@@ -379,7 +385,8 @@ Status Presence::TrimPages(const std::string& table, uint64_t keep_bytes) {
         table));
     for (const int64_t rowid : doomed) LACUNA_TRY(RemovePage(database, rowid));
     return {};
-  });
+  };
+  return Transact(trim, Effect::kRemoves);
 }
 
 Result<uint64_t> Presence::RemoveDamagedPages() {

@@ -114,6 +114,9 @@ class Presence {
   // Makes sure that a crash can't bring back a state other than the one that reads see. Call it
   // before freeing any bytes. It costs nothing unless the last write failed.
   Status Settle();
+  // Settle, but only if the sync of a removal failed. Call it before promising that something
+  // stays held.
+  Status SettleRemovals() { return removal_in_doubt_ ? Settle() : Status(); }
 
   Result<std::optional<FileRow>> FindFile(const FileName& name);
   // Rows without `map` and `heat`, in order of key. An empty table means all.
@@ -149,7 +152,8 @@ class Presence {
 
   using Body = std::function<Status(Database&)>;
   Status Use(const Body& body);
-  Status Transact(const Body& body);
+  enum class Effect : uint8_t { kKeeps, kRemoves };
+  Status Transact(const Body& body, Effect effect = Effect::kKeeps);
   Status ConnectLocked();
   Status Measure(Database& database);
 
@@ -161,6 +165,7 @@ class Presence {
   std::atomic<bool> damaged_ = false;
   // The last process may have been killed between writing a commit and syncing it.
   std::atomic<bool> in_doubt_ = true;
+  std::atomic<bool> removal_in_doubt_ = false;
   std::atomic<bool> places_logged_ = true;
   std::atomic<uint64_t> rebuilds_ = 0;
   mutable std::mutex totals_mutex_;

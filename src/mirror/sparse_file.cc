@@ -101,6 +101,7 @@ Status SparseFile::WriteFooter() {
   if (status.ok()) status = file_.Write(footer_->footer_offset(), footer_->bytes());
   const std::scoped_lock lock(mutex_);
   dirty_holes_ = !status.ok();
+  footer_lost_ = footer_lost_ && !status.ok();
   if (status.ok()) SetLocked(footer_slot(), State::kWritten);
   MeasureLocked();
   return status;
@@ -153,6 +154,7 @@ Status SparseFile::Sync() {
     return {};
   }
   // Linux has marked the pages clean, so no later sync would write them.
+  footer_lost_ = footer_lost_ || slots_.back().state == State::kSyncing;
   ReplaceLocked(State::kSyncing, State::kHole);
   ReplaceLocked(State::kWritten, State::kHole);
   ++discards_;

@@ -179,6 +179,7 @@ class SparseFile {
   Deadline leftovers_since_;
   bool dirty_holes_ = false;  // holes may have allocated blocks
   bool footer_evicted_ = false;
+  bool footer_lost_ = false;  // to a failed sync, after a query may have used it
   bool retired_ = false;
   bool row_stale_ = false;
   bool heat_stale_ = false;

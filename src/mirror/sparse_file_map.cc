@@ -208,7 +208,7 @@ SparseFile::Chores SparseFile::chores() const {
   const State footer = slots_.back().state;
   const bool footer_unheld = footer != State::kHole && footer != State::kHeld;
   Chores chores;
-  chores.hold_footer = footer_unheld && !footer_evicted_;
+  chores.hold_footer = footer_lost_ || (footer_unheld && !footer_evicted_);
   chores.save_row = row_stale_ && recorded_bytes_ > 0;
   chores.save_heat = heat_stale_ && recorded_bytes_ > 0;
   if (unheld_chunks_ > 0) chores.leftovers_since = leftovers_since_;

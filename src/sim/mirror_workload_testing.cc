@@ -1,0 +1,282 @@
+// Fills, carry-overs, evictions and floor updates, on the shipped mirror.
+#include <algorithm>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "format/format_testing.h"
+#include "mirror/mirror.h"
+#include "mirror/mirror_testing.h"
+#include "sim/raw_mirror_testing.h"
+#include "sim/workloads_testing.h"
+
+namespace lacuna::sim {
+namespace {
+
+using format::TestFile;
+using mirror::Mirror;
+using mirror::Wish;
+
+constexpr const char* kFolder = "/host/data";
+constexpr const char* kTable = "ticks";
+constexpr size_t kSmallFiles = 6;
+// Room for about half of the chunks, once the database has had its share.
+constexpr uint64_t kTightBudgetBytes = 400'000;
+
+// Small files whose chunks straddle blocks, then what a compaction makes of each pair.
+struct Source {
+  Source() {
+    for (size_t i = 0; i < kSmallFiles; ++i) {
+      files.push_back(format::MakeTestFile({.row_groups = 2,
+                                            .columns = 3,
+                                            .rows_per_row_group = 1100,
+                                            .first_row = static_cast<int64_t>(i) * 10'000,
+                                            .seed = i + 1}));
+      table.Append(files.back());
+    }
+    for (size_t i = 0; i < kSmallFiles; i += 2) {
+      files.push_back(format::MergeTestFiles(std::span(files).subspan(i, 2)));
+    }
+  }
+
+  std::vector<TestFile> files;
+  format::TestTable table;
+};
+
+const Source& TheSource() {
+  static const Source kSource;
+  return kSource;
+}
+
+struct Promises {
+  std::set<Digest> held;
+  std::set<Digest> pinned;
+  uint64_t floor = 0;
+  uint64_t sequence = 0;
+};
+
+mirror::Head HeadAt(const std::string& table, uint64_t number) {
+  return {.token = {table, number, Sha256(std::to_string(number))}, .uuid = "uuid"};
+}
+
+class MirrorWorkload final : public Workload {
+ public:
+  Step Advance(FileSystem& disk, Random& random) override {
+    during_ = after_;
+    fill_.clear();
+    if (!mirror_) return {"open", Open(disk, random)};
+    const uint64_t choice = random.Below(100);
+    if (choice < 32) return {"fill", Fill(Wishes(random, 0, kSmallFiles), random)};
+    if (choice < 48) return {"carry-over", Fill(Wishes(random, kSmallFiles, 3), random)};
+    if (choice < 54) return {"abandoned fill", Abandon(Wishes(random, 0, kSmallFiles))};
+    if (choice < 64) return {"eviction", Evict(random)};
+    if (choice < 78) return {"floor", Release(random)};
+    if (choice < 85) return {"metadata", PutMetadata(random)};
+    if (choice < 93) return {"tidy", mirror_->Tidy()};
+    if (choice < 97) return {"verify", Verify()};
+    mirror_.reset();
+    return {"close", {}};
+  }
+
+  Status Check(FileSystem& disk, Moment moment) const override {
+    const Promises& promises = moment == Moment::kAfterStep ? after_ : during_;
+    LACUNA_ASSIGN(const RawMirror raw, ReadRawMirror(disk, kFolder, TheSource().files));
+    if (!std::ranges::includes(raw.held, promises.held) ||
+        !std::ranges::includes(raw.held, promises.pinned)) {
+      return Fail(Code::kCorrupt, "confirmed_lost", "something that was confirmed is not held");
+    }
+    const auto there = static_cast<size_t>(
+        std::ranges::count_if(fill_, [&](const Digest& hash) { return raw.held.contains(hash); }));
+    if (there != 0 && there != fill_.size()) {
+      return Fail(Code::kCorrupt, "partial_fill", "{} of a fill's {} new chunks are held", there,
+                  fill_.size());
+    }
+    return CheckRestart(disk, promises, raw);
+  }
+
+  void Die(Moment moment) override {
+    mirror_.reset();
+    if (moment == Moment::kDuringStep) after_ = during_;
+    settled_ = false;
+  }
+
+ private:
+  static mirror::Options OptionsFor(uint64_t budget_bytes) {
+    mirror::Options options;
+    options.folder = kFolder;
+    options.budget_bytes = budget_bytes;
+    options.io_threads_max = 1;
+    options.room_wait = options.leftover_wait = options.tidy_interval = {};
+    return options;
+  }
+
+  static Status CheckRestart(FileSystem& disk, const Promises& promises, const RawMirror& raw) {
+    LACUNA_ASSIGN(const auto restarted, Mirror::Open(disk, OptionsFor(UINT64_MAX)));
+    LACUNA_ASSIGN(const auto first, restarted->floor().Get("a"));
+    LACUNA_ASSIGN(const auto second, restarted->floor().Get("b"));
+    const uint64_t floor = first ? first->token.number : 0;
+    if (floor < promises.floor || floor != (second ? second->token.number : 0)) {
+      return Fail(Code::kCorrupt, "floor_lowered", "the floor is {} after a release of {}", floor,
+                  promises.floor);
+    }
+    LACUNA_ASSIGN(const uint64_t sequence, restarted->floor().Release({}));
+    if (sequence <= promises.sequence) {
+      return Fail(Code::kCorrupt, "sequence_reused", "release {} came again", sequence);
+    }
+    LACUNA_TRY(restarted->Tidy());
+    const uint64_t allocated = mirror::AllocatedBytes(disk, Path(kFolder) / "mirror");
+    if (allocated == raw.needed_bytes && restarted->usage().database_rebuilds == 0) return {};
+    return Fail(Code::kCorrupt, "space_leaked", "{} bytes stay allocated for {} that are held",
+                allocated, raw.needed_bytes);
+  }
+
+  Status Open(FileSystem& disk, Random& random) {
+    tight_ = random.Percent(40);
+    mirror::Options options = OptionsFor(tight_ ? kTightBudgetBytes : 10 * kTightBudgetBytes);
+    if (random.Percent(40)) options.descriptors_max = 1;
+    if (random.Percent(30)) options.cache_bytes = 0;
+    LACUNA_ASSIGN(mirror_, Mirror::Open(disk, options));
+    settled_ = false;
+    return {};
+  }
+
+  // Some chunks of one or two of `count` files.
+  static std::vector<Wish> Wishes(Random& random, size_t first, size_t count) {
+    std::vector<Wish> wishes(count == kSmallFiles ? 1 + random.Below(2) : 1);
+    for (Wish& wish : wishes) {
+      wish.file = &TheSource().files[first + random.Below(count)];
+      const uint32_t chunks = wish.file->footer->chunk_count();
+      std::set<uint32_t> chosen;
+      for (uint64_t left = 1 + random.Below(4); left > 0; --left) {
+        chosen.insert(random.Below(chunks));
+      }
+      wish.chunks.assign(chosen.begin(), chosen.end());
+    }
+    return wishes;
+  }
+
+  static std::vector<format::FileChunks> Needed(std::span<const Wish> wishes) {
+    std::vector<format::FileChunks> needed;
+    for (const Wish& wish : wishes) needed.push_back(wish.ToChunks(kTable));
+    return needed;
+  }
+
+  // What the running mirror says that it holds. Only used to learn what it chose to evict.
+  std::set<Digest> Claimed() const {
+    std::set<Digest> claimed;
+    for (const mirror::FilePresence& presence : mirror_->Presence(kTable).value()) {
+      const auto file = std::ranges::find(TheSource().files, presence.id,
+                                          [](const TestFile& of) { return of.footer->id(); });
+      claimed.insert(presence.id);
+      for (uint32_t index = 0; index < presence.map.size(); ++index) {
+        if (presence.map[index]) claimed.insert(file->footer->chunk(index).sha256);
+      }
+    }
+    return claimed;
+  }
+
+  // Runs an action that is entitled to evict whatever is not pinned.
+  template <typename Action>
+  Status MayEvict(const Action& action) {
+    Status status = action();
+    const std::set<Digest> kept = status.ok() ? Claimed() : std::set<Digest>();
+    std::erase_if(during_.held, [&](const Digest& hash) { return !kept.contains(hash); });
+    after_.held = during_.held;
+    settled_ = settled_ && status.ok();
+    return status;
+  }
+
+  // A fill that is over the tight budget is rightly refused.
+  template <typename Action>
+  Status WithinBudget(const Action& action) {
+    return tight_ ? MayEvict(action) : action();
+  }
+  static Status UnlessOverBudget(const Status& status) {
+    return !status.ok() && status.error().reason == "over_budget" ? Status() : status;
+  }
+
+  Status Fill(const std::vector<Wish>& wishes, Random& random) {
+    std::set<Digest> hashes;
+    for (const Wish& wish : wishes) {
+      for (const uint32_t index : wish.chunks)
+        hashes.insert(wish.file->footer->chunk(index).sha256);
+    }
+    // After a commit that failed, a cut may bring back chunks that the mirror does not claim.
+    if (settled_) std::ranges::set_difference(hashes, Claimed(), std::back_inserter(fill_));
+    const Status status =
+        WithinBudget([&] { return mirror::RunQuery(*mirror_, kTable, wishes).status(); });
+    settled_ = status.ok();
+    if (!status.ok()) return UnlessOverBudget(status);
+    for (const Wish& wish : wishes) hashes.insert(wish.file->footer->id());
+    after_.held.insert(hashes.begin(), hashes.end());
+    if (!random.Percent(10)) return {};
+    during_.pinned.clear();
+    after_.pinned.clear();
+    LACUNA_TRY(mirror_->Pin("pin", Needed(wishes), {}));
+    for (const Wish& wish : wishes) hashes.erase(wish.file->footer->id());
+    after_.pinned = hashes;
+    return {};
+  }
+
+  Status Abandon(const std::vector<Wish>& wishes) {
+    return UnlessOverBudget(WithinBudget([&]() -> Status {
+      LACUNA_ASSIGN(const auto admission, mirror_->Begin(Needed(wishes)));
+      return mirror::Supply(*admission, wishes).status();
+    }));
+  }
+
+  Status Evict(Random& random) {
+    const uint64_t used = mirror_->usage().used_bytes;
+    const uint64_t keep = random.Percent(25) ? 0 : used - random.Below(80'000);
+    return MayEvict([&] { return mirror_->Evict({.keep_bytes = keep}).status(); });
+  }
+
+  // Two tables rise together, so that a cut which parts them shows.
+  Status Release(Random& random) {
+    LACUNA_ASSIGN(const auto floor, mirror_->floor().Get("a"));
+    const uint64_t number = floor ? floor->token.number + random.Below(2) : 1;
+    const std::vector heads = {HeadAt("a", number), HeadAt("b", number)};
+    LACUNA_ASSIGN(const uint64_t sequence, mirror_->floor().Release(heads));
+    after_.floor = std::max(after_.floor, number);
+    after_.sequence = sequence;
+    return {};
+  }
+
+  Status PutMetadata(Random& random) {
+    const size_t version = random.Below(kSmallFiles);
+    const format::Root& root = TheSource().table.roots[version];
+    const format::PagePtr page =
+        TheSource().table.pages.pages.at(root.tree.files.value_or(Digest()));
+    const format::FooterPtr footer = TheSource().files[version].footer;
+    const std::vector ids = {root.token().root, page->id(), footer->id()};
+    const Status status = WithinBudget([&]() -> Status {
+      LACUNA_TRY(mirror_->PutFooters(kTable, {&footer, 1}));
+      LACUNA_TRY(mirror_->PutRoot(root));
+      LACUNA_TRY(mirror_->PutPages(kTable, {&page, 1}));
+      return mirror_->Flush(ids);
+    });
+    if (status.ok() && !tight_) after_.held.insert(ids.begin(), ids.end());
+    return UnlessOverBudget(status);
+  }
+
+  // No fault here damages what is held.
+  Status Verify() {
+    LACUNA_TRY(mirror_->Verify());
+    const mirror::Usage usage = mirror_->usage();
+    LACUNA_CHECK(usage.damaged_chunks + usage.damaged_files + usage.database_rebuilds == 0);
+    return {};
+  }
+
+  std::unique_ptr<Mirror> mirror_;
+  bool tight_ = false;
+  bool settled_ = false;  // the disk can hold no chunk that the mirror does not claim
+  Promises during_;
+  Promises after_;
+  std::vector<Digest> fill_;  // the chunks that the step's fill adds
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> MakeMirrorWorkload() { return std::make_unique<MirrorWorkload>(); }
+
+}  // namespace lacuna::sim

@@ -1,0 +1,74 @@
+#include "sim/raw_mirror_testing.h"
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/sqlite.h"
+#include "mirror/presence_schema.h"
+#include "sim/contents.h"
+
+namespace lacuna::sim {
+namespace {
+
+struct Row {
+  std::string table;
+  Digest id;
+  std::string map;
+};
+
+Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
+                 const format::TestFile& source, RawMirror& raw) {
+  const Path path = folder / "mirror" / (row.table + "." + row.id.Hex());
+  const Result<std::string> bytes = disk.ReadFile(path);
+  if (!bytes.ok())
+    return Fail(Code::kCorrupt, "file_gone", "{} has a row, and is gone", path.string());
+  std::set<uint64_t> blocks;
+  const auto check = [&](format::ByteRange range, const Digest& hash) -> Status {
+    if (bytes->size() < range.end() ||
+        bytes->compare(range.offset, range.length, source.bytes, range.offset, range.length) != 0) {
+      return Fail(Code::kCorrupt, "bit_without_bytes", "{} is held at byte {}, with wrong bytes",
+                  path.string(), range.offset);
+    }
+    for (uint64_t block = range.offset / kBlockBytes; block * kBlockBytes < range.end(); ++block) {
+      blocks.insert(block);
+    }
+    raw.held.insert(hash);
+    return {};
+  };
+  const format::Footer& footer = *source.footer;
+  LACUNA_TRY(check({footer.footer_offset(), footer.bytes().size()}, row.id));
+  for (uint32_t index = 0; index < footer.chunk_count(); ++index) {
+    if ((static_cast<uint8_t>(row.map.at(index / 8)) & (1U << (index % 8))) == 0) continue;
+    LACUNA_TRY(check(footer.chunk_range(index), footer.chunk(index).sha256));
+  }
+  raw.needed_bytes += blocks.size() * kBlockBytes;
+  return {};
+}
+
+}  // namespace
+
+Result<RawMirror> ReadRawMirror(FileSystem& disk, const Path& folder,
+                                std::span<const format::TestFile> files) {
+  RawMirror raw;
+  if (!disk.Stat(folder / "presence.db").ok()) return raw;
+  LACUNA_ASSIGN(const auto database,
+                Database::Open(disk, folder / "presence.db", mirror::kPresenceFormatVersion,
+                               mirror::kPresenceSchema));
+  std::vector<Row> rows;
+  LACUNA_TRY(database->Query(
+      "SELECT table_name, id, map FROM files JOIN maps USING (key)", [&](const SqlRow& row) {
+        rows.push_back({std::string(row.Bytes(0)), row.Hash(1), std::string(row.Bytes(2))});
+      }));
+  LACUNA_TRY(database->Query("SELECT bytes FROM pages",
+                             [&](const SqlRow& row) { raw.held.insert(Sha256(row.Bytes(0))); }));
+  for (const Row& row : rows) {
+    const auto source = std::ranges::find(
+        files, row.id, [](const format::TestFile& file) { return file.footer->id(); });
+    if (source == files.end()) return Fail(Code::kCorrupt, "unknown_file", "a row names no file");
+    LACUNA_TRY(CheckFile(disk, folder, row, *source, raw));
+  }
+  return raw;
+}
+
+}  // namespace lacuna::sim

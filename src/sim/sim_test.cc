@@ -1,0 +1,188 @@
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+#include <set>
+#include <string>
+
+#include "base/result_testing.h"
+#include "base/sqlite.h"
+#include "mirror/mirror_testing.h"
+#include "sim/disk.h"
+#include "sim/workloads_testing.h"
+
+namespace lacuna::sim {
+namespace {
+
+// Every content that many cuts leave `path` with. "absent" stands for no file.
+std::set<std::string> Outcomes(Disk& disk, const Path& path) {
+  std::set<std::string> outcomes;
+  Random random(1);
+  for (int cut = 0; cut < 300; ++cut) {
+    Disk left(disk.Snapshot().AfterCut(random, 50));
+    const Result<std::string> bytes = left.ReadFile(path);
+    outcomes.insert(bytes.ok() ? *bytes : "absent");
+  }
+  return outcomes;
+}
+
+void FailSyncsOf(Disk& disk, const Path& path) {
+  disk.Observe([path](const Disk::Call& call) {
+    return call.verb == "sync" && call.path == path ? EIO : 0;
+  });
+}
+
+std::string Blocks(std::string_view fills) {
+  std::string bytes;
+  for (const char fill : fills) bytes.append(kBlockBytes, fill);
+  return bytes;
+}
+
+TEST(DiskTest, LaterWriteMaySurviveWithoutAnEarlierOne) {
+  Disk disk;
+  ASSERT_OK(disk.WriteFile("/f", Blocks("ab")));
+  const auto file = disk.Open("/f", OpenMode::kWrite).value();
+  ASSERT_OK(file->Write(0, Blocks("A")));
+  ASSERT_OK(file->Write(kBlockBytes, Blocks("B")));
+  const std::set<std::string> outcomes = Outcomes(disk, "/f");
+  for (const char* fills : {"ab", "Ab", "aB", "AB"}) EXPECT_TRUE(outcomes.contains(Blocks(fills)));
+  EXPECT_GT(outcomes.size(), 4) << "some blocks are torn";
+  ASSERT_OK(file->Sync());
+  EXPECT_EQ(Outcomes(disk, "/f"), std::set{Blocks("AB")});
+}
+
+TEST(DiskTest, NameNeedsItsFolderSynced) {
+  Disk disk;
+  const auto file = disk.Open("/f", OpenMode::kCreate).value();
+  ASSERT_OK(file->Write(0, "x"));
+  ASSERT_OK(file->Sync());
+  EXPECT_EQ(Outcomes(disk, "/f"), std::set<std::string>({"absent", "x"}));
+  ASSERT_OK(disk.SyncDirectory("/"));
+  EXPECT_EQ(Outcomes(disk, "/f"), std::set<std::string>{"x"});
+}
+
+TEST(DiskTest, SecondSyncSucceedsWithBlocksUnwritten) {
+  Disk disk;
+  const auto file = disk.Open("/f", OpenMode::kCreate).value();
+  ASSERT_OK(disk.SyncDirectory("/"));
+  const std::string bytes = Blocks("abcdefghijklmnop");
+  ASSERT_OK(file->Write(0, bytes));
+  FailSyncsOf(disk, "/f");
+  ASSERT_FALSE(file->Sync().ok());
+  disk.Observe({});
+  ASSERT_OK(file->Sync());
+  EXPECT_TRUE(disk.ReadFile("/f").value() == bytes);
+  EXPECT_FALSE(Outcomes(disk, "/f").contains(bytes));
+}
+
+TEST(RegressionTest, CommitSurvivesAFailedSyncOfTheProcessBefore) {
+  const auto open = [](Disk& disk) {
+    return Database::Open(disk, "/db", 1, "CREATE TABLE t (bytes BLOB)").value();
+  };
+  Disk first;
+  const auto killed = open(first);
+  FailSyncsOf(first, "/db-wal");
+  ASSERT_FALSE(killed->Run("INSERT INTO t VALUES (?)", Blocks("abcdefghijklmnop")).ok());
+  Disk second(first.Snapshot());
+  const auto restarted = open(second);
+  ASSERT_OK(restarted->Run("INSERT INTO t VALUES ('confirmed')"));
+  Random random(1);
+  Disk cut(second.Snapshot().AfterCut(random, 0));
+  int rows = 0;
+  ASSERT_OK(open(cut)->Query("SELECT 1 FROM t WHERE bytes = 'confirmed'",
+                             [&](const SqlRow&) { ++rows; }));
+  EXPECT_EQ(rows, 1);
+}
+
+TEST(RegressionTest, FolderSurvivesAParentThatAnotherProcessLeftUnsynced) {
+  Disk disk;
+  ASSERT_OK(disk.MakeDirectory("/parent"));
+  ASSERT_OK(disk.MakeDirectories("/parent/data"));
+  ASSERT_OK(disk.WriteFile("/parent/data/f", "x"));
+  EXPECT_EQ(Outcomes(disk, "/parent/data/f"), std::set<std::string>{"x"});
+}
+
+class MirrorOnDiskTest : public ::testing::Test {
+ protected:
+  MirrorOnDiskTest() {
+    mirror::Options options;
+    options.folder = "/data";
+    options.tidy_interval = {};
+    mirror_ = mirror::Mirror::Open(disk_, options).value();
+  }
+
+  Result<mirror::ChunkCount> Query() { return mirror::RunQuery(*mirror_, "ticks", {&wish_, 1}); }
+
+  Disk disk_;
+  const format::TestFile file_ = format::MakeTestFile();
+  const mirror::Wish wish_{&file_, {}};
+  const Path path_ = "/data/mirror/ticks." + file_.footer->id().Hex();
+  std::unique_ptr<mirror::Mirror> mirror_;
+};
+
+TEST_F(MirrorOnDiskTest, WarmQueryWritesAndSyncsNothing) {
+  const mirror::Head head{.token = {"ticks", 1, Sha256("root")}, .uuid = "uuid"};
+  ASSERT_OK(Query());
+  ASSERT_OK(mirror_->floor().Release({&head, 1}));
+  int calls = 0;
+  disk_.Observe([&](const Disk::Call&) {
+    ++calls;
+    return 0;
+  });
+  EXPECT_NE(mirror_->GetFooter("ticks", file_.footer->id()), nullptr);
+  ASSERT_OK(Query());
+  ASSERT_OK(mirror_->Flush({&file_.footer->id(), 1}));
+  ASSERT_OK(mirror_->floor().Release({&head, 1}));
+  disk_.Observe({});
+  EXPECT_EQ(calls, 0);
+}
+
+TEST_F(MirrorOnDiskTest, FailedSyncMakesEveryChunkWantedAgain) {
+  FailSyncsOf(disk_, path_);
+  ASSERT_FALSE(Query().ok());
+  disk_.Observe({});
+  EXPECT_EQ(mirror_->usage().held.chunks, 0);
+  EXPECT_EQ(Query().value().chunks, file_.footer->chunk_count());
+}
+
+TEST_F(MirrorOnDiskTest, FlushWritesAgainAFooterThatAFailedSyncLost) {
+  ASSERT_OK(mirror_->PutFooters("ticks", {&file_.footer, 1}));
+  FailSyncsOf(disk_, path_);
+  ASSERT_FALSE(mirror_->Tidy().ok());
+  disk_.Observe({});
+  ASSERT_OK(mirror_->Flush({&file_.footer->id(), 1}));
+  EXPECT_EQ(mirror_->usage().files, 1);
+}
+
+TEST_F(MirrorOnDiskTest, FullDiskRefusesFillsAndStillAnswersWhatIsHeld) {
+  ASSERT_OK(Query());
+  disk_.Observe([](const Disk::Call& call) { return call.verb == "write" ? ENOSPC : 0; });
+  const format::TestFile other = format::MakeTestFile({.seed = 2});
+  const mirror::Wish cold{&other, {}};
+  EXPECT_EQ(mirror::RunQuery(*mirror_, "ticks", {&cold, 1}).error().code, Code::kNoSpace);
+  EXPECT_FALSE(mirror_->Evict({}).ok());
+  EXPECT_EQ(Query().value().chunks, 0);
+}
+
+void RunSeeds(std::unique_ptr<Workload> (*make)(), const std::set<std::string>& kinds) {
+  spdlog::set_level(spdlog::level::off);
+  Tally tally;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    const Result<Tally> trial = RunTrial(*make(), seed);
+    ASSERT_OK(trial);
+    tally += *trial;
+  }
+  for (const std::string& kind : kinds) EXPECT_GT(tally.cuts_by_step[kind], 50) << kind;
+  EXPECT_GT(tally.failed_calls, 50);
+}
+
+TEST(PowerCutTest, MirrorKeepsItsPromises) {
+  RunSeeds(MakeMirrorWorkload, {"open", "fill", "carry-over", "eviction", "floor", "metadata"});
+}
+
+TEST(PowerCutTest, OriginKeepsItsPromises) {
+  RunSeeds(MakeOriginWorkload, {"open", "publish", "expiry", "sweep"});
+}
+
+}  // namespace
+}  // namespace lacuna::sim

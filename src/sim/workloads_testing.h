@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+
+#include "sim/trial.h"
+
+namespace lacuna::sim {
+
+// A host's mirror and version floor.
+std::unique_ptr<Workload> MakeMirrorWorkload();
+// A lone origin's blob store and catalog.
+std::unique_ptr<Workload> MakeOriginWorkload();
+
+}  // namespace lacuna::sim
