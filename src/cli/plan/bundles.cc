@@ -113,7 +113,8 @@ class Writer {
       config.insert("data", "data");
       config.insert("socket", "socket");
       config.insert("peer_listen", listen);
-      config.insert("peer_advertise", machine.address.ToString());
+      if (listen != machine.address.ToString())
+        config.insert("peer_advertise", machine.address.ToString());
     }
     if (role != Role::kOrigin || !catalog_.empty()) config.insert("origins", origins_);
     for (const auto& [key, value] : machine.settings) config.insert_or_assign(key, value);

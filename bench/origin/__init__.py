@@ -1,0 +1,1 @@
+"""One origin core beside nginx, an origin under overload, and publishing."""
