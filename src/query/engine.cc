@@ -68,7 +68,8 @@ Error Describe(const std::exception& exception, const EngineOptions& options) {
     case duck::ExceptionType::IO:
       return {Code::kIo, "engine_io", message};
     case duck::ExceptionType::INTERNAL:
-      return Fail(Code::kIo, "engine_bug", "the SQL engine failed: {}; please report this query",
+      return Fail(Code::kInvalid, "engine_bug",
+                  "the SQL engine failed: {}; please report this query",
                   message.substr(0, message.find('\n')));
     default:
       return {Code::kInvalid, "bad_sql", error.Message()};

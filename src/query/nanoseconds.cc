@@ -177,12 +177,37 @@ duck::ScalarFunction WithNanos(const LogicalType& result, const LogicalType& ori
           }};
 }
 
+ExpressionPtr CastTo(duck::ClientContext& context, const duck::Expression& time,
+                     const LogicalType& type) {
+  return duck::BoundCastExpression::AddCastToType(context, time.Copy(), type);
+}
+
+// Only local nanoseconds can print %n, and only zoned microseconds %z, so each prints its pieces.
+ExpressionPtr FormatZoned(duck::ClientContext& context, const duck::Expression& time,
+                          const std::string& format) {
+  const auto print = [&](const LogicalType& type, const std::string& piece) {
+    return Call(context, "strftime", CastTo(context, time, type), Constant(duck::Value(piece)));
+  };
+  size_t at = format.find('%');
+  while (at != std::string::npos && format.compare(at, 2, "%n") != 0) at = format.find('%', at + 2);
+  if (at == std::string::npos) return print(LogicalType::TIMESTAMP_TZ, format);
+  ExpressionPtr head = Call(context, "||", print(LogicalType::TIMESTAMP_TZ, format.substr(0, at)),
+                            print(LogicalType::TIMESTAMP_NS, "%n"));
+  return Call(context, "||", std::move(head), FormatZoned(context, time, format.substr(at + 2)));
+}
+
+ExpressionPtr BindStrftime(duck::FunctionBindExpressionInput& input) {
+  const auto format = ConstantValue(input.context, *input.children[1]);
+  if (!format) throw duck::BinderException("strftime's format must be a constant");
+  if (format->IsNull()) return Constant(duck::Value(LogicalType::VARCHAR));
+  return FormatZoned(input.context, *input.children[0], duck::StringValue::Get(*format));
+}
+
 // Replaces a call that has one argument of nanoseconds with the same call on microseconds.
 ExpressionPtr CallThroughMicros(const std::string& name, duck::FunctionBindExpressionInput& input) {
   ExpressionPtr& time = input.children[IsNanos(input.children[0]->return_type) ? 0 : 1];
   ExpressionPtr original = time->Copy();
-  time = duck::BoundCastExpression::AddCastToType(input.context, std::move(time),
-                                                  MicroType(original->return_type));
+  time = CastTo(input.context, *original, MicroType(original->return_type));
   duck::vector<ExpressionPtr> arguments;
   arguments.push_back(
       Call(input.context, name, std::move(input.children[0]), std::move(input.children[1])));

@@ -11,7 +11,7 @@ import duckdb
 import pyarrow as pa
 import pytest
 from sql_generator import ZONES, Queries, write_table
-from sql_support import ask, plain_duckdb, rows_of
+from sql_support import QueryFailed, ask, plain_duckdb, rows_of
 
 from harness.host_client import HostConnection
 
@@ -29,6 +29,12 @@ def in_microseconds(table):
     return table.cast(pa.schema(fields))
 
 
+def load(rows, table, zone):
+    oracle = plain_duckdb(zone)
+    oracle.from_arrow(in_microseconds(rows)).create(table)
+    return oracle
+
+
 def sampler(rng, oracle, table, rows):
     def sample(expression):
         sql = f"SELECT v::VARCHAR, typeof(v) FROM (SELECT {expression} AS v FROM {table} WHERE id = ?)"
@@ -40,12 +46,22 @@ def sampler(rng, oracle, table, rows):
     return sample
 
 
-def with_optimizer(oracle, sql):
+def answer_of(host, sql, zone):
+    try:
+        return rows_of(in_microseconds(ask(host, sql, time_zone=zone)))
+    except QueryFailed as failure:
+        if "engine_bug" not in str(failure):
+            raise
+        return "internal error"
+
+
+def with_optimizer(rows, table, sql, zone):
     """A host shares the optimizer's few mistakes. docs/sql.md lists those that are known."""
-    oracle.execute("PRAGMA enable_optimizer")
-    rows = rows_of(oracle.execute(sql).fetch_arrow_table())
-    oracle.execute("PRAGMA disable_optimizer")
-    return rows
+    oracle = load(rows, table, zone)
+    try:
+        return rows_of(oracle.execute(f"PRAGMA enable_optimizer; {sql}").fetch_arrow_table())
+    except duckdb.InternalException:
+        return "internal error"
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -57,8 +73,7 @@ def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
     paths, rows = write_table(rng, folder)
     for some in (paths[:2], paths[2:]):
         shared_cluster.publish(table, *some)
-    oracle = plain_duckdb(zone)
-    oracle.from_arrow(in_microseconds(rows)).create(table)
+    oracle = load(rows, table, zone)
     queries = Queries(rng, sampler(rng, oracle, table, len(rows)))
     host = HostConnection(shared_cluster.host.socket)
 
@@ -74,8 +89,8 @@ def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
             expected = rows_of(oracle.execute(sql).fetch_arrow_table())
         except (duckdb.DataError, duckdb.BinderException, duckdb.InvalidInputException):
             continue  # An overflow, say, which a host may rightly never meet.
-        answer = rows_of(in_microseconds(ask(shared_cluster.host, sql, time_zone=zone)))
-        if answer != expected and answer == with_optimizer(oracle, sql):
+        answer = answer_of(shared_cluster.host, sql, zone)
+        if answer != expected and answer == with_optimizer(rows, table, sql, zone):
             warnings.warn(f"DuckDB's optimizer changes this answer: {zone}: {sql}", stacklevel=1)
             continue
         assert answer == expected, f"seed {seed}, {zone}: {sql}"
