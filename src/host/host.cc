@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/parallel.h"
 #include "base/text.h"
 #include "host/api.h"
 #include "host/metrics.h"
@@ -50,6 +51,7 @@ class RunningHost final : public Host {
       return Fail(Code::kInvalid, "bad_setting", "memory_limit is {}, but a host needs at least {}",
                   FormatSize(memory), FormatSize(kMemoryBytesMin));
     }
+    if (options.threads == 0) options.threads = CoreCount();
     // First, since it locks the folder.
     LACUNA_TRY(OpenMirror(file_system, options, memory));
     LACUNA_TRY(CheckSocketIsFree(options.socket));
@@ -59,8 +61,8 @@ class RunningHost final : public Host {
     heads_.emplace(*mirror_, *tier_, *filler_);
     LACUNA_TRY(StartEngine(options, memory));
     spill_.emplace(*mirror_, *engine_);
-    parts_.emplace(
-        Parts{*mirror_, *filler_, *engine_, *heads_, metrics_, *spill_, options.fetch_limit_bytes});
+    parts_.emplace(Parts{*mirror_, *filler_, *engine_, *heads_, metrics_, *spill_,
+                         options.fetch_limit_bytes, options.threads});
     LACUNA_TRY(Listen(file_system, options));
     spdlog::info("host ready on {}, with a disk budget of {} and {} of memory",
                  options.socket.string(), FormatSize(mirror_->usage().budget_bytes),

@@ -1,6 +1,7 @@
 // What the calls of a running host work with.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "fill/filler.h"
@@ -21,6 +22,7 @@ struct Parts {
   HostMetrics& metrics;
   SpillAccount& spill;
   uint64_t fetch_limit_bytes = 0;
+  size_t threads = 1;
 };
 
 }  // namespace lacuna::host

@@ -18,15 +18,15 @@ constexpr size_t kPinNameBytesMax = 256;
 // Releases the answer when the engine has its first rows, and encodes them into the reply.
 class AnswerSink final : public query::Sink {
  public:
-  AnswerSink(Attempt& attempt, Reply& reply, const Format& format, const TableLimits& limits)
-      : attempt_(attempt), reply_(reply), format_(format), limits_(limits) {}
+  AnswerSink(Attempt& attempt, Reply& reply, const Format& format, const EncoderOptions& options)
+      : attempt_(attempt), reply_(reply), format_(format), options_(options) {}
 
   Status Begin(ArrowSchema* schema) override {
     LACUNA_ASSIGN(answer_.schema, FromArrow(arrow::ImportSchema(schema)));
     answer_.versions = attempt_.versions().Tokens();
     LACUNA_ASSIGN(answer_.releases, attempt_.Release());
     reply_.BeginAnswer(format_.content_type, answer_.versions, answer_.releases);
-    LACUNA_ASSIGN(encoder_, format_.open(answer_, limits_, [this](std::string_view piece) {
+    LACUNA_ASSIGN(encoder_, format_.open(answer_, options_, [this](std::string_view piece) {
       return reply_.Data(piece);
     }));
     return {};
@@ -49,7 +49,7 @@ class AnswerSink final : public query::Sink {
   Attempt& attempt_;
   Reply& reply_;
   const Format& format_;
-  const TableLimits limits_;
+  const EncoderOptions options_;
   Answer answer_;
   std::unique_ptr<Encoder> encoder_;
 };
@@ -69,11 +69,12 @@ const char* NameOf(query::Foresight foresight) {
 
 Status Query(const Call& call) {
   const std::string format_name = call.request.Text("format", "json");
-  const TableLimits limits{call.request.Count("max_rows"), call.request.Count("max_width")};
+  const EncoderOptions options{call.parts.threads, call.request.Count("max_rows"),
+                               call.request.Count("max_width")};
   LACUNA_ASSIGN(const QuerySpec spec, ReadQuerySpec(call));
   LACUNA_ASSIGN(const Format* format, FindFormat(format_name));
   return RunAttempts(call, spec, [&](Attempt& attempt) -> Status {
-    AnswerSink sink(attempt, call.reply, *format, limits);
+    AnswerSink sink(attempt, call.reply, *format, options);
     LACUNA_ASSIGN(const query::Outcome outcome, attempt.Execute(query::Mode::kRun, &sink));
     return sink.Finish(outcome.rows);
   });

@@ -31,7 +31,11 @@ class ReplyReader {
     if (error_) return *error_;
     if (end_) return std::move(*end_);
     if (transfer.ok() && !framed_) return Failure(Json::parse(unread_, nullptr, false));
-    if (!transfer.ok() && !framed_ && transfer.error().reason != "closed") return transfer.error();
+    if (!transfer.ok() && !framed_ && transfer.error().reason != "closed") {
+      return Fail(Code::kUnavailable, "no_host",
+                  "{}; start `lacuna host`, or name its config with --config",
+                  transfer.error().message);
+    }
     return Fail(Code::kUnavailable, "cut_short",
                 "the host stopped before the end of its reply, so any output is incomplete; check "
                 "its log and try again");

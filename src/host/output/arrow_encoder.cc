@@ -58,7 +58,7 @@ class ArrowEncoder final : public Encoder {
 
 }  // namespace
 
-Result<std::unique_ptr<Encoder>> OpenArrow(const Answer& answer, const TableLimits& /*limits*/,
+Result<std::unique_ptr<Encoder>> OpenArrow(const Answer& answer, const EncoderOptions& /*options*/,
                                            Output output) {
   auto encoder = std::make_unique<ArrowEncoder>(std::move(output));
   LACUNA_TRY(encoder->Open(answer));

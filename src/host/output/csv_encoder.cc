@@ -25,9 +25,26 @@ void QuoteField(std::string& line, size_t start) {
   line += '"';
 }
 
+Status PrintRows(const arrow::RecordBatch& batch, std::string& out) {
+  LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kBare));
+  const arrow::ArrayVector& columns = batch.columns();
+  for (int64_t row = 0; row < batch.num_rows(); ++row) {
+    for (size_t column = 0; column < columns.size(); ++column) {
+      if (column > 0) out += ',';
+      if (columns[column]->IsNull(row)) continue;
+      const size_t start = out.size();
+      printers[column](row, out);
+      QuoteField(out, start);
+    }
+    out += '\n';
+  }
+  return {};
+}
+
 class CsvEncoder final : public Encoder {
  public:
-  CsvEncoder(const arrow::Schema& schema, Output output) : buffer_(std::move(output)) {
+  CsvEncoder(const arrow::Schema& schema, size_t threads, Output output)
+      : threads_(threads), buffer_(std::move(output)) {
     std::string& out = buffer_.bytes();
     for (const auto& field : schema.fields()) {
       if (!out.empty()) out += ',';
@@ -39,34 +56,21 @@ class CsvEncoder final : public Encoder {
   }
 
   Status Write(const arrow::RecordBatch& batch) override {
-    LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kBare));
-    const arrow::ArrayVector& columns = batch.columns();
-    std::string& out = buffer_.bytes();
-    for (int64_t row = 0; row < batch.num_rows(); ++row) {
-      for (size_t column = 0; column < columns.size(); ++column) {
-        if (column > 0) out += ',';
-        if (columns[column]->IsNull(row)) continue;
-        const size_t start = out.size();
-        printers[column](row, out);
-        QuoteField(out, start);
-      }
-      out += '\n';
-      LACUNA_TRY(buffer_.SendIfFull());
-    }
-    return {};
+    return PrintInSlices(batch, threads_, PrintRows, buffer_);
   }
 
   Status Finish(const Json& /*stats*/) override { return buffer_.Send(); }
 
  private:
+  const size_t threads_;
   PieceBuffer buffer_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Encoder>> OpenCsv(const Answer& answer, const TableLimits& /*limits*/,
+Result<std::unique_ptr<Encoder>> OpenCsv(const Answer& answer, const EncoderOptions& options,
                                          Output output) {
-  return std::make_unique<CsvEncoder>(*answer.schema, std::move(output));
+  return std::make_unique<CsvEncoder>(*answer.schema, options.threads, std::move(output));
 }
 
 }  // namespace lacuna::host

@@ -24,8 +24,9 @@ struct Answer {
   Json releases;  // Table name to sequence number.
 };
 
-// For the table format. Zero means no limit.
-struct TableLimits {
+struct EncoderOptions {
+  size_t threads = 1;
+  // For the table format. Zero means no limit.
   uint64_t rows_max = 0;
   uint64_t width_max = 0;
 };
@@ -34,6 +35,7 @@ struct TableLimits {
 class Encoder {
  public:
   virtual ~Encoder() = default;
+  // The batch has at least one row.
   virtual Status Write(const arrow::RecordBatch& batch) = 0;
   virtual Status Finish(const Json& stats) = 0;
 };
@@ -41,7 +43,7 @@ class Encoder {
 struct Format {
   std::string_view name;
   std::string_view content_type;
-  Result<std::unique_ptr<Encoder>> (*open)(const Answer&, const TableLimits&, Output);
+  Result<std::unique_ptr<Encoder>> (*open)(const Answer&, const EncoderOptions&, Output);
 };
 
 Result<const Format*> FindFormat(std::string_view name);

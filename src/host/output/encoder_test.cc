@@ -43,11 +43,11 @@ std::string Bare(const Type& type, const std::string& json) {
 
 // Encodes the array `batches` times, and returns the pieces.
 std::vector<std::string> Encode(std::string_view format, const std::shared_ptr<arrow::Array>& array,
-                                int batches = 1, const TableLimits& limits = {}) {
+                                int batches = 1, const EncoderOptions& options = {}) {
   const Answer answer{
       arrow::schema({arrow::field("x", array->type())}), {{"t", "t@1-ab"}}, Json::object()};
   std::vector<std::string> pieces;
-  const auto encoder = *(*FindFormat(format))->open(answer, limits, [&](std::string_view piece) {
+  const auto encoder = *(*FindFormat(format))->open(answer, options, [&](std::string_view piece) {
     pieces.emplace_back(piece);
     return Status();
   });

@@ -10,12 +10,15 @@
 
 namespace lacuna::host {
 
-Result<std::unique_ptr<Encoder>> OpenArrow(const Answer& answer, const TableLimits&, Output output);
-Result<std::unique_ptr<Encoder>> OpenParquet(const Answer& answer, const TableLimits&,
+Result<std::unique_ptr<Encoder>> OpenArrow(const Answer& answer, const EncoderOptions&,
+                                           Output output);
+Result<std::unique_ptr<Encoder>> OpenParquet(const Answer& answer, const EncoderOptions&,
                                              Output output);
-Result<std::unique_ptr<Encoder>> OpenCsv(const Answer& answer, const TableLimits&, Output output);
-Result<std::unique_ptr<Encoder>> OpenJson(const Answer& answer, const TableLimits&, Output output);
-Result<std::unique_ptr<Encoder>> OpenTable(const Answer& answer, const TableLimits& limits,
+Result<std::unique_ptr<Encoder>> OpenCsv(const Answer& answer, const EncoderOptions&,
+                                         Output output);
+Result<std::unique_ptr<Encoder>> OpenJson(const Answer& answer, const EncoderOptions&,
+                                          Output output);
+Result<std::unique_ptr<Encoder>> OpenTable(const Answer& answer, const EncoderOptions& options,
                                            Output output);
 
 // The answer's schema, with its versions under the metadata key "lacuna.versions".
@@ -27,9 +30,8 @@ class PieceBuffer {
   explicit PieceBuffer(Output output) : output_(std::move(output)) {}
 
   std::string& bytes() { return bytes_; }
-  bool full() const { return bytes_.size() >= kPieceBytes; }
   // Call these only where a piece may end.
-  Status SendIfFull() { return full() ? Send() : Status(); }
+  Status SendIfFull() { return bytes_.size() >= kPieceBytes ? Send() : Status(); }
   Status Send() {
     Status status = output_(bytes_);
     bytes_.clear();
@@ -42,5 +44,12 @@ class PieceBuffer {
   Output output_;
   std::string bytes_;
 };
+
+// Appends the rows of a slice as text.
+using SlicePrinter = std::function<Status(const arrow::RecordBatch& slice, std::string& out)>;
+
+// Prints slices of the batch on several threads, and sends them in order.
+Status PrintInSlices(const arrow::RecordBatch& batch, size_t threads, const SlicePrinter& print,
+                     PieceBuffer& buffer);
 
 }  // namespace lacuna::host

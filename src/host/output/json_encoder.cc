@@ -12,9 +12,24 @@
 namespace lacuna::host {
 namespace {
 
+// Each row starts with a comma.
+Status PrintRows(const arrow::RecordBatch& batch, std::string& out) {
+  LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kJson));
+  for (int64_t row = 0; row < batch.num_rows(); ++row) {
+    out += ",\n[";
+    for (size_t column = 0; column < printers.size(); ++column) {
+      if (column > 0) out += ',';
+      printers[column](row, out);
+    }
+    out += ']';
+  }
+  return {};
+}
+
 class JsonEncoder final : public Encoder {
  public:
-  JsonEncoder(const Answer& answer, Output output) : buffer_(std::move(output)) {
+  JsonEncoder(const Answer& answer, size_t threads, Output output)
+      : threads_(threads), buffer_(std::move(output)) {
     Json types = Json::array();
     for (const auto& field : answer.schema->fields()) types.push_back(field->type()->ToString());
     buffer_.bytes() = std::format(
@@ -23,18 +38,11 @@ class JsonEncoder final : public Encoder {
   }
 
   Status Write(const arrow::RecordBatch& batch) override {
-    LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kJson));
-    std::string& out = buffer_.bytes();
-    for (int64_t row = 0; row < batch.num_rows(); ++row) {
-      out += std::exchange(has_rows_, true) ? ",\n[" : "\n[";
-      for (size_t column = 0; column < printers.size(); ++column) {
-        if (column > 0) out += ',';
-        printers[column](row, out);
-      }
-      out += ']';
-      LACUNA_TRY(buffer_.SendIfFull());
-    }
-    return {};
+    if (std::exchange(has_rows_, true)) return PrintInSlices(batch, threads_, PrintRows, buffer_);
+    std::string first;
+    LACUNA_TRY(PrintRows(*batch.Slice(0, 1), first));
+    buffer_.bytes().append(first, 1);  // Without its comma.
+    return PrintInSlices(*batch.Slice(1), threads_, PrintRows, buffer_);
   }
 
   Status Finish(const Json& stats) override {
@@ -43,15 +51,16 @@ class JsonEncoder final : public Encoder {
   }
 
  private:
+  const size_t threads_;
   PieceBuffer buffer_;
   bool has_rows_ = false;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Encoder>> OpenJson(const Answer& answer, const TableLimits& /*limits*/,
+Result<std::unique_ptr<Encoder>> OpenJson(const Answer& answer, const EncoderOptions& options,
                                           Output output) {
-  return std::make_unique<JsonEncoder>(answer, std::move(output));
+  return std::make_unique<JsonEncoder>(answer, options.threads, std::move(output));
 }
 
 }  // namespace lacuna::host

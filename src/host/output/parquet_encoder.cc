@@ -42,7 +42,7 @@ class ParquetEncoder final : public Encoder {
  public:
   explicit ParquetEncoder(Output output) : buffer_(std::move(output)) {}
 
-  Status Open(const Answer& answer) {
+  Status Open(const Answer& answer, size_t threads) {
     arrow::FieldVector fields = answer.schema->fields();
     for (auto& field : fields) {
       if (!FitsParquet(*field->type())) field = field->WithType(arrow::utf8());
@@ -53,7 +53,10 @@ class ParquetEncoder final : public Encoder {
         FromArrow(parquet::arrow::FileWriter::Open(
             *schema_, arrow::default_memory_pool(), std::make_shared<StringStream>(buffer_.bytes()),
             parquet::WriterProperties::Builder().compression(arrow::Compression::ZSTD)->build(),
-            parquet::ArrowWriterProperties::Builder().store_schema()->build())));
+            parquet::ArrowWriterProperties::Builder()
+                .store_schema()
+                ->set_use_threads(threads > 1)
+                ->build())));
     return {};
   }
 
@@ -88,10 +91,10 @@ class ParquetEncoder final : public Encoder {
 
 }  // namespace
 
-Result<std::unique_ptr<Encoder>> OpenParquet(const Answer& answer, const TableLimits& /*limits*/,
+Result<std::unique_ptr<Encoder>> OpenParquet(const Answer& answer, const EncoderOptions& options,
                                              Output output) {
   auto encoder = std::make_unique<ParquetEncoder>(std::move(output));
-  LACUNA_TRY(encoder->Open(answer));
+  LACUNA_TRY(encoder->Open(answer, options.threads));
   return encoder;
 }
 

@@ -30,8 +30,8 @@ size_t Width(std::string_view text) {
 
 class TableEncoder final : public Encoder {
  public:
-  TableEncoder(Answer answer, const TableLimits& limits, Output output)
-      : answer_(std::move(answer)), limits_(limits), buffer_(std::move(output)) {}
+  TableEncoder(Answer answer, const EncoderOptions& options, Output output)
+      : answer_(std::move(answer)), options_(options), buffer_(std::move(output)) {}
 
   Status Write(const arrow::RecordBatch& batch) override {
     LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kBare));
@@ -68,7 +68,7 @@ class TableEncoder final : public Encoder {
   }
 
  private:
-  bool HasRoom() const { return limits_.rows_max == 0 || rows_shown_ < limits_.rows_max; }
+  bool HasRoom() const { return options_.rows_max == 0 || rows_shown_ < options_.rows_max; }
 
   void Add(Row cells) {
     ++rows_shown_;
@@ -92,7 +92,7 @@ class TableEncoder final : public Encoder {
       size_t width = Width(name);
       for (const Row& row : sample_) width = std::max(width, Width(row[column]));
       width = std::min(width, kColumnWidthMax);
-      if (column > 0 && limits_.width_max > 0 && line_width + width > limits_.width_max) break;
+      if (column > 0 && options_.width_max > 0 && line_width + width > options_.width_max) break;
       line_width += width + kGap.size();
       widths_.push_back(width);
       names.push_back(std::move(name));
@@ -118,7 +118,7 @@ class TableEncoder final : public Encoder {
   }
 
   Answer answer_;
-  TableLimits limits_;
+  EncoderOptions options_;
   PieceBuffer buffer_;
   std::vector<Row> sample_;
   size_t sample_bytes_ = 0;
@@ -129,9 +129,9 @@ class TableEncoder final : public Encoder {
 
 }  // namespace
 
-Result<std::unique_ptr<Encoder>> OpenTable(const Answer& answer, const TableLimits& limits,
+Result<std::unique_ptr<Encoder>> OpenTable(const Answer& answer, const EncoderOptions& options,
                                            Output output) {
-  return std::make_unique<TableEncoder>(answer, limits, std::move(output));
+  return std::make_unique<TableEncoder>(answer, options, std::move(output));
 }
 
 }  // namespace lacuna::host
