@@ -27,13 +27,16 @@ using duck::Vector;
 
 // Every timestamp type uses this, and its negation, for infinity.
 constexpr int64_t kInfinity = std::numeric_limits<int64_t>::max();
+constexpr int64_t kMinuteNanos = 60'000'000'000;
 constexpr size_t kMicroDigits = 6;
 constexpr size_t kNanoDigits = 9;
 
 bool IsInfinite(int64_t time) { return time == kInfinity || time == -kInfinity; }
 
+int64_t FloorMod(int64_t number, int64_t period) { return ((number % period) + period) % period; }
+
 int64_t LastDigits(int64_t nanos) {
-  return IsInfinite(nanos) ? 0 : ((nanos % kNanosPerMicro) + kNanosPerMicro) % kNanosPerMicro;
+  return IsInfinite(nanos) ? 0 : FloorMod(nanos, kNanosPerMicro);
 }
 
 int64_t FloorToMicros(int64_t nanos) {
@@ -186,6 +189,7 @@ ExpressionPtr CastTo(duck::ClientContext& context, const duck::Expression& time,
 ExpressionPtr FormatZoned(duck::ClientContext& context, const duck::Expression& time,
                           const std::string& format) {
   const auto print = [&](const LogicalType& type, const std::string& piece) {
+    if (piece.empty()) return Constant(duck::Value(piece));
     return Call(context, "strftime", CastTo(context, time, type), Constant(duck::Value(piece)));
   };
   size_t at = format.find('%');
@@ -227,6 +231,20 @@ void AddOverload(duck::ExtensionLoader& loader, const std::string& name,
   loader.AddFunctionOverload(std::move(function));
 }
 
+// A field that is the same in every time zone: the nanoseconds within a period, or since 1970.
+template <int64_t kPeriodNanos>
+duck::ScalarFunction ZonedField(const char* name) {
+  const auto field = [](duck::DataChunk& arguments, duck::ExpressionState&, Vector& out) {
+    duck::UnaryExecutor::ExecuteWithNulls<int64_t, int64_t>(
+        arguments.data[0], out, arguments.size(),
+        [](int64_t nanos, duck::ValidityMask& valid, idx_t row) {
+          if (IsInfinite(nanos)) valid.SetInvalid(row);
+          return kPeriodNanos == 1 ? nanos : FloorMod(nanos, kPeriodNanos);
+        });
+  };
+  return {name, {ZonedNanosType()}, LogicalType::BIGINT, field};
+}
+
 void RegisterFunctions(duck::ExtensionLoader& loader) {
   using Input = duck::FunctionBindExpressionInput;
   const auto plus = [](Input& input) { return CallThroughMicros("+", input); };
@@ -243,16 +261,10 @@ void RegisterFunctions(duck::ExtensionLoader& loader) {
     for (const LogicalType& original : types) joins.AddFunction(WithNanos(nanos, original));
   }
   loader.RegisterFunction(std::move(joins));
-  loader.AddFunctionOverload(
-      duck::ScalarFunction("epoch_ns", {ZonedNanosType()}, LogicalType::BIGINT,
-                           [](duck::DataChunk& arguments, duck::ExpressionState&, Vector& out) {
-                             duck::UnaryExecutor::ExecuteWithNulls<int64_t, int64_t>(
-                                 arguments.data[0], out, arguments.size(),
-                                 [](int64_t nanos, duck::ValidityMask& valid, idx_t row) {
-                                   if (IsInfinite(nanos)) valid.SetInvalid(row);
-                                   return nanos;
-                                 });
-                           }));
+  AddOverload(loader, "strftime", {ZonedNanosType(), LogicalType::VARCHAR}, LogicalType::VARCHAR,
+              BindStrftime);
+  loader.AddFunctionOverload(ZonedField<1>("epoch_ns"));
+  loader.AddFunctionOverload(ZonedField<kMinuteNanos>("nanosecond"));
 }
 
 }  // namespace

@@ -118,8 +118,7 @@ bool ResultQueue::HasRoom(uint64_t part, const duck::InterruptState& task) {
   const std::lock_guard lock(mutex_);
   if (bytes_ < bytes_max_) return true;
   // Later parts can fill the queue, and can't leave it before the first. So that one may go on.
-  const bool sender_is_idle = parts_.empty() || parts_.begin()->first > first_open_part_;
-  if (part <= first_open_part_ && sender_is_idle) return true;
+  if (part <= first_open_part_ && !HasReadyPieceLocked()) return true;
   waiting_.push_back(task);
   return false;
 }
@@ -148,14 +147,14 @@ bool ResultQueue::closed() const {
 
 std::optional<ResultQueue::Piece> ResultQueue::Pop() {
   std::unique_lock lock(mutex_);
+  if (!HasReadyPieceLocked()) return std::nullopt;
   const auto first = parts_.begin();
-  if (first == parts_.end() || first->first > first_open_part_) return std::nullopt;
   Piece piece = std::move(first->second.front());
   first->second.pop_front();
-  const bool part_is_drained = first->second.empty();
-  if (part_is_drained) parts_.erase(first);
+  if (first->second.empty()) parts_.erase(first);
   bytes_ -= piece.bytes;
-  if (part_is_drained || bytes_ < bytes_max_) WakeTasks(lock);
+  // Waking every task for the room of one piece would take half of the sender's time.
+  if (!HasReadyPieceLocked() || bytes_ < bytes_max_ / 2) WakeTasks(lock);
   return piece;
 }
 
@@ -170,6 +169,10 @@ void ResultQueue::WakeTasks(std::unique_lock<std::mutex>& lock) {
   // A call spins until its task has been set aside, which may need the lock.
   lock.unlock();
   for (const duck::InterruptState& task : tasks) task.Callback();
+}
+
+bool ResultQueue::HasReadyPieceLocked() const {
+  return !parts_.empty() && parts_.begin()->first <= first_open_part_;
 }
 
 void ResultQueue::NotifyLocked() {

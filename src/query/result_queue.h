@@ -46,6 +46,7 @@ class ResultQueue {
 
  private:
   void WakeTasks(std::unique_lock<std::mutex>& lock);
+  bool HasReadyPieceLocked() const;
   void NotifyLocked();
 
   const size_t bytes_max_;

@@ -147,5 +147,8 @@ def test_the_time_zone_is_the_querys_and_never_the_machines(make_cluster, monkey
     assert cluster.host.rows(sql, "--time-zone=America/New_York") == [
         ["2027-01-05 18:00:00.000000007-05", 2027, 5, True]
     ]
+    assert cluster.host.rows("SELECT strftime(ts, '%H.%n%z %%n') FROM t", "--time-zone=CET") == [
+        ["00.000000007+01 %n"]
+    ]
     answer = ask(cluster.host, "FROM t", time_zone="Europe/Oslo")
     assert answer.schema.field("ts").type == pa.timestamp("ns", "Europe/Oslo")
