@@ -1,6 +1,7 @@
 #include "net/blocking_pool.h"
 
 #include <chrono>
+#include <system_error>
 #include <utility>
 
 namespace lacuna::net {
@@ -18,14 +19,20 @@ BlockingPool::~BlockingPool() {
 void BlockingPool::Submit(std::function<void()> work) {
   {
     const std::scoped_lock lock(mutex_);
+    if (queue_.size() >= idle_ && threads_.size() < threads_max_) StartThreadLocked();
     queue_.push_back(std::move(work));
-    if (queue_.size() > idle_ && threads_.size() < threads_max_) {
-      const auto slot = threads_.emplace(threads_.end());
-      *slot = std::thread([this, slot] { Work(slot); });
-      return;
-    }
   }
   changed_.notify_one();
+}
+
+void BlockingPool::StartThreadLocked() {
+  const auto slot = threads_.emplace(threads_.end());
+  try {
+    *slot = std::thread([this, slot] { Work(slot); });
+  } catch (const std::system_error&) {
+    threads_.erase(slot);
+    if (threads_.empty()) throw;  // Otherwise the work can wait for a thread that exists.
+  }
 }
 
 void BlockingPool::Work(Threads::iterator self) {

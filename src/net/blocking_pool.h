@@ -21,6 +21,7 @@ class BlockingPool {
 
  private:
   using Threads = std::list<std::thread>;
+  void StartThreadLocked();
   void Work(Threads::iterator self);
 
   const size_t threads_max_;

@@ -16,11 +16,13 @@ namespace lacuna::net {
 namespace {
 
 constexpr size_t kRecordBytes = 16 << 10;
-// Seven full records: just under two of the kernel's 64 KiB segments.
-constexpr size_t kSendBytes = 7 * kRecordBytes;
+// Enough to spread the cost of a system call, and little enough to stay in the core's cache.
+constexpr size_t kSendBytes = 8 * kRecordBytes;
 // Bounds what a slow client holds in the kernel, and how stale the bytes ahead of a new message
 // are.
 constexpr int kUnsentBytesMax = 512 << 10;
+// Lets a handler prepare its next batch while the client reads the last.
+constexpr int kUnixBufferBytes = 2 << 20;
 constexpr auto kPeerCheckInterval = std::chrono::milliseconds(250);
 
 // OpenSSL writes each record by itself. This BIO appends them to the string that its data points
@@ -44,11 +46,13 @@ BIO* NewAppendingBio(std::string& out) {
   return bio;
 }
 
-// These fail harmlessly on a Unix socket.
-void TuneTcp(int fd) {
+void Tune(int fd) {
   const int on = 1;
-  setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytesMax, sizeof kUnsentBytesMax);
+  if (setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) == 0) {
+    setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytesMax, sizeof kUnsentBytesMax);
+  } else {
+    setsockopt(fd, SOL_SOCKET, SO_SNDBUF, &kUnixBufferBytes, sizeof kUnixBufferBytes);
+  }
 }
 
 bool IsCertificateAlert(int reason) {
@@ -93,7 +97,7 @@ Channel::Channel(Socket socket, std::shared_ptr<TlsContext> tls, std::optional<R
       tls_(std::move(tls)),
       server_role_(server_role),
       ssl_(nullptr, SSL_free) {
-  TuneTcp(socket_.fd());
+  Tune(socket_.fd());
   if (!tls_) return;
   ssl_.reset(SSL_new(tls_->native().get()));
   SSL* ssl = ssl_.get();

@@ -251,9 +251,10 @@ TEST_F(TierTest, ReadGoesRoundTwoOriginsThatAreDeadPausedOrCrawling) {
   StartTier(3);
   AddFile(200, 100'000);
   // At this rate the read would take over half an hour.
-  for (const Faults& faults : {Paused(), Faults{.pause_after_bytes = 1'000'000},
-                               Faults{.link = std::make_shared<MockLink>(10e3)},
-                               Faults{.link = std::make_shared<MockLink>(100e3)}}) {
+  for (const Faults& faults :
+       {Paused(), Faults{.pause_after_bytes = 1'000'000},
+        Faults{.link = std::make_shared<MockLink>(10e3), .piece_bytes = 1000},
+        Faults{.link = std::make_shared<MockLink>(100e3)}}) {
     origins_[0]->Set(Faults{});
     Prefer(*origins_[0]);
     origins_[0]->Set(faults);
@@ -273,6 +274,23 @@ TEST_F(TierTest, OurOwnSlowLinkCausesNoDuplicateTransfer) {
   for (const auto& origin : origins_) origin->Set({.link = link});
   ASSERT_OK(ReadAll());
   EXPECT_LT(tier_->stats().chunk_bytes, 2'300'000);
+}
+
+TEST_F(TierTest, LinkTooThinToLookAliveStillFinishesAChunk) {
+  StartTier(3);
+  AddFile(1, 300'000);
+  const auto link = std::make_shared<MockLink>(60e3);
+  for (const auto& origin : origins_) origin->Set({.link = link});
+  ASSERT_OK(ReadAll({After(40s)}));
+  EXPECT_LT(tier_->stats().chunk_bytes, 450'000);
+}
+
+TEST_F(TierTest, LargeFooterGoesRoundACrawlingOrigin) {
+  StartTier(3);
+  const BlobId footer{BlobKind::kFile, AddFile(1, 20 << 20)};
+  Prefer(*origins_[0]);
+  origins_[0]->Set({.link = std::make_shared<MockLink>(200e3)});
+  EXPECT_OK(tier_->GetMetadata("ticks", {&footer, 1}, {After(40s)}));
 }
 
 TEST_F(TierTest, OverloadIsWaitedOutAsAskedButNotForEver) {

@@ -1,6 +1,7 @@
 // One request of a batched read, and how it is getting on.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -22,10 +23,12 @@ class RateMeter {
     samples_.push_back({Clock::now(), total_bytes});
   }
 
-  // Absent until a whole window has passed.
+  // Absent until a whole window has passed. It errs high: a TLS record counts only once it is
+  // whole, so one more may be nearly there.
   std::optional<double> BytesPerSecond() const {
+    constexpr uint64_t kRecordBytes = 16 << 10;
     if (samples_.size() <= kWindowTicks) return std::nullopt;
-    return static_cast<double>(samples_.back().bytes - samples_.front().bytes) /
+    return static_cast<double>(samples_.back().bytes - samples_.front().bytes + kRecordBytes) /
            Seconds(samples_.back().time - samples_.front().time);
   }
 
@@ -39,10 +42,32 @@ class RateMeter {
   std::deque<Sample> samples_;
 };
 
+// How many ticks of silence make a lane doubted. Each doubt doubles it, and calm brings it back.
+// Otherwise, on a link so thin that every origin seems silent between records, each would cut
+// another short, and no chunk would ever be whole.
+class Patience {
+ public:
+  unsigned ticks() const { return ticks_; }
+
+  void Tick(bool doubted) {
+    constexpr unsigned kCalmSpans = 16;
+    calm_ticks_ = doubted ? 0 : calm_ticks_ + 1;
+    if (doubted) ticks_ = std::min(2 * ticks_, 64 * kTicksPerHedge);
+    if (calm_ticks_ > kCalmSpans * ticks_) {
+      ticks_ = std::max(ticks_ / 2, kTicksPerHedge);
+      calm_ticks_ = 0;
+    }
+  }
+
+ private:
+  unsigned ticks_ = kTicksPerHedge;
+  unsigned calm_ticks_ = 0;
+};
+
 struct Lane {
   size_t member = 0;
   std::vector<size_t> items;
-  uint64_t bytes_expected = 0;
+  std::optional<uint64_t> bytes_declared;
   std::stop_source stop;
 
   Deadline started = Clock::now();
@@ -64,6 +89,10 @@ struct Lane {
   };
   std::optional<Probed> probed;
 
+  // A reply of unknown length may well go on for long.
+  double BytesLeft() const {
+    return static_cast<double>(bytes_declared.value_or(UINT64_MAX) - bytes_received);
+  }
   double MeanRate() const {
     return static_cast<double>(bytes_received) / Seconds(Clock::now() - started);
   }

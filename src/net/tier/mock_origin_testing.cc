@@ -24,18 +24,20 @@ std::string Spoil(std::string body, Reply reply) {
 }
 
 void Send(Exchange& exchange, std::string_view body, const Faults& faults) {
-  if (!exchange.Begin({.content_length = body.size()}).ok()) return;
+  // As from a real origin, metadata comes without a length.
+  const bool chunked = exchange.request().Path().ends_with("/metadata");
+  const ResponseHead head{.content_length = chunked ? std::nullopt : std::optional(body.size())};
+  if (!exchange.Begin(head).ok()) return;
   if (faults.reply == Reply::kCut) body.remove_suffix(body.size() / 2);
-  const size_t piece_bytes = faults.link ? 4 << 10 : 64 << 10;
-  for (size_t sent = 0; sent < body.size(); sent += piece_bytes) {
+  for (size_t sent = 0; sent < body.size(); sent += faults.piece_bytes) {
     if (sent >= faults.pause_after_bytes.value_or(SIZE_MAX)) {
       SleepFor(std::chrono::hours(1), exchange.stop_token());
     }
-    const std::string_view piece = body.substr(sent, piece_bytes);
+    const std::string_view piece = body.substr(sent, faults.piece_bytes);
     if (faults.link) faults.link->Pass(piece.size(), exchange.stop_token());
     if (!exchange.Write(piece).ok()) return;
   }
-  static_cast<void>(exchange.Finish());
+  if (faults.reply != Reply::kCut) static_cast<void>(exchange.Finish());
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ struct Faults {
   Duration delay{};  // Before any reply.
   Reply reply = Reply::kRight;
   std::shared_ptr<MockLink> link;
+  size_t piece_bytes = 16 << 10;  // One TLS record, which the client can read only whole.
   std::optional<uint64_t> pause_after_bytes;
   std::optional<Error> refusal;  // Of all but kMembership.
   size_t refusals_max = SIZE_MAX;

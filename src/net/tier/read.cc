@@ -135,7 +135,6 @@ class Read {
 
   Lane& Start(size_t member, std::vector<size_t> items) {
     Lane& lane = lanes_.emplace_back(Lane{.member = member, .items = std::move(items)});
-    for (const size_t item : lane.items) lane.bytes_expected += job_.batch.BytesOf(item);
     Spawn(executor_, Drive(std::prev(lanes_.end())));
     return lane;
   }
@@ -167,7 +166,7 @@ class Read {
   Task<Outcome> Fetch(Lane& lane) {
     const std::unique_ptr<ReplyReader> reader = job_.batch.ReaderFor(lane.items, EventsOf(lane));
     const auto on_head = [&](const ResponseHead& head) {
-      lane.bytes_expected = head.content_length.value_or(lane.bytes_expected);
+      lane.bytes_declared = head.content_length;
       return reader->OnHead(head);
     };
     const auto on_body = [&](std::string_view piece) {
@@ -240,13 +239,16 @@ class Read {
     const double link_rate = link_.BytesPerSecond().value_or(0);
     origins_.NoteRate(link_rate);
     // On a link that other transfers fill, a pause may be no more than a lost packet.
-    const unsigned patience = kTicksPerHedge * (link_rate > origins_.ExpectedRate() / 2 ? 2 : 1);
+    const unsigned patience = patience_.ticks() * (link_rate > origins_.ExpectedRate() / 2 ? 2 : 1);
+    bool doubted = false;
     for (Lane& lane : lanes_) {
       ++lane.ticks;
       if (lane.bytes_received > 0) lane.meter.Tick(lane.bytes_received);
-      if (++lane.silent_ticks >= patience && !std::exchange(lane.doubted, true)) Replan();
+      if (++lane.silent_ticks >= patience && !std::exchange(lane.doubted, true)) doubted = true;
       if (lane.probed && lane.ticks >= 2 * kTicksPerHedge) JudgeProbe(lane);
     }
+    patience_.Tick(doubted);
+    if (doubted) Replan();
     if (std::ranges::any_of(lanes_, &Lane::hedge)) SettleHedges();
     const auto probing = [](const Lane& lane) { return lane.probed || lane.dropped(); };
     if (origins_.MayProbe() && std::ranges::none_of(lanes_, probing)) ProbeSlowLanes();
@@ -283,10 +285,8 @@ class Read {
   bool SeemsSlow(const Lane& lane) const {
     const std::optional<double> rate = lane.meter.BytesPerSecond();
     if (!lane.flowing() || !rate) return false;
-    const auto left =
-        static_cast<double>(lane.bytes_expected) - static_cast<double>(lane.bytes_received);
     return *rate * ReadsRunning() < kSlowShare * origins_.ExpectedRate() &&
-           left > *rate * Seconds(2 * hedge_delay_);
+           lane.BytesLeft() > *rate * Seconds(2 * hedge_delay_);
   }
 
   double ReadsRunning() const {
@@ -347,6 +347,7 @@ class Read {
   std::list<Lane> lanes_;       // Oldest first.
   std::set<size_t> no_faster_;  // Members whose probes have lost.
   Deadline replan_at_;
+  Patience patience_;
   RateMeter link_;  // All of the Tier's reads together.
   std::optional<Error> failure_;
 };
