@@ -37,7 +37,7 @@ counts footers at their size before sealing, so our own hashes count against us.
 
 ## The baseline
 
-All later measurement compares with the commit tagged `baseline`, BASELINE_HASH. It is the first whole Lacuna: it
+All later measurement compares with the commit tagged `baseline`, `db32b6b50774a400f3ba96018be008e31a826cee`. It is the first whole Lacuna: it
 publishes, mirrors and answers with every check on, and hosts do not yet serve each other. The parts were built side by
 side, so it already holds first versions of the origin tier, compaction and the Python client. That helps, since it can
 run on three origins in the herd benchmark.
