@@ -47,5 +47,10 @@ DuckDB and Polars (with no row groups and with empty ones), and 5 from our own t
 DuckDB 1.4.3 read the original (55 files) or pyarrow did (57), it gave the same rows for the sealed
 file, and those rows twice for the merged one.
 
-Fuzzing found one fault, in its first minute: a root could carry a version number above 2^63 - 1, which
-no token can name. `Root::Parse` now refuses it.
+Fuzzing found two faults:
+
+- A root could carry a version number above 2^63 - 1, which no token can name. It is now refused.
+- The JSON library cast a number such as 7e92 in a message to an integer, which is undefined. Messages
+  may now hold only whole numbers.
+
+After those fixes, five minutes on each of the seven targets (22 million inputs in all) found nothing.

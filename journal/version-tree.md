@@ -33,6 +33,9 @@ most over 256 appends in a row. An append of 31 files is 500 row groups, the siz
 | **16** | **6 bits** | 4 | 41 KB | 26 KB | 52 KB | 28 MB |
 | 8 | 6 bits | 6 | 33 KB | 17 KB | 45 KB | 31 MB |
 
+The benchmark's bounds are synthetic, and cost 744 bytes a file. Two tables of 64 files from
+`lacuna generate`, decoded and sealed, cost 613 and 762.
+
 The first guess, 12 bits, missed the target for the larger append. 8 items a page saves 7 KB more and
 costs every cold query two more round trips, so we took 16.
 
