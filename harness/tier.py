@@ -103,6 +103,14 @@ def etcdctl(member: Node, *arguments: str | Path) -> str:
     ).stdout
 
 
+def catalog_leader(cluster: Cluster) -> Node:
+    for member in cluster.catalogs:
+        status = json.loads(etcdctl(member, "endpoint", "status", "-w", "json"))[0]["Status"]
+        if status["leader"] == status["header"]["member_id"]:
+            return member
+    raise RuntimeError("etcd has no leader")
+
+
 def etcd_flag(member: Node, name: str) -> str:
     """The flag as the member was started with it, such as --name=catalog-0."""
     return next(flag for flag in member.argv if flag.startswith(f"--{name}="))

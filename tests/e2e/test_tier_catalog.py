@@ -10,7 +10,15 @@ from publishing import listing, number
 from tier_table import SQL, Repeating, Ticks
 
 from harness.program import wait_until
-from harness.tier import OriginConnection, etcd_flag, etcdctl, metric, metrics_page, tls_context
+from harness.tier import (
+    OriginConnection,
+    catalog_leader,
+    etcd_flag,
+    etcdctl,
+    metric,
+    metrics_page,
+    tls_context,
+)
 
 
 @pytest.fixture
@@ -59,14 +67,6 @@ def replace_catalog(cluster, snapshot=None):
     start_all(cluster.catalogs)
 
 
-def leader_of(cluster):
-    for member in cluster.catalogs:
-        status = json.loads(etcdctl(member, "endpoint", "status", "-w", "json"))[0]["Status"]
-        if status["leader"] == status["header"]["member_id"]:
-            return member
-    raise AssertionError("etcd has no leader")
-
-
 def test_without_a_majority_only_named_versions_are_answered(cluster, ticks):
     for member in cluster.catalogs[:2]:
         member.kill()
@@ -87,7 +87,7 @@ def test_without_a_majority_only_named_versions_are_answered(cluster, ticks):
 
 
 def test_a_paused_leader_fails_no_publish(cluster, ticks):
-    leader = leader_of(cluster)
+    leader = catalog_leader(cluster)
     with Repeating(ticks.append) as publishing:
         publishing.wait_for(2)
         leader.pause()
