@@ -15,6 +15,8 @@ constexpr uint64_t kParentsFollowedMax = 64;
 
 // Whether an origin gave this error as its answer, as opposed to giving none.
 bool IsAnswer(const Error& error) {
+  // A server that can't prove that it is an origin has said nothing.
+  if (error.reason == "wrong_role" || error.reason == "bad_certificate") return false;
   return error.code == Code::kNotFound || error.code == Code::kDenied ||
          error.code == Code::kCancelled;
 }
@@ -115,13 +117,18 @@ Result<net::Version> Heads::AskHead(const std::string& table,
 Result<Pinned> Heads::PinNamed(const format::VersionName& name, const net::Limit& limit) {
   std::optional<format::Token> token = name.token();
   if (!token) token = mirror_.Recall(name.table, name.number);
-  if (!token) {
+  const bool number_is_new = !token;
+  if (number_is_new) {
     LACUNA_ASSIGN(token, AskNumber(name, limit));
   } else if (mirror_.GetRoot(name.table, token->root) == nullptr) {
     // Origins also store the roots of commits that never happened.
     LACUNA_TRY(CheckStillServed(*token, limit.stop));
   }
   LACUNA_ASSIGN(auto root, LoadRoot(*token, limit.stop));
+  if (number_is_new) {
+    // After a new history was accepted, a root can be held without its number.
+    LACUNA_TRY(mirror_.PutRoot(*root));
+  }
 
   const std::scoped_lock lock(heard_mutex_);
   std::optional<format::Token>& named = heard_[name.table].named;
@@ -150,6 +157,7 @@ Result<std::shared_ptr<const format::Root>> Heads::LoadRoot(const format::Token&
   if (root == nullptr) {
     Result<format::Root> fetched = filler_.Root(token, stop);
     if (!fetched.ok()) {
+      if (fetched.error().reason != net::reason::kNotHere) return fetched.error();
       LACUNA_TRY(CheckStillServed(token, stop));
       return fetched.error();
     }

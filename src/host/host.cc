@@ -19,6 +19,7 @@ namespace {
 
 // A person may page through a result, or come back to it in a notebook.
 constexpr auto kClientStallTimeout = std::chrono::hours(1);
+constexpr uint64_t kRequestBytesMax = uint64_t{2} << 30;
 constexpr size_t kThreadsBesideQueries = 32;
 
 uint64_t MachineMemoryBytes() {
@@ -62,7 +63,8 @@ class RunningHost final : public Host {
     LACUNA_TRY(StartEngine(options, memory));
     spill_.emplace(*mirror_, *engine_);
     parts_.emplace(Parts{*mirror_, *filler_, *engine_, *heads_, metrics_, *spill_,
-                         options.fetch_limit_bytes, options.threads});
+                         options.fetch_limit_bytes, options.threads,
+                         std::min(memory / 8, kRequestBytesMax)});
     LACUNA_TRY(Listen(file_system, options));
     spdlog::info("host ready on {}, with a disk budget of {} and {} of memory",
                  options.socket.string(), FormatSize(mirror_->usage().budget_bytes),
@@ -72,7 +74,7 @@ class RunningHost final : public Host {
 
  private:
   // Of the memory, 1/8 each may go to cached metadata and to a scan's footers, and 5/8 to the
-  // engine. The last eighth is for transfers and results on their way.
+  // engine. The last eighth is for requests, transfers and results on their way.
   Status OpenMirror(FileSystem& file_system, const HostOptions& options, uint64_t memory) {
     mirror::Options settings{.folder = options.data, .budget_bytes = options.disk_budget_bytes};
     settings.cache_bytes = std::min<uint64_t>(memory / 8, uint64_t{1} << 30);

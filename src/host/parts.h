@@ -23,6 +23,7 @@ struct Parts {
   SpillAccount& spill;
   uint64_t fetch_limit_bytes = 0;
   size_t threads = 1;
+  uint64_t request_bytes_max = 0;  // Of a request with the user's own tables.
 };
 
 }  // namespace lacuna::host

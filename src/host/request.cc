@@ -16,10 +16,10 @@ bool IsText(const Json& value) { return value.is_string(); }
 
 }  // namespace
 
-Result<Request> Request::Read(net::Exchange& exchange) {
+Result<Request> Request::Read(net::Exchange& exchange, uint64_t framed_bytes_max) {
   const bool framed = exchange.request().headers.Find("Content-Type") == kFramesType;
   LACUNA_ASSIGN(const std::string body,
-                exchange.ReadBody(framed ? kFramedRequestBytesMax : kJsonRequestBytesMax));
+                exchange.ReadBody(framed ? framed_bytes_max : kJsonRequestBytesMax));
   if (body.empty()) return Request();
   return framed ? FromFrames(body) : FromJson(body);
 }

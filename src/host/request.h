@@ -14,13 +14,12 @@
 namespace lacuna::host {
 
 inline constexpr uint64_t kJsonRequestBytesMax = uint64_t{32} << 20;
-inline constexpr uint64_t kFramedRequestBytesMax = uint64_t{1} << 30;
 
 // Take each key that the call knows, then Check(). A key that is absent or null gives the default,
 // and so does one of the wrong type, until Check() reports it.
 class Request {
  public:
-  static Result<Request> Read(net::Exchange& exchange);
+  static Result<Request> Read(net::Exchange& exchange, uint64_t framed_bytes_max);
   static Result<Request> FromJson(std::string_view text);
   static Result<Request> FromFrames(std::string_view bytes);
 

@@ -8,7 +8,7 @@ from xml.etree import ElementTree
 
 import pyarrow as pa
 import pytest
-from host_support import SUM, numbers, publish, started, sum_of
+from host_support import SUM, numbers, publish, refusal, relay_for, started, sum_of
 
 from harness.host_client import HostConnection
 from harness.program import wait_until
@@ -113,6 +113,20 @@ def test_sigterm_ends_running_queries_with_an_error(make_cluster):
         wait_until(lambda: host.status()["queries"]["running"] == 1, "the query")
         host.stop()
         assert query.wait() == 1
+
+
+def test_queries_past_the_limit_are_refused_while_status_still_answers(cluster):
+    publish(cluster, numbers(1))
+    with relay_for(cluster) as relay:
+        relay.hold("ranges")
+        connections = [HostConnection(cluster.host.socket) for _ in range(256)]
+        for connection in connections:
+            connection.request("POST", "/v1/query", json.dumps({"sql": SUM}).encode())
+        wait_until(lambda: cluster.host.status()["queries"]["running"] == 256, "the queries")
+        assert refusal(cluster.host.query("SELECT 1")) == ("missing", "host_busy")
+        relay.resume()
+        for connection in connections:
+            assert json.load(connection.getresponse())["rows"] == sum_of(numbers(1))
 
 
 def test_a_sort_beyond_the_memory_limit_spills_and_cleans_up(make_cluster):

@@ -1,12 +1,19 @@
 """Which version answers: promises 1, 3 and 4."""
 
+import contextlib
+import dataclasses
+import itertools
 import json
+import queue
 import shutil
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from host_support import SUM, numbers, publish, refusal, relay_for, sum_of
+
+from harness.relay import Relay
 
 COUNT = "SELECT count(*) FROM t"
 
@@ -84,6 +91,56 @@ def test_a_slow_latest_query_that_is_overtaken_runs_again(cluster):
     assert reply["releases"]["t"] > fast["releases"]["t"]
 
 
+def test_a_query_ahead_of_a_floor_that_moved_under_it_is_not_run_again(cluster):
+    part = numbers(1)
+    first = publish(cluster, part)
+    publish(cluster, part, table="u")
+    gates = queue.Queue()
+
+    def wait_at_a_gate(reply):
+        gates.put(gate := threading.Event())
+        gate.wait(60)
+        return reply
+
+    with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
+        relay.spoil["ranges"] = wait_at_a_gate
+        behind = pool.submit(cluster.host.query, f"SELECT ({COUNT}), sum(a) FROM u")
+        behind_gate = gates.get(timeout=30)
+        tokens = [publish(cluster, part, table="t") for _ in range(3)]
+        ahead = pool.submit(cluster.host.query, SUM)
+        ahead_gate = gates.get(timeout=30)
+        relay.spoil.clear()
+        behind_gate.set()
+        assert behind.result()["versions"]["t"] == first
+        ahead_gate.set()
+        reply = ahead.result()
+    assert (reply["versions"], reply["rows"]) == ({"t": tokens[-1]}, sum_of(*[part] * 4))
+    assert reply["stats"]["attempts"] == 1
+
+
+def test_a_query_that_is_always_overtaken_ends_as_stale(cluster):
+    publish(cluster, numbers(1))
+    seeds = itertools.count(1)
+
+    def overtake(reply):
+        publish(cluster, numbers(1, seed=next(seeds)))
+        cluster.host.rows(COUNT)
+        return reply
+
+    with relay_for(cluster) as relay:
+        relay.spoil["ranges"] = overtake
+        assert refusal(cluster.host.query(SUM)) == ("stale", "overtaken")
+    assert cluster.host.status()["queries"]["rerun"] == 4
+
+
+def test_a_server_with_a_hosts_certificate_cannot_vouch_for_a_head(cluster):
+    publish(cluster, numbers(1))
+    impostor = dataclasses.replace(cluster.origin, config=cluster.host.config)
+    with contextlib.closing(Relay(impostor, cluster.host)) as relay:
+        assert refusal(cluster.host.query(COUNT)) == ("stale", "latest_unconfirmed")
+        assert relay.calls == []
+
+
 def test_releases_stay_in_order_while_publishes_race_with_queries(cluster):
     publish(cluster, numbers(1))
     with ThreadPoolExecutor() as pool:
@@ -159,6 +216,7 @@ def test_origins_that_go_back_in_time_are_stale_until_a_user_accepts(cluster, tm
     host, origin = cluster.host, cluster.origin
     base, lost, other = (numbers(1, seed=seed) for seed in range(3))
     publish(cluster, base)
+    host.rows(SUM)
     origin.stop()
     shutil.copytree(origin.data, tmp_path / "backup")
     origin.start()
@@ -180,6 +238,9 @@ def test_origins_that_go_back_in_time_are_stale_until_a_user_accepts(cluster, tm
     assert json.loads(host.run("accept-history", "t", "--json").stdout) == {"floor": third}
     assert host.rows(SUM) == sum_of(base, other, other)
     assert host.query(SUM, at="t@2")["versions"] == {"t": second}
+    assert host.rows(SUM, at="t@1") == sum_of(base)
+    origin.stop()
+    assert host.rows(SUM, at="t@1") == sum_of(base)
 
 
 def test_another_table_of_the_same_name_is_stale(cluster):

@@ -118,6 +118,14 @@ def test_the_users_own_table_joins(host, token, make):
         host.sql("FROM events")
 
 
+def test_a_table_too_large_for_the_host_is_refused_by_size(make_cluster):
+    host = lacuna.connect(make_cluster(memory_limit="160M").host.config)
+    with pytest.raises(lacuna.QueryError) as error:
+        host.sql("FROM mine", tables={"mine": {"n": np.arange(5_000_000)}})
+    assert error.value.reason == "too_large"
+    assert rows(host.sql("SELECT 1")) == [[1]]
+
+
 def test_a_notebook_shows_the_version_and_no_markup_from_data(host, token):
     result = host.sql("SELECT '<script>' AS \"<b>\" FROM t LIMIT 50")
     assert token in repr(result)

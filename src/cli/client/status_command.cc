@@ -25,16 +25,16 @@ struct StatusArguments {
 std::string DescribeStatus(const Json& status) {
   const Json& queries = status.at("queries");
   std::string text = std::format(
-      "Held     {} in {} chunks\n"
+      "Held     {} in {} chunks, and {} of footers\n"
       "Disk     {} of a budget of {}\n"
       "Fetched  {} from origins, {} from peers, {} of metadata; {} carried over\n"
       "Queries  {} answered, {} missing, {} stale, {} failed, {} running\n",
-      SizeAt(status, "held_bytes"), CountAt(status, "held_chunks"), SizeAt(status, "disk_bytes"),
-      SizeAt(status, "disk_budget"), SizeAt(status, "chunk_bytes_from_origins"),
-      SizeAt(status, "chunk_bytes_from_peers"), SizeAt(status, "metadata_bytes_fetched"),
-      SizeAt(status, "chunk_bytes_carried"), CountAt(queries, "answered"),
-      CountAt(queries, "missing"), CountAt(queries, "stale"), CountAt(queries, "failed"),
-      CountAt(queries, "running"));
+      SizeAt(status, "held_bytes"), CountAt(status, "held_chunks"), SizeAt(status, "footer_bytes"),
+      SizeAt(status, "disk_bytes"), SizeAt(status, "disk_budget"),
+      SizeAt(status, "chunk_bytes_from_origins"), SizeAt(status, "chunk_bytes_from_peers"),
+      SizeAt(status, "metadata_bytes_fetched"), SizeAt(status, "chunk_bytes_carried"),
+      CountAt(queries, "answered"), CountAt(queries, "missing"), CountAt(queries, "stale"),
+      CountAt(queries, "failed"), CountAt(queries, "running"));
   for (const Json& pin : status.at("pins")) {
     text += std::format("Pin      {}: {} in {} chunks, since {}\n", TextAt(pin, "name"),
                         SizeAt(pin, "bytes"), CountAt(pin, "chunks"), TextAt(pin, "made"));

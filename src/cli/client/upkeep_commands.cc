@@ -76,16 +76,15 @@ void AddEvict(CLI::App& app) {
       app, "evict", "Free held chunks, other than pinned ones",
       "lacuna evict ticks\nlacuna evict --all --superseded\nlacuna evict --all --keep 50G",
       [arguments] {
+        if (arguments->table.empty() && !arguments->all) throw CLI::RequiredError("TABLE or --all");
         const Json request = {{"table", arguments->table},
                               {"all", arguments->all},
                               {"superseded", arguments->superseded},
                               {"keep", arguments->keep_bytes}};
         return arguments->reporter.Run("evict", request, DescribeEviction);
       });
-  CLI::Option_group& scope = *command.add_option_group("What to evict");
-  scope.add_option("TABLE", arguments->table, "One table");
-  scope.add_flag("--all", arguments->all, "Every table");
-  scope.require_option(1);
+  command.add_option("TABLE", arguments->table, "One table");
+  command.add_flag("--all", arguments->all, "Every table")->excludes("TABLE");
   command.add_flag("--superseded", arguments->superseded, "Only what no current version has");
   command
       .add_option("--keep", arguments->keep_bytes, "Stop, coldest first, at this much disk space")
