@@ -145,6 +145,8 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
           .add_flag("--replace-all", request.replace_all,
                     "Take out every file first, and start the columns afresh")
           ->excludes(remove, remove_list);
+  command.add_flag("--split-compacted", request.split_compacted,
+                   "Remove even a file that was merged, by writing the merged one again");
   CLI::Option* drop =
       AddValue(command, "--drop-column", "NAME", request.drop_columns, "Drop a column");
   CLI::Option* id = AddIdOption(command, request.commit_id);
@@ -176,6 +178,7 @@ void AddPublish(CLI::App& app) {
       *arguments, [arguments](Session& session) { return RunPublish(session, *arguments); });
   AddPublishOptions(command, *arguments);
   AddJobsSetting(command, *arguments);
+  AddTempDirSetting(command, *arguments);
   AddStateDirSetting(command, *arguments);
 }
 

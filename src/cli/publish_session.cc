@@ -104,6 +104,11 @@ void AddStateDirSetting(CLI::App& command, TableArguments& arguments) {
           "Where an interrupted command is remembered (default: ~/.local/state/lacuna)");
 }
 
+void AddTempDirSetting(CLI::App& command, TableArguments& arguments) {
+  Setting(command, "temp-dir", arguments.temp_dir,
+          "Where merged files are made (default: $TMPDIR, or /var/tmp)");
+}
+
 void AddVersionOption(CLI::App& command, std::string& version) {
   command.add_option("--at", version, "A token, TABLE@NUMBER or NUMBER (default: the latest)")
       ->type_name("VERSION");

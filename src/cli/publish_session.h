@@ -61,6 +61,7 @@ CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::str
                           std::function<Status(Session&)> run);
 void AddJobsSetting(CLI::App& command, TableArguments& arguments);
 void AddStateDirSetting(CLI::App& command, TableArguments& arguments);
+void AddTempDirSetting(CLI::App& command, TableArguments& arguments);
 void AddVersionOption(CLI::App& command, std::string& version);
 void AddFileFilterOptions(CLI::App& command, FileSelection& selection);
 

@@ -123,8 +123,7 @@ void AddCompact(CLI::App& app) {
       ->transform(AsSize());
   command.add_flag("--dry-run", arguments->options.dry_run, "Only say what would be merged");
   AddJobsSetting(command, *arguments);
-  Setting(command, "temp-dir", arguments->temp_dir,
-          "Where merged files are made (default: $TMPDIR, or /var/tmp)");
+  AddTempDirSetting(command, *arguments);
 }
 
 void AddExpire(CLI::App& app) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "format/tree_edit.h"
+#include "publish/merge_files.h"
 #include "publish/schema_change.h"
 
 namespace lacuna::publish {
@@ -84,14 +85,59 @@ Status CheckBasis(const format::Root& basis, const format::Root& head, bool repl
   return {};
 }
 
-// Checks the removals, and returns the files that the tree lacks once they are applied.
+// How a change's removals fall in one version.
+struct Removed {
+  struct Split {
+    format::FileEntry merged;
+    std::vector<Part> parts;
+  };
+  std::vector<std::string> whole;
+  std::map<std::string, Split> splits;  // by the merged file's name
+};
+
+Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& named) {
+  if (!removal.id) {
+    return Fail(Code::kNotFound, "no_such_file",
+                "the table has no file of that name; `lacuna files` lists them");
+  }
+  if (named && named->id == *removal.id) return {};
+  return Fail(Code::kConflict, "file_replaced",
+              "another commit has {} that file; start again from the latest version",
+              named ? "replaced" : "removed");
+}
+
+Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change& change,
+                            Problems& problems) {
+  const std::vector<std::string> names = RemovedNames(change);
+  LACUNA_ASSIGN(const Lookups found, format::FindFiles(tree, table, names));
+  Removed removed;
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto& named = found[i];
+    const std::string subject = "--remove " + names[i];
+    if (!problems.Check(subject, CheckRemovable(change.removals[i], named)) || !named) continue;
+    if (named->absorbed) {
+      removed.splits[named->entry.name].merged = named->entry;
+      removed.splits[named->entry.name].parts.push_back({names[i], named->id});
+    } else {
+      removed.whole.push_back(names[i]);
+    }
+  }
+  for (const std::string& name : removed.whole) removed.splits.erase(name);
+  if (change.split) return removed;
+  for (const auto& [name, split] : removed.splits) {
+    problems.Check("--remove " + split.parts.front().name,
+                   Fail(Code::kConflict, "file_compacted",
+                        "a compaction has merged that file into '{}'; add --split-compacted to "
+                        "write that one again without it",
+                        name));
+  }
+  return removed;
+}
+
+// The files that the tree lacks once the removals are applied.
 Result<std::vector<const StagedFile*>> NewFiles(Table& table, const format::Tree& tree,
                                                 const Change& change, Problems& problems) {
   const std::vector<std::string> names = RemovedNames(change);
-  LACUNA_ASSIGN(const Lookups removed, format::FindFiles(tree, table, names));
-  for (size_t i = 0; i < names.size(); ++i) {
-    problems.Check("--remove " + names[i], CheckRemovable(change.removals[i], removed[i]));
-  }
   const std::set<std::string> leaving(names.begin(), names.end());
   LACUNA_ASSIGN(const Lookups existing, FindAdded(table, tree, change));
   std::vector<const StagedFile*> files;
@@ -130,9 +176,9 @@ std::vector<format::FileEntry> ChangeSchema(format::Root& root, const Change& ch
 
 // A correction or a re-sort takes the place of what it replaces, which keeps the tree in time
 // order. Anything else, such as the new day of a rolling window, goes at the end.
-format::TreeEdit EditOf(const Change& change, std::vector<format::FileEntry> entries) {
+format::TreeEdit EditOf(const Change& change, std::vector<std::string> removed,
+                        std::vector<format::FileEntry> entries) {
   const std::unordered_set<std::string> added = AddedNames(change);
-  std::vector<std::string> removed = RemovedNames(change);
   const bool reuses_name =
       std::ranges::any_of(removed, [&](const std::string& name) { return added.contains(name); });
   format::TreeEdit edit;
@@ -143,6 +189,21 @@ format::TreeEdit EditOf(const Change& change, std::vector<format::FileEntry> ent
     edit.append = std::move(entries);
   }
   return edit;
+}
+
+Status AddSplits(const Change& change, const Removed& removed, const format::Root& root,
+                 format::TreeEdit& edit) {
+  for (const auto& [name, split] : removed.splits) {
+    const Result<format::FooterPtr> rest = change.split(split.merged, split.parts);
+    if (!rest.ok()) return WithContext(name, rest.error());
+    if (*rest) {
+      edit.compact.push_back({{name}, DescribeMerged({&split.merged, 1}, **rest, root)});
+    } else {
+      edit.remove.push_back(name);
+    }
+    for (const Part& part : split.parts) edit.forget.push_back(part.name);
+  }
+  return {};
 }
 
 std::string OperationOf(const Change& change, bool adds) {
@@ -156,28 +217,10 @@ std::string OperationOf(const Change& change, bool adds) {
 Result<bool> IsPublished(const StagedFile& file, const std::optional<NamedFile>& named) {
   if (!named) return false;
   if (SameFile(file, *named)) return true;
-  if (named->absorbed) return false;
   return Fail(Code::kConflict, "name_in_use",
-              "the table already has a different file named '{0}'; add `--remove {0}` to replace "
-              "it, or give this one another name",
-              file.entry.name);
-}
-
-Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& named) {
-  if (named && named->absorbed) {
-    return Fail(Code::kConflict, "file_compacted",
-                "a compaction has merged that file into '{}'; export that one, correct it, and "
-                "publish it with --remove",
-                named->entry.name);
-  }
-  if (!removal.id) {
-    return Fail(Code::kNotFound, "no_such_file",
-                "the table has no file of that name; `lacuna files` lists them");
-  }
-  if (named && named->id == *removal.id) return {};
-  return Fail(Code::kConflict, "file_replaced",
-              "another commit has {} that file; start again from the latest version",
-              named ? "replaced" : "removed");
+              "the table already has a different file named '{0}'{1}; add `--remove {0}` to "
+              "replace it, or give this one another name",
+              file.entry.name, named->absorbed ? ", merged into " + named->entry.name : "");
 }
 
 Result<bool> Reflects(Table& table, const format::Root& root, const Change& change) {
@@ -210,6 +253,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   }
   root.files_removed = change.replace_all ? root.tree.summary.files : change.removals.size();
   if (change.replace_all) root.tree = {};
+  LACUNA_ASSIGN(const Removed removed, FindRemoved(table, root.tree, change, problems));
   LACUNA_ASSIGN(std::vector<const StagedFile*> files, NewFiles(table, root.tree, change, problems));
   std::vector<format::FileEntry> entries = ChangeSchema(root, change, std::move(files), problems);
   LACUNA_TRY(problems.ToStatus());
@@ -219,9 +263,9 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   }
   root.files_added = entries.size();
   root.operation = OperationOf(change, !entries.empty());
-  LACUNA_ASSIGN(
-      format::EditedTree edited,
-      format::EditTree(root.tree, root.columns, EditOf(change, std::move(entries)), table));
+  format::TreeEdit edit = EditOf(change, removed.whole, std::move(entries));
+  LACUNA_TRY(AddSplits(change, removed, root, edit));
+  LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));
   root.tree = std::move(edited.tree);
   draft.pages = std::move(edited.pages);
   return draft;

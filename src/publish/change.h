@@ -1,6 +1,7 @@
 // One publish, as a change that can be drafted on top of any head.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 #include "base/result.h"
 #include "format/tree.h"
 #include "publish/commit.h"
+#include "publish/parts.h"
 #include "publish/problems.h"
 #include "publish/staged_file.h"
 #include "publish/table.h"
@@ -21,9 +23,15 @@ struct Removal {
   std::optional<Digest> id;
 };
 
+// Gives the footer of a copy of a merged file that lacks some of its parts, or null if no row group
+// would be left.
+using Splitter =
+    std::function<Result<format::FooterPtr>(const format::FileEntry&, std::span<const Part>)>;
+
 struct Change {
   std::vector<StagedFile> files;  // with distinct names
   std::vector<Removal> removals;  // likewise
+  Splitter split;                 // if empty, a file that was merged can't be removed
   bool replace_all = false;
   std::vector<std::string> drop_columns;
   std::map<std::string, std::string> partition_types;  // by folded name
@@ -37,11 +45,8 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
                                          const Change& change, Problems& problems);
 
 // Whether the file's rows are in a version, given what its name stands for there. Fails with
-// kConflict (name_in_use) if another file has the name.
+// kConflict (name_in_use) if another file has the name, even one that has been merged.
 Result<bool> IsPublished(const StagedFile& file, const std::optional<format::NamedFile>& named);
-
-// Fails unless the name stands for the very file that is to be removed.
-Status CheckRemovable(const Removal& removal, const std::optional<format::NamedFile>& named);
 
 // Whether a version has all that the change adds, and nothing that it takes away.
 Result<bool> Reflects(Table& table, const format::Root& root, const Change& change);

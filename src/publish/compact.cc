@@ -4,11 +4,11 @@
 #include <atomic>
 #include <utility>
 
-#include "base/bytes.h"
 #include "base/parallel.h"
 #include "format/tree.h"
 #include "format/tree_edit.h"
 #include "publish/merge_files.h"
+#include "publish/parts.h"
 
 namespace lacuna::publish {
 namespace {
@@ -49,29 +49,6 @@ Result<std::vector<Digest>> KeysOfSmallFiles(Table& table, const format::Root& r
   return keys;
 }
 
-// In the first input's folder, so that `column=value` folders go on matching their files.
-std::string OutputName(std::span<const FileEntry> inputs, uint64_t read_at) {
-  ByteWriter identity;
-  identity.Varint(read_at);
-  for (const FileEntry& input : inputs) identity.String(input.name);
-  const std::string& first = inputs.front().name;
-  return std::format("{}compacted-{}.parquet", first.substr(0, first.rfind('/') + 1),
-                     Sha256(identity.view()).Hex().substr(0, 16));
-}
-
-// The inputs agree on which columns they supply, so the newest one's `written_at` suits them all.
-FileEntry DescribeOutput(std::span<const FileEntry> inputs, const format::Footer& footer,
-                         const format::Root& root) {
-  const FileEntry& newest = *std::ranges::max_element(inputs, {}, &FileEntry::written_at);
-  std::vector<format::TypedPartitionValue> partition;
-  for (const format::PartitionValue& value : newest.partition) {
-    const format::Column* column = format::FindColumn(root.columns, value.column);
-    partition.push_back({value, column == nullptr ? format::Bounds() : newest.BoundsOf(*column)});
-  }
-  return format::DescribeFile(OutputName(inputs, root.number), footer, root.columns,
-                              newest.written_at, partition);
-}
-
 Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& merges,
                  uint64_t total_bytes, const Workspace& workspace) {
   const uint64_t largest = std::ranges::max_element(merges, {}, &Merge::bytes)->bytes;
@@ -81,13 +58,14 @@ Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& mer
   return ParallelFor(merges.size(), at_once, [&](size_t i) -> Status {
     Merge& merge = merges[i];
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(merge.inputs));
-    const auto merged = MergeFiles(table, footers, workspace.jobs / at_once, workspace);
+    const auto merged = MergeFiles(table, footers, JoinParts(merge.inputs, footers),
+                                   workspace.jobs / at_once, workspace);
     if (!merged.ok()) {
       return WithContext(
           std::format("merging {} to {}", merge.inputs.front().name, merge.inputs.back().name),
           merged.error());
     }
-    merge.output = DescribeOutput(merge.inputs, **merged, root);
+    merge.output = DescribeMerged(merge.inputs, **merged, root);
     workspace.progress(done_bytes += merge.bytes, total_bytes);
     return {};
   });

@@ -46,7 +46,7 @@ TEST(CheckMerged, AcceptsOnlyTheInputsInOrder) {
   const format::TestFile b = format::MakeTestFile({.seed = 2});
   const std::vector inputs = {a.footer, b.footer};
   const auto accepted = [&](const std::vector<format::TestFile>& parts) {
-    return CheckMerged(inputs, *format::MergeTestFiles(parts).footer).ok();
+    return CheckMerged(inputs, {}, *format::MergeTestFiles(parts).footer).ok();
   };
   EXPECT_TRUE(accepted({a, b}));
   EXPECT_FALSE(accepted({b, a}));

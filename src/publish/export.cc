@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/parallel.h"
+#include "base/text.h"
 #include "format/file_check.h"
 #include "publish/input_files.h"
 #include "publish/partition.h"
@@ -53,6 +54,7 @@ Status Download(Table& table, const format::FooterPtr& footer, File& out) {
 
 // Whether readers that understand `column=value` folders would get just the version's values from
 // the files' names. That takes the same folders for every file, and types that they would infer.
+// Readers disagree on how a null or a timestamp is spelt.
 bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) {
   if (files.empty()) return false;
   const std::vector<format::PartitionValue>& first = files.front().partition;
@@ -69,9 +71,11 @@ bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) 
     std::vector<std::string_view> texts;
     for (const FileEntry& file : files) {
       if (column == nullptr || file.written_at < column->added_at) return false;
-      if (const auto& text = file.partition[i].text) texts.emplace_back(*text);
+      const std::optional<std::string>& text = file.partition[i].text;
+      if (!text || text->empty() || ToLower(*text) == "null") return false;
+      texts.emplace_back(*text);
     }
-    if (InferPartitionType(texts) != column->type) return false;
+    if (column->type == "TIMESTAMP" || InferPartitionType(texts) != column->type) return false;
   }
   return true;
 }

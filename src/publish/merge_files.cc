@@ -5,12 +5,13 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "format/merge.h"
 #include "format/seal.h"
 #include "publish/stage.h"
 
 namespace lacuna::publish {
 namespace {
+
+using format::FileEntry;
 
 // It has no name, so a killed compaction leaves nothing behind.
 Result<std::unique_ptr<File>> OpenTemporary(const Path& folder) {
@@ -20,18 +21,47 @@ Result<std::unique_ptr<File>> OpenTemporary(const Path& folder) {
   return file;
 }
 
-Status Assemble(Table& table, std::span<const format::FooterPtr> inputs, File& out) {
-  LACUNA_ASSIGN(const format::FooterPtr merged, format::MergeFooters(inputs));
-  std::vector<uint32_t> first_chunks = {0};
-  for (const format::FooterPtr& input : inputs) {
-    first_chunks.push_back(first_chunks.back() + input->chunk_count());
+// For each input, the row group of the output that each of its own becomes, if any.
+using Places = std::vector<std::vector<std::optional<uint32_t>>>;
+
+Places PlacesOf(std::span<const format::FooterPtr> inputs, const format::MergeOptions& options,
+                uint32_t& count) {
+  Places places(inputs.size());
+  for (size_t input = 0; input < inputs.size(); ++input) {
+    for (uint32_t i = 0; i < inputs[input]->row_group_count(); ++i) {
+      const bool omitted = options.omitted.contains({input, i});
+      places[input].push_back(omitted ? std::nullopt : std::optional(count++));
+    }
   }
+  return places;
+}
+
+Status Assemble(Table& table, std::span<const format::FooterPtr> inputs,
+                const format::MergeOptions& options, File& out) {
+  LACUNA_ASSIGN(const format::FooterPtr merged, format::MergeFooters(inputs, options));
+  uint32_t row_groups = 0;
+  const Places places = PlacesOf(inputs, options, row_groups);
   LACUNA_TRY(out.Write(0, format::kParquetMagic));
   LACUNA_TRY(out.Write(merged->footer_offset(), merged->bytes()));
-  return table.ReadChunks(inputs, [&](size_t input, const format::VerifiedChunk& chunk) {
-    return out.Write(merged->chunk_range(first_chunks[input] + chunk.index()).offset,
-                     chunk.bytes());
+  return table.ReadChunks(inputs, [&](size_t input, const format::VerifiedChunk& chunk) -> Status {
+    const std::optional<uint32_t> place = places[input][chunk.index() / merged->leaf_count()];
+    if (!place) return {};
+    const uint32_t index = merged->chunk_index(*place, chunk.index() % merged->leaf_count());
+    return out.Write(merged->chunk_range(index).offset, chunk.bytes());
   });
+}
+
+// In the deepest folder that has all the inputs, so that a folder never gains rows from outside it.
+std::string OutputName(std::span<const FileEntry> inputs, uint64_t number) {
+  ByteWriter identity;
+  identity.Varint(number);
+  std::string_view common = inputs.front().name;
+  for (const FileEntry& input : inputs) {
+    identity.String(input.name);
+    common = {common.begin(), std::ranges::mismatch(common, input.name).in1};
+  }
+  return std::format("{}compacted-{}.parquet", common.substr(0, common.rfind('/') + 1),
+                     Sha256(identity.view()).Hex().substr(0, 16));
 }
 
 Error Mismatch(std::string_view what) {
@@ -41,40 +71,64 @@ Error Mismatch(std::string_view what) {
               what);
 }
 
-}  // namespace
-
-Status CheckMerged(std::span<const format::FooterPtr> inputs, const format::Footer& output) {
-  uint32_t row_group = 0;
-  uint32_t chunk = 0;
-  for (const format::FooterPtr& input : inputs) {
-    if (format::MergeKey(*input) != format::MergeKey(output)) return Mismatch("columns");
-    if (row_group + input->row_group_count() > output.row_group_count()) return Mismatch("length");
-    for (uint32_t i = 0; i < input->row_group_count(); ++i) {
-      if (input->rows(i) != output.rows(row_group++)) return Mismatch("row counts");
-    }
-    for (uint32_t i = 0; i < input->chunk_count(); ++i) {
-      if (input->chunk(i).sha256 != output.chunk(chunk++).sha256) return Mismatch("chunks");
+bool SameRowGroup(const format::Footer& a, uint32_t in_a, const format::Footer& b, uint32_t in_b) {
+  for (uint32_t leaf = 0; leaf < a.leaf_count(); ++leaf) {
+    if (a.chunk(a.chunk_index(in_a, leaf)).sha256 != b.chunk(b.chunk_index(in_b, leaf)).sha256) {
+      return false;
     }
   }
-  if (row_group != output.row_group_count()) return Mismatch("length");
-  for (uint32_t column = 0; column < output.columns().size(); ++column) {
-    std::vector<format::Bounds> expected;
-    for (const format::FooterPtr& input : inputs) {
-      std::ranges::move(input->bounds(column), std::back_inserter(expected));
+  return a.rows(in_a) == b.rows(in_b);
+}
+
+}  // namespace
+
+Status CheckMerged(std::span<const format::FooterPtr> inputs, const format::MergeOptions& options,
+                   const format::Footer& output) {
+  uint32_t row_groups = 0;
+  const Places places = PlacesOf(inputs, options, row_groups);
+  if (row_groups != output.row_group_count()) return Mismatch("length");
+  std::vector<std::vector<format::Bounds>> decoded;
+  for (uint32_t i = 0; i < output.columns().size(); ++i) decoded.push_back(output.bounds(i));
+  for (size_t input = 0; input < inputs.size(); ++input) {
+    const format::Footer& from = *inputs[input];
+    if (format::MergeKey(from) != format::MergeKey(output)) return Mismatch("columns");
+    for (uint32_t i = 0; i < from.row_group_count(); ++i) {
+      const std::optional<uint32_t> place = places[input][i];
+      if (place && !SameRowGroup(from, i, output, *place)) return Mismatch("chunks");
     }
-    if (expected != output.bounds(column)) return Mismatch("decoded values");
+    for (uint32_t column = 0; column < decoded.size(); ++column) {
+      const std::vector<format::Bounds> expected = from.bounds(column);
+      for (uint32_t i = 0; i < expected.size(); ++i) {
+        const std::optional<uint32_t> place = places[input][i];
+        if (place && decoded[column][*place] != expected[i]) return Mismatch("decoded values");
+      }
+    }
   }
   return {};
 }
 
+// The inputs agree on which columns they supply, so the newest one's `written_at` suits them all.
+FileEntry DescribeMerged(std::span<const FileEntry> inputs, const format::Footer& footer,
+                         const format::Root& root) {
+  const FileEntry& newest = *std::ranges::max_element(inputs, {}, &FileEntry::written_at);
+  std::vector<format::TypedPartitionValue> partition;
+  for (const format::PartitionValue& value : newest.partition) {
+    const format::Column* column = format::FindColumn(root.columns, value.column);
+    partition.push_back({value, column == nullptr ? format::Bounds() : newest.BoundsOf(*column)});
+  }
+  return format::DescribeFile(OutputName(inputs, root.number), footer, root.columns,
+                              newest.written_at, partition);
+}
+
 Result<format::FooterPtr> MergeFiles(Table& table, std::span<const format::FooterPtr> inputs,
-                                     size_t threads_max, const Workspace& workspace) {
+                                     const format::MergeOptions& options, size_t threads_max,
+                                     const Workspace& workspace) {
   LACUNA_ASSIGN(const std::unique_ptr<File> file, OpenTemporary(workspace.temp_dir));
-  LACUNA_TRY(Assemble(table, inputs, *file));
+  LACUNA_TRY(Assemble(table, inputs, options, *file));
   LACUNA_ASSIGN(const format::ByteSource data, format::ByteSource::Of(*file));
   LACUNA_ASSIGN(const format::FileFacts facts, workspace.inspect(data, threads_max));
   LACUNA_ASSIGN(format::FooterPtr sealed, format::Seal(data, facts));
-  LACUNA_TRY(CheckMerged(inputs, *sealed));
+  LACUNA_TRY(CheckMerged(inputs, options, *sealed));
   LACUNA_TRY(Upload(table, data, *sealed));
   return sealed;
 }

@@ -6,9 +6,11 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "format/name_prefix.h"
 #include "format/tree.h"
 #include "net/placement.h"
 #include "publish/change.h"
+#include "publish/merge_files.h"
 #include "publish/schema_change.h"
 #include "publish/stage.h"
 
@@ -33,6 +35,7 @@ class Publication {
     LACUNA_ASSIGN(head_, table_.Head());
     if (!head_ && inputs_.empty() && change_.files.empty()) return table_.Resolve("").status();
     start_ = DraftAfter(table_, head_).root;
+    if (request_.split_compacted) change_.split = std::bind_front(&Publication::Split, this);
     change_.replace_all = request_.replace_all;
     change_.drop_columns = request_.drop_columns;
     change_.partition_types = request_.partition_types;
@@ -133,6 +136,9 @@ class Publication {
     return Sha256(out.view());
   }
 
+  // Until this is called, drafts name split files that nobody has written.
+  void StartWriting() { writing_ = true; }
+
   const std::optional<Snapshot>& head() const { return head_; }
   const std::vector<StagedFile>& files() const { return change_.files; }
 
@@ -168,19 +174,24 @@ class Publication {
     return {};
   }
 
+  // A folder stands for every file published below it, even one that is now merged elsewhere.
+  Result<std::vector<std::string>> Expand(const format::Tree& tree, const std::string& name) const {
+    std::vector<std::string> below;
+    if (name.ends_with('/')) {
+      LACUNA_ASSIGN(const auto candidates, format::NamesWithPrefix(tree, table_, name));
+      LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, candidates));
+      for (size_t i = 0; i < found.size(); ++i) {
+        if (found[i]) below.push_back(candidates[i]);
+      }
+    }
+    if (below.empty()) below.push_back(name);
+    return below;
+  }
+
   Status ResolveRemovals(const format::Tree& tree) {
-    std::optional<std::vector<format::FileEntry>> all;
     for (const std::string& name : request_.remove) {
-      if (name.ends_with('/') && !all) {
-        LACUNA_ASSIGN(all, format::ListFiles(tree, table_));
-      }
-      bool folder = false;
-      for (size_t i = 0; name.ends_with('/') && all && i < all->size(); ++i) {
-        if (!(*all)[i].name.starts_with(name)) continue;
-        removed_.insert((*all)[i].name);
-        folder = true;
-      }
-      if (!folder) removed_.insert(name);
+      LACUNA_ASSIGN(const std::vector<std::string> names, Expand(tree, name));
+      removed_.insert(names.begin(), names.end());
     }
     const std::vector<std::string> names(removed_.begin(), removed_.end());
     LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, names));
@@ -189,6 +200,20 @@ class Publication {
       change_.removals.push_back({names[i], named ? std::optional(named->id) : std::nullopt});
     }
     return {};
+  }
+
+  // Results are kept, since a commit may be drafted many times.
+  Result<format::FooterPtr> Split(const format::FileEntry& merged, std::span<const Part> parts) {
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers({&merged, 1}));
+    LACUNA_ASSIGN(const format::MergeOptions options, LeaveOutParts(*footers.front(), parts));
+    if (options.omitted.size() == merged.row_groups) return format::FooterPtr();
+    LACUNA_ASSIGN(format::FooterPtr planned, format::MergeFooters(footers, options));
+    if (!writing_) return planned;
+    format::FooterPtr& written = splits_[planned->id()];
+    if (!written) {
+      LACUNA_ASSIGN(written, MergeFiles(table_, footers, options, workspace_.jobs, workspace_));
+    }
+    return written;
   }
 
   Status CheckHead(const std::optional<Snapshot>& head) const {
@@ -206,6 +231,8 @@ class Publication {
   std::optional<net::Version> required_head_;
   std::set<std::string> removed_;
   std::unordered_map<std::string, Digest> included_;
+  bool writing_ = false;
+  std::unordered_map<Digest, format::FooterPtr> splits_;  // by the id that was planned
   Change change_;
 };
 
@@ -238,6 +265,7 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
   LACUNA_TRY(publication.StageInputs({.should_upload = should_upload, .log = &log}, bad_files));
   LACUNA_TRY(bad_files.ToStatus());
 
+  publication.StartWriting();
   const std::string id = request.commit_id.empty()
                              ? receipt.pending.IdFor(workspace, publication.ContentsDigest())
                              : request.commit_id;

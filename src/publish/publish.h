@@ -21,6 +21,7 @@ struct PublishRequest {
   Path base;                        // see FindInputFiles
   std::vector<Path> staged_lists;   // written by Stage(), perhaps on other machines
   std::vector<std::string> remove;  // a name that ends in '/' stands for every file below it
+  bool split_compacted = false;     // remove a merged file's rows by copying the rest
   bool replace_all = false;
   std::vector<std::string> drop_columns;
   std::map<std::string, std::string> partition_types;  // by folded name

@@ -40,10 +40,44 @@ def test_only_the_chosen_part_is_merged(shared_cluster, tmp_path):
     assert "nope" in refusal(shared_cluster, "compact", "parts", "--where", "nope = 1")
 
 
-def test_a_correction_after_a_compaction_says_where_the_rows_went(shared_cluster, tmp_path):
-    shared_cluster.publish("late", *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2)))
-    shared_cluster.run("compact", "late")
-    (merged,) = names(shared_cluster, "late")
-    fixed = write(tmp_path / "1.parquet", x=[10])
-    assert merged in refusal(shared_cluster, "publish", "late", fixed, "--remove", "1.parquet")
-    assert values(shared_cluster, "late") == [1, 2]
+def test_a_late_correction_takes_a_file_out_of_a_merged_one(cluster, tmp_path):
+    def file(x, *xs):
+        return write(tmp_path / f"{xs}/day=1/{x}.parquet", x=list(xs)).parent.parent
+
+    for pair in ((1, 2), (3, 4), (5, 6)):
+        cluster.publish("t", *(file(x, x) for x in pair))
+        cluster.run("compact", "t")
+    (merged,) = names(cluster, "t")
+    assert values(cluster, "t") == [1, 2, 3, 4, 5, 6]
+    fetched = cluster.host.chunk_bytes_fetched()
+    assert "[name_in_use]" in refusal(cluster, "publish", "t", file(1, 10))
+    assert merged in refusal(cluster, "publish", "t", file(1, 10), "--remove=day=1/1.parquet")
+
+    def split(*arguments):
+        return cluster.run("publish", "t", "--split-compacted", *arguments)
+
+    split("--remove=day=1/2.parquet", "--remove=day=1/4.parquet", "--dry-run")
+    assert names(cluster, "t") == [merged]
+    split("--remove=day=1/2.parquet", "--remove=day=1/4.parquet")
+    assert values(cluster, "t") == [1, 3, 5, 6] and cluster.host.chunk_bytes_fetched() == fetched
+    split(file(5, 50), "--remove=day=1/5.parquet")
+    cluster.publish("t", file(2, 2), file(3, 3))
+    assert values(cluster, "t") == [1, 2, 3, 6, 50]
+    cluster.run("compact", "t")
+    split(*(f"--remove=day=1/{x}.parquet" for x in (1, 2, 3, 5)))
+    assert cluster.host.rows("FROM t WHERE day = 1") == [[6, 1]]
+    split("--remove=day=1/6.parquet")
+    assert names(cluster, "t") == []
+
+
+def test_removing_a_folder_follows_its_files_into_merged_ones(shared_cluster, tmp_path):
+    for x, name in enumerate(("a/1", "a/2", "ab/1", "ab/2", "c/1", "c/2")):
+        write(tmp_path / f"{name}.parquet", x=[x])
+    shared_cluster.publish("folders", tmp_path)
+    shared_cluster.run("compact", "folders", "--prefix=c/")
+    shared_cluster.publish("folders", "--remove=c/")
+    shared_cluster.run("compact", "folders")
+    assert "[file_compacted]" in refusal(shared_cluster, "publish", "folders", "--remove=a/")
+    shared_cluster.publish("folders", "--remove=a/", "--split-compacted")
+    assert values(shared_cluster, "folders") == [2, 3]
+    assert "[no_such_file]" in refusal(shared_cluster, "publish", "folders", "--remove=c/")

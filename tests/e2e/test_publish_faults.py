@@ -1,37 +1,58 @@
-"""A publisher that is killed, or overtaken, after each reply that it gets from the origin."""
+"""A publisher that is killed, or overtaken, before each of its requests and during each reply."""
 
 import contextlib
+import dataclasses
 import itertools
 import os
-import time
+import threading
 
 import pytest
 from publishing import listing, names, number, start, values, write
 
 from harness.program import wait_until
-from harness.proxy import Proxy
+from harness.relay import Relay, Reply
+
+
+class StepRelay(Relay):
+    """Steps count from 0. An even one is before a request arrives, an odd one during its reply."""
+
+    def __init__(self, cluster, step=-1):
+        publisher = dataclasses.replace(
+            cluster.origin, role="publisher", config=cluster.publisher_config
+        )
+        super().__init__(cluster.origin, publisher)
+        self.go_on = threading.Event()
+        self.held_request = None  # Its thread, which ends with the connection.
+        self._steps_left = itertools.count(step, -1)
+
+    def wait_if_held(self, call, midway):
+        if next(self._steps_left) == 0:
+            self.held_request = threading.current_thread()
+            self.holding.set()
+        if self.holding.is_set():
+            self.go_on.wait()
 
 
 @contextlib.contextmanager
 def held_at_step(cluster, step, *arguments):
-    """Starts a command and holds back the request that follows the origin's `step`th reply.
+    """Gives a command's process once it is held, or has ended because it needs fewer steps.
 
-    Gives the process, which has ended if it needs fewer steps. The request goes through afterwards,
-    even if the process has been killed.
+    A held request reaches the origin afterwards, even if the process has been killed.
     """
-    with contextlib.closing(Proxy(cluster.origin.address)) as proxy:
-        proxy.freeze()
-        process = start(cluster, *arguments, "--origins", proxy.address)
+    with contextlib.closing(StepRelay(cluster, step)) as relay:
+        process = start(cluster, *arguments, "--origins", relay.address)
         try:
-            for _ in range(step):
-                proxy.freeze(after_more_bytes=1)
-                wait_until(lambda: proxy.frozen or process.poll() is not None, "a reply")
-            time.sleep(0.1)
+            wait_until(lambda: relay.holding.is_set() or process.poll() is not None, "the step")
+            process.held = relay.holding.is_set()
             yield process
-            proxy.thaw()
+            relay.go_on.set()
             process.output, process.errors = process.communicate(timeout=60)
-            time.sleep(0.1)
+            if process.held:
+                relay.held_request.join()
+            else:
+                assert process.returncode == 0, process.errors
         finally:
+            relay.go_on.set()
             process.kill()
 
 
@@ -41,9 +62,20 @@ def killed_at_each_step(cluster, command_of):
         table = f"t{step}"
         with held_at_step(cluster, step, *command_of(table)) as process:
             process.kill()
-        if process.output:
+        if not process.held:
             return
         yield table
+
+
+def test_a_commit_whose_reply_is_lost_is_made_once(cluster, tmp_path):
+    lost = iter([Reply(200, b"", declared_bytes=100)])
+    with contextlib.closing(StepRelay(cluster)) as relay:
+        relay.spoil["commit"] = lambda reply: next(lost, reply)
+        token = cluster.publish(
+            "t", write(tmp_path / "a.parquet", x=[1]), "--origins", relay.address
+        )
+    assert relay.calls.count("commit") == 2
+    assert number(token) == 1 and values(cluster, "t") == [1]
 
 
 def test_a_killed_publish_leaves_the_old_version_or_the_new(cluster, tmp_path):
@@ -107,12 +139,11 @@ def test_a_compaction_never_undoes_a_correction_or_an_append(cluster, tmp_path):
         table = f"t{step}"
         cluster.publish(table, *files)
         with held_at_step(cluster, step, "compact", table, "--max-row-groups=2") as process:
-            if process.poll() is not None:
+            if not process.held:
                 break
             cluster.publish(table, appended)
-            correction = cluster.run("publish", table, fixed, "--remove=1.parquet", check=False)
+            cluster.publish(table, fixed, "--remove=1.parquet", "--split-compacted")
         assert process.returncode == 0, process.errors
-        assert correction.returncode == 0, correction.stderr
         assert values(cluster, table) == [2, 3, 4, 5, 10]
         overtaken += "left out 1 merge" in process.errors
     assert overtaken > 0
@@ -126,7 +157,7 @@ def test_a_rollback_never_undoes_a_commit_that_it_did_not_see(cluster, tmp_path)
         for path in files[:2]:
             cluster.publish(table, path)
         with held_at_step(cluster, step, "rollback", table, 1) as process:
-            if process.poll() is not None:
+            if not process.held:
                 break
             cluster.publish(table, files[2])
         conflicts += "another commit landed" in process.errors
@@ -145,7 +176,7 @@ def test_a_file_that_changes_meanwhile_is_refused_or_published_whole(cluster, tm
         table = f"t{step}"
         before = write(path, x=[1]).stat()
         with held_at_step(cluster, step, "publish", table, path) as process:
-            if process.poll() is not None:
+            if not process.held:
                 break
             assert write(path, x=[2]).stat().st_size == before.st_size
             os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
@@ -173,3 +204,19 @@ def test_an_interrupted_import_resumes(cluster, tmp_path, origin_keeps_files):
     done = cluster.run("publish", "t", lake)
     assert f"resuming: {4 if origin_keeps_files else 0} of 6" in done.stderr
     assert values(cluster, "t") == [-1, 1, 2, 3, 4, 5]
+
+
+def test_a_correction_that_a_compaction_overtakes_lands_or_says_why_not(cluster, tmp_path):
+    files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2)]
+    fixed = write(tmp_path / "fixed/1.parquet", x=[10])
+    conflicts = 0
+    for step in itertools.count(step=2):
+        table = f"t{step}"
+        cluster.publish(table, *files)
+        with held_at_step(cluster, step, "publish", table, fixed, "--remove=1.parquet") as process:
+            if not process.held:
+                break
+            cluster.run("compact", table)
+        conflicts += "[file_compacted]" in process.errors
+        assert values(cluster, table) == ([2, 10] if process.returncode == 0 else [1, 2])
+    assert conflicts > 0

@@ -152,6 +152,8 @@ def test_hive_folders_become_typed_columns_that_prune(cluster, table, tmp_path):
     for condition, x in (("date > '2027-01-05'", 2), ("date IS NULL", 3), ("sym = 'BRK/B'", 1)):
         assert cluster.host.rows(f"SELECT x FROM {table} WHERE {condition}") == [[x]]
         assert len(names(cluster, table, "--where", condition)) == 1
+    assert_export_reads_as_the_version(cluster, table, tmp_path / "with_null")
+    cluster.publish(table, "--remove", "date=__HIVE_DEFAULT_PARTITION__/")
     assert_export_reads_as_the_version(cluster, table, tmp_path / "same")
     assert (tmp_path / "same/date=2027-01-06").is_dir()
 

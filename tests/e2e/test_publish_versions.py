@@ -3,6 +3,8 @@
 import pytest
 from publishing import listing, names, number, refusal, start, values, write
 
+from harness.program import run
+
 
 @pytest.fixture
 def table(request):
@@ -190,3 +192,17 @@ def test_expiry_spares_recent_kept_and_latest_versions(cluster, table, file, tmp
     cluster.run("keep", table, 2, "--release")
     assert "1 version (2)" in cluster.run("expire", table, "--older-than=0", "--keep-last=1").stdout
     refusal(cluster, "expire", table, "--keep-last=0", code=2)
+
+
+def test_an_append_reads_little_of_a_large_tree(cluster, table, tmp_path, make_proxy):
+    shape = ("--columns=4", "--row-groups=1", "--rows=1")
+    run("generate", tmp_path / "lake", "--files=4000", *shape)
+    run("generate", tmp_path / "next", "--files=1", "--first-file=4000", *shape)
+    cluster.publish(table, tmp_path / "lake")
+
+    def bytes_read(*arguments):
+        proxy = make_proxy(cluster.origin.address)
+        cluster.run(*arguments, "--origins", proxy.address)
+        return proxy.reply_bytes
+
+    assert bytes_read("publish", table, tmp_path / "next") < bytes_read("files", table) / 8

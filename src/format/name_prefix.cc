@@ -1,0 +1,31 @@
+#include "format/name_prefix.h"
+
+#include "format/page_search.h"
+
+namespace lacuna::format {
+
+Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& source,
+                                                 const std::string& prefix) {
+  std::vector<std::string> names;
+  std::vector<Digest> level;
+  if (tree.names) level.push_back(*tree.names);
+  while (!level.empty()) {
+    LACUNA_ASSIGN(const std::vector<PagePtr> pages, LoadPages(level, source));
+    level.clear();
+    for (const PagePtr& page : pages) {
+      for (const Page::Name& record : page->names()) {
+        if (record.name.starts_with(prefix)) names.push_back(record.name);
+      }
+      const std::vector<Page::Child>& children = page->children();
+      if (children.empty()) continue;
+      const size_t first = ChildFor(children, prefix);
+      for (size_t i = first; i < children.size(); ++i) {
+        if (i > first && !children[i].first_key.starts_with(prefix)) break;
+        level.push_back(children[i].page);
+      }
+    }
+  }
+  return names;
+}
+
+}  // namespace lacuna::format

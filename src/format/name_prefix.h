@@ -1,0 +1,18 @@
+// Listing a range of the name index.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "format/page.h"
+#include "format/root.h"
+
+namespace lacuna::format {
+
+// Every name in the index that starts with `prefix`, in order, loading only the pages of that
+// range. It includes absorbed files, even those whose rows are gone: FindFiles tells which.
+Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& source,
+                                                 const std::string& prefix);
+
+}  // namespace lacuna::format
