@@ -76,6 +76,15 @@ Status Budget::MakeRoom(const Turn& turn, std::string_view purpose) {
   return {};
 }
 
+Status Budget::Enforce() {
+  LACUNA_TRY(presence_.TrimLog());
+  const uint64_t used = used_bytes();
+  if (used <= bytes_ || used == stuck_at_bytes_) return {};
+  Status status = MakeRoom(TakeTurn(0, Dead::kFindFirst), "what is held");
+  if (!status.ok()) stuck_at_bytes_ = used_bytes();
+  return status;
+}
+
 Error Budget::NoRoom(std::string_view purpose, uint64_t short_bytes) const {
   if (DiskSpareBytes() < static_cast<int64_t>(bytes_ - used_bytes())) {
     return Fail(Code::kNoSpace, "disk_full",

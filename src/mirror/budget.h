@@ -1,9 +1,9 @@
 // Keeps the mirror within its disk budget.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
-#include <functional>
 #include <mutex>
 #include <stop_token>
 
@@ -50,6 +50,8 @@ class Budget {
   // Evicts until what is reserved fits. `purpose` completes "no room for".
   Status MakeRoom(const Turn& turn, std::string_view purpose);
   Result<EvictReport> Evict(const EvictRequest& request);
+  // Evicts if the mirror is over its budget with no fill to blame, as when the budget was lowered.
+  Status Enforce();
 
   // Counts a query that claims chunks or reserves space, for the sake of those that wait for it.
   class Tenant {
@@ -80,6 +82,7 @@ class Budget {
   Evictor& evictor_;
   Survey& survey_;
   std::mutex turn_mutex_;
+  std::atomic<uint64_t> stuck_at_bytes_ = 0;  // what was used when Enforce last gave up
 
   mutable std::mutex mutex_;
   std::condition_variable_any departed_;

@@ -66,6 +66,14 @@ TEST_F(EvictionTest, FillThatCannotFitEvictsNothing) {
   Sweep(1);
 }
 
+TEST_F(EvictionTest, LoweredBudgetIsMetWithoutAQuery) {
+  Sweep(kBudgetFiles);
+  SetBudget(kBudget / 2);
+  ASSERT_OK(mirror_->Tidy());
+  EXPECT_LE(FolderBytes(), kBudget / 2);
+  EXPECT_GT(FolderBytes(), kBudget / 3);
+}
+
 TEST_F(EvictionTest, RunningQueryKeepsItsChunks) {
   const TestFile file = File(0);
   Fetches(file);

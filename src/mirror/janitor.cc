@@ -19,12 +19,13 @@ constexpr Duration kHeatSaveInterval = std::chrono::seconds(30);
 }  // namespace
 
 Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files,
-                 Ledger& ledger)
+                 Ledger& ledger, Budget& budget)
     : options_(options),
       disk_(disk),
       presence_(presence),
       files_(files),
       ledger_(ledger),
+      budget_(budget),
       heat_due_(After(kHeatSaveInterval)) {
   if (options.tidy_interval > Duration::zero()) {
     thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
@@ -70,7 +71,8 @@ Status Janitor::Tidy() {
       LACUNA_TRY(ledger_.Save(loaded, save_heat ? Ledger::Heat::kSave : Ledger::Heat::kSkip));
     }
     ledger_.TrimCache();
-    return presence_.IndexPlaces();
+    LACUNA_TRY(presence_.IndexPlaces());
+    return budget_.Enforce();
   });
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "base/result.h"
+#include "mirror/budget.h"
 #include "mirror/file_set.h"
 #include "mirror/ledger.h"
 #include "mirror/presence.h"
@@ -23,7 +24,8 @@ namespace lacuna::mirror {
 class Janitor {
  public:
   // Starts the background thread, if the options ask for one.
-  Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files, Ledger& ledger);
+  Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files, Ledger& ledger,
+          Budget& budget);
   Janitor(const Janitor&) = delete;
   Janitor& operator=(const Janitor&) = delete;
   // Stops the thread, then frees leftovers and saves heat.
@@ -50,6 +52,7 @@ class Janitor {
   Presence& presence_;
   FileSet& files_;
   Ledger& ledger_;
+  Budget& budget_;
 
   std::mutex scan_mutex_;
   std::optional<uint64_t> scanned_rebuilds_;

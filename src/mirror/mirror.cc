@@ -162,7 +162,7 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       evictor(presence, files, ledger, clock),
       survey(presence, files, ledger),
       budget(folder.budget_bytes, disk, presence, files, pages, ledger, evictor, survey),
-      janitor(options, disk, presence, files, ledger) {}
+      janitor(options, disk, presence, files, ledger, budget) {}
 
 Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 

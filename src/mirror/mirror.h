@@ -97,7 +97,8 @@ class Mirror {
   // fetched again, and frees every byte that is neither held nor in a running fill.
   Result<VerifyReport> Verify(const VerifyProgress& progress = {},
                               const std::stop_token& stop = {});
-  // Does the work that calls put off: indexing hashes, saving use, and reclaiming leftovers.
+  // Does the work that calls put off: indexing hashes, saving use, reclaiming leftovers, and
+  // evicting down to a budget that was lowered.
   Status Tidy();
 
   // Takes constant time.

@@ -186,6 +186,8 @@ TEST_F(MetadataTest, FlushedMetadataAnswersANumberAfterARestart) {
   EXPECT_EQ(mirror_->GetPage("other", page->id()), nullptr);
   ASSERT_OK(mirror_->ForgetNumbers(kTable));
   EXPECT_EQ(mirror_->Recall(kTable, 1), std::nullopt);
+  ASSERT_OK(mirror_->PutRoot(root));
+  EXPECT_EQ(mirror_->Recall(kTable, 1), token);
 }
 
 TEST_F(MetadataTest, ParsedFootersLeaveMemory) {

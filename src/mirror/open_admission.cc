@@ -17,14 +17,6 @@
 namespace lacuna::mirror {
 namespace {
 
-// A held chunk on its way to a new offset.
-struct Carry {
-  SparseFilePtr to;
-  Source from;
-  bool move = false;  // the old copy goes when the new one is held
-  bool copied = false;
-};
-
 // What a fill needs of one file.
 struct Need {
   Claim claim;
@@ -43,6 +35,14 @@ struct Need {
     std::erase_if(holes, [&](uint32_t index) { return Lender(index) != nullptr; });
     return holes;
   }
+};
+
+// A held chunk on its way to a new offset.
+struct Carry {
+  Need* to = nullptr;
+  Source from;
+  bool move = false;  // the old copy goes when the new one is held
+  bool copied = false;
 };
 
 uint64_t Length(const SparseFilePtr& file, uint32_t index) {
@@ -65,7 +65,7 @@ class FillAdmission final : public Admission {
     if (std::ranges::any_of(needs_, LacksAnything)) {
       LACUNA_TRY(FindHeldCopies());
       LACUNA_ASSIGN(std::vector<Carry> carries, Reserve());
-      LACUNA_TRY(CarryOver(std::move(carries)));
+      CarryOver(std::move(carries));
     }
     tenant_.emplace(parts_.budget);
     return {};
@@ -248,7 +248,7 @@ class FillAdmission final : public Admission {
         if (stay || cost > spare) continue;
         spare -= cost;
         chosen.push_back(place->first);
-        carries.push_back({need.file(), std::move(source), move});
+        carries.push_back({&need, std::move(source), move});
         need.borrowed.erase(place);
       }
       if (!chosen.empty()) need.file()->Reserve(chosen);
@@ -256,35 +256,40 @@ class FillAdmission final : public Admission {
     return carries;
   }
 
-  Status Copy(Carry& carry) {
+  Status Copy(const Carry& carry) {
     const Source& from = carry.from;
+    const SparseFilePtr& to = carry.to->file();
     std::string bytes(Length(from.file(), from.index()), '\0');
-    // If the old copy turns out to be damaged, the chunk is simply wanted.
-    if (!parts_.ledger.ReadChecked(from.file(), from.index(), bytes).ok()) return {};
+    LACUNA_TRY(parts_.ledger.ReadChecked(from.file(), from.index(), bytes));
     LACUNA_ASSIGN(const auto chunk,
-                  format::VerifiedChunk::Verify(carry.to->footer(), from.wanted, std::move(bytes)));
-    LACUNA_TRY(carry.to->Write(chunk));
-    if (carry.move) carry.to->Warm(from.wanted, from.file()->heat(from.index()));
-    carry.copied = true;
+                  format::VerifiedChunk::Verify(to->footer(), from.wanted, std::move(bytes)));
+    LACUNA_TRY(to->Write(chunk));
+    if (carry.move) to->Warm(from.wanted, from.file()->heat(from.index()));
     return {};
   }
 
-  Status CarryOver(std::vector<Carry> carries) {
+  void CarryOver(std::vector<Carry> carries) {
     const size_t threads = std::min(parts_.options.io_threads_max, CoreCount());
-    LACUNA_TRY(ParallelFor(carries.size(), threads, [&](size_t i) { return Copy(carries[i]); }));
+    LACUNA_CHECK(ParallelFor(carries.size(), threads, [&](size_t i) {
+                   carries[i].copied = Copy(carries[i]).ok();
+                   return Status();
+                 }).ok());
     for (Carry& carry : carries) {
-      const uint64_t length = Length(carry.to, carry.from.wanted);
-      if (!carry.copied) {
+      const uint32_t index = carry.from.wanted;
+      const uint64_t length = Length(carry.to->file(), index);
+      if (carry.copied) {
+        ++parts_.carried_chunks;
+        parts_.carried_bytes += length;
+        if (carry.move) moves_.push_back(std::move(carry.from));
+      } else if (carry.from.file()->Readable(carry.from.index())) {
+        carry.to->borrowed.emplace(index, std::move(carry.from));
+      } else {
+        // The old copy was damaged.
         --coverage_.elsewhere.chunks;
         coverage_.elsewhere.bytes -= length;
         coverage_.lacking.Add(length);
-        continue;
       }
-      ++parts_.carried_chunks;
-      parts_.carried_bytes += length;
-      if (carry.move) moves_.push_back(std::move(carry.from));
     }
-    return {};
   }
 
   // Nothing is synced for a fill that can't be completed.

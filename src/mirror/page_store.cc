@@ -89,7 +89,8 @@ void PageStore::Put(const std::string& table, const format::PagePtr& page) {
 
 void PageStore::Add(Entry entry, uint64_t number, std::string_view bytes) {
   const std::scoped_lock lock(mutex_);
-  if (by_name_.contains(entry.name) || pending_.contains(entry.name)) return;
+  // A root that is already held is written again, since its number may have been forgotten.
+  if ((number == 0 && by_name_.contains(entry.name)) || pending_.contains(entry.name)) return;
   pending_.emplace(entry.name, PageRow{entry.name, number, Now(), std::string(bytes)});
   pending_bytes_ += bytes.size();
   CacheLocked(std::move(entry));

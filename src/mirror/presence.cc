@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/bytes.h"
 #include "format/token.h"
 #include "mirror/presence_schema.h"
 
@@ -14,11 +13,6 @@ namespace {
 
 constexpr uint64_t kDatabasePageBytes = 4096;
 constexpr double kClockStepsPerHalfLife = 1e9;
-// These bound how long other callers wait for the database.
-constexpr size_t kPlacesPerLogRow = 4096;
-constexpr int kLogRowsPerTransaction = 16;
-constexpr size_t kLookupsPerTurn = 1024;
-
 constexpr std::string_view kFileColumns =
     "key, table_name, id, file_size, footer_size, row_groups, leaves, held_chunks, held_bytes, "
     "allocated_bytes, loose, retired, coldest";
@@ -71,52 +65,6 @@ Status WritePage(Database& database, const PageRow& page) {
                           page.name.id));
   return database.Run("INSERT INTO pages VALUES (?, ?, ?, ?, ?)", page.name.table, page.name.id,
                       page.number, page.used, page.bytes);
-}
-
-Status LogPlaces(Database& database, std::span<const PlaceChange> changes) {
-  while (!changes.empty()) {
-    const size_t count = std::min(changes.size(), kPlacesPerLogRow);
-    ByteWriter writer;
-    for (const PlaceChange& change : changes.first(count)) {
-      writer.U64(change.hash_prefix);
-      writer.Varint(change.file_key);
-      writer.Varint(change.index);
-      writer.U8(change.held ? 1 : 0);
-    }
-    LACUNA_TRY(database.Run("INSERT INTO place_log (changes) VALUES (?)", writer.view()));
-    changes = changes.subspan(count);
-  }
-  return {};
-}
-
-void DecodePlaces(std::string_view bytes, std::vector<PlaceChange>& changes) {
-  for (ByteReader reader(bytes); !reader.rest().empty();) {
-    changes.push_back({.hash_prefix = reader.U64(),
-                       .file_key = static_cast<int64_t>(reader.Varint()),
-                       .index = static_cast<uint32_t>(reader.Varint()),
-                       .held = reader.U8() != 0});
-  }
-}
-
-Status IndexSomePlaces(Database& database) {
-  std::vector<PlaceChange> changes;
-  int64_t last = 0;
-  LACUNA_TRY(database.Query(
-      "SELECT sequence, changes FROM place_log ORDER BY sequence LIMIT ?",
-      [&](const SqlRow& row) {
-        last = row.Int(0);
-        DecodePlaces(row.Bytes(1), changes);
-      },
-      kLogRowsPerTransaction));
-  // In the index's order, so that each of its pages is visited once.
-  std::ranges::stable_sort(changes, {}, &PlaceChange::hash_prefix);
-  for (const PlaceChange& change : changes) {
-    LACUNA_TRY(database.Run(
-        change.held ? "INSERT OR IGNORE INTO places VALUES (?, ?, ?)"
-                    : "DELETE FROM places WHERE hash_prefix = ? AND file = ? AND chunk = ?",
-        change.hash_prefix, change.file_key, change.index));
-  }
-  return database.Run("DELETE FROM place_log WHERE sequence <= ?", last);
 }
 
 Status RemovePin(Database& database, const std::string& name) {
@@ -220,9 +168,8 @@ Status Presence::Measure(Database& database) {
                   .clock = static_cast<double>(row.Int(6)) / kClockStepsPerHalfLife};
       }));
   LACUNA_ASSIGN(const uint64_t pages, QueryNumber(database, "PRAGMA page_count"));
-  const Result<FileInfo> log = file_system_.Stat(Path(path_) += "-wal");
-  totals.database_bytes =
-      (pages * kDatabasePageBytes) + std::max(log_bytes_max_, log.ok() ? log->allocated_bytes : 0);
+
+  totals.database_bytes = (pages * kDatabasePageBytes) + std::max(log_bytes_max_, LogBytes());
   const std::scoped_lock lock(totals_mutex_);
   totals_ = totals;
   return {};
@@ -249,7 +196,6 @@ Status Presence::Write(const Update& update) {
     for (const FileRow& file : update.files) LACUNA_TRY(WriteFile(database, file));
     for (const PageRow& page : update.pages) LACUNA_TRY(WritePage(database, page));
     LACUNA_TRY(LogPlaces(database, update.places));
-    if (!update.places.empty()) places_logged_ = true;
     if (!update.clock) return {};
     return database.Run("UPDATE totals SET clock = ?",
                         static_cast<int64_t>(*update.clock * kClockStepsPerHalfLife));
@@ -299,48 +245,6 @@ Result<std::vector<TableUsage>> Presence::ListTables() {
         });
   }));
   return tables;
-}
-
-Status Presence::IndexPlaces() {
-  while (places_logged_) {
-    LACUNA_TRY(Use([&](Database& database) -> Status {
-      LACUNA_ASSIGN(const uint64_t logged,
-                    QueryNumber(database, "SELECT EXISTS (SELECT 1 FROM place_log)"));
-      places_logged_ = logged != 0;
-      return {};
-    }));
-    if (places_logged_) {
-      LACUNA_TRY(Transact(IndexSomePlaces));
-    }
-  }
-  return {};
-}
-
-Result<std::vector<std::vector<Place>>> Presence::FindPlaces(std::span<const Digest> hashes) {
-  std::vector<std::vector<Place>> places(hashes.size());
-  if (totals().held.chunks == 0) return places;
-  // On a full disk the newest places stay unknown, which costs at most a fetch.
-  std::ignore = IndexPlaces();
-  for (size_t next = 0; next < hashes.size();) {
-    // One transaction for many lookups, since starting one costs more than a lookup.
-    LACUNA_TRY(Use([&](Database& database) {
-      return database.Transaction([&]() -> Status {
-        for (const size_t end = std::min(hashes.size(), next + kLookupsPerTurn); next < end;
-             ++next) {
-          LACUNA_TRY(database.Query(
-              "SELECT table_name, id, chunk FROM places CROSS JOIN files ON key = file "
-              "WHERE hash_prefix = ? ORDER BY file DESC LIMIT 4",
-              [&](const SqlRow& row) {
-                places[next].push_back(
-                    {{std::string(row.Bytes(0)), row.Hash(1)}, static_cast<uint32_t>(row.Int(2))});
-              },
-              hashes[next].Prefix()));
-        }
-        return {};
-      });
-    }));
-  }
-  return places;
 }
 
 Result<std::optional<std::string>> Presence::FindPage(const FileName& name) {
@@ -466,6 +370,22 @@ Status Presence::Check() {
   });
 }
 
+uint64_t Presence::LogBytes() const {
+  const Result<FileInfo> log = file_system_.Stat(Path(path_) += "-wal");
+  return log.ok() ? log->allocated_bytes : 0;
+}
+
+Status Presence::EmptyLog(Database& database) {
+  LACUNA_TRY(database.Run("PRAGMA wal_checkpoint(TRUNCATE)"));
+  return Measure(database);
+}
+
+Status Presence::TrimLog() {
+  return Use([&](Database& database) {
+    return LogBytes() > log_bytes_max_ + kDatabasePageBytes ? EmptyLog(database) : Status();
+  });
+}
+
 Status Presence::Shrink() {
   LACUNA_TRY(IndexPlaces());
   return Use([&](Database& database) -> Status {
@@ -474,8 +394,7 @@ Status Presence::Shrink() {
     if (free_pages > pages / 2) {
       LACUNA_TRY(database.Run("VACUUM"));
     }
-    LACUNA_TRY(database.Run("PRAGMA wal_checkpoint(TRUNCATE)"));
-    return Measure(database);
+    return EmptyLog(database);
   });
 }
 

@@ -143,6 +143,8 @@ class Presence {
 
   // Checks the whole database, counts the totals again and drops the places of removed files.
   Status Check();
+  // Empties the log if a large transaction has grown it past its limit.
+  Status TrimLog();
   // Gives free pages and the log back to the file system.
   Status Shrink();
 
@@ -155,7 +157,10 @@ class Presence {
   enum class Effect : uint8_t { kKeeps, kRemoves };
   Status Transact(const Body& body, Effect effect = Effect::kKeeps);
   Status ConnectLocked();
+  Status LogPlaces(Database& database, std::span<const PlaceChange> changes);
   Status Measure(Database& database);
+  uint64_t LogBytes() const;
+  Status EmptyLog(Database& database);
 
   FileSystem& file_system_;
   const Path path_;

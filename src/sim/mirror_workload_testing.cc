@@ -72,7 +72,8 @@ class MirrorWorkload final : public Workload {
     if (choice < 64) return {"eviction", Evict(random)};
     if (choice < 78) return {"floor", Release(random)};
     if (choice < 85) return {"metadata", PutMetadata(random)};
-    if (choice < 93) return {"tidy", mirror_->Tidy()};
+    if (choice < 93)
+      return {"tidy", UnlessOverBudget(WithinBudget([&] { return mirror_->Tidy(); }))};
     if (choice < 97) return {"verify", Verify()};
     mirror_.reset();
     return {"close", {}};
