@@ -59,9 +59,11 @@ class Rig:
         with socket.create_server(("127.0.0.1", 0)) as probe:
             address = f"127.0.0.1:{probe.getsockname()[1]}"
         bundle, config = self.origin.config.parent, self._scratch / "nginx.conf"
+        # Run as root, some builds look for a group "nobody", which Debian lacks.
+        user = "user root;" if os.geteuid() == 0 else ""
         temporaries = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
         config.write_text(f"""
-            daemon off; master_process off; pid nginx.pid; error_log stderr;
+            {user} daemon off; master_process off; pid nginx.pid; error_log stderr;
             events {{ worker_connections 8192; }}
             http {{
               access_log off; keepalive_requests 10000000; {tuning}

@@ -39,6 +39,9 @@ struct TierOptions {
 struct Limit {
   Deadline deadline = Deadline::max();
   std::stop_token stop;
+  // Transfers that the Tier can't see fill the same link, so a read that is slow or pauses says
+  // little about its origin. It then leaves only an origin that is silent for six hedge delays.
+  bool crowded = false;
 };
 
 // Since the Tier was made.

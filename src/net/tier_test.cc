@@ -282,7 +282,18 @@ TEST_F(TierTest, LinkTooThinToLookAliveStillFinishesAChunk) {
   const auto link = std::make_shared<MockLink>(60e3);
   for (const auto& origin : origins_) origin->Set({.link = link});
   ASSERT_OK(ReadAll({After(40s)}));
-  EXPECT_LT(tier_->stats().chunk_bytes, 450'000);
+  EXPECT_LT(tier_->stats().hedges, 8);
+}
+
+TEST_F(TierTest, CrowdedReadPutsUpWithSlownessButNotWithSilence) {
+  StartTier(3);
+  AddFile(20, 20'000);
+  Prefer(*origins_[0]);
+  origins_[0]->Set({.link = std::make_shared<MockLink>(300e3)});
+  ASSERT_OK(ReadAll({.crowded = true}));
+  EXPECT_EQ(tier_->stats().hedges, 0);
+  origins_[0]->Set(Paused());
+  EXPECT_OK(ReadAll({.crowded = true}));
 }
 
 TEST_F(TierTest, LargeFooterGoesRoundACrawlingOrigin) {

@@ -238,8 +238,7 @@ class Read {
     link_.Tick(origins_.counters().chunk_bytes + origins_.counters().metadata_bytes);
     const double link_rate = link_.BytesPerSecond().value_or(0);
     origins_.NoteRate(link_rate);
-    // On a link that other transfers fill, a pause may be no more than a lost packet.
-    const unsigned patience = patience_.ticks() * (link_rate > origins_.ExpectedRate() / 2 ? 2 : 1);
+    const unsigned patience = SilentTicksMax(link_rate);
     bool doubted = false;
     for (Lane& lane : lanes_) {
       ++lane.ticks;
@@ -251,7 +250,15 @@ class Read {
     if (doubted) Replan();
     if (std::ranges::any_of(lanes_, &Lane::hedge)) SettleHedges();
     const auto probing = [](const Lane& lane) { return lane.probed || lane.dropped(); };
-    if (origins_.MayProbe() && std::ranges::none_of(lanes_, probing)) ProbeSlowLanes();
+    if (!job_.limit.crowded && origins_.MayProbe() && std::ranges::none_of(lanes_, probing))
+      ProbeSlowLanes();
+  }
+
+  // On a link that other transfers fill, a pause may be no more than a lost packet.
+  unsigned SilentTicksMax(double link_rate) const {
+    constexpr unsigned kCrowdedTicks = 6 * kTicksPerHedge;
+    if (job_.limit.crowded) return std::max(patience_.ticks(), kCrowdedTicks);
+    return patience_.ticks() * (link_rate > origins_.ExpectedRate() / 2 ? 2 : 1);
   }
 
   void ProbeSlowLanes() {
