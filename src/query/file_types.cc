@@ -1,5 +1,6 @@
 #include "query/file_types.h"
 
+#include <unordered_map>
 #include <utility>
 
 #include "duckdb/common/extra_type_info.hpp"
@@ -85,10 +86,13 @@ const LogicalType& ZonedNanosType() {
 std::string TypeText(const LogicalType& type) { return type.ToString(); }
 
 LogicalType ParseType(const std::string& text) {
-  // The full parser takes some 20 microseconds, and most columns have a plain name.
-  LogicalType type = duckdb::TransformStringToLogicalTypeId(text);
-  if (type.id() == LogicalTypeId::USER) type = duckdb::TransformStringToLogicalType(text);
-  return duckdb::TypeVisitor::VisitReplace(type, ResolveName);
+  // Every query asks for the type of every column, and parsing one takes some 20 microseconds.
+  constexpr size_t kRememberedMax = 256;
+  thread_local std::unordered_map<std::string, LogicalType> remembered;
+  if (const auto known = remembered.find(text); known != remembered.end()) return known->second;
+  if (remembered.size() >= kRememberedMax) remembered.clear();
+  const LogicalType parsed = duckdb::TransformStringToLogicalType(text);
+  return remembered[text] = duckdb::TypeVisitor::VisitReplace(parsed, ResolveName);
 }
 
 bool HasBounds(const LogicalType& type) {
