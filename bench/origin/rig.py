@@ -20,7 +20,7 @@ HOSTS = 200
 
 NGINX_TUNINGS = {
     "nginx, default buffers": "",
-    "nginx, large buffers": "ssl_buffer_size 256k; output_buffers 1 256k; open_file_cache max=100;",
+    "nginx, 64 KiB buffers": "ssl_buffer_size 64k; output_buffers 1 64k; open_file_cache max=100;",
 }
 
 
