@@ -131,8 +131,8 @@ def test_queries_past_the_limit_are_refused_while_status_still_answers(cluster):
 
 def test_a_sort_beyond_the_memory_limit_spills_and_cleans_up(make_cluster):
     host = make_cluster(memory_limit="256M", threads=2).host
-    sql = "SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY hash(range)) n FROM range(30000000))"
-    assert host.rows(sql) == [[30_000_000]]
+    ranked = "SELECT row_number() OVER (ORDER BY hash(range)) AS n FROM range(30_000_000)"
+    assert host.rows(f"SELECT max(n) FROM ({ranked})") == [[30_000_000]]
     assert (host.data / "spill").is_dir()
     wait_until(lambda: host.status()["disk_bytes"] < 5_000_000, "the spill's reservation to end")
 
