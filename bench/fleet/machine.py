@@ -94,7 +94,7 @@ class Machine:
             node.wait_ready()
         self.record("starts", nodes=[node.name for node in nodes])
 
-    def record(self, kind: str, **fields: Any) -> None:
+    def record(self, kind: str, /, **fields: Any) -> None:
         line = json.dumps({"time": time.time(), "machine": self.address, **fields})
         with (self.out / f"{kind}.jsonl").open("a") as records:
             records.write(line + "\n")
