@@ -32,6 +32,8 @@ std::optional<BlobId> ParseName(std::string_view name) {
   return std::nullopt;
 }
 
+}  // namespace
+
 Result<std::string> ReadChecked(const BlobStore::OpenFile& open, const BlobId& blob) {
   if (blob.kind == BlobKind::kFile) {
     LACUNA_ASSIGN(const auto source, format::ByteSource::Of(*open.file));
@@ -42,8 +44,6 @@ Result<std::string> ReadChecked(const BlobStore::OpenFile& open, const BlobId& b
   if (Sha256(bytes) == blob.digest) return bytes;
   return Fail(Code::kCorrupt, "bad_page", "its bytes do not match its digest");
 }
-
-}  // namespace
 
 BlobStore::Upload::Upload(BlobStore& store, Path path, uint64_t size)
     : store_(store), path_(std::move(path)), size_(size) {
@@ -87,6 +87,7 @@ Result<bool> BlobStore::Collector::Remove(const std::string& table, const BlobId
   if (store_.touched_->contains({table, blob})) return false;
   LACUNA_TRY(store_.file_system_.Remove(store_.PathOf(table, blob)));
   store_.damaged_.erase({table, blob});
+  store_.unsynced_.erase({table, blob});
   return true;
 }
 
@@ -117,7 +118,18 @@ Result<std::unique_ptr<BlobStore>> BlobStore::Open(FileSystem& file_system, cons
   LACUNA_ASSIGN(const DiskSpace space, file_system.Space(folder));
   const uint64_t reserve =
       reserve_bytes.value_or(std::min(space.total_bytes / 50, kDefaultReserveBytesMax));
-  return std::unique_ptr<BlobStore>(new BlobStore(file_system, folder, std::move(lock), reserve));
+  std::unique_ptr<BlobStore> store(new BlobStore(file_system, folder, std::move(lock), reserve));
+  LACUNA_TRY(store->SyncAllNames());
+  return store;
+}
+
+// The last process may have died between naming a blob and syncing its folder.
+Status BlobStore::SyncAllNames() {
+  LACUNA_ASSIGN(const auto tables, Tables());
+  for (const std::string& table : tables) {
+    LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder / table));
+  }
+  return file_system_.SyncDirectory(folder_ / kBlobsFolder);
 }
 
 Path BlobStore::PathOf(const std::string& table, const BlobId& blob) const {
@@ -149,7 +161,7 @@ Result<std::unique_ptr<BlobStore::Upload>> BlobStore::BeginUpload(uint64_t size)
   return upload;
 }
 
-// Always synced, since whoever made the folder may have died before syncing it.
+// Always synced, since whoever made the folder may not have got that far yet.
 Status BlobStore::MakeTableFolder(const std::string& table) {
   LACUNA_TRY(file_system_.MakeDirectory(folder_ / kBlobsFolder / table));
   return file_system_.SyncDirectory(folder_ / kBlobsFolder);
@@ -165,7 +177,9 @@ Status BlobStore::Name(Upload& upload, const Key& key) {
   // From here a crash leaves the whole blob or none of it.
   {
     const std::scoped_lock lock(names_mutex_);
-    LACUNA_TRY(file_system_.Rename(upload.path_, PathOf(key.first, key.second)));
+    const Path path = PathOf(key.first, key.second);
+    if (damaged_.contains(key) || !file_system_.Stat(path)) unsynced_.insert(key);
+    LACUNA_TRY(file_system_.Rename(upload.path_, path));
     TouchLocked(key);
     damaged_.erase(key);
   }
@@ -176,11 +190,15 @@ Status BlobStore::Name(Upload& upload, const Key& key) {
 }
 
 Status BlobStore::SyncNames(const std::string& table, std::span<const BlobId> blobs) {
-  const Status synced = file_system_.SyncDirectory(folder_ / kBlobsFolder / table);
-  if (synced) return {};
-  // A second sync may succeed with nothing written, so these must be stored afresh to count.
-  for (const BlobId& blob : blobs) MarkDamaged(table, blob, synced.error());
-  return synced;
+  LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder / table));
+  const std::scoped_lock lock(names_mutex_);
+  for (const BlobId& blob : blobs) unsynced_.erase({table, blob});
+  return {};
+}
+
+bool BlobStore::InDoubt(const Key& key) {
+  const std::scoped_lock lock(names_mutex_);
+  return damaged_.contains(key) || unsynced_.contains(key);
 }
 
 Status BlobStore::Install(Upload& upload, const std::string& table, const Digest& id) {
@@ -210,19 +228,16 @@ Status BlobStore::PutPages(const std::string& table, std::span<const std::string
   return SyncNames(table, blobs);
 }
 
-Result<std::vector<bool>> BlobStore::Hold(const std::string& table, std::span<const BlobId> blobs) {
+std::vector<bool> BlobStore::Hold(const std::string& table, std::span<const BlobId> blobs) {
   std::vector<bool> present;
-  std::vector<BlobId> held;
   for (const BlobId& blob : blobs) {
-    std::unique_lock lock(names_mutex_);
-    TouchLocked({table, blob});
-    const bool damaged = damaged_.contains({table, blob});
-    lock.unlock();
-    present.push_back(!damaged && file_system_.Stat(PathOf(table, blob)).ok());
-    if (present.back()) held.push_back(blob);
+    {
+      const std::scoped_lock lock(names_mutex_);
+      TouchLocked({table, blob});
+    }
+    // In this order, since a name is in doubt from before it can be seen.
+    present.push_back(file_system_.Stat(PathOf(table, blob)).ok() && !InDoubt({table, blob}));
   }
-  // Whoever named one of them may not have synced the folder yet, or may have died first.
-  if (!held.empty()) LACUNA_TRY(SyncNames(table, held));
   return present;
 }
 
@@ -283,9 +298,7 @@ Result<std::vector<BlobStore::Stored>> BlobStore::List(const std::string& table)
     const std::optional<BlobId> blob = ParseName(name);
     if (!blob) continue;
     const auto info = file_system_.Stat(PathOf(table, *blob));
-    if (!info) continue;
-    const std::scoped_lock lock(names_mutex_);
-    stored.push_back({*blob, info->size, damaged_.contains({table, *blob})});
+    if (info) stored.push_back({*blob, info->size, InDoubt({table, *blob})});
   }
   return stored;
 }

@@ -31,7 +31,7 @@ class BlobStore {
   struct Stored {
     BlobId id;
     uint64_t size = 0;
-    bool damaged = false;
+    bool damaged = false;  // Or perhaps not durable.
   };
 
   struct OpenFile {
@@ -87,7 +87,7 @@ class BlobStore {
   Status PutPages(const std::string& table, std::span<const std::string> pages);
 
   // Which of `blobs` are durably here, and not known to be damaged.
-  Result<std::vector<bool>> Hold(const std::string& table, std::span<const BlobId> blobs);
+  std::vector<bool> Hold(const std::string& table, std::span<const BlobId> blobs);
 
   // A page, a root or a file's footer, checked against its digest.
   Result<std::string> ReadMetadata(const std::string& table, const BlobId& blob);
@@ -116,7 +116,9 @@ class BlobStore {
   Status MakeTableFolder(const std::string& table);
   Status Name(Upload& upload, const Key& key);
   Status SyncNames(const std::string& table, std::span<const BlobId> blobs);
+  Status SyncAllNames();
   void TouchLocked(const Key& key);
+  bool InDoubt(const Key& key);
 
   FileSystem& file_system_;
   const Path folder_;
@@ -129,9 +131,15 @@ class BlobStore {
   std::mutex names_mutex_;                // Orders each removal against puts and holds.
   std::optional<std::set<Key>> touched_;  // While there is a Collector.
   std::set<Key> damaged_;
+  // New names that no sync of their folder has covered. One whose sync failed stays until the
+  // blob is put again, since a second sync may succeed with nothing written.
+  std::set<Key> unsynced_;
 
   std::mutex open_mutex_;  // Never held across a call to the disk.
   std::map<Key, std::shared_ptr<const OpenFile>> open_;
 };
+
+// A page, or a file's footer. Fails unless it matches the blob's digest.
+Result<std::string> ReadChecked(const BlobStore::OpenFile& open, const BlobId& blob);
 
 }  // namespace lacuna::origin

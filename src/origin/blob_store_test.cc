@@ -16,7 +16,7 @@ class BlobStoreTest : public ::testing::Test {
     LACUNA_TRY(upload->Append(bytes));
     return store_->Install(*upload, "ticks", blob_.digest);
   }
-  bool Held(const std::string& table = "ticks") { return store_->Hold(table, {&blob_, 1})->at(0); }
+  bool Held(const std::string& table = "ticks") { return store_->Hold(table, {&blob_, 1}).at(0); }
 
   ScratchDirectory scratch_;
   std::unique_ptr<BlobStore> store_ = *BlobStore::Open(PosixFileSystem(), scratch_.path());

@@ -15,7 +15,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 // Questions sit out a failure this young, which may be an election or one dead member.
 constexpr Duration kPatience = std::chrono::seconds(3);
-constexpr Duration kRetryPause = std::chrono::milliseconds(50);
+constexpr Duration kRetryPause = std::chrono::milliseconds(100);
+constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
 constexpr Duration kWitnessTimeout = std::chrono::seconds(10);
 constexpr int kRosterAttempts = 20;
 
@@ -31,62 +32,84 @@ Catalog::Catalog(std::unique_ptr<CatalogStore> store, Ledger& ledger, Peers& pee
       ledger_(ledger),
       peers_(peers),
       health_(Unavailable("this origin is starting")),
-      reader_([this](const std::stop_token& stop) { Serve(stop); }) {}
+      reader_([this](const std::stop_token& stop) { Serve(stop); }),
+      watchdog_([this](const std::stop_token& stop) { Watch(stop); }) {}
 
 Catalog::~Catalog() = default;
 
-void Catalog::WhenFresh(std::function<void(const Status&)> done) {
+void Catalog::Enqueue(Callback done, Deadline gives_up) {
   {
     const std::scoped_lock lock(mutex_);
-    waiters_.push_back(std::move(done));
+    waiters_.push_back({std::move(done), reads_, gives_up});
   }
   asked_.notify_one();
 }
 
-Status Catalog::Refresh() {
+Status Catalog::Await(Deadline gives_up) {
   const auto outcome = std::make_shared<std::promise<Status>>();
   std::future<Status> future = outcome->get_future();
-  WhenFresh([outcome](const Status& status) { outcome->set_value(status); });
+  Enqueue([outcome](const Status& status) { outcome->set_value(status); }, gives_up);
   return future.get();
 }
 
+void Catalog::WhenFresh(Callback done) { Enqueue(std::move(done), After(kPatience)); }
+
+Status Catalog::Refresh() { return Await(After(kPatience)); }
+
 Status Catalog::Recover() {
   recovery_wanted_ = true;
-  return Refresh();
+  return Await(Deadline::max());
 }
 
 void Catalog::Serve(const std::stop_token& stop) {
-  std::vector<Waiter> served;
   std::optional<Deadline> patience_ends;
-  for (Duration idle{}; !stop.stop_requested();) {
-    {
-      std::unique_lock lock(mutex_);
-      asked_.wait_for(lock, stop, idle, [&] { return !waiters_.empty() || !served.empty(); });
-      // Whoever asks from now on waits for the next read: this one may miss a commit before them.
-      std::ranges::move(std::exchange(waiters_, {}), std::back_inserter(served));
-    }
+  while (!stop.stop_requested()) {
     const Deadline began = Clock::now();
-    Status status = ReadOnce();
-    if (status) {
-      patience_ends.reset();
-    } else {
-      status = Unavailable(status.error().message);
+    const uint64_t read = ++reads_;
+    const Status status = ReadOnce();
+    {
+      const std::scoped_lock lock(mutex_);
+      failure_ = status ? "" : status.error().message;
+    }
+    if (!status) {
       patience_ends = patience_ends.value_or(began + kPatience);
+      if (Clock::now() >= *patience_ends) {
+        Answer(Unavailable(status.error().message), [](const Waiter&) { return true; });
+      }
+      SleepFor(kRetryPause, stop);
+      continue;
     }
-    if (status || Clock::now() >= *patience_ends) {
-      Report(status);
-      for (const Waiter& waiter : std::exchange(served, {})) waiter(status);
-    }
-    if (!status) SleepFor(kRetryPause, stop);
-    idle = status ? kPollInterval : 4 * kRetryPause;
+    patience_ends.reset();
+    // Whoever asked during the read waits for the next: this one may miss a commit before them.
+    Answer({}, [&](const Waiter& waiter) { return waiter.reads_before < read; });
+    std::unique_lock lock(mutex_);
+    asked_.wait_for(lock, stop, kPollInterval, [&] { return !waiters_.empty(); });
   }
 }
 
-void Catalog::Report(const Status& status) {
-  const std::scoped_lock lock(mutex_);
-  if (status && !health_) spdlog::info("the catalog is up to date");
-  if (!status && health_) spdlog::warn("{}", status.error().message);
-  health_ = status;
+void Catalog::Watch(const std::stop_token& stop) {
+  const auto overdue = [](const Waiter& waiter) { return waiter.gives_up <= Clock::now(); };
+  while (SleepFor(kWatchInterval, stop)) {
+    std::unique_lock lock(mutex_);
+    if (std::ranges::none_of(waiters_, overdue)) continue;
+    const Error cause = Unavailable(failure_.empty() ? "it does not answer" : failure_);
+    lock.unlock();
+    Answer(cause, overdue);
+  }
+}
+
+void Catalog::Answer(const Status& status, const std::function<bool(const Waiter&)>& which) {
+  std::vector<Waiter> answered;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (status && !health_) spdlog::info("the catalog is up to date");
+    if (!status && health_) spdlog::warn("{}", status.error().message);
+    health_ = status;
+    for (Waiter& waiter : std::exchange(waiters_, {})) {
+      (which(waiter) ? answered : waiters_).push_back(std::move(waiter));
+    }
+  }
+  for (const Waiter& waiter : answered) waiter.done(status);
 }
 
 Status Catalog::health() const {
@@ -95,7 +118,6 @@ Status Catalog::health() const {
 }
 
 Status Catalog::ReadOnce() {
-  ++reads_;
   if (recovery_wanted_.exchange(false)) followed_ = {};
   LACUNA_ASSIGN(const CatalogStore::Position position, store_->Probe());
   if (position == followed_) return {};

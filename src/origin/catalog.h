@@ -29,15 +29,19 @@ class Catalog {
     TableState state;
   };
 
+  using Callback = std::function<void(const Status&)>;
+
   Catalog(std::unique_ptr<CatalogStore> store, Ledger& ledger, Peers& peers);
   ~Catalog();
 
-  // Calls `done`, on the catalog's thread, once the ledger has been brought up to date by a read
-  // that began after this call. One read serves all who wait. The error is kCatalogUnavailable.
-  void WhenFresh(std::function<void(const Status&)> done);
+  // Calls `done`, on a thread of the catalog's, once the ledger has been brought up to date by a
+  // read that began after this call. One read serves all who wait. Otherwise it gives the error
+  // kCatalogUnavailable, after about three seconds at most.
+  void WhenFresh(Callback done);
   // The same, but blocks.
   Status Refresh();
-  // Refresh(), with a check against the ledgers even if nothing suggests a loss.
+  // Refresh(), with a check against the ledgers even if nothing suggests a loss. It waits for as
+  // long as a roll-forward takes.
   Status Recover();
 
   // Refresh(), then the table's state.
@@ -61,10 +65,17 @@ class Catalog {
   uint64_t versions_restored() const { return versions_restored_; }
 
  private:
-  using Waiter = std::function<void(const Status&)>;
+  struct Waiter {
+    Callback done;
+    uint64_t reads_before = 0;  // How many had begun when it asked.
+    Deadline gives_up;
+  };
 
   void Serve(const std::stop_token& stop);
-  void Report(const Status& status);
+  void Watch(const std::stop_token& stop);
+  void Enqueue(Callback done, Deadline gives_up);
+  Status Await(Deadline gives_up);
+  void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
   Status ReadOnce();
   Status Reconcile(Session session);
   Result<bool> Follow(Session session, bool overwrite);
@@ -86,8 +97,10 @@ class Catalog {
   std::condition_variable_any asked_;
   std::vector<Waiter> waiters_;
   Status health_;
+  std::string failure_;  // Of the last read, if it failed.
 
   std::jthread reader_;
+  std::jthread watchdog_;  // Answers those who have waited too long for a read that hangs.
 };
 
 }  // namespace lacuna::origin

@@ -150,7 +150,7 @@ std::vector<BlobId> Copies::HeldByOwners(const std::string& table,
 
 Result<HoldReply> Copies::Hold(const HoldRequest& request) {
   LACUNA_TRY(format::CheckTableName(request.table));
-  LACUNA_ASSIGN(std::vector<bool> present, store_.Hold(request.table, request.blobs));
+  std::vector<bool> present = store_.Hold(request.table, request.blobs);
   std::vector<BlobId> absent;
   for (size_t i = 0; i < present.size(); ++i) {
     if (!present[i]) absent.push_back(request.blobs[i]);
@@ -158,7 +158,7 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
   if (!request.fetch_for_stage.empty() && !absent.empty()) {
     LACUNA_TRY(leases_.Add(request.table, request.fetch_for_stage, absent));
     LACUNA_TRY(fetcher_.Pull(request.table, absent, nullptr));
-    LACUNA_ASSIGN(present, store_.Hold(request.table, request.blobs));
+    present = store_.Hold(request.table, request.blobs);
   }
   return HoldReply{peers_.instance(), std::move(present)};
 }

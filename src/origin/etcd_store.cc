@@ -2,6 +2,7 @@
 // a restore keeps the cluster id, and can repeat a term and overtake a revision. But it has to
 // restart the members, and that breaks every connection.
 
+#include <algorithm>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -19,6 +20,9 @@ using Json = nlohmann::json;
 // Short, so that a paused member and the election after it fit in a host's five seconds.
 constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 constexpr Duration kCallTimeout = std::chrono::seconds(2);
+// After this many failures in a row, it may be that the catalog is only slow.
+constexpr int kFailuresBeforePatience = 6;
+constexpr Duration kPatientTimeout = std::chrono::seconds(4);
 constexpr std::string_view kProbeKey = "lacuna/1/probe";  // Never written.
 
 std::string Unpack(const Json& encoded) { return Base64Decode(encoded.get<std::string>()).value(); }
@@ -111,10 +115,16 @@ class EtcdStore final : public CatalogStore {
   Result<Reply> CallLocked(const std::string& call, const Json& request, Duration timeout) {
     const net::Address& member = members_[member_];
     const std::string body = request.dump();
+    const Deadline began = Clock::now();
+    timeout = failures_ >= kFailuresBeforePatience
+                  ? kPatientTimeout
+                  : std::clamp(2 * last_latency_, timeout, kPatientTimeout);
     const auto response =
         client_->Call(member, {.method = "POST", .target = "/v3/kv/" + call, .body = body},
-                      {.deadline = After(timeout)});
+                      {.deadline = began + timeout});
     Result<Reply> reply = response ? Parse(*response) : response.error();
+    failures_ = reply ? 0 : std::min(failures_ + 1, kFailuresBeforePatience);
+    last_latency_ = reply ? Clock::now() - began : Duration();
     if (!reply) {
       client_.reset();
       member_ = (member_ + 1) % members_.size();
@@ -135,6 +145,8 @@ class EtcdStore final : public CatalogStore {
   uint64_t session_ = 0;
   std::string reign_;
   int64_t revision_ = 0;
+  int failures_ = 0;
+  Duration last_latency_{};
 };
 
 }  // namespace

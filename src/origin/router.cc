@@ -193,7 +193,6 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
       return AtOnce(exchange, [this, table](std::string_view body) -> Reply {
         LACUNA_ASSIGN(const auto blobs, net::DecodeBlobs(body));
         scrubber_.Suspect(table, blobs);
-        steward_.Nudge();
         return "";
       });
     case Call::kGetMetadata:

@@ -64,21 +64,25 @@ void Scrubber::CheckSuspects() {
 }
 
 void Scrubber::Check(const Copy& copy) {
-  const Status status = Reread(copy);
-  if (status || status.error().code == Code::kMissing || stop_.stop_requested()) return;
-  store_.MarkDamaged(copy.first, copy.second, status.error());
+  // Failing to open a copy, as for want of descriptors, says nothing about its bytes.
+  const auto open = store_.OpenBlob(copy.first, copy.second);
+  if (!open) {
+    if (open.error().code != Code::kMissing) spdlog::warn("can't scrub: {}", open.error().message);
+    return;
+  }
+  const Status status = Reread(**open, copy.second);
+  if (!status && !stop_.stop_requested())
+    store_.MarkDamaged(copy.first, copy.second, status.error());
 }
 
-Status Scrubber::Reread(const Copy& copy) {
-  const auto& [table, blob] = copy;
-  LACUNA_ASSIGN(const auto open, store_.OpenBlob(table, blob));
+Status Scrubber::Reread(const BlobStore::OpenFile& open, const BlobId& blob) {
   if (blob.kind == BlobKind::kPage) {
-    LACUNA_TRY(throttle_.Spend(std::max(open->size, kLeastCostBytes)));
-    return store_.ReadMetadata(table, blob).status();
+    LACUNA_TRY(throttle_.Spend(std::max(open.size, kLeastCostBytes)));
+    return ReadChecked(open, blob).status();
   }
-  const format::ByteSource source{open->size, [&](uint64_t offset, std::span<char> out) -> Status {
+  const format::ByteSource source{open.size, [&](uint64_t offset, std::span<char> out) -> Status {
                                     LACUNA_TRY(throttle_.Spend(out.size()));
-                                    return open->file->Read(offset, out);
+                                    return open.file->Read(offset, out);
                                   }};
   return format::CheckFile(source, blob.digest).status();
 }

@@ -34,7 +34,7 @@ class Scrubber {
   Result<std::vector<Copy>> ListCopies();
   void CheckSuspects();
   void Check(const Copy& copy);
-  Status Reread(const Copy& copy);
+  Status Reread(const BlobStore::OpenFile& open, const BlobId& blob);
 
   BlobStore& store_;
   const Duration interval_;

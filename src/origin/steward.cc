@@ -10,6 +10,7 @@ namespace lacuna::origin {
 namespace {
 
 constexpr Duration kSurveyInterval = std::chrono::minutes(1);  // When nothing has changed.
+// Work that is left is tried again this soon at first, and less often the longer it lasts.
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 // Fetching stops after this long for a new survey, so that it can't hold up a sweep.
 constexpr Duration kFetchSlice = std::chrono::minutes(1);
@@ -44,7 +45,8 @@ Steward::Steward(Core& core, const Options& options, std::stop_token stop)
 
 Steward::Circumstances Steward::Now() const {
   return {core_.ledger().changes(), core_.peers().membership_revision(),
-          core_.store().damage_count(), nudges_, core_.peers().DownFor(repair_after_)};
+          core_.store().damage_count(), core_.peers().DownFor({}),
+          core_.peers().DownFor(repair_after_)};
 }
 
 void Steward::Tick() {
@@ -54,6 +56,7 @@ void Steward::Tick() {
   if (!core_.catalog().Refresh()) return;
 
   Survey survey{.circumstances = Now()};
+  if (survey.circumstances != last_.circumstances) last_change_ = began;
   const auto note = [&](const Status& status) {
     if (!status && status.error().code != Code::kCancelled) survey.problem = status.error().message;
   };
@@ -80,7 +83,8 @@ void Steward::Tick() {
   const bool settled =
       survey.complete && survey.missing == 0 && survey.surplus == 0 && survey.problem.empty();
   not_before_ = began + (kRestPerBlob * survey.needed);
-  due_ = After(settled ? survey_interval_ : kRetryInterval);
+  const Duration retry = std::max(kRetryInterval, (began - last_change_) / 8);
+  due_ = began + (settled ? survey_interval_ : std::min(retry, survey_interval_));
   const std::scoped_lock lock(mutex_);
   last_.problem = survey.problem;
   unreadable_ = unreadable;

@@ -25,8 +25,6 @@ class Steward {
 
   // Surveys the disk, and acts on what it finds, if that is due. May take a minute or more.
   void Tick();
-  // Makes a survey due, as when a copy has turned out to be absent.
-  void Nudge() { ++nudges_; }
   // Measures the disk's free space, for status().
   void CheckDisk();
 
@@ -41,7 +39,7 @@ class Steward {
     uint64_t ledger_changes = 0;
     uint64_t membership = 0;
     uint64_t damage_count = 0;
-    uint64_t nudges = 0;
+    std::set<std::string> down;
     std::set<std::string> lost;
 
     bool operator==(const Circumstances&) const = default;
@@ -76,10 +74,10 @@ class Steward {
   const Duration survey_interval_;
   const std::stop_token stop_;
   Throttle throttle_;
-  std::atomic<uint64_t> nudges_ = 0;
   std::atomic<uint64_t> freed_bytes_ = 0;
   Deadline not_before_;
   Deadline due_;
+  Deadline last_change_;
 
   mutable std::mutex mutex_;
   Survey last_{.complete = false};

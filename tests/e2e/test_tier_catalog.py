@@ -98,6 +98,12 @@ def test_a_paused_leader_fails_no_publish(cluster, ticks):
     ticks.assert_reads_whole()
 
 
+def test_a_catalog_slower_than_the_usual_timeout_is_still_used(cluster, ticks, make_proxy):
+    slow = make_proxy(cluster.catalogs[0].address, 0.3)  # A first request takes two round trips.
+    cluster.origin.restart(catalog=[slow.address])
+    wait_for_head(cluster, ticks.head)
+
+
 def test_a_lost_member_is_replaced_while_publishes_go_on(cluster, ticks):
     lost, helper, other = cluster.catalogs
     members = json.loads(etcdctl(helper, "member", "list", "-w", "json"))["members"]

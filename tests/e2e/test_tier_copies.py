@@ -1,5 +1,6 @@
 """Three copies of everything, kept while origins fail, return, join and leave."""
 
+import random
 import shutil
 import socket
 import time
@@ -113,6 +114,37 @@ def test_any_two_of_five_origins_can_be_destroyed_during_publishes_and_queries(m
     assert [number(token) for token in ticks.answers] == list(range(1, len(ticks.answers) + 1))
     ticks.assert_reads_whole()
     wait_until(lambda: copy_counts(cluster.origins) == {3}, "the copies to be restored")
+
+
+def test_origins_that_crash_inside_commits_lose_and_repeat_none(make_tier):
+    cluster, ticks = make_tier()
+    draw = random.Random(1)
+    with Repeating(ticks.append):
+        for _ in range(25):
+            time.sleep(draw.uniform(0, 0.2))
+            victim = draw.choice(cluster.origins)
+            victim.kill()
+            victim.start()
+    assert number(ticks.head) == len(ticks.answers) > 1
+    ticks.assert_reads_whole()
+
+
+def test_a_lone_origin_grows_into_a_tier(make_tier):
+    lone, ticks = make_tier(origins=1)
+    ticks.append(files=5)
+    lone.origin.stop()
+    cluster, _ = make_tier(origins=3)
+    for node in cluster.origins + cluster.catalogs:
+        node.destroy()
+    shutil.copytree(lone.origin.data, cluster.origin.data)
+    for node in cluster.origins + cluster.catalogs:
+        node.start(wait=False)
+    cluster.origin.wait_ready()
+    wait_settled(cluster)
+    assert copy_counts(cluster.origins) == {3}
+    ticks.cluster = cluster
+    assert number(ticks.append()) == 2
+    ticks.assert_reads_whole()
 
 
 def test_concurrent_commits_through_different_origins_all_land(make_tier):
