@@ -1,6 +1,8 @@
 """What a machine has spent so far, and what a plain transfer costs on it."""
 
+import json
 import socket
+import subprocess
 import threading
 import time
 import urllib.request
@@ -29,6 +31,15 @@ def _counters(node: Node) -> dict[str, Any]:
     }
 
 
+def _received(machine: Machine) -> int:
+    """The bytes that have come from other machines, with their headers."""
+    other = next(address for address in machine.fleet if address != machine.address)
+    route = subprocess.check_output(["ip", "-j", "route", "get", socket.gethostbyname(other)])
+    return int(
+        Path(f"/sys/class/net/{json.loads(route)[0]['dev']}/statistics/rx_bytes").read_text()
+    )
+
+
 def sample(machine: Machine, load: str, moment: str) -> None:
     nodes = {
         node.name: {
@@ -39,8 +50,7 @@ def sample(machine: Machine, load: str, moment: str) -> None:
         }
         for node in machine.running_nodes()
     }
-    loopback = int(Path("/sys/class/net/lo/statistics/tx_bytes").read_text())
-    machine.record("samples", load=load, moment=moment, nodes=nodes, loopback_bytes=loopback)
+    machine.record("samples", load=load, moment=moment, nodes=nodes, received=_received(machine))
 
 
 def verify(machine: Machine) -> None:

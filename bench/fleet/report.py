@@ -7,6 +7,8 @@ from pathlib import Path
 from bench.figures import percentile, print_table
 from bench.fleet.check import History, Record, read_records
 
+FETCHED = ("chunk_bytes_from_origins", "chunk_bytes_from_peers", "metadata_bytes_fetched")
+
 
 def _waits(history: History, sent: list[Record]) -> list[dict[str, object]]:
     """A query without a reply was on a machine that lost power. A refusal waits for ever."""
@@ -36,7 +38,7 @@ def _costs(history: History, samples: list[Record], load: str) -> dict[str, obje
                     spent[f"{role} {key}"].append(node[key] - old[key])
                 spent[f"{role} memory"].append(node["peak_memory_bytes"] / 1e6)
         if any(name.startswith("host") for name in after["nodes"]):
-            spent["loopback"].append(after["loopback_bytes"] - first["loopback_bytes"])
+            spent["received"].append(after["received"] - first["received"])
     herd = next((r for r in history.replies if (r["load"], r["kind"]) == (load, "herd")), None)
     hours = range(*herd["hours"]) if herd else ()
     herd_bytes = sum(history.files[herd["table"], hour]["herd_bytes"] for hour in hours if herd)
@@ -48,8 +50,9 @@ def _costs(history: History, samples: list[Record], load: str) -> dict[str, obje
         "origin requests": int(sum(spent["origin requests"])),
         "origin MB": origin_bytes / 1e6,
         "origin copies": origin_bytes / herd_bytes if herd_bytes else None,
-        "peer MB": sum(spent["host chunk_bytes_from_peers"]) / 1e6,
-        "loopback MB": sum(spent["loopback"]) / 1e6,
+        # The difference of these two passed between hosts on one machine.
+        "hosts got MB": sum(sum(spent[f"host {counter}"]) for counter in FETCHED) / 1e6,
+        "their machines got MB": sum(spent["received"]) / 1e6,
     }
     for role in ("host", "origin", "catalog"):
         row[f"{role} CPU s, p50"] = percentile(spent[f"{role} cpu_s"] or [math.nan], 50)
