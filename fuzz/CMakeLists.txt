@@ -13,7 +13,7 @@ add_compile_options(-O1 -g -D_GLIBCXX_ASSERTIONS ${sanitizers} -fsanitize=fuzzer
 add_link_options(${sanitizers})
 
 file(GLOB sources CONFIGURE_DEPENDS ${root}/src/base/*.cc ${root}/src/format/*.cc
-     ${root}/src/net/wire*.cc)
+     ${root}/src/net/*wire*.cc ${root}/src/net/address.cc ${root}/src/fill/peer/message.cc)
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 add_library(parsers STATIC ${sources})
 target_include_directories(parsers PUBLIC ${root}/src)

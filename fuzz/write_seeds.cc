@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/file.h"
+#include "fill/peer/message.h"
 #include "format/format_testing.h"
 #include "format/layout.h"
 #include "net/wire.h"
@@ -93,6 +94,20 @@ class Seeds {
     }
   }
 
+  void AddPeerMessages() const {
+    using namespace fill::peer;
+    std::string all;
+    for (const Message& message : std::vector<Message>{
+             Hello{1, "rack"}, Want{1, "ticks"}, List{1, {Digest()}}, Request{1, 2}, Done{1},
+             AskList{1}, Offer{1, {0, 1, 5}}, Data{1, 2, 3, "abc"}, Decline{1, 2}, Closed{1}}) {
+      AppendMessage(all, message);
+    }
+    Add("peer", all);
+    Add("peer", net::EncodeAnnouncement(
+                    {.address = {"10.0.0.1", 1}, .linked = {2}, .keys = {3}, .unsourced = {0}}));
+    Add("peer", net::EncodeIntroduction({.contacts = {{1, {"host-1", 1}}}, .lease = {0, 1, 5}}));
+  }
+
  private:
   void Add(const std::string& fuzzer, std::string_view input) const {
     if (input.size() > kSeedBytesMax) return;
@@ -120,4 +135,5 @@ int main(int argc, char** argv) {
   seeds.AddSeal();
   seeds.AddPages();
   seeds.AddVersion();
+  seeds.AddPeerMessages();
 }

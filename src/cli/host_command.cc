@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/connection.h"
+#include "cli/peer_settings.h"
 #include "cli/tier_options.h"
 #include "host/host.h"
 
@@ -13,7 +14,6 @@ namespace {
 struct HostArguments {
   ConnectionSettings connection;
   std::string metrics_listen;
-  std::string peer_listen;
   host::HostOptions options;
 };
 
@@ -58,7 +58,7 @@ void AddHostCommands(CLI::App& app) {
       ->transform(AsSize());
   Setting(command, "metrics-listen", arguments->metrics_listen,
           "HOST:PORT for /metrics and /health");
-  Setting(command, "peer-listen", arguments->peer_listen, "HOST:PORT reserved for other hosts");
+  AddPeerSettings(command, arguments->options.filler.peers);
 }
 
 }  // namespace lacuna::cli

@@ -247,7 +247,7 @@ class ChunkFill final : public Fill {
   template <typename Step>
   Status Retry(Step step) {
     for (int refetches = 0;; ++refetches) {
-      const Status status = step();
+      Status status = step();
       if (status.ok() || status.error().code == Code::kInvalid) return status;
       if (!IsLostChunk(status.error()) || refetches == kRefetchesMax) {
         return AsRefusal(status.error());

@@ -5,6 +5,7 @@
 #include "fill/chunk_fill.h"
 #include "fill/metadata_fetch.h"
 #include "fill/origin_supplier.h"
+#include "fill/peer/mesh.h"
 #include "fill/transfers.h"
 #include "mirror/mirror.h"
 
@@ -15,8 +16,14 @@ class MirrorFiller final : public Filler {
  public:
   MirrorFiller(mirror::Mirror& mirror, net::Tier& tier) : mirror_(mirror), tier_(tier) {}
 
-  Status Open(net::Tier& tier, const FillerOptions& /*options*/) {
-    supplier_ = std::make_unique<OriginSupplier>(tier);
+  Status Open(const FillerOptions& options) {
+    if (options.tls && options.peers.enabled) {
+      LACUNA_ASSIGN(auto mesh, peer::Mesh::Start(mirror_, tier_, options.tls, options.peers));
+      mesh_ = mesh.get();
+      supplier_ = std::move(mesh);
+    } else {
+      supplier_ = std::make_unique<OriginSupplier>(tier_);
+    }
     transfers_.SetSupplier(*supplier_);
     return {};
   }
@@ -53,14 +60,16 @@ class MirrorFiller final : public Filler {
   }
 
   FillCounters counters() const override {
-    const Arrivals& arrivals = transfers_.arrivals();
-    return {.chunk_bytes_from_origins = arrivals.chunk_bytes_from_origins,
-            .chunk_bytes_from_peers = arrivals.chunk_bytes_from_peers,
+    const peer::Traffic peers = mesh_ != nullptr ? mesh_->traffic() : peer::Traffic();
+    return {.chunk_bytes_from_origins = transfers_.chunk_bytes_from_origins(),
+            .chunk_bytes_from_peers = peers.chunk_bytes_received,
             .chunk_bytes_carried = mirror_.usage().carried.bytes,
-            .metadata_bytes_fetched = tier_.stats().metadata_bytes,
-            .bad_transfers = arrivals.bad_pieces,
+            .metadata_bytes_fetched = tier_.stats().metadata_bytes + peers.metadata_bytes_received,
+            .bytes_served_to_peers = peers.bytes_served,
+            .bad_transfers = transfers_.bad_pieces(),
             .chunks_refetched = tally_.chunks_refetched,
-            .fills_active = tally_.active};
+            .fills_active = tally_.active,
+            .peers_connected = peers.links};
   }
 
  private:
@@ -79,6 +88,7 @@ class MirrorFiller final : public Filler {
   net::Tier& tier_;
   FillTally tally_;
   Transfers transfers_;
+  const peer::Mesh* mesh_ = nullptr;    // The supplier, if peers are on.
   std::unique_ptr<Supplier> supplier_;  // Last, so that its work ends first.
 };
 
@@ -87,7 +97,7 @@ class MirrorFiller final : public Filler {
 Result<std::unique_ptr<Filler>> Filler::Create(mirror::Mirror& mirror, net::Tier& tier,
                                                const FillerOptions& options) {
   auto filler = std::make_unique<MirrorFiller>(mirror, tier);
-  LACUNA_TRY(filler->Open(tier, options));
+  LACUNA_TRY(filler->Open(options));
   return filler;
 }
 

@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/result.h"
 #include "fill/fill.h"
+#include "fill/peer_options.h"
 #include "format/file_entry.h"
 #include "format/footer.h"
 #include "format/page.h"
@@ -28,8 +29,9 @@ class TlsContext;
 namespace lacuna::fill {
 
 struct FillerOptions {
-  // The host's certificate, for links to other hosts.
+  // The host's certificate, for links to other hosts. Without it there are none.
   std::shared_ptr<net::TlsContext> tls;
+  PeerOptions peers;
 };
 
 // Since the host started. Bytes count all that arrived, discarded ones too.

@@ -8,8 +8,8 @@
 namespace lacuna::fill {
 
 Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t> places,
-                        const std::function<void(uint32_t)>& delivered) {
-  const net::Limit limit{.stop = order.stop()};
+                        bool crowded, const std::function<void(uint32_t)>& delivered) {
+  const net::Limit limit{.stop = order.stop(), .crowded = crowded};
   const net::ItemSink sink = [&](size_t at, std::string bytes) -> Status {
     LACUNA_TRY(order.Deliver(places[at], std::move(bytes), Source::kOrigin));
     if (delivered) delivered(places[at]);
@@ -36,7 +36,8 @@ void OriginSupplier::Supply(std::shared_ptr<Order> order) {
   workers_.Run([this, order = std::move(order)] {
     std::vector<uint32_t> places(order->pieces().size());
     std::iota(places.begin(), places.end(), 0);
-    if (const Status status = FetchFromOrigins(tier_, *order, places); !status.ok()) {
+    if (const Status status = FetchFromOrigins(tier_, *order, places, /*crowded=*/false);
+        !status.ok()) {
       order->Fail(status.error());
     }
   });

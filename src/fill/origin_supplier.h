@@ -14,9 +14,9 @@
 namespace lacuna::fill {
 
 // Fetches some of an order's pieces in one batch, and blocks until they are delivered or the order
-// stops. It tells `delivered` the place of each.
+// stops. It tells `delivered` the place of each. `crowded` is as in net::Limit.
 Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t> places,
-                        const std::function<void(uint32_t)>& delivered = {});
+                        bool crowded, const std::function<void(uint32_t)>& delivered = {});
 
 // Supplies each order whole from the origins.
 class OriginSupplier final : public Supplier {

@@ -9,10 +9,12 @@ Order::Order(Transfers& transfers, std::string table, PieceKind kind, std::vecto
     : transfers_(transfers), table_(std::move(table)), kind_(kind), pieces_(std::move(pieces)) {}
 
 Status Order::Deliver(size_t piece, std::string bytes, Source source) {
-  transfers_.arrivals_.Count(kind_, source, bytes.size());
+  if (kind_ == PieceKind::kChunk && source == Source::kOrigin) {
+    transfers_.chunk_bytes_from_origins_ += bytes.size();
+  }
   const auto verified = VerifyPiece(kind_, pieces_[piece], std::move(bytes));
   if (!verified.ok()) {
-    ++transfers_.arrivals_.bad_pieces;
+    ++transfers_.bad_pieces_;
     return verified.error();
   }
   transfers_.Complete(*this, pieces_[piece], *verified, source);
@@ -20,16 +22,6 @@ Status Order::Deliver(size_t piece, std::string bytes, Source source) {
 }
 
 void Order::Fail(const Error& error) { transfers_.Fail(*this, error); }
-
-void Arrivals::Count(PieceKind kind, Source source, uint64_t bytes) {
-  if (kind != PieceKind::kChunk) {
-    metadata_bytes += bytes;
-  } else if (source == Source::kOrigin) {
-    chunk_bytes_from_origins += bytes;
-  } else {
-    chunk_bytes_from_peers += bytes;
-  }
-}
 
 void Transfers::Join(const std::shared_ptr<Waiter>& waiter, const std::string& table,
                      PieceKind kind, std::vector<Need> needs) {

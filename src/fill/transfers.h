@@ -71,16 +71,6 @@ class Supplier {
   virtual void Supply(std::shared_ptr<Order> order) = 0;
 };
 
-// Bytes that have arrived, whether or not they were good or still wanted.
-struct Arrivals {
-  std::atomic<uint64_t> chunk_bytes_from_origins = 0;
-  std::atomic<uint64_t> chunk_bytes_from_peers = 0;
-  std::atomic<uint64_t> metadata_bytes = 0;
-  std::atomic<uint64_t> bad_pieces = 0;
-
-  void Count(PieceKind kind, Source source, uint64_t bytes);
-};
-
 // Thread-safe. It must outlive its supplier's work.
 class Transfers {
  public:
@@ -93,8 +83,10 @@ class Transfers {
   // Stops the transfers that only `waiter` needs. A call to it that has begun may still end later.
   void Leave(const Waiter& waiter);
 
-  Arrivals& arrivals() { return arrivals_; }
-  const Arrivals& arrivals() const { return arrivals_; }
+  // Of all deliveries, good or bad.
+  uint64_t chunk_bytes_from_origins() const { return chunk_bytes_from_origins_; }
+  // How many deliveries have not matched their hash.
+  uint64_t bad_pieces() const { return bad_pieces_; }
 
  private:
   friend class Order;
@@ -128,7 +120,8 @@ class Transfers {
   void Fail(Order& order, const Error& error);
 
   Supplier* supplier_ = nullptr;
-  Arrivals arrivals_;
+  std::atomic<uint64_t> chunk_bytes_from_origins_ = 0;
+  std::atomic<uint64_t> bad_pieces_ = 0;
   std::mutex mutex_;
   std::unordered_map<Key, Transfer, KeyHash> transfers_;
 };

@@ -46,6 +46,7 @@ constexpr auto kShapes = std::to_array<CallShape>({
     {Call::kPutMetadata, "POST", Scope::kTable, "pages"},
     {Call::kClaim, "POST", Scope::kTable, "claim"},
     {Call::kSuspect, "POST", Scope::kTable, "suspect"},
+    {Call::kRendezvous, "POST", Scope::kTable, "rendezvous"},
     {Call::kGetFile, "GET", Scope::kFile, "files/"},
     {Call::kPutFile, "PUT", Scope::kFile, "files/"},
 });

@@ -67,6 +67,8 @@ enum class Call : uint8_t {
   kPutMetadata,  // POST one AppendMetadataItem() for each root or page: empty, once durable
   kClaim,        // POST EncodeBlobs(): EncodePresence(). The stage now protects them all.
   kSuspect,      // POST EncodeBlobs(): empty. The caller got bad bytes, so check these soon.
+  // Answered from this origin's memory.
+  kRendezvous,  // POST EncodeAnnouncement(): EncodeIntroduction(). See rendezvous_wire.h.
 };
 
 std::string_view MethodOf(Call call);

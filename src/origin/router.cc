@@ -195,6 +195,8 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
         scrubber_.Suspect(table, blobs);
         return "";
       });
+    case Call::kRendezvous:
+      return Introduce(exchange, table);
     case Call::kGetMetadata:
       return InTurn(exchange, reads, &Transfers::GetMetadata, route);
     case Call::kReadRanges:
@@ -209,6 +211,15 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
       return InTurn(exchange, uploads_, &Transfers::Claim, route);
   }
   Abort("a call has no handler");
+}
+
+Task<Status> Router::Introduce(net::AsyncExchange& exchange, std::string table) {
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(net::kAnnouncementBytesMax));
+  LACUNA_CO_ASSIGN(net::Announcement announcement, net::DecodeAnnouncement(body));
+  if (announcement.address.host.empty()) announcement.address.host = exchange.remote_address().host;
+  LACUNA_CO_ASSIGN(const auto introduction,
+                   rendezvous_.Announce(table, announcement, Clock::now()));
+  co_return co_await Send(exchange, net::EncodeIntroduction(introduction));
 }
 
 Result<std::string> Router::Commit(const net::AsyncExchange& exchange, const std::string& table,

@@ -9,6 +9,7 @@
 #include "net/async_exchange.h"
 #include "origin/admission.h"
 #include "origin/core.h"
+#include "origin/rendezvous.h"
 #include "origin/scrubber.h"
 #include "origin/steward.h"
 #include "origin/transfers.h"
@@ -48,6 +49,7 @@ class Router {
   net::Task<Status> InTurn(net::AsyncExchange& exchange, Admission& turns, Transfer transfer,
                            net::Route route);
 
+  net::Task<Status> Introduce(net::AsyncExchange& exchange, std::string table);
   Result<std::string> Commit(const net::AsyncExchange& exchange, const std::string& table,
                              std::string_view body);
 
@@ -55,6 +57,7 @@ class Router {
   Steward& steward_;
   Scrubber& scrubber_;
   Transfers transfers_;
+  Rendezvous rendezvous_;
 
   Admission reads_;
   Admission tier_reads_;

@@ -110,7 +110,7 @@ def test_a_whole_file_in_place_of_its_ranges_is_never_held(cluster):
 
 
 def test_a_crash_mid_fill_leaves_nothing_held(cluster):
-    data = numbers(40)
+    data = numbers(160)  # So that half of the first request is more than a chunk.
     publish(cluster, data)
     with relay_for(cluster) as relay:
         relay.hold("ranges", midway=True)

@@ -1,0 +1,89 @@
+// Gets one run of an order's pieces: announces it at the rendezvous, fetches what it is leased
+// from the origins, and leaves the rest to the exchange with its neighbours.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "fill/peer/exchange.h"
+#include "fill/peer/link_pool.h"
+#include "fill/peer/loop.h"
+#include "fill/peer/shelf.h"
+#include "fill/peer/uploader.h"
+#include "fill/transfers.h"
+#include "net/rendezvous_wire.h"
+#include "net/tier.h"
+
+namespace lacuna::fill::peer {
+
+// What the downloads of a host share.
+struct Surroundings {
+  Loop& loop;
+  net::Tier& tier;
+  Shelf& shelf;
+  LinkPool& links;
+  Uploader& uploader;
+  net::Announcement self;  // With only the host, its address and its site.
+};
+
+// It lives on the loop.
+class Download : public std::enable_shared_from_this<Download> {
+ public:
+  // Covers as many of the order's pieces, from `first`, as one swarm may have.
+  Download(const Surroundings& around, uint32_t stream, std::shared_ptr<Order> order,
+           uint32_t first);
+
+  // `on_end` is called once: when every piece is stored, or the order has failed or stopped.
+  void Start(std::function<void()> on_end);
+  void Tick(Deadline now);
+  void End();
+
+  Exchange& exchange() { return exchange_; }
+  const Listing& listing() const { return *listing_; }
+  uint64_t bytes() const;
+
+ private:
+  std::span<const Piece> pieces() const;
+  void Announce(bool starved);
+  void OnIntroduction(const net::Introduction& introduction);
+  void OnNoRendezvous(const Error& error, bool starved);
+  void Meet(const net::Contact& contact);
+  void Fetch(const net::PieceSet& lease);
+  void AskForMore();
+  void Check(const LinkPtr& link, uint32_t piece, std::string bytes);
+  void Stored(uint32_t piece);
+  void WatchSupply(Deadline now);
+  void Starve();
+
+  const Surroundings& around_;
+  const std::shared_ptr<Order> order_;
+  const uint32_t first_;
+  const ListingPtr listing_;
+  Exchange exchange_;
+  std::function<void()> on_end_;
+  std::stop_source ended_;
+  const Deadline started_at_ = Clock::now();
+
+  bool announcing_ = false;
+  uint32_t round_ = 0;
+  bool more_to_lease_ = false;
+  bool starved_ = false;  // And nothing has come from a peer since.
+  size_t dialling_ = 0;
+  size_t leased_ = 0;  // Pieces still to come from the origins.
+  size_t last_lease_ = 0;
+  std::optional<Error> origin_error_;
+
+  // A spell in which the host could fetch more than is offered to it.
+  struct Hunger {
+    Deadline since;
+    size_t unsourced = 0;
+  };
+  std::optional<Hunger> hunger_;
+  Duration patience_;
+};
+
+}  // namespace lacuna::fill::peer

@@ -1,0 +1,137 @@
+#include "fill/peer/message.h"
+
+#include <limits>
+#include <utility>
+
+#include "base/bytes.h"
+#include "format/token.h"
+
+namespace lacuna::fill::peer {
+namespace {
+
+constexpr std::string_view kMagic = "LPP1";
+// The low byte is the type, and the rest the length of the body.
+constexpr size_t kHeadBytes = sizeof(uint32_t);
+
+// Each message lists its fields once, for both directions.
+void Fields(auto& visit, Hello& m) { visit(kMagic, m.host, m.site); }
+void Fields(auto& visit, Want& m) { visit(m.stream, m.table, m.kind, m.list); }
+void Fields(auto& visit, List& m) { visit(m.stream, m.hashes); }
+void Fields(auto& visit, Request& m) { visit(m.stream, m.piece); }
+void Fields(auto& visit, Done& m) { visit(m.stream); }
+void Fields(auto& visit, AskList& m) { visit(m.stream); }
+void Fields(auto& visit, Offer& m) { visit(m.stream, m.pieces); }
+void Fields(auto& visit, Data& m) { visit(m.stream, m.piece, m.bytes_after, m.bytes); }
+void Fields(auto& visit, Decline& m) { visit(m.stream, m.piece, m.busy); }
+void Fields(auto& visit, Ready& m) { visit(m.stream); }
+void Fields(auto& visit, Closed& m) { visit(m.stream); }
+
+struct FieldWriter {
+  void operator()(const auto&... fields) { (Put(fields), ...); }
+
+  void Put(uint32_t value) { out.Varint(value); }
+  void Put(uint64_t value) { out.Varint(value); }
+  void Put(bool value) { out.U8(value ? 1 : 0); }
+  void Put(PieceKind kind) { out.U8(static_cast<uint8_t>(kind)); }
+  void Put(std::string_view bytes) { out.String(bytes); }
+  void Put(const Digest& digest) { out.Hash(digest); }
+  void Put(const net::PieceSet& pieces) { net::WritePieceSet(out, pieces); }
+  void Put(const std::vector<Digest>& hashes) {
+    out.Varint(hashes.size());
+    for (const Digest& hash : hashes) out.Hash(hash);
+  }
+
+  ByteWriter out;
+};
+
+struct FieldReader {
+  void operator()(auto&... fields) { (Get(fields), ...); }
+
+  void Get(uint32_t& value) {
+    const uint64_t wide = in.Varint();
+    if (wide > std::numeric_limits<uint32_t>::max()) in.Reject();
+    value = static_cast<uint32_t>(wide);
+  }
+  void Get(uint64_t& value) { value = in.Varint(); }
+  void Get(bool& value) { value = in.U8() != 0; }
+  void Get(PieceKind& kind) {
+    const uint8_t value = in.U8();
+    if (value < static_cast<uint8_t>(PieceKind::kRoot) ||
+        value > static_cast<uint8_t>(PieceKind::kChunk)) {
+      in.Reject();
+    } else {
+      kind = static_cast<PieceKind>(value);
+    }
+  }
+  void Get(const std::string_view& constant) {
+    if (in.String() != constant) in.Reject();
+  }
+  void Get(std::string_view& bytes) { bytes = in.String(); }
+  void Get(std::string& text) { text = in.String(); }
+  void Get(Digest& digest) { digest = in.Hash(); }
+  void Get(net::PieceSet& pieces) { pieces = net::ReadPieceSet(in); }
+  void Get(std::vector<Digest>& hashes) {
+    hashes.resize(in.Count(Digest::kSize));
+    for (Digest& hash : hashes) hash = in.Hash();
+  }
+
+  ByteReader in;
+};
+
+template <size_t... kTypes>
+Message EmptyMessage(size_t type, std::index_sequence<kTypes...> /*types*/) {
+  Message message;
+  ((type == kTypes ? static_cast<void>(message.emplace<kTypes>()) : void()), ...);
+  return message;
+}
+
+bool IsSound(const Message& message) {
+  if (const auto* hello = std::get_if<Hello>(&message)) {
+    return hello->site.size() <= net::kSiteBytesMax;
+  }
+  if (const auto* want = std::get_if<Want>(&message)) {
+    return format::CheckTableName(want->table).ok();
+  }
+  const auto* list = std::get_if<List>(&message);
+  return list == nullptr || list->hashes.size() <= net::kSwarmPiecesMax;
+}
+
+}  // namespace
+
+Digest ListId(std::string_view table, PieceKind kind, const std::vector<Digest>& hashes) {
+  FieldWriter writer;
+  writer(table, kind, hashes);
+  return Sha256(writer.out.view());
+}
+
+void AppendMessage(std::string& out, Message message) {
+  FieldWriter body;
+  std::visit([&](auto& typed) { Fields(body, typed); }, message);
+  LACUNA_CHECK(body.out.size() <= kMessageBytesMax);
+  ByteWriter head;
+  head.U32(static_cast<uint32_t>((body.out.size() << 8U) | message.index()));
+  out.append(head.view()).append(body.out.view());
+}
+
+Result<std::optional<Message>> TakeMessage(std::string_view& bytes) {
+  if (bytes.size() < kHeadBytes) return std::nullopt;
+  const uint32_t head = ByteReader(bytes).U32();
+  const size_t type = head & 0xffU;
+  const size_t length = head >> 8U;
+  constexpr size_t kTypes = std::variant_size_v<Message>;
+  if (type >= kTypes || length > kMessageBytesMax) {
+    return Fail(Code::kCorrupt, "bad_message", "a message has type {} and {} bytes", type, length);
+  }
+  if (bytes.size() < kHeadBytes + length) return std::nullopt;
+
+  FieldReader reader{ByteReader(bytes.substr(kHeadBytes, length))};
+  Message message = EmptyMessage(type, std::make_index_sequence<kTypes>());
+  std::visit([&](auto& typed) { Fields(reader, typed); }, message);
+  if (!reader.in.done() || !IsSound(message)) {
+    return Fail(Code::kCorrupt, "bad_message", "a message of type {} is malformed", type);
+  }
+  bytes.remove_prefix(kHeadBytes + length);
+  return message;
+}
+
+}  // namespace lacuna::fill::peer

@@ -1,0 +1,82 @@
+#include "fill/peer/upload_gate.h"
+
+#include <algorithm>
+
+namespace lacuna::fill::peer {
+namespace {
+
+// With framing and metadata, this keeps a host's upload under twice its download.
+constexpr double kAllowancePerByteFetched = 1.7;
+
+constexpr size_t kUploadsPerLinkMax = 256;
+constexpr uint64_t kLinkBytesMax = uint64_t{8} << 20U;
+constexpr Duration kRateBurst = std::chrono::milliseconds(50);
+
+// Everyone wants the same few footers at the same moment. Sent to all askers at once, none of them
+// could pass one on until all had it. So the others are turned away, and ask those who have it by
+// then. An upload that drags on is to a slow host, and stops counting.
+constexpr uint64_t kMetadataBytesAtOnce = uint64_t{256} << 10U;
+constexpr Duration kMetadataPatience = std::chrono::milliseconds(100);
+constexpr double kMetadataBytesPerSecondMin = 2e6;
+
+Duration TimeToSend(uint64_t bytes, double bytes_per_second) {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(static_cast<double>(bytes) / bytes_per_second));
+}
+
+bool HoldsMetadataSlot(const UploadGate::Upload& upload, Deadline now) {
+  return upload.metadata && now < upload.started_at + kMetadataPatience +
+                                      TimeToSend(upload.bytes, kMetadataBytesPerSecondMin);
+}
+
+}  // namespace
+
+void UploadGate::Earn(uint64_t bytes) {
+  const auto earned = static_cast<int64_t>(kAllowancePerByteFetched * static_cast<double>(bytes));
+  allowance_bytes_ = std::max({allowance_bytes_, earned, kAllowanceBytesMin});
+}
+
+bool UploadGate::Admits(const Link& link, bool metadata, Deadline now) const {
+  uint64_t all_bytes = 0;
+  uint64_t link_bytes = 0;
+  uint64_t metadata_bytes = 0;
+  size_t link_uploads = 0;
+  for (const Upload& upload : uploads_) {
+    all_bytes += upload.bytes;
+    if (HoldsMetadataSlot(upload, now)) metadata_bytes += upload.bytes;
+    if (upload.link != &link) continue;
+    link_bytes += upload.bytes;
+    ++link_uploads;
+  }
+  return all_bytes < memory_bytes_max_ && link_bytes < kLinkBytesMax &&
+         link_uploads < kUploadsPerLinkMax && paid_until_ <= now + kRateBurst &&
+         (!metadata || metadata_bytes < kMetadataBytesAtOnce);
+}
+
+void UploadGate::Loaded(const Link& link, uint32_t stream, uint32_t piece, uint64_t bytes,
+                        Deadline now) {
+  const auto upload = Find(link, stream, piece);
+  if (upload == uploads_.end()) return;
+  upload->bytes = bytes;
+  if (!upload->metadata) allowance_bytes_ -= static_cast<int64_t>(bytes);
+  if (rate_ > 0) paid_until_ = std::max(paid_until_, now) + TimeToSend(bytes, rate_);
+}
+
+void UploadGate::End(const Link& link, uint32_t stream, uint32_t piece) {
+  if (const auto upload = Find(link, stream, piece); upload != uploads_.end()) {
+    uploads_.erase(upload);
+  }
+}
+
+void UploadGate::EndStream(const Link& link, uint32_t stream) {
+  std::erase_if(uploads_, [&](const Upload& u) { return u.link == &link && u.stream == stream; });
+}
+
+std::vector<UploadGate::Upload>::iterator UploadGate::Find(const Link& link, uint32_t stream,
+                                                           uint32_t piece) {
+  return std::ranges::find_if(uploads_, [&](const Upload& u) {
+    return u.link == &link && u.stream == stream && u.piece == piece;
+  });
+}
+
+}  // namespace lacuna::fill::peer

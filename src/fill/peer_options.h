@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace lacuna::fill {
+
+struct PeerOptions {
+  // Whether to take pieces from other hosts at all. If not, the host serves none either.
+  bool enabled = true;
+  // Whether to give them pieces. If not, the host opens no port.
+  bool serve = true;
+  // "address:port", where port 0 is any free one.
+  std::string listen = "0.0.0.0:0";
+  // Where others should connect. Empty: where it listens, or if that is every interface, the
+  // address from which it reaches the origins.
+  std::string advertise;
+  // Hosts prefer peers with the same label.
+  std::string site;
+  // Zero is no limit.
+  uint64_t upload_bytes_per_second = 0;
+  // Pieces read from disk and not yet sent.
+  uint64_t upload_memory_bytes = uint64_t{32} << 20U;
+};
+
+}  // namespace lacuna::fill
