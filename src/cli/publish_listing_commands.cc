@@ -63,7 +63,7 @@ Status RunTables(const TablesArguments& arguments) {
     std::cerr << "lacuna: there are no tables yet; make one with `lacuna publish TABLE PATH`\n";
     return {};
   }
-  std::cout << (arguments.json ? JsonText(json) : LayOut(std::move(rows), "lrrrrrl")) << '\n';
+  std::cout << (arguments.json ? JsonText(json) : LayOut(rows, "lrrrrrl")) << '\n';
   return {};
 }
 
@@ -91,7 +91,7 @@ Status RunLog(Session& session, const LogArguments& arguments) {
     rows.back()[5] = version.kept ? "kept" : "";
     ++root;
   }
-  LACUNA_TRY(session.Print(arguments.json ? JsonText(json) : LayOut(std::move(rows), "llrrlll")));
+  LACUNA_TRY(session.Print(arguments.json ? JsonText(json) : LayOut(rows, "llrrlll")));
   if (versions.size() < head.token.number) {
     session.Tell(std::format("add --all for {}",
                              Count(head.token.number - versions.size(), "older version")));
@@ -130,7 +130,7 @@ Status RunFiles(Session& session, const FilesArguments& arguments) {
     }
   }
   if (rows.size() > 1) {
-    LACUNA_TRY(session.Print(LayOut(std::move(rows), "rrrl")));
+    LACUNA_TRY(session.Print(LayOut(rows, "rrrl")));
   }
   session.Tell(std::format("{} of {} in {}", WithCommas(files.size()),
                            Count(snapshot.root.tree.summary.files, "file"), token));
@@ -150,7 +150,7 @@ Status RunSchema(Session& session, const SchemaArguments& arguments) {
                     column.partition ? "from folders" : ""});
   }
   const Json json = {{"token", snapshot.version.token.ToString()}, {"columns", columns}};
-  return session.Print(arguments.json ? JsonText(json) : LayOut(std::move(rows), "llrl"));
+  return session.Print(arguments.json ? JsonText(json) : LayOut(rows, "llrl"));
 }
 
 void AddTables(CLI::App& app) {

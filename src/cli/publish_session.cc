@@ -17,7 +17,6 @@
 namespace lacuna::cli {
 namespace {
 
-// NOLINTBEGIN(concurrency-mt-unsafe): nothing changes the environment.
 Path DefaultStateDir() {
   if (const char* state = std::getenv("XDG_STATE_HOME"); state != nullptr && *state == '/') {
     return Path(state) / "lacuna";
@@ -31,7 +30,6 @@ Path DefaultTempDir() {
   const char* folder = std::getenv("TMPDIR");
   return folder == nullptr || *folder == '\0' ? "/var/tmp" : folder;
 }
-// NOLINTEND(concurrency-mt-unsafe)
 
 // One machine may publish to several tiers that have tables of the same name.
 Result<Path> StateDirOf(const TableArguments& arguments) {

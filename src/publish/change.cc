@@ -17,12 +17,14 @@ using Lookups = std::vector<std::optional<NamedFile>>;
 
 Result<Lookups> FindAdded(Table& table, const format::Tree& tree, const Change& change) {
   std::vector<std::string> names;
+  names.reserve(change.files.size());
   for (const StagedFile& file : change.files) names.push_back(file.entry.name);
   return format::FindFiles(tree, table, names);
 }
 
 std::vector<std::string> RemovedNames(const Change& change) {
   std::vector<std::string> names;
+  names.reserve(change.removals.size());
   for (const Removal& removal : change.removals) names.push_back(removal.name);
   return names;
 }

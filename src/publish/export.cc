@@ -199,7 +199,7 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
   std::filesystem::create_directories(unfinished, error);
   if (error) return SystemError(error.value(), "create", folder);
 
-  const Status written = WriteAll({table, root, files, unfinished, rewrite}, files, workspace);
+  Status written = WriteAll({table, root, files, unfinished, rewrite}, files, workspace);
   if (!written.ok()) {
     std::filesystem::remove_all(unfinished, error);
     return written;

@@ -87,8 +87,8 @@ Status CheckMerged(std::span<const format::FooterPtr> inputs, const format::Merg
   uint32_t row_groups = 0;
   const Places places = PlacesOf(inputs, options, row_groups);
   if (row_groups != output.row_group_count()) return Mismatch("length");
-  std::vector<std::vector<format::Bounds>> decoded;
-  for (uint32_t i = 0; i < output.columns().size(); ++i) decoded.push_back(output.bounds(i));
+  std::vector<std::vector<format::Bounds>> decoded(output.columns().size());
+  for (uint32_t i = 0; i < decoded.size(); ++i) decoded[i] = output.bounds(i);
   for (size_t input = 0; input < inputs.size(); ++input) {
     const format::Footer& from = *inputs[input];
     if (format::MergeKey(from) != format::MergeKey(output)) return Mismatch("columns");

@@ -26,6 +26,7 @@ Status Problems::ToStatus() const {
   const std::scoped_lock lock(mutex_);
   if (errors_.empty()) return {};
   std::vector<std::string> lines;
+  lines.reserve(errors_.size());
   for (const Error& error : errors_) {
     lines.push_back(std::format("{} [{}]", error.message, error.reason));
   }

@@ -53,6 +53,7 @@ class Publication {
   // all seem to be in the table may be a retry, which only their bytes can tell.
   Status CheckEarly() {
     std::vector<std::string> names;
+    names.reserve(inputs_.size());
     for (const InputFile& input : inputs_) names.push_back(input.name);
     LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
     if (std::ranges::all_of(found, [](const auto& named) { return named.has_value(); })) return {};

@@ -24,6 +24,7 @@ bool IsTimestamp(const std::string& type) { return type.starts_with("TIMESTAMP")
 Result<Column> RequireColumn(std::span<const Column> columns, const std::string& name) {
   if (const Column* column = format::FindColumn(columns, name)) return *column;
   std::vector<std::string> names;
+  names.reserve(columns.size());
   for (const Column& column : columns) names.push_back(column.name);
   const std::string guess = DidYouMean(name, names);
   return Fail(Code::kNotFound, "no_such_column", "the table has no column '{}'{}", name,
@@ -123,6 +124,7 @@ Result<format::FileEntry> SchemaChange::Describe(const StagedFile& file) const {
     if (index < own.size()) own[index] = std::move(bounds);
   }
   std::vector<std::pair<uint32_t, Bounds>> bounds;
+  bounds.reserve(root_.columns.size());
   const Bounds absent = file.entry.rows == 0 ? Bounds::NoRows() : Bounds::AllNull();
   for (const Column& column : root_.columns) bounds.emplace_back(column.id, absent);
   const auto bounds_of = [&](const Column* column) -> Bounds& {

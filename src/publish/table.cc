@@ -78,6 +78,7 @@ Result<Snapshot> Table::Open(const net::Version& version) {
 
 Result<std::vector<format::Root>> Table::Roots(std::span<const format::Token> tokens) {
   std::vector<net::BlobId> blobs;
+  blobs.reserve(tokens.size());
   for (const format::Token& token : tokens) blobs.push_back({net::BlobKind::kPage, token.root});
   std::vector<format::Root> roots(tokens.size());
   LACUNA_TRY(tier_.GetMetadata(name_, blobs, [&](size_t i, const std::string& bytes) -> Status {
@@ -107,12 +108,14 @@ Result<std::vector<format::PagePtr>> Table::Load(std::span<const Digest> ids) {
     LACUNA_TRY(tier_.GetMetadata(name_, wanted, keep));
   }
   std::vector<format::PagePtr> pages;
+  pages.reserve(ids.size());
   for (const Digest& id : ids) pages.push_back(pages_.at(id));
   return pages;
 }
 
 Result<std::vector<format::FooterPtr>> Table::Footers(std::span<const format::FileEntry> files) {
   std::vector<net::BlobId> blobs;
+  blobs.reserve(files.size());
   for (const format::FileEntry& file : files) blobs.push_back({net::BlobKind::kFile, file.id});
   std::vector<format::FooterPtr> footers(files.size());
   LACUNA_TRY(tier_.GetMetadata(name_, blobs, [&](size_t i, std::string bytes) -> Status {

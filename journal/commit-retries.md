@@ -1,0 +1,50 @@
+# Commits and their retries
+
+## Problem
+
+A publisher can die, or lose its reply, after the head has moved. Its retry must not append twice,
+whatever was committed in between. Yet someone who removes a file and publishes it again on purpose
+types the very same command, and that must work.
+
+## Options
+
+These were reasoned through, not built.
+
+| Option | Fails when |
+|---|---|
+| Derive the commit's id from its contents | A removed file can never be published again |
+| A random id, and skip files that the head already has | A compaction or a correction comes before the retry |
+| Require `--id` | People leave it out, and the default has to be safe |
+
+## Decision
+
+Nothing on the origins can tell a retry from a deliberate repeat. Only the publisher knows whether its
+user ever saw the token. So it stores a random id durably before it commits, and deletes it after it
+has printed the token. For retries from another machine, the name index remembers files that
+compactions absorbed, and `--id` covers the rest.
+
+One case stays ambiguous. If a killed publish is never retried, and its file is removed, the next
+publish of that file from that machine is taken for the retry. It says so, and a second run goes through.
+
+An attempt reads the head first and looks its id up second. An earlier attempt that is still in flight
+then either shows up in the lookup or makes the compare-and-set fail. `test_publish_faults.py` kills a
+publisher before each request and during each reply, and delivers the held request after its death.
+
+Staged files depend on no version: their bounds are keyed by the file's own columns. Losing a race
+therefore costs a new draft and no upload, and the same record serves `--stage` and resuming.
+
+## A wrong first choice
+
+At first a name became free once a compaction had absorbed its file, since `lacuna files` no longer
+lists it. That let two things through which are refused before a compaction: a correction without
+`--remove`, and a stale retry of a file that had been corrected. Both would silently double rows, so
+an absorbed name now stays in use.
+
+The first fault tests stepped a publisher by freezing a TCP proxy and sleeping. On a busy machine one
+of them caught no commit that had landed unconfirmed. They now use a relay that counts requests.
+
+## Measurements
+
+Appending one file of 16 row groups and 120 columns took 0.16 to 0.19 s, both on a table of 37,500
+files and on one of 3,750 (12 appends each, one origin, on a shared and busy machine). Those tables had
+one row group a file, which leaves the tree as large as at 16.
