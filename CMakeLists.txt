@@ -51,3 +51,5 @@ foreach(source IN LISTS benchmarks)
   add_executable(bench_${name} ${source})
   target_link_libraries(bench_${name} PRIVATE lacuna_cli_testing)
 endforeach()
+
+include(cmake/tidy.cmake)

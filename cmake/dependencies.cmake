@@ -27,5 +27,6 @@ target_include_directories(duckdb INTERFACE
   ${duckdb_source}/third_party/concurrentqueue
   ${duckdb_source}/third_party/fastpforlib
   ${duckdb_source}/third_party/parquet
-  ${duckdb_source}/third_party/thrift
   ${duckdb_source}/third_party/utf8proc/include)
+# Not as a system folder: Clang would search the environment first, and find Arrow's newer Thrift.
+target_compile_options(duckdb INTERFACE -I${duckdb_source}/third_party/thrift)
