@@ -107,10 +107,12 @@ void Contents::Sync() {
 }
 
 void Contents::FailSync(Random& random) {
+  // Sometimes every block was written, and only the flush or its reply failed.
+  const uint64_t written_percent = random.Percent(40) ? 100 : 40;
   // Punches are the journal's business, which a failure to write data does not undo.
   std::erase_if(unsynced_, [&](const auto& entry) {
     const BlockPtr& newest = entry.second.back();
-    if (newest && random.Percent(40)) durable_[entry.first] = newest;
+    if (newest && random.Percent(written_percent)) durable_[entry.first] = newest;
     return newest != nullptr;
   });
 }
