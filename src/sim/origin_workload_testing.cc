@@ -160,7 +160,8 @@ class OriginWorkload final : public Workload {
     const std::string stage = std::to_string(number);
     LACUNA_ASSIGN(const std::vector<bool> held, core_->Claim(kTable, stage, version.blobs));
     for (size_t i = 0; i < held.size(); ++i) {
-      if (!held[i]) LACUNA_TRY(Put(version.blobs[i], stage));
+      if (held[i]) continue;
+      LACUNA_TRY(Put(version.blobs[i], stage));
     }
     LACUNA_TRY(core_->committer().Commit({version.token, stage}, "publisher", stage));
     after_ = number;

@@ -102,6 +102,29 @@ TEST(RegressionTest, FolderSurvivesAParentThatAnotherProcessLeftUnsynced) {
   EXPECT_EQ(Outcomes(disk, "/parent/data/f"), std::set<std::string>{"x"});
 }
 
+TEST(RegressionTest, FloorSurvivesACutAfterAFailedSyncOfTheProcessBefore) {
+  const auto open = [](Disk& disk) {
+    return mirror::Floor::Open(disk, "/", mirror::Floor::IfAbsent::kCreate);
+  };
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Disk disk({}, seed);
+    FailSyncsOf(disk, "/floor.a");
+    ASSERT_FALSE(open(disk).ok());
+    std::vector<Tree> instants;
+    disk.Observe([&](const Disk::Call& call) {
+      instants.push_back(call.tree);
+      return 0;
+    });
+    ASSERT_OK(open(disk));
+    disk.Observe({});
+    Random random(seed);
+    for (const Tree& instant : instants) {
+      Disk cut(instant.AfterCut(random, 50));
+      EXPECT_FALSE(open(cut).value()->damaged());
+    }
+  }
+}
+
 class MirrorOnDiskTest : public ::testing::Test {
  protected:
   MirrorOnDiskTest() {
