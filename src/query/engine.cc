@@ -18,15 +18,24 @@
 namespace lacuna::query {
 namespace {
 
-// DuckDB's operators set aside memory for each thread, and fail if they can't spill below that.
-constexpr uint64_t kMemoryPerThreadMin = uint64_t{32} << 20;
+// Each thread of a sort keeps some 120,000 rows in memory, in several copies, and can't spill them.
+constexpr uint64_t kMemoryPerThreadMin = uint64_t{128} << 20;
+
+// While it spills, DuckDB's allocator holds up to half as much again as DuckDB itself counts.
+uint64_t CountedMemory(uint64_t memory_bytes) {
+  return std::max(memory_bytes / 3 * 2, std::min(memory_bytes, kMemoryPerThreadMin));
+}
 
 std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   duck::DBConfig config;
-  config.options.maximum_memory = options.memory_bytes_max;
+  config.options.maximum_memory = CountedMemory(options.memory_bytes_max);
   config.options.maximum_threads =
-      std::clamp<uint64_t>(options.memory_bytes_max / kMemoryPerThreadMin, 1,
+      std::clamp<uint64_t>(config.options.maximum_memory / kMemoryPerThreadMin, 1,
                            options.threads != 0 ? options.threads : CoreCount());
+  // By default the allocator keeps hundreds of megabytes that it has been given back.
+  config.options.allocator_bulk_deallocation_flush_threshold = options.memory_bytes_max / 16;
+  config.options.allocator_flush_threshold =
+      options.memory_bytes_max / 16 / config.options.maximum_threads;
   config.options.pin_threads = duck::ThreadPinMode::OFF;
   // Threads take turns at all queries' tasks, so a long scan does not keep them to itself.
   config.options.scheduler_process_partial = true;

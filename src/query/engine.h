@@ -26,7 +26,8 @@ struct EngineOptions {
   uint64_t memory_bytes_max = uint64_t{4} << 30;
   // The footers that one scan keeps at a time. A scan that needs more is several fills.
   uint64_t scan_footer_bytes_max = uint64_t{512} << 20;
-  // 0 means one for each core. The thread that calls Run counts as one.
+  // 0 means one for each core. The thread that calls Run counts as one. There are fewer if
+  // that would leave each under 192 MiB of memory.
   size_t threads = 0;
   // A private folder for sorts, joins and windows that outgrow memory. The engine creates it when
   // needed. If it is empty, such queries fail.

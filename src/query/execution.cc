@@ -132,7 +132,7 @@ class Sender {
   void Release() {
     query_.FinishFills();
     query_.ThrowIfStopped();
-    if (!std::exchange(begun_, true)) query_.Check(sink_.Begin(&schema_.arrow_schema));
+    if (!std::exchange(query_.answering, true)) query_.Check(sink_.Begin(&schema_.arrow_schema));
   }
 
   void Write(duck::ArrowArrayWrapper& batch) {
@@ -144,7 +144,6 @@ class Sender {
   QueryState& query_;
   Sink& sink_;
   duck::ArrowSchemaWrapper schema_;
-  bool begun_ = false;
   BatchBuilder loose_;
   SteadyClock::time_point loose_since_;
   uint64_t rows_ = 0;
@@ -199,13 +198,9 @@ class StatementRun {
   duck::unique_ptr<duck::PendingQueryResult> pending_;
 };
 
-}  // namespace
-
-Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink) {
+Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters& parameters,
+                Sink& sink) {
   QueryState& query = QueryState::Of(context);
-  SetTimeZone(context, request.time_zone);
-  ReadUserTables(context, request.tables);
-  Parameters parameters = ReadParameters(context, request.parameters);
   Statement statement = ParseStatement(context, request.sql);
   CheckParameters(query, *statement.query, parameters);
 
@@ -228,6 +223,26 @@ Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink
   Sender sender(context, run.result(), sink);
   run.Run(&sender);
   return {.rows = sender.Finish()};
+}
+
+}  // namespace
+
+Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink) {
+  QueryState& query = QueryState::Of(context);
+  SetTimeZone(context, request.time_zone);
+  ReadUserTables(context, request.tables);
+  Parameters parameters = ReadParameters(context, request.parameters);
+  try {
+    return Attempt(context, request, parameters, sink);
+  } catch (const std::exception& exception) {
+    if (duck::ErrorData(exception).Type() != duck::ExceptionType::OUT_OF_MEMORY ||
+        query.answering || query.options().spill_folder.empty()) {
+      throw;
+    }
+  }
+  // The sorts in ASOF and range joins spill only if told to beforehand, which makes them slower.
+  duck::ClientConfig::GetConfig(context).force_external = true;
+  return Attempt(context, request, parameters, sink);
 }
 
 }  // namespace lacuna::query

@@ -141,6 +141,7 @@ std::optional<Rule> CalendarRule(const std::string& name, const Arguments& argum
     const auto text = arguments.Text(1 - arguments.varying);
     return text && kSortableFormats.contains(*text) ? std::optional(Rule{}) : std::nullopt;
   }
+  if (name == "date_diff" || name == "datediff") return Rule{};
   if (arguments.varying != 1) return std::nullopt;
   if (name == "date_trunc" || name == "datetrunc") return Rule{};
   if (name == "timezone") return Rule{.zone = arguments.Text(0)};

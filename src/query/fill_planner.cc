@@ -76,6 +76,7 @@ bool StartKnownFill(QueryState& query, std::deque<Foreseen>& scans) {
     return !scan.listed || scan.foresight != Foresight::kExact;
   });
   std::vector<ScanPart> parts;
+  parts.reserve(scans.size());
   for (Foreseen& scan : scans) parts.push_back({&scan.shape, scan.row_groups});
   const auto fill = query.StartFill(ListNeeds(parts));
   for (Foreseen& scan : scans) {
@@ -108,6 +109,10 @@ void PlanFills(duck::OptimizerExtensionInput& input,
 
 void RegisterFillPlanner(duck::DatabaseInstance& database) {
   duck::OptimizerExtension extension;
+  extension.pre_optimize_function = [](duck::OptimizerExtensionInput&,
+                                       duck::unique_ptr<duck::LogicalOperator>& plan) {
+    InlinePlainCtes(*plan);
+  };
   extension.optimize_function = PlanFills;
   duck::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
 }

@@ -28,7 +28,7 @@ class SeenKeys {
     if (rows_.size() > kRowsMax) given_up_ = true;
   }
   void Count(size_t rows) {
-    if ((rows_watched_ += rows) > kRowsWatchedMax) given_up_ = true;
+    if (rows_watched_.fetch_add(rows) > kRowsWatchedMax) given_up_ = true;
   }
   bool given_up() const { return given_up_; }
   void Complete() { complete_ = true; }

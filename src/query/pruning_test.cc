@@ -19,6 +19,7 @@ constexpr int kFiles = 100;
 // One row group for each day, from 1 January 2026. Row i has id i.
 std::vector<format::TestFile> MakeDays() {
   std::vector<format::TestFile> files;
+  files.reserve(kFiles);
   for (int file = 0; file < kFiles; ++file) {
     files.push_back(MakeFile(std::format(
         "SELECT i AS id, TIMESTAMPTZ '2026-01-01 00:00:00+00' + to_microseconds(i * 42187500) AS "
@@ -169,6 +170,14 @@ TEST_F(PruningTest, BoundsFoundAtRunTime) {
           "JOIN ticks ON id BETWEEN lo AND hi");
   EXPECT_THAT(trace.rows, ElementsAre("20"));
   EXPECT_EQ(trace.chunks, 2);
+}
+
+TEST_F(PruningTest, EachUseOfAPlainCteIsPrunedByItself) {
+  const Trace trace =
+      Run("WITH a AS (SELECT id, sym FROM ticks), b AS (SELECT id FROM a WHERE id > 5) "
+          "SELECT count(*) FROM b WHERE id > (SELECT max(id) FROM b) - 10");
+  EXPECT_THAT(trace.rows, ElementsAre("10"));
+  EXPECT_EQ(trace.chunks, 1);
 }
 
 TEST_F(PruningTest, AJoinDoesNotReachBelowALimit) {

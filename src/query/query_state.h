@@ -31,7 +31,7 @@ struct SharedFill {
   std::unique_ptr<fill::Fill> fill;
 };
 
-// Thread-safe, once the public members are set.
+// Thread-safe, except for the public members, which only the thread that called Run may touch.
 class QueryState : public duck::ClientContextState {
  public:
   QueryState(const EngineOptions& options, Source& source) : options_(options), source_(source) {}
@@ -69,6 +69,7 @@ class QueryState : public duck::ClientContextState {
   void Close();
 
   Mode mode = Mode::kRun;
+  bool answering = false;  // the sink has been called
   Foresight foresight = Foresight::kExact;
   duck::case_insensitive_map_t<InputTable> user_tables;
 

@@ -10,11 +10,13 @@ namespace lacuna::query {
 namespace {
 
 constexpr uint64_t kOnDemandWaveMax = 256;
+// How much of its footers such a scan loads just to learn whether all its chunks are held.
+constexpr uint64_t kOnDemandFooterBytesMax = uint64_t{16} << 20;
 // Below this much work, waking another thread costs more than it saves.
 constexpr uint64_t kRowsPerThreadMin = 8192;
 constexpr uint64_t kRowGroupCostInRows = 512;
 // A thread holds a row group's chunks, and a decompressed page and a dictionary of each.
-constexpr uint64_t kMemoryPerChunkByte = 4;
+constexpr uint64_t kMemoryPerChunkByte = 6;
 constexpr size_t kRowGroupsSampled = 16;
 
 }  // namespace
@@ -22,22 +24,28 @@ constexpr size_t kRowGroupsSampled = 16;
 RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
                            const ScanPlan& plan)
     : query_(QueryState::Of(context)), shape_(shape), plan_(plan) {
+  std::optional<std::vector<RowGroup>> all;
+  if (!plan.wave && !plan.on_demand) {
+    all = plan.goals.empty() ? ListRowGroups(context, shape)
+                             : DecidingRowGroups(context, shape, plan.goals);
+  }
   if (plan.wave) {
     Adopt(plan.wave);
-    return;
-  }
-  std::optional<std::vector<RowGroup>> all;
-  if (!plan.goals.empty()) {
-    all = DecidingRowGroups(context, shape, plan.goals);
-  } else if (!plan.on_demand) {
-    all = ListRowGroups(context, shape);
-  }
-  if (all) {
+  } else if (all) {
     Adopt(std::make_shared<Wave>(StartWave(query_, shape, *std::move(all))));
-    return;
+  } else {
+    walk_.emplace(context, shape, plan.on_demand ? plan.on_demand->key : std::nullopt);
+    NextWave();
   }
-  walk_.emplace(context, shape, plan.on_demand ? plan.on_demand->key : std::nullopt);
-  NextWave();
+  threads_ = plan.on_demand ? OnDemandThreads(context) : UsefulThreads(wave_->row_groups);
+}
+
+size_t RowGroupFeed::OnDemandThreads(duck::ClientContext& context) const {
+  TreeWalk walk(context, shape_);
+  if (!walk.FootersFit(kOnDemandFooterBytesMax)) return 1;
+  auto all = walk.Next({.footer_bytes = kOnDemandFooterBytesMax}).row_groups;
+  const bool held = query_.Take(query_.source().MissingBytes(ListNeeds(shape_, all))) == 0;
+  return held ? UsefulThreads(all) : 1;
 }
 
 void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
@@ -98,9 +106,7 @@ size_t RowGroupFeed::NextArrival() {
   return awaited_.extract(found).mapped();
 }
 
-size_t RowGroupFeed::UsefulThreads() const {
-  const std::vector<RowGroup>& row_groups = wave_->row_groups;
-  if (plan_.on_demand || row_groups.empty()) return 1;
+size_t RowGroupFeed::UsefulThreads(std::span<const RowGroup> row_groups) const {
   uint64_t work = 0;
   for (const RowGroup& row_group : row_groups) work += row_group.rows + kRowGroupCostInRows;
   uint64_t bytes_max = 1;

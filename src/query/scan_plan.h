@@ -16,7 +16,8 @@
 namespace lacuna::query {
 
 // For a scan whose rows are thinned out by something that a probe can't evaluate, such as a join,
-// on their way to a LIMIT or a top-N. It runs on one thread and fetches in growing waves.
+// on their way to a LIMIT or a top-N. It fetches in growing waves. Unless all that it could need
+// is held, it runs on one thread, so that what it fetches does not depend on timing.
 struct OnDemand {
   std::optional<SortKey> key;                         // for a top-N
   duck::shared_ptr<duck::DynamicFilterData> cut_off;  // where the top-N publishes its last key
@@ -49,9 +50,11 @@ class RowGroupFeed {
   // May wait for chunks. Empty at the end.
   std::optional<Task> Next();
   // How many threads the scan can use, given its size and the memory that each takes.
-  size_t UsefulThreads() const;
+  size_t threads() const { return threads_; }
 
  private:
+  size_t UsefulThreads(std::span<const RowGroup> row_groups) const;
+  size_t OnDemandThreads(duck::ClientContext& context) const;
   void Adopt(std::shared_ptr<const Wave> wave);
   bool NextWave();
   void ApplyCutOff();
@@ -60,6 +63,7 @@ class RowGroupFeed {
   QueryState& query_;
   const ScanShape& shape_;
   const ScanPlan& plan_;
+  size_t threads_ = 1;
 
   std::mutex mutex_;
   std::optional<TreeWalk> walk_;  // if there can be further waves

@@ -69,14 +69,12 @@ struct RunningScan : duck::GlobalTableFunctionState {
   RunningScan(ClientContext& context, const duck::TableFunctionInitInput& input)
       : shape(ShapeAtStart(input)),
         outputs(input.projection_ids),
-        feed(context, shape, input.bind_data->Cast<BoundScan>().plan),
-        threads(feed.UsefulThreads()) {}
-  idx_t MaxThreads() const override { return threads; }
+        feed(context, shape, input.bind_data->Cast<BoundScan>().plan) {}
+  idx_t MaxThreads() const override { return feed.threads(); }
 
   ScanShape shape;
   duck::vector<idx_t> outputs;  // empty for all slots
   RowGroupFeed feed;
-  size_t threads;
 };
 
 struct ScanThread : duck::LocalTableFunctionState {

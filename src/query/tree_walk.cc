@@ -11,6 +11,7 @@ namespace {
 
 // Bounds the pages that one step opens, and so the size of the queue.
 constexpr uint64_t kFilesOpenedMax = 8192;
+constexpr size_t kFewPages = 8;
 // Rows that are only counted are shared out among threads in pieces of this size.
 constexpr uint64_t kCountedRowsMax = uint64_t{1} << 25;
 
@@ -97,6 +98,27 @@ void TreeWalk::StopAt(const Rank& rank, bool keep_ties) {
   keep_ties_ = keep_ties;
   while (!queue_.empty() && !Beats(queue_.rbegin()->first.first, rank, keep_ties)) {
     queue_.erase(std::prev(queue_.end()));
+  }
+}
+
+bool TreeWalk::FootersFit(uint64_t bytes_max) {
+  while (true) {
+    size_t subtrees = 0;
+    uint64_t bytes = 0;
+    for (const auto& [place, item] : queue_) {
+      if (!item.node) continue;
+      subtrees += item.node->file() ? 0 : 1;
+      bytes += item.node->file() ? item.node->file()->footer_size : 0;
+    }
+    if (bytes > bytes_max || subtrees > kFewPages) return false;
+    if (subtrees == 0) return true;
+    std::vector<Item> opened;
+    std::erase_if(queue_, [&](const auto& entry) {
+      const bool subtree = entry.second.node && !entry.second.node->file();
+      if (subtree) opened.push_back(entry.second);
+      return subtree;
+    });
+    OpenSubtrees(opened);
   }
 }
 
@@ -213,6 +235,15 @@ void TreeWalk::OpenFront(const Amount& amount) {
   }
 }
 
+// Row groups are told apart by their first row, and counts are answered from the totals.
+void TreeWalk::CheckRows(const Item& opened, uint64_t rows_found) {
+  if (rows_found == opened.row_group.rows) return;
+  query_.Check(Fail(Code::kCorrupt, "bad_tree",
+                    "version {} of {} counts {} rows in a part that has {}; publish it again",
+                    shape_.table->root->number, shape_.table->root->table, opened.row_group.rows,
+                    rows_found));
+}
+
 void TreeWalk::OpenSubtrees(const std::vector<Item>& subtrees) {
   std::vector<format::TreeNode> nodes;
   nodes.reserve(subtrees.size());
@@ -227,8 +258,8 @@ void TreeWalk::OpenSubtrees(const std::vector<Item>& subtrees) {
       first_row += child->rows();
       files += child->files();
     }
+    CheckRows(item, first_row - item.row_group.first_row);
   }
-  LACUNA_CHECK(child == children.end());
 }
 
 void TreeWalk::OpenFiles(const std::vector<Item>& files) {
@@ -238,6 +269,7 @@ void TreeWalk::OpenFiles(const std::vector<Item>& files) {
   auto footers = query_.Take(query_.source().Footers(shape_.table->root->table, entries));
   for (size_t i = 0; i < files.size(); ++i) {
     footer_bytes_loaded_ += entries[i].footer_size;
+    CheckRows(files[i], footers[i]->rows());
     AddRowGroups(*files[i].node, std::move(footers[i]), files[i].row_group.first_row);
   }
 }

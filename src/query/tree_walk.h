@@ -45,6 +45,10 @@ class TreeWalk {
   // From now on, leaves out whatever has no row before `rank`, or none at it either if `keep_ties`.
   void StopAt(const Rank& rank, bool keep_ties);
 
+  // Whether the footers that are still to be loaded are known to be within this size. It opens a
+  // few pages at most to find out.
+  bool FootersFit(uint64_t bytes_max);
+
   bool done() const { return queue_.empty(); }
   // Whether a row that is yet to be given may come before `rank`, or tie with it if `keep_ties`.
   bool MayBeat(const Rank& rank, bool keep_ties) const;
@@ -74,6 +78,7 @@ class TreeWalk {
   void AddNode(const format::TreeNode& node, uint64_t first_row);
   void AddRowGroups(const format::TreeNode& node, format::FooterPtr footer, uint64_t first_row);
   void OpenFront(const Amount& amount);
+  void CheckRows(const Item& opened, uint64_t rows_found);
   void OpenSubtrees(const std::vector<Item>& subtrees);
   void OpenFiles(const std::vector<Item>& files);
   Queue::iterator Give(Queue::iterator item, Batch& batch);

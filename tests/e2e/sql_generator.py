@@ -136,6 +136,7 @@ class Queries:
                 f"({pick(INSTANTS)} AT TIME ZONE '{zone}')::TIME",
                 f"({column} {pick('+-')} INTERVAL {interval})",
                 f"epoch_ms({column})",
+                f"date_diff('{pick(['hour', 'day', 'month'])}', {column}, DATE '2026-11-01')",
                 f"strftime({column}, '{pick(['%Y-%m-%d', '%d/%m'])}')",
                 f"(day + INTERVAL {interval})",
                 f"{field}(day)",

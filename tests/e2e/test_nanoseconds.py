@@ -93,6 +93,15 @@ def test_expressions_keep_the_digits(shared_cluster, ticks):
     assert rows_of(answer) == [[first, last, last, 599, 600, last, last, first]]
 
 
+def test_a_plan_that_is_copied_keeps_the_digits(shared_cluster, ticks):
+    name, rows = ticks
+    sql = (
+        f"WITH later AS (SELECT ts + INTERVAL 1 HOUR AS t FROM {name}) "
+        "FROM later WHERE t = (SELECT max(t) FROM later)"
+    )
+    assert rows_of(ask(shared_cluster.host, sql)) == [[rows["ts"][-1].value + HOUR]]
+
+
 def test_asof_join_never_matches_a_quote_from_the_future(shared_cluster, ticks, tmp_path):
     name, quotes = ticks
     times = list(range(NOON + 100, NOON + 5000, 37))

@@ -1,0 +1,74 @@
+"""The engine's memory cap, spilling, and sharing of threads."""
+
+import concurrent.futures
+import contextlib
+import json
+
+import pyarrow as pa
+import pytest
+from sql_support import plain_duckdb
+
+from harness.host_client import HostConnection
+from harness.program import wait_until
+
+MEMORY_BYTES = 160 * 10**6
+ROWS = 4_000_000
+# Each row has 200 bytes of text once it is decoded, which makes five times the memory.
+TEXT = "(SELECT i, k, repeat(k::VARCHAR, 200)[:200] AS text FROM wide)"
+
+
+@pytest.fixture
+def small_host(make_cluster, tmp_path):
+    cluster = make_cluster(memory_limit=MEMORY_BYTES, threads=2)
+    plain_duckdb().execute(
+        f"COPY (SELECT i, i * 7919 % {ROWS} AS k FROM range({ROWS}) t(i)) TO '{tmp_path}/wide.parquet'"
+    )
+    cluster.publish("wide", tmp_path / "wide.parquet")
+    return cluster.host
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT k AS n, text FROM {TEXT} ORDER BY k",
+        f"SELECT row_number() OVER (PARTITION BY k % 1024 ORDER BY k) * 1024 - 1024 + k % 1024 AS n, text FROM {TEXT}",
+        f"SELECT q.k AS n, q.text FROM wide t ASOF JOIN {TEXT} q ON t.i % 1024 = q.k % 1024 AND t.i >= q.k",
+    ],
+    ids=["sort", "window", "asof"],
+)
+def test_five_times_the_memory_spills_and_streams(small_host, sql):
+    idle_bytes = small_host.peak_memory_bytes()
+    connection = HostConnection(small_host.socket)
+    connection.request("POST", "/v1/query", json.dumps({"sql": sql, "format": "arrow"}).encode())
+    response = connection.getresponse()
+    assert response.status == 200, response.read()
+    total = size = 0
+    spilled = False
+    for batch in pa.ipc.open_stream(response):
+        total += int(batch["n"].to_numpy().sum())
+        size += batch.nbytes
+        spilled = spilled or any((small_host.data / "spill").glob("*"))
+    assert total == ROWS * (ROWS - 1) // 2
+    assert spilled and size > 5 * MEMORY_BYTES
+    # A cap this small is all needed by one thread's sort, which leaves the allocator no slack.
+    assert small_host.peak_memory_bytes() < idle_bytes + 1.5 * MEMORY_BYTES
+    wait_until(lambda: not any((small_host.data / "spill").glob("*")), "the spill to be removed")
+
+
+def test_short_queries_are_answered_while_an_endless_one_has_every_thread(small_host):
+    endless = HostConnection(small_host.socket)
+    sql = "SELECT sum(hash(a.i, b.k)) FROM wide a, wide b"
+    endless.request("POST", "/v1/query", json.dumps({"sql": sql}).encode())
+    wait_until(lambda: small_host.status()["held_chunks"] > 0 or small_host.cpu_seconds() > 1, "it")
+
+    def short(i):
+        with contextlib.closing(HostConnection(small_host.socket)) as connection:
+            return connection.query(f"SELECT k FROM wide WHERE i = {i}")["rows"]
+
+    wanted = range(0, ROWS, ROWS // 16)
+    with concurrent.futures.ThreadPoolExecutor(16) as pool:
+        assert list(pool.map(short, wanted)) == [[[i * 7919 % ROWS]] for i in wanted]
+    assert small_host.status()["queries"]["running"] == 1
+    endless.close()
+    wait_until(lambda: small_host.status()["queries"]["running"] == 0, "it to be cancelled")
