@@ -34,7 +34,7 @@ lint: build
 	clang-format --dry-run --Werror $(CXX_FILES)
 	ruff format --check .
 	ruff check .
-	mypy python/lacuna harness demo.py bench scripts
+	mypy python/lacuna harness demo.py bench scripts torture
 	run-clang-tidy -quiet -p build -j $$(nproc)
 
 format: env

@@ -69,6 +69,11 @@ class Network:
             self.close()
             raise
 
+    @property
+    def enter_router(self) -> list[str]:
+        """What to put before a command to run it where all packets pass."""
+        return _enter(self._router)
+
     def _connect(self) -> None:
         _batch(["ip"], (f"netns add {namespace}" for namespace in self._namespaces))
         router = _enter(self._router)

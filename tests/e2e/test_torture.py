@@ -1,0 +1,283 @@
+"""A short seeded run of the history checker, and forged records that it must reject."""
+
+import os
+import subprocess
+import sys
+
+import duckdb
+import pytest
+
+from harness.program import ROOT
+from torture import queries
+from torture.check import check_records
+from torture.layout import description, names
+from torture.sources import TABLES, Source, SourceFolder
+
+SEED = 7
+QUERY = queries.totals("trades", ["v0", "v1", "v2"], 0, 0)
+ORIGINAL, CORRECTED = Source("trades", 0), Source("trades", 0, revision=1)
+
+
+def test_a_short_run_under_faults_keeps_every_promise(tmp_path):
+    hosts = min(8, max(3, len(os.sched_getaffinity(0))))
+    flags = [f"--seed={SEED}", "--seconds=25", f"--hosts={hosts}", "--think=0.05"]
+    command = [sys.executable, "-m", "torture", *flags, f"--dir={tmp_path}"]
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "faults of hosts" in done.stdout
+
+
+def token(number, table="trades"):
+    return f"{table}@{number}-{number:064x}"
+
+
+class Story:
+    """A sound history: trades@1 at time 1, its correction trades@2 at time 20, the end at 900."""
+
+    def __init__(self, sources):
+        self.sources = sources
+        self.records = []
+        nodes = [*names("host", 2), *names("origin", 5), *names("catalog", 3)]
+        self.add("run", 0, **description(SEED, dict.fromkeys(nodes, "here"), 0))
+        self.commit(1, Source("quotes", 0), 1)
+        self.commit(1, ORIGINAL, 1)
+        self.commit(20, CORRECTED, 2)
+        self.finals = {}
+        for table, count in zip(TABLES, (2, 1), strict=True):
+            log = [{"token": token(n + 1, table), "expired": False} for n in range(count)]
+            self.finals[table] = self.add("final_log", 900, table=table, log=log, published=True)
+        self.audits = [self.answer(901, number, at=token(number), audit=True) for number in (1, 2)]
+        reply = self.reply({"quotes": token(1, "quotes")}, [[2400]])
+        self.ask(901, reply, query=queries.count("quotes"), at=token(1, "quotes"), audit=True)
+        for audit in self.audits:
+            audit["host"] = "host-1"
+
+    def add(self, kind, time, **fields):
+        self.records.append({"kind": kind, "time": time, **fields})
+        return self.records[-1]
+
+    def commit(self, time, source, number):
+        name, table = f"commit {source}", source.table
+        add = {str(source): self.sources.digest(source)}
+        change = {"table": table, "step": "append", "command": "publish", "add": add, "remove": []}
+        self.add("intent", time - 1, id=name, **change)
+        self.add("outcome", time, id=name, sent=time - 1, reply={"token": token(number, table)})
+        self.version(time, table, number, token(number, table), name)
+
+    def version(self, time, table, number, token, commit_id):
+        entry = {"table": table, "number": number, "token": token, "operation": "append"}
+        self.add("version", time, **entry, commit_id=commit_id)
+
+    def ask(self, sent, reply, took=0.1, query=QUERY, at=None, **notes):
+        asked = {**vars(query), "host": "host-0", "sent": sent, "at": at}
+        return self.add("query", sent + took, **asked, reply=reply, **notes)
+
+    def rows(self, number):
+        path = self.sources.path([ORIGINAL, CORRECTED][number - 1])
+        sql = QUERY.sql.replace("FROM trades", f"FROM '{path}'")
+        return [list(row) for row in duckdb.sql(sql).fetchall()]
+
+    @staticmethod
+    def reply(versions, rows, release=0, fetched=0):
+        stats = {"attempts": 1, "bytes_fetched": fetched, "bytes_from_peers": 0, "bytes_carried": 0}
+        return {"versions": versions, "releases": {"trades": release}, "rows": rows, **stats}
+
+    def answer(self, sent, number, release=None, fetched=0, **options):
+        reply = self.reply({"trades": token(number)}, self.rows(number), release or sent, fetched)
+        return self.ask(sent, reply, **options)
+
+    def refusal(self, sent, kind="stale", reason="latest_unconfirmed", took=5, **options):
+        return self.ask(sent, {"refused": kind, "reason": reason}, took, **options)
+
+    def fault(self, kind, began, ended, *targets):
+        times = {"began": began, "applied": began, "lifting": ended}
+        self.add("fault", ended, fault=kind, targets=list(targets or ["host-0"]), **times)
+
+    def probe(self, held_before, held_after):
+        for time, stage, held in ((29, "before", held_before), (39, "after", held_after)):
+            counts = {"chunks_needed": 16, "chunks_held": held, "bytes_to_fetch": 16 - held}
+            self.add("explain", time, host="host-0", sent=time, probe="p", stage=stage, **counts)
+
+    def broken_rules(self):
+        records = sorted(self.records, key=lambda record: record["time"])
+        return list(check_records(records).violations)
+
+
+@pytest.fixture
+def story(tmp_path):
+    return Story(SourceFolder(tmp_path, SEED))
+
+
+def test_refusals_and_losses_with_a_cause_pass(story):
+    story.answer(10, 1)
+    story.answer(25, 2, fetched=100)
+    story.fault("cut", 30, 40)
+    story.refusal(31)
+    story.answer(32, 2, at=token(2), held_only=True)
+    story.fault("empty_disk", 50, 51)
+    story.answer(60, 2, release=1, fetched=100)
+    story.fault("kill", 70, 80, "origin-0", "origin-1", "origin-2")
+    story.refusal(71)
+    story.add("stall", 104, machine="here", began=100)
+    story.refusal(100)
+    assert story.broken_rules() == []
+
+
+def rows_of_another_version(story):
+    story.answer(25, 2)["reply"]["rows"] = story.rows(1)
+
+
+def a_token_that_nobody_published(story):
+    story.answer(25, 2)["reply"]["versions"]["trades"] = "trades@2-" + "f" * 64
+
+
+def another_version_than_was_named(story):
+    story.answer(25, 2, at="trades@1")
+
+
+def an_error_in_place_of_a_refusal(story):
+    story.fault("full_disk", 24, 26)
+    story.ask(25, {"error": "internal", "reason": "io"})
+
+
+def damage_after_a_crash(story):
+    story.fault("kill", 24, 25)
+    found = {"files": 1, "chunks_checked": 4, "damaged_chunks": 1, "database_rebuilt": False}
+    story.add("verify", 31, host="host-0", sent=30, reply=found)
+
+
+def an_older_latest_after_a_restart(story):
+    story.answer(19.2, 2)
+    story.fault("kill", 19.4, 19.5)
+    story.answer(19.6, 1, release=1)
+
+
+def an_overtaken_query_that_is_released(story):
+    story.answer(19.5, 2, release=1)
+    story.answer(19, 1, release=2, took=0.8)
+
+
+def a_late_answer_with_an_early_release_number(story):
+    story.answer(21, 2, release=2)
+    story.answer(19, 1, release=1, took=9)
+
+
+def a_forked_history_that_is_accepted(story):
+    story.answer(25, 2)
+    story.add("rewind", 950, table="trades", lost=2)
+    story.answer(960, 2)
+
+
+def the_latest_while_cut_off(story):
+    story.fault("cut", 30, 40)
+    story.answer(31, 2)
+
+
+def a_late_refusal_while_cut_off(story):
+    story.fault("cut", 30, 50)
+    story.refusal(31, took=10)
+
+
+def part_of_a_refused_fill(story):
+    story.fault("cut", 30, 38)
+    story.probe(4, 6)
+    story.refusal(30, "missing", "timeout", at=token(2), probe="p")
+
+
+def part_of_a_fill_after_a_crash(story):
+    story.fault("kill", 30, 31)
+    story.probe(4, 6)
+    story.ask(30, {"broken": "reset"}, at=token(2), probe="p")
+
+
+def a_head_from_before_a_confirmed_publish(story):
+    story.answer(25, 1)
+
+
+def a_confirmed_publish_that_is_lost(story):
+    story.finals["trades"]["log"].pop()
+
+
+def a_version_that_cannot_be_read(story):
+    story.fault("cut", 900, 910, "host-1")
+    story.audits[0]["reply"] = {"refused": "missing", "reason": "not_here"}
+
+
+def two_versions_with_one_number(story):
+    story.add("intent", 30, id="x", table="trades", command="publish")
+    story.version(31, "trades", 2, "trades@2-" + "f" * 64, "x")
+
+
+def an_expiry_that_nobody_asked_for(story):
+    story.finals["trades"]["log"][0]["expired"] = True
+
+
+def an_answer_that_leaves_holes(story):
+    story.probe(4, 15)
+    story.answer(30, 2, at=token(2), probe="p")
+
+
+def held_chunks_that_are_gone_after_a_crash(story):
+    story.answer(25, 2)
+    story.fault("kill", 26, 27)
+    story.refusal(40, "missing", "fetch_limit", at=token(2), held_only=True)
+
+
+def held_chunks_that_are_fetched_again(story):
+    story.answer(25, 2)
+    story.answer(26, 2, fetched=100)
+
+
+def a_refusal_with_three_origins_to_ask(story):
+    story.fault("kill", 20, 40, "origin-0", "origin-1")
+    story.refusal(25)
+
+
+def a_refusal_long_after_the_fault(story):
+    story.fault("cut", 20, 30)
+    story.refusal(40)
+
+
+def a_refusal_because_of_a_lying_peer(story):
+    story.fault("lying_peer", 20, 40)
+    story.refusal(25, "missing", "bad_reply")
+
+
+def a_node_that_crashes(story):
+    story.add("crash", 30, node="origin-1", log="internal error")
+
+
+@pytest.mark.parametrize(
+    ("forge", "rule"),
+    [
+        (rows_of_another_version, "1, 7: an answer equals"),
+        (a_token_that_nobody_published, "1: an answer names"),
+        (another_version_than_was_named, "1: an answer names"),
+        (an_error_in_place_of_a_refusal, "1: what is not answered"),
+        (damage_after_a_crash, "2: every held chunk"),
+        (an_older_latest_after_a_restart, "3: the latest is no older"),
+        (an_overtaken_query_that_is_released, "3: a later release"),
+        (a_late_answer_with_an_early_release_number, "3: the latest is no older"),
+        (a_forked_history_that_is_accepted, "3: origins restored"),
+        (the_latest_while_cut_off, "4: a host that is cut off"),
+        (a_late_refusal_while_cut_off, "4: it refuses as stale"),
+        (part_of_a_refused_fill, "5: a refused fill"),
+        (part_of_a_fill_after_a_crash, "5: a fill cut short"),
+        (a_head_from_before_a_confirmed_publish, "6: a latest query sees"),
+        (a_confirmed_publish_that_is_lost, "6: a confirmed commit"),
+        (a_version_that_cannot_be_read, "6: every live version"),
+        (two_versions_with_one_number, "6: a number names one"),
+        (an_expiry_that_nobody_asked_for, "publishing: the newest and the kept"),
+        (an_answer_that_leaves_holes, "8: an answered query"),
+        (held_chunks_that_are_gone_after_a_crash, "4, 8: what was answered"),
+        (held_chunks_that_are_fetched_again, "8: held chunks are not fetched"),
+        (a_refusal_with_three_origins_to_ask, "progress: a query is answered"),
+        (a_refusal_long_after_the_fault, "progress: a query is answered"),
+        (a_refusal_because_of_a_lying_peer, "progress: a query is answered"),
+        (a_node_that_crashes, "progress: no node ends"),
+    ],
+)
+def test_a_forged_history_breaks_exactly_its_rule(story, forge, rule):
+    forge(story)
+    (broken,) = story.broken_rules()
+    assert broken.startswith(rule)

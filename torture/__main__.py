@@ -1,0 +1,66 @@
+"""Runs a cluster under faults and checks its promises. See docs/promises.md."""
+
+import argparse
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from torture import fleet, local
+from torture.rig import may_isolate
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("torture", description=__doc__)
+    add = parser.add_argument
+    add("--seed", type=int, default=1)
+    add("--seconds", type=float, default=400, help="for which faults go on")
+    add("--hosts", type=int, default=32)
+    add("--origins", type=int, default=5)
+    add("--think", type=float, default=0.015, help="a client's mean pause, in seconds")
+    add("--publish-think", type=float, default=0.5, help="a publisher's")
+    add("--faults", type=lambda text: text.split(","), default=[], help="only these kinds")
+    add("--loopback", action="store_true", help="make no namespaces or mounts")
+    add("--dir", type=Path, help="a new folder to keep the run in (default: kept only if it fails)")
+    add_step = parser.add_subparsers(dest="step").add_parser
+    step = add_step("check", help="check the records of an earlier run")
+    step.add_argument("folders", nargs="+", type=Path)
+    fleet.add_steps(add_step)
+    return parser.parse_args()
+
+
+def check(folders: list[Path]) -> bool:
+    from torture.check import check_folders  # Machines that only run nodes need not have DuckDB.
+
+    verdict = check_folders(folders)
+    print(verdict.report())
+    return not verdict.violations
+
+
+def run_here(options: argparse.Namespace) -> bool:
+    folder = (options.dir or Path(tempfile.mkdtemp(prefix="torture-"))).absolute()
+    isolated = not options.loopback and may_isolate()
+    where = "in network namespaces" if isolated else "on loopback, with no link or full-disk faults"
+    print(f"Seed {options.seed}, {where}. Records and logs go to {folder}", flush=True)
+    local.drive(folder, options, isolated)
+    passed = check([folder / "records"])
+    if passed and not options.dir:
+        shutil.rmtree(folder)
+    return passed
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    options = parse_arguments()
+    match options.step:
+        case None:
+            sys.exit(0 if run_here(options) else 1)
+        case "check":
+            sys.exit(0 if check(options.folders) else 1)
+        case _:
+            options.act(options)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,113 @@
+"""A healthy host is answered: each refusal, error or long wait needs a cause in the records."""
+
+from collections import defaultdict
+
+from torture.check.commits import Expiry
+from torture.check.history import History, is_answer, latest_tables
+from torture.check.verdict import Verdict
+from torture.queries import HOURS_KEPT
+from torture.records import Record, number_of
+from torture.sources import COLUMN_BYTES, TABLES
+
+GRACE_S = 3  # For which a fault may still cause refusals after it has ended.
+LONGEST_WAIT_S = 30
+STARVED_SHARE = 0.4  # Of a query's time.
+RUNS_BEFORE_OVERTAKEN = 5
+KINDS = {
+    "stale": {"latest_unconfirmed", "overtaken", "version_expired"},
+    "missing": {"fetch_limit", "over_budget", "disk_full", "origins_unreachable", "timeout"}
+    | {"overloaded", "not_here", "copies_damaged", "bad_reply", "disk_error", "damaged_database"}
+    | {"chunk_damaged", "chunk_absent", "fill_incomplete"},
+}
+TIMEOUTS = {"latest_unconfirmed", "origins_unreachable", "timeout", "overloaded", None}
+ENDS_PROCESS = {"kill", "power_cut", "empty_disk", "old_disk", "damage_database", "damage_floor"}
+# Promise 7: these cost a refetch, so they are no reason to refuse.
+HARMLESS = {"damage", "lying_peer"}
+
+
+class Causes:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._expiry = {table: Expiry(history, table) for table in TABLES}
+        self._answers = defaultdict(list)
+        for answer in history.answers:
+            self._answers[answer["host"]].append(answer)
+        self._created = min((each["time"] for each in history["version"]), default=0)
+
+    def of(self, query: Record) -> str | None:
+        """Why the query need not have been answered in good time, if there is a reason."""
+        history, host, sent, done = self._history, query["host"], query["sent"], query["time"]
+        reason = query["reply"].get("reason")
+        if "broken" in query["reply"] and "Timeout" not in query["reply"]["broken"]:
+            return "host down" if history.faults(host, sent, done, ENDS_PROCESS) else None
+        if reason in ("version_expired", "overtaken", "fetch_limit", "over_budget"):
+            return reason if self._is_so(reason, query) else None
+        if reason == "no_such_table" and sent < self._created + GRACE_S:
+            return "table not yet made"
+        if any(f["fault"] not in HARMLESS for f in history.faults(host, sent - GRACE_S, done)):
+            return "fault on the host"
+        if self._most_impaired("origin", sent, done) > 2:
+            return "three origins impaired"
+        if self._most_impaired("catalog", sent, done) > 1:
+            return "catalog's majority impaired"
+        involved = [host, *history.nodes("origin"), *history.nodes("catalog")]
+        starved = history.starved_s(involved, sent, done) > max(1, STARVED_SHARE * (done - sent))
+        return "machine starved" if starved and reason in TIMEOUTS else None
+
+    def _is_so(self, reason: str, query: Record) -> bool:
+        if reason == "fetch_limit":
+            return bool(query.get("held_only"))
+        if reason == "version_expired":
+            at, time = query["at"], query["time"] + self._history.skew_s
+            return bool(at) and self._expiry[at.split("@")[0]].allows(number_of(at), time)
+        if reason == "overtaken":
+            return len(self._versions_answered_during(query)) >= RUNS_BEFORE_OVERTAKEN
+        first, last = query["hours"] or (0, HOURS_KEPT)
+        needs = min(last - first + 1, HOURS_KEPT) * query["columns"] * COLUMN_BYTES
+        return bool(needs > self._history.run["tight"].get(query["host"], float("inf")) / 2)
+
+    def _versions_answered_during(self, query: Record) -> set[str]:
+        return {
+            answer["reply"]["versions"][table]
+            for answer in self._answers[query["host"]]
+            if query["sent"] <= answer["time"] and answer["sent"] <= query["time"]
+            for table in latest_tables(answer)
+        }
+
+    def _most_impaired(self, role: str, start: float, end: float) -> int:
+        """The most nodes that were under a fault, or just out of one, at one time in that span."""
+        history, nodes = self._history, self._history.nodes(role)
+        onsets = [f["began"] for node in nodes for f in history.faults(node, start, end)]
+        return max(
+            sum(bool(history.faults(node, moment - GRACE_S, moment)) for node in nodes)
+            for moment in [start, *(onset for onset in onsets if onset > start)]
+        )
+
+
+def check(history: History, verdict: Verdict) -> None:
+    causes = Causes(history)
+    for query in history["query"]:
+        reply, wait_s = query["reply"], query["time"] - query["sent"]
+        prompt = is_answer(query) and wait_s <= LONGEST_WAIT_S
+        cause = None if prompt else causes.of(query)
+        if cause:
+            verdict.tallies["causes of refusals and long waits"][cause] += 1
+        else:
+            rule = "progress: a query is answered, unless the records show why not"
+            verdict.require(rule, prompt, query, f"after {wait_s:.1f} s: {reply}")
+        if "refused" in reply or ("error" in reply and cause != "table not yet made"):
+            known = reply.get("reason") in KINDS.get(reply.get("refused"), ())
+            verdict.require(
+                "1: what is not answered is refused as missing or stale", known, query, reply
+            )
+    for crash in history["crash"]:
+        on_full_disk = history.faults(
+            crash["node"], crash["time"] - 1, crash["time"], {"full_disk"}
+        )
+        etcd_gave_up = crash["node"] in history.nodes("catalog") and on_full_disk
+        verdict.require(
+            "progress: no node ends by itself", etcd_gave_up, crash, crash["log"][-500:]
+        )
+    for record in history["unrepaired"]:
+        verdict.require("progress: lost copies are made again", False, record, record["targets"])
+    verdict.require("progress: the run has answers to check", history.answers, history.run)

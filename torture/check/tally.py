@@ -1,0 +1,53 @@
+"""Counts what the run did, which shows whether the faults hit and the rare paths ran."""
+
+from collections import defaultdict
+
+from torture.check.history import History, is_answer
+from torture.check.verdict import Verdict
+from torture.layout import role_of
+from torture.records import Record
+
+
+def _tally_queries(history: History, verdict: Verdict) -> None:
+    for query in history["query"]:
+        reply = query["reply"]
+        if not is_answer(query):
+            verdict.tallies["not answered"][reply.get("reason", "connection broken")] += 1
+            continue
+        answers = verdict.tallies["answers"]
+        answers["named" if query["at"] else "latest"] += 1
+        answers["that fetched"] += bool(reply["bytes_fetched"])
+        answers["from peers"] += bool(reply["bytes_from_peers"])
+        answers["with carry-over"] += bool(reply["bytes_carried"])
+        answers["run again"] += reply["attempts"] > 1
+
+
+def _tally_faults(history: History, verdict: Verdict) -> None:
+    fills: dict[str, list[Record]] = defaultdict(list)
+    lacking = {
+        e["probe"] for e in history["explain"] if e["stage"] == "before" and e["bytes_to_fetch"]
+    }
+    for query in history["query"]:
+        if query.get("probe") in lacking or query["reply"].get("bytes_fetched"):
+            fills[query["host"]].append(query)
+    totals = verdict.tallies["faults"]
+    for fault in (fault for fault in history["fault"] if fault["fault"] != "backup"):
+        role = role_of(fault["targets"][-1])
+        verdict.tallies[f"faults of {role}s"][fault["fault"]] += 1
+        totals["in all"] += 1
+        work = fills[fault["targets"][0]] if role == "host" else history["outcome"]
+        hit = any(
+            each["sent"] <= fault["applied"] and fault["began"] <= each["time"] for each in work
+        )
+        totals["during a fill" if role == "host" else "during a commit"] += hit
+    totals["lies told"] = len(history["lie"])
+
+
+def check(history: History, verdict: Verdict) -> None:
+    _tally_queries(history, verdict)
+    _tally_faults(history, verdict)
+    for outcome in history["outcome"]:
+        title = "commits confirmed" if outcome["reply"] else "commits that failed or were killed"
+        verdict.tallies[title][history.intents[outcome["id"]]["step"]] += 1
+    stalled_s = sum(stall["time"] - stall["began"] for stall in history["stall"])
+    verdict.tallies["machines"]["seconds stalled"] = round(stalled_s)

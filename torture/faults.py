@@ -1,0 +1,176 @@
+"""The kinds of fault. Each is a context manager: it strikes on entry, and is undone on exit."""
+
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from harness.node import Node
+from torture import catalog, damage
+from torture.layout import index_of, role_of
+from torture.publishers import Publisher
+from torture.rig import Rig
+
+HOUR_S = 3600
+CLOCK_JUMPS_S = (-HOUR_S // 2, -48 * HOUR_S, 90, HOUR_S, 48 * HOUR_S, 9 * 24 * HOUR_S)
+Lasting = Iterator[None]
+
+
+@dataclass
+class Faults:
+    """Each public method is one kind, which is recorded under the method's name."""
+
+    rig: Rig
+    publishers: dict[str, Publisher]
+    targets: list[str]
+    draw: random.Random
+
+    @property
+    def _nodes(self) -> list[Node]:
+        return [self.rig.nodes[name] for name in self.targets if name in self.rig.nodes]
+
+    @property
+    def _processes(self) -> list[Node | subprocess.Popen[str]]:
+        publishers = (self.publishers[name] for name in self.targets if name in self.publishers)
+        return [*self._nodes, *(process for each in publishers for process in each.running)]
+
+    @property
+    def _others(self) -> list[str]:
+        return [name for name in self.rig.everyone if name not in self.targets]
+
+    def _cut(
+        self, others: list[str], percent: int = 100
+    ) -> contextlib.AbstractContextManager[None]:
+        return self.rig.dropping([(self.targets, others), (others, self.targets)], percent)
+
+    @contextlib.contextmanager
+    def kill(self) -> Lasting:
+        nodes = self._nodes
+        for victim in self._processes:
+            victim.send_signal(signal.SIGKILL)
+        for node in nodes:
+            node.kill()
+        yield
+        self.rig.start_nodes(node.name for node in nodes)
+
+    @contextlib.contextmanager
+    def pause(self) -> Lasting:
+        victims = self._processes
+        for victim in victims:
+            victim.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for victim in victims:
+                victim.send_signal(signal.SIGCONT)
+
+    def cut(self) -> contextlib.AbstractContextManager[None]:
+        return self._cut(self._others)
+
+    def cut_from_origins(self) -> contextlib.AbstractContextManager[None]:
+        return self._cut([name for name in self._others if role_of(name) == "origin"])
+
+    def cut_from_catalog(self) -> contextlib.AbstractContextManager[None]:
+        return self._cut([name for name in self._others if role_of(name) == "catalog"])
+
+    def cut_inbound(self) -> contextlib.AbstractContextManager[None]:
+        return self.rig.dropping([(self._others, self.targets)], 100)
+
+    def cut_outbound(self) -> contextlib.AbstractContextManager[None]:
+        return self.rig.dropping([(self.targets, self._others)], 100)
+
+    def lossy_link(self) -> contextlib.AbstractContextManager[None]:
+        return self._cut(self._others, self.draw.randint(5, 30))
+
+    def slow_link(self) -> contextlib.AbstractContextManager[None]:
+        return self.rig.link_slowed(self.targets[0], self.draw.uniform(0.3, 3))
+
+    def full_disk(self) -> contextlib.AbstractContextManager[None]:
+        return self.rig.disk_full(self.targets[0], self.draw.choice([0, 20_000, 100_000]))
+
+    @contextlib.contextmanager
+    def overload(self) -> Lasting:
+        """The origins serve one read at a time and queue none, over slow links if there are any."""
+        with self.kill():
+            for node in self._nodes:
+                node.configure(transfers_max=1, queue_max=0)
+        with contextlib.ExitStack() as links:
+            for name in self.targets if self.rig.network else []:
+                links.enter_context(self.rig.link_slowed(name, 2))
+            yield
+        with self.kill():
+            for node in self._nodes:
+                node.configure(transfers_max=None, queue_max=None)
+
+    @contextlib.contextmanager
+    def clock_jump(self) -> Lasting:
+        self.rig.set_clock(self.targets[0], self.draw.choice(CLOCK_JUMPS_S))
+        yield
+        self.rig.set_clock(self.targets[0], 0)
+        time.sleep(2)  # libfaketime reads its file once in a whole second.
+
+    @contextlib.contextmanager
+    def lying_peer(self) -> Lasting:
+        self.rig.liars[self.targets[0]].send_signal(signal.SIGUSR1)
+        yield
+        self.rig.liars[self.targets[0]].send_signal(signal.SIGUSR2)
+
+    @contextlib.contextmanager
+    def damage(self) -> Lasting:
+        """Of chunks, footers and pages, under a running node."""
+        for node in self._nodes:
+            folder = node.data / ("mirror" if node.role == "host" else "blobs")
+            files = damage.newest_files(folder, 40)
+            damage.spoil(self.draw.sample(files, len(files) // 2), self.draw)
+        yield
+
+    @contextlib.contextmanager
+    def damage_database(self) -> Lasting:
+        with self.kill():
+            for node in self._nodes:
+                files = sorted(node.data.glob("*.db*"))
+                damage.spoil(self.draw.sample(files, min(len(files), 1)), self.draw)
+            yield
+
+    @contextlib.contextmanager
+    def damage_floor(self) -> Lasting:
+        """Always the same one of a host's two copies."""
+        with self.kill():
+            for node in self._nodes:
+                damage.spoil([node.data / f"floor.{'ab'[index_of(node.name) % 2]}"], self.draw)
+            yield
+
+    @contextlib.contextmanager
+    def empty_disk(self) -> Lasting:
+        with self.kill():
+            for node in self._nodes:
+                node.destroy()
+                with contextlib.suppress(ValueError):
+                    node.argv.remove(catalog.JOIN_FLAG)
+            yield
+
+    @contextlib.contextmanager
+    def old_disk(self) -> Lasting:
+        """The nodes run on for a while, and then go back to their disks as they are now."""
+        with self.kill():
+            for node in self._nodes:
+                subprocess.run(["cp", "-a", node.data, node.config.with_name("old")], check=True)
+        yield
+        with self.kill():
+            for node in self._nodes:
+                node.destroy()
+                subprocess.run(["cp", "-a", node.config.with_name("old"), node.data], check=True)
+                shutil.rmtree(node.config.with_name("old"))
+
+    @contextlib.contextmanager
+    def replace_member(self) -> Lasting:
+        (member,) = self._nodes
+        others = [self.rig.nodes[n].address for n in self._others if role_of(n) == "catalog"]
+        with self.kill():
+            member.destroy()
+            yield
+            catalog.rejoin(member, others, self.rig.enter(member.name))

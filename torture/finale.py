@@ -1,0 +1,75 @@
+"""What follows the faults: an audit of all that should have survived, and a tier that goes back."""
+
+import random
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from harness.program import wait_until
+from torture import queries
+from torture.clients import Caller
+from torture.faults import Faults
+from torture.publishers import Publisher
+from torture.records import Recorder
+from torture.rig import Rig
+from torture.sources import TABLES
+
+Item = TypeVar("Item")
+
+
+def each(work: Callable[[Item], object], items: Iterable[Item]) -> None:
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(work, items))
+
+
+def close_books(publisher: Publisher) -> list[str]:
+    """Commits once more to each table, records its whole log, and returns the live tokens."""
+    live = []
+    for table in TABLES:
+        publisher.read_log(table)
+        published = publisher.append(table)
+        entries = publisher.read_log(table, whole=True) or []
+        kept = ("token", "expired", "kept")
+        log = [{key: entry[key] for key in kept} for entry in entries]
+        publisher.notebook.recorder.write("final_log", table=table, log=log, published=published)
+        live += [entry["token"] for entry in entries if not entry["expired"]]
+    return live
+
+
+def audit(auditor: Caller, tokens: list[str]) -> None:
+    """Reads every byte of each version, on a host that has only the origins to ask."""
+    each(lambda at: auditor.ask(queries.everything(at.split("@")[0]), at, audit=True), tokens)
+
+
+def sign_off(host: Caller) -> None:
+    host.upkeep("verify", {})
+    host.upkeep("status", None)
+
+
+def rewind(rig: Rig, publisher: Publisher, hosts: list[Caller], recorder: Recorder) -> None:
+    """Restores all origins and the catalog from a backup, which is the one way to lose a version.
+
+    The hosts have answered from the lost version, and half of them restart. All must refuse the
+    latest: first because it is older, and then, when the numbers have caught up, as a fork.
+    """
+    table = TABLES[0]
+    tier = rig.names["catalog"] + rig.names["origin"]
+    query = queries.newest_hour(table)
+
+    def append() -> None:
+        wait_until(lambda: publisher.read_log(table) and publisher.append(table), "a publish", 120)
+
+    began = time.time()
+    with Faults(rig, {}, tier, random.Random(0)).old_disk():
+        append()
+        each(lambda host: host.ask(query), hosts)
+        publisher.read_log(table)
+        times = {"began": began, "applied": began, "lifting": time.time()}
+        recorder.write("fault", fault="backup", targets=tier, **times)
+        recorder.write("rewind", table=table, lost=publisher.notebook.head(table))
+    with Faults(rig, {}, [host.host.name for host in hosts[::2]], random.Random(0)).kill():
+        wait_until(lambda: publisher.command("log", table)[0], "the tier", 120)
+    for _ in range(3):
+        each(lambda host: host.ask(query), hosts)
+        append()

@@ -1,0 +1,88 @@
+"""The nodes of a run and their settings, on one machine or on many."""
+
+import random
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.deployment import node_of_bundle
+from harness.node import Node
+from harness.program import LACUNA
+from torture.clients import Caller, Client, Sightings
+from torture.publishers import Notebook, Publisher
+from torture.records import FORMAT, Record, Recorder
+from torture.sources import SourceFolder
+
+AUDITOR = "host-audit"  # Starts empty when the faults are over, and has no peers.
+TIGHT_BUDGET_BYTES = 6_000_000
+ROOMY_BUDGET_BYTES = 2_000_000_000
+# Repair, scrubbing and collection would otherwise not run within minutes.
+ORIGIN_SETTINGS = {"repair_after": "6s", "scrub_interval": "20s", "staging_grace": "20s"}
+
+
+def role_of(name: str) -> str:
+    return name.split("-")[0]
+
+
+def index_of(name: str) -> int:
+    return 0 if name == AUDITOR else int(name.split("-")[1])
+
+
+def names(role: str, count: int) -> list[str]:
+    return [f"{role}-{index}" for index in range(count)]
+
+
+def is_tight(host: str) -> bool:
+    """Whether its budget holds less than the tables."""
+    return index_of(host) % 4 == 1
+
+
+def description(seed: int, machines: dict[str, str], skew_s: float) -> Record:
+    """The `run` record. `machines` has each node's machine, and `skew_s` bounds their clocks."""
+    budgets = {n: TIGHT_BUDGET_BYTES for n in machines if role_of(n) == "host" and is_tight(n)}
+    return {
+        "format": FORMAT,
+        "seed": seed,
+        "machines": machines,
+        "skew_s": skew_s,
+        "tight": budgets,
+    }
+
+
+def make_node(bundle: Path, prefix: list[str]) -> Node:
+    """Its data goes in `bundle`/disk, which the caller provides."""
+    role = role_of(bundle.name)
+    node = node_of_bundle(bundle, role, LACUNA.resolve(), prefix)
+    node.data = bundle / "disk/data"
+    if role == "catalog":
+        node.argv.append(f"--data-dir={node.data}")
+    elif role == "origin":
+        node.configure(data=node.data, threads=2, **ORIGIN_SETTINGS)
+    else:
+        budget = TIGHT_BUDGET_BYTES if is_tight(node.name) else ROOMY_BUDGET_BYTES
+        node.configure(data=node.data, threads=2, disk_budget=budget, peers=node.name != AUDITOR)
+    return node
+
+
+@dataclass
+class Users:
+    """Makes one machine's clients and publishers, whose records go to `folder`."""
+
+    folder: Path
+    seed: int
+
+    def __post_init__(self) -> None:
+        self._sightings = Sightings()
+        self._notebook = Notebook(Recorder(self.folder, "publishers"))
+
+    def caller(self, host: Node) -> Caller:
+        return Caller(host, Recorder(self.folder, host.name))
+
+    def client(self, host: Node, think_s: float, life: int = 0) -> Client:
+        evicts = is_tight(host.name) or index_of(host.name) % 8 == 2
+        seed = f"{self.seed} {host.name} {life}"
+        return Client(self.caller(host), self._sightings, seed, think_s, evicts)
+
+    def publisher(self, bundle: Path, prefix: list[str], sources: Path, life: int = 0) -> Publisher:
+        draw = random.Random(f"{self.seed} {bundle.name} {life}")
+        folder = SourceFolder(sources, self.seed)
+        return Publisher(bundle.name, bundle, prefix, self._notebook, folder, draw)

@@ -1,0 +1,53 @@
+"""Drives a whole run on this machine."""
+
+import argparse
+from functools import partial
+from pathlib import Path
+
+from harness.program import wait_until
+from torture import finale
+from torture.crew import Crew
+from torture.gauge import gauging
+from torture.layout import AUDITOR, Users, description
+from torture.nemesis import Nemesis
+from torture.records import Recorder
+from torture.rig import Rig
+from torture.sources import TABLES
+
+CALM_S = 10  # Clients go on for this long after the last fault, and must be answered again.
+
+
+def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
+    counts = {"catalog": 3, "origin": options.origins, "host": options.hosts, "publisher": 3}
+    with Rig(folder, counts, isolated) as rig:
+        rig.start()
+        rig.enter_context(gauging(rig.records, "here", folder))
+        recorder = Recorder(rig.records, "run")
+        recorder.write("run", **description(options.seed, dict.fromkeys(rig.everyone, "here"), 0))
+        users = Users(rig.records, options.seed)
+        clients = {name: users.client(rig.nodes[name], options.think) for name in rig.names["host"]}
+        publishers = {
+            name: users.publisher(rig.bundle(name), rig.prefix(name), folder / "sources")
+            for name in rig.names["publisher"]
+        }
+        first = publishers["publisher-0"]
+        for table in TABLES:
+            wait_until(partial(first.create, table), f"the table {table}", 120)
+
+        nemesis = Nemesis(rig, clients, publishers, options.seed, options.faults)
+        jobs = [job for client in clients.values() for job in client.jobs()]
+        publishing = [
+            partial(each.run, think_s=options.publish_think) for each in publishers.values()
+        ]
+        with Crew([*jobs, *publishing]) as load:
+            with Crew(nemesis.lanes()) as faults:
+                faults.work_for(options.seconds)
+            nemesis.note_crashes([name for name in rig.everyone if name != AUDITOR])
+            load.work_for(CALM_S)
+
+        rig.start_nodes([AUDITOR])
+        finale.audit(users.caller(rig.nodes[AUDITOR]), finale.close_books(first))
+        callers = [client.caller for client in clients.values()]
+        finale.each(finale.sign_off, callers)
+        nemesis.note_crashes(rig.everyone)
+        finale.rewind(rig, first, callers, recorder)

@@ -1,0 +1,188 @@
+"""Draws the faults, aims them at fills and commits, and records them.
+
+Faults run in lanes, side by side. The lanes keep within what the promises cover: at most two
+origins, or else the catalog, have lost data at any time.
+"""
+
+import contextlib
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+
+from harness.program import wait_until
+from torture.clients import Client
+from torture.faults import Faults
+from torture.layout import index_of, role_of
+from torture.publishers import Publisher
+from torture.records import Recorder
+from torture.rig import HOST_LINK_MBIT_S, Rig
+
+LINK = {"cut": 2, "cut_inbound": 1, "cut_outbound": 1, "lossy_link": 1, "slow_link": 2}
+COMMON = {"kill": 6, "pause": 3, "full_disk": 2, **LINK}
+WEIGHTS: dict[str, dict[str, float]] = {
+    "host": COMMON
+    | {"kill": 10, "cut_from_origins": 1, "clock_jump": 1.5, "lying_peer": 3, "damage": 4}
+    | {"damage_database": 1, "damage_floor": 1, "empty_disk": 1, "old_disk": 1},
+    "origin": COMMON | {"cut_from_catalog": 2, "clock_jump": 2, "overload": 1, "damage": 2},
+    "catalog": COMMON | {"cut_from_catalog": 2, "replace_member": 1},
+    "publisher": COMMON | {"kill": 12, "clock_jump": 1},
+}
+# Of several nodes at once, as (kind, role, how many or 0 for all).
+DISASTERS = [
+    ("empty_disk", "origin", 2),
+    ("empty_disk", "catalog", 0),
+    ("old_disk", "origin", 2),
+    ("kill", "origin", 0),
+    ("empty_disk", "origin", 1),
+    ("overload", "origin", 0),
+    ("old_disk", "catalog", 0),
+    ("empty_disk", "origin", 2),
+    ("pause", "catalog", 2),
+    ("damage_database", "origin", 1),
+    ("kill", "catalog", 0),
+]
+NEEDS_NETWORK = {*LINK, "cut_from_origins", "cut_from_catalog"}
+BRIEF = {"damage", "damage_database", "damage_floor", "empty_disk", "kill"}
+# Damage stays unseen until a scrub, so it is kept to one origin, which counts as always lost.
+ROTTEN_ORIGIN = "origin-0"
+REPAIR_TIMEOUT_S = 120
+
+
+def is_spared(name: str) -> bool:
+    """Some hosts suffer no fault of their own, so that every refusal of theirs is judged."""
+    return role_of(name) == "host" and index_of(name) % 8 == 7
+
+
+class Nemesis:
+    def __init__(
+        self,
+        rig: Rig,
+        clients: dict[str, Client],
+        publishers: dict[str, Publisher],
+        seed: int,
+        kinds: list[str],
+    ) -> None:
+        """`kinds` limits the faults, unless it is empty."""
+        self._rig = rig
+        self._clients = clients
+        self._publishers = publishers
+        self._seed = seed
+        self._kinds = kinds
+        self._recorder = Recorder(rig.records, "faults")
+        self._locks = {name: threading.Lock() for name in rig.everyone}
+
+    def lanes(self) -> list[Callable[[threading.Event], None]]:
+        def lane(role: str, number: int) -> Callable[[threading.Event], None]:
+            return lambda stop: self._lane(
+                role, random.Random(f"{self._seed} {role} {number}"), stop
+            )
+
+        counts = {
+            "host": max(1, len(self._clients) // 4),
+            "origin": 2,
+            "catalog": 1,
+            "publisher": 2,
+        }
+        return [self._disasters, *(lane(role, n) for role in counts for n in range(counts[role]))]
+
+    def note_crashes(self, names: list[str]) -> None:
+        """Records and restarts those that have ended by themselves. etcd may, on a full disk."""
+        for node in (self._rig.nodes[name] for name in names if name in self._rig.nodes):
+            if not node.running():
+                log = node.log.read_text(errors="replace")[-1500:]
+                self._recorder.write("crash", node=node.name, log=log)
+                self._rig.start_nodes([node.name])
+
+    def _can(self, kind: str, name: str) -> bool:
+        if is_spared(name) or (self._kinds and kind not in self._kinds):
+            return False
+        return {
+            "full_disk": self._rig.has_disk(name),
+            "clock_jump": self._rig.has_clock(name),
+            "lying_peer": name in self._rig.liars,
+            "damage": role_of(name) == "host" or name == ROTTEN_ORIGIN,
+        }.get(kind, kind not in NEEDS_NETWORK or self._rig.network is not None)
+
+    def _lane(self, role: str, draw: random.Random, stop: threading.Event) -> None:
+        rest_s = {"host": 0.2, "publisher": 1.5}.get(role, 3)
+        weights = WEIGHTS[role]
+        while not stop.wait(draw.uniform(rest_s, 1.5 * rest_s)):
+            kind = draw.choices(list(weights), list(weights.values()))[0]
+            if able := [name for name in self._rig.names[role] if self._can(kind, name)]:
+                self._strike(kind, [draw.choice(able)], random.Random(draw.random()), stop)
+
+    def _disasters(self, stop: threading.Event) -> None:
+        draw = random.Random(f"{self._seed} disasters")
+        possible = [each for each in DISASTERS if not self._kinds or each[0] in self._kinds]
+        turn = draw.randrange(len(DISASTERS))
+        while possible and not stop.wait(draw.uniform(8, 16)):
+            kind, role, count = possible[(turn := turn + 1) % len(possible)]
+            group = self._rig.names[role]
+            targets = draw.sample(group, count or len(group))
+            if (role, count) == ("origin", 2) and ROTTEN_ORIGIN not in targets:
+                targets[0] = ROTTEN_ORIGIN
+            self._strike(kind, sorted(targets), random.Random(draw.random()), stop)
+            if kind.endswith(("_disk", "_database")):
+                self._await_repair(targets)
+
+    @contextlib.contextmanager
+    def _claim(self, targets: list[str]) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for name in targets:
+                stack.enter_context(self._locks[name])
+            yield
+
+    def _strike(
+        self, kind: str, targets: list[str], draw: random.Random, stop: threading.Event
+    ) -> None:
+        with self._claim(targets):
+            if stop.is_set():
+                return
+            self.note_crashes(targets)
+            self._aim(kind, targets[0], draw)
+            began = time.time()
+            with getattr(Faults(self._rig, self._publishers, targets, draw), kind)():
+                applied = time.time()
+                stop.wait(self._duration_s(kind, draw))
+                lifting = time.time()
+            self.note_crashes(targets)
+            times = {"began": began, "applied": applied, "lifting": lifting}
+            self._recorder.write("fault", fault=kind, targets=targets, **times)
+
+    @staticmethod
+    def _duration_s(kind: str, draw: random.Random) -> float:
+        """Some last longer than the five seconds that a host waits for an origin."""
+        if draw.random() < (0.04 if kind in BRIEF else 0.2):
+            return draw.uniform(6, 9)
+        return draw.uniform(0, 0.5) if kind in BRIEF else draw.uniform(0.3, 2.5)
+
+    def _aim(self, kind: str, target: str, draw: random.Random) -> None:
+        """Waits for a moment inside a fill or a commit, or just after a commit is confirmed."""
+        if target in self._clients:
+            fill_bytes = self._clients[target].next_fill(timeout_s=1)
+            time.sleep(draw.uniform(0, 0.02 + fill_bytes * 8 / (HOST_LINK_MBIT_S * 1e6)))
+            return
+        publisher = self._publishers.get(target) or draw.choice(list(self._publishers.values()))
+        moment = publisher.confirmed if kind == "empty_disk" else publisher.started
+        moment.clear()
+        if moment.wait(timeout=3) and moment is publisher.started:
+            time.sleep(draw.uniform(0, 0.25))
+
+    def _await_repair(self, targets: list[str]) -> None:
+        """No more data may be lost until every origin says that it has all its copies."""
+        publisher = next(iter(self._publishers.values()))
+        settled: set[str] = set()
+
+        def repaired() -> bool:
+            time.sleep(0.5)
+            status = publisher.command("cluster", "status")[0] or {"origins": []}
+            for origin in status["origins"]:
+                if origin.get("surveyed") and origin["missing_copies"] == 0:
+                    settled.add(origin["address"])
+            return len(settled) == len(self._rig.names["origin"])
+
+        try:
+            wait_until(repaired, "repair", REPAIR_TIMEOUT_S)
+        except TimeoutError:
+            self._recorder.write("unrepaired", targets=targets, settled=sorted(settled))

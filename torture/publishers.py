@@ -1,0 +1,229 @@
+"""Publishers, which change the tables side by side. Each change is recorded before it is sent."""
+
+import dataclasses
+import json
+import random
+import subprocess
+import threading
+import time
+import uuid
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from harness.program import Argument, command_line
+from torture.model import Contents, next_contents
+from torture.queries import HOURS_KEPT, zipf
+from torture.records import Record, Recorder
+from torture.sources import TABLES, Source, SourceFolder, file_name
+
+KEEP_LAST = 20
+ATTEMPTS = 3
+TIMEOUT_S = 150
+NOTHING_COMMITTED = "nothing was committed"
+
+
+class Notebook:
+    """What one machine's publishers know of the tables. It survives a restart. Thread-safe."""
+
+    def __init__(self, recorder: Recorder) -> None:
+        self.recorder = recorder
+        self._lock = threading.Lock()
+        self._intents: dict[str, Record] = {}
+        self._noted: set[str] = set()
+        self.versions: dict[str, dict[int, Contents]] = {table: {0: {}} for table in TABLES}
+        self._next_hour = dict.fromkeys(TABLES, 0)
+        for record in recorder.so_far():
+            if record["kind"] == "intent":
+                self._learn_intent(record)
+            elif record["kind"] == "version":
+                self._learn_version(record)
+
+    def head(self, table: str) -> int:
+        return len(self.versions[table]) - 1
+
+    def new_hour(self, table: str) -> int:
+        with self._lock:
+            self._next_hour[table] += 1
+            return self._next_hour[table] - 1
+
+    def intend(self, **fields: Any) -> Record:
+        with self._lock:
+            return self._learn_intent(self.recorder.write("intent", **fields))
+
+    def note_log(self, entries: list[Record]) -> None:
+        with self._lock:
+            for entry in reversed(entries):
+                if entry["token"] not in self._noted:
+                    kept = ("table", "number", "token", "operation", "commit_id")
+                    fields = {key: entry[key] for key in kept}
+                    self._learn_version(self.recorder.write("version", **fields))
+
+    def _learn_intent(self, intent: Record) -> Record:
+        self._intents[intent["id"]] = intent
+        for source in map(Source.parse, intent.get("add", ())):
+            self._next_hour[source.table] = max(self._next_hour[source.table], source.hour + 1)
+        return intent
+
+    def _learn_version(self, entry: Record) -> None:
+        versions = self.versions[entry["table"]]
+        if entry["number"] <= len(versions):
+            self._noted.add(entry["token"])
+            intent = self._intents.get(entry["commit_id"])
+            versions[entry["number"]] = next_contents(versions, entry, intent)
+
+
+@dataclasses.dataclass
+class Publisher:
+    name: str
+    bundle: Path
+    prefix: list[str]  # What goes before each command line.
+    notebook: Notebook
+    sources: SourceFolder
+    draw: random.Random
+    running: list[subprocess.Popen[str]] = dataclasses.field(default_factory=list)
+    started: threading.Event = dataclasses.field(default_factory=threading.Event)
+    confirmed: threading.Event = dataclasses.field(default_factory=threading.Event)
+
+    def run(self, stop: threading.Event, think_s: float) -> None:
+        steps: dict[Callable[[str], object], float] = {
+            self.append: 10,
+            self._correct: 4,
+            self._resort: 2,
+            self._compact: 2,
+            self._rollback: 0.7,
+            self._expire: 1,
+            self._keep: 0.1,
+            self._race(self._compact, self._correct): 1.5,
+            self._race(self._expire, self._reuse): 2,
+            self._race(self._expire, self._rollback_to_oldest): 0.3,
+        }
+        while not stop.wait(self.draw.uniform(0, 2 * think_s)):
+            table = zipf(self.draw, TABLES)
+            if self.read_log(table):
+                self.draw.choices(list(steps), list(steps.values()))[0](table)
+
+    def command(self, *arguments: Argument) -> tuple[Any, str]:
+        """The command's JSON output, or None if it failed, and the end of its standard error."""
+        line = self.prefix + command_line(*arguments, "--json", config=self.bundle / "config.toml")
+        pipe = subprocess.PIPE
+        with subprocess.Popen(line, stdout=pipe, stderr=pipe, text=True) as process:
+            self.running.append(process)
+            try:
+                output, errors = process.communicate(timeout=TIMEOUT_S)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                output, errors = "", "timed out"
+            finally:
+                self.running.remove(process)
+        if process.returncode:
+            return None, f"exit {process.returncode}: {errors[-500:]}"
+        return json.loads(output), ""
+
+    def read_log(self, table: str, whole: bool = False) -> list[Record] | None:
+        entries: list[Record] | None = self.command("log", table, "--all" if whole else "-n8")[0]
+        if entries and entries[-1]["number"] > self.notebook.head(table) + 1:
+            return self.read_log(table, whole=True)
+        self.notebook.note_log(entries or [])
+        return entries
+
+    def create(self, table: str) -> bool:
+        hours = [self.notebook.new_hour(table) for _ in range(HOURS_KEPT // 2)]
+        return self._publish(table, "append", [Source(table, hour) for hour in hours], [])
+
+    def append(self, table: str) -> bool:
+        """The oldest hours go, a few at a time."""
+        hours = sorted(self._latest(table))
+        old = hours[: -HOURS_KEPT + 4] if len(hours) >= HOURS_KEPT else []
+        return self._publish(table, "append", [Source(table, self.notebook.new_hour(table))], old)
+
+    def _change(self, table: str, step: str, command: str, *flags: Argument, **notes: Any) -> bool:
+        """Tries again with the same id, as a user should, while the outcome is unknown."""
+        commit_id = f"{self.name}-{uuid.uuid4().hex[:12]}"
+        self.notebook.intend(id=commit_id, table=table, step=step, command=command, **notes)
+        if command in ("publish", "rollback"):
+            flags += (f"--id={commit_id}", f"--state-dir={self.bundle / 'disk/state'}")
+        for _ in range(ATTEMPTS):
+            sent = time.time()
+            self.started.set()
+            reply, error = self.command(command, table, *flags)
+            self.notebook.recorder.write(
+                "outcome", id=commit_id, publisher=self.name, sent=sent, reply=reply, error=error
+            )
+            if reply is not None and notes.get("add"):
+                self.confirmed.set()
+            if reply is not None or NOTHING_COMMITTED in error or "version_expired" in error:
+                break
+        return reply is not None
+
+    def _publish(
+        self, table: str, step: str, add: list[Source], remove: list[int], based_on: int = 0
+    ) -> bool:
+        flags: list[Argument] = [self.sources.path(source) for source in add]
+        flags += [f"--remove={file_name(hour)}" for hour in remove]
+        flags += ["--split-compacted"] if remove else []
+        flags += [f"--based-on={based_on}"] if based_on else []
+        digests = {str(source): self.sources.digest(source) for source in add}
+        return self._change(
+            table, step, "publish", *flags, add=digests, remove=remove, based_on=based_on
+        )
+
+    def _latest(self, table: str) -> Contents:
+        return self.notebook.versions[table][self.notebook.head(table)]
+
+    def _earlier(self, table: str, steps: int) -> int:
+        return max(1, self.notebook.head(table) - steps)
+
+    def _correct(self, table: str) -> None:
+        old = zipf(self.draw, sorted(self._latest(table).values(), reverse=True))
+        new = dataclasses.replace(old, revision=self.draw.randrange(1, 10**6))
+        self._publish(table, "correct", [new], [old.hour])
+
+    def _resort(self, table: str) -> None:
+        head = self.notebook.head(table)
+        old = sorted(self.notebook.versions[table][head].values())[-self.draw.randint(1, 3) :]
+        new = [dataclasses.replace(source, by_symbol=not source.by_symbol) for source in old]
+        self._publish(table, "resort", new, [source.hour for source in old], based_on=head)
+
+    def _reuse(self, table: str) -> None:
+        """Publishes a file again just as the last version that had it expires."""
+        versions = self.notebook.versions[table]
+        edge = self._earlier(table, KEEP_LAST)
+        alive = {s for n in range(edge + 1, len(versions)) for s in versions[n].values()}
+        dying = {s for n in range(max(1, edge - 6), edge + 1) for s in versions[n].values()} - alive
+        if dying:
+            source = self.draw.choice(sorted(dying))
+            replaced = [source.hour] if source.hour in self._latest(table) else []
+            self._publish(table, "reuse", [source], replaced)
+
+    def _compact(self, table: str) -> None:
+        scratch = f"--temp-dir={self.bundle / 'disk'}"
+        self._change(table, "compact", "compact", "--max-row-groups=16", scratch)
+
+    def _rollback(self, table: str, steps: int = 0) -> None:
+        target = self._earlier(table, steps or self.draw.randint(1, 4))
+        self._change(table, "rollback", "rollback", target, target=target)
+
+    def _rollback_to_oldest(self, table: str) -> None:
+        self._rollback(table, KEEP_LAST)
+
+    def _expire(self, table: str) -> None:
+        flags = ("--older-than=0s", f"--keep-last={KEEP_LAST}")
+        self._change(table, "expire", "expire", *flags, keep_last=KEEP_LAST)
+
+    def _keep(self, table: str) -> None:
+        target = self._earlier(table, self.draw.randrange(KEEP_LAST + 2))
+        self._change(table, "keep", "keep", target, target=target)
+
+    def _race(self, *steps: Callable[[str], None]) -> Callable[[str], None]:
+        def late(step: Callable[[str], None], table: str, delay_s: float) -> None:
+            time.sleep(delay_s)
+            step(table)
+
+        def race(table: str) -> None:
+            with ThreadPoolExecutor() as pool:
+                for run in [pool.submit(late, s, table, self.draw.uniform(0, 0.15)) for s in steps]:
+                    run.result()
+
+        return race

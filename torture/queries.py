@@ -1,0 +1,91 @@
+"""The queries. Each has one right answer, and mixes the columns of a row, so that chunks taken from
+two versions or two orderings give another one."""
+
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from torture.sources import GROUP_ROWS, ROW_GROUPS, TABLES, VALUES
+
+HOURS_KEPT = 16
+Item = TypeVar("Item")
+
+
+@dataclass(frozen=True)
+class Query:
+    shape: str
+    tables: tuple[str, ...]
+    sql: str
+    hours: tuple[int, int] | None = None  # The first and the last, if it is limited to some.
+    columns: int = 1
+
+
+def zipf(draw: random.Random, items: Sequence[Item]) -> Item:
+    return draw.choices(items, [1 / rank for rank in range(1, len(items) + 1)])[0]
+
+
+def _mix(columns: Sequence[str]) -> str:
+    return f"sum(hash({', '.join(columns)}) % 1000003)::BIGINT"
+
+
+def newest_hour(table: str) -> Query:
+    return Query("newest", (table,), f"SELECT max(hour), count(*) FROM {table}")
+
+
+def count(table: str) -> Query:
+    """It needs no chunk."""
+    return Query("count", (table,), f"SELECT count(*) FROM {table}")
+
+
+def totals(table: str, columns: Sequence[str], first: int, last: int) -> Query:
+    """What it needs does not depend on the data, so it makes one fill."""
+    sql = (
+        f"SELECT count(*), {_mix(['hour', *columns])} FROM {table} "
+        f"WHERE hour BETWEEN {first} AND {last}"
+    )
+    return Query("totals", (table,), sql, (first, last), len(columns) + 1)
+
+
+def everything(table: str) -> Query:
+    return totals(table, ["seq", "symbol", *VALUES], 0, 10**6)
+
+
+def herd(table: str, newest: int) -> Query:
+    return totals(table, VALUES[:3], newest - 1, newest)
+
+
+def cold(draw: random.Random, table: str, newest: int) -> Query:
+    """Columns and hours that the usual queries are unlikely to have fetched."""
+    columns = sorted(draw.sample(["seq", *VALUES], draw.randint(3, 6)))
+    last = newest - draw.randrange(4)
+    return totals(table, columns, last - draw.randrange(2, 8), last)
+
+
+def usual(draw: random.Random, table: str, newest: int) -> Query:
+    """Zipf over shapes, columns and hours."""
+    columns = sorted({zipf(draw, VALUES) for _ in range(2)})
+    last = newest - zipf(draw, range(HOURS_KEPT))
+    first = last - zipf(draw, range(4))
+    within = f"FROM {table} WHERE hour BETWEEN {first} AND {last}"
+    seq = last * ROW_GROUPS * GROUP_ROWS + draw.randrange(ROW_GROUPS * GROUP_ROWS)
+    listed = ", ".join(columns)
+    shape = zipf(draw, ["totals", "groups", "rows", "top", "join"])
+    if shape == "totals":
+        return totals(table, columns, first, last)
+    if shape == "join":
+        other = next(name for name in TABLES if name != table)
+        sql = (
+            f"SELECT count(*), {_mix([f'a.{columns[0]}', 'b.v0'])} FROM (FROM {table} WHERE hour = "
+            f"{last}) a JOIN (FROM {other} ORDER BY hour DESC, seq LIMIT 500) b "
+            "ON a.seq % 2400 = b.seq % 2400"
+        )
+        return Query(shape, (table, other), sql, None, 6)
+    sql = {
+        "groups": f"SELECT symbol < 'S006', {_mix(['symbol', *columns])} {within} "
+        "GROUP BY 1 ORDER BY 1",
+        "rows": f"SELECT seq, symbol, {listed} FROM {table} "
+        f"WHERE seq BETWEEN {seq} AND {seq + 2} ORDER BY seq",
+        "top": f"SELECT seq, {listed} {within} ORDER BY {columns[0]}, seq LIMIT 3",
+    }[shape]
+    return Query(shape, (table,), sql, (first, last), len(columns) + 2)

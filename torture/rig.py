@@ -1,0 +1,194 @@
+"""A whole cluster on this machine, and the levers that faults pull.
+
+With the right to do so, each node gets a network namespace, and some get a disk of their own.
+Otherwise all run on loopback, and the faults that need those are left out.
+"""
+
+import contextlib
+import itertools
+import random
+import shutil
+import socket
+import subprocess
+import sys
+from collections.abc import Iterable, Iterator
+from functools import partial
+from pathlib import Path
+
+from harness.deployment import Placement, write_bundles
+from harness.network import Network
+from harness.node import Node
+from harness.program import ROOT, wait_until
+from torture.layout import AUDITOR, index_of, make_node, names, role_of
+
+HOST_LINK_MBIT_S = 20  # Slow enough for a fault to land inside a fill.
+DISK_BYTES = 4 << 30
+PORTS_PER_NODE = 2  # etcd needs two, and so does a host behind a liar.
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+
+
+def may_isolate() -> bool:
+    if not all(map(shutil.which, ("unshare", "nsenter", "ip", "tc", "nft"))):
+        return False
+    trial = "mount -t tmpfs trial /run && ip link add type veth && nft add table trial"
+    line = ["unshare", "--net", "--mount", "sh", "-c", trial]
+    return subprocess.run(line, capture_output=True).returncode == 0
+
+
+def _free_ports() -> Iterator[int]:
+    """Below the range that the kernel hands out, so that a restarted node gets its port back."""
+    for port in itertools.count(random.randrange(10_000, 30_000), PORTS_PER_NODE):
+        with contextlib.suppress(OSError):
+            for each in range(port, port + PORTS_PER_NODE):
+                socket.create_server(("127.0.0.1", each)).close()
+            yield port
+
+
+class Rig(contextlib.ExitStack):
+    """Use it in a `with` block, and call `start` there."""
+
+    def __init__(self, folder: Path, counts: dict[str, int], isolated: bool) -> None:
+        super().__init__()
+        self.folder = folder
+        self.records = folder / "records"
+        self.names = {role: names(role, count) for role, count in counts.items()}
+        self.everyone = [*itertools.chain(*self.names.values()), AUDITOR]
+        self.network: Network | None = None
+        self.nodes: dict[str, Node] = {}
+        self.liars: dict[str, subprocess.Popen[bytes]] = {}
+        self._isolated = isolated
+        self._rules = itertools.count()
+
+    def start(self) -> None:
+        self.records.mkdir(parents=True)
+        if self._isolated:
+            self.network = self.enter_context(Network(self.everyone))
+            self.network.cap(self.names["host"], HOST_LINK_MBIT_S)
+        places = {
+            n: (self._address(n), p) for n, p in zip(self.everyone, _free_ports(), strict=False)
+        }
+        placements = [Placement(n, role_of(n), f"{a}:{p}") for n, (a, p) in places.items()]
+        write_bundles(self.folder / "nodes", placements)
+        for name in self.everyone:
+            self._make_disk(name)
+            self.set_clock(name, 0)
+            if role_of(name) != "publisher":
+                self.nodes[name] = make_node(self.bundle(name), self.prefix(name))
+                self.callback(self.nodes[name].kill)
+            if role_of(name) == "host" and index_of(name) % 4 == 2:
+                self._put_behind_liar(name, *places[name])
+        for role in ("catalog", "origin", "host"):
+            self.start_nodes(self.names[role])
+
+    def bundle(self, name: str) -> Path:
+        return self.folder / "nodes" / name
+
+    def enter(self, name: str) -> list[str]:
+        return self.network.machines[name].enter if self.network else []
+
+    def prefix(self, name: str) -> list[str]:
+        if not self.has_clock(name):
+            return self.enter(name)
+        return self.enter(name) + [
+            "env",
+            f"LD_PRELOAD={FAKETIME}",
+            f"FAKETIME_TIMESTAMP_FILE={self.bundle(name) / 'clock'}",
+            "FAKETIME_CACHE_DURATION=1",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1",
+            "FAKETIME_FORCE_MONOTONIC_FIX=0",
+            "NO_FAKE_STAT=1",
+        ]
+
+    def start_nodes(self, group: Iterable[str]) -> None:
+        """Starts those that are down, and waits until each listens or has ended."""
+        nodes = [self.nodes[name] for name in group if not self.nodes[name].running()]
+        for node in nodes:
+            node.kill()
+            node.start(wait=False)
+        for node in nodes:
+            wait_until(partial(self._settled, node), node.name)
+
+    def _settled(self, node: Node) -> bool:
+        """Whether it listens or has ended. Its port may be in another namespace."""
+        if not node.running():
+            return True
+        if node.role == "host":
+            return node.listening()
+        port = f":{int(node.address.rsplit(':', 1)[1]):04X} 00000000:0000 0A"
+        with contextlib.suppress(OSError):
+            return port in Path(f"/proc/{node.pid}/net/tcp").read_text()
+        return False
+
+    def _address(self, name: str) -> str:
+        return self.network.machines[name].address if self.network else "127.0.0.1"
+
+    def _put_behind_liar(self, name: str, address: str, port: int) -> None:
+        self.nodes[name].configure(peer_advertise=f"{address}:{port + 1}")
+        arguments = map(str, (self.bundle(name), self.records, address, port + 1, port))
+        line = [*self.enter(name), sys.executable, "-m", "torture.liar", *arguments]
+        with (self.bundle(name) / "liar.log").open("w") as log:
+            liar = subprocess.Popen(line, cwd=ROOT, stdout=subprocess.PIPE, stderr=log)
+        self.liars[name] = self.enter_context(liar)
+        self.callback(liar.kill)
+        assert liar.stdout and liar.stdout.readline(), f"see {log.name}"
+
+    def has_clock(self, name: str) -> bool:
+        """etcd is written in Go, which libfaketime does not reach."""
+        return bool(FAKETIME) and role_of(name) != "catalog" and index_of(name) % 3 == 1
+
+    def set_clock(self, name: str, offset_s: int) -> None:
+        draft = self.bundle(name) / "clock.new"
+        draft.write_text(f"{offset_s:+}\n")
+        draft.rename(draft.with_suffix(""))
+
+    def has_disk(self, name: str) -> bool:
+        """The others use the machine's disk, where a sync takes time."""
+        return self._isolated and index_of(name) % 2 == 0
+
+    def _make_disk(self, name: str) -> None:
+        disk = self.bundle(name) / "disk"
+        disk.mkdir()
+        if self.has_disk(name):
+            subprocess.run(["mount", "-t", "tmpfs", f"-osize={DISK_BYTES}", name, disk], check=True)
+            self.callback(subprocess.check_call, ["umount", "--lazy", str(disk)])
+
+    @contextlib.contextmanager
+    def disk_full(self, name: str, spare_bytes: int) -> Iterator[None]:
+        disk = self.bundle(name) / "disk"
+
+        def resize(size: int) -> bool:
+            line = ["mount", f"-oremount,size={size}", str(disk)]
+            return subprocess.run(line, capture_output=True).returncode == 0
+
+        # A disk can't shrink below what is in use, and the node is still writing.
+        wait_until(lambda: resize(shutil.disk_usage(disk).used + spare_bytes + 1), "a full disk")
+        yield
+        assert resize(DISK_BYTES)
+
+    @contextlib.contextmanager
+    def dropping(self, flows: list[tuple[list[str], list[str]]], percent: int) -> Iterator[None]:
+        """Each flow is a list of senders and a list of receivers."""
+        assert self.network
+        table = f"ip fault{next(self._rules)}"
+        chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        rules = "".join(
+            "ip saddr {{ {} }} ip daddr {{ {} }} {} drop\n".format(
+                *(", ".join(map(self._address, side)) for side in flow), chance
+            )
+            for flow in flows
+        )
+        nft = [*self.network.enter_router, "nft", "-f", "-"]
+        chain = f"chain forward {{\ntype filter hook forward priority 0\n{rules}}}"
+        subprocess.run(nft, input=f"table {table} {{\n{chain}\n}}\n", text=True, check=True)
+        yield
+        subprocess.run(nft, input=f"delete table {table}\n", text=True, check=True)
+
+    @contextlib.contextmanager
+    def link_slowed(self, name: str, mbit_s: float) -> Iterator[None]:
+        assert self.network
+        self.network.cap([name], mbit_s)
+        yield
+        if role_of(name) == "host":
+            self.network.cap([name], HOST_LINK_MBIT_S)
+        else:
+            self.network.uncap([name])
