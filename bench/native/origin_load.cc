@@ -78,13 +78,14 @@ class Load {
       for (size_t i = 0; i < options_.threads; ++i) {
         threads.emplace_back([this, i] { LACUNA_CHECK(net::RunHere(Generate(i)).ok()); });
       }
-      if (options_.heads) threads.emplace_back([this] { CheckHeads(); });
+      if (options_.heads) {
+        threads.emplace_back([this] { head_ms_ = CheckHeads(/*reconnect=*/false); });
+        threads.emplace_back([this] { cold_head_ms_ = CheckHeads(/*reconnect=*/true); });
+      }
     }
-    return {{"bytes", all_bytes_.load()},
-            {"served_by_host", served_by_host_},
-            {"refused", refused_},
-            {"failed", failed_},
-            {"head_ms", head_ms_}};
+    return {{"bytes", all_bytes_.load()}, {"served_by_host", served_by_host_},
+            {"refused", refused_},        {"failed", failed_},
+            {"head_ms", head_ms_},        {"cold_head_ms", cold_head_ms_}};
   }
 
  private:
@@ -159,17 +160,21 @@ class Load {
   }
 
   // A failure counts as a wait of 5 s, after which a host refuses the query.
-  void CheckHeads() {
-    const auto client = NewClient(0);
+  std::vector<double> CheckHeads(bool reconnect) {
+    std::vector<double> waits_ms;
+    const Duration pause = reconnect ? 100ms : 10ms;
+    auto client = NewClient(0);
     const std::string body = net::Encode(net::HeadRequest{});
     const net::Request request{
         .method = "POST", .target = PathOf(net::Call::kHead, options_.table), .body = body};
     for (Deadline sent = Clock::now(); sent < end_;
-         SleepFor(Jitter(10ms), {}), sent = Clock::now()) {
+         SleepFor(Jitter(pause), {}), sent = Clock::now()) {
       const auto reply = client->Call(address_, request, {.deadline = After(5s)});
       const Duration wait = reply.ok() && reply->status == 200 ? Clock::now() - sent : 5s;
-      if (sent >= start_) head_ms_.push_back(Seconds(wait) * 1000);
+      if (Clock::now() >= start_) waits_ms.push_back(Seconds(wait) * 1000);
+      if (reconnect) client = NewClient(0);
     }
+    return waits_ms;
   }
 
   const Options& options_;
@@ -185,6 +190,7 @@ class Load {
   uint64_t refused_ = 0;
   uint64_t failed_ = 0;
   std::vector<double> head_ms_;
+  std::vector<double> cold_head_ms_;  // Each on a new connection.
 };
 
 }  // namespace

@@ -44,14 +44,19 @@ def serving(rig: Rig, rounds: int) -> list[Row]:
 
 def overload(rig: Rig) -> list[Row]:
     """Requests arrive at random from many hosts, whatever became of earlier ones."""
-    shape = {"range_bytes": CHUNK_BYTES, "batch": BATCH, "heads": 1, "threads": 8, "warmup_s": 4}
+    shape = {"range_bytes": CHUNK_BYTES, "batch": BATCH, "heads": 1, "threads": 8}
     peak = rig.load(rig.origin, **shape)
     capacity = sum(peak["served_by_host"]) / rig.seconds
     results = {"16 clients, back to back": peak}
     results["the same, and 4,000 idle"] = rig.load(rig.origin, idle=4000, **shape)
-    for times in (0.5, 5):
-        results[f"{times} x capacity"] = rig.load(
-            rig.origin, arrivals_per_s=times * capacity, **shape
+    # In the first seconds of an overload, the origin also pays for every new host's handshake.
+    for name, times, warmup_s in (
+        ("0.5 x", 0.5, 1),
+        ("5 x, from 1 s", 5, 1),
+        ("5 x, from 10 s", 5, 10),
+    ):
+        results[name] = rig.load(
+            rig.origin, arrivals_per_s=times * capacity, warmup_s=warmup_s, **shape
         )
     rows: list[Row] = []
     for name, result in results.items():
@@ -65,6 +70,7 @@ def overload(rig: Rig) -> list[Row]:
                 "failed": result["failed"],
                 "head p50 ms": percentile(result["head_ms"], 50),
                 "head p99 ms": percentile(result["head_ms"], 99),
+                "with handshake, max ms": max(result["cold_head_ms"]),
             }
         )
     print(f"origin's peak memory: {rig.origin.peak_memory_bytes() / 1e6:.0f} MB")

@@ -154,7 +154,7 @@ Status Authority::Validate(const CertificateRequest& request) {
 Result<TlsFiles> Authority::Issue(const CertificateRequest& request, const Path& bundle) const {
   LACUNA_TRY(Validate(request));
   FileSystem& files = PosixFileSystem();
-  const TlsFiles paths = {
+  TlsFiles paths = {
       .ca = bundle / kCertificateFile, .cert = bundle / "cert.pem", .key = bundle / "key.pem"};
   if (Exists(bundle / kKeyFile)) {
     return Fail(Code::kInvalid, "bad_bundle",

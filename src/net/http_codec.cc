@@ -47,7 +47,8 @@ class BeastParser final : public MessageReader::Parser, private http::basic_pars
     const bool in_head = !HeadDone();
     const size_t used = this->put(boost::asio::const_buffer(bytes.data(), bytes.size()), error);
     // Beast counts its limit afresh in each call.
-    if (in_head && (head_bytes_ += used) > kHeadBytesMax) error = http::error::header_limit;
+    if (in_head) head_bytes_ += used;
+    if (head_bytes_ > kHeadBytesMax) error = http::error::header_limit;
     return used;
   }
   bool HeadDone() const override { return this->is_header_done(); }

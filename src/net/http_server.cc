@@ -25,6 +25,10 @@ namespace {
 
 namespace asio = boost::asio;
 
+// A turn of a busy loop takes tens of milliseconds, so with one a turn new clients would wait for
+// seconds. With no limit, a burst of handshakes would hold up the open connections.
+constexpr size_t kAcceptsPerTurn = 32;
+
 // One I/O thread. It also notices clients that hang up while nothing reads from them, with an
 // epoll set that asks for that event alone, which Asio can't.
 class Loop {
@@ -132,7 +136,7 @@ class Server final : public HttpServer {
       } else {
         ++connections_refused_;
       }
-      co_await Yield();
+      if (turn % kAcceptsPerTurn == 0) co_await Yield();
     }
   }
 

@@ -29,7 +29,7 @@ class Stream::Impl {
     stream->Attach(co_await boost::asio::this_coro::executor);
     const Status shaken = co_await stream->impl_->Handshake(deadline, stop);
     if (stop.stop_requested()) co_return Cancelled();
-    LACUNA_CO_TRY(shaken);
+    if (!shaken.ok()) co_return shaken.error();
     co_return stream;
   }
 

@@ -65,7 +65,7 @@ struct Tier::State {
                     const std::function<Status(const Roster&)>& attempt) {
     LACUNA_TRY(format::CheckTableName(table));
     LACUNA_ASSIGN(const auto roster, directory.Current(limit));
-    const Status status = attempt(*roster);
+    Status status = attempt(*roster);
     if (status.ok()) return {};
     const Code code = status.error().code;
     if ((code != Code::kUnavailable && code != Code::kMissing && code != Code::kNoSpace) ||

@@ -345,9 +345,8 @@ TEST_F(TierTest, ReadEndsOnAStopADeadlineAStallOrTheSinksError) {
 TEST_F(TierTest, MetadataComesBackCheckedWhateverItsSize) {
   StartTier(5);
   std::vector<std::string> pages;
-  std::vector<BlobId> ids;
-  for (int i = 0; i < 100; ++i)
-    ids.push_back({.digest = Sha256(pages.emplace_back(RandomBytes(100'000)))});
+  std::vector<BlobId> ids(100);
+  for (BlobId& id : ids) id.digest = Sha256(pages.emplace_back(RandomBytes(100'000)));
   ASSERT_OK(tier_->PutMetadata("ticks", std::vector<std::string_view>(pages.begin(), pages.end())));
   for (const BlobId& id : ids) {
     EXPECT_EQ(PlacesOf(id.digest), (std::vector<size_t>{0, 1, 2}));

@@ -211,7 +211,7 @@ class Read {
 
   Status Offer(Lane& lane, size_t item, std::string bytes) {
     if (job_.accepted[item]) return {};
-    const Status taken = failure_ ? Status(*failure_) : job_.sink(item, std::move(bytes));
+    Status taken = failure_ ? Status(*failure_) : job_.sink(item, std::move(bytes));
     if (taken.ok()) {
       job_.accepted[item] = true;
       sources_.NoteDelivered(lane.member);

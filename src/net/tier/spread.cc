@@ -21,6 +21,7 @@ class Spreader {
         limit_(limit),
         failed_(roster.addresses.size()) {
     std::vector<bool> suspect;
+    suspect.reserve(roster.addresses.size());
     for (const Address& address : roster.addresses) suspect.push_back(origins.IsSuspect(address));
     for (const Digest& digest : blobs) {
       std::vector<size_t> rank = roster.placement.Rank(digest);
