@@ -33,3 +33,5 @@ The sparse files could be hashed to find what they hold. We refetch instead: pre
 ## A wrong guess
 
 Footers were first read back with the reader for whole sealed files. It checks the leading `PAR1`, which is a hole in a sparse file, so every file that left the cache was dropped as damaged. Answers stayed right; the concurrency test caught it by counting damage.
+
+`explain` first counted every readable chunk as held, the leftovers of a refused fill included. No bit was set, but to a user the fill looked partly applied. The history checker found it under a full disk; only held chunks count now (`IncompleteFillSetsNoBitAndItsBytesSpareARetry`).

@@ -22,7 +22,8 @@ class Admission {
   // shrinks with each Write, and grows again after damage or a failed sync.
   virtual std::vector<format::FileChunks> Wanted() const = 0;
   virtual bool Has(const format::Footer& footer, uint32_t index) const = 0;
-  // What Begin found. `lacking` counts the first Wanted().
+  // What Begin found. `lacking` counts the first Wanted(), so here `held` includes what another
+  // fill has only written.
   virtual const Coverage& coverage() const = 0;
 
   // Writes in place and starts write-back. The chunk can then be read, but is not yet held.

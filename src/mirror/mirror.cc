@@ -101,13 +101,13 @@ Status StoreFooters(Parts& parts, const std::string& table,
 
 Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& coverage) {
   LACUNA_ASSIGN(const SparseFilePtr file, parts.files.Obtain(needed.table, needed.footer));
-  const std::vector<uint32_t> holes = file->Holes(needed.chunks);
+  const std::vector<uint32_t> unheld = file->Unheld(needed.chunks);
   LACUNA_ASSIGN(const std::vector<Source> sources,
-                FindSources(parts.presence, parts.files, needed.table, *needed.footer, holes));
+                FindSources(parts.presence, parts.files, needed.table, *needed.footer, unheld));
   for (const uint32_t index : needed.chunks) {
     const uint64_t length = needed.footer->chunk_range(index).length;
     if (length == 0) continue;
-    if (!std::ranges::binary_search(holes, index)) {
+    if (!std::ranges::binary_search(unheld, index)) {
       coverage.held.Add(length);
     } else if (std::ranges::binary_search(sources, index, {}, &Source::wanted)) {
       coverage.elsewhere.Add(length);

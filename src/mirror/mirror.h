@@ -66,7 +66,8 @@ class Mirror {
                                            const std::stop_token& stop = {});
   // Admission::Write, for whichever admissions need the chunk. If none does, it is dropped.
   Status Write(const std::string& table, const format::VerifiedChunk& chunk);
-  // What Begin would find, without changing anything.
+  // What is held, without changing anything. Bytes that are only written count as lacking, though
+  // a Begin that comes soon enough need not fetch them.
   Coverage Examine(std::span<const format::FileChunks> needed);
 
   // For peers: the checked bytes of chunk `index` of file `id`, held or only written so far, or

@@ -53,6 +53,7 @@ TEST_F(FillTest, IncompleteFillSetsNoBitAndItsBytesSpareARetry) {
   }
   ASSERT_OK(mirror_->Tidy());
   EXPECT_EQ(HeldChunks(), 0);
+  EXPECT_EQ(Lacking(file), kChunks);
   EXPECT_EQ(Fetches(file), kChunks - 1);
   EXPECT_EQ(HeldChunks(), kChunks);
 }
