@@ -38,7 +38,11 @@ target_link_libraries(power_cuts PRIVATE lacuna_sim_testing)
 # talk to the local host, and hands the others to `lacuna-core`.
 add_executable(lacuna-core src/cli/core_main.cc)
 target_link_libraries(lacuna-core PRIVATE lacuna_cli)
-add_executable(lacuna src/cli/client/main.cc)
+add_executable(print_config_keys src/cli/config_keys_main.cc)
+target_link_libraries(print_config_keys PRIVATE lacuna_cli)
+add_custom_command(OUTPUT config_keys.cc COMMAND print_config_keys > config_keys.cc
+                   DEPENDS print_config_keys)
+add_executable(lacuna src/cli/client/main.cc config_keys.cc)
 target_link_libraries(lacuna PRIVATE lacuna_cli)
 add_dependencies(lacuna lacuna-core)
 # `lacuna cluster up` runs the etcd that lies beside it.

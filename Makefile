@@ -3,6 +3,8 @@ ENV := $(CURDIR)/.conda
 export PATH := $(ENV)/bin:$(PATH)
 PYTHON := $(ENV)/bin/python
 PREFIX ?= /usr/local
+# A compiler needs up to 1.5 GB.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 # Each end-to-end test runs a cluster of its own.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 CXX_FILES = $(shell find src bench fuzz -name '*.cc' -o -name '*.h')
@@ -12,7 +14,7 @@ CXX_FILES = $(shell find src bench fuzz -name '*.cc' -o -name '*.h')
 
 build: env
 	cmake --preset release --log-level=WARNING
-	cmake --build build --parallel $$(nproc)
+	cmake --build build --parallel $(JOBS)
 
 env: $(ENV)/.ready
 
@@ -28,14 +30,15 @@ test: build
 	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
 
 test-asan test-tsan: test-%: env
-	scripts/test-sanitized $* $(TEST_JOBS)
+	scripts/test-sanitized $* $(JOBS) $(TEST_JOBS)
 
-lint: build
+lint: env
 	clang-format --dry-run --Werror $(CXX_FILES)
 	ruff format --check .
 	ruff check .
 	mypy python/lacuna harness demo.py bench scripts torture
-	run-clang-tidy -quiet -p build -j $$(nproc)
+	cmake --preset release --log-level=WARNING
+	cmake --build build --parallel $(JOBS) --target tidy -- -k 0
 
 format: env
 	clang-format -i $(CXX_FILES)

@@ -9,16 +9,24 @@ set(LACUNA_ENV ${root}/.conda CACHE PATH "The tool environment")
 include(${root}/cmake/dependencies.cmake)
 
 set(sanitizers -fsanitize=address,undefined -fno-sanitize-recover=undefined)
-add_compile_options(-O1 -g -D_GLIBCXX_ASSERTIONS ${sanitizers} -fsanitize=fuzzer-no-link)
+add_compile_options(-O1 -g1 -D_GLIBCXX_ASSERTIONS ${sanitizers} -fsanitize=fuzzer-no-link)
 add_link_options(${sanitizers})
 
-file(GLOB sources CONFIGURE_DEPENDS ${root}/src/base/*.cc ${root}/src/format/*.cc
-     ${root}/src/net/*wire*.cc ${root}/src/net/address.cc ${root}/src/fill/peer/message.cc)
+# Only what the fuzzers reach is built, and the linker drops the functions that need more.
+add_compile_options(-ffunction-sections)
+add_link_options(-Wl,--gc-sections)
+set(patterns base/*.cc format/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/tree.cc sim/vfs.cc
+    net/*wire*.cc net/address.cc net/authority.cc net/http.cc net/http_codec.cc net/identity.cc
+    net/signing.cc net/x509.cc fill/peer/message.cc host/request.cc publish/staged_file.cc
+    cli/config_file.cc cli/plan/machine_list.cc)
+list(TRANSFORM patterns PREPEND ${root}/src/)
+file(GLOB sources CONFIGURE_DEPENDS ${patterns})
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 add_library(parsers STATIC ${sources})
 target_include_directories(parsers PUBLIC ${root}/src)
 target_link_libraries(parsers PUBLIC OpenSSL::Crypto SQLite3::SQLite3 PkgConfig::xxhash
-                      PkgConfig::zstd Boost::headers spdlog::spdlog nlohmann_json::nlohmann_json)
+                      PkgConfig::zstd Boost::headers spdlog::spdlog nlohmann_json::nlohmann_json
+                      tomlplusplus::tomlplusplus)
 
 add_executable(write_seeds write_seeds.cc)
 target_link_libraries(write_seeds PRIVATE parsers)

@@ -9,7 +9,10 @@
 #include "fill/peer/message.h"
 #include "format/format_testing.h"
 #include "format/layout.h"
+#include "host/frames.h"
 #include "net/wire.h"
+#include "origin/messages.h"
+#include "publish/staged_file.h"
 
 namespace lacuna::format {
 namespace {
@@ -108,6 +111,66 @@ class Seeds {
     Add("peer", net::EncodeIntroduction({.contacts = {{1, {"host-1", 1}}}, .lease = {0, 1, 5}}));
   }
 
+  void AddTierMessages() const {
+    using namespace origin;
+    const TableState state{.head = 3, .retention = {1, 2, {1}, {1}}};
+    const Roster roster{{{"a:1", {}}}};
+    for (const std::string& message :
+         {net::ToJson(LedgerReply{"i", true, {roster, {{"ticks", state}}}}), net::ToJson(roster),
+          net::ToJson(state), net::ToJson(Record()), net::ToJson(RecordsRequest()),
+          net::ToJson(RecordsReply{{Record()}}), net::ToJson(Mark()),
+          net::ToJson(HoldRequest{"ticks", {net::BlobId()}}), net::ToJson(HoldReply{"i", {true}}),
+          net::ToJson(StandingRequest())}) {
+      Add("tier", message);
+    }
+  }
+
+  void AddRequests() const {
+    using host::FrameKind;
+    const std::string json = R"({"sql":"SELECT ?","at":["t@1"],"progress":true,"max_rows":4,)"
+                             R"("fetch_limit":"1.5 GiB","params":[1.5,["a",null]]})";
+    Add("host", json);
+    Add("host", host::FrameHead(FrameKind::kRequest, json.size()) + json +
+                    host::FrameHead(FrameKind::kTable, 1) + "t" +
+                    host::FrameHead(FrameKind::kParams, 0));
+    for (const std::string start : {"POST /v1/query HTTP/1.1\r\n", "HTTP/1.1 200 OK\r\n"}) {
+      Add("http", std::format("{0}Content-Length: 2\r\n\r\nab{0}Transfer-Encoding: chunked\r\n\r\n"
+                              "3\r\nabc\r\n0\r\n\r\n",
+                              start));
+    }
+    for (const char* text : {"1.5 TiB", "1h30m",
+                             "* host disk_budget=5G # all\no origin [::1]:7\nh read=a,b\n"
+                             "c catalog 10.0.0.1\np publisher\ng host g site=\"a b\"\n"}) {
+      Add("text", text);
+    }
+  }
+
+  void AddLocalRecords() const {
+    using publish::StagedListEncoder;
+    const publish::StagedFile file{
+        .entry = DescribeFile("a", *MakeTestFile().footer, {{{0, "c0", "BIGINT", 1}}}, 1, {}),
+        .schema = publish::SchemaPool().Intern({{"c0", "BIGINT"}})};
+    Add("staged", StagedListEncoder::Begin("ticks") + StagedListEncoder().Add(file) +
+                      StagedListEncoder::End());
+
+    ByteWriter floor;
+    floor.U64(1);
+    floor.U64(1000);
+    floor.Varint(1);
+    floor.String("ticks");
+    floor.U64(42);
+    floor.Hash({});
+    floor.String("uuid");
+    floor.U64(0);
+    Add("floor", floor.view());
+
+    ByteWriter presence;
+    presence.String("\xff");
+    presence.String("\x02heat");
+    presence.Raw("a prefix\x01\x02\x01");
+    Add("presence", presence.view());
+  }
+
  private:
   void Add(const std::string& fuzzer, std::string_view input) const {
     if (input.size() > kSeedBytesMax) return;
@@ -136,4 +199,7 @@ int main(int argc, char** argv) {
   seeds.AddPages();
   seeds.AddVersion();
   seeds.AddPeerMessages();
+  seeds.AddTierMessages();
+  seeds.AddRequests();
+  seeds.AddLocalRecords();
 }

@@ -92,10 +92,10 @@ def wait_settled(cluster: Cluster) -> None:
 def etcdctl(member: Node, *arguments: str | Path) -> str:
     folder = member.config.parent
     flags = [f"--{flag}={folder / name}.pem" for flag, name in (("cacert", "ca"), ("cert", "cert"))]
+    key = f"--key={folder}/key.pem"
     program = Path(member.argv[0]).resolve().with_name("etcdctl")
     return subprocess.run(
-        [program, f"--endpoints=https://{member.address}", *flags, f"--key={folder}/key.pem"]
-        + list(arguments),
+        [program, f"--endpoints=https://{member.address}", *flags, key, *arguments],
         env=os.environ | {"ETCDCTL_API": "3"},
         check=True,
         capture_output=True,

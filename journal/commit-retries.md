@@ -24,7 +24,10 @@ has printed the token. For retries from another machine, the name index remember
 compactions absorbed, and `--id` covers the rest.
 
 One case stays ambiguous. If a killed publish is never retried, and its file is removed, the next
-publish of that file from that machine is taken for the retry. It says so, and a second run goes through.
+publish of that file from that machine looks just like the retry. At first it was taken for one: it
+exited with 0 and a note, and a second run went through. A script would never see that note, and the
+file would be absent. A retry loop would have been worse off had the first run merely failed, since
+the second brings the file back. So it now fails every time, and names an `--id` that goes through.
 
 An attempt reads the head first and looks its id up second. An earlier attempt that is still in flight
 then either shows up in the lookup or makes the compare-and-set fail. `test_publish_faults.py` kills a

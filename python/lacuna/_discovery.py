@@ -44,9 +44,9 @@ def _find() -> Path:
 
 def _socket_in(config: Path) -> Path:
     try:
-        settings = tomllib.loads(config.read_text(encoding="utf-8"))
+        settings = tomllib.loads(config.read_text(encoding="utf-8-sig"))
     except (OSError, ValueError) as error:
         raise ConnectionLost(f"cannot read the config {config}: {error}", "no_host") from None
     if "socket" not in settings:
         raise ConnectionLost(f"{config} has no `socket`. Use a host's config file.", "no_host")
-    return config.parent / str(settings["socket"])
+    return config.parent / Path(settings["socket"]).expanduser()

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/erase.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/locale/encoding_utf.hpp>
 #include <boost/locale/utf.hpp>
 #include <charconv>
 #include <cmath>
@@ -145,7 +148,10 @@ std::string FormatSize(uint64_t bytes) {
   if (bytes < 1000) return std::format("{} B", bytes);
   double scaled = static_cast<double>(bytes) / 1000;
   std::string_view prefixes = "KMGTPE";
-  for (; scaled >= 999.5; scaled /= 1000) prefixes.remove_prefix(1);
+  while (scaled >= 999.5) {
+    scaled /= 1000;
+    prefixes.remove_prefix(1);
+  }
   return std::format("{:.3g} {}B", scaled, prefixes.front());
 }
 
@@ -156,6 +162,22 @@ std::string FormatDuration(Duration duration) {
   if (seconds < 7200) return std::format("{:.1f} min", seconds / 60);
   if (seconds < 172800) return std::format("{:.1f} h", seconds / 3600);
   return std::format("{:.1f} days", seconds / 86400);
+}
+
+std::string DecodeTextFile(std::string_view bytes) {
+  std::string text(bytes);
+  if (const bool little = bytes.starts_with("\xff\xfe"); little || bytes.starts_with("\xfe\xff")) {
+    std::u16string units;
+    for (size_t i = 0; i + 1 < bytes.size(); i += 2) {
+      const auto byte = [&](size_t at) { return static_cast<unsigned char>(bytes[at]); };
+      units += static_cast<char16_t>(byte(little ? i + 1 : i) << 8U | byte(little ? i : i + 1));
+    }
+    text = boost::locale::conv::utf_to_utf<char>(units);
+  }
+  boost::erase_all(text, "\xef\xbb\xbf");  // Joined files have a mark in the middle too.
+  boost::replace_all(text, "\r\n", "\n");
+  std::ranges::replace(text, '\r', '\n');
+  return text;
 }
 
 std::string ToLower(std::string_view text) {

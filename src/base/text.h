@@ -22,6 +22,10 @@ std::string FormatSize(uint64_t bytes);
 // "4.2 ms", "1.5 s", "3.0 h".
 std::string FormatDuration(Duration duration);
 
+// A text file as editors and shells save it (UTF-8, or UTF-16 with a byte order mark; any line
+// ends), as UTF-8 with "\n" line ends.
+std::string DecodeTextFile(std::string_view bytes);
+
 // Folds ASCII letters only, as SQL names do.
 std::string ToLower(std::string_view text);
 

@@ -129,13 +129,7 @@ RoleKeys KeysOfRoles(CLI::App& app) {
   for (const auto& [role, name] :
        {std::pair(net::Role::kHost, "host"), std::pair(net::Role::kOrigin, "origin"),
         std::pair(net::Role::kPublisher, "publish")}) {
-    CLI::App* command = app.get_subcommand_no_throw(name);
-    if (command == nullptr) continue;
-    for (const CLI::Option* option : command->get_options()) {
-      if (option->get_group() == kSettingsGroup) {
-        keys[role].push_back(ConfigKey(option->get_single_name()));
-      }
-    }
+    keys[role] = ConfigKeysOf(*app.get_subcommand(name));
   }
   return keys;
 }

@@ -5,6 +5,9 @@
 
 namespace lacuna::cli {
 
+// The client's commands too.
+void AddAllCommands(CLI::App& app);
+
 void AddCertCommands(CLI::App& app);
 void AddClusterCommands(CLI::App& app);
 void AddGenerateCommand(CLI::App& app);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <set>
 #include <sstream>
 #include <vector>
 
@@ -28,29 +29,32 @@ std::vector<CLI::Option*> SettingsOf(CLI::App& command) {
       [](const CLI::Option* option) { return option->get_group() == kSettingsGroup; });
 }
 
-void CollectKeys(CLI::App& command, std::vector<std::string>& keys) {
-  for (const CLI::Option* option : SettingsOf(command)) {
-    keys.push_back(ConfigKey(option->get_single_name()));
-  }
-  for (CLI::App* child : command.get_subcommands({})) CollectKeys(*child, keys);
-}
-
 Status CheckKeys(const toml::table& table, CLI::App& command) {
   CLI::App* program = &command;
   while (program->get_parent() != nullptr) program = program->get_parent();
-  const bool knows_every_key = program->get_subcommand_no_throw("host") != nullptr;
-  std::vector<std::string> keys;
-  CollectKeys(*program, keys);
+  const std::vector<std::string> keys = ConfigKeysOf(*program);
   for (const auto& [key, value] : table) {
-    if (std::ranges::find(keys, key.str()) != keys.end()) continue;
-    // Every file that a host reads names its data folder, and the host has checked that file.
-    if (!knows_every_key && table.contains("data")) continue;
-    const std::string suggestion = DidYouMean(key.str(), keys);
-    if (!knows_every_key && suggestion.empty()) continue;
-    return Fail(Code::kInvalid, "unknown_key", "line {}: unknown key '{}'{}",
-                key.source().begin.line, key.str(), suggestion);
+    const auto line = key.source().begin.line;
+    if (value.is_table()) {
+      return Fail(Code::kInvalid, "bad_config",
+                  "line {}: '{}' starts a section, and this file has none; write each setting as "
+                  "key = value",
+                  line, key.str());
+    }
+    if (std::ranges::find(keys, key.str()) == keys.end()) {
+      return Fail(Code::kInvalid, "unknown_key", "line {}: unknown key '{}'{}", line, key.str(),
+                  DidYouMean(key.str(), keys));
+    }
   }
   return {};
+}
+
+Path ResolvePath(const std::string& text, const Path& folder) {
+  if (text.empty()) throw CLI::ValidationError("a path must not be empty");
+  if (!text.starts_with("~/")) return folder / text;
+  const char* home = std::getenv("HOME");
+  if (home == nullptr) throw CLI::ValidationError("HOME is not set, so write the path without ~");
+  return Path(home) / text.substr(2);
 }
 
 void AddValues(const toml::node& node, const Path& folder, CLI::Option& option) {
@@ -58,7 +62,7 @@ void AddValues(const toml::node& node, const Path& folder, CLI::Option& option) 
     for (const toml::node& value : *values) AddValues(value, folder, option);
   } else if (const auto text = node.value_exact<std::string>()) {
     const bool is_path = option.get_type_name().starts_with(kPathType);
-    option.add_result(is_path ? (folder / *text).string() : *text);
+    option.add_result(is_path ? ResolvePath(*text, folder).string() : *text);
   } else {
     std::ostringstream printed;
     printed << toml::node_view(node);
@@ -95,6 +99,22 @@ Status Apply(const std::string& text, const Path& folder, CLI::App& command) {
 std::string ConfigKey(std::string flag_name) {
   std::ranges::replace(flag_name, '-', '_');
   return flag_name;
+}
+
+std::vector<std::string> ConfigKeysOf(CLI::App& command) {
+  std::set<std::string> keys;
+  for (const CLI::Option* option : SettingsOf(command)) {
+    keys.insert(ConfigKey(option->get_single_name()));
+  }
+  for (CLI::App* child : command.get_subcommands({})) {
+    for (std::string& key : ConfigKeysOf(*child)) keys.insert(std::move(key));
+  }
+  return {keys.begin(), keys.end()};
+}
+
+void DeclareConfigKeys(CLI::App& program, std::span<const char* const> keys) {
+  CLI::App& holder = *program.add_subcommand("other-settings")->group("")->disabled();
+  for (const char* key : keys) holder.add_option(std::string("--") + key)->group(kSettingsGroup);
 }
 
 Status ApplyConfigFile(Path path, CLI::App& command) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "base/file.h"
 #include "base/result.h"
@@ -15,10 +17,15 @@ inline constexpr const char* kPathType = "PATH";
 // "disk_budget" for "disk-budget".
 std::string ConfigKey(std::string flag_name);
 
+// The keys of a command and of all those below it, sorted.
+std::vector<std::string> ConfigKeysOf(CLI::App& command);
+
+// Tells a program that has only some of the commands about the keys of the others.
+void DeclareConfigKeys(CLI::App& program, std::span<const char* const> keys);
+
 // Gives `command` the file's value for each setting that no flag gave. With an empty `path` it
 // reads the first default place that exists, if any. One file may serve several commands, so only
-// a key that none of them has is an error. The thin client program does not know the daemons' keys,
-// so it reports only one that looks like a misspelling of its own.
+// a key that none of them has is an error.
 Status ApplyConfigFile(Path path, CLI::App& command);
 
 }  // namespace lacuna::cli

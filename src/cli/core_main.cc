@@ -1,4 +1,3 @@
-#include "cli/client/commands.h"
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/logging.h"
@@ -7,12 +6,6 @@ int main(int argc, char** argv) {
   using namespace lacuna::cli;
   StartLogging();
   CLI::App app("Answers SQL from partial local copies of large Parquet tables.", "lacuna");
-  AddClientCommands(app);
-  AddPublishCommands(app);
-  AddGenerateCommand(app);
-  AddHostCommands(app);
-  AddClusterCommands(app);
-  AddOriginCommands(app);
-  AddCertCommands(app);
+  AddAllCommands(app);
   return RunProgram(app, argc, argv);
 }

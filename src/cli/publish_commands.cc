@@ -42,11 +42,10 @@ Status Deliver(Session& session, const publish::Receipt& receipt, bool json) {
 
 Status ReadRemoveList(const Path& path, std::vector<std::string>& names) {
   LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(path));
-  std::istringstream lines(text);
+  std::istringstream lines(DecodeTextFile(text));
   const size_t before = names.size();
   for (std::string line; std::getline(lines, line);) {
-    if (line.ends_with('\r')) line.pop_back();
-    if (!line.empty()) names.push_back(line);
+    if (line.find_first_not_of(" \t") != std::string::npos) names.push_back(line);
   }
   if (names.size() > before) return {};
   return Fail(Code::kInvalid, "empty_remove_list",

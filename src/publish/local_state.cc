@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/clock.h"
-#include "publish/commit.h"
 
 namespace lacuna::publish {
 namespace {
@@ -47,7 +46,8 @@ PendingCommit::PendingCommit(const Workspace& workspace, const Digest& command)
 }
 
 std::string PendingCommit::IdFor(const Workspace& workspace, const Digest& contents) {
-  if (exists() && contents_ == contents.Hex()) return id_;
+  inherited_ = exists() && contents_ == contents.Hex();
+  if (inherited_) return id_;
   contents_ = contents.Hex();
   id_ = NewCommitId();
   Status stored = PosixFileSystem().MakeDirectories(workspace.state_dir);
@@ -68,6 +68,14 @@ void PendingCommit::Settle() const {
   if (exists() && PosixFileSystem().Remove(path_).ok()) {
     std::ignore = PosixFileSystem().SyncDirectory(path_.parent_path());
   }
+}
+
+Error RetryUndone(const net::Version& earlier) {
+  return Fail(Code::kConflict, "retry_undone",
+              "nothing was committed: an interrupted run of this command made version {} at {}, "
+              "and a later commit has changed what it did. If this was a retry, there is nothing "
+              "left to do. To make the change again, add `--id {}` [retry_undone]",
+              earlier.token.number, FormatWallMicros(earlier.time_ms * 1000), NewCommitId());
 }
 
 ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command)

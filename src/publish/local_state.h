@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "publish/commit.h"
 #include "publish/staged_file.h"
 #include "publish/workspace.h"
 
@@ -26,6 +27,10 @@ class PendingCommit {
   bool exists() const { return !id_.empty(); }
   // That run's id if it had the same `contents`. Otherwise a new one, which is stored durably.
   std::string IdFor(const Workspace& workspace, const Digest& contents);
+  // Whether `outcome` is that of the earlier run, whose id IdFor returned.
+  bool MadeEarlier(const Outcome& outcome) const {
+    return inherited_ && outcome.kind == Outcome::Kind::kRepeated;
+  }
   // Call once the outcome has reached the user. The same command is then a new commit.
   void Settle() const;
 
@@ -33,7 +38,13 @@ class PendingCommit {
   Path path_;
   std::string contents_;
   std::string id_;
+  bool inherited_ = false;
 };
+
+// For a command whose earlier run was committed and has since been undone. Nothing can tell whether
+// this run is its retry or a new request, so it must neither commit nor pass for a success. The
+// record stays, or a script that retries until it succeeds would apply the change twice.
+Error RetryUndone(const net::Version& earlier);
 
 // The files that an import has sealed and uploaded so far. Losing it only costs time, so it is
 // never synced, and a failure to write it is ignored. Thread-safe.

@@ -107,6 +107,12 @@ class Publication {
     return same ? Status() : CommitIdInUse(earlier);
   }
 
+  Status CheckStillApplied(const net::Version& earlier) const {
+    LACUNA_ASSIGN(const Snapshot latest, table_.Open(""));
+    LACUNA_ASSIGN(const bool applied, Reflects(table_, latest.root, change_));
+    return applied ? Status() : RetryUndone(earlier);
+  }
+
   // Equal for two runs of the same command on files of the same names.
   Digest CommandDigest() const {
     ByteWriter out;
@@ -276,6 +282,9 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
                 }));
   if (receipt.outcome.kind == Outcome::Kind::kRepeated && !request.commit_id.empty()) {
     LACUNA_TRY(publication.CheckSameCommit(receipt.outcome.version));
+  }
+  if (receipt.pending.MadeEarlier(receipt.outcome)) {
+    LACUNA_TRY(publication.CheckStillApplied(receipt.outcome.version));
   }
   log.Discard();
   return receipt;

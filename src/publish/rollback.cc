@@ -30,6 +30,10 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
   }
   LACUNA_ASSIGN(receipt.outcome, Commit(table, id, drafter));
   if (receipt.outcome.version.operation != operation) return CommitIdInUse(receipt.outcome.version);
+  if (receipt.pending.MadeEarlier(receipt.outcome) &&
+      receipt.outcome.version.token.number < seen.token.number) {
+    return RetryUndone(receipt.outcome.version);
+  }
   return receipt;
 }
 

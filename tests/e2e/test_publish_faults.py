@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import os
+import re
 import threading
 
 import pytest
@@ -98,20 +99,41 @@ def test_a_killed_publish_leaves_the_old_version_or_the_new(cluster, tmp_path):
     assert seen == {(1,), (2,)}
 
 
-def test_a_retry_does_not_undo_a_removal_of_its_own_first_attempt(cluster, tmp_path):
+def advised_id(done):
+    assert (done.returncode, done.stdout) == (1, "") and "[retry_undone]" in done.stderr
+    return "--id=" + re.search(r"`--id (\w+)`", done.stderr)[1]
+
+
+def test_a_retry_whose_first_attempt_was_undone_neither_appends_nor_succeeds(cluster, tmp_path):
     base, new = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2))
 
     def prepare(table):
         cluster.publish(table, base)
         return "publish", table, new
 
-    landed = [t for t in killed_at_each_step(cluster, prepare) if new.name in names(cluster, t)]
-    table = landed[0]
+    table = next(t for t in killed_at_each_step(cluster, prepare) if new.name in names(cluster, t))
     cluster.publish(table, "--remove", new.name)
-    assert number(cluster.publish(table, new)) == 2
+    for _ in range(2):
+        flag = advised_id(cluster.run("publish", table, new, check=False))
+        assert values(cluster, table) == [1]
+    assert number(cluster.publish(table, new, flag)) == 4
+    assert values(cluster, table) == [1, 2]
+
+
+def test_a_retried_rollback_that_was_overtaken_says_so(cluster, tmp_path):
+    files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
+
+    def prepare(table):
+        for path in files[:2]:
+            cluster.publish(table, path)
+        return "rollback", table, 1
+
+    table = next(t for t in killed_at_each_step(cluster, prepare) if values(cluster, t) == [1])
+    cluster.publish(table, files[2])
+    flag = advised_id(cluster.run("rollback", table, 1, check=False))
+    assert values(cluster, table) == [1, 3]
+    cluster.run("rollback", table, 1, flag)
     assert values(cluster, table) == [1]
-    # That settled the first attempt, so the same command is now a deliberate one.
-    assert number(cluster.publish(table, new)) == 4
 
 
 def test_a_killed_compaction_changes_no_row(cluster, tmp_path):

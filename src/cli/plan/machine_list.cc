@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
-#include <boost/locale/encoding_utf.hpp>
 
 #include "base/text.h"
 #include "cli/config_file.h"
@@ -22,24 +21,6 @@ constexpr size_t kProblemsShownMax = 20;
 template <typename... Args>
 Error Bad(std::format_string<Args...> format, Args&&... args) {
   return Fail(Code::kInvalid, "bad_machine_list", format, std::forward<Args>(args)...);
-}
-
-// To UTF-8 with "\n" line ends and plain spaces.
-std::string Normalize(std::string_view bytes) {
-  std::string text(bytes);
-  if (const bool little = bytes.starts_with("\xff\xfe"); little || bytes.starts_with("\xfe\xff")) {
-    std::u16string units;
-    for (size_t i = 0; i + 1 < bytes.size(); i += 2) {
-      const auto byte = [&](size_t at) { return static_cast<unsigned char>(bytes[at]); };
-      units += static_cast<char16_t>(byte(little ? i + 1 : i) << 8U | byte(little ? i : i + 1));
-    }
-    text = boost::locale::conv::utf_to_utf<char>(units);
-  }
-  boost::erase_all(text, "\xef\xbb\xbf");     // Joined files have a mark in the middle too.
-  boost::replace_all(text, "\xc2\xa0", " ");  // No-break spaces come with text from a web page.
-  boost::replace_all(text, "\r\n", "\n");
-  std::ranges::replace(text, '\r', '\n');
-  return text;
 }
 
 // Double quotes keep spaces and '#' in a word.
@@ -190,8 +171,10 @@ void AddDefaultGrants(net::Identity& identity) {
 }
 
 Result<std::vector<Machine>> ParseMachineList(std::string_view bytes, const RoleKeys& keys) {
+  std::string text = DecodeTextFile(bytes);
+  boost::replace_all(text, "\xc2\xa0", " ");  // No-break spaces come with text from a web page.
   Words lines;
-  boost::split(lines, Normalize(bytes), boost::is_any_of("\n"));
+  boost::split(lines, text, boost::is_any_of("\n"));
   Parser parser(keys);
   std::string problems;
   size_t count = 0;

@@ -1,0 +1,17 @@
+#include "cli/commands.h"
+
+#include "cli/client/commands.h"
+
+namespace lacuna::cli {
+
+void AddAllCommands(CLI::App& app) {
+  AddClientCommands(app);
+  AddPublishCommands(app);
+  AddGenerateCommand(app);
+  AddHostCommands(app);
+  AddClusterCommands(app);
+  AddOriginCommands(app);
+  AddCertCommands(app);
+}
+
+}  // namespace lacuna::cli

@@ -1,0 +1,39 @@
+"""Runs the examples in the Markdown pages."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from harness.program import LACUNA, ROOT
+
+
+def examples(page, language):
+    """The blocks in that language, as one text. `page` is relative to the checkout."""
+    blocks = re.findall(rf"^```{language}\n(.*?)^```", (ROOT / page).read_text(), re.S | re.M)
+    assert blocks
+    return "".join(blocks)
+
+
+def run_script(script, folder, **variables):
+    """Returns what it printed. Whatever it leaves running is killed."""
+    path = os.pathsep.join([str(LACUNA.parent), str(Path(sys.executable).parent), os.defpath])
+    with tempfile.TemporaryFile("w+") as output:
+        shell = subprocess.Popen(
+            ["bash", "-exo", "pipefail", "-c", script],
+            cwd=folder,
+            env=os.environ | {"PATH": path} | variables,
+            stdout=output,
+            start_new_session=True,
+        )
+        try:
+            assert shell.wait(timeout=300) == 0
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(shell.pid, signal.SIGKILL)
+        output.seek(0)
+        return output.read()
