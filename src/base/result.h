@@ -112,10 +112,10 @@ class [[nodiscard]] Result {
 };
 
 // Returns the error of a Status or Result from the enclosing function.
-#define LACUNA_TRY(...)                                              \
-  if (const auto& lacuna_tried = (__VA_ARGS__); lacuna_tried.ok()) { \
-  } else                                                             \
-    return lacuna_tried.error()
+#define LACUNA_TRY(...)                                                                            \
+  do {                                                                                             \
+    if (const auto& lacuna_tried = (__VA_ARGS__); !lacuna_tried.ok()) return lacuna_tried.error(); \
+  } while (false)
 
 #define LACUNA_JOIN_TOKENS(a, b) a##b
 #define LACUNA_JOIN(a, b) LACUNA_JOIN_TOKENS(a, b)

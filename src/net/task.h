@@ -14,10 +14,11 @@
 #include "base/result.h"
 
 // LACUNA_TRY and LACUNA_ASSIGN for coroutines.
-#define LACUNA_CO_TRY(...)                                          \
-  if (const auto lacuna_tried = (__VA_ARGS__); lacuna_tried.ok()) { \
-  } else                                                            \
-    co_return lacuna_tried.error()
+#define LACUNA_CO_TRY(...)                                           \
+  do {                                                               \
+    if (const auto lacuna_tried = (__VA_ARGS__); !lacuna_tried.ok()) \
+      co_return lacuna_tried.error();                                \
+  } while (false)
 // NOLINTBEGIN(bugprone-macro-parentheses): `target` may be a declaration.
 #define LACUNA_CO_ASSIGN(target, ...)                                                         \
   auto LACUNA_JOIN(result_, __LINE__) = (__VA_ARGS__);                                        \

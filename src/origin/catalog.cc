@@ -221,7 +221,7 @@ Status Catalog::Witness(const Mark& mark) {
 
 Status Catalog::Confirm(const std::string& table, const TableState& state) {
   const Mark mark{table, state.head, state.root, state.retention.revision};
-  const Status own = Witness(mark);
+  Status own = Witness(mark);
   if (peers_.lone()) return own;
 
   const std::set<std::string> voters = ledger_.roster().With(Standing::kActive);
