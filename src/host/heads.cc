@@ -10,6 +10,7 @@ namespace {
 
 // For questions whose answer only improves a refusal.
 constexpr Duration kBestEffortTimeout = std::chrono::seconds(1);
+constexpr std::string_view kOriginsUnreachable = "origins_unreachable";
 // Past this many versions, running the query again is cheaper than following parents.
 constexpr uint64_t kParentsFollowedMax = 64;
 
@@ -57,6 +58,16 @@ Error Expired(const format::Token& token) {
               "{} has expired, and this host does not hold all that the query needs; choose a "
               "version from `lacuna log {}`",
               token.ToString(), token.table);
+}
+
+Status CheckServed(const format::Token& token, const net::Version& version) {
+  if (version.token != token) {
+    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+                "the origins have no {}; their version {} is {}", token.ToString(), token.number,
+                version.token.ToString());
+  }
+  if (version.expired) return Expired(token);
+  return {};
 }
 
 }  // namespace
@@ -145,7 +156,7 @@ Result<format::Token> Heads::AskNumber(const format::VersionName& name, const ne
   const Error& error = version.error();
   if (error.reason == net::reason::kNoSuchTable) return NoSuchTable(name.table, limit.stop);
   if (IsAnswer(error)) return error;
-  return Fail(Code::kMissing, "origins_unreachable",
+  return Fail(Code::kMissing, kOriginsUnreachable,
               "this host has never read {}, and no origin said which version that is ({}); try "
               "again when one can be reached",
               name.ToString(), error.message);
@@ -156,11 +167,7 @@ Result<std::shared_ptr<const format::Root>> Heads::LoadRoot(const format::Token&
   std::shared_ptr<const format::Root> root = mirror_.GetRoot(token.table, token.root);
   if (root == nullptr) {
     Result<format::Root> fetched = filler_.Root(token, stop);
-    if (!fetched.ok()) {
-      if (fetched.error().reason != net::reason::kNotHere) return fetched.error();
-      LACUNA_TRY(CheckStillServed(token, stop));
-      return fetched.error();
-    }
+    if (!fetched.ok()) return Diagnose(token, fetched.error(), stop);
     root = std::make_shared<const format::Root>(std::move(*fetched));
   }
   if (root->number != token.number) {
@@ -192,13 +199,25 @@ Status Heads::CheckStillServed(const format::Token& token, const std::stop_token
   const Result<net::Version> version =
       tier_.Resolve(token.table, token.number, {After(kBestEffortTimeout), stop});
   if (!version.ok()) return IsAnswer(version.error()) ? version.status() : Status();
-  if (version->token != token) {
-    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
-                "the origins have no {}; their version {} is {}", token.ToString(), token.number,
-                version->token.ToString());
+  return CheckServed(token, *version);
+}
+
+Error Heads::Diagnose(const format::Token& token, Error error, const std::stop_token& stop) {
+  const bool all_answered = error.reason == net::reason::kNotHere;
+  if (!all_answered && error.reason != kOriginsUnreachable) return error;
+  // Reporting a loss is worth waiting out an election. A host that is offline should not wait.
+  const Deadline deadline = After(all_answered ? kConfirmTimeout : kBestEffortTimeout);
+  const Result<net::Version> version = tier_.Resolve(token.table, token.number, {deadline, stop});
+  if (version.ok()) {
+    const Status served = CheckServed(token, *version);
+    return served.ok() ? error : served.error();
   }
-  if (version->expired) return Expired(token);
-  return {};
+  if (IsAnswer(version.error())) return version.error();
+  if (!all_answered) return error;
+  return Fail(Code::kMissing, kOriginsUnreachable,
+              "the origins lack part of {}, and none could say whether it has expired ({}); try "
+              "again when the catalog is back",
+              token.ToString(), version.error().message);
 }
 
 Result<uint64_t> Heads::Release(std::vector<Pinned> heads, const std::stop_token& stop) {

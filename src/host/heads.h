@@ -58,6 +58,10 @@ class Heads final : public mirror::VersionSource {
   // work without a catalog, so after a short silence it succeeds.
   Status CheckStillServed(const format::Token& token, const std::stop_token& stop);
 
+  // To a fetch, an expired version looks like a lost blob, or like a blob on the one origin that is
+  // down. Given a fetch's error, returns the true cause as far as the catalog tells it.
+  Error Diagnose(const format::Token& token, Error error, const std::stop_token& stop);
+
   // Raises the floors to these latest versions, all or none, and returns the sequence number.
   // Refuses with kOvertaken if a floor has moved to a version that a head does not descend from.
   Result<uint64_t> Release(std::vector<Pinned> heads, const std::stop_token& stop);

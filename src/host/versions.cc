@@ -77,14 +77,14 @@ Status Versions::CheckMayFetch(const std::string& table) {
 }
 
 Error Versions::Diagnose(Error error) {
-  // Only the catalog can say that a version has expired. To a fill it looks like a lost blob.
-  if (error.reason != net::reason::kNotHere) return error;
   const std::scoped_lock lock(mutex_);
   for (const auto& [table, pinned] : pinned_) {
-    const Status served = heads_.CheckStillServed(pinned.token, stop_);
-    if (served.ok() || served.error().reason != kVersionExpired) continue;
-    error = served.error();
-    latest_expired_ = latest_expired_ || pinned.latest;
+    Error cause = heads_.Diagnose(pinned.token, error, stop_);
+    if (cause.reason == kVersionExpired) {
+      latest_expired_ = latest_expired_ || pinned.latest;
+      return cause;
+    }
+    if (cause.code == Code::kMissing) error = std::move(cause);
   }
   return error;
 }

@@ -20,6 +20,7 @@ from host_support import (
 )
 
 from harness.program import wait_until
+from harness.tier import holders
 
 
 def allocated_bytes(host):
@@ -99,6 +100,24 @@ def test_an_expired_version_is_answered_only_from_what_is_held(make_cluster):
     assert refusal(cluster.host.query("SELECT sum(b) FROM t", at=first)) == expired
     assert refusal(cluster.hosts[1].query(SUM, at=first)) == expired
     assert refusal(cluster.hosts[1].query(SUM, at="t@1")) == expired
+
+
+@pytest.mark.parametrize("down", ["origin", "catalog"])
+def test_an_expired_version_is_not_taken_for_a_lost_one(make_cluster, down):
+    cluster = make_cluster(origins=4, origin_settings={"staging_grace": "1s"})
+    first = publish(cluster, numbers(seed=1))
+    publish(cluster, numbers(seed=2), "--replace-all")
+    cluster.run("expire", "t", "--keep-last=1", "--older-than=0")
+    root = first.split("-")[1]
+    wait_until(lambda: not holders(cluster.origins, f"{root}.*"), "the sweep")
+
+    for node in [cluster.origin] if down == "origin" else cluster.catalogs:
+        node.kill()
+    expected = {
+        "origin": ("stale", "version_expired"),
+        "catalog": ("missing", "origins_unreachable"),
+    }
+    assert refusal(cluster.host.query(SUM, at=first)) == expected[down]
 
 
 def test_the_budget_holds_through_a_sweep_and_keeps_the_hot_set(make_cluster):

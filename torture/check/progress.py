@@ -50,6 +50,9 @@ class Causes:
             return "three origins impaired"
         if self._most_impaired("catalog", sent, done) > 1:
             return "catalog's majority impaired"
+        if reason == "origins_unreachable" and self._is_so("version_expired", query):
+            # It can't be answered, and only the catalog could have said why.
+            return "version_expired" if self._most_impaired("catalog", sent, done) else None
         involved = [host, *history.nodes("origin"), *history.nodes("catalog")]
         starved = history.starved_s(involved, sent, done) > max(1, STARVED_SHARE * (done - sent))
         return "machine starved" if starved and reason in TIMEOUTS else None
