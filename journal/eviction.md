@@ -27,6 +27,10 @@ Segmented LRU and ARC were not tried. They need ordered lists over all chunks, w
 
 The newest version is the newest that the host has heard of, not its floor. The first query after a re-sort needs the room before it has raised the floor.
 
+## A full disk evicts nothing
+
+At first a fill evicted for want of disk just as it did for want of budget. The history checker filled a host's disk for a second or two, and answered queries lost their chunks, against the promise that only the budget or the user removes them. Such a fill is now refused. The same run led to two more of the kind: a default budget taken on a full disk would have evicted half of the mirror at startup, and chunks not yet in the hash index could not be found while the index could not be written.
+
 ## Left as it is
 
 Eviction runs inside the fill that needs the room. Freeing 1 GB took 0.35 to 1.0 s on a shared machine, which a host with a full budget adds to a herd query.

@@ -21,6 +21,21 @@ constexpr uint64_t kPageShare = 8;
 
 }  // namespace
 
+Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
+               PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey)
+    : is_default_(kind == Kind::kDefault),
+      bytes_(bytes),
+      disk_(disk),
+      presence_(presence),
+      files_(files),
+      pages_(pages),
+      ledger_(ledger),
+      evictor_(evictor),
+      survey_(survey) {
+  // Starting on a full disk is no reason to evict.
+  if (is_default_) bytes_ = std::max(bytes, used_bytes() + (used_bytes() / kSlackShare));
+}
+
 uint64_t Budget::used_bytes() const {
   const Totals totals = presence_.totals();
   const auto files = static_cast<int64_t>(totals.allocated_bytes) + disk_.unrecorded_bytes;
@@ -35,12 +50,20 @@ int64_t Budget::DiskSpareBytes() const {
   return static_cast<int64_t>(space->free_bytes - margin) - disk_.reserved_bytes;
 }
 
-int64_t Budget::SpareBytes() const {
-  return std::min(static_cast<int64_t>(bytes_ - used_bytes()), DiskSpareBytes());
+int64_t Budget::SpareBytes() const { return std::min(-ExcessBytes(), DiskSpareBytes()); }
+
+void Budget::GrowDefault() {
+  const Result<DiskSpace> space = disk_.file_system.Space(disk_.folder.parent_path());
+  if (!space.ok()) return;
+  const uint64_t half = (space->free_bytes + presence_.totals().allocated_bytes) / 2;
+  // It never shrinks, so that another program's use of the disk evicts nothing.
+  if (half > bytes_) bytes_ = half;
 }
 
 Budget::Turn Budget::TakeTurn(uint64_t bytes, Dead dead) {
-  if (dead == Dead::kFindFirst && SpareBytes() < static_cast<int64_t>(bytes)) survey_.Run();
+  const auto over = [&] { return ExcessBytes() + static_cast<int64_t>(bytes) > 0; };
+  if (is_default_ && over()) GrowDefault();
+  if (dead == Dead::kFindFirst && over()) survey_.Run();
   return Turn(turn_mutex_);
 }
 
@@ -58,20 +81,31 @@ Status Budget::MakeRoom(const Turn& turn, std::string_view purpose) {
   LACUNA_CHECK(turn.owns_lock());
   if (SpareBytes() >= 0) return {};
   LACUNA_TRY(FreeUnheld());
+  // Only the budget may evict. A disk that others have filled may have room again in a moment.
+  const int64_t disk_spare = DiskSpareBytes();
+  const int64_t freed = std::max<int64_t>(ExcessBytes(), 0);
+  if (disk_spare >= -freed) return EvictExcess(purpose);
+  return Fail(Code::kNoSpace, "disk_full",
+              "no room for {}: the disk of {} is {} short; free some of it, run `lacuna evict`, or "
+              "set a disk_budget that the disk can hold",
+              purpose, disk_.folder.string(), FormatSize(-disk_spare - freed));
+}
+
+Status Budget::EvictExcess(std::string_view purpose) {
+  if (is_default_) GrowDefault();
   // Neighbours share blocks, so an eviction may free less than it planned to.
-  for (int64_t spare = SpareBytes(); spare < 0; spare = SpareBytes()) {
-    const auto needed = static_cast<uint64_t>(-spare);
-    const uint64_t slack = std::min(bytes_, used_bytes()) / kSlackShare;
-    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(needed + slack, {}));
+  for (int64_t excess = ExcessBytes(); excess > 0; excess = ExcessBytes()) {
+    const auto needed = static_cast<uint64_t>(excess);
+    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(needed + (bytes_ / kSlackShare), {}));
     if (plan.bytes < needed) {
       // The log of a large transaction may be all that is in the way.
       LACUNA_TRY(presence_.Shrink());
-      if (SpareBytes() > spare) continue;
-      return NoRoom(purpose, needed - plan.bytes);
+      if (ExcessBytes() < excess) continue;
+      return OverBudget(purpose, needed - plan.bytes);
     }
     EvictReport report;
     LACUNA_TRY(evictor_.Apply(std::move(plan), report));
-    if (report.evicted.chunks + report.files_removed == 0) return NoRoom(purpose, needed);
+    if (report.evicted.chunks + report.files_removed == 0) return OverBudget(purpose, needed);
   }
   return {};
 }
@@ -80,17 +114,14 @@ Status Budget::Enforce() {
   LACUNA_TRY(presence_.TrimLog());
   const uint64_t used = used_bytes();
   if (used <= bytes_ || used == stuck_at_bytes_) return {};
-  Status status = MakeRoom(TakeTurn(0, Dead::kFindFirst), "what is held");
+  const Turn turn = TakeTurn(0, Dead::kFindFirst);
+  LACUNA_TRY(FreeUnheld());
+  Status status = EvictExcess("what is held");
   if (!status.ok()) stuck_at_bytes_ = used_bytes();
   return status;
 }
 
-Error Budget::NoRoom(std::string_view purpose, uint64_t short_bytes) const {
-  if (DiskSpareBytes() < static_cast<int64_t>(bytes_ - used_bytes())) {
-    return Fail(Code::kNoSpace, "disk_full",
-                "no room for {}: the disk of {} is {} short; free some of it, or narrow the query",
-                purpose, disk_.folder.string(), FormatSize(short_bytes));
-  }
+Error Budget::OverBudget(std::string_view purpose, uint64_t short_bytes) const {
   return Fail(Code::kNoSpace, "over_budget",
               "no room for {}: the disk budget of {} is {} short, with all evicted that is not "
               "pinned or in use; narrow the query, remove a pin or raise disk_budget",

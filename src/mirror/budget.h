@@ -28,16 +28,11 @@ class Budget {
   // Held while reserving, so that two fills never both count on the same room, or both give up.
   using Turn = std::unique_lock<std::mutex>;
 
-  Budget(uint64_t bytes, Disk& disk, Presence& presence, FileSet& files, PageStore& pages,
-         Ledger& ledger, Evictor& evictor, Survey& survey)
-      : bytes_(bytes),
-        disk_(disk),
-        presence_(presence),
-        files_(files),
-        pages_(pages),
-        ledger_(ledger),
-        evictor_(evictor),
-        survey_(survey) {}
+  // A default budget grows when the disk has more room than it had at startup.
+  enum class Kind : uint8_t { kGiven, kDefault };
+
+  Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
+         PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey);
 
   uint64_t bytes() const { return bytes_; }
   // Allocated and reserved.
@@ -47,7 +42,8 @@ class Budget {
 
   // `bytes` is about what the caller will reserve.
   Turn TakeTurn(uint64_t bytes, Dead dead);
-  // Evicts until what is reserved fits. `purpose` completes "no room for".
+  // Evicts until what is reserved fits the budget, unless it would still not fit the disk.
+  // `purpose` completes "no room for".
   Status MakeRoom(const Turn& turn, std::string_view purpose);
   Result<EvictReport> Evict(const EvictRequest& request);
   // Evicts if the mirror is over its budget with no fill to blame, as when the budget was lowered.
@@ -71,9 +67,13 @@ class Budget {
  private:
   int64_t DiskSpareBytes() const;
   Status FreeUnheld();
-  Error NoRoom(std::string_view purpose, uint64_t short_bytes) const;
+  int64_t ExcessBytes() const { return static_cast<int64_t>(used_bytes() - bytes_); }
+  void GrowDefault();
+  Status EvictExcess(std::string_view purpose);
+  Error OverBudget(std::string_view purpose, uint64_t short_bytes) const;
 
-  const uint64_t bytes_;
+  const bool is_default_;
+  std::atomic<uint64_t> bytes_;
   Disk& disk_;
   Presence& presence_;
   FileSet& files_;

@@ -161,7 +161,9 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       ledger(disk, presence, files, pages, clock, options.io_threads_max),
       evictor(presence, files, ledger, clock),
       survey(presence, files, ledger),
-      budget(folder.budget_bytes, disk, presence, files, pages, ledger, evictor, survey),
+      budget(folder.budget_bytes,
+             options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
+             files, pages, ledger, evictor, survey),
       janitor(options, disk, presence, files, ledger, budget) {}
 
 Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}

@@ -1,6 +1,7 @@
 // The presence database's index from a chunk's hash to its places.
 #include <algorithm>
-#include <tuple>
+#include <ranges>
+#include <unordered_map>
 
 #include "base/bytes.h"
 #include "mirror/presence.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kPlacesPerLogRow = 4096;
 constexpr int kLogRowsPerTransaction = 16;
 constexpr size_t kLookupsPerTurn = 1024;
+// A constant column has the same hash in every row group.
+constexpr size_t kPlacesPerHashMax = 4;
 
 void DecodePlaces(std::string_view bytes, std::vector<PlaceChange>& changes) {
   for (ByteReader reader(bytes); !reader.rest().empty();) {
@@ -20,6 +23,27 @@ void DecodePlaces(std::string_view bytes, std::vector<PlaceChange>& changes) {
                        .index = static_cast<uint32_t>(reader.Varint()),
                        .held = reader.U8() != 0});
   }
+}
+
+Status SearchLog(Database& database, std::span<const Digest> hashes,
+                 std::vector<std::vector<Place>>& places) {
+  std::unordered_multimap<uint64_t, size_t> sought;
+  for (size_t i = 0; i < hashes.size(); ++i) sought.emplace(hashes[i].Prefix(), i);
+  std::vector<PlaceChange> changes;
+  LACUNA_TRY(database.Query("SELECT changes FROM place_log",
+                            [&](const SqlRow& row) { DecodePlaces(row.Bytes(0), changes); }));
+  for (const PlaceChange& change : std::views::reverse(changes)) {
+    for (auto [match, end] = sought.equal_range(change.hash_prefix); match != end; ++match) {
+      std::vector<Place>& found = places[match->second];
+      if (!change.held || found.size() >= kPlacesPerHashMax) continue;
+      const auto on_row = [&](const SqlRow& row) {
+        found.push_back({{std::string(row.Bytes(0)), row.Hash(1)}, change.index});
+      };
+      LACUNA_TRY(database.Query("SELECT table_name, id FROM files WHERE key = ?", on_row,
+                                change.file_key));
+    }
+  }
+  return {};
 }
 
 Status IndexSomePlaces(Database& database) {
@@ -78,8 +102,10 @@ Status Presence::IndexPlaces() {
 Result<std::vector<std::vector<Place>>> Presence::FindPlaces(std::span<const Digest> hashes) {
   std::vector<std::vector<Place>> places(hashes.size());
   if (totals().held.chunks == 0) return places;
-  // On a full disk the newest places stay unknown, which costs at most a fetch.
-  std::ignore = IndexPlaces();
+  // On a full disk the log can't be applied, and what it lists must still be found.
+  if (!IndexPlaces().ok()) {
+    LACUNA_TRY(Use([&](Database& database) { return SearchLog(database, hashes, places); }));
+  }
   for (size_t next = 0; next < hashes.size();) {
     // One transaction for many lookups, since starting one costs more than a lookup.
     LACUNA_TRY(Use([&](Database& database) {
@@ -88,12 +114,12 @@ Result<std::vector<std::vector<Place>>> Presence::FindPlaces(std::span<const Dig
              ++next) {
           LACUNA_TRY(database.Query(
               "SELECT table_name, id, chunk FROM places CROSS JOIN files ON key = file "
-              "WHERE hash_prefix = ? ORDER BY file DESC LIMIT 4",
+              "WHERE hash_prefix = ? ORDER BY file DESC LIMIT ?",
               [&](const SqlRow& row) {
                 places[next].push_back(
                     {{std::string(row.Bytes(0)), row.Hash(1)}, static_cast<uint32_t>(row.Int(2))});
               },
-              hashes[next].Prefix()));
+              hashes[next].Prefix(), kPlacesPerHashMax));
         }
         return {};
       });

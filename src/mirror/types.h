@@ -24,7 +24,7 @@ struct Options {
   // The host's data folder. Sparse files go in its mirror/, and nothing else does.
   Path folder;
   // Allocated bytes of sparse files, the presence database and spill. The default is half of what
-  // the disk could give the mirror at startup. Either way a margin of the disk is left free.
+  // the disk could give the mirror. Either way a margin of the disk is left free.
   std::optional<uint64_t> budget_bytes;
   // Memory for parsed footers and pages that no query is using.
   uint64_t cache_bytes = uint64_t{96} << 20U;

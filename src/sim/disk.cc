@@ -199,8 +199,8 @@ Status Disk::SyncDirectory(const Path& directory) {
 
 Result<DiskSpace> Disk::Space(const Path& /*path*/) {
   const std::scoped_lock lock(mutex_);
-  return DiskSpace{kCapacityBytes,
-                   kCapacityBytes - std::min(kCapacityBytes, tree_.AllocatedBytes())};
+  const uint64_t capacity = capacity_bytes_;
+  return DiskSpace{capacity, capacity - std::min(capacity, tree_.AllocatedBytes())};
 }
 
 }  // namespace lacuna::sim

@@ -1,6 +1,7 @@
 // A file system in memory that knows what a power cut would leave of it.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -20,8 +21,6 @@ namespace lacuna::sim {
 // Thread-safe. Paths are absolute. Its files must be closed before it is destroyed.
 class Disk final : public FileSystem {
  public:
-  static constexpr uint64_t kCapacityBytes = uint64_t{1} << 30U;
-
   // A call that changes or syncs something, just before it does.
   struct Call {
     std::string_view verb;
@@ -36,6 +35,8 @@ class Disk final : public FileSystem {
   explicit Disk(Tree tree = {}, uint64_t seed = 0) : tree_(std::move(tree)), random_(seed) {}
 
   void Observe(Observer observer);
+  // Changes only what Space reports.
+  void SetCapacity(uint64_t bytes) { capacity_bytes_ = bytes; }
   // As it is now, with its page cache: what killing the process leaves.
   Tree Snapshot();
 
@@ -57,6 +58,7 @@ class Disk final : public FileSystem {
   Result<Folder*> ParentLocked(const Path& path);
   Result<NodeId> CreateLocked(const Path& path, bool is_folder);
 
+  std::atomic<uint64_t> capacity_bytes_ = uint64_t{1} << 30U;
   std::mutex mutex_;
   Tree tree_;
   Random random_;

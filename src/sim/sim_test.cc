@@ -127,7 +127,10 @@ TEST(RegressionTest, FloorSurvivesACutAfterAFailedSyncOfTheProcessBefore) {
 
 class MirrorOnDiskTest : public ::testing::Test {
  protected:
-  MirrorOnDiskTest() {
+  MirrorOnDiskTest() { Restart(); }
+
+  void Restart() {
+    mirror_.reset();
     mirror::Options options;
     options.folder = "/data";
     options.tidy_interval = {};
@@ -185,6 +188,31 @@ TEST_F(MirrorOnDiskTest, FullDiskRefusesFillsAndStillAnswersWhatIsHeld) {
   EXPECT_EQ(mirror::RunQuery(*mirror_, "ticks", {&cold, 1}).error().code, Code::kNoSpace);
   EXPECT_FALSE(mirror_->Evict({}).ok());
   EXPECT_EQ(Query().value().chunks, 0);
+}
+
+TEST_F(MirrorOnDiskTest, FullDiskStillFindsChunksByHash) {
+  ASSERT_OK(Query());
+  disk_.Observe([](const Disk::Call& call) { return call.verb == "write" ? ENOSPC : 0; });
+  const format::TestFile other = format::MakeTestFile({.seed = 2});
+  const format::FileChunks merged =
+      format::MergeTestFiles(std::vector{file_, other}).AllChunks("ticks");
+  EXPECT_GE(mirror_->Examine({&merged, 1}).elsewhere.chunks, file_.footer->chunk_count());
+}
+
+TEST_F(MirrorOnDiskTest, DiskThatOthersFillEvictsNothingEvenAtARestart) {
+  const format::TestFile large = format::MakeTestFile({.rows_per_row_group = 50'000, .seed = 2});
+  const mirror::Wish held{&large, {}};
+  ASSERT_OK(mirror::RunQuery(*mirror_, "ticks", {&held, 1}));
+  const uint64_t capacity = disk_.Space("/")->total_bytes;
+  disk_.SetCapacity(disk_.Snapshot().AllocatedBytes());
+  EXPECT_EQ(Query().error().reason, "disk_full");
+  Restart();
+  ASSERT_OK(mirror_->Tidy());
+  disk_.SetCapacity(capacity);
+  const format::TestFile next = format::MakeTestFile({.rows_per_row_group = 50'000, .seed = 3});
+  const mirror::Wish more{&next, {}};
+  ASSERT_OK(mirror::RunQuery(*mirror_, "ticks", {&more, 1}));
+  EXPECT_EQ(mirror::RunQuery(*mirror_, "ticks", {&held, 1}).value().chunks, 0);
 }
 
 void RunSeeds(std::unique_ptr<Workload> (*make)(), const std::set<std::string>& kinds) {
