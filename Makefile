@@ -10,7 +10,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 CXX_FILES = $(shell find src bench fuzz -name '*.cc' -o -name '*.h')
 
 .PHONY: build env demo test test-asan test-tsan lint format package install torture fuzz bench \
-        bench-herd bench-query power-cuts clean
+        bench-herd bench-origin bench-query power-cuts clean
 
 build: env
 	cmake --preset release --log-level=WARNING
@@ -63,7 +63,7 @@ fuzz: env
 bench: build
 	$(PYTHON) -m bench.main_job $(ARGS)
 
-bench-herd bench-query: bench-%: build
+bench-herd bench-origin bench-query: bench-%: build
 	$(PYTHON) -m bench.$* $(ARGS)
 
 clean:

@@ -1,0 +1,37 @@
+# Going round slow origins
+
+## Problem
+
+A host must leave a dead, paused or slow origin in well under a second. But from the host, a slow
+origin looks the same as its own slow link, and in a herd each needless request is made 4,000 times.
+
+## Choice
+
+Silence and slowness are treated apart.
+
+- **Silence** starts a second request, and whichever brings bytes first goes on alone. The first is
+  not cancelled beforehand, so a lone reply after 4 s is still used. Silence is counted in ticks of
+  the read's own loop, so that a stall of the host is not blamed on an origin.
+- **Slowness** starts an experiment: the last few chunks are fetched from another copy. If the limit
+  is our own link, that can't be three times faster. Duplicating the whole rest of a slow transfer
+  is simpler, but halves the speed of exactly those hosts whose link is the limit. We did not build
+  it.
+- **Uploads and commits** are never raced. They are rightly silent during a sync, so a ping tells
+  paused from busy.
+
+## What failed
+
+These are from `src/net/tier_test.cc`, with mock origins on a busy machine.
+
+| First version | What showed it | Now |
+|---|---|---|
+| One lost probe meant "our own link" | With two crawling origins the probe went to the other one, and a 20 MB read hit its 30 s deadline | Every copy is compared first. That test's four reads took 1.9 s together. |
+| A reply of unknown length was taken to be 16 KB an item | A 20 MB footer from a 200 KB/s origin was never probed, and hit its 40 s deadline | It is taken to be long: 0.7 s |
+| A fixed 200 ms of silence | TLS delivers only whole 16 KiB records, so on a 60 KB/s link every origin seems silent, and hedges crowd out the transfer: 24.8 s for a 5 s chunk | Each doubt doubles the patience: 7.3 s |
+
+We expected the last of these to be a livelock, with each origin cutting another short. It was only
+waste, and it did not appear at all until the mock origins shared one link.
+
+In a herd, peers fill the link without the `Tier` seeing it, and probes and hedges cost 5 to 10
+extra requests a host. A read can therefore be marked `crowded`: it is never probed, and waits six
+times as long. Such a read does not leave an origin that is slow but never silent.
