@@ -8,7 +8,10 @@ import duckdb
 
 def connect() -> duckdb.DuckDBPyConnection:
     # conda-forge's build of the extension is unsigned.
-    connection = duckdb.connect(config={"allow_unsigned_extensions": True})
+    folder = f"{sys.prefix}/duckdb/extensions"
+    connection = duckdb.connect(
+        config={"allow_unsigned_extensions": True, "extension_directory": folder}
+    )
     connection.execute("LOAD httpfs; SET TimeZone = 'UTC'; SET http_timeout = 1200")
     return connection
 

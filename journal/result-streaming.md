@@ -6,7 +6,7 @@ A result may be larger than memory, must move at over 1 GB/s as Arrow, and must 
 command line may add 15 ms to a query, and loading DuckDB and Arrow takes 50 or more.
 
 All figures here are from a 32-core machine that was shared with builds and tests, at load averages of 20 to 140, so
-compare only neighbours. `python -m bench.results` measures the same things today.
+compare only neighbours. `python -m bench.query results` measures the same things today.
 
 ## The host encodes every format
 
