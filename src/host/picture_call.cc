@@ -2,10 +2,11 @@
 // tree that this host does not hold is drawn as holes.
 
 #include <algorithm>
-#include <map>
+#include <mutex>
 #include <unordered_map>
 #include <utility>
 
+#include "base/parallel.h"
 #include "base/text.h"
 #include "format/file_entry.h"
 #include "host/calls.h"
@@ -15,24 +16,26 @@ namespace {
 
 constexpr uint64_t kWidthDefault = 100;
 constexpr uint64_t kWidthMax = 2000;
-// Only a footer says which chunks are which column's. Past this many, a file is taken to be laid
-// out like the last one with as many leaves.
-constexpr size_t kFootersReadMax = 500;
-
-// The leaves of each of the table's columns in one file: first and count.
-using Layout = std::vector<std::pair<uint32_t, uint32_t>>;
 
 class Painter {
  public:
-  Painter(mirror::Mirror& mirror, const format::Root& root,
-          const std::vector<mirror::FilePresence>& files, uint64_t width)
+  Painter(mirror::Mirror& mirror, const format::Root& root, uint64_t width)
       : mirror_(mirror),
         root_(root),
         row_groups_(root.tree.summary.row_groups),
         width_(std::min(width, row_groups_)),
-        held_(root.columns.size(), std::vector<uint64_t>(width_)) {
+        held_(root.columns.size(), std::vector<uint64_t>(width_)) {}
+
+  // Only a footer says which chunks are which column's, so it reads that of each file with a chunk.
+  Status Paint(size_t threads, const std::stop_token& stop) {
+    LACUNA_ASSIGN(const std::vector<mirror::FilePresence> files, mirror_.Presence(root_.table));
     for (const mirror::FilePresence& file : files) files_.emplace(file.id, &file);
-    if (root.tree.files && width_ > 0) PaintPage(*root.tree.files, 0);
+    if (root_.tree.files && width_ > 0) FindFiles(*root_.tree.files, 0);
+    return ParallelFor(placed_.size(), threads, [&](size_t index) -> Status {
+      if (stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "the client has gone");
+      PaintFile(placed_[index]);
+      return {};
+    });
   }
 
   // For each column and cell, the percentage of row groups held. Only none is 0, and only all 100.
@@ -57,65 +60,67 @@ class Painter {
   uint64_t held_bytes() const { return held_bytes_; }
 
  private:
+  struct PlacedFile {
+    format::FileEntry entry;  // without its bounds
+    const mirror::FilePresence* presence;
+    uint64_t first_row_group;
+  };
+
   uint64_t CellOf(uint64_t row_group) const { return row_group * width_ / row_groups_; }
   uint64_t FirstOfCell(uint64_t cell) const { return ((cell * row_groups_) + width_ - 1) / width_; }
 
-  void PaintPage(const Digest& id, uint64_t first_row_group) {
+  void FindFiles(const Digest& id, uint64_t first_row_group) {
     const format::PagePtr page = mirror_.GetPage(root_.table, id);
     if (page == nullptr) return;
     for (const format::Page::Child& child : page->children()) {
-      PaintPage(child.page, first_row_group);
+      FindFiles(child.page, first_row_group);
       first_row_group += child.summary.row_groups;
     }
     for (const format::Page::File& file : page->files()) {
-      PaintFile(file.entry, first_row_group);
+      if (const auto found = files_.find(file.entry.id); found != files_.end()) {
+        placed_.push_back({{.id = file.entry.id, .written_at = file.entry.written_at},
+                           found->second,
+                           first_row_group});
+      }
       first_row_group += file.entry.row_groups;
     }
   }
 
-  void PaintFile(const format::FileEntry& entry, uint64_t first_row_group) {
-    const auto found = files_.find(entry.id);
-    if (found == files_.end()) return;
-    const mirror::FilePresence& file = *found->second;
-    const Layout& layout = LayoutOf(entry, file.leaves);
-    held_bytes_ += file.held.bytes;
-    for (uint64_t row_group = 0; row_group < file.row_groups; ++row_group) {
-      if (first_row_group + row_group >= row_groups_) return;
-      const uint64_t cell = CellOf(first_row_group + row_group);
-      for (size_t column = 0; column < layout.size(); ++column) {
-        const auto [first, count] = layout[column];
-        const auto begin = file.map.begin() + (row_group * file.leaves) + first;
-        if (std::find(begin, begin + count, true) != begin + count) ++held_[column][cell];
-      }
+  void PaintFile(const PlacedFile& placed) {
+    const mirror::FilePresence& file = *placed.presence;
+    const format::FooterPtr footer = mirror_.GetFooter(root_.table, file.id);
+    if (footer == nullptr || footer->chunk_count() != file.map.size() ||
+        placed.first_row_group + footer->row_group_count() > row_groups_) {
+      return;
     }
-  }
-
-  const Layout& LayoutOf(const format::FileEntry& entry, uint32_t leaves) {
-    Layout& layout = layouts_[leaves];
-    if (!layout.empty() && footers_read_ >= kFootersReadMax) return layout;
-    ++footers_read_;
-    layout.clear();
-    const format::FooterPtr footer = mirror_.GetFooter(root_.table, entry.id);
-    if (footer == nullptr || footer->leaf_count() != leaves) return layout;
+    std::vector<std::optional<uint32_t>> suppliers;
     for (const format::Column& column : root_.columns) {
-      auto& [first, count] = layout.emplace_back();
-      if (const auto place = format::SupplyingColumn(entry, *footer, column)) {
-        first = footer->columns()[*place].first_leaf;
-        count = footer->columns()[*place].leaf_count;
+      suppliers.push_back(format::SupplyingColumn(placed.entry, *footer, column));
+    }
+    const std::scoped_lock lock(mutex_);
+    held_bytes_ += file.held.bytes;
+    for (size_t column = 0; column < suppliers.size(); ++column) {
+      const std::optional<uint32_t>& supplier = suppliers[column];
+      if (!supplier) continue;
+      const format::FileColumn& leaves = footer->columns()[*supplier];
+      for (uint32_t row_group = 0; row_group < footer->row_group_count(); ++row_group) {
+        const auto begin = file.map.begin() + footer->chunk_index(row_group, leaves.first_leaf);
+        const auto end = begin + leaves.leaf_count;
+        if (std::find(begin, end, true) == end) continue;
+        ++held_[column][CellOf(placed.first_row_group + row_group)];
       }
     }
-    return layout;
   }
 
   mirror::Mirror& mirror_;
   const format::Root& root_;
   const uint64_t row_groups_;
   const uint64_t width_;
+  std::unordered_map<Digest, const mirror::FilePresence*> files_;  // During Paint.
+  std::vector<PlacedFile> placed_;
+  std::mutex mutex_;
   std::vector<std::vector<uint64_t>> held_;  // Row groups, by column and cell.
   uint64_t held_bytes_ = 0;
-  std::unordered_map<Digest, const mirror::FilePresence*> files_;
-  std::map<uint32_t, Layout> layouts_;  // By number of leaves.
-  size_t footers_read_ = 0;
 };
 
 Result<std::shared_ptr<const format::Root>> FindRoot(const Parts& parts, const std::string& text) {
@@ -146,8 +151,8 @@ Status Picture(const Call& call) {
   const uint64_t width = std::min(call.request.Count("width", kWidthDefault), kWidthMax);
   LACUNA_TRY(call.request.Check());
   LACUNA_ASSIGN(const auto root, FindRoot(call.parts, table));
-  LACUNA_ASSIGN(const auto files, call.parts.mirror.Presence(root->table));
-  const Painter painter(call.parts.mirror, *root, files, width);
+  Painter painter(call.parts.mirror, *root, width);
+  LACUNA_TRY(painter.Paint(call.parts.threads, call.stop));
   const format::Summary& summary = root->tree.summary;
   return call.reply.EndWith({{"table", root->table},
                              {"version", root->token().ToString()},

@@ -186,3 +186,17 @@ def test_the_picture_of_a_large_table_fits_and_keeps_names_as_text(cluster, tmp_
     svg = ElementTree.parse(tmp_path / "mirror.svg")
     assert r"<script>&\x1b[2J" in [node.text for node in svg.findall("{*}text")]
     assert len(svg.findall("{*}rect")) == 2 + 100
+
+
+def test_the_picture_follows_each_files_own_order_of_columns(cluster, tmp_path):
+    (tmp_path / "many").mkdir()
+    for index in range(600):
+        names = "ab" if index % 2 else "ba"
+        table = pa.table({name: [index, index + 1] for name in names})
+        pa.parquet.write_table(table, tmp_path / f"many/{index}.parquet")
+    cluster.publish("t", tmp_path / "many")
+    cluster.host.rows("SELECT sum(a) FROM t")
+
+    picture = HostConnection(cluster.host.socket).call("/v1/picture", {"table": "t"})
+    held = {column["name"]: column["row_groups_held"] for column in picture["columns"]}
+    assert held == {"a": 600, "b": 0}
