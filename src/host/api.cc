@@ -63,7 +63,7 @@ Status Dispatch(const Parts& parts, net::Exchange& exchange, Reply& reply) {
   if (head.method != route->method) {
     return BadRequest("{} takes {}, not {:.20}", route->path, route->method, head.method);
   }
-  LACUNA_ASSIGN(Request request, Request::Read(exchange, parts.request_bytes_max));
+  LACUNA_ASSIGN(Request request, Request::Read(exchange, parts.request_memory));
   return route->run({parts, request, reply, exchange.stop_token()});
 }
 

@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "host/api.h"
 #include "host/metrics.h"
+#include "host/request_memory.h"
 #include "host/spill_account.h"
 #include "net/metrics_server.h"
 #include "net/unix_client.h"
@@ -62,9 +63,9 @@ class RunningHost final : public Host {
     heads_.emplace(*mirror_, *tier_, *filler_);
     LACUNA_TRY(StartEngine(options, memory));
     spill_.emplace(*mirror_, *engine_);
-    parts_.emplace(Parts{*mirror_, *filler_, *engine_, *heads_, metrics_, *spill_,
-                         options.fetch_limit_bytes, options.threads,
-                         std::min(memory / 8, kRequestBytesMax)});
+    request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
+    parts_.emplace(Parts{*mirror_, *filler_, *engine_, *heads_, metrics_, *spill_, *request_memory_,
+                         options.fetch_limit_bytes, options.threads});
     LACUNA_TRY(Listen(file_system, options));
     spdlog::info("host ready on {}, with a disk budget of {} and {} of memory",
                  options.socket.string(), FormatSize(mirror_->usage().budget_bytes),
@@ -125,6 +126,7 @@ class RunningHost final : public Host {
   std::optional<Heads> heads_;
   std::optional<query::Engine> engine_;
   std::optional<SpillAccount> spill_;
+  std::optional<RequestMemory> request_memory_;
   HostMetrics metrics_;
   std::optional<Parts> parts_;
   std::unique_ptr<net::HttpServer> metrics_server_;

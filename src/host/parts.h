@@ -12,6 +12,7 @@
 namespace lacuna::host {
 
 class HostMetrics;
+class RequestMemory;
 class SpillAccount;
 
 struct Parts {
@@ -21,9 +22,9 @@ struct Parts {
   Heads& heads;
   HostMetrics& metrics;
   SpillAccount& spill;
+  RequestMemory& request_memory;
   uint64_t fetch_limit_bytes = 0;
   size_t threads = 1;
-  uint64_t request_bytes_max = 0;  // Of a request with the user's own tables.
 };
 
 }  // namespace lacuna::host

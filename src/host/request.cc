@@ -11,17 +11,31 @@ namespace {
 
 // Copying and printing JSON recurse, so depth must be bounded where it comes in.
 constexpr int kJsonDepthMax = 16;
+// Ordinary queries are never kept out by large ones. The server's threads bound their number.
+constexpr uint64_t kUncountedBytesMax = uint64_t{64} << 10;
 
 bool IsText(const Json& value) { return value.is_string(); }
 
 }  // namespace
 
-Result<Request> Request::Read(net::Exchange& exchange, uint64_t framed_bytes_max) {
+Result<Request> Request::Read(net::Exchange& exchange, RequestMemory& memory) {
   const bool framed = exchange.request().headers.Find("Content-Type") == kFramesType;
-  LACUNA_ASSIGN(const std::string body,
-                exchange.ReadBody(framed ? framed_bytes_max : kJsonRequestBytesMax));
+  const uint64_t limit =
+      framed ? memory.bytes_max() : std::min(memory.bytes_max(), kJsonRequestBytesMax);
+  const auto claim = [&memory](uint64_t bytes) {
+    return memory.Claim(bytes > kUncountedBytesMax ? bytes : 0);
+  };
+  // Before reading, if the length is declared. One that is over the limit fails in ReadBody.
+  const uint64_t declared = exchange.request().content_length.value_or(0);
+  LACUNA_ASSIGN(std::shared_ptr<void> claimed, claim(declared <= limit ? declared : 0));
+  LACUNA_ASSIGN(const std::string body, exchange.ReadBody(limit));
   if (body.empty()) return Request();
-  return framed ? FromFrames(body) : FromJson(body);
+  if (declared == 0) {
+    LACUNA_ASSIGN(claimed, claim(body.size()));
+  }
+  LACUNA_ASSIGN(Request request, framed ? FromFrames(body) : FromJson(body));
+  request.claim_ = std::move(claimed);
+  return request;
 }
 
 Result<Request> Request::FromJson(std::string_view text) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,7 @@
 
 #include "base/result.h"
 #include "host/json.h"
+#include "host/request_memory.h"
 #include "net/http_server.h"
 
 namespace lacuna::host {
@@ -19,7 +21,8 @@ inline constexpr uint64_t kJsonRequestBytesMax = uint64_t{32} << 20;
 // and so does one of the wrong type, until Check() reports it.
 class Request {
  public:
-  static Result<Request> Read(net::Exchange& exchange, uint64_t framed_bytes_max);
+  // A large body counts against `memory` for as long as the request lives.
+  static Result<Request> Read(net::Exchange& exchange, RequestMemory& memory);
   static Result<Request> FromJson(std::string_view text);
   static Result<Request> FromFrames(std::string_view bytes);
 
@@ -42,6 +45,7 @@ class Request {
   using Test = bool (*)(const Json&);
   const Json* Take(const std::string& key, Test has_type, std::string_view type_name);
 
+  std::shared_ptr<void> claim_;
   Json object_ = Json::object();
   std::vector<std::string> known_keys_;
   Status status_;

@@ -126,6 +126,19 @@ def test_a_table_too_large_for_the_host_is_refused_by_size(make_cluster):
     assert rows(host.sql("SELECT 1")) == [[1]]
 
 
+def test_users_tables_share_one_limit(make_cluster):
+    host = lacuna.connect(make_cluster(memory_limit="160M").host.config)
+    tables = {"mine": {"n": np.arange(1_500_000)}}  # 12 MB of the 20 allowed
+    count = "SELECT count(*) FROM mine"
+    with host.sql("FROM mine, range(1000)", tables=tables):  # Unread, so it goes on running.
+        with pytest.raises(lacuna.Missing) as refusal:
+            host.sql(count, tables=tables)
+        assert refusal.value.reason == "host_busy"
+        assert rows(host.sql("SELECT 1")) == [[1]]
+    wait_until(lambda: host.status()["queries"]["running"] == 0, "the query to end")
+    assert rows(host.sql(count, tables=tables)) == [[1_500_000]]
+
+
 def test_a_notebook_shows_the_version_and_no_markup_from_data(host, token):
     result = host.sql("SELECT '<script>' AS \"<b>\" FROM t LIMIT 50")
     assert token in repr(result)

@@ -1,0 +1,28 @@
+// Bounds the memory of all requests together, which with users' own tables can be large.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+#include "base/result.h"
+
+namespace lacuna::host {
+
+// Thread-safe. It must outlive its claims.
+class RequestMemory {
+ public:
+  explicit RequestMemory(uint64_t bytes_max) : bytes_max_(bytes_max) {}
+
+  uint64_t bytes_max() const { return bytes_max_; }
+
+  // Counts `bytes` until the result is destroyed. Fails with kMissing (host_busy) if they don't fit
+  // beside the other claims.
+  Result<std::shared_ptr<void>> Claim(uint64_t bytes);
+
+ private:
+  const uint64_t bytes_max_;
+  std::atomic<uint64_t> bytes_ = 0;
+};
+
+}  // namespace lacuna::host
