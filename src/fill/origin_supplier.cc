@@ -1,14 +1,23 @@
 #include "fill/origin_supplier.h"
 
+#include <algorithm>
 #include <numeric>
 #include <string>
 #include <utility>
 #include <vector>
 
-namespace lacuna::fill {
+#include "base/parallel.h"
 
-Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t> places,
-                        bool crowded, const std::function<void(uint32_t)>& delivered) {
+namespace lacuna::fill {
+namespace {
+
+// One thread decrypts, hashes and writes about 5 Gbit/s, so a faster link needs several.
+constexpr size_t kStreamsMax = 6;
+constexpr uint64_t kStreamBytesMin = uint64_t{16} << 20;
+constexpr size_t kBlockPiecesMax = 32;
+
+Status FetchBatch(net::Tier& tier, Order& order, std::span<const uint32_t> places, bool crowded,
+                  const std::function<void(uint32_t)>& delivered) {
   const net::Limit limit{.stop = order.stop(), .crowded = crowded};
   const net::ItemSink sink = [&](size_t at, std::string bytes) -> Status {
     LACUNA_TRY(order.Deliver(places[at], std::move(bytes), Source::kOrigin));
@@ -30,6 +39,25 @@ Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t>
   std::vector<net::BlobId> blobs;
   for (const uint32_t place : places) blobs.push_back({kind, order.pieces()[place].hash});
   return tier.GetMetadata(order.table(), blobs, sink, limit);
+}
+
+}  // namespace
+
+Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t> places,
+                        bool crowded, const std::function<void(uint32_t)>& delivered) {
+  uint64_t bytes = 0;
+  for (const uint32_t place : places) bytes += order.pieces()[place].length;
+  const size_t streams =
+      std::min({bytes / kStreamBytesMin, kStreamsMax, CoreCount(), places.size()});
+  if (crowded || streams <= 1) return FetchBatch(tier, order, places, crowded, delivered);
+
+  // In blocks: the scan wants pieces roughly in order, and writes to one file take turns.
+  const size_t block = std::min(kBlockPiecesMax, places.size() / streams);
+  std::vector<std::vector<uint32_t>> shares(streams);
+  for (size_t i = 0; i < places.size(); ++i) shares[i / block % streams].push_back(places[i]);
+  return ParallelFor(streams, streams, [&](size_t stream) {
+    return FetchBatch(tier, order, shares[stream], crowded, delivered);
+  });
 }
 
 void OriginSupplier::Supply(std::shared_ptr<Order> order) {

@@ -13,8 +13,9 @@
 
 namespace lacuna::fill {
 
-// Fetches some of an order's pieces in one batch, and blocks until they are delivered or the order
-// stops. It tells `delivered` the place of each. `crowded` is as in net::Limit.
+// Fetches some of an order's pieces, and blocks until they are delivered or the order stops. It
+// tells `delivered` the place of each, from any thread. `crowded` is as in net::Limit, and keeps
+// the pieces in one batch; otherwise many bytes go in a few batches at once.
 Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t> places,
                         bool crowded, const std::function<void(uint32_t)>& delivered = {});
 
