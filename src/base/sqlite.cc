@@ -45,6 +45,8 @@ Result<std::unique_ptr<Database>> Database::Open(FileSystem& file_system, const 
                                    file_system.SqliteVfs());
   std::unique_ptr<Database> database(new Database(connection, path));
   LACUNA_TRY(database->Checked(code));
+  // A build with STAT4 otherwise parses a statement again whenever its values change.
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_QPSG, 1, nullptr);
   LACUNA_TRY(database->Initialize(format_version, schema));
   // SQLite ignores a failure to sync the folder of a new file.
   LACUNA_TRY(file_system.SyncDirectory(path.parent_path()));

@@ -1,10 +1,14 @@
 #include "mirror/carry.h"
 
+#include <algorithm>
+#include <functional>
 #include <optional>
 #include <utility>
 
 namespace lacuna::mirror {
 namespace {
+
+constexpr size_t kTwinTriesMax = 4;
 
 struct RowGroup {
   SparseFilePtr file;
@@ -37,18 +41,11 @@ class SourceFinder {
   Status Search(std::span<const uint32_t> holes, std::span<const std::vector<Place>> places) {
     const uint32_t first_chunk = holes.front() - (holes.front() % footer_.leaf_count());
     std::vector<Source> any;
-    std::optional<RowGroup> twin;
     for (size_t i = 0; i < holes.size(); ++i) {
       LACUNA_ASSIGN(std::optional<Source> source, FirstHeld(holes[i], places[i]));
-      if (!source) continue;
-      const uint32_t leaves = source->file()->footer()->leaf_count();
-      const RowGroup group{source->file(), source->index() - (source->index() % leaves)};
-      if (!twin && group.file->name().table == table_ && group.file->name().id != footer_.id() &&
-          SameRows(footer_, first_chunk, group)) {
-        twin = group;
-      }
-      any.push_back(std::move(*source));
+      if (source) any.push_back(std::move(*source));
     }
+    const std::optional<RowGroup> twin = FindTwin(first_chunk, any);
     // Of many equal chunks, the one to move is the one that the compaction did.
     for (Source& source : any) {
       std::optional<Source> better;
@@ -64,6 +61,26 @@ class SourceFinder {
   std::vector<Source> TakeSources() { return std::move(sources_); }
 
  private:
+  // The row group of another file that has the same rows. Each try compares a whole row group, and
+  // small chunks are often equal by chance, so only the largest ones' sources are tried.
+  std::optional<RowGroup> FindTwin(uint32_t first_chunk, std::span<const Source> sources) const {
+    std::vector<const Source*> leads;
+    for (const Source& source : sources) {
+      const FileName& name = source.file()->name();
+      if (name.table == table_ && name.id != footer_.id()) leads.push_back(&source);
+    }
+    std::ranges::stable_sort(leads, std::greater(), [&](const Source* lead) {
+      return footer_.chunk_range(lead->wanted).length;
+    });
+    leads.resize(std::min(leads.size(), kTwinTriesMax));
+    for (const Source* lead : leads) {
+      const uint32_t leaves = lead->file()->footer()->leaf_count();
+      RowGroup group{lead->file(), lead->index() - (lead->index() % leaves)};
+      if (SameRows(footer_, first_chunk, group)) return group;
+    }
+    return std::nullopt;
+  }
+
   std::optional<Source> Take(uint32_t wanted, const SparseFilePtr& file, uint32_t index) const {
     if (file->footer()->chunk(index).sha256 != footer_.chunk(wanted).sha256) return std::nullopt;
     // Claimed before it is looked at, so that it can't be evicted in between.

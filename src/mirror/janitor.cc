@@ -49,7 +49,7 @@ void Janitor::Wake() {
 void Janitor::Run(const std::stop_token& stop) {
   std::string last_failure;
   while (!stop.stop_requested()) {
-    const Status status = Tidy();
+    const Status status = Tidy(stop);
     const std::string failure = status.ok() ? "" : status.error().message;
     if (std::exchange(last_failure, failure) != failure && !failure.empty()) {
       spdlog::warn("tidying the mirror: {}", failure);
@@ -60,7 +60,7 @@ void Janitor::Run(const std::stop_token& stop) {
   }
 }
 
-Status Janitor::Tidy() {
+Status Janitor::Tidy(const std::stop_token& stop) {
   return ledger_.Healing([&]() -> Status {
     LACUNA_TRY(ScanOnce());
     const bool save_heat = Clock::now() >= heat_due_.load();
@@ -71,7 +71,10 @@ Status Janitor::Tidy() {
       LACUNA_TRY(ledger_.Save(loaded, save_heat ? Ledger::Heat::kSave : Ledger::Heat::kSkip));
     }
     ledger_.TrimCache();
-    LACUNA_TRY(presence_.IndexPlaces());
+    LACUNA_TRY(presence_.IndexPlaces([&](Duration last_transaction) {
+      // The database's lock is not fair, so queries would wait for the whole backlog.
+      return !stop.stop_possible() || SleepFor(last_transaction, stop);
+    }));
     return budget_.Enforce();
   });
 }

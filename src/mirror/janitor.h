@@ -33,7 +33,8 @@ class Janitor {
 
   // Has the background thread tidy now.
   void Wake();
-  Status Tidy();
+  // With a `stop`, it is background work: it leaves the database free half of the time.
+  Status Tidy(const std::stop_token& stop = {});
   // Compares the folder with the database and frees what a crash left, once for each database.
   // Until then the budget does not know of those bytes.
   Status ScanOnce();

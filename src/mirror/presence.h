@@ -126,7 +126,8 @@ class Presence {
   // A few places for each hash.
   Result<std::vector<std::vector<Place>>> FindPlaces(std::span<const Digest> hashes);
   // Applies logged place changes to the index, which Write leaves for later to keep commits short.
-  Status IndexPlaces();
+  // It stops early if `pause`, which it calls between transactions, returns false.
+  Status IndexPlaces(const std::function<bool(Duration last_transaction)>& pause = {});
 
   Result<std::optional<std::string>> FindPage(const FileName& name);
   Result<std::optional<Digest>> FindRoot(const std::string& table, uint64_t number);

@@ -86,15 +86,16 @@ Status Presence::LogPlaces(Database& database, std::span<const PlaceChange> chan
   return {};
 }
 
-Status Presence::IndexPlaces() {
-  while (places_logged_) {
+Status Presence::IndexPlaces(const std::function<bool(Duration)>& pause) {
+  for (std::optional<Duration> last; places_logged_;) {
     LACUNA_TRY(Use([&](Database& database) -> Status {
       return database.Query("SELECT EXISTS (SELECT 1 FROM place_log)",
                             [&](const SqlRow& row) { places_logged_ = row.Int(0) != 0; });
     }));
-    if (places_logged_) {
-      LACUNA_TRY(Transact(IndexSomePlaces));
-    }
+    if (!places_logged_ || (last && pause && !pause(*last))) break;
+    const Deadline start = Clock::now();
+    LACUNA_TRY(Transact(IndexSomePlaces));
+    last = Clock::now() - start;
   }
   return {};
 }
