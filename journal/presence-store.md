@@ -35,3 +35,5 @@ The sparse files could be hashed to find what they hold. We refetch instead: pre
 Footers were first read back with the reader for whole sealed files. It checks the leading `PAR1`, which is a hole in a sparse file, so every file that left the cache was dropped as damaged. Answers stayed right; the concurrency test caught it by counting damage.
 
 `explain` first counted every readable chunk as held, the leftovers of a refused fill included. No bit was set, but to a user the fill looked partly applied. The history checker found it under a full disk; only held chunks count now (`IncompleteFillSetsNoBitAndItsBytesSpareARetry`).
+
+The checker also deleted a sparse file whose descriptor was closed. A write to it then failed the fill, and a pending punch failed for good, which refused other tables' fills too. A write now starts the file again, and a punch of a deleted file has nothing to do (`FileDeletedMidFillWithItsDescriptorClosedIsStartedAgain`, `DeletedFileDoesNotStopEviction`).

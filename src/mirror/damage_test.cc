@@ -61,6 +61,30 @@ TEST_F(DamageTest, FillDoesNotWriteIntoADeletedFile) {
   EXPECT_EQ(Fetches(third), 0);
 }
 
+TEST_F(DamageTest, FileDeletedMidFillWithItsDescriptorClosedIsStartedAgain) {
+  options_.descriptors_max = 1;
+  Restart();
+  const TestFile third = File(2);
+  const auto admission = Begin(third).value();
+  ASSERT_OK(admission->Write(third.Verified(0)));
+  Fetches(first_);
+  std::filesystem::remove(PathOf(third));
+  ASSERT_OK(admission->Write(third.Verified(1)));
+  const Wish wish{&third, {}};
+  EXPECT_EQ(Supply(*admission, {&wish, 1}).value().chunks, kChunks - 1);
+  ASSERT_OK(admission->Commit());
+  EXPECT_EQ(Fetches(third), 0);
+}
+
+TEST_F(DamageTest, DeletedFileDoesNotStopEviction) {
+  options_.descriptors_max = 1;
+  Restart();
+  const auto running = mirror_->Begin({{kTable, first_.footer, {0}}}).value();
+  std::filesystem::remove(PathOf(first_));
+  ASSERT_OK(mirror_->Evict({}));
+  EXPECT_OK(mirror_->Tidy());
+}
+
 TEST_F(DamageTest, TruncatedFileHealsWhileRunning) {
   std::filesystem::resize_file(PathOf(first_), kFileBytes / 2);
   ExpectHealing();

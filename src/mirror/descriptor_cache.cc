@@ -130,8 +130,10 @@ Status CachedFile::Write(uint64_t offset, std::string_view bytes) {
 }
 
 Status CachedFile::PunchHole(uint64_t offset, uint64_t length) {
-  LACUNA_ASSIGN(const auto file, cache_.Lease(entry_, OpenMode::kWrite));
-  return file->PunchHole(offset, length);
+  const auto file = cache_.Lease(entry_, OpenMode::kWrite);
+  if (file.ok()) return (*file)->PunchHole(offset, length);
+  // A deleted file has nothing left to free.
+  return file.error().code == Code::kNotFound ? Status() : file.status();
 }
 
 Status CachedFile::Sync() {

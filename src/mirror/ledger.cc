@@ -99,6 +99,13 @@ void Ledger::TrimCache() {
   files_.Unload(std::move(surplus));
 }
 
+Status Ledger::Write(const SparseFilePtr& file, const format::VerifiedChunk& chunk) {
+  Status written = file->Write(chunk);
+  if (written.ok() || written.error().code != Code::kNotFound) return written;
+  LACUNA_TRY(Repair(file, {}));
+  return file->Write(chunk);
+}
+
 Status Ledger::ReadChecked(const SparseFilePtr& file, uint32_t index, std::span<char> buffer) {
   const format::Chunk chunk = file->footer()->chunk(index);
   LACUNA_CHECK(buffer.size() == chunk.length);

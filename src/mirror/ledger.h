@@ -64,6 +64,8 @@ class Ledger {
   // Brings the files in memory back within their bound.
   void TrimCache();
 
+  // Writes a claimed chunk. If the file has been deleted, starts it again from all holes.
+  Status Write(const SparseFilePtr& file, const format::VerifiedChunk& chunk);
   // Reads a claimed chunk and checks it. If it is damaged, stops holding it, or the whole file if
   // the footer is damaged too.
   Status ReadChecked(const SparseFilePtr& file, uint32_t index, std::span<char> buffer);

@@ -252,7 +252,7 @@ Result<std::unique_ptr<Admission>> Mirror::Begin(std::vector<format::FileChunks>
 
 Status Mirror::Write(const std::string& table, const format::VerifiedChunk& chunk) {
   const SparseFilePtr file = parts_->files.Peek({table, chunk.footer()->id()});
-  return file ? file->Write(chunk) : Status();
+  return file ? parts_->ledger.Write(file, chunk) : Status();
 }
 
 Coverage Mirror::Examine(std::span<const format::FileChunks> needed) {

@@ -97,7 +97,7 @@ class FillAdmission final : public Admission {
     LACUNA_TRY(FindNeed(*chunk.footer(), chunk.index()));
     // Two tables may have the same file.
     for (auto [place, end] = by_id_.equal_range(chunk.footer()->id()); place != end; ++place) {
-      LACUNA_TRY(needs_[place->second].file()->Write(chunk));
+      LACUNA_TRY(parts_.ledger.Write(needs_[place->second].file(), chunk));
     }
     return {};
   }

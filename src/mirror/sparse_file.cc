@@ -226,7 +226,10 @@ Result<bool> SparseFile::FooterIntact() {
   if (!SizeIntact()) return false;
   file_.Reopen();
   std::string bytes(footer_->bytes().size(), '\0');
-  LACUNA_TRY(Read(footer_slot(), bytes));
+  const Status read = Read(footer_slot(), bytes);
+  // It may have been deleted or cut short just now.
+  if (!read.ok() && !SizeIntact()) return false;
+  LACUNA_TRY(read);
   return bytes == footer_->bytes();
 }
 
