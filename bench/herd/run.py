@@ -118,4 +118,5 @@ class Run:
             "requests a host": None if requests is None else requests / len(self._plan.asks),
             "most upload": max(sent[self._shape.origins :])
             / max(q.needed_bytes for q in questions),
+            "sent over needed": sum(sent) / sum(a.question.needed_bytes for a in self._plan.asks),
         }

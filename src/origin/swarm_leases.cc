@@ -16,7 +16,7 @@ constexpr uint32_t kAskersPerChunkCopy = 8;
 constexpr uint32_t kChunkCopiesMax = 2;
 // Metadata is small and all else waits for it, so it has more copies to spread from.
 constexpr uint32_t kAskersPerMetadataCopy = 4;
-constexpr size_t kMetadataSeeds = 24;
+constexpr size_t kMetadataSeeds = 40;
 constexpr size_t kMetadataCopiesMax = 6;
 
 // The wait before a starved host gets a piece's nth extra lease is this over n. While peers keep

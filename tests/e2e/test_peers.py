@@ -220,7 +220,8 @@ def test_bytes_go_only_to_hosts_that_may_read_the_table(start, tmp_path):
     )
     ticks.ask(holder)
     chunk = ticks.first_chunk()
-    assert chunk in ask_as(allowed, holder, chunk)
-    assert chunk not in ask_as(outsider, holder, chunk)
-    assert chunk not in ask_as(outsider, holder, chunk, claimed_table=b"other")
-    assert chunk not in ask_as(cluster.origin, holder, chunk)
+    first_slice = chunk[:1000]
+    assert first_slice in ask_as(allowed, holder, chunk)
+    assert first_slice not in ask_as(outsider, holder, chunk)
+    assert first_slice not in ask_as(outsider, holder, chunk, claimed_table=b"other")
+    assert first_slice not in ask_as(cluster.origin, holder, chunk)

@@ -144,6 +144,9 @@ void Download::Announce(bool starved) {
 }
 
 void Download::OnIntroduction(const net::Introduction& introduction) {
+  spdlog::debug("announcement {} of {} pieces{}: {} contacts and {} leased, with {}", round_,
+                pieces().size(), starved_ ? ", starved" : "", introduction.contacts.size(),
+                introduction.lease.size(), exchange_.Describe());
   // Contacts from a request for more only repeat the first ones, at the cost of more links.
   if (round_ == 0 || starved_ || exchange_.alone()) {
     for (const net::Contact& contact : introduction.contacts) Meet(contact);
@@ -179,6 +182,15 @@ void Download::Fetch(const net::PieceSet& lease) {
   if (places.empty()) return;
   leased_ += places.size();
   last_lease_ = places.size();
+  queued_.insert(queued_.end(), places.begin(), places.end());
+  FetchQueued();
+}
+
+// One batch at a time: a second one would only take the link from pieces that are needed sooner.
+void Download::FetchQueued() {
+  if (fetching_ || queued_.empty() || ended_.stop_requested()) return;
+  fetching_ = true;
+  const std::vector<uint32_t> places = std::exchange(queued_, {});
   const bool crowded = dialling_ > 0 || !exchange_.alone();
   const auto self = shared_from_this();
   const auto awaited = std::make_shared<std::set<uint32_t>>(places.begin(), places.end());
@@ -195,9 +207,15 @@ void Download::Fetch(const net::PieceSet& lease) {
         return FetchFromOrigins(tier, *order, places, crowded, on_arrival);
       },
       [self, awaited](const Status& status) {
-        if (status.ok()) return;
+        self->fetching_ = false;
+        if (status.ok()) {
+          self->FetchQueued();
+          return;
+        }
         // Neighbours may yet have these pieces. If they don't, this is why the order fails.
         self->origin_error_ = status.error();
+        awaited->insert(self->queued_.begin(), self->queued_.end());
+        self->queued_.clear();
         self->leased_ -= awaited->size();
         for (const uint32_t place : *awaited) self->exchange_.Settle(place - self->first_, false);
       });

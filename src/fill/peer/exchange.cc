@@ -1,6 +1,7 @@
 #include "fill/peer/exchange.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "format/page.h"
@@ -10,13 +11,18 @@ namespace {
 
 // The window is the largest of these, within the last. Enough requests keep both the host's link
 // and its neighbours' busy; more only lengthen the queues in which messages wait.
-constexpr uint64_t kWindowChunks = 24;
+constexpr uint64_t kWindowChunks = 28;
 constexpr uint64_t kWindowMetadataPieces = 3;
 constexpr uint64_t kWindowBytesMin = uint64_t{256} << 10U;
 constexpr double kWindowSeconds = 0.1;
 constexpr uint64_t kWindowBytesMax = uint64_t{16} << 20U;
+// A host that is behind its neighbours widens its window, and one that is ahead narrows it, so that
+// they all end together.
+constexpr double kWindowPerLag = 0.5;
+constexpr double kLagFactorMax = 2;
+constexpr double kCohortPart = 0.1;
 // One neighbour gets at most this part of the window, if there are that many.
-constexpr size_t kWindowParts = 8;
+constexpr size_t kWindowParts = 10;
 constexpr size_t kRequestsPerNeighbourMax = 128;
 constexpr uint64_t kUnknownPieceBytes = uint64_t{16} << 10U;
 // A neighbour at another site counts as having this many requests already.
@@ -96,6 +102,7 @@ Status Exchange::On(const LinkPtr& link, const Offer& offer) {
     if (piece >= states_.size()) return Violation("offered the unlisted", piece);
     picker_.Mark(neighbour->offered, piece, true);
   }
+  neighbour->offered_count += offer.pieces.size();
   Ask();
   return {};
 }
@@ -154,6 +161,7 @@ void Exchange::Tick(Deadline now) {
   if (now - recent_since_ >= kRatePeriod) {
     const double rate = static_cast<double>(recent_bytes_) / Seconds(now - recent_since_);
     bytes_per_second_ += kSmoothing * (rate - bytes_per_second_);
+    lag_pieces_ = Lag();
     recent_bytes_ = 0;
     recent_since_ = now;
   }
@@ -230,7 +238,24 @@ uint64_t Exchange::WindowBytes() const {
   const uint64_t pieces =
       listing_->kind() == PieceKind::kChunk ? kWindowChunks : kWindowMetadataPieces;
   const auto by_rate = static_cast<uint64_t>(bytes_per_second_ * kWindowSeconds);
-  return std::min(std::max({pieces * mean_cost_, kWindowBytesMin, by_rate}), kWindowBytesMax);
+  const auto usual = static_cast<double>(std::max({pieces * mean_cost_, kWindowBytesMin, by_rate}));
+  const double bytes = usual + (kWindowPerLag * lag_pieces_ * static_cast<double>(mean_cost_));
+  return std::min(kWindowBytesMax, static_cast<uint64_t>(std::clamp(bytes, usual / kLagFactorMax,
+                                                                    usual * kLagFactorMax)));
+}
+
+// How many more pieces the median neighbour has, of those that are about as far on as this host.
+double Exchange::Lag() const {
+  const auto stored = static_cast<double>(states_.size() - missing_);
+  std::vector<double> leads;
+  for (const Neighbour& neighbour : neighbours_) {
+    const double lead = static_cast<double>(neighbour.offered_count) - stored;
+    if (std::abs(lead) < kCohortPart * static_cast<double>(states_.size())) leads.push_back(lead);
+  }
+  if (leads.empty()) return 0;
+  const auto median = leads.begin() + static_cast<ptrdiff_t>(leads.size() / 2);
+  std::ranges::nth_element(leads, median);
+  return *median;
 }
 
 bool Exchange::HasRoom(const Neighbour& neighbour) const {

@@ -67,6 +67,7 @@ class Exchange {
   struct Neighbour {
     LinkPtr link;
     PieceBits offered;
+    size_t offered_count = 0;
     std::vector<Asked> asked;
     bool busy = false;
     double seconds = 0;  // What a piece has lately taken.
@@ -76,6 +77,7 @@ class Exchange {
   static Result<std::vector<Asked>::iterator> FindAsked(Neighbour& neighbour, uint32_t piece);
   uint64_t Cost(uint32_t piece) const;
   uint64_t WindowBytes() const;
+  double Lag() const;
   bool HasRoom(const Neighbour& neighbour) const;
   double Load(const Neighbour& neighbour) const;
   void Ask();
@@ -101,6 +103,7 @@ class Exchange {
 
   std::optional<double> piece_seconds_;  // Moving averages.
   double bytes_per_second_ = 0;
+  double lag_pieces_ = 0;
   uint64_t recent_bytes_ = 0;
   Deadline recent_since_ = Clock::now();
 };

@@ -13,7 +13,7 @@ namespace lacuna::fill::peer {
 namespace {
 
 // A message waits for at most one slice, and for what the kernel has not yet sent.
-constexpr size_t kSliceBytes = size_t{64} << 10U;
+constexpr size_t kSliceBytes = 16'000;
 constexpr int kUnsentBytesMax = 16'384;
 constexpr size_t kReadBytes = size_t{32} << 10U;
 // A host that lets this much pile up, or takes nothing for this long, is cut off.

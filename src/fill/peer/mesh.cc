@@ -115,7 +115,10 @@ class LoopMesh final : public Mesh, private LinkHandler {
 
   void OnInterest(const LinkPtr& link, const Listing& wanted) {
     for (const auto& download : downloads_ | std::views::values) {
-      if (download->listing().Overlaps(wanted)) download->exchange().Add(link);
+      if (!download->listing().Overlaps(wanted)) continue;
+      download->exchange().Add(link);
+      const uint64_t mean_bytes = download->bytes() / download->listing().hashes().size();
+      uploader_.gate().NoteNeighbourWants(mean_bytes * wanted.hashes().size());
     }
     Wake();
   }

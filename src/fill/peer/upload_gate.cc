@@ -7,6 +7,7 @@ namespace {
 
 // With framing and metadata, this keeps a host's upload under twice its download.
 constexpr double kAllowancePerByteFetched = 1.7;
+constexpr uint64_t kAllowanceBytesMin = uint64_t{1} << 20U;
 
 constexpr size_t kUploadsPerLinkMax = 256;
 constexpr uint64_t kLinkBytesMax = uint64_t{8} << 20U;
@@ -18,6 +19,11 @@ constexpr Duration kRateBurst = std::chrono::milliseconds(50);
 constexpr uint64_t kMetadataBytesAtOnce = uint64_t{256} << 10U;
 constexpr Duration kMetadataPatience = std::chrono::milliseconds(100);
 constexpr double kMetadataBytesPerSecondMin = 2e6;
+
+uint64_t AllowanceFor(uint64_t need_bytes) {
+  return std::max(kAllowanceBytesMin, static_cast<uint64_t>(kAllowancePerByteFetched *
+                                                            static_cast<double>(need_bytes)));
+}
 
 Duration TimeToSend(uint64_t bytes, double bytes_per_second) {
   return std::chrono::duration_cast<Duration>(
@@ -32,9 +38,12 @@ bool HoldsMetadataSlot(const UploadGate::Upload& upload, Deadline now) {
 }  // namespace
 
 void UploadGate::Earn(uint64_t bytes) {
-  const auto earned = static_cast<int64_t>(kAllowancePerByteFetched * static_cast<double>(bytes));
-  allowance_bytes_ = std::max({allowance_bytes_, earned, kAllowanceBytesMin});
+  if (AllowanceFor(bytes) + sent_bytes_ < AllowanceFor(need_bytes_)) return;  // More is left.
+  need_bytes_ = bytes;
+  sent_bytes_ = 0;
 }
+
+bool UploadGate::spent() const { return sent_bytes_ >= AllowanceFor(need_bytes_); }
 
 bool UploadGate::Admits(const Link& link, bool metadata, Deadline now) const {
   uint64_t all_bytes = 0;
@@ -58,7 +67,7 @@ void UploadGate::Loaded(const Link& link, uint32_t stream, uint32_t piece, uint6
   const auto upload = Find(link, stream, piece);
   if (upload == uploads_.end()) return;
   upload->bytes = bytes;
-  if (!upload->metadata) allowance_bytes_ -= static_cast<int64_t>(bytes);
+  if (!upload->metadata) sent_bytes_ += bytes;
   if (rate_ > 0) paid_until_ = std::max(paid_until_, now) + TimeToSend(bytes, rate_);
 }
 

@@ -1,6 +1,7 @@
 // Decides whether this host takes on one more upload now.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -30,7 +31,9 @@ class UploadGate {
   // A host passes on chunks in proportion to what it fetches, so that the first hosts of a slow
   // herd do not carry all the rest. `bytes` is the size of all its current downloads.
   void Earn(uint64_t bytes);
-  bool spent() const { return allowance_bytes_ <= 0; }
+  // A host with a small query may be the only way to some pieces of a large one.
+  void NoteNeighbourWants(uint64_t bytes) { need_bytes_ = std::max(need_bytes_, bytes); }
+  bool spent() const;
 
   bool Admits(const Link& link, bool metadata, Deadline now) const;
   // `upload.bytes` is a guess until Loaded().
@@ -40,14 +43,14 @@ class UploadGate {
   void EndStream(const Link& link, uint32_t stream);
 
  private:
-  static constexpr int64_t kAllowanceBytesMin = int64_t{1} << 20U;
-
   std::vector<Upload>::iterator Find(const Link& link, uint32_t stream, uint32_t piece);
 
   const double rate_;
   const uint64_t memory_bytes_max_;
   std::vector<Upload> uploads_;
-  int64_t allowance_bytes_ = kAllowanceBytesMin;
+  // The largest need, and the chunk bytes sent, since the allowance was last renewed.
+  uint64_t need_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
   Deadline paid_until_;  // When what was sent so far would have left at the rate limit.
 };
 

@@ -9,7 +9,7 @@
 namespace lacuna::net {
 
 // Below this many bytes, a further origin saves less time than its request costs the tier.
-inline constexpr uint64_t kBytesPerOrigin = 16 << 20;
+inline constexpr uint64_t kBytesPerOrigin = 2 << 20;
 
 struct Want {
   uint64_t bytes = 0;
