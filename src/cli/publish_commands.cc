@@ -45,7 +45,8 @@ Status ReadRemoveList(const Path& path, std::vector<std::string>& names) {
   std::istringstream lines(DecodeTextFile(text));
   const size_t before = names.size();
   for (std::string line; std::getline(lines, line);) {
-    if (line.find_first_not_of(" \t") != std::string::npos) names.push_back(line);
+    line.erase(line.find_last_not_of(" \t") + 1);
+    if (!line.empty()) names.push_back(line);
   }
   if (names.size() > before) return {};
   return Fail(Code::kInvalid, "empty_remove_list",
@@ -137,8 +138,9 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
            "Also add the files of a list that --stage wrote");
   CLI::Option* remove = AddValue(command, "--remove", "NAME", request.remove,
                                  "Take a file out first; NAME/ takes out a whole folder");
-  CLI::Option* remove_list = AddValue(command, "--remove-list", "FILE", arguments.remove_list,
-                                      "Take out the files that FILE names, one a line");
+  CLI::Option* remove_list =
+      AddValue(command, "--remove-list", "FILE", arguments.remove_list,
+               "Take out the files that FILE names, one a line; trailing spaces are ignored");
   CLI::Option* replace_all =
       command
           .add_flag("--replace-all", request.replace_all,

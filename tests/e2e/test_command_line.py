@@ -103,6 +103,6 @@ def test_a_remove_list_is_read_however_it_was_saved(shared_cluster, tmp_path, en
     files = [write(tmp_path / name, x=[1]) for name in ("é 1.parquet", "b.parquet", "c.parquet")]
     shared_cluster.publish(table, *files)
     listed = tmp_path / "old.txt"
-    listed.write_bytes(end.join(["é 1.parquet", " ", "b.parquet", ""]).encode(encoding))
+    listed.write_bytes(end.join(["é 1.parquet", " ", "b.parquet \t", ""]).encode(encoding))
     shared_cluster.publish(table, "--remove-list", listed)
     assert names(shared_cluster, table) == ["c.parquet"]

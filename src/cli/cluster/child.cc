@@ -18,7 +18,8 @@ Result<Child> Child::Start(const std::vector<std::string>& argv, const Path& log
   for (const std::string& argument : argv) pointers.push_back(argument.c_str());
   pointers.push_back(nullptr);
 
-  const pid_t pid = ::fork();
+  // Unlike fork, it runs no handlers. Those of the allocators would take hundreds of locks.
+  const pid_t pid = ::_Fork();
   if (pid < 0) return SystemError(errno, "start", argv[0]);
   if (pid > 0) return Child(pid);
   sigset_t none;

@@ -1,0 +1,52 @@
+"""Prints the reports in a folder of ThreadSanitizer logs that are ours, and fails if there is one.
+
+DuckDB and Arrow are not instrumented, so the sanitizer does not see the atomics that order their
+work. A suppression would match a library anywhere on a stack, and so hide the races of all our code
+that DuckDB calls. This goes by who made each of the two accesses instead.
+"""
+
+import re
+import sys
+from pathlib import Path
+
+ACCESS = re.compile(
+    r"^  (?:Previous )?(?:atomic )?(?:read|write) of size.*\n((?:    #.*\n)*)", re.I | re.M
+)
+# These frames act for their caller.
+PLUMBING = re.compile(r"libtsan\.so|libstdc\+\+\.so|libc\.so|/include/c\+\+/")
+LIBRARY = re.compile(r"lib(duckdb|arrow|parquet)\.so|/opt/duckdb/|/include/(arrow|parquet)/")
+# Whichever thread drops DuckDB's last reference to an object also destroys our parts of it.
+DESTRUCTOR = re.compile(r"(::| )~\w+")
+
+
+def made_by_library(stack: str) -> bool:
+    for frame in stack.splitlines():
+        if LIBRARY.search(frame):
+            return True
+        if not PLUMBING.search(frame) and not DESTRUCTOR.search(frame):
+            return False
+    return False
+
+
+def is_ours(report: str) -> bool:
+    if report.startswith("WARNING: ThreadSanitizer: data race"):
+        return not any(made_by_library(stack) for stack in ACCESS.findall(report))
+    return True
+
+
+def split_reports(log: str) -> list[str]:
+    parts = re.split(r"^={18}$|^ThreadSanitizer: reported \d+ warnings$", log, flags=re.M)
+    return [part.strip() for part in parts if part.strip()]
+
+
+def main() -> None:
+    logs = (path.read_text(errors="replace") for path in Path(sys.argv[1]).iterdir())
+    reports = [report for log in logs for report in split_reports(log)]
+    ours = [report for report in reports if is_ours(report)]
+    print(*ours[:20], sep="\n\n")
+    print(f"{len(ours)} reports are ours, and {len(reports) - len(ours)} lie in the libraries.")
+    sys.exit(1 if ours else 0)
+
+
+if __name__ == "__main__":
+    main()
