@@ -48,7 +48,8 @@ Witnesses read the record from the catalog instead of taking it from the committ
 can't plant a record of an abandoned history. The committer reads the catalog again after them, since a
 restore in between would have been checked against ledgers that lacked the record.
 
-`test_origins_that_missed_a_commit_do_not_vouch_for_a_restored_catalog` is the case above. MUTATION1
+`test_origins_that_missed_a_commit_do_not_vouch_for_a_restored_catalog` is the case above. With
+the wait for ledgers taken out, it failed: both origins offered version 1.
 
 ## What failed
 

@@ -20,7 +20,8 @@ A sweep (1) starts noting which copies anyone touches, (2) changes the table's e
 needed, and removes the rest unless it was touched. A commit reads the epoch, touches its copies, and
 moves the head only if the epoch is the same. One that read the epoch before step 2 is seen by step 3
 or starts again; one that read it later touches after step 1. A crash ends the sweep along with its
-notes, so nothing need be durable, and no clock is involved. MUTATION2
+notes, so nothing need be durable, and no clock is involved. With step 2 taken out,
+`ARollbackThatRacesASweepIsWholeOrRefused` found a version with a missing blob in three runs of three.
 
 That keeps versions whole, but a slow import could still have its uploads freed and be told to send
 them again. So uploads and claims also take a durable *lease* for their publish, which its commit
