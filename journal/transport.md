@@ -12,7 +12,7 @@ Asio waits and Beast parses, but OpenSSL works directly on the socket. A small B
 to one buffer for the thread, so 128 KiB goes out in one `send`; a connection keeps only what the
 kernel would not take. `asio::ssl` writes one record at a time through a BIO pair. We passed it over
 on that ground and never measured it; the yardstick was nginx. The first version beat nginx on
-556 KB ranges and we did not tune further. With one 50 KB range a request it is only level.
+556 KB ranges and we have hardly tuned it since. With one 50 KB range a request it is only level.
 
 Giving nginx 256 KiB buffers made it slower than its defaults (0.88 against 1.37 GB a CPU second, in
 one short run on a busy machine), so the benchmark gives it 64 KiB.

@@ -9,7 +9,7 @@ namespace {
 // One origin can fill a host's link. A few hide each other's disk waits; more add only requests.
 constexpr size_t kOriginsForSpeedMax = 4;
 
-// The origin not yet chosen that could supply the most, if any could supply anything.
+// An origin not yet chosen that could supply nearly the most, if any could supply anything.
 std::optional<size_t> BestAddition(std::span<const Want> wants, std::span<const size_t> preference,
                                    const std::vector<bool>& chosen, bool only_uncovered) {
   std::vector<uint64_t> gain(chosen.size());
@@ -19,7 +19,10 @@ std::optional<size_t> BestAddition(std::span<const Want> wants, std::span<const 
     for (const size_t origin : want.origins) gain[origin] += chosen[origin] ? 0 : want.bytes + 1;
   }
   const size_t best = std::ranges::max(preference, {}, [&](size_t origin) { return gain[origin]; });
-  return gain[best] > 0 ? std::optional(best) : std::nullopt;
+  if (gain[best] == 0) return std::nullopt;
+  // The very best is the same on every host, so a herd would leave the other origins idle.
+  return *std::ranges::find_if(preference,
+                               [&](size_t origin) { return 2 * gain[origin] >= gain[best]; });
 }
 
 }  // namespace
