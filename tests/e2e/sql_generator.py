@@ -148,7 +148,7 @@ class Queries:
         column = pick(NUMBERS)
         return pick(
             [
-                f"({column} {pick(['+', '-', '*', '/', '//', '%'])} {pick(['3', '-2', '0', '0.5'])})",
+                f"({column} {pick([*'+-*/%', '//'])} {pick(['3', '-2', '0', '0.5'])})",
                 f"(7 {pick('-/')} {column})",
                 f"{pick(['floor', 'ceil', 'round', 'abs'])}({column})",
                 f"TRY_CAST({column} AS {pick(['TINYINT', 'FLOAT', 'DECIMAL(4,1)', 'BOOLEAN'])})",
@@ -230,8 +230,10 @@ class Queries:
                 f"ORDER BY {self.order(column)}, id {limit}",
                 f"SELECT count(*), sum(id) FROM (FROM {one} ORDER BY id DESC LIMIT 300) "
                 f"JOIN {few} ON {key} = k",
-                f"SELECT count(*), sum(id) FROM {table} WHERE {key} >= (SELECT max({key}) FROM {two})",
-                f"WITH c AS (FROM {one}) SELECT count(*), sum(id) FROM c WHERE {key} IN (FROM {few}) "
+                f"SELECT count(*), sum(id) FROM {table} "
+                f"WHERE {key} >= (SELECT max({key}) FROM {two})",
+                f"WITH c AS (FROM {one}) SELECT count(*), sum(id) FROM c "
+                f"WHERE {key} IN (FROM {few}) "
                 f"OR id = (SELECT min(id) FROM c)",
                 f"SELECT a.id, b.id FROM (FROM {one}) a ASOF JOIN (FROM {two}) b "
                 f"ON a.symbol = b.symbol AND a.id > b.id ORDER BY ALL",

@@ -37,7 +37,7 @@ def load(rows, table, zone):
 
 def sampler(rng, oracle, table, rows):
     def sample(expression):
-        sql = f"SELECT v::VARCHAR, typeof(v) FROM (SELECT {expression} AS v FROM {table} WHERE id = ?)"
+        sql = f"FROM (SELECT {expression} v FROM {table} WHERE id = ?) SELECT v::VARCHAR, typeof(v)"
         text, kind = oracle.execute(sql, [rng.randrange(rows)]).fetchone()
         if text is None:
             return "NULL"

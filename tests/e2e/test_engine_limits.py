@@ -21,7 +21,8 @@ TEXT = "(SELECT i, k, repeat(k::VARCHAR, 200)[:200] AS text FROM wide)"
 def small_host(make_cluster, tmp_path):
     cluster = make_cluster(memory_limit=MEMORY_BYTES, threads=2)
     plain_duckdb().execute(
-        f"COPY (SELECT i, i * 7919 % {ROWS} AS k FROM range({ROWS}) t(i)) TO '{tmp_path}/wide.parquet'"
+        f"COPY (SELECT i, i * 7919 % {ROWS} AS k FROM range({ROWS}) t(i)) "
+        f"TO '{tmp_path}/wide.parquet'"
     )
     cluster.publish("wide", tmp_path / "wide.parquet")
     return cluster.host
@@ -32,8 +33,10 @@ def small_host(make_cluster, tmp_path):
     "sql",
     [
         f"SELECT k AS n, text FROM {TEXT} ORDER BY k",
-        f"SELECT row_number() OVER (PARTITION BY k % 1024 ORDER BY k) * 1024 - 1024 + k % 1024 AS n, text FROM {TEXT}",
-        f"SELECT q.k AS n, q.text FROM wide t ASOF JOIN {TEXT} q ON t.i % 1024 = q.k % 1024 AND t.i >= q.k",
+        "SELECT row_number() OVER (PARTITION BY k % 1024 ORDER BY k) * 1024 - 1024 + k % 1024 "
+        f"AS n, text FROM {TEXT}",
+        f"SELECT q.k AS n, q.text FROM wide t ASOF JOIN {TEXT} q "
+        "ON t.i % 1024 = q.k % 1024 AND t.i >= q.k",
     ],
     ids=["sort", "window", "asof"],
 )

@@ -63,8 +63,10 @@ def test_expressions_keep_the_digits(shared_cluster, ticks):
     times = rows["ts"].cast(pa.int64()).to_pylist()
     answer = ask(
         shared_cluster.host,
-        "SELECT epoch_ns(ts), ts + INTERVAL 1 HOUR, ts - INTERVAL 1 DAY, ts::VARCHAR::TIMESTAMPTZ_NS,"
-        "ts AT TIME ZONE 'Asia/Tokyo', lag(ts, 0) OVER (ORDER BY ts), greatest(ts, DATE '2020-01-01'),"
+        "SELECT epoch_ns(ts), ts + INTERVAL 1 HOUR, ts - INTERVAL 1 DAY, "
+        "ts::VARCHAR::TIMESTAMPTZ_NS,"
+        "ts AT TIME ZONE 'Asia/Tokyo', lag(ts, 0) OVER (ORDER BY ts), "
+        "greatest(ts, DATE '2020-01-01'),"
         f"[ts], {{'t': ts}}, nanosecond(ts), strftime(ts, '%S.%n') FROM {name} ORDER BY ts",
     )
     tokyo = 9 * HOUR if name == "zoned" else -9 * HOUR

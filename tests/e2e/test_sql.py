@@ -120,16 +120,19 @@ def numbers(shared_cluster, tmp_path_factory):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT i, sum(i) OVER (PARTITION BY word ORDER BY i ROWS 2 PRECEDING) FROM numbers ORDER BY i",
+        "SELECT i, sum(i) OVER (PARTITION BY word ORDER BY i ROWS 2 PRECEDING) "
+        "FROM numbers ORDER BY i",
         "PIVOT (SELECT *, i // 500 AS half FROM numbers) ON word USING sum(i) ORDER BY ALL",
         "UNPIVOT (SELECT i, i * 2 AS j FROM numbers LIMIT 2) ON i, j",
         "SELECT column_name, min, max, count FROM (SUMMARIZE numbers)",
         "DESCRIBE SELECT word, avg(i) FROM main.numbers GROUP BY 1",
-        "SELECT a.i FROM numbers a WHERE i = (SELECT max(i) FROM numbers WHERE word = a.word) ORDER BY 1",
+        "SELECT a.i FROM numbers a "
+        "WHERE i = (SELECT max(i) FROM numbers WHERE word = a.word) ORDER BY 1",
         "SELECT word FROM numbers EXCEPT SELECT word FROM numbers WHERE i < 8 ORDER BY 1",
         "SELECT word, count(*) FROM numbers WHERE i > 995 GROUP BY ROLLUP (word) ORDER BY ALL",
         "SELECT count(*) FROM numbers USING SAMPLE 7 ROWS",
-        "SELECT list_filter([1, 2, 3], x -> x > i) FROM numbers WHERE len(list_filter([2], x -> x > i)) > 0",
+        "SELECT list_filter([1, 2, 3], x -> x > i) FROM numbers "
+        "WHERE len(list_filter([2], x -> x > i)) > 0",
         "SELECT DISTINCT ON (word) word, i FROM numbers ORDER BY word, i DESC",
         "SELECT numbers FROM numbers WHERE word COLLATE NOCASE = 'W3' LIMIT 2",
     ],
