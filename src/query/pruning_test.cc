@@ -66,6 +66,7 @@ TEST_F(PruningTest, RangesAndLists) {
   ExpectMatches("id < 5 OR id > 819190", 14, 2);
   ExpectMatches("NOT (id >= 10)", 10, 1);
   ExpectMatches("id IS NULL", 0, 0);
+  ExpectMatches("sym LIKE 'T%'", 0, 0);
   ExpectMatches("ts > now() + INTERVAL 100 YEAR", 0, 0);
 }
 
@@ -79,6 +80,7 @@ TEST_F(PruningTest, MonotoneFunctions) {
   ExpectMatches("strftime(ts, '%Y-%m-%d') = '2026-04-01'", 2048, 1);
   ExpectMatches("ts + INTERVAL 1 DAY < '2026-01-03'", 2048, 1);
   ExpectMatches("epoch(ts) < 1767225600 + 86400", 2048, 1);
+  ExpectMatches("date_diff('day', ts, DATE '2026-01-03') > 0", 4096, 2);
   ExpectMatches("id // 2048 = 7", 2048, 1);
   ExpectMatches("-id > -10", 10, 1);
 }
@@ -182,8 +184,8 @@ TEST_F(PruningTest, EachUseOfAPlainCteIsPrunedByItself) {
 
 TEST_F(PruningTest, AJoinDoesNotReachBelowALimit) {
   const Trace trace =
-      Run("SELECT count(*) FROM (SELECT id FROM ticks ORDER BY id DESC LIMIT 1000) "
-          "JOIN (VALUES (5), (6)) v(id) USING (id)");
+      Run("SELECT count(*) FROM (SELECT id FROM ticks WHERE sym <> 'S0' LIMIT 100000) "
+          "JOIN (VALUES (700001), (700002)) v(id) USING (id)");
   EXPECT_THAT(trace.rows, ElementsAre("0"));
 }
 

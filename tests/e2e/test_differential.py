@@ -3,6 +3,8 @@
 LACUNA_SEEDS=100:200 runs other seeds. A failure shows its seed, time zone and SQL.
 """
 
+import datetime
+import itertools
 import os
 import random
 import warnings
@@ -11,7 +13,7 @@ import duckdb
 import pyarrow as pa
 import pytest
 from sql_generator import ZONES, Queries, write_table
-from sql_support import QueryFailed, ask, plain_duckdb, rows_of
+from sql_support import QueryFailed, ask, plain_duckdb, publish_rows, rows_of
 
 from harness.host_client import HostConnection
 
@@ -98,3 +100,36 @@ def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
         pruned += row_groups_read(sql) < all_row_groups
     assert compared > 0.8 * QUERIES_PER_SEED
     assert pruned > 0.3 * compared
+
+
+@pytest.mark.parametrize(
+    ("zone", "start", "step_minutes", "expressions"),
+    [
+        ("America/New_York", "2026-11-01 04:00", 10, ["ts::TIMESTAMP", "ts + INTERVAL 1 DAY"]),
+        ("America/New_York", "2026-03-08 01:00", 10, ["ts_local::TIMESTAMPTZ"]),
+        ("America/New_York", "2026-03-07 06:00", 10, ["ts + INTERVAL 1 DAY"]),
+        ("UTC", "2026-04-04 13:30", 5, ["ts AT TIME ZONE 'Australia/Lord_Howe'"]),
+        # Until 2011 its clocks went back at a minute past midnight, into the day before.
+        ("America/St_Johns", "2010-11-07 02:20", 1, ["ts::DATE", "date_trunc('day', ts)"]),
+        ("UTC", "2026-01-27 00:00", 420, ["ts + INTERVAL 1 MONTH", "ts_local + INTERVAL 1 MONTH"]),
+    ],
+)
+def test_no_row_is_lost_where_a_function_steps_backwards(
+    shared_cluster, tmp_path, zone, start, step_minutes, expressions
+):
+    """Random constants seldom land on these few rows, so this tries every one of them."""
+    first = datetime.datetime.fromisoformat(start)
+    times = [first + datetime.timedelta(minutes=step_minutes * i) for i in range(24)]
+    rows = pa.table({"ts": pa.array(times, pa.timestamp("us", "UTC")), "ts_local": times})
+    table = f"steps_{first:%Y%m%d}"
+    for size in (3, 5):
+        publish_rows(shared_cluster, tmp_path, table, rows, row_group_size=size)
+    rows = pa.concat_tables([rows, rows])
+    oracle = load(rows, table, zone)
+    for expression in expressions:
+        values = oracle.execute(f"SELECT DISTINCT ({expression})::VARCHAR FROM {table}").fetchall()
+        for (value,), operator in itertools.product(values, ["=", "<", ">="]):
+            sql = f"SELECT count(*) FROM {table} WHERE ({expression}) {operator} '{value}'"
+            expected = rows_of(oracle.execute(sql).fetch_arrow_table())
+            answer = answer_of(shared_cluster.host, sql, zone)
+            assert answer == expected or answer == with_optimizer(rows, table, sql, zone), sql

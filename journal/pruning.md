@@ -1,0 +1,66 @@
+# Pruning
+
+## The problem
+
+A row group that is wrongly left out is never read, so no checksum notices. One that is wrongly kept costs a fetch, and
+on a 40 TB table a filter that does not prune means a refusal. DuckDB's zone maps handle a column against a constant.
+Analysts write `ts::DATE = ...`, `year(ts)` and `AT TIME ZONE`.
+
+## One rule for functions
+
+Rewriting each function into a range on its column needs an inverse for each, in every time zone. We go forwards: a
+function that is monotone in one argument takes its extremes at that argument's extremes, and DuckDB itself evaluates it
+on the two bounds. A function costs one line in a table, chains come free, and the calendar is by construction the
+query's. A condition then yields which of true, false and null are possible. "Only true" lets a scan skip decoding the
+filter's column, and lets `count(*)` skip whole subtrees.
+
+Three things are not quite monotone:
+
+| Case | Treatment |
+|---|---|
+| Local time runs backwards when clocks change | An end that is near a change moves outwards by the size of the change |
+| Adding a month folds 28 to 31 January onto one day | Ends move outwards by five days |
+| `hour`, `month` and the like wrap around | Trusted only over a span too short to wrap unseen |
+
+## Limits and extremes
+
+DuckDB runs `LIMIT 10` on all threads, each with a row group of its own, and its top-N filter tightens at the mercy of
+timing. Either would fetch too much, and a different amount each time, so a query that was answered could later be
+refused offline. Making threads wait for each other inside the scan could deadlock, since a table function can't yield.
+
+So a *probe* runs before the scan. It walks the tree best first, in waves of 1, 2, 4 and so on, fetches only the key and
+filter columns, and keeps the row groups that have winning rows. When the bounds alone decide, as for `max(ts)`, it reads
+nothing. On 300 row groups of 65,536 rows:
+
+| Query | Chunks | A whole scan |
+|---|---|---|
+| `max(ts) - min(ts)` | 2 | 300 |
+| `price ... ORDER BY ts DESC LIMIT 10000` | 2 | 600 |
+| Three columns, `ORDER BY signal_16 DESC LIMIT 100`, a key unrelated to position | 455, in 8 fills | 1,200 |
+| `sum(price) WHERE ts BETWEEN m - INTERVAL 1 HOUR AND m`, with `m` from a CTE | 9 | 600 |
+
+A probe can't evaluate a join. Under one, the scan fetches on demand on one thread, and uses all threads only if it is
+small and wholly held.
+
+DuckDB passes a join's key range only to a plain column. We add an operator above the build side that records its keys,
+and the scan turns them into an ordinary condition. Running the small side beforehand as a separate query would have been
+simpler, but it can give other rows the second time, and it can't see a CTE.
+
+Trying some 40 ways of writing such queries showed that a CTE used twice was materialized whole (600 chunks). CTEs that only
+filter and project are now inlined. A correlated `EXISTS`, a subquery under `OR` and a join above a `GROUP BY` still
+prune nothing.
+
+## Does the test notice?
+
+The differential test first ran 80 seeds of 250 queries. Every difference that remained was one that plain DuckDB's
+optimizer also makes. We then broke the code on purpose and ran the six default seeds:
+
+| Broken | Seeds that failed |
+|---|---|
+| NaN is not above every number | 6 |
+| A top-N drops ties when it has a second key | 6 |
+| No allowance for clock changes | **0** |
+| No allowance for adding months | **0** |
+
+We had assumed that tables which straddle clock changes would be enough. Random constants seldom land on the few rows that
+matter. A second test now tries every value across six such places, and catches both.
