@@ -37,7 +37,7 @@ dependencies:
   - pandas=3.0.6
   - pip=26.2.1
   - polars=1.44.2
-  - prometheus=2.34.0 # only to check the alert rules
+  - prometheus=2.34.0 # only to test the alert rules
   - pyarrow=25.0.0
   - pytest=9.1.1
   - pytest-timeout=2.4.0

@@ -1,6 +1,9 @@
 """The systemd units and alert rules in deploy/."""
 
+import collections
 import contextlib
+import http.client
+import json
 import os
 import re
 import shlex
@@ -8,6 +11,7 @@ import shutil
 import subprocess
 
 import pytest
+from manual import examples
 from publishing import write
 
 from harness.deployment import Placement, node_of_bundle, write_bundles
@@ -15,6 +19,8 @@ from harness.program import LACUNA, ROOT, run, wait_until
 from harness.tier import metrics_page
 
 ALERTS = ROOT / "deploy/alerts.yml"
+# A loopback address of its own lets each test process use the usual ports.
+ADDRESS = "127.{}.{}.{}".format(*(os.getpid() + 2**23).to_bytes(3))
 
 
 def needs(program):
@@ -42,9 +48,7 @@ def test_systemd_accepts_the_units(units):
 
 def test_the_units_run_the_bundles_of_a_plan_and_stop_cleanly(units, tmp_path):
     fleet = tmp_path / "fleet"
-    # An address of its own lets each test process use the usual ports.
-    address = "127.{}.{}.{}".format(*(os.getpid() + 2**23).to_bytes(3))
-    write_bundles(fleet, [Placement(role, role, address) for role in [*units, "publisher"]])
+    write_bundles(fleet, [Placement(role, role, ADDRESS) for role in [*units, "publisher"]])
     nodes = {role: node_of_bundle(fleet / role, role, LACUNA, []) for role in units}
     publisher = fleet / "publisher/config.toml"
     with contextlib.ExitStack() as stack:
@@ -64,9 +68,49 @@ def test_the_units_run_the_bundles_of_a_plan_and_stop_cleanly(units, tmp_path):
             assert nodes[role].child.returncode == 0
 
 
-@needs("promtool")
-def test_prometheus_accepts_the_rules():
-    subprocess.run(["promtool", "check", "rules", ALERTS], check=True)
+@contextlib.contextmanager
+def prometheus(cluster, folder):
+    """Runs it with the manual's config. Gives a function that calls its API."""
+    nodes = iter([cluster.origin, cluster.host])
+    config = re.sub(
+        r"targets: \[.*?\]",
+        lambda _: f"targets: ['{next(nodes).settings['metrics_listen']}']",
+        examples("docs/cluster.md", "yaml"),
+    )
+    pace = "global: {scrape_interval: 1s, evaluation_interval: 1s}\n"
+    (folder / "prometheus.yml").write_text(pace + config)
+    shutil.copy(ALERTS, folder)
+    server = subprocess.Popen(["prometheus", f"--web.listen-address={ADDRESS}:9090"], cwd=folder)
+
+    def call(name):
+        assert server.poll() is None
+        with contextlib.closing(http.client.HTTPConnection(ADDRESS, 9090)) as connection:
+            with contextlib.suppress(OSError, ValueError):
+                connection.request("GET", f"/api/v1/{name}")
+                return json.load(connection.getresponse())["data"]
+            return collections.defaultdict(list)
+
+    try:
+        yield call
+    finally:
+        server.kill()
+        server.wait()
+
+
+@needs("prometheus")
+def test_prometheus_notices_a_dead_origin_and_nothing_before(cluster, tmp_path):
+    with prometheus(cluster, tmp_path) as call:
+
+        def alerts():
+            return {alert["labels"]["alertname"] for alert in call("alerts")["alerts"]}
+
+        def health():
+            rules = [rule for group in call("rules")["groups"] for rule in group["rules"]]
+            return {each["health"] for each in rules + call("targets")["activeTargets"]}
+
+        wait_until(lambda: health() == {"ok", "up"} and not alerts(), "a quiet cluster")
+        cluster.origin.kill()
+        wait_until(lambda: "LacunaOriginDown" in alerts(), "the alert")
 
 
 def test_the_rules_and_the_manual_name_real_metrics(cluster, tmp_path):
