@@ -97,10 +97,11 @@ void AddOriginCommands(CLI::App& app) {
   Setting(command, "threads", options.threads, "Threads for TLS (default: one a core, up to 8)")
       ->check(CLI::Range(1, 1024));
   Setting(command, "transfers-max", options.transfers_max,
-          "Reads served at once (default: 32 a thread)")
+          "Reads served at once (default: 16 a thread)")
       ->check(CLI::Range(1, 65'536));
-  Setting(command, "queue-max", options.queue_max, "Reads that may wait before others get 503")
-      ->capture_default_str();
+  Setting(command, "queue-max", options.queue_max,
+          "Reads that may wait before others get 503 (default: 128 a thread)")
+      ->check(CLI::Range(1, 65'536));
   Setting(command, "metadata-cache", options.metadata_cache_bytes,
           "Memory for compressed footers and pages (default: 256 MiB)")
       ->transform(AsSize());

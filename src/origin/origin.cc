@@ -15,7 +15,9 @@ namespace lacuna::origin {
 namespace {
 
 constexpr size_t kDefaultThreadsMax = 8;
-constexpr size_t kDefaultTransfersPerThread = 32;
+constexpr size_t kDefaultTransfersPerThread = 16;
+// Each waiting read ties up a connection, so a longer queue costs the thread more handshakes.
+constexpr size_t kDefaultQueuePerThread = 128;
 constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 constexpr Duration kChoreInterval = std::chrono::seconds(1);
 
@@ -55,6 +57,7 @@ Result<Options> Complete(Options options) {
   if (options.transfers_max == 0) {
     options.transfers_max = options.threads * kDefaultTransfersPerThread;
   }
+  if (options.queue_max == 0) options.queue_max = options.threads * kDefaultQueuePerThread;
   return options;
 }
 
