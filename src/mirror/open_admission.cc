@@ -117,7 +117,11 @@ class FillAdmission final : public Admission {
       LACUNA_ASSIGN(const Batch batch, Changes());
       if (!std::exchange(use_counted_, true)) CountUse();
       if (batch.empty()) return parts_.presence.SettleRemovals();
-      LACUNA_TRY(parts_.ledger.Commit(batch));
+      const Status committed = parts_.ledger.Commit(batch);
+      if (!committed.ok() && committed.error().code == Code::kNoSpace && AllHeldSomewhere()) {
+        return parts_.presence.SettleRemovals();
+      }
+      LACUNA_TRY(committed);
       DropOldCopies();
       if (std::exchange(rebuilds, parts_.presence.rebuilds()) == rebuilds) return {};
     }
@@ -315,6 +319,17 @@ class FillAdmission final : public Admission {
     // In the same transaction, so that a crash leaves exactly one of the two copies held.
     for (const Source& source : moves_) batch[source.file()].release.push_back(source.index());
     return batch;
+  }
+
+  // Whether a commit would only move or copy held chunks, so that the query can do without it.
+  bool AllHeldSomewhere() const {
+    return std::ranges::all_of(needs_, [&](const Need& need) {
+      const SparseFilePtr& file = need.file();
+      const std::vector<uint32_t> unheld = file->Unheld(need.claim.indexes());
+      const Result<std::vector<Source>> sources =
+          FindSources(parts_.presence, parts_.files, file->name().table, *file->footer(), unheld);
+      return file->Held(file->footer_slot()) && sources.ok() && sources->size() == unheld.size();
+    });
   }
 
   // At once, or a query on the old version would hold them again. Only the punching can wait.

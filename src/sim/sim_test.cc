@@ -199,6 +199,25 @@ TEST_F(MirrorOnDiskTest, FullDiskStillFindsChunksByHash) {
   EXPECT_GE(mirror_->Examine({&merged, 1}).elsewhere.chunks, file_.footer->chunk_count());
 }
 
+TEST_F(MirrorOnDiskTest, CarryOverThatAFullDiskCannotRecordStillAnswers) {
+  ASSERT_OK(Query());
+  const format::TestFile merged =
+      format::MergeTestFiles(std::vector{file_, format::MakeTestFile({.seed = 2})});
+  const mirror::Wish last{&merged, {merged.footer->chunk_count() - 1}};
+  ASSERT_OK(mirror::RunQuery(*mirror_, "ticks", {&last, 1}));
+  disk_.Observe([](const Disk::Call& call) {
+    return call.verb == "write" && call.path.filename().string().starts_with("presence") ? ENOSPC
+                                                                                         : 0;
+  });
+  const mirror::Wish carried{&merged, {0, 1}};
+  for (int run = 0; run < 2; ++run) {
+    const Result<mirror::ChunkCount> fetched = mirror::RunQuery(*mirror_, "ticks", {&carried, 1});
+    ASSERT_OK(fetched);
+    EXPECT_EQ(fetched->chunks, 0);
+  }
+  EXPECT_EQ(Query().value().chunks, 0);
+}
+
 TEST_F(MirrorOnDiskTest, DiskThatOthersFillEvictsNothingEvenAtARestart) {
   const format::TestFile large = format::MakeTestFile({.rows_per_row_group = 50'000, .seed = 2});
   const mirror::Wish held{&large, {}};
