@@ -12,7 +12,7 @@ namespace {
 // The window is the largest of these, within the last. Enough requests keep both the host's link
 // and its neighbours' busy; more only lengthen the queues in which messages wait.
 constexpr uint64_t kWindowChunks = 28;
-constexpr uint64_t kWindowMetadataPieces = 3;
+constexpr uint64_t kWindowMetadataPieces = 6;
 constexpr uint64_t kWindowBytesMin = uint64_t{256} << 10U;
 constexpr double kWindowSeconds = 0.1;
 constexpr uint64_t kWindowBytesMax = uint64_t{16} << 20U;
@@ -22,7 +22,7 @@ constexpr double kWindowPerLag = 0.5;
 constexpr double kLagFactorMax = 2;
 constexpr double kCohortPart = 0.1;
 // One neighbour gets at most this part of the window, if there are that many.
-constexpr size_t kWindowParts = 10;
+constexpr size_t kWindowParts = 3;
 constexpr size_t kRequestsPerNeighbourMax = 128;
 constexpr uint64_t kUnknownPieceBytes = uint64_t{16} << 10U;
 // A neighbour at another site counts as having this many requests already.
@@ -244,12 +244,17 @@ uint64_t Exchange::WindowBytes() const {
                                                                     usual * kLagFactorMax)));
 }
 
+// How many more pieces it has than this host.
+double Exchange::Lead(const Neighbour& neighbour) const {
+  return static_cast<double>(neighbour.offered_count) -
+         static_cast<double>(states_.size() - missing_);
+}
+
 // How many more pieces the median neighbour has, of those that are about as far on as this host.
 double Exchange::Lag() const {
-  const auto stored = static_cast<double>(states_.size() - missing_);
   std::vector<double> leads;
   for (const Neighbour& neighbour : neighbours_) {
-    const double lead = static_cast<double>(neighbour.offered_count) - stored;
+    const double lead = Lead(neighbour);
     if (std::abs(lead) < kCohortPart * static_cast<double>(states_.size())) leads.push_back(lead);
   }
   if (leads.empty()) return 0;
@@ -265,7 +270,8 @@ bool Exchange::HasRoom(const Neighbour& neighbour) const {
     if (asked.late) return false;
     bytes += Cost(asked.piece);
   }
-  return bytes < WindowBytes() / std::min(kWindowParts, neighbours_.size());
+  const size_t parts = listing_->kind() == PieceKind::kChunk ? kWindowParts : kWindowMetadataPieces;
+  return bytes < WindowBytes() / std::min(parts, neighbours_.size());
 }
 
 double Exchange::Load(const Neighbour& neighbour) const {

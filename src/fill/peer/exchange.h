@@ -77,6 +77,7 @@ class Exchange {
   static Result<std::vector<Asked>::iterator> FindAsked(Neighbour& neighbour, uint32_t piece);
   uint64_t Cost(uint32_t piece) const;
   uint64_t WindowBytes() const;
+  double Lead(const Neighbour& neighbour) const;
   double Lag() const;
   bool HasRoom(const Neighbour& neighbour) const;
   double Load(const Neighbour& neighbour) const;

@@ -84,6 +84,9 @@ class Race {
   }
 
   Task<> Ask(Runner& runner) {
+    // A reply that needs no waiting would otherwise end this inside StartWhatIsDue(), which would
+    // then send the same request again.
+    co_await Yield();
     Response response;
     CallOptions options{.stop = ended_.get_token()};
     options.stall_timeout =
