@@ -5,6 +5,7 @@ work. A suppression would match a library anywhere on a stack, and so hide the r
 that DuckDB calls. This goes by who made each of the two accesses instead.
 """
 
+import itertools
 import re
 import sys
 from pathlib import Path
@@ -12,6 +13,8 @@ from pathlib import Path
 ACCESS = re.compile(
     r"^  (?:Previous )?(?:atomic )?(?:read|write) of size.*\n((?:    #.*\n)*)", re.I | re.M
 )
+LOCKING = re.compile(r"^  Mutex .*acquired.*\n((?:    #.*\n)*)", re.M)
+FREE = re.compile(r"#0 (operator delete|free)")
 # These frames act for their caller.
 PLUMBING = re.compile(r"libtsan\.so|libstdc\+\+\.so|libc\.so|/include/c\+\+/")
 LIBRARY = re.compile(r"lib(duckdb|arrow|parquet)\.so|/opt/duckdb/|/include/(arrow|parquet)/")
@@ -20,18 +23,21 @@ DESTRUCTOR = re.compile(r"(::| )~\w+")
 
 
 def made_by_library(stack: str) -> bool:
-    for frame in stack.splitlines():
-        if LIBRARY.search(frame):
-            return True
-        if not PLUMBING.search(frame) and not DESTRUCTOR.search(frame):
-            return False
-    return False
+    frames = [f for f in stack.splitlines() if LIBRARY.search(f) or not PLUMBING.search(f)]
+    own = list(itertools.takewhile(lambda frame: not LIBRARY.search(frame), frames))
+    return len(own) < len(frames) and (not own or bool(DESTRUCTOR.search(own[-1])))
 
 
 def is_ours(report: str) -> bool:
-    if report.startswith("WARNING: ThreadSanitizer: data race"):
-        return not any(made_by_library(stack) for stack in ACCESS.findall(report))
-    return True
+    if report.startswith("WARNING: ThreadSanitizer: lock-order-inversion"):
+        return not all(made_by_library(stack) for stack in LOCKING.findall(report) or [""])
+    if not report.startswith("WARNING: ThreadSanitizer: data race"):
+        return True
+    accesses = ACCESS.findall(report)
+    # Memory that the sanitizer can't place is from DuckDB's allocator, whose reuse it does not see.
+    if "\n  Location is " not in report and not any(FREE.search(stack) for stack in accesses):
+        return False
+    return not any(made_by_library(stack) for stack in accesses)
 
 
 def split_reports(log: str) -> list[str]:

@@ -1,11 +1,15 @@
 import contextlib
 import itertools
+import signal
 
 import pytest
 
 from harness.cluster import Cluster
 from harness.program import ROOT
 from harness.proxy import Proxy
+
+# A shell starts a background job with SIGINT ignored, and the tests of Ctrl-C would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @contextlib.contextmanager

@@ -20,7 +20,7 @@ from host_support import (
 )
 
 from harness.program import wait_until
-from harness.tier import holders
+from harness.tier import blob_paths, holders
 
 
 def allocated_bytes(host):
@@ -58,10 +58,7 @@ def expire_all_but_latest(cluster):
     """Returns once the origin has freed the old file."""
 
     def stored():
-        return sum(path.stat().st_size > CHUNK_BYTES * 20 for path in files())
-
-    def files():
-        return [path for path in cluster.origin.data.rglob("*") if len(path.name) >= 60]
+        return len(blob_paths(cluster.origin, "*.file"))
 
     assert stored() == 2
     cluster.run("expire", "t", "--keep-last=1", "--older-than=0")

@@ -18,7 +18,7 @@ DUCKDB = "duckdb::Executor::Work() <null> (libduckdb.so+0x3)"
         ([DELETE, OUR_DESTRUCTOR, OURS, DUCKDB], [OURS], True),
         ([OURS], [], True),
         ([OURS], [DELETE, DUCKDB, OURS], False),
-        ([DELETE, OUR_DESTRUCTOR, DUCKDB], [OURS], False),
+        ([OURS, OUR_DESTRUCTOR, DUCKDB], [OURS], False),
     ],
 )
 def test_a_race_is_ours_unless_a_library_made_an_access(first, second, ours):
@@ -30,6 +30,7 @@ def test_a_race_is_ours_unless_a_library_made_an_access(first, second, ours):
         f"{'=' * 18}\nWARNING: ThreadSanitizer: data race (pid=1)\n"
         f"  Write of size 8 at 0x1 by thread T1:\n{first}\n"
         f"  Previous read of size 8 at 0x1 by main thread:\n{second}\n"
+        "  Location is heap block of size 8 at 0x1 allocated by main thread:\n\n"
         f"  Thread T1 created by main thread at:\n    #0 {DUCKDB}\n\nSUMMARY: data race\n"
         f"{'=' * 18}\nThreadSanitizer: reported 1 warnings\n"
     )
