@@ -6,6 +6,7 @@ from pathlib import Path
 
 from harness.program import wait_until
 from torture import finale
+from torture.copies import record_copies
 from torture.crew import Crew
 from torture.gauge import gauging
 from torture.layout import AUDITOR, Users, description
@@ -30,6 +31,10 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
             name: users.publisher(rig.bundle(name), rig.prefix(name), folder / "sources")
             for name in rig.names["publisher"]
         }
+        for publisher in publishers.values():
+            publisher.on_confirmed = partial(
+                record_copies, [rig.nodes[n] for n in rig.names["origin"]]
+            )
         first = publishers["publisher-0"]
         for table in TABLES:
             wait_until(partial(first.create, table), f"the table {table}", 120)

@@ -85,6 +85,7 @@ class Publisher:
     running: list[subprocess.Popen[str]] = dataclasses.field(default_factory=list)
     started: threading.Event = dataclasses.field(default_factory=threading.Event)
     confirmed: threading.Event = dataclasses.field(default_factory=threading.Event)
+    on_confirmed: Callable[["Publisher", Record, str], None] | None = None  # Gets intent and token.
 
     def run(self, stop: threading.Event, think_s: float) -> None:
         steps: dict[Callable[[str], object], float] = {
@@ -141,7 +142,9 @@ class Publisher:
     def _change(self, table: str, step: str, command: str, *flags: Argument, **notes: Any) -> bool:
         """Tries again with the same id, as a user should, while the outcome is unknown."""
         commit_id = f"{self.name}-{uuid.uuid4().hex[:12]}"
-        self.notebook.intend(id=commit_id, table=table, step=step, command=command, **notes)
+        intent = self.notebook.intend(
+            id=commit_id, table=table, step=step, command=command, **notes
+        )
         if command in ("publish", "rollback"):
             flags += (f"--id={commit_id}", f"--state-dir={self.bundle / 'disk/state'}")
         for _ in range(ATTEMPTS):
@@ -153,6 +156,8 @@ class Publisher:
             )
             if reply is not None and notes.get("add"):
                 self.confirmed.set()
+                if self.on_confirmed and reply["outcome"] == "committed":
+                    self.on_confirmed(self, intent, reply["token"])
             if reply is not None or NOTHING_COMMITTED in error or "version_expired" in error:
                 break
         return reply is not None

@@ -198,6 +198,10 @@ def a_confirmed_publish_that_is_lost(story):
     story.finals["trades"]["log"].pop()
 
 
+def a_publish_confirmed_with_two_copies(story):
+    story.add("copies", 20, id=f"commit {CORRECTED}", copies={"root": 3, "file": 2})
+
+
 def a_version_that_cannot_be_read(story):
     story.fault("cut", 900, 910, "host-1")
     story.audits[0]["reply"] = {"refused": "missing", "reason": "not_here"}
@@ -265,6 +269,7 @@ def a_node_that_crashes(story):
         (part_of_a_fill_after_a_crash, "5: a fill cut short"),
         (a_head_from_before_a_confirmed_publish, "6: a latest query sees"),
         (a_confirmed_publish_that_is_lost, "6: a confirmed commit"),
+        (a_publish_confirmed_with_two_copies, "6: a version's root"),
         (a_version_that_cannot_be_read, "6: every live version"),
         (two_versions_with_one_number, "6: a number names one"),
         (an_expiry_that_nobody_asked_for, "publishing: the newest and the kept"),

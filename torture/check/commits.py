@@ -9,6 +9,9 @@ from torture.publishers import NOTHING_COMMITTED
 from torture.records import Record, number_of
 from torture.sources import TABLES, Source
 
+COPIES = 3
+LOSES_COPIES = {"empty_disk", "old_disk", "damage"}
+
 
 class Expiry:
     """Whether a version of one table may rightly have expired."""
@@ -71,6 +74,15 @@ def _check_outcomes(history: History, verdict: Verdict, surviving: set[str]) -> 
             verdict.require(rule, commit_id not in applied, last, last["error"])
 
 
+def _check_copies(history: History, verdict: Verdict, count: Record) -> None:
+    span = (history.intents[count["id"]]["time"], count["time"])
+    harmed = sum(
+        bool(history.faults(name, *span, LOSES_COPIES)) for name in history.nodes("origin")
+    )
+    rule = "6: a version's root and new files are on three origins when it is confirmed"
+    verdict.require(rule, min(count["copies"].values()) + harmed >= COPIES, count, count["copies"])
+
+
 def _check_survival(history: History, verdict: Verdict, final: Record) -> None:
     expiry = Expiry(history, final["table"])
     audits = {query["at"]: query for query in history["query"] if query.get("audit")}
@@ -88,6 +100,8 @@ def _check_survival(history: History, verdict: Verdict, final: Record) -> None:
 
 def check(history: History, verdict: Verdict) -> None:
     _check_log(history, verdict)
+    for count in history["copies"]:
+        _check_copies(history, verdict, count)
     finals = history["final_log"]
     complete = sorted(final["table"] for final in finals if final["log"]) == sorted(TABLES)
     if verdict.require("6: each table's log can be read at the end", complete, history.run):

@@ -1,0 +1,25 @@
+"""Counts a version's copies on the origins' disks, at the moment that it is confirmed.
+
+Repair soon makes any missing copy, so losing origins afterwards would seldom show an early
+confirmation. The paths are those of docs/origins.md.
+"""
+
+from harness.node import Node
+from harness.tier import holders
+from torture.publishers import Publisher
+from torture.records import Record
+from torture.sources import Source, file_name
+
+
+def record_copies(origins: list[Node], publisher: Publisher, intent: Record, token: str) -> None:
+    # Twice, since a copy that moves between origins can slip through one listing.
+    listings = [holders(origins) for _ in range(2)]
+    table = intent["table"]
+    if version := publisher.command("files", table, f"--at={token}")[0]:
+        added = {file_name(Source.parse(source).hour) for source in intent["add"]}
+        blobs = [f"{file['id']}.file" for file in version["files"] if file["name"] in added]
+        copies = {
+            blob: len(set().union(*(listing.get(f"{table}/{blob}", ()) for listing in listings)))
+            for blob in [*blobs, f"{token.split('-')[1]}.page"]
+        }
+        publisher.notebook.recorder.write("copies", id=intent["id"], copies=copies)
