@@ -204,15 +204,16 @@ Request RequestFor(Call call, std::string_view table, std::string_view body, con
   return {.method = std::string(MethodOf(call)), .target = PathOf(call, table, file), .body = body};
 }
 
-Error Exhausted(const std::vector<Error>& failures) {
+Error Exhausted(const std::vector<Error>& failures, size_t answered) {
   if (failures.empty()) {
     return Fail(Code::kInvalid, "no_origins",
                 "no origin is configured; set `origins` to one or more HOST:PORT");
   }
   // What an origin said about us, or about itself, tells more than a dead connection.
-  for (const Error& failure : failures) {
-    if (failure.reason == "certificate_refused") return failure;
-  }
+  // But if only a few refuse our certificate, the fault is theirs: a wrong clock does that.
+  const auto refused = [](const Error& failure) { return failure.reason == "certificate_refused"; };
+  const auto refusals = static_cast<size_t>(std::ranges::count_if(failures, refused));
+  if (2 * refusals >= failures.size() + answered) return *std::ranges::find_if(failures, refused);
   for (const Error& failure : failures) {
     if (failure.code == Code::kOverloaded || failure.code == Code::kNoSpace ||
         failure.code == Code::kIo || failure.reason == reason::kCatalogUnavailable ||

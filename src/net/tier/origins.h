@@ -104,8 +104,9 @@ class Origins {
 Request RequestFor(Call call, std::string_view table = {}, std::string_view body = {},
                    const Digest& file = {});
 
-// The error of a call that no origin could serve, from the failure of each.
-Error Exhausted(const std::vector<Error>& failures);
+// The error of a call that no origin could serve, from the failure of each. `answered` counts
+// further origins that took the call, and had nothing to give.
+Error Exhausted(const std::vector<Error>& failures, size_t answered = 0);
 
 // A message that breaks the protocol.
 Error BadReply(std::string_view what);

@@ -113,7 +113,7 @@ Error Sources::Unobtainable(size_t item) const {
   for (const size_t member : *items_[item].rank) {
     if (members_[member].out && MayHave(member, item)) failures.push_back(*members_[member].out);
   }
-  if (!failures.empty()) return Exhausted(failures);
+  if (!failures.empty()) return Exhausted(failures, items_[item].ruled_out.size());
   if (items_[item].damaged) {
     return Fail(Code::kCorrupt, "copies_damaged",
                 "every copy of {} that the origins gave is damaged; see `lacuna cluster status`",
