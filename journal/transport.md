@@ -30,9 +30,20 @@ connection looked fine. We guessed that handshakes took the rest. But there were
 were waiting in the listen backlog. A head check on a *new* connection, added to the benchmark for
 this, hit its 5 s limit. With 32 accepts a turn it took 281 ms at worst on the same busy machine.
 
-That mended the head checks and not the throughput, which is still 73 to 89% of peak once the
-overload has settled. The cause is not established. The origin then also refuses 550 requests a
-second, holds about 1,800 connections, and runs 32 transfers where the peak runs 16.
+That mended the head checks and not the throughput, which stayed at 73 to 89% of peak. We guessed
+at the 32 transfers at once, where the peak runs 16. The queue mattered more. Bytes for each CPU second
+under overload, as a share of those at the peak, in two rounds on a busy machine:
+
+| Transfers, queue | Share |
+|---|---|
+| 32, 1,024 (the old default) | 53%, 80% |
+| 16, 1,024 | 82%, 59% |
+| 32, 128 | 73%, 91% |
+| **16, 128** | 103%, 93% |
+| 32, 32 | 85%, 90% |
+
+The likely cause is that each waiting read ties up a connection, so its host opens another; we did
+not count the handshakes. The defaults are now 16 and 128 for each thread.
 
 **Keeping hosts out of etcd by name.** Origins' certificates first carried a special DNS name, for
 `--client-cert-allowed-hostname`. With that flag, etcd 3.4.16's JSON gateway fails its connection
