@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "host/api.h"
+#include "host/memory_trimmer.h"
 #include "host/metrics.h"
 #include "host/request_memory.h"
 #include "host/spill_account.h"
@@ -64,8 +65,9 @@ class RunningHost final : public Host {
     LACUNA_TRY(StartEngine(options, memory));
     spill_.emplace(*mirror_, *engine_);
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
+    trimmer_.emplace(memory);
     parts_.emplace(Parts{*mirror_, *filler_, *engine_, *heads_, metrics_, *spill_, *request_memory_,
-                         options.fetch_limit_bytes, options.threads});
+                         *trimmer_, options.fetch_limit_bytes, options.threads});
     LACUNA_TRY(Listen(file_system, options));
     spdlog::info("host ready on {}, with a disk budget of {} and {} of memory",
                  options.socket.string(), FormatSize(mirror_->usage().budget_bytes),
@@ -74,7 +76,7 @@ class RunningHost final : public Host {
   }
 
  private:
-  // Of the memory, 1/8 each may go to cached metadata and to a scan's footers, and 5/8 to the
+  // Of the memory, 1/8 may go to cached metadata, 1/32 to each scan's footers, and 5/8 to the
   // engine. The last eighth is for requests, transfers and results on their way.
   Status OpenMirror(FileSystem& file_system, const HostOptions& options, uint64_t memory) {
     mirror::Options settings{.folder = options.data, .budget_bytes = options.disk_budget_bytes};
@@ -88,7 +90,7 @@ class RunningHost final : public Host {
                                   .threads = options.threads,
                                   .spill_folder = options.data / "spill",
                                   .spill_bytes_max = mirror_->usage().budget_bytes / 2};
-    settings.scan_footer_bytes_max = std::min(settings.scan_footer_bytes_max, memory / 8);
+    settings.scan_footer_bytes_max = std::min(settings.scan_footer_bytes_max, memory / 32);
     // What a crashed host had spilled.
     std::error_code error;
     std::filesystem::remove_all(settings.spill_folder, error);
@@ -127,6 +129,7 @@ class RunningHost final : public Host {
   std::optional<query::Engine> engine_;
   std::optional<SpillAccount> spill_;
   std::optional<RequestMemory> request_memory_;
+  std::optional<MemoryTrimmer> trimmer_;
   HostMetrics metrics_;
   std::optional<Parts> parts_;
   std::unique_ptr<net::HttpServer> metrics_server_;

@@ -12,6 +12,7 @@
 namespace lacuna::host {
 
 class HostMetrics;
+class MemoryTrimmer;
 class RequestMemory;
 class SpillAccount;
 
@@ -23,6 +24,7 @@ struct Parts {
   HostMetrics& metrics;
   SpillAccount& spill;
   RequestMemory& request_memory;
+  MemoryTrimmer& trimmer;
   uint64_t fetch_limit_bytes = 0;
   size_t threads = 1;
 };

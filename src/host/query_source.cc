@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "host/memory_trimmer.h"
 
 namespace lacuna::host {
 namespace {
@@ -55,6 +56,7 @@ Result<std::vector<format::PagePtr>> QuerySource::Pages(const std::string& table
 
 Result<std::vector<format::FooterPtr>> QuerySource::Footers(
     const std::string& table, std::span<const format::FileEntry> files) {
+  parts_.trimmer.TrimIfNearLimit();
   LACUNA_ASSIGN(auto footers, parts_.filler.Footers(table, files, options_.stop));
   for (const format::FileEntry& file : files) NoteMetadata({&file.id, 1});
   return footers;
@@ -62,6 +64,7 @@ Result<std::vector<format::FooterPtr>> QuerySource::Footers(
 
 Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::FileChunks> needs,
                                                            std::stop_token stop) {
+  parts_.trimmer.TrimIfNearLimit();
   LACUNA_TRY(CheckFill(needs));
   const std::set<std::string> tables = TablesOf(needs);
   if (options_.will_pin) {

@@ -1,0 +1,26 @@
+// Gives freed memory back to the system when the host nears its memory limit.
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+
+#include "base/clock.h"
+
+namespace lacuna::host {
+
+// malloc keeps what each thread frees for that thread's later use. Footers pass between many
+// threads, so a host can hold several times the memory that it uses. Thread-safe.
+class MemoryTrimmer {
+ public:
+  explicit MemoryTrimmer(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  // Cheap enough to call before each batch of footers, and each fill.
+  void TrimIfNearLimit();
+
+ private:
+  const uint64_t limit_bytes_;
+  std::mutex mutex_;
+  Deadline next_look_;
+};
+
+}  // namespace lacuna::host
