@@ -38,9 +38,16 @@ Result<std::unique_ptr<File>> LockFolder(FileSystem& file_system, const Path& fo
 }
 
 Result<uint64_t> ChooseBudget(FileSystem& file_system, const Options& options, const Totals& held) {
-  if (options.budget_bytes) return std::min(*options.budget_bytes, kBudgetBytesMax);
   LACUNA_ASSIGN(const DiskSpace space, file_system.Space(options.folder));
-  return (space.free_bytes + held.allocated_bytes) / 2;
+  const uint64_t room = space.free_bytes + held.allocated_bytes;
+  if (!options.budget_bytes) return room / 2;
+  if (*options.budget_bytes > room) {
+    spdlog::warn(
+        "disk_budget is {}, but the disk has room for {}; only the budget evicts, so fills will be "
+        "refused once the disk is full",
+        FormatSize(*options.budget_bytes), FormatSize(room));
+  }
+  return std::min(*options.budget_bytes, kBudgetBytesMax);
 }
 
 Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
