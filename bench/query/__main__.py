@@ -42,7 +42,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="to build tables with")
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--wide-files", type=int, default=37_500, help="of the full-shape table")
-    parser.add_argument("--plot", type=Path, help="where `week` draws its SVG")
+    parser.add_argument("--plot", type=Path, help="where `week` draws its picture")
+    parser.add_argument("--no-peers", dest="peers", action="store_false", help="for the host")
     return parser.parse_args()
 
 

@@ -34,6 +34,7 @@ class Options:
     rounds: int
     wide_files: int
     plot: Path | None
+    peers: bool = True
 
 
 @dataclass
@@ -54,6 +55,7 @@ class Rig:
         defaults = {
             "threads": self.options.threads,
             "origins": [self.cluster.origin.address],
+            "peers": self.options.peers,
             "memory_limit": None,
             "disk_budget": None,
         }

@@ -1,5 +1,6 @@
 """Times rivals in turn, so that a busy machine slows them alike, and checks every answer."""
 
+import random
 import statistics
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -54,8 +55,9 @@ def in_turn(asks: Mapping[str, Ask], expected: Rows, rounds: int) -> dict[str, T
     for ask in asks.values():
         checked(ask, expected)
     for _ in range(rounds):
-        for name, ask in asks.items():
-            times[name].add(ask, expected)
+        # Whoever follows a heavy run pays for some of its cleaning up.
+        for name in random.sample(list(asks), len(asks)):
+            times[name].add(asks[name], expected)
     return times
 
 

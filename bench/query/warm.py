@@ -14,7 +14,7 @@ from bench.query.tables import FIRST_REAL_FILE, QUERY_FILES, ROW_GROUPS, SIGNALS
 from bench.query.timing import Figures, Rows, Times, in_turn, listed, milliseconds, seconds_of
 
 REAL_HOURS = hours(FIRST_REAL_FILE, QUERY_FILES)
-SMALL_QUERIES = 1000
+SMALL_QUERIES = 500
 CROWD = 16
 
 
@@ -30,11 +30,14 @@ def large_queries(draw: random.Random) -> dict[str, str]:
     }
 
 
-def small_query(draw: random.Random) -> str:
-    """Reads 4 columns of one row group."""
+def small_query(draw: random.Random, columns: int = 4) -> tuple[str, int]:
+    """Reads one row group. Returns the number of its file too."""
     first = FIRST_REAL_FILE + draw.randrange(QUERY_FILES * ROW_GROUPS) / ROW_GROUPS
-    totals = ", ".join(f"sum({name})" for name in draw.sample(SIGNALS, 3))
-    return f"SELECT max(epoch_us(ts)), {totals} FROM {{}} WHERE {hours(first, 1 / ROW_GROUPS)}"
+    totals = ", ".join(f"sum({name})" for name in draw.sample(SIGNALS, columns - 1))
+    return (
+        f"SELECT max(epoch_us(ts)), {totals} FROM {{}} WHERE {hours(first, 1 / ROW_GROUPS)}",
+        int(first),
+    )
 
 
 def rows_of(database: duckdb.DuckDBPyConnection, sql: str) -> Rows:
@@ -52,7 +55,7 @@ def large(options: Options) -> Figures:
             asks["right files"] = partial(rows_of, tuned, sql.format(source(right)))
             everything = source([files[0].with_name("*.parquet")])
             asks["full copy"] = partial(rows_of, default, sql.format(everything))
-            times = in_turn(asks, rig.truth(sql, right), options.rounds * 3)
+            times = in_turn(asks, rig.truth(sql, right), options.rounds * 2)
             ours = max(times[interface].median for interface in INTERFACES)
             faster, ratio = times["full copy"].median / ours, ours / times["right files"].median
             found = f"{listed(times)} ms: {faster:.1f} x faster, {ratio:.2f} x the time"
@@ -61,30 +64,23 @@ def large(options: Options) -> Figures:
 
 def small(options: Options) -> Figures:
     with open_rig(options, "mixed") as rig:
-        right = rig.tables.mixed()[FIRST_REAL_FILE:]
+        files = rig.tables.mixed()
         rig.host.run("fetch", f"SELECT ts, {', '.join(SIGNALS)} FROM mixed WHERE {REAL_HOURS}")
         tuned = rig.duckdb().execute("SET parquet_metadata_cache = true")
         ways = interfaces(rig.host)
-        times = {name: Times() for name in (*ways, "right files")}
-        for _ in range(SMALL_QUERIES):
-            for name, ask in ways.items():
-                # Each gets a query of its own, so that none warms the CPU's caches for the next.
-                sql = small_query(rig.random)
-                local = partial(rows_of, tuned, sql.format(source(right)))
-                expected = local()
-                times[name].add(partial(ask, sql.format("mixed")), expected)
-            times["right files"].add(local, expected)
-        p99 = {name: percentile(each.seconds, 99) for name, each in times.items()}
-        for name, each in times.items():
-            met = {
-                "socket": each.median < 0.005 and p99[name] < 0.015,
-                "CLI": each.median - times["socket"].median < 0.015,
-            }
-            yield (
-                f"One row group, {name}",
-                f"{each}, p99 {milliseconds(p99[name])} ms",
-                met.get(name),
-            )
+        for columns in (2, 4):
+            times = {name: Times() for name in (*ways, "right file")}
+            for _ in range(SMALL_QUERIES):
+                sql, file = small_query(rig.random, columns)
+                asks = {name: partial(ask, sql.format("mixed")) for name, ask in ways.items()}
+                asks["right file"] = partial(rows_of, tuned, sql.format(source([files[file]])))
+                expected = asks["right file"]()
+                for name in rig.random.sample(list(asks), len(asks)):
+                    times[name].add(asks[name], expected)
+            p50, p99 = times["socket"].median, percentile(times["socket"].seconds, 99)
+            met = p50 < 0.005 and p99 < 0.015 and times["CLI"].median - p50 < 0.015
+            found = f"{listed(times)} ms; socket p99 {milliseconds(p99)} ms"
+            yield f"One row group, {columns} columns", found, met
 
 
 def crowd(options: Options) -> Figures:
@@ -111,7 +107,7 @@ def crowd(options: Options) -> Figures:
         times = {"cold": cold, "warm": at_once, "one by one": one_by_one}
         yield f"{CROWD} queries at once", f"{listed(times)} ms", None
 
-        shorts = [small_query(rig.random) for _ in range(200)]
+        shorts = [small_query(rig.random)[0] for _ in range(200)]
         queries = [(sql.format("mixed"), rig.truth(sql, right)) for sql in shorts]
         alone, beside, scans, done = Times(), Times(), Times(), threading.Event()
         long_sql = f"SELECT max(md5(signal_16::VARCHAR)) FROM {{}} WHERE {REAL_HOURS}"
