@@ -104,6 +104,20 @@ TEST_F(RendezvousTest, ReliefForStarvedHostsOpensGradually) {
   EXPECT_GT(leases_by_second.back(), 100);
 }
 
+TEST_F(RendezvousTest, APieceThatOthersAreFindingIsNotRelievedUntilAHostHasStarvedForLong) {
+  Announce(Wanting(1, 0, 1));
+  now_ += milliseconds(5000);
+  net::Announcement fed = Wanting(2, 0, 1);
+  fed.unsourced.clear();
+  Announce(fed);
+  net::Announcement starved = Wanting(3, 0, 1);
+  starved.starved = true;
+  starved.round = 1;
+  EXPECT_TRUE(Announce(starved).lease.empty());
+  starved.round = 5;
+  EXPECT_EQ(Announce(starved).lease.size(), 1);
+}
+
 TEST_F(RendezvousTest, AHostThatDoesNotServeIsNeitherNamedNorCountedAsACopy) {
   net::Announcement taker = Wanting(1, 0, 1);
   taker.address = {};

@@ -1,7 +1,6 @@
 #include "origin/swarm_contacts.h"
 
 #include <algorithm>
-#include <ranges>
 #include <unordered_map>
 #include <utility>
 
@@ -10,10 +9,7 @@ namespace {
 
 // From the host's own swarm. Later hosts add as many links again, on average.
 constexpr size_t kOwnContacts = 10;
-// Of those, how many are the hosts that came just before. When arrivals are spread out, nobody else
-// needs what they have, so their uplinks would be idle.
-constexpr size_t kLatestContacts = 4;
-// And how many ignore the site, so that the sites stay connected.
+// Of those, how many ignore the site, so that the sites stay connected.
 constexpr size_t kAnySiteContacts = 2;
 // With those from swarms that overlap it.
 constexpr size_t kAllContacts = 24;
@@ -30,10 +26,7 @@ class Chooser {
 
   ContactChoice Choose() && {
     // A starved host's links have failed it, so it needs new ones.
-    if (!announcement_.starved) {
-      AddLatest();
-      ReuseLinks();
-    }
+    if (!announcement_.starved) ReuseLinks();
     while (contacts_.size() < kOwnContacts && AddOneOf(swarm_)) {
     }
     cover_.assign(announcement_.unsourced.size(), static_cast<uint32_t>(contacts_.size()));
@@ -57,13 +50,6 @@ class Chooser {
   void Add(SwarmMember& member) {
     ++member.neighbours;
     contacts_.push_back(member.contact);
-  }
-
-  void AddLatest() {
-    for (SwarmMember& member : swarm_.members | std::views::reverse | std::views::take(kDrawsMax)) {
-      if (contacts_.size() == kLatestContacts) return;
-      if (IsNew(member) && !IsRemote(member) && member.neighbours < 2 * kOwnContacts) Add(member);
-    }
   }
 
   // Links from the step before (pages, then footers) have had their handshakes already.

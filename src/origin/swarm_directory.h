@@ -26,6 +26,7 @@ struct SwarmPiece {
   uint32_t leases = 0;
   uint32_t reliefs = 0;  // Leases given because peers did not supply it.
   Deadline leased_at;
+  Deadline sourced_at;  // When a host last said that it had found a source.
   // A sample of the swarms that list it. The first is that of its latest lease.
   std::array<Swarm*, 4> swarms{};
 };

@@ -22,6 +22,8 @@ constexpr size_t kMetadataCopiesMax = 6;
 // The wait before a starved host gets a piece's nth extra lease is this over n. While peers keep
 // failing, the origins' load then grows by a factor of e in each such period.
 constexpr Duration kReliefPeriod = std::chrono::milliseconds(1500);
+// After this many announcements, what others can find no longer counts against a starved host.
+constexpr uint32_t kRoundsOnHearsay = 5;
 
 size_t DivideUp(size_t total, size_t parts) { return (total + parts - 1) / parts; }
 
@@ -32,8 +34,21 @@ uint32_t CopiesAllowed(const SwarmPiece& piece, const Swarm& swarm, bool metadat
   return std::min(static_cast<uint32_t>(most), 1 + (piece.askers / kAskersPerMetadataCopy));
 }
 
-bool ReliefIsDue(const SwarmPiece& piece, Deadline now) {
+// A piece that other hosts are finding is only slow to spread, and new contacts are the cure.
+bool ReliefIsDue(const SwarmPiece& piece, uint32_t round, Deadline now) {
+  if (round < kRoundsOnHearsay && now - piece.sourced_at < kReliefPeriod) return false;
   return now - piece.leased_at >= kReliefPeriod / (1 + piece.reliefs);
+}
+
+void NoteSourced(Swarm& swarm, const net::PieceSet& unsourced, Deadline now) {
+  auto next = unsourced.begin();
+  for (uint32_t place = 0; place < swarm.pieces.size(); ++place) {
+    if (next != unsourced.end() && *next == place) {
+      ++next;
+    } else {
+      swarm.pieces[place]->sourced_at = now;
+    }
+  }
 }
 
 // Taken from all along the list, so that the leases of many hosts together arrive in its order.
@@ -48,11 +63,12 @@ net::PieceSet TakeShare(const Swarm& swarm, const net::Announcement& announcemen
   const size_t least = DivideUp(swarm.pieces.size(), kFirstLeaseParts);
   if (announcement.round == 0) return Spread(due, std::min(least, due.size()));
 
-  // Twice the host's fair share, or the last few pieces would take many rounds.
+  // Twice the host's fair share, or the last few pieces would take many rounds. If many rounds
+  // pass anyway, the other askers are gone.
+  const double eagerness = std::pow(2.0, announcement.starved ? 2 * announcement.round : 1);
   double share = 0;
   for (const uint32_t place : due) {
-    const uint32_t askers = announcement.starved ? 1 : swarm.pieces[place]->askers;
-    share += std::min(1.0, 2.0 / std::max(askers, 1U));
+    share += std::min(1.0, eagerness / std::max(swarm.pieces[place]->askers, 1U));
   }
   const auto fair = static_cast<size_t>(std::ceil(share));
   const size_t most =
@@ -67,12 +83,14 @@ net::PieceSet TakeShare(const Swarm& swarm, const net::Announcement& announcemen
 Lease GrantLease(Swarm& swarm, const net::Announcement& announcement,
                  const std::vector<bool>& covered, Deadline now) {
   const bool serves = announcement.address.port != 0;
+  NoteSourced(swarm, announcement.unsourced, now);
   net::PieceSet due;
   net::PieceSet spare;
   for (size_t at = 0; at < announcement.unsourced.size(); ++at) {
     const uint32_t place = announcement.unsourced[at];
     const SwarmPiece& piece = *swarm.pieces[place];
-    if (piece.leases == 0 || !covered[at] || (announcement.starved && ReliefIsDue(piece, now))) {
+    if (piece.leases == 0 || !covered[at] ||
+        (announcement.starved && ReliefIsDue(piece, announcement.round, now))) {
       due.push_back(place);
     } else if (serves && announcement.round == 0 &&
                piece.leases < CopiesAllowed(piece, swarm, announcement.metadata)) {

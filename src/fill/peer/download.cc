@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 #include <vector>
@@ -19,6 +20,10 @@ constexpr Duration kPatienceMin = std::chrono::milliseconds(500);
 constexpr Duration kPatienceMax = std::chrono::seconds(8);
 constexpr int kPatiencePerRoundTrip = 4;
 constexpr double kStarvedSpeedPart = 1.0 / 8;
+
+// A starved host that is well connected already adds only a few links.
+constexpr size_t kNeighboursEnough = 16;
+constexpr size_t kContactsPastEnough = 4;
 
 // A list this short costs less than the request that it may save.
 constexpr size_t kKeysSentAtOnce = 128;
@@ -149,7 +154,10 @@ void Download::OnIntroduction(const net::Introduction& introduction) {
                 introduction.lease.size(), exchange_.Describe());
   // Contacts from a request for more only repeat the first ones, at the cost of more links.
   if (round_ == 0 || starved_ || exchange_.alone()) {
-    for (const net::Contact& contact : introduction.contacts) Meet(contact);
+    const size_t count =
+        exchange_.neighbours() < kNeighboursEnough ? net::kContactsMax : kContactsPastEnough;
+    for (const net::Contact& contact : introduction.contacts | std::views::take(count))
+      Meet(contact);
   }
   ++round_;
   more_to_lease_ = introduction.more;
@@ -265,7 +273,7 @@ void Download::WatchSupply(Deadline now) {
     Starve();
     return;
   }
-  if (hunger_ && now - hunger_->since < patience_) return;
+  if (hunger_ && now - hunger_->since < std::max(patience_, 2 * exchange_.piece_time())) return;
   const size_t unsourced = exchange_.Unsourced().size();
   const std::optional<Hunger> last = std::exchange(hunger_, Hunger{now, unsourced});
   if (!last || last->unsourced == 0 || unsourced == 0) return;

@@ -1,7 +1,6 @@
 #include "fill/peer/exchange.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "format/page.h"
@@ -11,7 +10,7 @@ namespace {
 
 // The window is the largest of these, within the last. Enough requests keep both the host's link
 // and its neighbours' busy; more only lengthen the queues in which messages wait.
-constexpr uint64_t kWindowChunks = 28;
+constexpr uint64_t kWindowChunks = 32;
 constexpr uint64_t kWindowMetadataPieces = 6;
 constexpr uint64_t kWindowBytesMin = uint64_t{256} << 10U;
 constexpr double kWindowSeconds = 0.1;
@@ -20,9 +19,8 @@ constexpr uint64_t kWindowBytesMax = uint64_t{16} << 20U;
 // they all end together.
 constexpr double kWindowPerLag = 0.5;
 constexpr double kLagFactorMax = 2;
-constexpr double kCohortPart = 0.1;
 // One neighbour gets at most this part of the window, if there are that many.
-constexpr size_t kWindowParts = 3;
+constexpr size_t kWindowParts = 8;
 constexpr size_t kRequestsPerNeighbourMax = 128;
 constexpr uint64_t kUnknownPieceBytes = uint64_t{16} << 10U;
 // A neighbour at another site counts as having this many requests already.
@@ -35,6 +33,7 @@ constexpr double kLateFactorIdle = 2.5;
 constexpr double kLateSecondsMin = 0.1;
 constexpr double kPieceSecondsMin = 0.001;
 constexpr double kFirstPieceSeconds = 0.3;
+constexpr Duration kBusyMax = std::chrono::seconds(3);
 constexpr Duration kSilenceMax = std::chrono::seconds(15);
 
 constexpr Duration kRatePeriod = std::chrono::milliseconds(100);
@@ -137,7 +136,7 @@ Status Exchange::On(const LinkPtr& link, const Decline& decline) {
   Release(*asked);
   neighbour->asked.erase(asked);
   if (decline.busy) {
-    neighbour->busy = true;
+    neighbour->busy_since = Clock::now();
     ++turned_away_;
   } else {
     picker_.Mark(neighbour->offered, decline.piece, false);
@@ -147,7 +146,7 @@ Status Exchange::On(const LinkPtr& link, const Decline& decline) {
 }
 
 Status Exchange::On(const LinkPtr& link, const Ready& /*ready*/) {
-  if (Neighbour* neighbour = Find(*link)) neighbour->busy = false;
+  if (Neighbour* neighbour = Find(*link)) neighbour->busy_since.reset();
   Ask();
   return {};
 }
@@ -198,11 +197,17 @@ bool Exchange::Has(const Link& link) const {
 
 bool Exchange::hungry() const { return open_bytes_ < WindowBytes() / 2; }
 
-// A neighbour that is busy or late may stay so for good, and is no source to count on.
+Duration Exchange::piece_time() const {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(piece_seconds_.value_or(0)));
+}
+
+// A neighbour that is late, or has long been busy, may stay so for good and is no source.
 net::PieceSet Exchange::Unsourced() const {
   std::vector<const PieceBits*> offers;
   for (const Neighbour& neighbour : neighbours_) {
-    if (!neighbour.busy && std::ranges::none_of(neighbour.asked, &Asked::late)) {
+    const bool stuck = neighbour.busy_since && Clock::now() - *neighbour.busy_since > kBusyMax;
+    if (!stuck && std::ranges::none_of(neighbour.asked, &Asked::late)) {
       offers.push_back(&neighbour.offered);
     }
   }
@@ -244,34 +249,24 @@ uint64_t Exchange::WindowBytes() const {
                                                                     usual * kLagFactorMax)));
 }
 
-// How many more pieces it has than this host.
-double Exchange::Lead(const Neighbour& neighbour) const {
-  return static_cast<double>(neighbour.offered_count) -
-         static_cast<double>(states_.size() - missing_);
-}
-
-// How many more pieces the median neighbour has, of those that are about as far on as this host.
+// How many more pieces the median neighbour has.
 double Exchange::Lag() const {
-  std::vector<double> leads;
-  for (const Neighbour& neighbour : neighbours_) {
-    const double lead = Lead(neighbour);
-    if (std::abs(lead) < kCohortPart * static_cast<double>(states_.size())) leads.push_back(lead);
-  }
-  if (leads.empty()) return 0;
-  const auto median = leads.begin() + static_cast<ptrdiff_t>(leads.size() / 2);
-  std::ranges::nth_element(leads, median);
-  return *median;
+  if (neighbours_.empty() || listing_->kind() != PieceKind::kChunk) return 0;
+  std::vector<size_t> counts;
+  for (const Neighbour& neighbour : neighbours_) counts.push_back(neighbour.offered_count);
+  const auto median = counts.begin() + static_cast<ptrdiff_t>(counts.size() / 2);
+  std::ranges::nth_element(counts, median);
+  return static_cast<double>(*median) - static_cast<double>(states_.size() - missing_);
 }
 
 bool Exchange::HasRoom(const Neighbour& neighbour) const {
-  if (neighbour.busy || neighbour.asked.size() == kRequestsPerNeighbourMax) return false;
+  if (neighbour.busy_since || neighbour.asked.size() == kRequestsPerNeighbourMax) return false;
   uint64_t bytes = 0;
   for (const Asked& asked : neighbour.asked) {
     if (asked.late) return false;
     bytes += Cost(asked.piece);
   }
-  const size_t parts = listing_->kind() == PieceKind::kChunk ? kWindowParts : kWindowMetadataPieces;
-  return bytes < WindowBytes() / std::min(parts, neighbours_.size());
+  return bytes < WindowBytes() / std::min(kWindowParts, neighbours_.size());
 }
 
 double Exchange::Load(const Neighbour& neighbour) const {

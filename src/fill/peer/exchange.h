@@ -47,9 +47,12 @@ class Exchange {
   void Settle(uint32_t piece, bool stored);
 
   bool Has(const Link& link) const;
+  size_t neighbours() const { return neighbours_.size(); }
   bool alone() const { return neighbours_.empty(); }
   // Whether it would ask for much more if only its neighbours had it.
   bool hungry() const;
+  // How long a piece has lately taken.
+  Duration piece_time() const;
   uint32_t missing() const { return missing_; }
   net::PieceSet Unsourced() const;
   // For the log.
@@ -69,7 +72,7 @@ class Exchange {
     PieceBits offered;
     size_t offered_count = 0;
     std::vector<Asked> asked;
-    bool busy = false;
+    std::optional<Deadline> busy_since;
     double seconds = 0;  // What a piece has lately taken.
   };
 
@@ -77,7 +80,6 @@ class Exchange {
   static Result<std::vector<Asked>::iterator> FindAsked(Neighbour& neighbour, uint32_t piece);
   uint64_t Cost(uint32_t piece) const;
   uint64_t WindowBytes() const;
-  double Lead(const Neighbour& neighbour) const;
   double Lag() const;
   bool HasRoom(const Neighbour& neighbour) const;
   double Load(const Neighbour& neighbour) const;

@@ -30,9 +30,10 @@ Duration TimeToSend(uint64_t bytes, double bytes_per_second) {
       std::chrono::duration<double>(static_cast<double>(bytes) / bytes_per_second));
 }
 
-bool HoldsMetadataSlot(const UploadGate::Upload& upload, Deadline now) {
-  return upload.metadata && now < upload.started_at + kMetadataPatience +
-                                      TimeToSend(upload.bytes, kMetadataBytesPerSecondMin);
+// The more that drag on, the likelier it is that the slow link is our own.
+bool HoldsMetadataSlot(const UploadGate::Upload& upload, ptrdiff_t sharing, Deadline now) {
+  const Duration alone = kMetadataPatience + TimeToSend(upload.bytes, kMetadataBytesPerSecondMin);
+  return upload.metadata && now < upload.started_at + (sharing * alone);
 }
 
 }  // namespace
@@ -50,9 +51,10 @@ bool UploadGate::Admits(const Link& link, bool metadata, Deadline now) const {
   uint64_t link_bytes = 0;
   uint64_t metadata_bytes = 0;
   size_t link_uploads = 0;
+  const ptrdiff_t sharing = std::ranges::count_if(uploads_, &Upload::metadata);
   for (const Upload& upload : uploads_) {
     all_bytes += upload.bytes;
-    if (HoldsMetadataSlot(upload, now)) metadata_bytes += upload.bytes;
+    if (HoldsMetadataSlot(upload, sharing, now)) metadata_bytes += upload.bytes;
     if (upload.link != &link) continue;
     link_bytes += upload.bytes;
     ++link_uploads;
