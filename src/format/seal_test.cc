@@ -131,7 +131,9 @@ TEST(Seal, SealsAndMergesFilesOfManyWriters) {
   for (const auto& entry : std::filesystem::directory_iterator(folder)) {
     SCOPED_TRACE(entry.path());
     UnsealedTestFile file{PosixFileSystem().ReadFile(entry.path()).value()};
-    if (entry.path().extension() == ".encrypted") EXPECT_EQ(Refusal(file), "encrypted");
+    if (entry.path().extension() == ".encrypted") {
+      EXPECT_EQ(Refusal(file), "encrypted");
+    }
     if (entry.path().extension() != ".parquet") continue;
 
     const std::string tail = ReadTail(ByteSource::Of(file.bytes)).value();

@@ -94,6 +94,7 @@ class Painter {
       return;
     }
     std::vector<std::optional<uint32_t>> suppliers;
+    suppliers.reserve(root_.columns.size());
     for (const format::Column& column : root_.columns) {
       suppliers.push_back(format::SupplyingColumn(placed.entry, *footer, column));
     }

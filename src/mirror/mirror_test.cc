@@ -152,8 +152,12 @@ TEST_F(FillTest, ConcurrentQueriesEvictionsAndCompactionsStayCorrect) {
         if (random() % 3 == 0) wish.chunks.push_back(index);
       }
       EXPECT_OK(RunQuery(*mirror_, kTable, {&wish, 1}));
-      if (round % 40 == 10) EXPECT_OK(mirror_->Evict({}));
-      if (round % 40 == 30) EXPECT_OK(mirror_->Verify());
+      if (round % 40 == 10) {
+        EXPECT_OK(mirror_->Evict({}));
+      }
+      if (round % 40 == 30) {
+        EXPECT_OK(mirror_->Verify());
+      }
     }
   };
   {

@@ -59,7 +59,9 @@ TEST_F(RendezvousTest, AHerdOfAnySizeIsLeasedEachChunkOnceOrTwiceOnAnEvenGraph) 
     for (const uint32_t piece : reply.lease) ++leases[piece];
     for (const net::Contact& contact : reply.contacts) ++degrees[contact.host];
     degrees[host] += static_cast<int>(reply.contacts.size());
-    if (host > 100) ASSERT_GE(reply.contacts.size(), 8);
+    if (host > 100) {
+      ASSERT_GE(reply.contacts.size(), 8);
+    }
   }
   EXPECT_GE(std::ranges::min(leases), 1);
   EXPECT_LE(std::ranges::max(leases), 2);

@@ -112,7 +112,7 @@ Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
     done.Notify();
   });
   co_await done.Wait();
-  LACUNA_CO_TRY(fresh);
+  if (!fresh.ok()) co_return fresh.error();
   co_return co_await Send(exchange, answer(body));
 }
 

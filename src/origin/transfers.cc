@@ -214,7 +214,7 @@ net::Task<Status> Transfers::PutFile(net::AsyncExchange& exchange, const net::Ro
     if (status) status = core_.PutFile(route.table, stage, route.file, *upload);
     upload.reset();
   });
-  LACUNA_CO_TRY(status);
+  if (!status.ok()) co_return status.error();
   co_return co_await Send(exchange, "");
 }
 
