@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, Self
 import pyarrow as pa
 
 from lacuna._errors import Error
+from lacuna._frames import with_durations
 from lacuna._transport import Json, Reply
 
 if TYPE_CHECKING:
@@ -77,14 +78,14 @@ class Result:
 
     def to_pandas(self, **options: Any) -> "pandas.DataFrame":
         """Takes the options of `pyarrow.Table.to_pandas`. `attrs` keeps the versions."""
-        frame: pandas.DataFrame = self.to_arrow().to_pandas(**options)
+        frame: pandas.DataFrame = with_durations(self.to_arrow()).to_pandas(**options)
         frame.attrs["lacuna.versions"] = dict(self.versions)
         return frame
 
     def to_polars(self) -> "polars.DataFrame":
         import polars  # noqa: PLC0415 (only those who call this need it)
 
-        return polars.DataFrame(self.to_arrow())
+        return polars.DataFrame(with_durations(self.to_arrow()))
 
     def close(self) -> None:
         """Cancels the query if it is still running."""

@@ -14,6 +14,7 @@ constexpr auto kIntegerTypes =
     std::to_array<std::string_view>({"TINYINT", "SMALLINT", "INTEGER", "BIGINT", "HUGEINT",
                                      "UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT"});
 constexpr auto kFloatTypes = std::to_array<std::string_view>({"FLOAT", "DOUBLE"});
+constexpr auto kTimeTypes = std::to_array<std::string_view>({"TIME", "TIME_NS"});
 constexpr auto kLocalTimestampTypes =
     std::to_array<std::string_view>({"TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"});
 constexpr auto kZonedTimestampTypes =
@@ -74,7 +75,8 @@ bool HoldBoundsAlike(std::string_view type_a, std::string_view type_b) {
   const auto both_in = [&](std::span<const std::string_view> family) {
     return IsOneOf(type_a, family) && IsOneOf(type_b, family);
   };
-  return both_in(kFloatTypes) || both_in(kLocalTimestampTypes) || both_in(kZonedTimestampTypes);
+  return both_in(kFloatTypes) || both_in(kTimeTypes) || both_in(kLocalTimestampTypes) ||
+         both_in(kZonedTimestampTypes);
 }
 
 Bounds ConvertBounds(Bounds bounds, std::string_view from, std::string_view to) {

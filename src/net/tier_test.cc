@@ -304,6 +304,15 @@ TEST_F(TierTest, LargeFooterGoesRoundACrawlingOrigin) {
   EXPECT_OK(tier_->GetMetadata("ticks", {&footer, 1}, {After(40s)}));
 }
 
+TEST_F(TierTest, OriginsThatAreSlowToBeginStillTakeOverFromACrawlingOne) {
+  StartTier(3);
+  const BlobId footer{BlobKind::kFile, AddFile(1, 20 << 20)};
+  Prefer(*origins_[0]);
+  origins_[0]->Set({.link = std::make_shared<MockLink>(200e3)});
+  for (const size_t other : {1, 2}) origins_[other]->Set({.delay = 4 * options_.hedge_delay});
+  EXPECT_OK(tier_->GetMetadata("ticks", {&footer, 1}, {After(40s)}));
+}
+
 TEST_F(TierTest, OverloadIsWaitedOutAsAskedButNotForEver) {
   options_.overload_patience = 2500ms;
   StartTier(1);

@@ -136,6 +136,7 @@ bool HoldsWithoutLoss(std::string_view wide, std::string_view narrow,
     return HoldsWithoutLoss(wide.substr(0, wide.size() - 2), narrow.substr(0, narrow.size() - 2),
                             {});
   }
+  if (wide == "TIME_NS" && narrow == "TIME") return true;
   if ((wide == "TIMESTAMP_NS" && narrow == "TIMESTAMP") ||
       (wide == "TIMESTAMPTZ_NS" && narrow == "TIMESTAMP WITH TIME ZONE")) {
     return FitsInNanoseconds(values);

@@ -14,16 +14,19 @@ namespace {
 
 constexpr const char* kLocalNanosFormat = "tsn:";
 
-// Hides the zone of each nanosecond field, so that DuckDB keeps its digits, and lists the fields'
-// true types depth first.
-void HideZones(ArrowSchema& schema, std::vector<duck::LogicalType>& nano_types) {
+// Calls each nanosecond field a local timestamp, the one kind whose digits DuckDB keeps, and lists
+// the fields' true types depth first.
+void DisguiseNanos(ArrowSchema& schema, std::vector<duck::LogicalType>& nano_types) {
   const std::string_view format = schema.format;
   if (format.starts_with(kLocalNanosFormat)) {
     nano_types.push_back(format == kLocalNanosFormat ? LocalNanosType() : ZonedNanosType());
     schema.format = kLocalNanosFormat;
+  } else if (format == "ttn") {
+    nano_types.push_back(TimeNanosType());
+    schema.format = kLocalNanosFormat;
   }
-  if (schema.dictionary != nullptr) HideZones(*schema.dictionary, nano_types);
-  for (int64_t i = 0; i < schema.n_children; ++i) HideZones(*schema.children[i], nano_types);
+  if (schema.dictionary != nullptr) DisguiseNanos(*schema.dictionary, nano_types);
+  for (int64_t i = 0; i < schema.n_children; ++i) DisguiseNanos(*schema.children[i], nano_types);
 }
 
 void CheckCall(ArrowArrayStream& stream, int code) {
@@ -38,7 +41,7 @@ InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream) {
   duck::ArrowSchemaWrapper schema;
   CheckCall(stream, stream.get_schema(&stream, &schema.arrow_schema));
   std::vector<duck::LogicalType> nano_types;
-  HideZones(schema.arrow_schema, nano_types);
+  DisguiseNanos(schema.arrow_schema, nano_types);
   duck::ArrowTableSchema columns;
   duck::ArrowTableFunction::PopulateArrowTableSchema(duck::DBConfig::GetConfig(context), columns,
                                                      schema.arrow_schema);
@@ -55,7 +58,7 @@ InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream) {
   InputTable table = {columns.GetNames(),
                       std::make_unique<duck::ColumnDataCollection>(context, types)};
   duck::DataChunk rows;
-  rows.Initialize(context, types);
+  rows.Initialize(context, columns.GetTypes());
   while (true) {
     auto batch = duck::make_uniq<duck::ArrowArrayWrapper>();
     CheckCall(stream, stream.get_next(&stream, &batch->arrow_array));

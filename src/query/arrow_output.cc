@@ -6,6 +6,7 @@
 
 #include "duckdb/common/arrow/arrow_converter.hpp"
 #include "duckdb/common/type_visitor.hpp"
+#include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "duckdb/function/table/arrow/arrow_duck_schema.hpp"
 #include "query/file_types.h"
 
@@ -14,11 +15,24 @@ namespace {
 
 using duck::idx_t;
 using duck::LogicalType;
+using duck::LogicalTypeId;
 
 constexpr size_t kBatchRowsMax = size_t{64} << 10;
 constexpr size_t kBatchBytesMax = size_t{4} << 20;
 
-// `are_nanos` has an entry for each zoned timestamp in the schema, depth first.
+bool IsZonedOrTime(const LogicalType& type) {
+  return type == ZonedNanosType() || type.id() == LogicalTypeId::TIMESTAMP_TZ ||
+         type.id() == LogicalTypeId::TIME || type.id() == LogicalTypeId::TIME_NS ||
+         type.id() == LogicalTypeId::TIME_TZ;
+}
+
+// DuckDB can't export these nanoseconds, so they go as microseconds and are then marked.
+LogicalType Disguised(const LogicalType& type) {
+  if (type.id() == LogicalTypeId::TIME_NS) return LogicalType::TIME;
+  return type == ZonedNanosType() ? LogicalType::TIMESTAMP_TZ : type;
+}
+
+// `are_nanos` has an entry for each zoned timestamp and time of day in the schema, depth first.
 void MarkNanos(ArrowSchema& schema, std::vector<bool>::const_iterator& are_nanos) {
   constexpr std::string_view kMicros = "tsu:";
   const std::string_view format = schema.format;
@@ -26,7 +40,21 @@ void MarkNanos(ArrowSchema& schema, std::vector<bool>::const_iterator& are_nanos
   if (format.starts_with(kMicros) && format != kMicros && *are_nanos++) {
     const_cast<char*>(schema.format)[2] = 'n';
   }
+  if (format == "ttu" && *are_nanos++) schema.format = "ttn";
   for (int64_t i = 0; i < schema.n_children; ++i) MarkNanos(*schema.children[i], are_nanos);
+}
+
+// Arrow has no type for these, and DuckDB would export its own bytes, or fail.
+LogicalType Readable(const LogicalType& type) {
+  const bool opaque = type.id() == LogicalTypeId::UHUGEINT || type.id() == LogicalTypeId::BIGNUM ||
+                      type.id() == LogicalTypeId::BIT || type.id() == LogicalTypeId::VARIANT;
+  return opaque ? LogicalType::VARCHAR : type;
+}
+
+template <typename Replace>
+duck::vector<LogicalType> Replaced(duck::vector<LogicalType> types, const Replace& replace) {
+  for (LogicalType& type : types) type = duck::TypeVisitor::VisitReplace(type, replace);
+  return types;
 }
 
 size_t VectorBytes(duck::Vector& values, idx_t count) {
@@ -60,17 +88,11 @@ size_t VectorBytes(duck::Vector& values, idx_t count) {
 
 void ExportSchema(duck::ClientContext& context, const duck::vector<LogicalType>& types,
                   const duck::vector<std::string>& names, ArrowSchema& schema) {
-  // DuckDB has no zoned nanoseconds, so they are exported as microseconds and then marked.
   std::vector<bool> are_nanos;
-  const auto disguise = [&](const LogicalType& type) -> LogicalType {
-    if (type != ZonedNanosType() && type.id() != duck::LogicalTypeId::TIMESTAMP_TZ) return type;
-    are_nanos.push_back(type == ZonedNanosType());
-    return LogicalType::TIMESTAMP_TZ;
-  };
-  duck::vector<LogicalType> exported;
-  for (const LogicalType& type : types) {
-    exported.push_back(duck::TypeVisitor::VisitReplace(type, disguise));
-  }
+  const auto exported = Replaced(Replaced(types, Readable), [&](const LogicalType& type) {
+    if (IsZonedOrTime(type)) are_nanos.push_back(Disguised(type) != type);
+    return Disguised(type);
+  });
   auto properties = context.GetClientProperties();
   duck::ArrowConverter::ToArrowSchema(&schema, exported, names, properties);
   auto next = are_nanos.cbegin();
@@ -83,12 +105,27 @@ size_t ArrowBytes(duck::DataChunk& rows) {
   return bytes;
 }
 
-BatchBuilder::BatchBuilder(duck::ClientContext& context, duck::vector<LogicalType> types)
-    : context_(context), types_(std::move(types)) {}
+BatchBuilder::BatchBuilder(duck::ClientContext& context, const duck::vector<LogicalType>& types)
+    : context_(context), types_(Replaced(types, Readable)), needs_cast_(types_ != types) {}
 
 void BatchBuilder::Append(duck::DataChunk& rows) {
+  if (!needs_cast_) {
+    AppendReadable(rows);
+    return;
+  }
+  duck::DataChunk readable;
+  readable.Initialize(context_, types_);
+  readable.SetCardinality(rows);
+  for (size_t i = 0; i < types_.size(); ++i) {
+    duck::VectorOperations::Cast(context_, rows.data[i], readable.data[i], rows.size());
+  }
+  AppendReadable(readable);
+}
+
+void BatchBuilder::AppendReadable(duck::DataChunk& rows) {
   if (!appender_) {
-    appender_.emplace(types_, std::max(rows.size(), rows_expected_), context_.GetClientProperties(),
+    appender_.emplace(Replaced(types_, Disguised), std::max(rows.size(), rows_expected_),
+                      context_.GetClientProperties(),
                       duck::ArrowTypeExtensionData::GetExtensionTypes(context_, types_));
   }
   bytes_ += ArrowBytes(rows);

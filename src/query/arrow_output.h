@@ -21,7 +21,7 @@ size_t ArrowBytes(duck::DataChunk& rows);
 // Gathers rows into one batch at a time. Not thread-safe.
 class BatchBuilder {
  public:
-  BatchBuilder(duck::ClientContext& context, duck::vector<duck::LogicalType> types);
+  BatchBuilder(duck::ClientContext& context, const duck::vector<duck::LogicalType>& types);
 
   void Append(duck::DataChunk& rows);
   bool empty() const { return !appender_; }
@@ -32,8 +32,11 @@ class BatchBuilder {
   std::unique_ptr<duck::ArrowArrayWrapper> Finish();
 
  private:
+  void AppendReadable(duck::DataChunk& rows);
+
   duck::ClientContext& context_;
   duck::vector<duck::LogicalType> types_;
+  bool needs_cast_;  // some columns go as text
   std::optional<duck::ArrowAppender> appender_;
   size_t bytes_ = 0;
   size_t rows_expected_ = 0;  // the size of the last batch, so that buffers need not grow

@@ -53,6 +53,10 @@ bool IsTimestamp(const LogicalType& type) {
          type.id() == LogicalTypeId::TIMESTAMP_NS;
 }
 
+bool IsTime(const LogicalType& type) {
+  return type.id() == LogicalTypeId::TIME || type.id() == LogicalTypeId::TIME_NS;
+}
+
 bool IsOnCalendar(const LogicalType& type) {
   return IsTimestamp(type) || type.id() == LogicalTypeId::DATE;
 }
@@ -66,9 +70,8 @@ std::optional<Rule> CastRule(const LogicalType& from, const LogicalType& to) {
   if (IsOnCalendar(from) && IsOnCalendar(to)) {
     return Rule{.ignores_zone = IsInstant(from) && IsInstant(to)};
   }
-  if (IsTimestamp(from) && to.id() == LogicalTypeId::TIME) {
-    return Rule{.span_nanos_max = kWithinOneDayNanos};
-  }
+  if (IsTimestamp(from) && IsTime(to)) return Rule{.span_nanos_max = kWithinOneDayNanos};
+  if (IsTime(from) && IsTime(to)) return Rule{};
   return std::nullopt;
 }
 
@@ -118,7 +121,15 @@ bool AreOrdinaryNumbers(const Arguments& arguments) {
   });
 }
 
-std::optional<Rule> NumberRule(const std::string& name, const Arguments& arguments) {
+// To tens or more, round() gives 0 for NaN, infinity and the largest numbers.
+bool RoundsFloatsToTens(const std::string& name, const LogicalType& input,
+                        const Arguments& arguments) {
+  return name == "round" && input.IsFloating() && arguments.values.size() == 2 &&
+         arguments.values[1].GetValue<int64_t>() < 0;
+}
+
+std::optional<Rule> NumberRule(const std::string& name, const LogicalType& input,
+                               const Arguments& arguments) {
   static const std::set<std::string_view> kAnyArgument = {"+", "-", "*"};
   static const std::set<std::string_view> kFirstArgument = {
       "/",     "//",       "floor",        "ceil",           "ceiling",          "round",
@@ -126,6 +137,7 @@ std::optional<Rule> NumberRule(const std::string& name, const Arguments& argumen
   const bool monotone =
       kAnyArgument.contains(name) || (kFirstArgument.contains(name) && arguments.varying == 0);
   if (!monotone || arguments.values.size() > 2 || !AreOrdinaryNumbers(arguments)) return {};
+  if (RoundsFloatsToTens(name, input, arguments)) return {};
   return Rule{.ignores_zone = true};
 }
 
@@ -167,7 +179,7 @@ std::optional<Rule> FunctionRule(duck::ClientContext& context,
   if (varying_count != 1) return std::nullopt;
   const LogicalType& input = call.children[arguments.varying]->return_type;
   std::optional<Rule> rule;
-  if (input.IsNumeric()) rule = NumberRule(call.function.name, arguments);
+  if (input.IsNumeric()) rule = NumberRule(call.function.name, input, arguments);
   if (IsOnCalendar(input)) rule = CalendarRule(call.function.name, arguments);
   if (rule) rule->argument = arguments.varying;
   return rule;

@@ -17,8 +17,8 @@ using duckdb_parquet::SchemaElement;
 // Kept in `scale`, which a timestamp does not use.
 constexpr int32_t kZonedMark = -9;
 
-LogicalType Aliased(const char* alias) {
-  LogicalType type(LogicalTypeId::TIMESTAMP_NS);
+LogicalType Aliased(const char* alias, LogicalTypeId id = LogicalTypeId::TIMESTAMP_NS) {
+  LogicalType type(id);
   type.SetAlias(alias);
   return type;
 }
@@ -46,9 +46,23 @@ LogicalType TypeOf(const duckdb::ParquetColumnSchema& column,
   }
 }
 
+// Returns whether the column has such a leaf.
+bool RetypeTimes(duckdb::ParquetColumnSchema& column, const duckdb::vector<SchemaElement>& schema) {
+  if (column.type.id() == LogicalTypeId::TIME &&
+      column.type_info == duckdb::ParquetExtraTypeInfo::UNIT_NS) {
+    column.type = TimeNanosType();
+    return true;
+  }
+  bool any = false;
+  for (auto& child : column.children) any |= RetypeTimes(child, schema);
+  if (any) column.type = TypeOf(column, schema);
+  return any;
+}
+
 // The parser leaves most names unresolved, as types of the user's own.
 LogicalType ResolveName(const LogicalType& type) {
   if (type.id() == LogicalTypeId::TIMESTAMP_NS) return LocalNanosType();
+  if (type.id() == LogicalTypeId::TIME_NS) return TimeNanosType();
   if (type.id() != LogicalTypeId::USER) return type;
   const std::string& name = duckdb::UserType::GetTypeName(type);
   if (name == "TIMESTAMPTZ_NS") return ZonedNanosType();
@@ -69,6 +83,13 @@ void KeepNanoseconds(duckdb::vector<SchemaElement>& schema) {
   }
 }
 
+void KeepTimeNanoseconds(duckdb::ParquetReader& reader) {
+  if (!RetypeTimes(*reader.root_schema, reader.GetFileMetadata()->schema)) return;
+  for (size_t i = 0; i < reader.columns.size(); ++i) {
+    reader.columns[i].type = reader.root_schema->children[i].type;
+  }
+}
+
 LogicalType FileColumnType(const duckdb::ParquetReader& reader, size_t column) {
   return TypeOf(reader.root_schema->children[column], reader.GetFileMetadata()->schema);
 }
@@ -80,6 +101,11 @@ const LogicalType& LocalNanosType() {
 
 const LogicalType& ZonedNanosType() {
   static const LogicalType type = Aliased("TIMESTAMPTZ_NS");
+  return type;
+}
+
+const LogicalType& TimeNanosType() {
+  static const LogicalType type = Aliased("TIME_NS", LogicalTypeId::TIME_NS);
   return type;
 }
 
@@ -111,6 +137,7 @@ bool HasBounds(const LogicalType& type) {
     case LogicalTypeId::DOUBLE:
     case LogicalTypeId::DATE:
     case LogicalTypeId::TIME:
+    case LogicalTypeId::TIME_NS:
     case LogicalTypeId::TIMESTAMP:
     case LogicalTypeId::TIMESTAMP_TZ:
     case LogicalTypeId::TIMESTAMP_NS:

@@ -18,7 +18,10 @@ namespace lacuna::query {
 // making the reader. INT96 stays a TIMESTAMP, as in plain DuckDB.
 void KeepNanoseconds(duckdb::vector<duckdb_parquet::SchemaElement>& schema);
 
-// The type of a top-level column, for a reader whose schema went through KeepNanoseconds. It is
+// The same for times of day without a zone, which become TIME_NS. Call it on a new reader.
+void KeepTimeNanoseconds(duckdb::ParquetReader& reader);
+
+// The type of a top-level column, for a reader that went through both of the above. It is
 // the reader's own type, except that nanoseconds have the types below. Both hold values alike.
 duckdb::LogicalType FileColumnType(const duckdb::ParquetReader& reader, size_t column);
 
@@ -26,6 +29,8 @@ duckdb::LogicalType FileColumnType(const duckdb::ParquetReader& reader, size_t c
 // the type that wins when it meets another, so that no comparison drops digits.
 const duckdb::LogicalType& LocalNanosType();
 const duckdb::LogicalType& ZonedNanosType();
+// TIME_NS, under an alias for the same reason.
+const duckdb::LogicalType& TimeNanosType();
 
 // The text in format::Column::type.
 std::string TypeText(const duckdb::LogicalType& type);
@@ -33,7 +38,7 @@ std::string TypeText(const duckdb::LogicalType& type);
 duckdb::LogicalType ParseType(const std::string& text);
 
 // Whether format::Bounds can have ends for this type: booleans, integers of up to 64 bits,
-// decimals, FLOAT, DOUBLE, DATE, TIME, timestamps, VARCHAR and BLOB. Infinite dates and timestamps
+// decimals, FLOAT, DOUBLE, DATE, times, timestamps, VARCHAR and BLOB. Infinite dates and timestamps
 // are scaled like any other value. Other types have only the null and value flags.
 bool HasBounds(const duckdb::LogicalType& type);
 

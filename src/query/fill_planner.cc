@@ -4,10 +4,13 @@
 #include <deque>
 #include <utility>
 
+#include "duckdb/optimizer/optimizer.hpp"
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/operator/logical_empty_result.hpp"
 #include "duckdb/planner/operator/logical_explain.hpp"
+#include "query/nanoseconds.h"
 #include "query/plan_analysis.h"
+#include "query/rewrite_rules.h"
 #include "query/table_scan.h"
 
 namespace lacuna::query {
@@ -109,8 +112,10 @@ void PlanFills(duck::OptimizerExtensionInput& input,
 
 void RegisterFillPlanner(duck::DatabaseInstance& database) {
   duck::OptimizerExtension extension;
-  extension.pre_optimize_function = [](duck::OptimizerExtensionInput&,
+  extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
+    KeepOnlySoundRules(input.optimizer.rewriter);
+    ExpandNanosecondCalls(input.context, *plan);
     InlinePlainCtes(*plan);
   };
   extension.optimize_function = PlanFills;

@@ -114,8 +114,10 @@ InputParquet::InputParquet(const format::ByteSource& bytes) : info_(kPath) {
 }
 
 std::unique_ptr<duckdb::ParquetReader> InputParquet::NewReader() const {
-  return std::make_unique<duckdb::ParquetReader>(Context(), info_, duckdb::ParquetOptions(),
-                                                 metadata_);
+  auto reader = std::make_unique<duckdb::ParquetReader>(Context(), info_, duckdb::ParquetOptions(),
+                                                        metadata_);
+  KeepTimeNanoseconds(*reader);
+  return reader;
 }
 
 duckdb::ClientContext& InputParquet::Context() {

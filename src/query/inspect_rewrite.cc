@@ -34,7 +34,12 @@ void Widen(duckdb::Vector& in, duckdb::Vector& out, size_t count) {
                                                         : type;
       }));
   duckdb::VectorOperations::DefaultCast(in, in_utc, count);
-  duckdb::VectorOperations::DefaultCast(in_utc, out, count);
+  duckdb::VectorOperations::Cast(InputParquet::Context(), in_utc, out, count);
+}
+
+// The engine writes nanoseconds only as local timestamps. MarkNanoseconds then mends the footer.
+LogicalType Disguised(const LogicalType& type) {
+  return type.id() == LogicalTypeId::TIME_NS ? LogicalType::TIMESTAMP_NS : type;
 }
 
 // The rows of the input, as the output's columns.
@@ -52,7 +57,9 @@ class Rows {
   }
 
   void Describe(duckdb::vector<LogicalType>& types, duckdb::vector<std::string>& names) const {
-    types = types_;
+    for (const LogicalType& type : types_) {
+      types.push_back(duckdb::TypeVisitor::VisitReplace(type, Disguised));
+    }
     for (const publish::ExportColumn& column : columns_) names.push_back(column.name);
   }
 
@@ -61,30 +68,32 @@ class Rows {
     duckdb::DataChunk& in = scan_->batch();
     for (size_t i = 0; i < columns_.size(); ++i) {
       const publish::ExportColumn& column = columns_[i];
+      duckdb::Vector values(types_[i]);
       if (column.source) {
-        Widen(in.data[*column.source], out.data[i], in.size());
+        Widen(in.data[*column.source], values, in.size());
       } else {
         const duckdb::Value text = column.constant ? *column.constant : duckdb::Value();
-        out.data[i].Reference(text.DefaultCastAs(types_[i]));
+        values.Reference(text.DefaultCastAs(types_[i]));
       }
+      out.data[i].Reinterpret(values);
     }
     out.SetCardinality(in.size());
   }
 
-  // For each leaf of nanoseconds, in the file's order.
-  const std::vector<bool>& zoned() const { return zoned_; }
+  // The true type of each leaf of nanoseconds, in the file's order.
+  const std::vector<LogicalType>& nano_types() const { return nano_types_; }
 
  private:
   LogicalType Writable(const LogicalType& type) {
     if (type.id() == LogicalTypeId::SQLNULL) return LogicalType::INTEGER;
-    if (type.id() != LogicalTypeId::TIMESTAMP_NS) return type;
-    zoned_.push_back(type == ZonedNanosType());
-    return LogicalType::TIMESTAMP_NS;
+    if (Disguised(type).id() != LogicalTypeId::TIMESTAMP_NS) return type;
+    nano_types_.push_back(type);
+    return type.id();
   }
 
   const std::span<const publish::ExportColumn> columns_;
   duckdb::vector<LogicalType> types_;
-  std::vector<bool> zoned_;
+  std::vector<LogicalType> nano_types_;
   std::optional<InputScan> scan_;
 };
 
@@ -134,15 +143,16 @@ std::optional<thrift::Field> Descend(std::string_view encoded, std::initializer_
   return field;
 }
 
-// The engine writes nanoseconds only without a zone. The flag that says otherwise is the low half
-// of the first byte of TimestampType, so it can be set in place.
-Status MarkZonedNanoseconds(File& file, const std::vector<bool>& zoned) {
+// The flag for a zone is the low half of the first byte of TimestampType. TimeType has the same
+// fields, under an id that is the high half of the byte before. So both can be set in place.
+Status MarkNanoseconds(File& file, const std::vector<LogicalType>& types) {
   constexpr int16_t kSchema = 2;
   constexpr int16_t kLogicalType = 10;
   constexpr int16_t kTimestamp = 8;
   constexpr int16_t kUnit = 2;
   constexpr int16_t kNanos = 3;
   constexpr std::string_view kFirstFieldTrue = "\x11";
+  constexpr std::string_view kStructSeven = "\x7C";
   LACUNA_ASSIGN(const FileInfo info, file.Stat());
   LACUNA_ASSIGN(const std::string length_bytes, file.ReadString(info.size - 8, 4));
   const uint64_t length = ByteReader(length_bytes).U32();
@@ -151,11 +161,13 @@ Status MarkZonedNanoseconds(File& file, const std::vector<bool>& zoned) {
   size_t leaf = 0;
   for (const auto element : thrift::Structs(Descend(footer, {kSchema}).value_or(thrift::Field()))) {
     const auto timestamp = Descend(element, {kLogicalType, kTimestamp});
-    if (!timestamp || !Descend(timestamp->value, {kUnit, kNanos}) || !zoned.at(leaf++)) continue;
+    if (!timestamp || !Descend(timestamp->value, {kUnit, kNanos})) continue;
     const auto offset = static_cast<uint64_t>(timestamp->value.data() - footer.data());
-    LACUNA_TRY(file.Write(start + offset, kFirstFieldTrue));
+    const LogicalType& type = types.at(leaf++);
+    if (type == ZonedNanosType()) LACUNA_TRY(file.Write(start + offset, kFirstFieldTrue));
+    if (type == TimeNanosType()) LACUNA_TRY(file.Write(start + offset - 1, kStructSeven));
   }
-  LACUNA_CHECK(leaf == zoned.size());
+  LACUNA_CHECK(leaf == types.size());
   return {};
 }
 
@@ -167,7 +179,7 @@ Status RewriteFile(const format::ByteSource* input, std::span<const publish::Exp
     Rows rows(input, columns);
     Copy(rows, output);
     LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(output, OpenMode::kWrite));
-    LACUNA_TRY(MarkZonedNanoseconds(*file, rows.zoned()));
+    LACUNA_TRY(MarkNanoseconds(*file, rows.nano_types()));
     return file->Sync();
   } catch (const std::exception& exception) {
     return Fail(Code::kIo, "rewrite_failed", "can't write it with the version's columns ({})",

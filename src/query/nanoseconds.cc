@@ -6,15 +6,20 @@
 #include <string_view>
 #include <utility>
 
+#include "duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp"
+#include "duckdb/common/exception/conversion_exception.hpp"
+#include "duckdb/common/type_visitor.hpp"
 #include "duckdb/common/vector_operations/binary_executor.hpp"
 #include "duckdb/common/vector_operations/unary_executor.hpp"
 #include "duckdb/function/cast/cast_function_set.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
 #include "duckdb/planner/expression/bound_cast_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "duckdb/planner/logical_operator_visitor.hpp"
 #include "query/bound_values.h"
 #include "query/expressions.h"
 #include "query/file_types.h"
+#include "query/zone_shifts.h"
 
 namespace lacuna::query {
 namespace {
@@ -28,6 +33,7 @@ using duck::Vector;
 // Every timestamp type uses this, and its negation, for infinity.
 constexpr int64_t kInfinity = std::numeric_limits<int64_t>::max();
 constexpr int64_t kMinuteNanos = 60'000'000'000;
+constexpr int64_t kAboveAnyType = 100;  // the cost of an implicit cast
 constexpr size_t kMicroDigits = 6;
 constexpr size_t kNanoDigits = 9;
 
@@ -148,11 +154,54 @@ duck::BoundCastInfo BindCast(duck::BindCastInput& input, const LogicalType& sour
 
 // A function without its own version for nanoseconds gets the cheapest of these.
 int64_t ImplicitCost(const LogicalType& from, const LogicalType& to) {
-  constexpr int64_t kAboveAnyType = 100;
   if (to == MicroType(from)) return kAboveAnyType + 1;
   if (from != LocalNanosType()) return -1;
   if (to == LogicalType::TIMESTAMP_NS) return kAboveAnyType;
   return to == LogicalType::TIMESTAMP_TZ ? kAboveAnyType + 2 : -1;
+}
+
+// The wall clock of a zoned timestamp. DuckDB's own cast would give the time in UTC.
+bool CastZonedToTime(Vector& source, Vector& result, idx_t count,
+                     duck::CastParameters& parameters) {
+  Vector local(LocalNanosType(), count);
+  const bool all_converted = CastThroughMicros(source, local, count, parameters);
+  duck::UnaryExecutor::Execute<int64_t, int64_t>(local, result, count, [](int64_t nanos) {
+    if (IsInfinite(nanos)) throw duck::ConversionException("Infinity has no time of day");
+    return FloorMod(nanos, kDayNanos);
+  });
+  return all_converted;
+}
+
+duck::BoundCastInfo BindZonedToTime(duck::BindCastInput& input, const LogicalType& source,
+                                    const LogicalType& /*target*/) {
+  duck::BoundCastInfo cast = BindCast(input, source, LocalNanosType());
+  cast.function = CastZonedToTime;
+  return cast;
+}
+
+// DuckDB's own cast rounds to the nearest, which can make 24:00.
+bool CastTimeToMicros(Vector& source, Vector& result, idx_t count, duck::CastParameters&) {
+  duck::UnaryExecutor::Execute<int64_t, int64_t>(source, result, count, FloorToMicros);
+  return true;
+}
+
+bool CastTimeToNanos(Vector& source, Vector& result, idx_t count, duck::CastParameters&) {
+  duck::UnaryExecutor::Execute<int64_t, int64_t>(
+      source, result, count, [](int64_t micros) { return JoinDigits(micros, 0); });
+  return true;
+}
+
+void RegisterTimeCasts(duck::ExtensionLoader& loader) {
+  const LogicalType plain = LogicalType::TIME_NS;
+  const auto same = duck::DefaultCasts::ReinterpretCast;
+  loader.RegisterCastFunction(TimeNanosType(), plain, duck::BoundCastInfo(same), kAboveAnyType);
+  loader.RegisterCastFunction(plain, TimeNanosType(), duck::BoundCastInfo(same));
+  loader.RegisterCastFunction(TimeNanosType(), LogicalType::TIME,
+                              duck::BoundCastInfo(CastTimeToMicros), kAboveAnyType + 1);
+  for (const LogicalType& nanos : {plain, TimeNanosType()}) {
+    loader.RegisterCastFunction(LogicalType::TIME, nanos, duck::BoundCastInfo(CastTimeToNanos));
+    loader.RegisterCastFunction(ZonedNanosType(), nanos, BindZonedToTime);
+  }
 }
 
 void RegisterCasts(duck::ExtensionLoader& loader) {
@@ -200,15 +249,39 @@ ExpressionPtr FormatZoned(duck::ClientContext& context, const duck::Expression& 
   return Call(context, "||", std::move(head), FormatZoned(context, time, format.substr(at + 2)));
 }
 
+// A replacement uses its argument twice, and a subquery can't be copied. Such a call stays as it is
+// until the planner has made the subquery a column, and ExpandNanosecondCalls comes back to it.
+bool MustWait(const duck::FunctionBindExpressionInput& input) {
+  return std::ranges::any_of(input.children, [](const auto& one) { return one->HasSubquery(); });
+}
+
+class WaitingCalls : public duck::LogicalOperatorVisitor {
+ public:
+  explicit WaitingCalls(duck::ClientContext& context) : context_(context) {}
+
+ protected:
+  ExpressionPtr VisitReplace(duck::BoundFunctionExpression& call, ExpressionPtr*) override {
+    if (call.function.function || call.function.bind_expression == nullptr) return nullptr;
+    VisitExpressionChildren(call);
+    duck::FunctionBindExpressionInput input(context_, nullptr, call.children);
+    return call.function.bind_expression(input);
+  }
+
+ private:
+  duck::ClientContext& context_;
+};
+
 ExpressionPtr BindStrftime(duck::FunctionBindExpressionInput& input) {
   const auto format = ConstantValue(input.context, *input.children[1]);
   if (!format) throw duck::BinderException("strftime's format must be a constant");
   if (format->IsNull()) return Constant(duck::Value(LogicalType::VARCHAR));
+  if (MustWait(input)) return nullptr;
   return FormatZoned(input.context, *input.children[0], duck::StringValue::Get(*format));
 }
 
 // Replaces a call that has one argument of nanoseconds with the same call on microseconds.
 ExpressionPtr CallThroughMicros(const std::string& name, duck::FunctionBindExpressionInput& input) {
+  if (MustWait(input)) return nullptr;
   ExpressionPtr& time = input.children[IsNanos(input.children[0]->return_type) ? 0 : 1];
   ExpressionPtr original = time->Copy();
   time = CastTo(input.context, *original, MicroType(original->return_type));
@@ -245,6 +318,37 @@ duck::ScalarFunction ZonedField(const char* name) {
   return {name, {ZonedNanosType()}, LogicalType::BIGINT, field};
 }
 
+struct OriginalBind : duck::ScalarFunctionInfo {
+  explicit OriginalBind(duck::bind_scalar_function_t function) : bind(function) {}
+  duck::bind_scalar_function_t bind;
+};
+
+duck::unique_ptr<duck::FunctionData> BindWithZonedAsText(duck::ClientContext& context,
+                                                         duck::ScalarFunction& function,
+                                                         duck::vector<ExpressionPtr>& arguments) {
+  const auto is_zoned = [](const LogicalType& type) { return type == ZonedNanosType(); };
+  for (ExpressionPtr& argument : arguments) {
+    if (!duck::TypeVisitor::Contains(argument->return_type, is_zoned)) continue;
+    const LogicalType text =
+        duck::TypeVisitor::VisitReplace(argument->return_type, [&](const LogicalType& type) {
+          return is_zoned(type) ? LogicalType(LogicalType::VARCHAR) : type;
+        });
+    argument = duck::BoundCastExpression::AddCastToType(context, std::move(argument), text);
+  }
+  return function.function_info->Cast<OriginalBind>().bind(context, function, arguments);
+}
+
+// These go by a type's id, and would write zoned nanoseconds as local ones.
+void KeepOffsetsInJson(duck::ExtensionLoader& loader) {
+  for (const char* name :
+       {"to_json", "json_quote", "json_array", "json_object", "array_to_json", "row_to_json"}) {
+    for (auto& function : loader.GetFunction(name).functions.functions) {
+      function.function_info = duck::make_shared_ptr<OriginalBind>(function.bind);
+      function.bind = BindWithZonedAsText;
+    }
+  }
+}
+
 void RegisterFunctions(duck::ExtensionLoader& loader) {
   using Input = duck::FunctionBindExpressionInput;
   const auto plus = [](Input& input) { return CallThroughMicros("+", input); };
@@ -269,10 +373,16 @@ void RegisterFunctions(duck::ExtensionLoader& loader) {
 
 }  // namespace
 
+void ExpandNanosecondCalls(duck::ClientContext& context, duck::LogicalOperator& plan) {
+  WaitingCalls(context).VisitOperator(plan);
+}
+
 void RegisterNanoseconds(duck::DatabaseInstance& database) {
   duck::ExtensionLoader loader(database, "lacuna");
   loader.RegisterType(ZonedNanosType().GetAlias(), ZonedNanosType());
   RegisterCasts(loader);
+  RegisterTimeCasts(loader);
+  KeepOffsetsInJson(loader);
   RegisterFunctions(loader);
 }
 

@@ -13,4 +13,8 @@ inline constexpr const char* kWithNanosFunction = "lacuna_with_nanos";
 
 void RegisterNanoseconds(duck::DatabaseInstance& database);
 
+// Finishes binding the calls on nanoseconds whose arguments had subqueries. Call it on each plan
+// before it is optimized.
+void ExpandNanosecondCalls(duck::ClientContext& context, duck::LogicalOperator& plan);
+
 }  // namespace lacuna::query

@@ -5,8 +5,10 @@
 #include <utility>
 
 #include "duckdb/function/aggregate/distributive_function_utils.hpp"
+#include "duckdb/function/create_sort_key.hpp"
 #include "duckdb/function/function_binder.hpp"
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/expression/bound_operator_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/bound_values.h"
@@ -320,18 +322,36 @@ class Analyzer {
                                                                 std::move(arguments));
   }
 
-  // For min(key), max(key), arg_min(value, key) and arg_max(value, key).
+  // The order in which the row with the least or the greatest `key` comes first.
+  SortKey ExtremeKey(const duck::Expression& key, bool greatest, const Lineage& lineage) {
+    if (key.GetExpressionClass() == duck::ExpressionClass::BOUND_FUNCTION) {
+      const auto& call = key.Cast<duck::BoundFunctionExpression>();
+      const auto text = call.function.name == "create_sort_key" && call.children.size() == 2
+                            ? ConstantValue(context_, *call.children[1])
+                            : std::nullopt;
+      if (text) {
+        const auto order = duck::OrderModifiers::Parse(text->ToString());
+        return {Bounded(lineage, *call.children[0]),
+                {greatest != (order.order_type == duck::OrderType::DESCENDING),
+                 greatest != (order.null_type == duck::OrderByNullType::NULLS_FIRST)}};
+      }
+    }
+    return {Bounded(lineage, key), {.descending = greatest}};
+  }
+
+  // For min(key), max(key), arg_min(value, key), arg_max(value, key), and for first, last and
+  // any_value with ORDER BY, which the optimizer has made into those.
   std::optional<Goal> ExtremeGoal(const duck::BoundAggregateExpression& aggregate,
                                   const Lineage& lineage) {
-    static const std::set<std::string> kWithValue = {"arg_min", "argmin", "min_by",
-                                                     "arg_max", "argmax", "max_by"};
+    static const std::set<std::string> kWithValue = {"arg_min", "argmin", "min_by", "arg_min_null",
+                                                     "arg_max", "argmax", "max_by", "arg_max_null"};
     const std::string& name = aggregate.function.name;
     const size_t arguments = kWithValue.contains(name) ? 2 : name == "min" || name == "max" ? 1 : 0;
     if (arguments == 0 || aggregate.children.size() != arguments || aggregate.filter) return {};
-    Goal goal = {1, SortKey{Bounded(lineage, *aggregate.children.back()),
-                            {.descending = name.find("max") != std::string::npos}}};
+    Goal goal = {
+        1, ExtremeKey(*aggregate.children.back(), name.find("max") != std::string::npos, lineage)};
     if (!goal.key->value) return {};
-    if (arguments == 1) return goal;
+    if (arguments == 1 || name.ends_with("_null")) return goal;
     auto has_value = duck::make_uniq<duck::BoundOperatorExpression>(
         ExpressionType::OPERATOR_IS_NOT_NULL, duck::LogicalType::BOOLEAN);
     has_value->children.push_back(lineage.Translate(*aggregate.children[0]));

@@ -253,6 +253,7 @@ class RowGroupReader::Impl {
         context_, duck::OpenFileInfo(kNoFilePath), duck::ParquetOptions(),
         duck::make_shared_ptr<duck::ParquetFileMetadataCache>(std::move(metadata), *no_file,
                                                               nullptr, 0));
+    KeepTimeNanoseconds(*reader_);
     reader_->column_indexes = std::move(fields);
     // The handle refers to the file system object of the reader that opened it.
     decoders_.thrift_file_proto.reset();

@@ -8,6 +8,7 @@
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
+#include "query/expressions.h"
 #include "query/table_scan.h"
 
 namespace lacuna::query {
@@ -59,11 +60,30 @@ void ForbidScalarFunctions(duck::DatabaseInstance& database) {
   }
 }
 
+ExpressionPtr BindCurrentSetting(duck::FunctionBindExpressionInput& input) {
+  const auto name = ConstantValue(input.context, *input.children[0]);
+  if (!name || !duck::StringUtil::CIEquals(name->ToString(), "TimeZone")) {
+    Forbid("current_setting of anything but 'TimeZone'");
+  }
+  return Constant(duck::Value(input.context.GetClientProperties().time_zone));
+}
+
+// The others tell of the host's folders and limits.
+void HideSettings(duck::DatabaseInstance& database) {
+  duck::ExtensionLoader loader(database, "lacuna");
+  for (auto& function : loader.GetFunction("current_setting").functions.functions) {
+    function.bind = nullptr;
+    function.return_type = duck::LogicalType::VARCHAR;
+    function.bind_expression = BindCurrentSetting;
+  }
+}
+
 }  // namespace
 
 void LockDown(duck::DatabaseInstance& database) {
   ForbidTableFunctions(database);
   ForbidScalarFunctions(database);
+  HideSettings(database);
   auto& config = duck::DBConfig::GetConfig(database);
   if (!config.options.temporary_directory.empty()) {
     config.AddAllowedDirectory(config.options.temporary_directory);

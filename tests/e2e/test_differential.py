@@ -7,13 +7,12 @@ import datetime
 import itertools
 import os
 import random
-import warnings
 
 import duckdb
 import pyarrow as pa
 import pytest
 from sql_generator import ZONES, Queries, write_table
-from sql_support import QueryFailed, ask, plain_duckdb, publish_rows, rows_of
+from sql_support import ask, plain_duckdb, publish_rows, rows_of
 
 from harness.host_client import HostConnection
 
@@ -49,21 +48,7 @@ def sampler(rng, oracle, table, rows):
 
 
 def answer_of(host, sql, zone):
-    try:
-        return rows_of(in_microseconds(ask(host, sql, time_zone=zone)))
-    except QueryFailed as failure:
-        if "engine_bug" not in str(failure):
-            raise
-        return "internal error"
-
-
-def with_optimizer(rows, table, sql, zone):
-    """A host shares the optimizer's few mistakes. docs/sql.md lists those that are known."""
-    oracle = load(rows, table, zone)
-    try:
-        return rows_of(oracle.execute(f"PRAGMA enable_optimizer; {sql}").fetch_arrow_table())
-    except duckdb.InternalException:
-        return "internal error"
+    return rows_of(in_microseconds(ask(host, sql, time_zone=zone)))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -92,9 +77,6 @@ def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
         except (duckdb.DataError, duckdb.BinderException, duckdb.InvalidInputException):
             continue  # An overflow, say, which a host may rightly never meet.
         answer = answer_of(shared_cluster.host, sql, zone)
-        if answer != expected and answer == with_optimizer(rows, table, sql, zone):
-            warnings.warn(f"DuckDB's optimizer changes this answer: {zone}: {sql}", stacklevel=1)
-            continue
         assert answer == expected, f"seed {seed}, {zone}: {sql}"
         compared += 1
         pruned += row_groups_read(sql) < all_row_groups
@@ -106,6 +88,7 @@ def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
     ("zone", "start", "step_minutes", "expressions"),
     [
         ("America/New_York", "2026-11-01 04:00", 10, ["ts::TIMESTAMP", "ts + INTERVAL 1 DAY"]),
+        ("America/Havana", "2026-11-01 03:30", 10, ["date_trunc('hour', ts)"]),
         ("America/New_York", "2026-03-08 01:00", 10, ["ts_local::TIMESTAMPTZ"]),
         ("America/New_York", "2026-03-07 06:00", 10, ["ts + INTERVAL 1 DAY"]),
         ("UTC", "2026-04-04 13:30", 5, ["ts AT TIME ZONE 'Australia/Lord_Howe'"]),
@@ -121,7 +104,7 @@ def test_no_row_is_lost_where_a_function_steps_backwards(
     first = datetime.datetime.fromisoformat(start)
     times = [first + datetime.timedelta(minutes=step_minutes * i) for i in range(24)]
     rows = pa.table({"ts": pa.array(times, pa.timestamp("us", "UTC")), "ts_local": times})
-    table = f"steps_{first:%Y%m%d}"
+    table = f"steps_{first:%Y%m%d%H}"
     for size in (3, 5):
         publish_rows(shared_cluster, tmp_path, table, rows, row_group_size=size)
     rows = pa.concat_tables([rows, rows])
@@ -132,4 +115,52 @@ def test_no_row_is_lost_where_a_function_steps_backwards(
             sql = f"SELECT count(*) FROM {table} WHERE ({expression}) {operator} '{value}'"
             expected = rows_of(oracle.execute(sql).fetch_arrow_table())
             answer = answer_of(shared_cluster.host, sql, zone)
-            assert answer == expected or answer == with_optimizer(rows, table, sql, zone), sql
+            assert answer == expected, sql
+
+
+def test_cases_that_duckdbs_rewrites_or_naive_bounds_get_wrong(shared_cluster, tmp_path):
+    nan, inf = float("nan"), float("inf")
+    # In New York, the second and the third are both 01:30.
+    times = [(1_793_507_400 + 3600 * hour) * 10**6 for hour in range(6)]
+    rows = pa.table(
+        {
+            "id": range(6),
+            "tiny": pa.array([-100, 0, 100, None, 1, 2], pa.int8()),
+            "wide": [1, 1000, -1000, None, 5, 6],
+            "huge": pa.array([1, 2**63, 2**63 + 5, None, 7, 8], pa.uint64()),
+            "x": [5.0, 100.0, inf, nan, nan, nan],
+            "list": [[1.4], [1.0], [2.0], None, [], [0.6]],
+            "ts": pa.array(times, pa.timestamp("us", "UTC")).cast(pa.timestamp("ns", "UTC")),
+        }
+    )
+    publish_rows(shared_cluster, tmp_path, "edges", rows, row_group_size=3)
+    zone = "America/New_York"
+    oracle = load(rows, "edges", zone)
+    for where in (
+        "TRY_CAST(wide AS TINYINT) >= 1",
+        "TRY_CAST(wide AS TINYINT) NOT IN (1, 5)",
+        "huge + 5::UBIGINT = 9223372036854775813::UBIGINT",
+        "tiny * (-1)::TINYINT > (-128)::TINYINT",
+        "list::INT[] = [1]",
+        "round(x, -1) = 100",
+        "round(x, -1) = 0",
+        "round(x, -1) > 50",
+        "ts::TIMESTAMP_NS = '2026-11-01 01:30'",
+    ):
+        sql = f"SELECT id FROM edges WHERE {where}"
+        expected = rows_of(oracle.execute(sql.replace("_NS", "")).fetch_arrow_table())
+        assert expected, sql
+        assert answer_of(shared_cluster.host, sql, zone) == expected, sql
+
+
+def test_first_and_last_by_a_key_read_only_the_deciding_row_group(shared_cluster, tmp_path):
+    rows = pa.table({"key": [None, 5, *range(10, 50)], "value": [1, None, *range(39), None]})
+    publish_rows(shared_cluster, tmp_path, "ends", rows, row_group_size=1)
+    oracle = load(rows, "ends", "UTC")
+    for function, direction, nulls in itertools.product(
+        ["first", "last", "any_value"], ["ASC", "DESC"], ["FIRST", "LAST"]
+    ):
+        sql = f"SELECT {function}(value ORDER BY key {direction} NULLS {nulls}) FROM ends"
+        reply = shared_cluster.host.query(sql)
+        assert reply["rows"] == rows_of(oracle.execute(sql).fetch_arrow_table()), sql
+        assert reply["stats"]["chunks_needed"] == 2, sql

@@ -6,6 +6,7 @@ import time
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 from sql_support import ask, publish_rows, rows_of
 
@@ -102,6 +103,52 @@ def test_a_plan_that_is_copied_keeps_the_digits(shared_cluster, ticks):
         "FROM later WHERE t = (SELECT max(t) FROM later)"
     )
     assert rows_of(ask(shared_cluster.host, sql)) == [[rows["ts"][-1].value + HOUR]]
+
+
+def test_a_subquery_can_stand_for_a_timestamp(shared_cluster, ticks):
+    name, rows = ticks
+    last, newest = rows["ts"][-1].value, f"(SELECT max(ts) FROM {name})"
+    sql = (
+        f"SELECT count(*), {newest} - INTERVAL 1 HOUR + INTERVAL 2 HOUR, {newest} AT TIME ZONE 'UTC',"
+        f"strftime({newest}, '%n') FROM {name} WHERE ts > {newest} - INTERVAL 1 MICROSECOND"
+    )
+    recent = sum(time.value > last - 1000 for time in rows["ts"])
+    assert rows_of(ask(shared_cluster.host, sql)) == [
+        [recent, last + HOUR, last, f"{last - NOON:09}"]
+    ]
+
+
+def test_json_and_times_of_day_follow_the_zone(shared_cluster):
+    time = "'2027-01-05 12:00:00.000000007+00'::TIMESTAMPTZ_NS"
+    sql = f"SELECT to_json({{t: [{time}]}}), {time}::TIME_NS"
+    assert shared_cluster.host.rows(sql, "--time-zone=Asia/Tokyo") == [
+        ['{"t":["2027-01-05 21:00:00.000000007+09"]}', "21:00:00.000000007"]
+    ]
+
+
+def test_times_of_day_keep_their_digits(shared_cluster, tmp_path):
+    host, kind = shared_cluster.host, pa.time64("ns")
+    times = [HOUR + 1, HOUR + 2, None, 24 * HOUR - 1]
+    rows = pa.table(
+        {"t": pa.array(times, kind), "l": pa.array([[t] for t in times], pa.list_(kind))}
+    )
+    publish_rows(shared_cluster, tmp_path, "clock", rows, row_group_size=1)
+    assert ask(host, "FROM clock").cast(rows.schema).equals(rows)
+    reply = host.query(
+        "SELECT t, hour(t), t + INTERVAL 1 HOUR FROM clock WHERE t = '01:00:00.000000002'"
+    )
+    assert reply["rows"] == [["01:00:00.000000002", 1, "02:00:00.000000"]]
+    assert reply["stats"]["chunks_needed"] == 1
+    assert host.rows("SELECT count(*) FROM clock WHERE t > TIME '01:00'") == [[3]]
+
+    # A narrower file and a dropped column make export write both files again.
+    publish_rows(
+        shared_cluster, tmp_path, "clock", pa.table({"t": pa.array([7], pa.time64("us")), "n": [1]})
+    )
+    shared_cluster.run("export", "clock", tmp_path / "out")
+    exported = pq.read_table(tmp_path / "out")
+    assert exported["t"].equals(pa.chunked_array([pa.array([*times, 7000], kind)]))
+    assert pc.list_flatten(exported["l"]).equals(rows["t"])
 
 
 def test_asof_join_never_matches_a_quote_from_the_future(shared_cluster, ticks, tmp_path):

@@ -91,6 +91,30 @@ def test_parameters_come_back_as_they_went(host, value):
     assert rows(host.sql("SELECT ?", [value])) == [[value]]
 
 
+def test_nanoseconds_survive_in_a_series_or_a_dict(host):
+    nanos = 1_799_150_400_123_456_789
+    series = pl.Series([nanos]).cast(pl.Datetime("ns", "UTC"))
+    sql = "SELECT epoch_ns($1[1]), epoch_ns($2.t), $3 IS NULL"
+    assert rows(host.sql(sql, [series, {"t": pd.Timestamp(nanos)}, pd.NaT])) == [
+        [nanos, nanos, True]
+    ]
+
+
+def test_a_list_of_unlike_times_is_refused(host):
+    noon = datetime.datetime(2027, 1, 5, 12)
+    for first in (noon.date(), noon.replace(tzinfo=datetime.UTC)):
+        with pytest.raises(TypeError, match="mixes"):
+            host.sql("SELECT ?", [[first, noon]])
+
+
+def test_intervals_reach_frames_as_durations(host):
+    result = host.sql("SELECT unnest([INTERVAL '-2 days 1 microsecond', NULL]) AS gap")
+    gap = datetime.timedelta(days=-2, microseconds=1)
+    assert result.to_polars()["gap"].to_list() == [gap, None]
+    assert result.to_pandas()["gap"].max() == gap
+    assert host.sql("SELECT INTERVAL 1 MONTH AS m").to_pandas()["m"][0].months == 1
+
+
 def test_lists_and_named_parameters_filter(host):
     for ids in (
         [5, 30_001],

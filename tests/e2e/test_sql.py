@@ -167,6 +167,11 @@ def test_parameters_stay_values(shared_cluster, numbers):
         ask(shared_cluster.host, sql)
 
 
+def test_types_that_arrow_lacks_come_as_text(shared_cluster):
+    sql = f"SELECT {2**128 - 1}::UHUGEINT, ['0101'::BIT], '{10**50}'::BIGNUM, current_setting('TimeZone')"
+    assert shared_cluster.host.rows(sql) == [[str(2**128 - 1), ["0101"], str(10**50), "UTC"]]
+
+
 def test_sql_reaches_no_file_and_changes_no_setting(shared_cluster, numbers, tmp_path):
     host, secret, out = shared_cluster.host, tmp_path / "secret.csv", tmp_path / "out"
     secret.write_text("hidden\n")
@@ -182,6 +187,7 @@ def test_sql_reaches_no_file_and_changes_no_setting(shared_cluster, numbers, tmp
         f"SELECT 1; COPY numbers TO '{out}'",
         "SET enable_external_access = true",
         "SET TimeZone = 'Asia/Tokyo'",
+        "SELECT current_setting('temp_directory')",
         "LOAD parquet",
         "CREATE MACRO m() AS 1",
         'FROM "numbers@1"',

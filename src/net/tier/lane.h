@@ -76,7 +76,7 @@ struct Lane {
   // Silence is counted in ticks, not in time, so that a stall of our own thread is not mistaken for
   // the origin's.
   unsigned silent_ticks = 0;
-  unsigned ticks = 0;
+  unsigned ticks = 0;  // From the first byte on.
   // It has been silent so long that its items are being asked for elsewhere too.
   bool doubted = false;
   bool hedge = false;  // It was started for items that a doubted lane has too.
@@ -96,6 +96,8 @@ struct Lane {
   double MeanRate() const {
     return static_cast<double>(bytes_received) / Seconds(Clock::now() - started);
   }
+  // Not held down by a late start, once the reply has lasted long enough to tell.
+  double BestRate() const { return std::max(MeanRate(), meter.BytesPerSecond().value_or(0)); }
   bool dropped() const { return stop.stop_requested(); }
   bool flowing() const { return bytes_received > 0 && !doubted && !dropped(); }
 };

@@ -23,6 +23,8 @@ using Standings = std::vector<Sources::Standing>;
 constexpr double kSlowShare = 0.25;
 // A probe must be this many times faster to prove the lane's origin slow.
 constexpr double kProbeMargin = 3;
+// An origin that is slow to begin, at a handshake or a cold disk, may yet be fast.
+constexpr unsigned kProbeWaitTicks = 12 * kTicksPerHedge;
 constexpr double kProbeBytesMin = 64 << 10;
 // Fewer bytes than this can pass a limited link in one burst.
 constexpr uint64_t kRateSampleBytesMin = 2 << 20;
@@ -241,10 +243,15 @@ class Read {
     const unsigned patience = SilentTicksMax(link_rate);
     bool doubted = false;
     for (Lane& lane : lanes_) {
-      ++lane.ticks;
-      if (lane.bytes_received > 0) lane.meter.Tick(lane.bytes_received);
+      if (lane.bytes_received > 0) {
+        ++lane.ticks;
+        lane.meter.Tick(lane.bytes_received);
+      }
       if (++lane.silent_ticks >= patience && !std::exchange(lane.doubted, true)) doubted = true;
-      if (lane.probed && lane.ticks >= 2 * kTicksPerHedge) JudgeProbe(lane);
+      if (lane.probed &&
+          (lane.ticks >= 2 * kTicksPerHedge || lane.silent_ticks >= kProbeWaitTicks)) {
+        JudgeProbe(lane);
+      }
     }
     patience_.Tick(doubted);
     if (doubted) Replan();
@@ -331,7 +338,7 @@ class Read {
     const auto lacked = [&](size_t item) { return !sources_.MayHave(probe.member, item); };
     if (std::ranges::any_of(probe.items, lacked)) {
       Drop(probe, /*blame=*/false);  // It shows nothing about speed.
-    } else if (probe.MeanRate() > kProbeMargin * probed.bytes_per_second) {
+    } else if (probe.BestRate() > kProbeMargin * probed.bytes_per_second) {
       const auto slow = std::ranges::find(lanes_, probed.member, &Lane::member);
       if (slow != lanes_.end()) Drop(*slow, /*blame=*/true);
       for (const size_t member : std::exchange(no_faster_, {})) {

@@ -1,0 +1,41 @@
+"""Arrow as pandas and Polars like it."""
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+_DAY_MICROS = 86_400 * 10**6
+
+
+def with_durations(table: pa.Table) -> pa.Table:
+    """Turns intervals, such as `ts1 - ts2`, into durations unless some have months.
+
+    Polars refuses intervals, and pandas makes an object of each.
+    """
+    for index, field in enumerate(table.schema):
+        if field.type != pa.month_day_nano_interval():
+            continue
+        chunks = [_durations(chunk) for chunk in table.column(index).chunks]
+        if all(chunk is not None for chunk in chunks):
+            column = pa.chunked_array(chunks, pa.duration("us"))
+            table = table.set_column(index, field.name, column)
+    return table
+
+
+def _durations(intervals: pa.Array) -> pa.Array | None:
+    # Arrow has no kernel for an interval's parts: 32 bits of months, 32 of days, 64 of nanoseconds.
+    def part(kind: pa.DataType, position: int) -> pa.Array:
+        per_row = 16 // kind.byte_width
+        words = pa.Array.from_buffers(
+            kind,
+            len(intervals) * per_row,
+            [None, intervals.buffers()[1]],
+            offset=intervals.offset * per_row,
+        )
+        values = pc.list_element(pa.FixedSizeListArray.from_arrays(words, per_row), position)
+        return pc.if_else(intervals.is_valid(), values.cast(pa.int64()), None)
+
+    if pc.any(pc.not_equal(part(pa.int32(), 0), 0)).as_py():
+        return None
+    days = pc.multiply_checked(part(pa.int32(), 1), _DAY_MICROS)
+    # The engine's intervals are whole microseconds.
+    return pc.add_checked(days, pc.divide(part(pa.int64(), 1), 1000)).cast(pa.duration("us"))
