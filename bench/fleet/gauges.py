@@ -84,4 +84,4 @@ def plain_transfer(machine: Machine, machines: int, bytes_per_host: int, start: 
         received = sum(iter(lambda: connection.recv_into(buffer), 0))
         seconds = time.time() - start
         sender.join()
-    machine.record("floors", machines=len(ring), bytes=received, seconds=seconds)
+    machine.record("transfers", by="plain TCP", start=start, bytes=received, seconds=seconds)

@@ -68,12 +68,12 @@ def report(folders: list[Path]) -> bool:
     print_table(_waits(history, sent))
     print_table([_costs(history, samples, load) for load in Counter(q["load"] for q in sent)])
 
-    floors = defaultdict(list)
-    for floor in read_records(folders, "floors"):
-        floors[floor["machines"], floor["bytes"]].append(floor["seconds"])
-    for (machines, size), seconds in floors.items():
+    transfers = defaultdict(list)
+    for each in read_records(folders, "transfers"):
+        transfers[each["by"], each["start"], each["bytes"]].append(each["seconds"])
+    for (by, _, size), seconds in transfers.items():
         spread = ", ".join(f"p{p} {percentile(seconds, p):.2f} s" for p in (50, 99))
-        print(f"Plain transfer of {size / 1e6:.0f} MB to each of {machines} machines: {spread}")
+        print(f"{size / 1e6:.1f} MB to each of {len(seconds)} machines by {by}: {spread}")
     verified: Counter[str] = Counter()
     for record in read_records(folders, "verifications"):
         verified.update({k: v for k, v in record["reply"].items() if isinstance(v, int)}, hosts=1)
