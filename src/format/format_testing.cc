@@ -159,6 +159,7 @@ class TestFileWriter {
       metadata.I64(column_metadata::kDictionaryPageOffset,
                    quirks_.dictionary_offset_zero ? 0 : start + shift);
     }
+    if (!quirks_.extension.empty()) metadata.Binary(kExtensionField, quirks_.extension);
     metadata.End();
     chunk.End();
   }

@@ -33,6 +33,7 @@ struct WriterQuirks {
   int64_t length_error = 0;             // added to the length that the footer claims
   int64_t offset_error = 0;             // added to the offsets that it claims for the last chunk
   std::string gap;                      // follows each chunk, as an index might
+  std::string extension;                // a vendor's own field in the chunk's metadata
   std::string file_path;                // says that the chunks are in another file
 };
 

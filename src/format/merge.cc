@@ -36,7 +36,8 @@ void AppendRowGroup(const Footer& input, uint32_t row_group, SealRecord& record,
       writer.I64(field.id, static_cast<int64_t>(start));
     } else if (field.id == row_group::kTotalCompressedSize) {
       writer.I64(field.id, static_cast<int64_t>(record.footer_offset - start));
-    } else if (field.id != row_group::kColumns && field.id != row_group::kOrdinal) {
+    } else if (field.id != row_group::kColumns && field.id != row_group::kOrdinal &&
+               field.id != kExtensionField) {
       writer.Copy(field);
     }
   }

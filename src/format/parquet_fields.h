@@ -5,6 +5,10 @@
 
 namespace lacuna::format {
 
+// A vendor's extension of any struct. It may hold offsets into the file
+// (BinaryProtocolExtensions.md).
+inline constexpr int16_t kExtensionField = 32767;
+
 namespace file_metadata {
 inline constexpr int16_t kVersion = 1;
 inline constexpr int16_t kSchema = 2;

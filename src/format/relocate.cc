@@ -31,6 +31,7 @@ void WriteMovedMetadata(std::string_view encoded, const ByteRange& range, uint64
       }
       case column_metadata::kBloomFilterOffset:
       case column_metadata::kBloomFilterLength:
+      case kExtensionField:
         break;
       case column_metadata::kStatistics:
       case column_metadata::kEncodingStats:
@@ -58,7 +59,7 @@ void AppendMovedChunk(const Footer& footer, uint32_t index, uint64_t offset, Sta
       WriteMovedMetadata(field.value, footer.chunk_range(index), offset, statistics,
                          writer.Struct(field.id));
     } else if (field.id < column_chunk::kOffsetIndexOffset ||
-               field.id > column_chunk::kColumnIndexLength) {
+               (field.id > column_chunk::kColumnIndexLength && field.id != kExtensionField)) {
       writer.Copy(field);
     }
   }

@@ -213,6 +213,12 @@ TEST(Merge, MovesEveryOffsetAndNoHash) {
   EXPECT_EQ(SealTestFile({merged.bytes, source.facts}).footer->id(), merged.footer->id());
 }
 
+TEST(Merge, LeavesOutExtensionsThatMayHoldOldOffsets) {
+  const TestFile file = SealTestFile(MakeUnsealedTestFile({}, {.extension = "at byte 4"}));
+  EXPECT_NE(file.footer->chunk_thrift(0).find("at byte 4"), std::string::npos);
+  EXPECT_EQ(MergeTestFiles({{file, file}}).bytes.find("at byte 4"), std::string::npos);
+}
+
 TEST(Merge, OmitsRowGroupsAndReplacesKeyValues) {
   const TestFile file = MakeTestFile({.row_groups = 3});
   const FooterPtr noted = MergeFooters({{file.footer}}, {.key_values = {{"note", "old"}}}).value();

@@ -391,7 +391,9 @@ Status Presence::Shrink() {
   return Use([&](Database& database) -> Status {
     LACUNA_ASSIGN(const uint64_t pages, QueryNumber(database, "PRAGMA page_count"));
     LACUNA_ASSIGN(const uint64_t free_pages, QueryNumber(database, "PRAGMA freelist_count"));
-    if (free_pages > pages / 2) {
+    // VACUUM builds its copy in memory. A larger database keeps its free pages for later rows.
+    constexpr uint64_t kCopyBytesMax = uint64_t{64} << 20U;
+    if (free_pages > pages / 2 && (pages - free_pages) * kDatabasePageBytes <= kCopyBytesMax) {
       LACUNA_TRY(database.Run("VACUUM"));
     }
     return EmptyLog(database);

@@ -21,7 +21,7 @@ ExpressionPtr Call(duck::ClientContext& context, const std::string& function, Ex
                    ExpressionPtr second) {
   duck::vector<ExpressionPtr> arguments;
   arguments.push_back(std::move(first));
-  arguments.push_back(std::move(second));
+  if (second) arguments.push_back(std::move(second));
   duck::ErrorData error;
   auto call = duck::FunctionBinder(context).BindScalarFunction(DEFAULT_SCHEMA, function,
                                                                std::move(arguments), error);

@@ -14,7 +14,7 @@ ExpressionPtr Constant(duck::Value value);
 // Column `index` of the chunk on which the expression will be evaluated.
 ExpressionPtr Reference(const duck::LogicalType& type, size_t index);
 ExpressionPtr Call(duck::ClientContext& context, const std::string& function, ExpressionPtr first,
-                   ExpressionPtr second);
+                   ExpressionPtr second = nullptr);
 ExpressionPtr IsIn(ExpressionPtr value, const duck::vector<duck::Value>& list);
 
 // Empty if the expression is not constant, or fails.

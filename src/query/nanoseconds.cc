@@ -80,12 +80,20 @@ std::string WithLastDigits(std::string_view text, int64_t digits) {
   return std::format("{}.{}{}", text.substr(0, kSecondsEnd), fraction, text.substr(end));
 }
 
-bool IsNanos(const LogicalType& type) { return type.id() == LogicalTypeId::TIMESTAMP_NS; }
+bool IsNanos(const LogicalType& type) {
+  return type.id() == LogicalTypeId::TIMESTAMP_NS || type.id() == LogicalTypeId::TIME_NS;
+}
 
 // The type that holds the microseconds of `type`, or `type` if it is not of nanoseconds.
 LogicalType MicroType(const LogicalType& type) {
   if (!IsNanos(type)) return type;
+  if (type.id() == LogicalTypeId::TIME_NS) return LogicalType::TIME;
   return type == ZonedNanosType() ? LogicalType::TIMESTAMP_TZ : LogicalType::TIMESTAMP;
+}
+
+const LogicalType& NanoType(const LogicalType& micros) {
+  if (micros.id() == LogicalTypeId::TIME) return TimeNanosType();
+  return micros.id() == LogicalTypeId::TIMESTAMP_TZ ? ZonedNanosType() : LocalNanosType();
 }
 
 void JoinVectors(Vector& micros, Vector& nanos, Vector& result, idx_t count) {
@@ -155,6 +163,7 @@ duck::BoundCastInfo BindCast(duck::BindCastInput& input, const LogicalType& sour
 // A function without its own version for nanoseconds gets the cheapest of these.
 int64_t ImplicitCost(const LogicalType& from, const LogicalType& to) {
   if (to == MicroType(from)) return kAboveAnyType + 1;
+  if (from == TimeNanosType() && to == LogicalType::TIME_NS) return kAboveAnyType;
   if (from != LocalNanosType()) return -1;
   if (to == LogicalType::TIMESTAMP_NS) return kAboveAnyType;
   return to == LogicalType::TIMESTAMP_TZ ? kAboveAnyType + 2 : -1;
@@ -179,29 +188,15 @@ duck::BoundCastInfo BindZonedToTime(duck::BindCastInput& input, const LogicalTyp
   return cast;
 }
 
-// DuckDB's own cast rounds to the nearest, which can make 24:00.
-bool CastTimeToMicros(Vector& source, Vector& result, idx_t count, duck::CastParameters&) {
-  duck::UnaryExecutor::Execute<int64_t, int64_t>(source, result, count, FloorToMicros);
-  return true;
-}
-
-bool CastTimeToNanos(Vector& source, Vector& result, idx_t count, duck::CastParameters&) {
-  duck::UnaryExecutor::Execute<int64_t, int64_t>(
-      source, result, count, [](int64_t micros) { return JoinDigits(micros, 0); });
-  return true;
-}
-
 void RegisterTimeCasts(duck::ExtensionLoader& loader) {
-  const LogicalType plain = LogicalType::TIME_NS;
-  const auto same = duck::DefaultCasts::ReinterpretCast;
-  loader.RegisterCastFunction(TimeNanosType(), plain, duck::BoundCastInfo(same), kAboveAnyType);
-  loader.RegisterCastFunction(plain, TimeNanosType(), duck::BoundCastInfo(same));
-  loader.RegisterCastFunction(TimeNanosType(), LogicalType::TIME,
-                              duck::BoundCastInfo(CastTimeToMicros), kAboveAnyType + 1);
-  for (const LogicalType& nanos : {plain, TimeNanosType()}) {
-    loader.RegisterCastFunction(LogicalType::TIME, nanos, duck::BoundCastInfo(CastTimeToNanos));
-    loader.RegisterCastFunction(ZonedNanosType(), nanos, BindZonedToTime);
+  for (const LogicalType other : {LogicalType::TIME_NS, LogicalType::TIME, LogicalType::TIME_TZ}) {
+    loader.RegisterCastFunction(TimeNanosType(), other, BindCast,
+                                ImplicitCost(TimeNanosType(), other));
+    loader.RegisterCastFunction(other, TimeNanosType(), BindCast);
   }
+  loader.RegisterCastFunction(LogicalType::TIME, LogicalType::TIME_NS, BindCast);
+  loader.RegisterCastFunction(ZonedNanosType(), LogicalType::TIME_NS, BindZonedToTime);
+  loader.RegisterCastFunction(ZonedNanosType(), TimeNanosType(), BindZonedToTime);
 }
 
 void RegisterCasts(duck::ExtensionLoader& loader) {
@@ -267,6 +262,16 @@ class WaitingCalls : public duck::LogicalOperatorVisitor {
     return call.function.bind_expression(input);
   }
 
+  // DuckDB has no such cast for a type under an alias, and would give the bare text.
+  ExpressionPtr VisitReplace(duck::BoundCastExpression& cast, ExpressionPtr*) override {
+    if (!cast.return_type.IsJSONType() ||
+        !duck::TypeVisitor::Contains(cast.child->return_type, IsNanos)) {
+      return nullptr;
+    }
+    VisitExpressionChildren(cast);
+    return Call(context_, "to_json", std::move(cast.child));
+  }
+
  private:
   duck::ClientContext& context_;
 };
@@ -288,8 +293,7 @@ ExpressionPtr CallThroughMicros(const std::string& name, duck::FunctionBindExpre
   duck::vector<ExpressionPtr> arguments;
   arguments.push_back(
       Call(input.context, name, std::move(input.children[0]), std::move(input.children[1])));
-  const bool zoned = arguments[0]->return_type.id() == LogicalTypeId::TIMESTAMP_TZ;
-  const LogicalType& type = zoned ? ZonedNanosType() : LocalNanosType();
+  const LogicalType& type = NanoType(arguments[0]->return_type);
   duck::ScalarFunction join = WithNanos(type, original->return_type);
   arguments.push_back(std::move(original));
   return duck::make_uniq<duck::BoundFunctionExpression>(type, std::move(join), std::move(arguments),
@@ -354,16 +358,16 @@ void RegisterFunctions(duck::ExtensionLoader& loader) {
   const auto plus = [](Input& input) { return CallThroughMicros("+", input); };
   const auto minus = [](Input& input) { return CallThroughMicros("-", input); };
   const auto in_zone = [](Input& input) { return CallThroughMicros("timezone", input); };
-  const std::array types = {LocalNanosType(), ZonedNanosType()};
+  const std::array types = {LocalNanosType(), ZonedNanosType(), TimeNanosType()};
   duck::ScalarFunctionSet joins(kWithNanosFunction);
-  for (size_t i = 0; i < types.size(); ++i) {
-    const LogicalType& nanos = types[i];
+  for (const LogicalType& nanos : types) {
     AddOverload(loader, "+", {nanos, LogicalType::INTERVAL}, nanos, plus);
     AddOverload(loader, "+", {LogicalType::INTERVAL, nanos}, nanos, plus);
     AddOverload(loader, "-", {nanos, LogicalType::INTERVAL}, nanos, minus);
-    AddOverload(loader, "timezone", {LogicalType::VARCHAR, nanos}, types[1 - i], in_zone);
     for (const LogicalType& original : types) joins.AddFunction(WithNanos(nanos, original));
   }
+  AddOverload(loader, "timezone", {LogicalType::VARCHAR, types[0]}, types[1], in_zone);
+  AddOverload(loader, "timezone", {LogicalType::VARCHAR, types[1]}, types[0], in_zone);
   loader.RegisterFunction(std::move(joins));
   AddOverload(loader, "strftime", {ZonedNanosType(), LogicalType::VARCHAR}, LogicalType::VARCHAR,
               BindStrftime);

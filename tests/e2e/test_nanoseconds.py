@@ -120,9 +120,13 @@ def test_a_subquery_can_stand_for_a_timestamp(shared_cluster, ticks):
 
 def test_json_and_times_of_day_follow_the_zone(shared_cluster):
     time = "'2027-01-05 12:00:00.000000007+00'::TIMESTAMPTZ_NS"
-    sql = f"SELECT to_json({{t: [{time}]}}), {time}::TIME_NS"
+    sql = f"SELECT to_json({{t: [{time}]}}), {time}::TIME_NS, {time}::JSON"
     assert shared_cluster.host.rows(sql, "--time-zone=Asia/Tokyo") == [
-        ['{"t":["2027-01-05 21:00:00.000000007+09"]}', "21:00:00.000000007"]
+        [
+            '{"t":["2027-01-05 21:00:00.000000007+09"]}',
+            "21:00:00.000000007",
+            '"2027-01-05 21:00:00.000000007+09"',
+        ]
     ]
 
 
@@ -137,11 +141,14 @@ def test_times_of_day_keep_their_digits(shared_cluster, tmp_path):
     reply = host.query(
         "SELECT t, hour(t), t + INTERVAL 1 HOUR FROM clock WHERE t = '01:00:00.000000002'"
     )
-    assert reply["rows"] == [["01:00:00.000000002", 1, "02:00:00.000000"]]
+    assert reply["rows"] == [["01:00:00.000000002", 1, "02:00:00.000000002"]]
     assert reply["stats"]["chunks_needed"] == 1
     assert host.rows("SELECT count(*) FROM clock WHERE t > TIME '01:00'") == [[3]]
 
-    # A narrower file and a dropped column make export write both files again.
+    window = "OVER (ORDER BY t RANGE INTERVAL 1 SECOND PRECEDING)"
+    assert host.rows(f"SELECT count(t) {window} FROM clock ORDER BY t") == [[1], [2], [1], [0]]
+
+    # A narrower file with other columns makes export write both files again.
     publish_rows(
         shared_cluster, tmp_path, "clock", pa.table({"t": pa.array([7], pa.time64("us")), "n": [1]})
     )
