@@ -183,18 +183,14 @@ def test_plain_http_is_left_unfinished_by_a_late_error(host):
         response.read()
 
 
-def peak_memory_bytes(node):
-    with open(f"/proc/{node.pid}/status") as status:
-        return next(int(line.split()[1]) * 1024 for line in status if line.startswith("VmHWM"))
-
-
+@pytest.mark.release_only
 def test_a_large_result_streams_in_bounded_memory(make_cluster):
     host = make_cluster(threads=2).host
     host.arrow("FROM range(10_000_000)")
-    before = peak_memory_bytes(host)
+    before = host.peak_memory_bytes()
     with started(host, "query", "FROM range(200_000_000)", "--format=arrow") as query:
         assert sum(len(batch) for batch in pa.ipc.open_stream(query.stdout)) == 200_000_000
-    assert peak_memory_bytes(host) - before < 400_000_000  # The result is 1.6 GB.
+    assert host.peak_memory_bytes() - before < 400_000_000  # The result is 1.6 GB.
 
 
 def test_a_reader_that_leaves_cancels_the_query(cluster):

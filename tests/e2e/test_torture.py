@@ -18,6 +18,7 @@ QUERY = queries.totals("trades", ["v0", "v1", "v2"], 0, 0)
 ORIGINAL, CORRECTED = Source("trades", 0), Source("trades", 0, revision=1)
 
 
+@pytest.mark.release_only
 def test_a_short_run_under_faults_keeps_every_promise(tmp_path):
     hosts = min(8, max(3, len(os.sched_getaffinity(0))))
     flags = [f"--seed={SEED}", "--seconds=25", f"--hosts={hosts}", "--think=0.05"]
