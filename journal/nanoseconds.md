@@ -30,8 +30,17 @@ right, where an error would break a common idiom.
 ## What we missed at first
 
 A function without its own version gets microseconds without complaint. The test against pyarrow showed
-`nanosecond(ts)` giving 0 and `strftime(ts, '%n')` ending in 000 for zoned columns. Both now have versions. `to_json`
-still bypasses our cast, and writes UTC with no offset.
+`nanosecond(ts)` giving 0 and `strftime(ts, '%n')` ending in 000 for zoned columns. Both now have versions.
+
+A later audit, with some 70 functions and aggregates on both types, found three more gaps:
+
+- `ts > (SELECT max(ts) FROM ticks) - INTERVAL 1 HOUR` failed. The call on microseconds uses its argument twice, and
+  DuckDB can't copy a subquery. Such a call now waits until the planner has made the subquery a column.
+- JSON functions go by a type's id, and wrote UTC with no offset. They now get zoned values as text.
+- A `TIME` column of nanoseconds, which is what Polars writes, lost three digits. It is now a `TIME_NS` under an alias.
+
+INT96 stays in microseconds. Spark writes years into it that nanoseconds can't hold, and a file must give the rows that
+plain DuckDB gives.
 
 The differential test can't check the last three digits, since its oracle drops them. It uses nanosecond columns that hold
 whole microseconds, which checks that they otherwise behave exactly as DuckDB's own types do.

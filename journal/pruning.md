@@ -53,7 +53,7 @@ prune nothing.
 ## Does the test notice?
 
 The differential test first ran 80 seeds of 250 queries. Every difference that remained was one that plain DuckDB's
-optimizer also makes. We then broke the code on purpose and ran the six default seeds:
+optimizer also makes; [those rewrites are now off](assumptions.md#duckdb). We then broke the code on purpose and ran the six default seeds:
 
 | Broken | Seeds that failed |
 |---|---|

@@ -1,5 +1,6 @@
 #include "query/arrow_output.h"
 
+#include <limits>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -57,8 +58,39 @@ duck::vector<LogicalType> Replaced(duck::vector<LogicalType> types, const Replac
   return types;
 }
 
+template <typename T, typename Fits>
+void CheckEach(duck::Vector& values, idx_t count, const Fits& fits) {
+  duck::UnifiedVectorFormat data;
+  values.ToUnifiedFormat(count, data);
+  for (idx_t row = 0; row < count; ++row) {
+    const idx_t index = data.sel->get_index(row);
+    if (!data.validity.RowIsValid(index) ||
+        fits(duck::UnifiedVectorFormat::GetData<T>(data)[index])) {
+      continue;
+    }
+    throw duck::InvalidInputException("a result can't hold the %s %s; cast it to VARCHAR",
+                                      values.GetType().ToString(), values.GetValue(row).ToString());
+  }
+}
+
+// DuckDB's export would wrap a long interval around, and drop a time's offset.
+void CheckFitsInArrow(duck::Vector& values, idx_t count) {
+  constexpr int64_t kMicrosMax =
+      std::numeric_limits<int64_t>::max() / duck::Interval::NANOS_PER_MICRO;
+  if (values.GetType().id() == LogicalTypeId::INTERVAL) {
+    CheckEach<duck::interval_t>(values, count, [](const duck::interval_t& interval) {
+      return interval.micros >= -kMicrosMax && interval.micros <= kMicrosMax;
+    });
+  } else if (values.GetType().id() == LogicalTypeId::TIME_TZ) {
+    CheckEach<duck::dtime_tz_t>(values, count,
+                                [](duck::dtime_tz_t time) { return time.offset() == 0; });
+  }
+}
+
+// Also checks the values, at every depth.
 size_t VectorBytes(duck::Vector& values, idx_t count) {
   const duck::PhysicalType type = values.GetType().InternalType();
+  CheckFitsInArrow(values, count);
   if (duck::TypeIsConstantSize(type)) return count * duck::GetTypeIdSize(type);
   size_t bytes = count * sizeof(int32_t);
   if (type == duck::PhysicalType::VARCHAR) {

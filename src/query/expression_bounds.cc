@@ -142,8 +142,9 @@ std::optional<Rule> NumberRule(const std::string& name, const LogicalType& input
 }
 
 std::optional<Rule> CalendarRule(const std::string& name, const Arguments& arguments) {
-  static const std::set<std::string_view> kSortableFormats = {"%Y", "%Y-%m", "%Y-%m-%d", "%Y%m",
-                                                              "%Y%m%d"};
+  static const std::set<std::string_view> kSortableFormats = {
+      "%Y",     "%Y-%m",       "%Y-%m-%d",       "%Y%m",
+      "%Y%m%d", "%Y-%m-%d %H", "%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%S"};
   if (arguments.values.size() == 1) return name == "last_day" ? Rule{} : FieldRule(name);
   if (name == "+" || name == "-") {
     const bool months = arguments.HasMonths(1 - arguments.varying);

@@ -247,17 +247,21 @@ class Analyzer {
     return Share(std::move(translated));
   }
 
-  static void Limit(const duck::LogicalLimit& limit, const Lineage& lineage) {
+  static void Limit(duck::LogicalLimit& limit, const Lineage& lineage) {
     using duck::LimitNodeType;
     const LimitNodeType offset = limit.offset_val.Type();
     if (limit.limit_val.Type() != LimitNodeType::CONSTANT_VALUE ||
         (offset != LimitNodeType::UNSET && offset != LimitNodeType::CONSTANT_VALUE)) {
       return;
     }
-    const uint64_t rows =
-        limit.limit_val.GetConstantValue() +
-        (offset == LimitNodeType::UNSET ? 0 : limit.offset_val.GetConstantValue());
-    if (!IsSmallLimit(lineage, rows)) return;
+    const uint64_t passed =
+        offset == LimitNodeType::UNSET ? 0 : limit.offset_val.GetConstantValue();
+    const uint64_t rows = limit.limit_val.GetConstantValue() + passed;
+    if (!IsFiltered(lineage) && StreamsOnlyScan(*limit.children[0]) &&
+        IsPlainScan(*limit.children[0], {})) {
+      lineage.plan().unused_rows = passed;
+    }
+    if (!IsSmallLimit(lineage, rows - lineage.plan().unused_rows)) return;
     if (lineage.exact) {
       lineage.plan().goals.push_back({.rows = rows});
     } else {

@@ -29,6 +29,7 @@ struct ScanPlan {
   std::vector<JoinKeys> join_keys;
   std::vector<Goal> goals;  // if there are any, only the rows that some goal wants are needed
   std::optional<OnDemand> on_demand;
+  uint64_t unused_rows = 0;  // at the table's start, which an OFFSET passes over
   bool counts_only = false;  // no column's values are used
   bool any_order = false;
   // All the row groups, if they were known and their fill was started before execution.

@@ -80,6 +80,7 @@ struct ScanShape {
   std::vector<SlotFilter> filters;
   // Rows that fail these are dropped above the scan, so it may leave them out.
   std::vector<Condition> conditions;
+  uint64_t unused_rows = 0;  // at the table's start: they are counted, and may be given as nulls
   // A column whose filter the bounds prove is not decoded. It is fetched all the same, so that a
   // host that has answered for a day can answer for any hour of it while cut off.
   bool fetches_proven_filters = true;

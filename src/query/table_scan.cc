@@ -37,6 +37,7 @@ struct BoundScan : FunctionData {
                   const duck::vector<idx_t>& outputs) const {
     ScanShape shape(table, columns, outputs);
     shape.conditions = plan.conditions;
+    shape.unused_rows = plan.unused_rows;
     for (const JoinKeys& keys : plan.join_keys) {
       if (Condition condition = keys.ToCondition()) shape.conditions.push_back(condition);
     }

@@ -167,7 +167,8 @@ void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_row) {
   Item item = {node, {.first_row = first_row, .rows = node.rows()}};
   auto place = Judge(item);
   if (!place) return;
-  if (!item.row_group.all_match || shape_.HasOutputs()) {
+  if (!item.row_group.all_match ||
+      (shape_.HasOutputs() && first_row + node.rows() > shape_.unused_rows)) {
     queue_.emplace(*std::move(place), std::move(item));
     return;
   }
@@ -196,6 +197,7 @@ void TreeWalk::AddRowGroups(const format::TreeNode& node, format::FooterPtr foot
     Item item = {.row_group = {file, index, first_row, file->footer->rows(index)}};
     first_row += item.row_group.rows;
     if (item.row_group.rows == 0) continue;
+    if (first_row <= shape_.unused_rows) item.row_group.file.reset();
     for (size_t i = 0; i < bounds.size(); ++i) {
       bounds_[judged_slots_[i]] = std::move(bounds[i][index]);
     }

@@ -88,7 +88,12 @@ def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
     ("zone", "start", "step_minutes", "expressions"),
     [
         ("America/New_York", "2026-11-01 04:00", 10, ["ts::TIMESTAMP", "ts + INTERVAL 1 DAY"]),
-        ("America/Havana", "2026-11-01 03:30", 10, ["date_trunc('hour', ts)"]),
+        (
+            "America/Havana",
+            "2026-11-01 03:30",
+            10,
+            ["date_trunc('hour', ts)", "strftime(ts, '%Y-%m-%d %H:%M')"],
+        ),
         ("America/New_York", "2026-03-08 01:00", 10, ["ts_local::TIMESTAMPTZ"]),
         ("America/New_York", "2026-03-07 06:00", 10, ["ts + INTERVAL 1 DAY"]),
         ("UTC", "2026-04-04 13:30", 5, ["ts AT TIME ZONE 'Australia/Lord_Howe'"]),

@@ -172,6 +172,23 @@ def test_types_that_arrow_lacks_come_as_text(shared_cluster):
     assert shared_cluster.host.rows(sql) == [[str(2**128 - 1), ["0101"], str(10**50), "UTC"]]
 
 
+@pytest.mark.parametrize("value", ["[to_hours(200000000)]", "'12:00:00+02'::TIMETZ"])
+def test_a_value_that_arrow_would_change_is_an_error(shared_cluster, value):
+    with pytest.raises(QueryFailed, match="cast it to VARCHAR"):
+        ask(shared_cluster.host, f"SELECT {value}")
+
+
+def test_rows_that_an_offset_passes_over_are_not_fetched(shared_cluster, tmp_path):
+    for first in range(0, 300, 100):
+        rows = pa.table({"n": range(first, first + 100)})
+        publish_rows(shared_cluster, tmp_path, "paged", rows, row_group_size=10)
+    for offset, chunks in ((0, 1), (99, 2), (100, 1), (250, 1), (299, 1), (300, 0), (999, 0)):
+        reply = shared_cluster.host.query(f"SELECT n + 1 FROM paged LIMIT 3 OFFSET {offset}")
+        assert reply["rows"] == [[n + 1] for n in range(300)][offset : offset + 3]
+        assert reply["stats"]["chunks_needed"] == chunks
+    assert shared_cluster.host.rows("FROM paged WHERE n > 49 LIMIT 1 OFFSET 100") == [[150]]
+
+
 def test_sql_reaches_no_file_and_changes_no_setting(shared_cluster, numbers, tmp_path):
     host, secret, out = shared_cluster.host, tmp_path / "secret.csv", tmp_path / "out"
     secret.write_text("hidden\n")
