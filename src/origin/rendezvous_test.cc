@@ -90,11 +90,11 @@ TEST_F(RendezvousTest, HostsOfAnotherTableAreNeverNamed) {
 TEST_F(RendezvousTest, ReliefForStarvedHostsOpensGradually) {
   Announce(Wanting(1, 0, 1));
   std::vector<size_t> leases_by_second;
-  for (int second = 0; second < 12; ++second) {
+  for (uint32_t second = 0; second < 12; ++second) {
     size_t leases = 0;
     for (net::HostId host = 2; host < 1002; ++host) {
       net::Announcement starved = Wanting(host, 0, 1);
-      starved.round = 1;
+      starved.round = 1 + second;
       starved.starved = true;
       now_ += milliseconds(1);
       leases += Announce(starved).lease.size();

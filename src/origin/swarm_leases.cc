@@ -10,6 +10,8 @@ namespace {
 // the swarm, and a host that is still alone gets a quarter next, and then the rest.
 constexpr size_t kFirstLeaseParts = 32;
 constexpr size_t kSecondLeaseParts = 4;
+// For a little metadata those round trips would cost more than they could save.
+constexpr size_t kWholeMetadataPiecesMax = 32;
 
 // A popular piece is leased again, so that one dead host does not hold up everyone.
 constexpr uint32_t kAskersPerChunkCopy = 8;
@@ -24,6 +26,9 @@ constexpr size_t kMetadataCopiesMax = 6;
 constexpr Duration kReliefPeriod = std::chrono::milliseconds(1500);
 // After this many announcements, what others can find no longer counts against a starved host.
 constexpr uint32_t kRoundsOnHearsay = 5;
+// Two recent lessees of a chunk are likelier to be slow than both dead, until after this many.
+constexpr uint32_t kRoundsOnTrust = 3;
+constexpr Duration kLeaseTrustedFor = std::chrono::minutes(1);
 
 size_t DivideUp(size_t total, size_t parts) { return (total + parts - 1) / parts; }
 
@@ -35,7 +40,12 @@ uint32_t CopiesAllowed(const SwarmPiece& piece, const Swarm& swarm, bool metadat
 }
 
 // A piece that other hosts are finding is only slow to spread, and new contacts are the cure.
-bool ReliefIsDue(const SwarmPiece& piece, uint32_t round, Deadline now) {
+bool ReliefIsDue(const SwarmPiece& piece, const net::Announcement& announcement, Deadline now) {
+  const uint32_t round = announcement.round;
+  if (!announcement.metadata && piece.leases >= kChunkCopiesMax && round < kRoundsOnTrust &&
+      now - piece.leased_at < kLeaseTrustedFor) {
+    return false;
+  }
   if (round < kRoundsOnHearsay && now - piece.sourced_at < kReliefPeriod) return false;
   return now - piece.leased_at >= kReliefPeriod / (1 + piece.reliefs);
 }
@@ -61,7 +71,12 @@ net::PieceSet Spread(const net::PieceSet& pieces, size_t count) {
 net::PieceSet TakeShare(const Swarm& swarm, const net::Announcement& announcement,
                         const net::PieceSet& due) {
   const size_t least = DivideUp(swarm.pieces.size(), kFirstLeaseParts);
-  if (announcement.round == 0) return Spread(due, std::min(least, due.size()));
+  if (announcement.round == 0) {
+    const bool whole =
+        announcement.metadata && swarm.pieces.size() <= kWholeMetadataPiecesMax &&
+        std::ranges::all_of(due, [&](uint32_t p) { return swarm.pieces[p]->askers <= 1; });
+    return whole ? due : Spread(due, std::min(least, due.size()));
+  }
 
   // Twice the host's fair share, or the last few pieces would take many rounds. If many rounds
   // pass anyway, the other askers are gone.
@@ -90,7 +105,7 @@ Lease GrantLease(Swarm& swarm, const net::Announcement& announcement,
     const uint32_t place = announcement.unsourced[at];
     const SwarmPiece& piece = *swarm.pieces[place];
     if (piece.leases == 0 || !covered[at] ||
-        (announcement.starved && ReliefIsDue(piece, announcement.round, now))) {
+        (announcement.starved && ReliefIsDue(piece, announcement, now))) {
       due.push_back(place);
     } else if (serves && announcement.round == 0 &&
                piece.leases < CopiesAllowed(piece, swarm, announcement.metadata)) {

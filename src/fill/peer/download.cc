@@ -53,7 +53,8 @@ Result<net::Introduction> Introduce(net::Tier& tier, const Listing& listing,
                   net::EncodeAnnouncement(announcement), {.stop = stop}));
     return net::DecodeIntroduction(reply);
   };
-  if (keys.size() > kKeysSentAtOnce) {
+  // A host that met nobody while it fetched the footers is probably the first to want this list.
+  if (keys.size() > kKeysSentAtOnce && !announcement.linked.empty()) {
     auto reply = post();
     if (!reply.ok() || !reply->send_keys) return reply;
   }
@@ -190,15 +191,6 @@ void Download::Fetch(const net::PieceSet& lease) {
   if (places.empty()) return;
   leased_ += places.size();
   last_lease_ = places.size();
-  queued_.insert(queued_.end(), places.begin(), places.end());
-  FetchQueued();
-}
-
-// One batch at a time: a second one would only take the link from pieces that are needed sooner.
-void Download::FetchQueued() {
-  if (fetching_ || queued_.empty() || ended_.stop_requested()) return;
-  fetching_ = true;
-  const std::vector<uint32_t> places = std::exchange(queued_, {});
   const bool crowded = dialling_ > 0 || !exchange_.alone();
   const auto self = shared_from_this();
   const auto awaited = std::make_shared<std::set<uint32_t>>(places.begin(), places.end());
@@ -215,15 +207,9 @@ void Download::FetchQueued() {
         return FetchFromOrigins(tier, *order, places, crowded, on_arrival);
       },
       [self, awaited](const Status& status) {
-        self->fetching_ = false;
-        if (status.ok()) {
-          self->FetchQueued();
-          return;
-        }
+        if (status.ok()) return;
         // Neighbours may yet have these pieces. If they don't, this is why the order fails.
         self->origin_error_ = status.error();
-        awaited->insert(self->queued_.begin(), self->queued_.end());
-        self->queued_.clear();
         self->leased_ -= awaited->size();
         for (const uint32_t place : *awaited) self->exchange_.Settle(place - self->first_, false);
       });

@@ -8,7 +8,6 @@
 #include <optional>
 #include <span>
 #include <stop_token>
-#include <vector>
 
 #include "fill/peer/exchange.h"
 #include "fill/peer/link_pool.h"
@@ -54,7 +53,6 @@ class Download : public std::enable_shared_from_this<Download> {
   void OnNoRendezvous(const Error& error, bool starved);
   void Meet(const net::Contact& contact);
   void Fetch(const net::PieceSet& lease);
-  void FetchQueued();
   void AskForMore();
   void Check(const LinkPtr& link, uint32_t piece, std::string bytes);
   void Stored(uint32_t piece);
@@ -77,8 +75,6 @@ class Download : public std::enable_shared_from_this<Download> {
   size_t dialling_ = 0;
   size_t leased_ = 0;  // Pieces still to come from the origins.
   size_t last_lease_ = 0;
-  bool fetching_ = false;
-  std::vector<uint32_t> queued_;  // Leased places in the order, for the next batch.
   std::optional<Error> origin_error_;
 
   // A spell in which the host could fetch more than is offered to it.

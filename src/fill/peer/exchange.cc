@@ -12,7 +12,7 @@ namespace {
 // and its neighbours' busy; more only lengthen the queues in which messages wait.
 constexpr uint64_t kWindowChunks = 32;
 constexpr uint64_t kWindowMetadataPieces = 6;
-constexpr uint64_t kWindowBytesMin = uint64_t{256} << 10U;
+constexpr uint64_t kWindowBytesMin = uint64_t{512} << 10U;
 constexpr double kWindowSeconds = 0.1;
 constexpr uint64_t kWindowBytesMax = uint64_t{16} << 20U;
 // A host that is behind its neighbours widens its window, and one that is ahead narrows it, so that
@@ -21,6 +21,8 @@ constexpr double kWindowPerLag = 0.5;
 constexpr double kLagFactorMax = 2;
 // One neighbour gets at most this part of the window, if there are that many.
 constexpr size_t kWindowParts = 8;
+// Small pieces are asked for this many bytes at a time, to share packets and wake-ups.
+constexpr uint64_t kBatchBytes = uint64_t{28} << 10U;
 constexpr size_t kRequestsPerNeighbourMax = 128;
 constexpr uint64_t kUnknownPieceBytes = uint64_t{16} << 10U;
 // A neighbour at another site counts as having this many requests already.
@@ -276,22 +278,29 @@ double Exchange::Load(const Neighbour& neighbour) const {
 }
 
 void Exchange::Ask() {
-  while (open_bytes_ < WindowBytes()) {
+  while (open_bytes_ + kBatchBytes <= WindowBytes()) {
     Neighbour* best = nullptr;
-    uint32_t best_piece = 0;
     std::pair<double, uint64_t> best_load;
     for (Neighbour& neighbour : neighbours_) {
       const std::pair<double, uint64_t> load(Load(neighbour), random_());
       if ((best != nullptr && load >= best_load) || !HasRoom(neighbour)) continue;
-      if (const auto piece = picker_.Pick(neighbour.offered)) {
-        std::tie(best, best_piece, best_load) = std::tuple(&neighbour, *piece, load);
-      }
+      if (picker_.Pick(neighbour.offered)) std::tie(best, best_load) = std::pair(&neighbour, load);
     }
     if (best == nullptr) return;
-    picker_.SetWanted(best_piece, false);
-    open_bytes_ += Cost(best_piece);
-    best->asked.push_back({.piece = best_piece, .at = Clock::now()});
-    best->link->Send(Request{stream_, best_piece});
+    AskBatch(*best);
+  }
+}
+
+void Exchange::AskBatch(Neighbour& neighbour) {
+  for (uint64_t bytes = 0;
+       bytes < kBatchBytes && neighbour.asked.size() < kRequestsPerNeighbourMax;) {
+    const std::optional<uint32_t> piece = picker_.Pick(neighbour.offered);
+    if (!piece) return;
+    picker_.SetWanted(*piece, false);
+    bytes += Cost(*piece);
+    open_bytes_ += Cost(*piece);
+    neighbour.asked.push_back({.piece = *piece, .at = Clock::now()});
+    neighbour.link->Send(Request{stream_, *piece});
   }
 }
 

@@ -84,6 +84,7 @@ class Exchange {
   bool HasRoom(const Neighbour& neighbour) const;
   double Load(const Neighbour& neighbour) const;
   void Ask();
+  void AskBatch(Neighbour& neighbour);
   void Receive(Neighbour& neighbour, Asked asked);
   // Takes a request out of the window, and lets others be asked for its piece.
   void Release(Asked& asked);

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "fill/origin_supplier.h"
 #include "fill/peer/download.h"
 #include "fill/peer/link_pool.h"
 #include "fill/peer/loop.h"
@@ -18,7 +17,7 @@
 namespace lacuna::fill::peer {
 namespace {
 
-constexpr Duration kBusyTick = std::chrono::milliseconds(10);
+constexpr Duration kBusyTick = std::chrono::milliseconds(20);
 constexpr Duration kIdleTick = std::chrono::seconds(10);
 
 class LoopMesh final : public Mesh, private LinkHandler {
@@ -26,8 +25,7 @@ class LoopMesh final : public Mesh, private LinkHandler {
   LoopMesh(mirror::Mirror& mirror, net::Tier& tier, std::shared_ptr<net::TlsContext> tls,
            const PeerOptions& options, const net::Announcement& self,
            std::optional<net::Socket> listening)
-      : origins_(tier),
-        shelf_(mirror),
+      : shelf_(mirror),
         wake_(loop_.executor()),
         links_(loop_.executor(), std::move(tls), {self.host, self.site}, *this,
                [this](const Link& link) { return InUse(link); }),
@@ -53,12 +51,7 @@ class LoopMesh final : public Mesh, private LinkHandler {
   }
 
   void Supply(std::shared_ptr<Order> order) override {
-    // A root is smaller than the introduction to those who have it.
-    if (order->kind() == PieceKind::kRoot) {
-      origins_.Supply(std::move(order));
-    } else {
-      loop_.Post([this, order = std::move(order)] { StartDownload(order, 0); });
-    }
+    loop_.Post([this, order = std::move(order)] { StartDownload(order, 0); });
   }
 
   Traffic traffic() const override {
@@ -156,7 +149,6 @@ class LoopMesh final : public Mesh, private LinkHandler {
   }
 
   Loop loop_;  // First, since what follows holds its sockets and timers.
-  OriginSupplier origins_;
   Shelf shelf_;
   net::Signal wake_;
   LinkPool links_;

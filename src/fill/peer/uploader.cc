@@ -16,7 +16,7 @@ constexpr uint64_t kTypicalBytesUnknown = uint64_t{32} << 10U;
 
 // An offer in a packet of its own costs 150 bytes. A new stream's downloader is idle and hears at
 // once. An older one has enough to ask for, so its offers wait for company.
-constexpr Duration kOfferDelayMax = std::chrono::milliseconds(200);
+constexpr Duration kOfferDelayMax = std::chrono::milliseconds(400);
 constexpr int kStreamAgePerOfferDelay = 16;
 
 // Not all who were turned away still need anything.
