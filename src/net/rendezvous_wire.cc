@@ -118,7 +118,6 @@ std::string EncodeIntroduction(const Introduction& introduction) {
   for (const Contact& contact : introduction.contacts) {
     writer.U64(contact.host);
     WriteAddress(writer, contact.address);
-    writer.U8(contact.stripe);
   }
   WritePieceSet(writer, introduction.lease);
   writer.U8(introduction.more ? 1 : 0);
@@ -132,8 +131,7 @@ Result<Introduction> DecodeIntroduction(std::string_view bytes) {
   const size_t contacts = reader.Count();
   if (contacts > kContactsMax) reader.Reject();
   for (size_t i = 0; reader.ok() && i < contacts; ++i) {
-    introduction.contacts.push_back(
-        {.host = reader.U64(), .address = ReadAddress(reader), .stripe = reader.U8()});
+    introduction.contacts.push_back({.host = reader.U64(), .address = ReadAddress(reader)});
   }
   introduction.lease = ReadPieceSet(reader);
   introduction.more = reader.U8() != 0;

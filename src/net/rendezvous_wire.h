@@ -50,15 +50,9 @@ struct Announcement {
 
 uint64_t SwarmKey(std::span<const uint64_t> keys);
 
-// Cells: piece p is in stripe p % kCellHosts, and the nth host of a swarm owns stripe n %
-// kCellHosts.
-inline constexpr uint8_t kCellHosts = 16;
-inline constexpr uint8_t kAnyStripe = kCellHosts;
-
 struct Contact {
   HostId host = 0;
   Address address;
-  uint8_t stripe = kAnyStripe;  // The only pieces to ask it for.
 
   bool operator==(const Contact&) const = default;
 };

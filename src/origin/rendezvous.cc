@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "origin/cells.h"
 #include "origin/swarm_contacts.h"
 #include "origin/swarm_leases.h"
 
@@ -32,8 +31,6 @@ Result<net::Introduction> Rendezvous::Announce(const std::string& table,
     directory_.Enrol(*swarm, {.contact = {announcement.host, announcement.address},
                               .site = announcement.site,
                               .neighbours = static_cast<uint32_t>(choice.contacts.size())});
-    // Metadata has too few pieces for stripes, and a host with a list of its own has no cell.
-    if (!announcement.metadata && swarm->members.size() > 1) return PlaceInCell(*swarm, now);
   }
   Lease lease = GrantLease(*swarm, announcement, choice.covered, now);
   return net::Introduction{

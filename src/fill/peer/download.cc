@@ -155,16 +155,10 @@ void Download::OnIntroduction(const net::Introduction& introduction) {
                 introduction.lease.size(), exchange_.Describe());
   // Contacts from a request for more only repeat the first ones, at the cost of more links.
   if (round_ == 0 || starved_ || exchange_.alone()) {
-    const bool whole_cell = introduction.contacts.size() == net::kCellHosts &&
-                            introduction.contacts.front().stripe != net::kAnyStripe;
-    exchange_.KeepToCell(whole_cell);
-    const size_t count = whole_cell || exchange_.neighbours() < kNeighboursEnough
-                             ? net::kContactsMax
-                             : kContactsPastEnough;
-    for (net::Contact contact : introduction.contacts | std::views::take(count)) {
-      if (!whole_cell) contact.stripe = net::kAnyStripe;
+    const size_t count =
+        exchange_.neighbours() < kNeighboursEnough ? net::kContactsMax : kContactsPastEnough;
+    for (const net::Contact& contact : introduction.contacts | std::views::take(count))
       Meet(contact);
-    }
   }
   ++round_;
   more_to_lease_ = introduction.more;
@@ -183,9 +177,9 @@ void Download::OnNoRendezvous(const Error& error, bool starved) {
 
 void Download::Meet(const net::Contact& contact) {
   ++dialling_;
-  around_.links.Connect(contact, [self = shared_from_this(), contact](const LinkPtr& link) {
+  around_.links.Connect(contact, [self = shared_from_this()](const LinkPtr& link) {
     --self->dialling_;
-    if (link && !self->ended_.stop_requested()) self->exchange_.Add(link, contact.stripe);
+    if (link && !self->ended_.stop_requested()) self->exchange_.Add(link);
   });
 }
 

@@ -20,7 +20,7 @@ constexpr uint64_t kWindowBytesMax = uint64_t{16} << 20U;
 constexpr double kWindowPerLag = 0.5;
 constexpr double kLagFactorMax = 2;
 // One neighbour gets at most this part of the window, if there are that many.
-constexpr size_t kWindowParts = 16;
+constexpr size_t kWindowParts = 8;
 // Small pieces are asked for this many bytes at a time, to share packets and wake-ups.
 constexpr uint64_t kBatchBytes = uint64_t{28} << 10U;
 constexpr size_t kRequestsPerNeighbourMax = 128;
@@ -70,23 +70,11 @@ Exchange::Exchange(uint32_t stream, ListingPtr listing, std::vector<uint64_t> le
   listing_->typical_bytes = mean_cost_;
 }
 
-void Exchange::KeepToCell(bool keep) {
-  keep_to_cell_ = keep;
-  if (keep) return;
-  for (Neighbour& neighbour : neighbours_) {
-    neighbour.stripe = net::kAnyStripe;
-    for (const uint32_t piece : std::exchange(neighbour.off_stripe, {})) {
-      picker_.Mark(neighbour.offered, piece, true);
-    }
-  }
-}
-
-void Exchange::Add(const LinkPtr& link, uint8_t stripe) {
-  if (keep_to_cell_ && stripe == net::kAnyStripe) return;
+void Exchange::Add(const LinkPtr& link) {
   const bool known = std::ranges::any_of(
       neighbours_, [&](const Neighbour& other) { return other.link->host() == link->host(); });
   if (known || link->closed() || !link->identity().MayRead(listing_->table())) return;
-  neighbours_.push_back({.link = link, .offered = picker_.NoPieces(), .stripe = stripe});
+  neighbours_.push_back({.link = link, .offered = picker_.NoPieces()});
   link->Send(Want{stream_, listing_->table(), listing_->kind(), listing_->id()});
 }
 
@@ -113,11 +101,7 @@ Status Exchange::On(const LinkPtr& link, const Offer& offer) {
   if (neighbour == nullptr) return {};
   for (const uint32_t piece : offer.pieces) {
     if (piece >= states_.size()) return Violation("offered the unlisted", piece);
-    if (neighbour->stripe == net::kAnyStripe || piece % net::kCellHosts == neighbour->stripe) {
-      picker_.Mark(neighbour->offered, piece, true);
-    } else {
-      neighbour->off_stripe.push_back(piece);
-    }
+    picker_.Mark(neighbour->offered, piece, true);
   }
   neighbour->offered_count += offer.pieces.size();
   Ask();

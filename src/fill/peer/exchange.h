@@ -28,9 +28,7 @@ class Exchange {
            PieceHandler on_piece);
 
   // Does nothing if the host is a neighbour already, or may not read the table.
-  void Add(const LinkPtr& link, uint8_t stripe = net::kAnyStripe);
-  // Whether to refuse neighbours that come with no stripe. Undoing it lifts all stripes.
-  void KeepToCell(bool keep);
+  void Add(const LinkPtr& link);
   void Remove(const Link& link);
   void RemoveAll();
 
@@ -72,8 +70,6 @@ class Exchange {
   struct Neighbour {
     LinkPtr link;
     PieceBits offered;
-    uint8_t stripe = net::kAnyStripe;
-    net::PieceSet off_stripe;
     size_t offered_count = 0;
     std::vector<Asked> asked;
     std::optional<Deadline> busy_since;
@@ -105,7 +101,6 @@ class Exchange {
   uint32_t missing_;
   uint64_t mean_cost_ = 0;
   std::list<Neighbour> neighbours_;
-  bool keep_to_cell_ = false;
   uint32_t second_copies_ = 0;
   uint32_t turned_away_ = 0;
   uint64_t open_bytes_ = 0;  // Asked for or being checked.
