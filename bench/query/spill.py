@@ -9,10 +9,17 @@ from bench.query.tables import FIRST_REAL_FILE, SIGNALS
 from bench.query.timing import Figures, checked
 from bench.query.warm import REAL_HOURS
 
-MEMORY_LIMIT = 256_000_000
-DISK_BUDGET = 12_000_000_000
-# 20 million rows of eight 8-byte columns are 1.3 GB.
-COLUMNS = ("ts", "seq", "price", "size", *SIGNALS)
+MEMORY_LIMIT = 512_000_000
+DISK_BUDGET = 24_000_000_000
+# 20 million rows of sixteen 8-byte columns are 2.6 GB.
+COLUMNS = (
+    "ts",
+    "seq",
+    "price",
+    "size",
+    *SIGNALS,
+    *(f"signal_{8 * i + j}" for i in (3, 4) for j in range(4)),
+)
 ROWS = f"(SELECT {', '.join(COLUMNS)} FROM {{0}} WHERE {REAL_HOURS})"
 DIGEST = f"count(*), bit_xor(hash({', '.join(f'a.{name}' for name in COLUMNS)}))"
 QUERIES = {

@@ -4,11 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <deque>
-#include <exception>
 #include <utility>
 
-#include "base/parallel.h"
 #include "duckdb/planner/table_filter_state.hpp"
 #include "parquet_reader.hpp"
 #include "query/file_types.h"
@@ -34,17 +31,12 @@ namespace {
 
 namespace thrift = duckdb_apache::thrift;
 using duck::idx_t;
-using Levels = std::array<uint8_t, STANDARD_VECTOR_SIZE>;
 using ChunkProtocol = thrift::protocol::TCompactProtocolT<duck::ThriftFileTransport>;
 
 constexpr const char* kNoFilePath = "lacuna://chunks";
 // Each chunk that a query reads has its own range of addresses. A read past the end of one then
 // finds no other, and DuckDB, which caches work on a dictionary by its address, confuses no two.
 constexpr idx_t kChunkSpacing = idx_t{1} << 32;
-// Decoding ahead pays for its threads from this much a column, and is not counted against the
-// engine's memory, so it has a limit of its own.
-constexpr uint64_t kAheadChunkBytesMin = uint64_t{128} << 10;
-constexpr uint64_t kAheadBytesMax = uint64_t{16} << 20;
 
 // The reader insists on an open file. This one is all hole: every read of it fails.
 class NoFileSystem : public duck::FileSystem {
@@ -144,29 +136,10 @@ class RowGroupReader::Impl {
     for (size_t slot = 0; slot < columns_.size(); ++slot) {
       columns_[slot].decoded = row_group_.file && shape_.Decodes(row_group_, slot);
       columns_[slot].protocol.reset();
-      columns_[slot].ahead.clear();
     }
     std::ranges::stable_sort(filters_, {}, [](const Filter& filter) {
       return static_cast<double>(filter.rows_passed) / static_cast<double>(filter.rows_seen);
     });
-  }
-
-  void DecodeAhead(size_t threads) {
-    const std::vector<size_t> slots = SlotsToDecodeAhead();
-    if (slots.size() < 2) return;
-    for (const size_t slot : slots) LoadedDecoder(slot);
-    std::vector<std::exception_ptr> failures(slots.size());
-    query_.Check(ParallelFor(slots.size(), threads, [&](size_t i) {
-      try {
-        DecodeWhole(slots[i]);
-      } catch (...) {
-        failures[i] = std::current_exception();
-      }
-      return Status();
-    }));
-    for (const std::exception_ptr& failure : failures) {
-      if (failure) std::rethrow_exception(failure);
-    }
   }
 
   duck::DataChunk* Next() {
@@ -192,7 +165,6 @@ class RowGroupReader::Impl {
     bool decoded = false;
     std::unique_ptr<ChunkProtocol> protocol;  // null until its chunks are read
     duck::AllocatedData bytes;
-    std::deque<duck::Vector> ahead;  // all its rows still to come, or none
     // For the present rows.
     bool filled = false;
   };
@@ -323,42 +295,6 @@ class RowGroupReader::Impl {
     return length;
   }
 
-  // Only values of a fixed size, which refer to none of their decoder's buffers.
-  std::vector<size_t> SlotsToDecodeAhead() const {
-    const auto proven = [&](const Filter& filter) { return row_group_.Proves(filter.index); };
-    if (!row_group_.file || !std::ranges::all_of(filters_, proven)) return {};
-    const format::Footer& footer = *file_->footer;
-    std::vector<size_t> slots;
-    uint64_t bytes = 0;
-    for (size_t slot = 0; slot < columns_.size(); ++slot) {
-      const Column& column = columns_[slot];
-      const duck::PhysicalType type = shape_.slots[slot].type.InternalType();
-      if (!column.decoded || !column.field || column.narrow || !duck::TypeIsConstantSize(type)) {
-        continue;
-      }
-      const uint32_t leaf = footer.columns()[*file_->columns[slot]].first_leaf;
-      const uint32_t chunk = footer.chunk_index(row_group_.index, leaf);
-      if (footer.chunk_range(chunk).length < kAheadChunkBytesMin) continue;
-      bytes += rows_left_ * duck::GetTypeIdSize(type);
-      if (bytes <= kAheadBytesMax) slots.push_back(slot);
-    }
-    return slots;
-  }
-
-  // Touches only its own column, so several may run at once.
-  void DecodeWhole(size_t slot) {
-    Levels defines;
-    Levels repeats;
-    for (uint64_t done = 0; done < rows_left_; done += STANDARD_VECTOR_SIZE) {
-      const idx_t count = std::min<uint64_t>(rows_left_ - done, STANDARD_VECTOR_SIZE);
-      defines.fill(0);
-      repeats.fill(0);
-      duck::Vector& values = columns_[slot].ahead.emplace_back(shape_.slots[slot].type);
-      ReadAll(slot, count, values, defines, repeats);
-      values.Flatten(count);
-    }
-  }
-
   // Returns whether any of the next `count` rows pass the filters.
   bool ReadRows(idx_t count) {
     rows_.Reset();
@@ -415,23 +351,20 @@ class RowGroupReader::Impl {
     duck::Vector& values = rows_.data[slot];
     if (!column.field) {
       values.Reference(column.implied);
-    } else if (!column.ahead.empty()) {
-      values.Reference(column.ahead.front());
-      column.ahead.pop_front();
     } else if (column.narrow) {
       column.narrow->Reset();
-      ReadAll(slot, count, column.narrow->data[0], defines_, repeats_);
+      ReadAll(slot, count, column.narrow->data[0]);
       duck::VectorOperations::Cast(context_, column.narrow->data[0], values, count);
     } else if (passed_count == count) {
-      ReadAll(slot, count, values, defines_, repeats_);
+      ReadAll(slot, count, values);
     } else {
       LoadedDecoder(slot).Select(count, defines_.data(), repeats_.data(), values, passed,
                                  passed_count);
     }
   }
 
-  void ReadAll(size_t slot, idx_t count, duck::Vector& values, Levels& defines, Levels& repeats) {
-    if (LoadedDecoder(slot).Read(count, defines.data(), repeats.data(), values) == count) return;
+  void ReadAll(size_t slot, idx_t count, duck::Vector& values) {
+    if (LoadedDecoder(slot).Read(count, defines_.data(), repeats_.data(), values) == count) return;
     throw duck::IOException("column %s of %s has fewer values than its row group has rows",
                             shape_.slots[slot].column->name, file_->node.file()->name);
   }
@@ -453,8 +386,8 @@ class RowGroupReader::Impl {
   RowGroup row_group_;
   std::shared_ptr<SharedFill> fill_;
   uint64_t rows_left_ = 0;
-  Levels defines_{};
-  Levels repeats_{};
+  std::array<uint8_t, STANDARD_VECTOR_SIZE> defines_{};
+  std::array<uint8_t, STANDARD_VECTOR_SIZE> repeats_{};
   duck::DataChunk rows_;
 };
 
@@ -466,8 +399,6 @@ RowGroupReader::~RowGroupReader() = default;
 void RowGroupReader::Open(RowGroup row_group, std::shared_ptr<SharedFill> fill) {
   impl_->Open(std::move(row_group), std::move(fill));
 }
-
-void RowGroupReader::DecodeAhead(size_t threads) { impl_->DecodeAhead(threads); }
 
 duck::DataChunk* RowGroupReader::Next() { return impl_->Next(); }
 

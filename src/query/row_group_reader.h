@@ -23,9 +23,6 @@ class RowGroupReader {
 
   // `fill` has the row group's chunks, and is null if there are none.
   void Open(RowGroup row_group, std::shared_ptr<SharedFill> fill);
-  // May follow Open, if every row will be read. Where that pays, it decodes whole columns now, on
-  // up to `threads` threads.
-  void DecodeAhead(size_t threads);
   // The next rows that pass the enforced filters, with one column for each slot, or null at the end
   // of the row group. Slots that are not decoded are null. Valid until the next call.
   duck::DataChunk* Next();

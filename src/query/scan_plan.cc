@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "duckdb/parallel/task_scheduler.hpp"
 #include "duckdb/planner/filter/constant_filter.hpp"
 #include "query/bound_values.h"
 
@@ -39,10 +38,6 @@ RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
     NextWave();
   }
   threads_ = plan.on_demand ? OnDemandThreads(context) : UsefulThreads(wave_->row_groups);
-  if (!walk_ && !wave_->row_groups.empty()) {
-    const auto threads = duck::TaskScheduler::GetScheduler(context).NumberOfThreads();
-    threads_per_row_group_ = std::max<size_t>(1, threads / wave_->row_groups.size());
-  }
 }
 
 size_t RowGroupFeed::OnDemandThreads(duck::ClientContext& context) const {

@@ -52,8 +52,6 @@ class RowGroupFeed {
   std::optional<Task> Next();
   // How many threads the scan can use, given its size and the memory that each takes.
   size_t threads() const { return threads_; }
-  // Above 1 only if the scan reads the whole of so few row groups that threads would be idle.
-  size_t threads_per_row_group() const { return threads_per_row_group_; }
 
  private:
   size_t UsefulThreads(std::span<const RowGroup> row_groups) const;
@@ -67,7 +65,6 @@ class RowGroupFeed {
   const ScanShape& shape_;
   const ScanPlan& plan_;
   size_t threads_ = 1;
-  size_t threads_per_row_group_ = 1;
 
   std::mutex mutex_;
   std::optional<TreeWalk> walk_;  // if there can be further waves

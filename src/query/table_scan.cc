@@ -115,8 +115,6 @@ void Scan(ClientContext& /*context*/, duck::TableFunctionInput& input, duck::Dat
     if (!task) return;
     thread.sequence = task->sequence;
     thread.reader.Open(std::move(task->row_group), std::move(task->fill));
-    if (scan.feed.threads_per_row_group() > 1)
-      thread.reader.DecodeAhead(scan.feed.threads_per_row_group());
   }
   if (scan.outputs.empty()) {
     output.Reference(*rows);

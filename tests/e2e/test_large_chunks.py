@@ -1,4 +1,4 @@
-"""Paths that only large chunks take: several connections to an origin, and decoding ahead."""
+"""A fill that is large enough to use several connections to an origin."""
 
 import numpy as np
 import pyarrow as pa
@@ -24,19 +24,6 @@ def source(tmp_path):
     path = tmp_path / "t.parquet"
     pq.write_table(pa.table(columns), path, row_group_size=ROWS, use_dictionary=["coded"])
     return path
-
-
-def test_few_row_groups_on_many_threads_give_the_same_rows(make_cluster, source):
-    cluster = make_cluster(threads=8)
-    cluster.publish("t", source)
-    for condition in (
-        f"id < {ROWS}",
-        f"id >= {ROWS} AND id < {3 * ROWS}",
-        f"id < {ROWS + 5000}",
-        f"id < {ROWS} AND coded < 100",
-    ):
-        expected = plain_duckdb().execute(f"FROM '{source}' WHERE {condition}").fetch_arrow_table()
-        assert cluster.host.arrow(f"FROM t WHERE {condition}").equals(expected), condition
 
 
 @pytest.mark.parametrize("peers", [True, False])
