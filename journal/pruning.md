@@ -47,8 +47,16 @@ and the scan turns them into an ordinary condition. Running the small side befor
 simpler, but it can give other rows the second time, and it can't see a CTE.
 
 Trying some 40 ways of writing such queries showed that a CTE used twice was materialized whole (600 chunks). CTEs that only
-filter and project are now inlined. A correlated `EXISTS`, a subquery under `OR` and a join above a `GROUP BY` still
-prune nothing.
+filter and project are now inlined. A second list of some 90 queries, on 960 row groups, found four more gaps:
+
+| Query | Chunks before | After | How |
+|---|---|---|---|
+| A correlated `EXISTS` on two days | 1,920 | 96 | Made a semi join, if the subquery is the smaller side |
+| One day of hourly bars from a CTE | 1,920 | 48 | A filter on a group's key reaches the scan |
+| `last(price ORDER BY ts)` | 1,920 | 2 | Treated like `arg_max` |
+| `LIMIT 10 OFFSET 90000` | 4,505 | 5 | The rows before it are only counted |
+
+A subquery under `OR`, an ASOF join and a join above a `GROUP BY` still prune nothing.
 
 ## Does the test notice?
 

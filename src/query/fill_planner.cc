@@ -8,6 +8,7 @@
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/operator/logical_empty_result.hpp"
 #include "duckdb/planner/operator/logical_explain.hpp"
+#include "query/exists_join.h"
 #include "query/nanoseconds.h"
 #include "query/plan_analysis.h"
 #include "query/rewrite_rules.h"
@@ -96,6 +97,7 @@ bool WillExecute(const duck::LogicalOperator& plan) {
 void PlanFills(duck::OptimizerExtensionInput& input,
                duck::unique_ptr<duck::LogicalOperator>& plan) {
   QueryState& query = QueryState::Of(input.context);
+  PlanExistsAsJoins(input.context, *plan);
   const auto gets = AnalyzePlan(input.context, *plan);
   if (!WillExecute(*plan)) return;
   std::deque<Foreseen> scans;

@@ -26,6 +26,8 @@ class Lineage {
 
   // The output has exactly one row for each that passes the scan's filters and conditions.
   bool exact = true;
+  // The rows have been grouped. Only a filter on the keys still says which of them are needed.
+  bool grouped = false;
 
  private:
   bool Substitute(ExpressionPtr& expression) const;

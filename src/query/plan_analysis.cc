@@ -122,6 +122,8 @@ class Analyzer {
  private:
   // Takes note of what `op` does with rows of its first input. Returns whether they stream out.
   bool Pass(LogicalOperator& op, Lineage& lineage) {
+    if (lineage.grouped && (op.type == Type::LOGICAL_LIMIT || op.type == Type::LOGICAL_TOP_N))
+      return false;
     switch (op.type) {
       case Type::LOGICAL_PROJECTION:
         for (size_t i = 0; i < op.expressions.size(); ++i) {
@@ -145,8 +147,8 @@ class Analyzer {
         TopN(op.Cast<duck::LogicalTopN>(), lineage);
         return false;
       case Type::LOGICAL_AGGREGATE_AND_GROUP_BY:
-        Aggregate(op.Cast<duck::LogicalAggregate>(), lineage);
-        return false;
+        if (!lineage.grouped) Aggregate(op.Cast<duck::LogicalAggregate>(), lineage);
+        return Group(op.Cast<duck::LogicalAggregate>(), lineage);
       default:
         return false;
     }
@@ -222,7 +224,7 @@ class Analyzer {
         ExpressionType::COMPARE_EQUAL, ExpressionType::COMPARE_LESSTHAN,
         ExpressionType::COMPARE_LESSTHANOREQUALTO, ExpressionType::COMPARE_GREATERTHAN,
         ExpressionType::COMPARE_GREATERTHANOREQUALTO};
-    if (repeating_ > 0) return;
+    if (repeating_ > 0 || lineage.grouped) return;
     std::vector<KeyComparison> comparisons;
     duck::vector<ExpressionPtr> keys;
     for (const duck::JoinCondition& condition : join.conditions) {
@@ -312,6 +314,16 @@ class Analyzer {
       goals.push_back({.rows = 1});
     }
     plan.goals = std::move(goals);
+  }
+
+  // With ROLLUP and the like, a row also counts in groups that lack its key.
+  static bool Group(const duck::LogicalAggregate& op, Lineage& lineage) {
+    if (op.groups.empty() || op.grouping_sets.size() > 1) return false;
+    for (size_t i = 0; i < op.groups.size(); ++i) {
+      lineage.Define({op.group_index, i}, lineage.Translate(*op.groups[i]));
+    }
+    lineage.grouped = true;
+    return true;
   }
 
   static bool StreamsOnlyScan(LogicalOperator& op) {

@@ -169,3 +169,26 @@ def test_first_and_last_by_a_key_read_only_the_deciding_row_group(shared_cluster
         reply = shared_cluster.host.query(sql)
         assert reply["rows"] == rows_of(oracle.execute(sql).fetch_arrow_table()), sql
         assert reply["stats"]["chunks_needed"] == 2, sql
+
+
+def test_exists_and_filters_on_groups_prune_and_lose_no_row(shared_cluster, tmp_path):
+    rows = pa.table({"n": range(200), "k": [None if n % 7 == 0 else n % 3 for n in range(200)]})
+    publish_rows(shared_cluster, tmp_path, "many", rows, row_group_size=5)
+    oracle = load(rows, "many", "UTC")
+    exists = "FROM many WHERE EXISTS (FROM (VALUES (3, 1), (3, 1), (12, NULL)) v(x, y) WHERE {})"
+    groups = "FROM (SELECT n // 10 AS g, count(k) FROM many GROUP BY {}) WHERE {}"
+    for sql, prunes in (
+        (exists.format("n // 10 = x"), True),
+        (exists.format("k = y AND n BETWEEN x AND x + 9"), True),
+        (exists.format("n // 10 = x AND k IS NOT DISTINCT FROM y"), True),
+        (exists.format("k <> y"), False),
+        (exists.format("n + x = 20 OR k = y"), False),
+        (exists.format("n // 10 = x").replace("EXISTS", "NOT EXISTS"), False),
+        (groups.format("g", "g::TINYINT + 1 = 4"), True),
+        (groups.format("ROLLUP (g)", "coalesce(g::TINYINT, 3) = 3"), False),
+    ):
+        reply = shared_cluster.host.query(f"{sql} ORDER BY ALL")
+        assert reply["rows"] == rows_of(
+            oracle.execute(f"{sql} ORDER BY ALL").fetch_arrow_table()
+        ), sql
+        assert (reply["stats"]["chunks_needed"] <= 12) == prunes, sql
