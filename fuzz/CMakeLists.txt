@@ -16,8 +16,8 @@ add_link_options(${sanitizers})
 add_compile_options(-ffunction-sections)
 add_link_options(-Wl,--gc-sections)
 set(patterns base/*.cc format/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/tree.cc sim/vfs.cc
-    net/*wire*.cc net/address.cc net/authority.cc net/http.cc net/http_codec.cc net/identity.cc
-    net/signing.cc net/x509.cc fill/peer/message.cc host/request.cc publish/staged_file.cc
+    net/*wire*.cc net/address.cc net/tls/authority.cc net/http/http.cc net/http/codec.cc net/tls/identity.cc
+    net/percent.cc net/tls/signing.cc net/tls/x509.cc fill/peer/message.cc host/request.cc publish/staged_file.cc
     cli/config_file.cc cli/plan/machine_list.cc)
 list(TRANSFORM patterns PREPEND ${root}/src/)
 file(GLOB sources CONFIGURE_DEPENDS ${patterns})

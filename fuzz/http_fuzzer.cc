@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "fuzzer.h"
-#include "net/http_codec.h"
+#include "net/http/codec.h"
 
 namespace lacuna::net {
 namespace {

@@ -10,8 +10,8 @@
 #include <thread>
 
 #include "base/file.h"
-#include "net/http_client.h"
-#include "net/socket.h"
+#include "net/http/client.h"
+#include "net/transport/socket.h"
 #include "net/wire.h"
 
 namespace lacuna {

@@ -10,7 +10,7 @@
 #include "cli/config_file.h"
 #include "cli/plan/bundles.h"
 #include "cli/plan/machine_list.h"
-#include "net/authority.h"
+#include "net/tls/authority.h"
 
 namespace lacuna::cli {
 namespace {

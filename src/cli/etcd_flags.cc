@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/join.hpp>
 #include <format>
 
-#include "net/authority.h"
+#include "net/tls/authority.h"
 
 namespace lacuna::cli {
 

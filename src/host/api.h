@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 #include "host/parts.h"
-#include "net/http_server.h"
+#include "net/http/server.h"
 
 namespace lacuna::host {
 

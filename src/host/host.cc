@@ -13,8 +13,8 @@
 #include "host/metrics.h"
 #include "host/request_memory.h"
 #include "host/spill_account.h"
-#include "net/metrics_server.h"
-#include "net/unix_client.h"
+#include "net/http/metrics_server.h"
+#include "net/http/unix_client.h"
 
 namespace lacuna::host {
 namespace {

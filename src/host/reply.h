@@ -10,7 +10,7 @@
 #include "base/result.h"
 #include "host/frames.h"
 #include "host/json.h"
-#include "net/http_server.h"
+#include "net/http/server.h"
 
 namespace lacuna::host {
 

@@ -11,7 +11,7 @@
 #include "base/result.h"
 #include "host/json.h"
 #include "host/request_memory.h"
-#include "net/http_server.h"
+#include "net/http/server.h"
 
 namespace lacuna::host {
 

@@ -6,9 +6,9 @@
 
 #include "base/scratch_testing.h"
 #include "net/address.h"
-#include "net/authority.h"
-#include "net/http_server.h"
-#include "net/tls.h"
+#include "net/http/server.h"
+#include "net/tls/authority.h"
+#include "net/tls/tls.h"
 
 namespace lacuna::net {
 

@@ -17,7 +17,7 @@
 #include "base/result.h"
 #include "format/token.h"
 #include "net/address.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 #include "net/wire.h"
 
 namespace lacuna::net {

@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 #include "net/address.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 namespace lacuna::origin {
 

@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
-#include "net/http_client.h"
+#include "net/http/client.h"
 #include "origin/catalog_store.h"
 
 namespace lacuna::origin {

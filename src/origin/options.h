@@ -11,7 +11,7 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "net/address.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 namespace lacuna::origin {
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/parallel.h"
-#include "net/metrics_server.h"
+#include "net/http/metrics_server.h"
 #include "origin/router.h"
 
 namespace lacuna::origin {

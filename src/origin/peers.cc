@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
-#include "net/http_client.h"
+#include "net/http/client.h"
 #include "origin/messages.h"
 
 namespace lacuna::origin {

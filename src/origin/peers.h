@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "net/http.h"
+#include "net/http/http.h"
 #include "net/placement.h"
 #include "origin/options.h"
 #include "origin/records.h"

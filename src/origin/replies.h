@@ -5,7 +5,7 @@
 #include <type_traits>
 
 #include "base/result.h"
-#include "net/async_exchange.h"
+#include "net/http/async_exchange.h"
 
 namespace lacuna::origin {
 

@@ -6,7 +6,7 @@
 #include <functional>
 #include <string>
 
-#include "net/async_exchange.h"
+#include "net/http/async_exchange.h"
 #include "origin/admission.h"
 #include "origin/core.h"
 #include "origin/rendezvous.h"

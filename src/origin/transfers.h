@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string>
 
-#include "net/async_exchange.h"
+#include "net/http/async_exchange.h"
 #include "origin/core.h"
 #include "origin/counts.h"
 #include "origin/metadata_cache.h"

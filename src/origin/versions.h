@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "net/identity.h"
+#include "net/tls/identity.h"
 #include "net/wire.h"
 #include "origin/ledger.h"
 

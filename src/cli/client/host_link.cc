@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/progress.h"
 #include "host/frames.h"
-#include "net/unix_client.h"
+#include "net/http/unix_client.h"
 
 namespace lacuna::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "cli/etcd_flags.h"
-#include "net/authority.h"
+#include "net/tls/authority.h"
 
 namespace lacuna::cli {
 namespace {

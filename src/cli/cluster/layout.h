@@ -9,7 +9,7 @@
 #include "base/file.h"
 #include "base/result.h"
 #include "cli/cluster/port.h"
-#include "net/identity.h"
+#include "net/tls/identity.h"
 
 namespace lacuna::cli {
 

@@ -9,7 +9,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "net/address.h"
-#include "net/unix_client.h"
+#include "net/http/unix_client.h"
 
 namespace lacuna::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include "base/file.h"
 #include "base/result.h"
 #include "cli/plan/machine_list.h"
-#include "net/authority.h"
+#include "net/tls/authority.h"
 
 namespace lacuna::cli {
 

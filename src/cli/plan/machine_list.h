@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 #include "net/address.h"
-#include "net/authority.h"
+#include "net/tls/authority.h"
 
 namespace lacuna::cli {
 

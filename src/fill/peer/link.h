@@ -8,8 +8,8 @@
 
 #include "base/clock.h"
 #include "fill/peer/message.h"
-#include "net/stream.h"
-#include "net/task.h"
+#include "net/transport/stream.h"
+#include "net/transport/task.h"
 
 namespace lacuna::fill::peer {
 

@@ -12,8 +12,8 @@
 
 #include "fill/peer/link.h"
 #include "net/rendezvous_wire.h"
-#include "net/socket.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
+#include "net/transport/socket.h"
 
 namespace lacuna::fill::peer {
 

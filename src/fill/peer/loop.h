@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "fill/workers.h"
-#include "net/task.h"
+#include "net/transport/task.h"
 
 namespace lacuna::fill::peer {
 

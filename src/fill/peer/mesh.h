@@ -9,7 +9,7 @@
 #include "fill/transfers.h"
 #include "mirror/mirror.h"
 #include "net/tier.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 namespace lacuna::fill::peer {
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "net/http.h"
+#include "net/http/http.h"
 #include "net/tier/origins.h"
 
 namespace lacuna::net {

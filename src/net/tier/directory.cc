@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <random>
 
-#include "net/socket.h"
 #include "net/tier/ask.h"
+#include "net/transport/socket.h"
 
 namespace lacuna::net {
 

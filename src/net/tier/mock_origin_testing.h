@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "net/http_server.h"
+#include "net/http/server.h"
 #include "net/wire.h"
 
 namespace lacuna::net {

@@ -9,9 +9,9 @@
 #include <string>
 #include <vector>
 
-#include "net/http_client.h"
-#include "net/task.h"
+#include "net/http/client.h"
 #include "net/tier.h"
+#include "net/transport/task.h"
 
 namespace lacuna::net {
 

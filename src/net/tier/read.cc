@@ -8,10 +8,10 @@
 #include <ranges>
 #include <set>
 
-#include "net/socket.h"
 #include "net/tier/lane.h"
 #include "net/tier/share_out.h"
 #include "net/tier/sources.h"
+#include "net/transport/socket.h"
 
 namespace lacuna::net {
 namespace {

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <random>
 
-#include "net/socket.h"
+#include "net/transport/socket.h"
 
 namespace lacuna::net {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "net/socket.h"
+#include "net/transport/socket.h"
 
 namespace lacuna::net {
 namespace {

@@ -1,0 +1,190 @@
+#include "net/http/client.h"
+
+#include <algorithm>
+#include <atomic>
+#include <list>
+#include <mutex>
+
+#include "net/http/codec.h"
+#include "net/transport/stream.h"
+
+namespace lacuna::net {
+namespace {
+
+// One request and its response, on one connection.
+class RoundTrip {
+ public:
+  RoundTrip(Stream& stream, const Request& request, const CallOptions& options)
+      : stream_(stream),
+        request_(request),
+        options_(options),
+        reader_(MessageReader::ForResponseTo(request)) {}
+
+  Task<Status> Run(std::string host, const ResponseSink& sink) {
+    const std::stop_callback on_stop(options_.stop, [this] { stream_.Shutdown(); });
+    LACUNA_CO_TRY(co_await Send(std::move(host)));
+    while (!options_.stop.stop_requested()) {
+      LACUNA_CO_ASSIGN(const bool ended, Deliver(reader_, sink));
+      if (ended) co_return Status();
+      if (Clock::now() >= options_.deadline) co_return TimedOut();
+      LACUNA_CO_TRY(co_await Receive(Sooner(options_.deadline, options_.stall_timeout)));
+    }
+    co_return Cancelled();
+  }
+
+  bool heard() const { return heard_; }
+  // After a Run() that succeeded.
+  bool reusable() const {
+    return sent_all_ && reader_.keep_alive() && !reader_.has_unparsed_bytes() &&
+           !options_.stop.stop_requested();
+  }
+
+ private:
+  Task<Status> Receive(Deadline deadline) {
+    LACUNA_CO_ASSIGN(const size_t received, co_await stream_.ReadSome(reader_.Space(), deadline));
+    reader_.Filled(received);
+    heard_ = true;
+    co_return Status();
+  }
+
+  // Stops early, without an error, if the server has answered or closed: reading tells why.
+  Task<Status> Send(std::string host) {
+    RequestWriter writer(request_, host);
+    while (true) {
+      LACUNA_CO_ASSIGN(const auto pieces, writer.Next());
+      const Status sent = co_await stream_.Write(pieces, options_.stall_timeout, options_.deadline);
+      if (!sent.ok()) co_return sent.error().reason == "closed" ? Status() : sent;
+      sent_all_ = writer.done();
+      if (sent_all_) co_return Status();
+      if (Clock::now() >= options_.deadline) co_return TimedOut();
+      const Status early = co_await Receive(Clock::now());
+      if (early.ok() || early.error().reason != "timeout") co_return early;
+    }
+  }
+
+  Stream& stream_;
+  const Request& request_;
+  const CallOptions& options_;
+  MessageReader reader_;
+  bool sent_all_ = false;
+  bool heard_ = false;
+};
+
+}  // namespace
+
+class HttpClient::Impl {
+ public:
+  explicit Impl(ClientOptions options) : options_(std::move(options)) {}
+
+  Task<Status> Call(const Address& address, const Request& request, const ResponseSink& sink,
+                    const CallOptions& options) {
+    std::unique_ptr<Stream> stream = TakeIdle(address);
+    const bool may_repeat = stream && !request.source && !options_.single_connection;
+    if (stream) stream->Attach(co_await boost::asio::this_coro::executor);
+    for (bool repeating = false;; repeating = true) {
+      if (!stream) {
+        Result<std::unique_ptr<Stream>> opened = co_await Connect(address, options);
+        // "unreachable" promises that nothing was sent, and the first try may have arrived.
+        if (!opened.ok() && repeating && opened.error().reason == "unreachable") co_return Closed();
+        LACUNA_CO_ASSIGN(stream, std::move(opened));
+      }
+      RoundTrip trip(*stream, request, options);
+      const Status status = co_await trip.Run(address.ToString(), sink);
+      if (status.ok() && trip.reusable()) KeepIdle(address, std::move(stream));
+      const bool found_dead = !status.ok() && status.error().reason == "closed" && !trip.heard();
+      if (!found_dead || !may_repeat || repeating) co_return status;
+      stream.reset();
+    }
+  }
+
+  bool HasIdle(const Address& address) const {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::any_of(
+        idle_, [&](const Idle& idle) { return idle.address == address && !IsSpent(idle); });
+  }
+
+ private:
+  struct Idle {
+    Address address;
+    std::unique_ptr<Stream> stream;
+    Deadline expires;
+  };
+
+  static bool IsSpent(const Idle& idle) {
+    return Clock::now() >= idle.expires || idle.stream->socket().HungUp();
+  }
+
+  Task<Result<std::unique_ptr<Stream>>> Connect(const Address& address,
+                                                const CallOptions& options) {
+    if (options.stop.stop_requested()) co_return Cancelled();
+    if (dialled_.exchange(true) && options_.single_connection) co_return Closed();
+    co_return co_await Stream::Connect(options_.tls, address, options_.server_role,
+                                       Sooner(options.deadline, options.stall_timeout),
+                                       options.stop);
+  }
+
+  std::unique_ptr<Stream> TakeIdle(const Address& address) {
+    const std::scoped_lock lock(mutex_);
+    while (true) {
+      const auto found = std::ranges::find(idle_, address, &Idle::address);
+      if (found == idle_.end()) return nullptr;
+      Idle idle = std::move(*found);
+      idle_.erase(found);
+      if (!IsSpent(idle)) return std::move(idle.stream);
+    }
+  }
+
+  void KeepIdle(const Address& address, std::unique_ptr<Stream> stream) {
+    stream->Detach();
+    const std::scoped_lock lock(mutex_);
+    idle_.push_front({address, std::move(stream), Sooner(Deadline::max(), options_.idle_timeout)});
+    while (!idle_.empty() &&
+           (idle_.size() > options_.idle_connections_max || Clock::now() >= idle_.back().expires)) {
+      idle_.pop_back();
+    }
+  }
+
+  const ClientOptions options_;
+  std::atomic<bool> dialled_ = false;
+  mutable std::mutex mutex_;
+  std::list<Idle> idle_;  // Most recently used first.
+};
+
+HttpClient::HttpClient(ClientOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
+HttpClient::~HttpClient() = default;
+
+Result<Response> HttpClient::Call(const Address& address, const Request& request,
+                                  const CallOptions& options) {
+  return RunHere(AsyncCall(address, request, options));
+}
+
+Status HttpClient::Call(const Address& address, const Request& request, const ResponseSink& sink,
+                        const CallOptions& options) {
+  return RunHere(AsyncCall(address, request, sink, options));
+}
+
+Task<Result<Response>> HttpClient::AsyncCall(Address address, Request request,
+                                             CallOptions options) {
+  Response response;
+  LACUNA_CO_TRY(co_await AsyncCall(std::move(address), std::move(request),
+                                   CollectInto(response, options.response_bytes_max), options));
+  co_return response;
+}
+
+Task<Status> HttpClient::AsyncCall(Address address, Request request, ResponseSink sink,
+                                   CallOptions options) {
+  const Status status = co_await impl_->Call(address, request, sink, options);
+  if (status.ok()) co_return status;
+  // A stop shuts the socket, which looks like any closed connection.
+  if (status.error().code == Code::kUnavailable && options.stop.stop_requested()) {
+    co_return Cancelled();
+  }
+  const Code code = status.error().code;
+  co_return code == Code::kUnavailable || code == Code::kDenied
+      ? WithContext(address.ToString(), status.error())
+      : status;
+}
+
+bool HttpClient::HasIdleConnection(const Address& address) const { return impl_->HasIdle(address); }
+
+}  // namespace lacuna::net

@@ -1,0 +1,63 @@
+#include "net/http/metrics_server.h"
+
+#include <prometheus/collectable.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <iterator>
+
+namespace lacuna::net {
+namespace {
+
+bool IsLoopback(const Address& address) {
+  return address.host == "localhost" || address.host == "::1" ||
+         (IsIpAddress(address.host) && address.host.starts_with("127."));
+}
+
+prometheus::MetricFamily ExpiryMetric(const TlsContext& tls) {
+  prometheus::ClientMetric sample;
+  sample.gauge.value = static_cast<double>(tls.expires().time_since_epoch().count());
+  return {.name = "lacuna_certificate_expiry_timestamp_seconds",
+          .help = "When this node's certificate expires",
+          .type = prometheus::MetricType::Gauge,
+          .metric = {sample}};
+}
+
+std::string Scrape(const MetricsOptions& options) {
+  if (options.refresh) options.refresh();
+  std::vector<prometheus::MetricFamily> families;
+  for (const auto& source : options.sources) {
+    std::ranges::move(source->Collect(), std::back_inserter(families));
+  }
+  if (options.tls) families.push_back(ExpiryMetric(*options.tls));
+  return prometheus::TextSerializer().Serialize(families);
+}
+
+Response Answer(const MetricsOptions& options, std::string_view path) {
+  const Headers text = {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}};
+  if (path == "/metrics") return {200, text, Scrape(options)};
+  if (path != "/health") return {404, text, "only /metrics and /health are served here\n"};
+  const Status health = options.health ? options.health() : Status();
+  return health.ok() ? Response{200, text, "ok\n"}
+                     : Response{503, text, health.error().message + "\n"};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> StartMetricsServer(MetricsOptions options) {
+  ServerOptions server{.listen = options.listen, .blocking_threads_max = 1, .connections_max = 64};
+  if (!IsLoopback(options.listen)) {
+    if (!options.tls) {
+      return Fail(Code::kInvalid, "bad_address",
+                  "metrics on {} would leave the machine without TLS; use a loopback address",
+                  options.listen.ToString());
+    }
+    server.tls = options.tls;
+  }
+  return HttpServer::Start(std::move(server), [options = std::move(options)](Exchange& exchange) {
+    static_cast<void>(exchange.Respond(Answer(options, exchange.request().Path())));
+  });
+}
+
+}  // namespace lacuna::net

@@ -1,0 +1,38 @@
+#include "net/tls/identity.h"
+
+#include <algorithm>
+#include <array>
+
+namespace lacuna::net {
+namespace {
+
+constexpr std::array<std::string_view, 4> kRoleNames = {"host", "publisher", "origin", "catalog"};
+
+bool Covers(const std::vector<std::string>& grants, std::string_view table) {
+  return std::ranges::any_of(
+      grants, [&](const std::string& grant) { return grant == kAllTables || grant == table; });
+}
+
+}  // namespace
+
+std::string_view RoleName(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
+
+Result<Role> ParseRole(std::string_view name) {
+  const auto* found = std::ranges::find(kRoleNames, name);
+  if (found == kRoleNames.end()) {
+    return Fail(Code::kInvalid, "bad_role",
+                "'{}' is not a role; use host, publisher, origin or catalog", name);
+  }
+  return static_cast<Role>(found - kRoleNames.begin());
+}
+
+bool Identity::MayRead(std::string_view table) const {
+  if (role == Role::kCatalog) return false;
+  return role == Role::kOrigin || Covers(read_tables, table) || MayPublish(table);
+}
+
+bool Identity::MayPublish(std::string_view table) const {
+  return role == Role::kPublisher && Covers(publish_tables, table);
+}
+
+}  // namespace lacuna::net

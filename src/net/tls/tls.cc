@@ -1,0 +1,180 @@
+#include "net/tls/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/hash.h"
+#include "net/tls/x509.h"
+
+namespace lacuna::net {
+namespace {
+
+constexpr auto kRefreshInterval = std::chrono::seconds(1);
+// Four records a read. Idle connections give the buffer back.
+constexpr size_t kReadAheadBytes = 66 << 10;
+
+struct Credentials {
+  std::shared_ptr<SSL_CTX> context;
+  std::vector<CertificatePtr> authorities;
+  Identity identity;
+  std::chrono::sys_seconds expires;
+};
+
+void Configure(SSL_CTX* context) {
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  SSL_CTX_set_cipher_list(context, "ECDHE-ECDSA-AES128-GCM-SHA256");  // For etcd's TLS 1.2.
+  SSL_CTX_set1_groups_list(context, "X25519:P-256");
+  // A resumed session would skip the check of a certificate that has been revoked since.
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_options(context,
+                      SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION | SSL_OP_CIPHER_SERVER_PREFERENCE);
+  // Both sides have the authority's certificate, so it is not sent.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
+}
+
+// Finds at start what would otherwise fail every handshake with a vaguer message.
+Status CheckOwnCertificate(SSL_CTX* context, X509* certificate, const TlsFiles& files) {
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), certificate, nullptr);
+  if (X509_verify_cert(check.get()) == 1) return {};
+  ERR_clear_error();
+  return Fail(Code::kDenied, "bad_credentials",
+              "{} is not valid under the authority {}: {}; issue it again with `lacuna cert issue`",
+              files.cert.string(), files.ca.string(),
+              X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+}
+
+Result<Credentials> ReadCredentials(const TlsFiles& files) {
+  Credentials read;
+  LACUNA_ASSIGN(read.authorities, ReadCertificates(files.ca));
+  LACUNA_ASSIGN(const auto own, ReadCertificates(files.cert));
+  LACUNA_ASSIGN(const KeyPtr key, ReadKey(files.key));
+  X509* certificate = own.front().get();
+  Result<Identity> identity = IdentityOf(*certificate);
+  if (!identity.ok()) return WithContext(files.cert.string(), identity.error());
+  read.identity = *std::move(identity);
+  read.expires = ExpiryOf(*certificate);
+
+  read.context.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = read.context.get();
+  LACUNA_CHECK(context != nullptr);
+  Configure(context);
+  for (const CertificatePtr& authority : read.authorities) {
+    X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get());
+  }
+  LACUNA_TRY(CheckOwnCertificate(context, certificate, files));
+  if (SSL_CTX_use_cert_and_key(context, certificate, key.get(), nullptr, 1) != 1) {
+    ERR_clear_error();
+    return Fail(Code::kInvalid, "bad_credentials",
+                "{} is not the key of {}; copy both from the same bundle", files.key.string(),
+                files.cert.string());
+  }
+  return read;
+}
+
+// The files' bytes, since a copy can keep a file's size and time.
+std::string Fingerprint(std::initializer_list<Path> paths) {
+  std::string all;
+  for (const Path& path : paths) {
+    const Result<std::string> bytes = PosixFileSystem().ReadFile(path);
+    all += bytes.ok() ? std::to_string(FastHash(*bytes)) : "absent";
+    all += ' ';
+  }
+  return all;
+}
+
+}  // namespace
+
+class TlsContext::Impl {
+ public:
+  explicit Impl(TlsFiles files)
+      : files_(std::move(files)), revocation_file_(files_.ca.parent_path() / kRevocationFileName) {}
+
+  // Adopts whichever of the credentials and the revocation list load.
+  Status Load() {
+    fingerprint_ = CurrentFingerprint();
+    next_refresh_ = After(kRefreshInterval);
+    Result<Credentials> read = ReadCredentials(files_);
+    const Status credentials = read.status();
+    if (read.ok()) credentials_ = *std::move(read);
+    const Status revocations = LoadRevocations();
+    return credentials.ok() ? revocations : credentials;
+  }
+
+  // Calls `read` on the current state, under the lock.
+  template <typename Read>
+  auto With(const Read& read) {
+    const std::scoped_lock lock(mutex_);
+    if (Clock::now() >= next_refresh_) RefreshLocked();
+    return read(credentials_, revocations_);
+  }
+
+ private:
+  std::string CurrentFingerprint() const {
+    return Fingerprint({files_.ca, files_.cert, files_.key, revocation_file_});
+  }
+
+  Status LoadRevocations() {
+    Result<Revocations> read = ReadRevocations(revocation_file_, credentials_.authorities);
+    if (!read.ok()) return read.error().code == Code::kNotFound ? Status() : read.status();
+    // Revocation is for good, so an old copy of the list lets nobody back in.
+    revocations_.merge(*read);
+    return {};
+  }
+
+  void RefreshLocked() {
+    next_refresh_ = After(kRefreshInterval);
+    if (CurrentFingerprint() == fingerprint_) return;
+    if (const Status loaded = Load(); loaded.ok()) {
+      spdlog::info("reloaded {} and {} revocations", files_.cert.string(), revocations_.size());
+    } else {
+      spdlog::warn("keeping the credentials in use: {}", loaded.error().message);
+    }
+  }
+
+  const TlsFiles files_;
+  const Path revocation_file_;
+  std::mutex mutex_;
+  Credentials credentials_;
+  Revocations revocations_;
+  std::string fingerprint_;
+  Deadline next_refresh_;
+};
+
+TlsContext::TlsContext(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+TlsContext::~TlsContext() = default;
+
+Result<std::shared_ptr<TlsContext>> TlsContext::Load(const TlsFiles& files) {
+  auto impl = std::make_unique<Impl>(files);
+  LACUNA_TRY(impl->Load());
+  return std::shared_ptr<TlsContext>(new TlsContext(std::move(impl)));
+}
+
+Identity TlsContext::identity() const {
+  return impl_->With([](const Credentials& own, const auto& /*revoked*/) { return own.identity; });
+}
+
+std::chrono::sys_seconds TlsContext::expires() const {
+  return impl_->With([](const Credentials& own, const auto& /*revoked*/) { return own.expires; });
+}
+
+std::shared_ptr<ssl_ctx_st> TlsContext::native() const {
+  return impl_->With([](const Credentials& own, const auto& /*revoked*/) { return own.context; });
+}
+
+bool TlsContext::IsRevoked(const std::string& serial) const {
+  return impl_->With(
+      [&](const Credentials& /*own*/, const auto& revoked) { return revoked.contains(serial); });
+}
+
+}  // namespace lacuna::net

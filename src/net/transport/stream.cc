@@ -1,0 +1,171 @@
+#include "net/transport/stream.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <optional>
+
+#include "net/transport/channel.h"
+#include "net/transport/dial.h"
+#include "net/transport/readiness.h"
+
+namespace lacuna::net {
+namespace {
+
+// A stream that never has to wait lets its neighbours run after this many bytes.
+constexpr size_t kTurnBytes = 256 << 10;
+
+}  // namespace
+
+class Stream::Impl {
+ public:
+  Impl(Socket socket, std::shared_ptr<TlsContext> tls, std::optional<Role> server_role)
+      : channel(std::move(socket), std::move(tls), server_role) {}
+
+  static Task<Result<std::unique_ptr<Stream>>> Open(std::unique_ptr<Impl> impl, Deadline deadline,
+                                                    std::stop_token stop) {
+    std::unique_ptr<Stream> stream(new Stream(std::move(impl)));
+    stream->Attach(co_await boost::asio::this_coro::executor);
+    const Status shaken = co_await stream->impl_->Handshake(deadline, stop);
+    if (stop.stop_requested()) co_return Cancelled();
+    if (!shaken.ok()) co_return shaken.error();
+    co_return stream;
+  }
+
+  // Counts bytes that moved, and says whether the turn is over.
+  bool Spend(size_t bytes) {
+    turn_bytes += bytes;
+    if (turn_bytes < kTurnBytes) return false;
+    turn_bytes = 0;
+    return true;
+  }
+
+  Channel channel;
+  std::optional<Readiness> readiness;
+  size_t turn_bytes = 0;
+
+ private:
+  Task<Status> Handshake(Deadline deadline, std::stop_token stop) {
+    const std::stop_callback on_stop(stop, [this] { channel.socket().Shutdown(); });
+    while (true) {
+      LACUNA_CO_ASSIGN(const bool done, channel.Handshake());
+      if (done) co_return Status();
+      Task<bool> wait =
+          channel.has_backlog() ? readiness->Writable(deadline) : readiness->Readable(deadline);
+      if (!co_await std::move(wait)) co_return TimedOut();
+    }
+  }
+};
+
+Stream::Stream(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+Stream::~Stream() = default;
+
+Task<Result<std::unique_ptr<Stream>>> Stream::Connect(std::shared_ptr<TlsContext> tls,
+                                                      Address address, Role role, Deadline deadline,
+                                                      std::stop_token stop) {
+  LACUNA_CO_ASSIGN(Socket socket, co_await Dial(address, deadline, stop));
+  co_return co_await Impl::Open(std::make_unique<Impl>(std::move(socket), std::move(tls), role),
+                                deadline, stop);
+}
+
+Task<Result<std::unique_ptr<Stream>>> Stream::Accept(std::shared_ptr<TlsContext> tls, Socket socket,
+                                                     Deadline deadline, std::stop_token stop) {
+  return Impl::Open(std::make_unique<Impl>(std::move(socket), std::move(tls), std::nullopt),
+                    deadline, std::move(stop));
+}
+
+const Identity* Stream::peer() const { return impl_->channel.peer(); }
+const Socket& Stream::socket() const { return impl_->channel.socket(); }
+void Stream::Shutdown() { socket().Shutdown(); }
+void Stream::Detach() { impl_->readiness.reset(); }
+void Stream::Attach(const Executor& executor) { impl_->readiness.emplace(executor, socket().fd()); }
+
+Task<Result<size_t>> Stream::ReadSome(std::span<char> buffer, Deadline deadline) {
+  LACUNA_CHECK(!buffer.empty());
+  // After a timeout it looks once more: this thread may have been the one that was busy.
+  for (bool in_time = true;; in_time = co_await impl_->readiness->Readable(deadline)) {
+    LACUNA_CO_ASSIGN(const size_t received, impl_->channel.Read(buffer));
+    if (impl_->Spend(received)) co_await Yield();
+    if (received > 0) co_return received;
+    if (!in_time || Clock::now() >= deadline) co_return TimedOut();
+  }
+}
+
+Task<Status> Stream::ReadExactly(std::span<char> buffer, Deadline deadline) {
+  while (!buffer.empty()) {
+    LACUNA_CO_ASSIGN(const size_t received, co_await ReadSome(buffer, deadline));
+    buffer = buffer.subspan(received);
+  }
+  co_return Status();
+}
+
+Task<Status> Stream::WaitReadable(Deadline deadline) {
+  if (impl_->channel.has_buffered_input()) co_return Status();
+  if (!co_await impl_->readiness->Readable(deadline)) co_return TimedOut();
+  co_return Status();
+}
+
+Task<Status> Stream::Write(std::span<const std::string_view> pieces,
+                           std::chrono::milliseconds stall_timeout, Deadline deadline) {
+  Unwritten unwritten(pieces);
+  Deadline stalled = Sooner(deadline, stall_timeout);
+  while (true) {
+    LACUNA_CO_ASSIGN(const size_t sent, impl_->channel.Write(unwritten));
+    if (!impl_->channel.has_backlog()) {
+      if (impl_->Spend(sent)) co_await Yield();
+      co_return Status();
+    }
+    if (sent > 0) stalled = Sooner(deadline, stall_timeout);
+    if (Clock::now() >= stalled) co_return TimedOut();
+    // The kernel wakes a writer only when much room is free, so a timeout here is not yet a stall:
+    // the next turn shows whether a slow reader has made any.
+    co_await impl_->readiness->Writable(stalled);
+  }
+}
+
+Task<Status> Stream::Write(std::string_view bytes, std::chrono::milliseconds stall_timeout,
+                           Deadline deadline) {
+  co_return co_await Write(std::span(&bytes, 1), stall_timeout, deadline);
+}
+
+struct Listener::State {
+  State(const Executor& executor, Socket listening)
+      : socket(std::move(listening)), readiness(executor, socket.fd()) {}
+
+  Socket socket;
+  Readiness readiness;
+  std::stop_source stopped;
+};
+
+Listener::Listener(const Executor& executor, Socket socket)
+    : state_(std::make_unique<State>(executor, std::move(socket))) {}
+Listener::~Listener() = default;
+
+uint16_t Listener::port() const { return state_->socket.LocalAddress().port; }
+
+void Listener::Shutdown() {
+  state_->stopped.request_stop();
+  state_->socket.Shutdown();
+}
+
+Task<Result<Socket>> Listener::Accept() {
+  const std::stop_token stop = state_->stopped.get_token();
+  for (bool warned = false; !stop.stop_requested();) {
+    Socket accepted(accept4(state_->socket.fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    const int error = errno;
+    if (accepted.fd() >= 0) co_return accepted;
+    if (error == EAGAIN) {
+      co_await state_->readiness.Readable(Deadline::max());
+    } else if (error != ECONNABORTED) {
+      if ((error == EMFILE || error == ENFILE) && !std::exchange(warned, true)) {
+        spdlog::warn(
+            "new connections wait, for want of descriptors; raise the limit on open files");
+      }
+      co_await SleepUntil(After(std::chrono::milliseconds(50)), stop);
+    }
+  }
+  co_return Cancelled();
+}
+
+}  // namespace lacuna::net
