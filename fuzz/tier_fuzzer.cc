@@ -1,6 +1,6 @@
 // What origins say to each other, and keep in the catalog. Each decoder is given every input.
 #include "fuzzer.h"
-#include "origin/messages.h"
+#include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
 namespace {

@@ -11,7 +11,7 @@
 #include "format/layout.h"
 #include "host/frames.h"
 #include "net/wire.h"
-#include "origin/messages.h"
+#include "origin/catalog/messages.h"
 #include "publish/staged_file.h"
 
 namespace lacuna::format {

@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/tier_options.h"
 #include "net/placement.h"
-#include "origin/messages.h"
+#include "origin/catalog/messages.h"
 
 namespace lacuna::cli {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "origin/versions.h"
+#include "origin/catalog/versions.h"
 
 namespace lacuna::origin {
 namespace {

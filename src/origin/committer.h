@@ -6,9 +6,9 @@
 #include <string>
 
 #include "net/wire.h"
-#include "origin/catalog.h"
-#include "origin/copies.h"
-#include "origin/graph.h"
+#include "origin/catalog/catalog.h"
+#include "origin/replication/copies.h"
+#include "origin/replication/graph.h"
 
 namespace lacuna::origin {
 

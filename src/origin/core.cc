@@ -1,7 +1,7 @@
 #include "origin/core.h"
 
-#include "origin/database.h"
-#include "origin/sqlite_store.h"
+#include "origin/catalog/sqlite_store.h"
+#include "origin/store/database.h"
 
 namespace lacuna::origin {
 namespace {

@@ -5,16 +5,16 @@
 #include <string>
 #include <vector>
 
-#include "origin/blob_store.h"
-#include "origin/catalog.h"
+#include "origin/catalog/catalog.h"
+#include "origin/catalog/ledger.h"
+#include "origin/catalog/peers.h"
 #include "origin/committer.h"
-#include "origin/copies.h"
-#include "origin/fetcher.h"
-#include "origin/graph.h"
-#include "origin/leases.h"
-#include "origin/ledger.h"
 #include "origin/options.h"
-#include "origin/peers.h"
+#include "origin/replication/copies.h"
+#include "origin/replication/fetcher.h"
+#include "origin/replication/graph.h"
+#include "origin/store/blob_store.h"
+#include "origin/store/leases.h"
 
 namespace lacuna::origin {
 

@@ -11,8 +11,8 @@
 #include "base/result_testing.h"
 #include "base/scratch_testing.h"
 #include "format/format_testing.h"
-#include "origin/sweep.h"
-#include "origin/versions.h"
+#include "origin/catalog/versions.h"
+#include "origin/upkeep/sweep.h"
 
 namespace lacuna::origin {
 namespace {

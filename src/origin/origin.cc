@@ -9,7 +9,7 @@
 
 #include "base/parallel.h"
 #include "net/http/metrics_server.h"
-#include "origin/router.h"
+#include "origin/server/router.h"
 
 namespace lacuna::origin {
 namespace {

@@ -8,7 +8,7 @@
 #include "format/format_testing.h"
 #include "format/tree.h"
 #include "origin/core.h"
-#include "origin/sweep.h"
+#include "origin/upkeep/sweep.h"
 #include "sim/workloads_testing.h"
 
 namespace lacuna::sim {

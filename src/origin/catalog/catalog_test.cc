@@ -1,0 +1,92 @@
+#include "origin/catalog/catalog.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <semaphore>
+
+#include "base/result_testing.h"
+#include "base/scratch_testing.h"
+
+namespace lacuna::origin {
+namespace {
+
+// Can hold back the result of one probe, as a slow network does.
+class SlowStore final : public CatalogStore {
+ public:
+  explicit SlowStore(CatalogStore& inner) : inner_(inner) {}
+
+  Result<Position> Probe() override {
+    Result<Position> position = inner_.Probe();
+    if (hold_next.exchange(false)) {
+      holding.release();
+      let_go.acquire();
+    }
+    return position;
+  }
+  Result<std::vector<Entry>> Scan(Session session, std::string_view from,
+                                  std::string_view to) override {
+    return inner_.Scan(session, from, to);
+  }
+  Result<bool> Swap(Session session, std::string_view expected,
+                    const std::vector<Entry>& entries) override {
+    return inner_.Swap(session, expected, entries);
+  }
+
+  std::atomic<bool> hold_next = false;
+  std::binary_semaphore holding{0};
+  std::binary_semaphore let_go{0};
+
+ private:
+  CatalogStore& inner_;
+};
+
+class CatalogTest : public ::testing::Test {
+ protected:
+  CatalogTest() {
+    auto slow = std::make_unique<SlowStore>(*store_);
+    slow_ = slow.get();
+    catalog_.emplace(std::move(slow), *ledger_, peers_);
+    EXPECT_OK(catalog_->Refresh());
+    slow_->hold_next = true;
+    catalog_->WhenFresh([](const Status&) {});
+    slow_->holding.acquire();
+  }
+
+  ScratchDirectory scratch_;
+  std::unique_ptr<SqliteStore> store_ =
+      *SqliteStore::Open(PosixFileSystem(), scratch_.path() / "c");
+  std::unique_ptr<Ledger> ledger_ = *Ledger::Open(PosixFileSystem(), scratch_.path() / "l");
+  Peers peers_{{}, {}};
+  SlowStore* slow_ = nullptr;
+  std::optional<Catalog> catalog_;
+};
+
+TEST_F(CatalogTest, QuestionsAreNotAnsweredByAReadThatBeganBeforeThemAndShareTheNext) {
+  const Record record{.number = 1, .root = Sha256("root"), .commit_id = "elsewhere"};
+  ASSERT_TRUE(*SwapTable(*store_, SqliteStore::kSession, "ticks", {}, {1, record.root}, {record}));
+  const uint64_t reads_before = catalog_->reads();
+  std::vector<std::promise<std::pair<uint64_t, uint64_t>>> answers(100);
+  for (auto& answer : answers) {
+    catalog_->WhenFresh([&](const Status&) {
+      answer.set_value({ledger_->StateOf("ticks").head, catalog_->reads() - reads_before});
+    });
+  }
+  slow_->let_go.release();
+  for (auto& answer : answers) {
+    const auto [head, reads] = answer.get_future().get();
+    EXPECT_EQ(head, 1);
+    EXPECT_EQ(reads, 1);
+  }
+  catalog_.reset();
+}
+
+TEST_F(CatalogTest, AReadThatHangsFailsItsQuestionsInsteadOfHoldingThem) {
+  EXPECT_EQ(catalog_->Refresh().error().reason, net::reason::kCatalogUnavailable);
+  EXPECT_FALSE(catalog_->health().ok());
+  slow_->let_go.release();
+  EXPECT_OK(catalog_->Refresh());
+}
+
+}  // namespace
+}  // namespace lacuna::origin

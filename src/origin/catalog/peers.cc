@@ -1,0 +1,227 @@
+#include "origin/catalog/peers.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "net/http/client.h"
+#include "origin/catalog/messages.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr Duration kPingTimeout = std::chrono::seconds(2);
+constexpr Duration kLinger = std::chrono::milliseconds(100);
+constexpr auto kLongestSilence = std::chrono::hours(1);  // Of an origin that answers pings.
+constexpr uint64_t kErrorBytesMax = 64 << 10;
+
+// Stops when any of three tokens does.
+class AnyStop {
+ public:
+  AnyStop(const std::stop_token& a, const std::stop_token& b, const std::stop_token& c = {})
+      : a_(a, Stop{source_}), b_(b, Stop{source_}), c_(c, Stop{source_}) {}
+
+  std::stop_token token() const { return source_.get_token(); }
+
+ private:
+  struct Stop {
+    std::stop_source source;
+    void operator()() const { source.request_stop(); }
+  };
+
+  std::stop_source source_;
+  std::stop_callback<Stop> a_, b_, c_;
+};
+
+Error NoAnswer(const std::string& address, const Error& cause) {
+  return Fail(Code::kUnavailable, "no_answer", "origin {} does not answer{}", address,
+              cause.code == Code::kCancelled ? "" : ": " + cause.message);
+}
+
+}  // namespace
+
+// One call of Ask().
+class Peers::Round {
+ public:
+  Round(Peers& peers, const std::vector<Question>& questions, const Patience& patience)
+      : peers_(peers),
+        questions_(questions),
+        patience_(patience),
+        answers_(questions.size(), Error{}) {}
+
+  std::vector<Result<std::string>> Run() {
+    std::vector<net::Task<>> tasks;
+    for (size_t i = 0; i < questions_.size(); ++i) {
+      if (peers_.IsUp(questions_[i].address)) expected_.insert(i);
+      tasks.push_back(AskOne(i));
+    }
+    if (tasks.empty()) return {};
+    const Status ran = net::RunHere(net::All(std::move(tasks)));
+    if (!ran) answers_.assign(questions_.size(), ran.error());
+    return std::move(answers_);
+  }
+
+ private:
+  net::Task<> AskOne(size_t index) {
+    answers_[index] = co_await Call(questions_[index]);
+    expected_.erase(index);
+    if (expected_.empty()) all_expected_.request_stop();
+    if (patience_.enough && patience_.enough(index, answers_[index])) {
+      co_await net::SleepUntil(After(kLinger), all_expected_.get_token());
+      give_up_.request_stop();
+    }
+  }
+
+  net::Task<Result<std::string>> Call(const Question& question) {
+    LACUNA_CO_ASSIGN(const net::Address address, net::Address::Parse(question.address));
+    const AnyStop stop(peers_.shutdown_.get_token(), give_up_.get_token(),
+                       patience_.timeout ? std::stop_token() : peers_.WhileUp(question.address));
+    const net::Request request{.method = "POST", .target = question.target, .body = question.body};
+    const net::CallOptions options{.deadline = After(patience_.timeout.value_or(kLongestSilence)),
+                                   .stall_timeout = kLongestSilence,
+                                   .stop = stop.token()};
+    auto response = co_await peers_.client_->AsyncCall(address, request, options);
+    if (!response) co_return NoAnswer(question.address, response.error());
+    peers_.SetUp(question.address, true);
+    if (response->status == 200) co_return std::move(response->body);
+    co_return WithContext("origin " + question.address,
+                          net::DecodeError(response->status, response->body));
+  }
+
+  Peers& peers_;
+  const std::vector<Question>& questions_;
+  const Patience& patience_;
+  std::vector<Result<std::string>> answers_;
+  std::set<size_t> expected_;  // Unanswered, and put to origins that are up.
+  std::stop_source all_expected_;
+  std::stop_source give_up_;
+};
+
+size_t WitnessesNeeded(size_t origins) {
+  return std::max(std::min(net::kCopies, origins), (origins / 2) + 1);
+}
+
+Peers::Peers(const Options& options, const Roster& roster)
+    : self_(options.advertise),
+      instance_(HexEncode(RandomBytes(8))),
+      lone_(options.lone()),
+      seeds_{self_} {
+  if (!lone_) {
+    seeds_.insert(options.origins.begin(), options.origins.end());
+    client_ = std::make_unique<net::HttpClient>(
+        net::ClientOptions{.tls = options.tls, .idle_connections_max = 256});
+  }
+  SetRoster(roster);
+}
+
+Peers::~Peers() = default;
+
+void Peers::SetRoster(const Roster& roster) {
+  net::Membership membership;
+  for (const auto& [address, seat] : roster.seats) {
+    if (seat.standing == Standing::kForgotten) continue;
+    membership.members.push_back({address, seat.standing == Standing::kRetiring});
+  }
+  if (membership.members.empty()) {
+    for (const std::string& address : seeds_) membership.members.push_back({address});
+  }
+  const std::scoped_lock lock(mutex_);
+  // 52 bits, so that it survives any JSON library.
+  revision_ = FastHash(net::Encode(membership)) >> 12U;
+  placement_ = std::make_shared<const net::Placement>(std::move(membership.members));
+}
+
+std::shared_ptr<const net::Placement> Peers::placement() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_;
+}
+
+net::Membership Peers::membership() const {
+  const std::scoped_lock lock(mutex_);
+  return {placement_->members(), revision_, lone_};
+}
+
+uint64_t Peers::membership_revision() const {
+  const std::scoped_lock lock(mutex_);
+  return revision_;
+}
+
+void Peers::Ping() {
+  std::set<std::string> members;
+  for (const net::Member& member : membership().members) members.insert(member.address);
+  const std::vector<Question> questions = ToOthers(members, kStatusPath);
+  Ask(questions, {kPingTimeout, [&](size_t index, const Result<std::string>& answer) {
+                    SetUp(questions[index].address, answer.ok());
+                    return false;
+                  }});
+}
+
+void Peers::SetUp(const std::string& address, bool up) {
+  std::unique_lock lock(mutex_);
+  Liveness& liveness = liveness_[address];
+  if (up != liveness.down_since.has_value() || shutdown_.stop_requested()) return;
+  if (up) {
+    liveness = {};
+  } else {
+    liveness.down_since = Clock::now();
+  }
+  const std::stop_source calls = liveness.up;
+  lock.unlock();
+  spdlog::info("origin {} {}", address, up ? "answers again" : "does not answer");
+  if (!up) calls.request_stop();
+}
+
+bool Peers::IsUp(const std::string& address) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = liveness_.find(address);
+  return found == liveness_.end() || !found->second.down_since;
+}
+
+std::set<std::string> Peers::DownFor(Duration least) const {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::string> down;
+  for (const auto& [address, liveness] : liveness_) {
+    if (liveness.down_since && Clock::now() - *liveness.down_since >= least) down.insert(address);
+  }
+  return down;
+}
+
+std::stop_token Peers::WhileUp(const std::string& address) {
+  const std::scoped_lock lock(mutex_);
+  return liveness_[address].up.get_token();
+}
+
+std::vector<Peers::Question> Peers::ToOthers(const std::set<std::string>& addresses,
+                                             std::string_view target,
+                                             const std::string& body) const {
+  std::vector<Question> questions;
+  for (const std::string& address : addresses) {
+    if (address != self_) questions.push_back({address, std::string(target), body});
+  }
+  return questions;
+}
+
+std::vector<Result<std::string>> Peers::Ask(const std::vector<Question>& questions,
+                                            const Patience& patience) {
+  return Round(*this, questions, patience).Run();
+}
+
+Status Peers::Download(const std::string& address, const std::string& target,
+                       const net::ResponseSink& sink) {
+  LACUNA_ASSIGN(const net::Address parsed, net::Address::Parse(address));
+  net::Response refusal;
+  const net::ResponseSink collect = net::CollectInto(refusal, kErrorBytesMax);
+  const net::ResponseSink* chosen = &sink;
+  const net::ResponseSink either{[&](const net::ResponseHead& head) {
+                                   if (head.status != 200) chosen = &collect;
+                                   return chosen->on_head(head);
+                                 },
+                                 [&](std::string_view piece) { return chosen->on_body(piece); }};
+  const AnyStop stop(shutdown_.get_token(), WhileUp(address));
+  LACUNA_TRY(client_->Call(parsed, {.target = target}, either, {.stop = stop.token()}));
+  if (chosen == &sink) return {};
+  return net::DecodeError(refusal.status, refusal.body);
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,102 @@
+// The other origins: who they are, which of them answer, and calls to them.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "net/http/http.h"
+#include "net/placement.h"
+#include "origin/catalog/records.h"
+#include "origin/options.h"
+
+namespace lacuna::net {
+class HttpClient;
+}  // namespace lacuna::net
+
+namespace lacuna::origin {
+
+// Thread-safe. Calls block, and a reply that is not a success becomes its Error.
+class Peers {
+ public:
+  struct Question {
+    std::string address;
+    std::string target;
+    std::string body;
+  };
+
+  struct Patience {
+    // Absent: until the origin fails a ping, for work whose length can't be foreseen.
+    std::optional<Duration> timeout;
+    // Optional. Sees each answer as it comes. Once it returns true, origins that are up get a
+    // moment longer and the rest are given up.
+    std::function<bool(size_t question, const Result<std::string>& answer)> enough;
+  };
+
+  Peers(const Options& options, const Roster& roster);
+  ~Peers();
+
+  const std::string& self() const { return self_; }
+  // Tells this process from every other.
+  const std::string& instance() const { return instance_; }
+  bool lone() const { return lone_; }
+  // The origins named in the settings, and this one. They are the tier until it has a roster.
+  const std::set<std::string>& seeds() const { return seeds_; }
+
+  void SetRoster(const Roster& roster);
+  std::shared_ptr<const net::Placement> placement() const;
+  net::Membership membership() const;
+  uint64_t membership_revision() const;
+
+  // Finds out which members answer.
+  void Ping();
+  bool IsUp(const std::string& address) const;
+  std::set<std::string> DownFor(Duration least) const;
+
+  // POSTs them all at once. The answers are in the same order.
+  std::vector<Result<std::string>> Ask(const std::vector<Question>& questions,
+                                       const Patience& patience);
+  // Asks every address but this origin's own the same thing.
+  std::vector<Question> ToOthers(const std::set<std::string>& addresses, std::string_view target,
+                                 const std::string& body = "{}") const;
+  // GETs `target`, and gives up if the origin fails a ping. `sink` sees only a success.
+  Status Download(const std::string& address, const std::string& target,
+                  const net::ResponseSink& sink);
+
+  // Fails calls in progress, and all later ones.
+  void Shutdown() { shutdown_.request_stop(); }
+
+ private:
+  class Round;
+  struct Liveness {
+    std::optional<Deadline> down_since;
+    std::stop_source up;  // Stopped while it is down.
+  };
+
+  void SetUp(const std::string& address, bool up);
+  std::stop_token WhileUp(const std::string& address);
+
+  const std::string self_;
+  const std::string instance_;
+  const bool lone_;
+  std::set<std::string> seeds_;
+  std::unique_ptr<net::HttpClient> client_;  // Null for a lone origin.
+  std::stop_source shutdown_;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const net::Placement> placement_;
+  uint64_t revision_ = 0;
+  std::map<std::string, Liveness> liveness_;
+};
+
+// How many ledgers must hold a commit before it is confirmed: a majority, and at least as many
+// as hold a blob.
+size_t WitnessesNeeded(size_t origins);
+
+}  // namespace lacuna::origin

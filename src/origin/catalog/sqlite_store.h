@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/sqlite.h"
+#include "origin/catalog/catalog_store.h"
+
+namespace lacuna::origin {
+
+// This process has the file to itself, so there is one session. Each entry has a checksum, which
+// SQLite's pages lack.
+class SqliteStore final : public CatalogStore {
+ public:
+  static constexpr Session kSession{1};
+
+  // Reads every entry, and fails with kCorrupt if any is damaged.
+  static Result<std::unique_ptr<SqliteStore>> Open(FileSystem& file_system, const Path& path);
+
+  Result<Position> Probe() override { return Position{kSession, revision_}; }
+  Result<std::vector<Entry>> Scan(Session session, std::string_view from,
+                                  std::string_view to) override;
+  Result<bool> Swap(Session session, std::string_view expected,
+                    const std::vector<Entry>& entries) override;
+  // Writes any number of entries in one durable step, whatever was there.
+  Status Put(const std::vector<Entry>& entries);
+
+ private:
+  SqliteStore(std::unique_ptr<Database> database, Path path)
+      : database_(std::move(database)), path_(std::move(path)) {}
+
+  Result<std::vector<Entry>> ScanLocked(std::string_view from, std::string_view to);
+  Status PutLocked(const std::vector<Entry>& entries);
+
+  std::mutex mutex_;
+  const std::unique_ptr<Database> database_;
+  const Path path_;
+  std::atomic<int64_t> revision_ = 0;  // So that a probe never waits for a sync.
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,40 @@
+#include "origin/rendezvous/rendezvous.h"
+
+#include <utility>
+
+#include "origin/rendezvous/swarm_contacts.h"
+#include "origin/rendezvous/swarm_leases.h"
+
+namespace lacuna::origin {
+
+Result<net::Introduction> Rendezvous::Announce(const std::string& table,
+                                               const net::Announcement& announcement,
+                                               Deadline now) {
+  if (!announcement.keys.empty() && net::SwarmKey(announcement.keys) != announcement.swarm) {
+    return Fail(Code::kInvalid, "bad_message", "the keys are not those of swarm {:016x}",
+                announcement.swarm);
+  }
+  const std::scoped_lock lock(mutex_);
+  directory_.Trim(now);
+  Swarm* swarm = directory_.Find(table, announcement.swarm, now);
+  if (swarm == nullptr) {
+    if (announcement.keys.empty()) return net::Introduction{.send_keys = true};
+    swarm = &directory_.Add(table, announcement.swarm, announcement.keys, now);
+  }
+  if (!announcement.unsourced.empty() && announcement.unsourced.back() >= swarm->pieces.size()) {
+    return Fail(Code::kInvalid, "bad_message", "piece {} is past the {} of swarm {:016x}",
+                announcement.unsourced.back(), swarm->pieces.size(), announcement.swarm);
+  }
+
+  ContactChoice choice = ChooseContacts(*swarm, announcement, directory_.random());
+  if (announcement.address.port != 0 && swarm->FindMember(announcement.host) == nullptr) {
+    directory_.Enrol(*swarm, {.contact = {announcement.host, announcement.address},
+                              .site = announcement.site,
+                              .neighbours = static_cast<uint32_t>(choice.contacts.size())});
+  }
+  Lease lease = GrantLease(*swarm, announcement, choice.covered, now);
+  return net::Introduction{
+      .contacts = std::move(choice.contacts), .lease = std::move(lease.pieces), .more = lease.more};
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,133 @@
+#include "origin/rendezvous/swarm_leases.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace lacuna::origin {
+namespace {
+
+// The first host of a herd looks like a host that is alone. So a first lease is a small part of
+// the swarm, and a host that is still alone gets a quarter next, and then the rest.
+constexpr size_t kFirstLeaseParts = 32;
+constexpr size_t kSecondLeaseParts = 4;
+// For a little metadata those round trips would cost more than they could save.
+constexpr size_t kWholeMetadataPiecesMax = 32;
+
+// A popular piece is leased again, so that one dead host does not hold up everyone.
+constexpr uint32_t kAskersPerChunkCopy = 8;
+constexpr uint32_t kChunkCopiesMax = 2;
+// Metadata is small and all else waits for it, so it has more copies to spread from.
+constexpr uint32_t kAskersPerMetadataCopy = 4;
+constexpr size_t kMetadataSeeds = 40;
+constexpr size_t kMetadataCopiesMax = 6;
+
+// The wait before a starved host gets a piece's nth extra lease is this over n. While peers keep
+// failing, the origins' load then grows by a factor of e in each such period.
+constexpr Duration kReliefPeriod = std::chrono::milliseconds(1500);
+// After this many announcements, what others can find no longer counts against a starved host.
+constexpr uint32_t kRoundsOnHearsay = 5;
+// Two recent lessees of a chunk are likelier to be slow than both dead, until after this many.
+constexpr uint32_t kRoundsOnTrust = 3;
+constexpr Duration kLeaseTrustedFor = std::chrono::minutes(1);
+
+size_t DivideUp(size_t total, size_t parts) { return (total + parts - 1) / parts; }
+
+uint32_t CopiesAllowed(const SwarmPiece& piece, const Swarm& swarm, bool metadata) {
+  if (!metadata) return std::min(kChunkCopiesMax, 1 + (piece.askers / kAskersPerChunkCopy));
+  const size_t most =
+      std::clamp<size_t>(kMetadataSeeds / swarm.pieces.size(), kChunkCopiesMax, kMetadataCopiesMax);
+  return std::min(static_cast<uint32_t>(most), 1 + (piece.askers / kAskersPerMetadataCopy));
+}
+
+// A piece that other hosts are finding is only slow to spread, and new contacts are the cure.
+bool ReliefIsDue(const SwarmPiece& piece, const net::Announcement& announcement, Deadline now) {
+  const uint32_t round = announcement.round;
+  if (!announcement.metadata && piece.leases >= kChunkCopiesMax && round < kRoundsOnTrust &&
+      now - piece.leased_at < kLeaseTrustedFor) {
+    return false;
+  }
+  if (round < kRoundsOnHearsay && now - piece.sourced_at < kReliefPeriod) return false;
+  return now - piece.leased_at >= kReliefPeriod / (1 + piece.reliefs);
+}
+
+void NoteSourced(Swarm& swarm, const net::PieceSet& unsourced, Deadline now) {
+  auto next = unsourced.begin();
+  for (uint32_t place = 0; place < swarm.pieces.size(); ++place) {
+    if (next != unsourced.end() && *next == place) {
+      ++next;
+    } else {
+      swarm.pieces[place]->sourced_at = now;
+    }
+  }
+}
+
+// Taken from all along the list, so that the leases of many hosts together arrive in its order.
+net::PieceSet Spread(const net::PieceSet& pieces, size_t count) {
+  net::PieceSet taken;
+  for (size_t i = 0; i < count; ++i) taken.push_back(pieces[i * pieces.size() / count]);
+  return taken;
+}
+
+net::PieceSet TakeShare(const Swarm& swarm, const net::Announcement& announcement,
+                        const net::PieceSet& due) {
+  const size_t least = DivideUp(swarm.pieces.size(), kFirstLeaseParts);
+  if (announcement.round == 0) {
+    const bool whole =
+        announcement.metadata && swarm.pieces.size() <= kWholeMetadataPiecesMax &&
+        std::ranges::all_of(due, [&](uint32_t p) { return swarm.pieces[p]->askers <= 1; });
+    return whole ? due : Spread(due, std::min(least, due.size()));
+  }
+
+  // Twice the host's fair share, or the last few pieces would take many rounds. If many rounds
+  // pass anyway, the other askers are gone.
+  const double eagerness = std::pow(2.0, announcement.starved ? 2 * announcement.round : 1);
+  double share = 0;
+  for (const uint32_t place : due) {
+    share += std::min(1.0, eagerness / std::max(swarm.pieces[place]->askers, 1U));
+  }
+  const auto fair = static_cast<size_t>(std::ceil(share));
+  const size_t most =
+      announcement.round == 1 ? DivideUp(swarm.pieces.size(), kSecondLeaseParts) : due.size();
+  const size_t count = std::min({std::max(fair, least), most, due.size()});
+  if (fair < due.size()) return Spread(due, count);
+  return {due.begin(), due.begin() + static_cast<ptrdiff_t>(count)};
+}
+
+}  // namespace
+
+Lease GrantLease(Swarm& swarm, const net::Announcement& announcement,
+                 const std::vector<bool>& covered, Deadline now) {
+  const bool serves = announcement.address.port != 0;
+  NoteSourced(swarm, announcement.unsourced, now);
+  net::PieceSet due;
+  net::PieceSet spare;
+  for (size_t at = 0; at < announcement.unsourced.size(); ++at) {
+    const uint32_t place = announcement.unsourced[at];
+    const SwarmPiece& piece = *swarm.pieces[place];
+    if (piece.leases == 0 || !covered[at] ||
+        (announcement.starved && ReliefIsDue(piece, announcement, now))) {
+      due.push_back(place);
+    } else if (serves && announcement.round == 0 &&
+               piece.leases < CopiesAllowed(piece, swarm, announcement.metadata)) {
+      spare.push_back(place);
+    }
+  }
+  Lease lease{.pieces = TakeShare(swarm, announcement, due.empty() ? spare : due)};
+  lease.more = lease.pieces.size() < due.size();
+
+  for (const uint32_t place : lease.pieces) {
+    SwarmPiece& piece = *swarm.pieces[place];
+    const bool relief = announcement.starved && piece.leases > 0;
+    if (relief) ++piece.reliefs;
+    if (relief || serves) piece.leased_at = now;
+    // A copy that nobody else can have does not count.
+    if (!serves) continue;
+    ++piece.leases;
+    auto* listed = std::ranges::find(piece.swarms, &swarm);
+    if (listed != piece.swarms.end()) *listed = piece.swarms[0];
+    piece.swarms[0] = &swarm;
+  }
+  return lease;
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,146 @@
+#include "origin/replication/fetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "format/page.h"
+
+namespace lacuna::origin {
+namespace {
+
+// The origins still to ask for each page, best first.
+using Leads = std::map<Digest, std::vector<std::string>>;
+
+void TakePages(const std::vector<BlobId>& asked, const Result<std::string>& answer, Leads& leads,
+               std::map<Digest, std::string>& pages) {
+  const auto items = answer ? net::DecodeMetadataItems(*answer) : answer.error();
+  const bool usable = items && items->size() == asked.size();
+  for (size_t i = 0; i < asked.size(); ++i) {
+    const Digest& id = asked[i].digest;
+    const net::MetadataItem item = usable ? (*items)[i] : net::MetadataItem{};
+    if (item.state == net::ItemState::kAskAgain && i > 0) continue;
+    auto bytes = net::Decompress(item.compressed, format::kPageBytesMax);
+    if (bytes && Sha256(*bytes) == id) {
+      pages[id] = *std::move(bytes);
+      leads.erase(id);
+    } else {
+      leads[id].erase(leads[id].begin());
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> Fetcher::Sources(const Digest& blob) const {
+  const auto placement = peers_.placement();
+  std::vector<std::string> sources;
+  for (const size_t member : placement->Rank(blob)) {
+    const std::string& address = placement->members()[member].address;
+    if (address != peers_.self() && peers_.IsUp(address)) sources.push_back(address);
+  }
+  return sources;
+}
+
+std::map<Digest, std::string> Fetcher::Pages(const std::string& table,
+                                             std::span<const Digest> ids) {
+  std::map<Digest, std::string> pages;
+  std::vector<Digest> absent;
+  for (const Digest& id : ids) {
+    if (auto bytes = store_.ReadMetadata(table, {BlobKind::kPage, id})) {
+      pages[id] = *std::move(bytes);
+    } else {
+      absent.push_back(id);
+    }
+  }
+  pages.merge(RemotePages(table, absent));
+  return pages;
+}
+
+std::map<Digest, std::string> Fetcher::RemotePages(const std::string& table,
+                                                   std::span<const Digest> ids) {
+  std::map<Digest, std::string> pages;
+  Leads leads;
+  for (const Digest& id : ids) leads[id] = Sources(id);
+  for (;;) {
+    std::erase_if(leads, [](const auto& lead) { return lead.second.empty(); });
+    if (leads.empty()) return pages;
+    std::map<std::string, std::vector<BlobId>> batches;
+    for (const auto& [id, sources] : leads) batches[sources[0]].push_back({BlobKind::kPage, id});
+    std::vector<Peers::Question> questions;
+    questions.reserve(batches.size());
+    for (const auto& [address, blobs] : batches) {
+      questions.push_back(
+          {address, net::PathOf(net::Call::kGetMetadata, table), net::EncodeBlobs(blobs)});
+    }
+    const auto answers = peers_.Ask(questions, {});
+    for (size_t i = 0; i < answers.size(); ++i) {
+      TakePages(batches[questions[i].address], answers[i], leads, pages);
+    }
+  }
+}
+
+Result<size_t> Fetcher::PullPages(const std::string& table, std::span<const Digest> ids,
+                                  Throttle* throttle) {
+  std::vector<std::string> pages;
+  for (auto& [id, bytes] : RemotePages(table, ids)) {
+    if (throttle != nullptr) LACUNA_TRY(throttle->Spend(bytes.size()));
+    pages.push_back(std::move(bytes));
+  }
+  if (!pages.empty()) LACUNA_TRY(store_.PutPages(table, pages));
+  return pages.size();
+}
+
+// Returns false if the trouble is the other origin's.
+Result<bool> Fetcher::PullFile(const std::string& address, const std::string& table,
+                               const Digest& id, Throttle* throttle) {
+  std::unique_ptr<BlobStore::Upload> upload;
+  const auto begin = [&](const net::ResponseHead& head) -> Status {
+    LACUNA_ASSIGN(upload, store_.BeginUpload(head.content_length.value_or(0)));
+    return {};
+  };
+  const auto append = [&](std::string_view piece) -> Status {
+    if (throttle != nullptr) LACUNA_TRY(throttle->Spend(piece.size()));
+    return upload->Append(piece);
+  };
+  Status status =
+      peers_.Download(address, net::PathOf(net::Call::kGetFile, table, id), {begin, append});
+  if (status) status = store_.Install(*upload, table, id);
+  if (status) return true;
+  const Code code = status.error().code;
+  if (code == Code::kNoSpace) return status.error();
+  if (code != Code::kMissing && code != Code::kCancelled) {
+    spdlog::warn("can't copy file {} of table {} from {}: {}", id.Hex(), table, address,
+                 status.error().message);
+  }
+  if (code == Code::kCorrupt) {
+    const std::string suspect = net::EncodeBlobs({{BlobKind::kFile, id}});
+    peers_.Ask({{address, net::PathOf(net::Call::kSuspect, table), suspect}}, {});
+  }
+  return false;
+}
+
+Result<size_t> Fetcher::Pull(const std::string& table, std::span<const BlobId> blobs,
+                             Throttle* throttle) {
+  size_t copied = 0;
+  std::vector<Digest> pages;
+  for (const BlobId& blob : blobs) {
+    if (blob.kind == BlobKind::kPage) {
+      pages.push_back(blob.digest);
+      continue;
+    }
+    for (const std::string& address : Sources(blob.digest)) {
+      LACUNA_ASSIGN(const bool pulled, PullFile(address, table, blob.digest, throttle));
+      if (!pulled) continue;
+      ++copied;
+      break;
+    }
+  }
+  for (const std::span<const Digest> batch : Batches(pages, kPagesAtOnce)) {
+    LACUNA_ASSIGN(const size_t pulled, PullPages(table, batch, throttle));
+    copied += pulled;
+  }
+  return copied;
+}
+
+}  // namespace lacuna::origin

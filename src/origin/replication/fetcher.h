@@ -1,0 +1,54 @@
+// Gets blobs from whichever origins have them.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "origin/catalog/peers.h"
+#include "origin/store/blob_store.h"
+#include "origin/store/throttle.h"
+
+namespace lacuna::origin {
+
+// Thread-safe. Everything is checked against its digest. A blob that no origin that answers can
+// supply is simply left out.
+class Fetcher {
+ public:
+  Fetcher(BlobStore& store, Peers& peers) : store_(store), peers_(peers) {}
+
+  // Roots or pages, from this disk or else from other origins. Stores nothing.
+  std::map<Digest, std::string> Pages(const std::string& table, std::span<const Digest> ids);
+
+  // Copies blobs from other origins to this disk, and returns how many. An error is this origin's
+  // own, such as a full disk. `throttle` may be null.
+  Result<size_t> Pull(const std::string& table, std::span<const BlobId> blobs, Throttle* throttle);
+
+ private:
+  // The other origins that are up, best first.
+  std::vector<std::string> Sources(const Digest& blob) const;
+  std::map<Digest, std::string> RemotePages(const std::string& table, std::span<const Digest> ids);
+  Result<size_t> PullPages(const std::string& table, std::span<const Digest> ids,
+                           Throttle* throttle);
+  Result<bool> PullFile(const std::string& address, const std::string& table, const Digest& id,
+                        Throttle* throttle);
+
+  BlobStore& store_;
+  Peers& peers_;
+};
+
+// The most pages that callers should ask for at once, since all of them are held in memory.
+inline constexpr size_t kPagesAtOnce = 256;
+
+// Cuts `items` into runs of at most `size`.
+template <typename T>
+std::vector<std::span<const T>> Batches(const std::vector<T>& items, size_t size) {
+  std::vector<std::span<const T>> batches;
+  for (size_t first = 0; first < items.size(); first += size) {
+    batches.emplace_back(items.data() + first, std::min(size, items.size() - first));
+  }
+  return batches;
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,147 @@
+#include "origin/replication/graph.h"
+
+#include <algorithm>
+#include <set>
+
+#include "format/page.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr int kRootLevel = 256;
+
+Error Unreadable(const std::string& table, const Digest& page) {
+  return Fail(Code::kMissing, net::reason::kBlobsMissing,
+              "no origin that answers has page {} of table {}, so nothing was committed; check "
+              "`lacuna cluster status`, then publish again",
+              page.Hex(), table);
+}
+
+}  // namespace
+
+// One of the two trees that Added() compares.
+struct Graph::Side {
+  std::map<int, std::set<Digest>> unopened;  // By level.
+  std::vector<Digest> opened;
+  std::set<Digest> files;
+  std::optional<Digest> unreadable;
+};
+
+std::shared_ptr<const Graph::Links> Graph::Parse(std::string bytes) {
+  auto links = std::make_shared<Links>();
+  if (const auto root = format::Root::Parse(bytes)) {
+    links->level = kRootLevel;
+    if (root->tree.files) links->pages.push_back(*root->tree.files);
+    if (root->tree.names) links->pages.push_back(*root->tree.names);
+    return links;
+  }
+  const auto page = format::Page::Parse(std::move(bytes));
+  if (!page) return nullptr;
+  links->level = (*page)->level();
+  for (const auto& child : (*page)->children()) links->pages.push_back(child.page);
+  for (const auto& file : (*page)->files()) links->files.push_back(file.entry.id);
+  return links;
+}
+
+Graph::LinksById Graph::Load(const std::string& table, const std::vector<Digest>& ids) {
+  LinksById loaded;
+  std::vector<Digest> unknown;
+  {
+    const std::scoped_lock lock(mutex_);
+    const LinksById& known = known_[table];
+    for (const Digest& id : ids) {
+      if (const auto found = known.find(id); found != known.end()) {
+        loaded.insert(*found);
+      } else {
+        unknown.push_back(id);
+      }
+    }
+  }
+  for (const std::span<const Digest> batch : Batches(unknown, kPagesAtOnce)) {
+    for (auto& [id, bytes] : fetcher_.Pages(table, batch)) {
+      const std::shared_ptr<const Links> links = Parse(std::move(bytes));
+      if (!links) continue;
+      loaded[id] = links;
+      const std::scoped_lock lock(mutex_);
+      known_[table][id] = links;
+    }
+  }
+  return loaded;
+}
+
+Result<format::Root> Graph::ReadRoot(const format::Token& token) {
+  const auto pages = fetcher_.Pages(token.table, {&token.root, 1});
+  if (pages.empty()) return Unreadable(token.table, token.root);
+  return format::Root::Parse(pages.begin()->second, token);
+}
+
+Graph::Closure Graph::Reach(const std::string& table, const std::vector<Digest>& roots) {
+  Closure closure;
+  for (std::vector<Digest> next = roots; !next.empty();) {
+    std::erase_if(next, [&](const Digest& id) {
+      return !closure.blobs.insert({BlobKind::kPage, id}).second;
+    });
+    const LinksById loaded = Load(table, next);
+    closure.complete = closure.complete && loaded.size() == next.size();
+    next.clear();
+    for (const auto& [id, links] : loaded) {
+      next.insert(next.end(), links->pages.begin(), links->pages.end());
+      for (const Digest& file : links->files) closure.blobs.insert({BlobKind::kFile, file});
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(known_[table], [&](const auto& entry) {
+    return !closure.blobs.contains({BlobKind::kPage, entry.first});
+  });
+  return closure;
+}
+
+void Graph::Expand(const std::string& table, const std::vector<Digest>& ids, Side& side) {
+  const LinksById loaded = Load(table, ids);
+  for (const Digest& id : ids) {
+    const auto found = loaded.find(id);
+    if (found == loaded.end()) {
+      side.unreadable = id;
+      continue;
+    }
+    const Links& links = *found->second;
+    side.opened.push_back(id);
+    side.files.insert(links.files.begin(), links.files.end());
+    // A root does not say how tall its trees are, so their top pages wait at the level below it.
+    for (const Digest& page : links.pages) side.unopened[links.level - 1].insert(page);
+  }
+}
+
+// Both trees are opened from the top, one level at a time. A page that both have is skipped with
+// all that is below it. What can't be read of the parent only makes the result larger.
+Result<std::vector<BlobId>> Graph::Added(const std::string& table, const Digest& root,
+                                         const std::optional<Digest>& parent) {
+  Side ours;
+  Side theirs;
+  Expand(table, {root}, ours);
+  if (parent) Expand(table, {*parent}, theirs);
+  while (!ours.unopened.empty()) {
+    const int level = std::max(ours.unopened.rbegin()->first,
+                               theirs.unopened.empty() ? 0 : theirs.unopened.rbegin()->first);
+    const std::set<Digest> our_pages = std::move(ours.unopened[level]);
+    const std::set<Digest> their_pages = std::move(theirs.unopened[level]);
+    ours.unopened.erase(level);
+    theirs.unopened.erase(level);
+    std::vector<Digest> only_ours;
+    std::vector<Digest> only_theirs;
+    std::ranges::set_difference(our_pages, their_pages, std::back_inserter(only_ours));
+    std::ranges::set_difference(their_pages, our_pages, std::back_inserter(only_theirs));
+    Expand(table, only_ours, ours);
+    Expand(table, only_theirs, theirs);
+  }
+  if (ours.unreadable) return Unreadable(table, *ours.unreadable);
+  std::vector<BlobId> added;
+  added.reserve(ours.opened.size());
+  for (const Digest& page : ours.opened) added.push_back({BlobKind::kPage, page});
+  for (const Digest& file : ours.files) {
+    if (!theirs.files.contains(file)) added.push_back({BlobKind::kFile, file});
+  }
+  return added;
+}
+
+}  // namespace lacuna::origin

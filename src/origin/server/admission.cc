@@ -1,0 +1,86 @@
+#include "origin/server/admission.h"
+
+#include <tuple>
+
+namespace lacuna::origin {
+
+Admission::Ticket::Ticket(Admission& admission, std::string client,
+                          std::function<void()> on_decided)
+    : admission_(admission), client_(std::move(client)) {
+  const std::scoped_lock lock(admission_.mutex_);
+  Client& ours = admission_.clients_[client_];
+  if (ours.waiting.empty()) ours.waiting_since = ++admission_.clock_;
+  ours.waiting.push_back(this);
+  ++admission_.load_.waiting;
+  // Every other waiter is one that may not take a turn, so this jumps no queue.
+  if (admission_.MayTakeLocked(ours)) {
+    admission_.DecideLocked(ours, *this, State::kAdmitted);
+  } else if (admission_.load_.waiting > admission_.queue_max_) {
+    admission_.ShedLocked(ours);
+  }
+  on_decided_ = std::move(on_decided);
+}
+
+Admission::Ticket::~Ticket() {
+  const std::scoped_lock lock(admission_.mutex_);
+  Client& ours = admission_.clients_[client_];
+  on_decided_ = nullptr;
+  if (state_ == State::kWaiting) admission_.DecideLocked(ours, *this, State::kRefused);
+  if (state_ == State::kAdmitted) {
+    --ours.admitted;
+    --admission_.load_.admitted;
+    admission_.AdmitWaitersLocked();
+  }
+  if (ours.admitted == 0 && ours.waiting.empty()) admission_.clients_.erase(client_);
+}
+
+Admission::Ticket::State Admission::Ticket::state() const {
+  const std::scoped_lock lock(admission_.mutex_);
+  return state_;
+}
+
+Admission::Load Admission::load() const {
+  const std::scoped_lock lock(mutex_);
+  return load_;
+}
+
+bool Admission::MayTakeLocked(const Client& client) const {
+  return client.admitted < 2 * (turns_ - load_.admitted);
+}
+
+void Admission::DecideLocked(Client& client, Ticket& ticket, Ticket::State state) {
+  std::erase(client.waiting, &ticket);
+  --load_.waiting;
+  if (state == Ticket::State::kAdmitted) {
+    ++client.admitted;
+    ++load_.admitted;
+    client.waiting_since = ++clock_;
+  }
+  ticket.state_ = state;
+  if (ticket.on_decided_) ticket.on_decided_();
+}
+
+void Admission::AdmitWaitersLocked() {
+  while (load_.waiting > 0 && load_.admitted < turns_) {
+    Client* next = nullptr;
+    for (auto& [name, client] : clients_) {
+      if (client.waiting.empty()) continue;
+      if (next == nullptr || std::tie(client.admitted, client.waiting_since) <
+                                 std::tie(next->admitted, next->waiting_since)) {
+        next = &client;
+      }
+    }
+    if (next == nullptr || !MayTakeLocked(*next)) return;
+    DecideLocked(*next, *next->waiting.front(), Ticket::State::kAdmitted);
+  }
+}
+
+void Admission::ShedLocked(Client& newcomer) {
+  Client* longest = &newcomer;
+  for (auto& [name, client] : clients_) {
+    if (client.waiting.size() > longest->waiting.size()) longest = &client;
+  }
+  DecideLocked(*longest, *longest->waiting.back(), Ticket::State::kRefused);
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,59 @@
+#include "origin/server/admission.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <list>
+
+namespace lacuna::origin {
+namespace {
+
+using Ticket = Admission::Ticket;
+using State = Ticket::State;
+
+class AdmissionTest : public ::testing::Test {
+ protected:
+  Ticket& Ask(Admission& admission, const std::string& client) {
+    return tickets_.emplace_back(admission, client, [this, client] { decided_.push_back(client); });
+  }
+  size_t Count(State state) const { return std::ranges::count(tickets_, state, &Ticket::state); }
+  void FinishOne() {
+    tickets_.erase(std::ranges::find(tickets_, State::kAdmitted, &Ticket::state));
+  }
+
+  Admission wide_{30, 1000};
+  Admission narrow_{1, 4};
+  std::vector<std::string> decided_;
+  std::list<Ticket> tickets_;
+};
+
+TEST_F(AdmissionTest, OneClientLeavesAThirdOfTheTurnsForOthers) {
+  for (int i = 0; i < 100; ++i) Ask(wide_, "greedy");
+  EXPECT_EQ(Count(State::kAdmitted), 20);
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(Ask(wide_, std::to_string(i)).state(), State::kAdmitted);
+  EXPECT_EQ(Ask(wide_, "late").state(), State::kWaiting);
+}
+
+TEST_F(AdmissionTest, WaitingClientsTakeTurnsHoweverMuchEachHasQueued) {
+  for (const char* client : {"a", "a", "a", "a", "b"}) Ask(narrow_, client);
+  for (int i = 0; i < 4; ++i) FinishOne();
+  EXPECT_EQ(decided_, (std::vector<std::string>{"a", "b", "a", "a"}));
+}
+
+TEST_F(AdmissionTest, AFullQueueTurnsAwayTheClientWithMostInIt) {
+  for (int i = 0; i < 5; ++i) Ask(narrow_, "greedy");
+  EXPECT_EQ(Ask(narrow_, "greedy").state(), State::kRefused);
+  EXPECT_EQ(Ask(narrow_, "modest").state(), State::kWaiting);
+  EXPECT_EQ(decided_, std::vector<std::string>{"greedy"});
+  EXPECT_EQ(narrow_.load().waiting, 4);
+}
+
+TEST_F(AdmissionTest, GivingUpAPlaceOrATurnFreesIt) {
+  for (int i = 0; i < 9; ++i) Ask(narrow_, std::to_string(i % 3));
+  tickets_.clear();
+  EXPECT_EQ(narrow_.load().waiting + narrow_.load().admitted, 0);
+  EXPECT_EQ(Ask(narrow_, "next").state(), State::kAdmitted);
+}
+
+}  // namespace
+}  // namespace lacuna::origin

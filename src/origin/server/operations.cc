@@ -1,0 +1,71 @@
+#include "origin/server/operations.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "origin/catalog/messages.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr Duration kStatusTimeout = std::chrono::seconds(2);
+
+// These commands are needed most when the catalog can't be vouched for.
+void RefreshIfPossible(Core& core) {
+  if (const Status fresh = core.catalog().Refresh(); !fresh) {
+    spdlog::debug("{}", fresh.error().message);
+  }
+}
+
+}  // namespace
+
+net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
+  if (core.catalog().health()) RefreshIfPossible(core);
+  const net::Membership membership = core.peers().membership();
+  std::set<std::string> addresses;
+  for (const net::Member& member : membership.members) addresses.insert(member.address);
+  const auto answers =
+      core.peers().Ask(core.peers().ToOthers(addresses, kStatusPath), {kStatusTimeout});
+
+  net::ClusterStatus cluster{.copies = net::Placement(membership.members).copies()};
+  auto answer = answers.begin();  // Members are in order of address too.
+  for (const net::Member& member : membership.members) {
+    Result<net::OriginStatus> status = steward.status();
+    if (member.address != core.peers().self()) {
+      status = *answer ? net::Decode<net::OriginStatus>(**answer) : answer->error();
+      ++answer;
+    }
+    cluster.origins.push_back(status ? *status
+                                     : net::OriginStatus{.problem = status.error().message});
+    net::OriginStatus& origin = cluster.origins.back();
+    origin.address = member.address;
+    origin.retiring = member.retiring;
+    // One that has yet to hear of its retirement has no surplus, and would look retired.
+    origin.surveyed = origin.surveyed && origin.membership == membership.revision;
+  }
+  return cluster;
+}
+
+Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,
+                                       const StandingRequest& request) {
+  if (core.peers().lone()) {
+    return Fail(Code::kInvalid, "lone_origin", "a lone origin has no tier to leave or join");
+  }
+  if (request.standing == Standing::kForgotten) {
+    for (const net::OriginStatus& origin : GatherStatus(core, steward).origins) {
+      if (origin.address != request.address || !origin.reachable) continue;
+      if (origin.retiring && origin.surveyed && origin.surplus_copies == 0) continue;
+      return Fail(Code::kConflict, "origin_in_use",
+                  "{0} is running and may have copies that others lack; run `lacuna cluster retire "
+                  "{0}` and wait until `lacuna cluster status` shows it as retired",
+                  request.address);
+    }
+  }
+  LACUNA_TRY(core.catalog().SetStanding(request.address, request.standing));
+  spdlog::info("origin {} is now {}", request.address, net::ToJson(request.standing));
+  RefreshIfPossible(core);
+  return core.peers().membership();
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,301 @@
+#include "origin/server/router.h"
+
+#include <spdlog/spdlog.h>
+
+#include "origin/catalog/messages.h"
+#include "origin/catalog/versions.h"
+#include "origin/server/operations.h"
+#include "origin/server/replies.h"
+
+namespace lacuna::origin {
+namespace {
+
+using net::Call;
+using net::Task;
+
+constexpr size_t kTurns = 32;  // For each kind of work but reads.
+constexpr size_t kQueueMax = 1024;
+constexpr Duration kQueueWaitMax = std::chrono::seconds(2);
+constexpr auto kStallTimeout = std::chrono::seconds(10);
+constexpr uint64_t kQuestionBytesMax = 64 << 10;  // Read without a turn.
+constexpr uint64_t kControlBytesMax = 4 << 20;
+
+Task<Status> Refuse(Error error) { co_return error; }
+
+template <typename Reply>
+Result<std::string> Encoded(const Result<Reply>& reply) {
+  LACUNA_TRY(reply);
+  return net::Encode(*reply);
+}
+
+bool IsWrite(Call call) {
+  return call == Call::kFindCommit || call == Call::kCommit || call == Call::kExpire ||
+         call == Call::kKeep || call == Call::kPutFile || call == Call::kPutMetadata ||
+         call == Call::kClaim;
+}
+
+Status CheckGrant(const net::Identity& client, const net::Route& route) {
+  if (route.table.empty()) return {};
+  const bool write = IsWrite(route.call);
+  if (write ? client.MayPublish(route.table) : client.MayRead(route.table)) return {};
+  return Fail(Code::kDenied, "no_grant",
+              "the certificate of {} {} does not allow {} table {}; ask for one that does",
+              net::RoleName(client.role), client.name, write ? "publishing to" : "reading",
+              route.table);
+}
+
+// Holds a turn from a successful Wait() until it is destroyed.
+class Turn {
+ public:
+  Task<Status> Wait(net::AsyncExchange& exchange, Admission& turns) {
+    using State = Admission::Ticket::State;
+    const net::Signal& decided = decided_.emplace(co_await boost::asio::this_coro::executor);
+    ticket_.emplace(turns, exchange.peer()->name, [&decided] { decided.Notify(); });
+    if (ticket_->state() == State::kWaiting) co_await decided.Wait(After(kQueueWaitMax));
+    if (ticket_->state() == State::kAdmitted) co_return Status();
+    co_return Fail(Code::kOverloaded, "overloaded", "the origin is overloaded; try again shortly");
+  }
+
+ private:
+  std::optional<net::Signal> decided_;
+  std::optional<Admission::Ticket> ticket_;
+};
+
+}  // namespace
+
+Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& options)
+    : core_(core),
+      steward_(steward),
+      scrubber_(scrubber),
+      transfers_(core, options.metadata_cache_bytes),
+      reads_(options.transfers_max, options.queue_max),
+      tier_reads_(kTurns, kQueueMax),
+      uploads_(kTurns, kQueueMax),
+      commits_(kTurns, kQueueMax),
+      holds_(kTurns, kQueueMax),
+      witnessing_(kTurns, kQueueMax),
+      reports_(kTurns, kQueueMax) {}
+
+size_t Router::blocking_threads_needed() const {
+  size_t threads = 0;
+  for (const Admission* turns :
+       {&reads_, &tier_reads_, &uploads_, &commits_, &holds_, &witnessing_, &reports_}) {
+    threads += turns->turns();
+  }
+  return threads;
+}
+
+Task<> Router::Serve(net::AsyncExchange& exchange) {
+  requests_.Add(net::RoleName(exchange.peer()->role));
+  exchange.SetStallTimeout(kStallTimeout);
+  const Status served = co_await Dispatch(exchange);
+  if (served) co_return;
+  const Error& error = served.error();
+  failures_.Add(error.reason);
+  if (error.code == Code::kIo || error.code == Code::kNoSpace || error.code == Code::kDenied) {
+    spdlog::warn("{}: {}", exchange.request().Path(), error.message);
+  }
+  co_await SendError(exchange, error);
+}
+
+Task<Status> Router::AtOnce(net::AsyncExchange& exchange, Answer answer) {
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kQuestionBytesMax));
+  co_return co_await Send(exchange, answer(body));
+}
+
+Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kQuestionBytesMax));
+  const net::Signal done(co_await boost::asio::this_coro::executor);
+  Status fresh;
+  core_.catalog().WhenFresh([&](const Status& status) {
+    fresh = status;
+    done.Notify();
+  });
+  co_await done.Wait();
+  if (!fresh.ok()) co_return fresh.error();
+  co_return co_await Send(exchange, answer(body));
+}
+
+Task<Status> Router::InTurn(net::AsyncExchange& exchange, Admission& turns, Answer answer) {
+  Turn turn;
+  LACUNA_CO_TRY(co_await turn.Wait(exchange, turns));
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kControlBytesMax));
+  Result<std::string> reply = co_await Blocking(exchange, [&] { return answer(body); });
+  co_return co_await Send(exchange, std::move(reply));
+}
+
+Task<Status> Router::InTurn(net::AsyncExchange& exchange, Admission& turns, Transfer transfer,
+                            net::Route route) {
+  Turn turn;
+  LACUNA_CO_TRY(co_await turn.Wait(exchange, turns));
+  co_return co_await (transfers_.*transfer)(exchange, route);
+}
+
+Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
+  const net::RequestHead& request = exchange.request();
+  if (request.Path().starts_with(kTierPrefix)) return DispatchTier(exchange);
+  if (request.Path().starts_with(kAdminPrefix)) return DispatchAdmin(exchange);
+  const Result<net::Route> route = net::ParseRoute(request.method, request.Path());
+  if (!route) return Refuse(route.error());
+  if (const Status granted = CheckGrant(*exchange.peer(), *route); !granted) {
+    return Refuse(granted.error());
+  }
+  return DispatchCall(exchange, *route);
+}
+
+Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route& route) {
+  using Reply = Result<std::string>;
+  const std::string& table = route.table;
+  Admission& reads = exchange.peer()->role == net::Role::kOrigin ? tier_reads_ : reads_;
+  switch (route.call) {
+    case Call::kMembership:
+      return AtOnce(exchange, [this](auto) { return net::Encode(core_.peers().membership()); });
+    case Call::kClusterStatus:
+      return InTurn(exchange, reports_,
+                    [this](auto) { return net::Encode(GatherStatus(core_, steward_)); });
+    case Call::kTables:
+      return WhenFresh(exchange, [this, &exchange](auto) {
+        return net::Encode(ListTables(core_.ledger(), *exchange.peer()));
+      });
+    case Call::kHead:
+      ++head_checks_;
+      return WhenFresh(exchange, [this, table](std::string_view body) -> Reply {
+        LACUNA_ASSIGN(const auto request, net::Decode<net::HeadRequest>(body));
+        LACUNA_ASSIGN(net::HeadReply reply, ReadHead(core_.ledger(), table, request));
+        reply.membership = core_.peers().membership_revision();
+        return net::Encode(reply);
+      });
+    case Call::kHistory:
+      return WhenFresh(exchange, [this, table](std::string_view body) -> Reply {
+        LACUNA_ASSIGN(const auto request, net::Decode<net::HistoryRequest>(body));
+        return Encoded(ReadHistory(core_.ledger(), table, request));
+      });
+    case Call::kFindCommit:
+      return InTurn(exchange, commits_, [this, table](std::string_view body) -> Reply {
+        LACUNA_ASSIGN(const auto request, net::Decode<net::FindCommitRequest>(body));
+        return Encoded(core_.committer().FindCommit(table, request.commit_id));
+      });
+    case Call::kCommit:
+      return InTurn(exchange, commits_, [this, &exchange, table](std::string_view body) {
+        return Commit(exchange, table, body);
+      });
+    case Call::kExpire:
+      return InTurn(exchange, commits_, [this, table](std::string_view body) -> Reply {
+        LACUNA_ASSIGN(const auto request, net::Decode<net::ExpireRequest>(body));
+        return Encoded(core_.committer().Expire(table, request));
+      });
+    case Call::kKeep:
+      return InTurn(exchange, commits_, [this, table](std::string_view body) -> Reply {
+        LACUNA_ASSIGN(const auto request, net::Decode<net::KeepRequest>(body));
+        return Encoded(core_.committer().Keep(table, request));
+      });
+    case Call::kSuspect:
+      return AtOnce(exchange, [this, table](std::string_view body) -> Reply {
+        LACUNA_ASSIGN(const auto blobs, net::DecodeBlobs(body));
+        scrubber_.Suspect(table, blobs);
+        return "";
+      });
+    case Call::kRendezvous:
+      return Introduce(exchange, table);
+    case Call::kGetMetadata:
+      return InTurn(exchange, reads, &Transfers::GetMetadata, route);
+    case Call::kReadRanges:
+      return InTurn(exchange, reads, &Transfers::ReadRanges, route);
+    case Call::kGetFile:
+      return InTurn(exchange, reads, &Transfers::GetFile, route);
+    case Call::kPutFile:
+      return InTurn(exchange, uploads_, &Transfers::PutFile, route);
+    case Call::kPutMetadata:
+      return InTurn(exchange, uploads_, &Transfers::PutMetadata, route);
+    case Call::kClaim:
+      return InTurn(exchange, uploads_, &Transfers::Claim, route);
+  }
+  Abort("a call has no handler");
+}
+
+Task<Status> Router::Introduce(net::AsyncExchange& exchange, std::string table) {
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(net::kAnnouncementBytesMax));
+  LACUNA_CO_ASSIGN(net::Announcement announcement, net::DecodeAnnouncement(body));
+  if (announcement.address.host.empty()) announcement.address.host = exchange.remote_address().host;
+  LACUNA_CO_ASSIGN(const auto introduction,
+                   rendezvous_.Announce(table, announcement, Clock::now()));
+  co_return co_await Send(exchange, net::EncodeIntroduction(introduction));
+}
+
+Result<std::string> Router::Commit(const net::AsyncExchange& exchange, const std::string& table,
+                                   std::string_view body) {
+  LACUNA_ASSIGN(const auto request, net::Decode<net::CommitRequest>(body));
+  LACUNA_ASSIGN(const std::string stage, StageOf(exchange.request()));
+  // The grant was checked for the table in the path.
+  if (request.token.table != table) {
+    return Fail(Code::kInvalid, "other_table", "the token is for table {}, and the path for {}",
+                request.token.table, table);
+  }
+  return Encoded(core_.committer().Commit(request, exchange.peer()->name, stage));
+}
+
+Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
+  using Reply = Result<std::string>;
+  if (exchange.peer()->role != net::Role::kOrigin) {
+    return Refuse(Fail(Code::kDenied, "no_grant", "only an origin may call {}...", kTierPrefix));
+  }
+  const std::string_view path = exchange.request().Path();
+  if (path == kStatusPath) {
+    return AtOnce(exchange, [this](auto) { return net::Encode(steward_.status()); });
+  }
+  if (path == kLedgerPath) {
+    return AtOnce(exchange, [this](auto) {
+      const Ledger& ledger = core_.ledger();
+      return net::ToJson(LedgerReply{core_.peers().instance(), ledger.whole(), ledger.Summarize()});
+    });
+  }
+  if (path == kRecordsPath) {
+    return AtOnce(exchange, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto request, net::FromJson<RecordsRequest>(body));
+      const uint64_t count = std::min<uint64_t>(request.count, net::kHistoryPageMax);
+      return net::ToJson(RecordsReply{core_.ledger().Records(request.table, request.first, count)});
+    });
+  }
+  if (path == kWitnessPath) {
+    return InTurn(exchange, witnessing_, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto mark, net::FromJson<Mark>(body));
+      LACUNA_TRY(core_.catalog().Witness(mark));
+      return net::ToJson(WitnessReply{core_.peers().instance()});
+    });
+  }
+  if (path == kHoldPath) {
+    return InTurn(exchange, holds_, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto request, net::FromJson<HoldRequest>(body));
+      LACUNA_ASSIGN(const HoldReply reply, core_.copies().Hold(request));
+      return net::ToJson(reply);
+    });
+  }
+  return Refuse(net::ParseRoute(exchange.request().method, path).error());
+}
+
+Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
+  using Reply = Result<std::string>;
+  const net::Identity& client = *exchange.peer();
+  if (client.role != net::Role::kOrigin && !client.MayPublish(net::kAllTables)) {
+    return Refuse(Fail(Code::kDenied, "no_grant",
+                       "changing the tier takes the certificate of an origin, or of a publisher "
+                       "of every table, and {} is neither",
+                       client.name));
+  }
+  const std::string_view path = exchange.request().Path();
+  if (path == kStandingPath) {
+    return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto request, net::FromJson<StandingRequest>(body));
+      return Encoded(ChangeStanding(core_, steward_, request));
+    });
+  }
+  if (path == kRecoverPath) {
+    return InTurn(exchange, commits_, [this, &client](auto) -> Reply {
+      LACUNA_TRY(core_.catalog().Recover());
+      return net::Encode(ListTables(core_.ledger(), client));
+    });
+  }
+  return Refuse(net::ParseRoute(exchange.request().method, path).error());
+}
+
+}  // namespace lacuna::origin

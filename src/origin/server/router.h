@@ -1,0 +1,75 @@
+// Checks each request's grants, gives it a turn, and answers it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "net/http/async_exchange.h"
+#include "origin/core.h"
+#include "origin/rendezvous/rendezvous.h"
+#include "origin/server/admission.h"
+#include "origin/server/transfers.h"
+#include "origin/upkeep/scrubber.h"
+#include "origin/upkeep/steward.h"
+
+namespace lacuna::origin {
+
+// Thread-safe. Each kind of work that can block has its own turns, and a thread for each of them,
+// so no kind waits behind another. Head checks need neither.
+class Router {
+ public:
+  Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& options);
+
+  net::Task<> Serve(net::AsyncExchange& exchange);
+
+  size_t blocking_threads_needed() const;
+  const Transfers& transfers() const { return transfers_; }
+  Admission::Load read_load() const { return reads_.load(); }
+  uint64_t head_checks() const { return head_checks_; }
+  const Counts& requests() const { return requests_; }  // By the client's role.
+  const Counts& failures() const { return failures_; }  // By reason.
+
+ private:
+  // Takes a request's body and gives the reply's.
+  using Answer = std::function<Result<std::string>(std::string_view body)>;
+  using Transfer = net::Task<Status> (Transfers::*)(net::AsyncExchange&, const net::Route&);
+
+  // Each of these chooses how to serve the request. They are not coroutines themselves.
+  net::Task<Status> Dispatch(net::AsyncExchange& exchange);
+  net::Task<Status> DispatchCall(net::AsyncExchange& exchange, const net::Route& route);
+  net::Task<Status> DispatchTier(net::AsyncExchange& exchange);
+  net::Task<Status> DispatchAdmin(net::AsyncExchange& exchange);
+
+  // The ways to serve. AtOnce() and WhenFresh() run `answer` on the I/O thread.
+  static net::Task<Status> AtOnce(net::AsyncExchange& exchange, Answer answer);
+  net::Task<Status> WhenFresh(net::AsyncExchange& exchange, Answer answer);
+  static net::Task<Status> InTurn(net::AsyncExchange& exchange, Admission& turns, Answer answer);
+  net::Task<Status> InTurn(net::AsyncExchange& exchange, Admission& turns, Transfer transfer,
+                           net::Route route);
+
+  net::Task<Status> Introduce(net::AsyncExchange& exchange, std::string table);
+  Result<std::string> Commit(const net::AsyncExchange& exchange, const std::string& table,
+                             std::string_view body);
+
+  Core& core_;
+  Steward& steward_;
+  Scrubber& scrubber_;
+  Transfers transfers_;
+  Rendezvous rendezvous_;
+
+  Admission reads_;
+  Admission tier_reads_;
+  Admission uploads_;
+  Admission commits_;
+  Admission holds_;
+  Admission witnessing_;
+  Admission reports_;
+
+  std::atomic<uint64_t> head_checks_ = 0;
+  Counts requests_;
+  Counts failures_;
+};
+
+}  // namespace lacuna::origin

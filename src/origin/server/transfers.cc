@@ -1,0 +1,242 @@
+#include "origin/server/transfers.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "format/page.h"
+#include "origin/server/replies.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr size_t kSendBytes = 128 << 10;
+constexpr size_t kWriteBytes = 1 << 20;
+constexpr size_t kStageBytesMax = 64;
+constexpr uint64_t kBatchBytesMax = 64 * net::kBatchItemsMax;
+
+std::optional<uint64_t> ParseOffset(std::string_view text) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return value;
+}
+
+// "bytes=0-99", "bytes=100-" or "bytes=-8". Absent unless it is one range that overlaps the file.
+std::optional<net::FileRange> ParseRange(std::string_view header, const Digest& id, uint64_t size) {
+  constexpr std::string_view kUnit = "bytes=";
+  const size_t dash = header.find('-');
+  if (!header.starts_with(kUnit) || dash == std::string_view::npos) return std::nullopt;
+  const std::string_view from = header.substr(kUnit.size(), dash - kUnit.size());
+  const std::string_view to = header.substr(dash + 1);
+  std::optional<uint64_t> first = ParseOffset(from);
+  std::optional<uint64_t> last = to.empty() && !from.empty() ? size : ParseOffset(to);
+  if (from.empty() && last) first = size - std::min(size, std::exchange(*last, size));
+  if (!first || !last || *first > *last || *first >= size) return std::nullopt;
+  return net::FileRange{id, *first, std::min(*last, size - 1) - *first + 1};
+}
+
+Result<std::vector<std::string>> UnpackPages(std::string_view body) {
+  LACUNA_ASSIGN(const auto items, net::DecodeMetadataItems(body));
+  std::vector<std::string> pages;
+  uint64_t room = net::kMetadataItemBytesMax;
+  for (const net::MetadataItem& item : items) {
+    LACUNA_ASSIGN(pages.emplace_back(),
+                  net::Decompress(item.compressed, std::min(room, format::kPageBytesMax)));
+    room -= pages.back().size();
+  }
+  return pages;
+}
+
+}  // namespace
+
+Result<std::string> StageOf(const net::RequestHead& request) {
+  const auto stage = request.headers.Find(net::kStageHeader);
+  // No client can name this one, so no commit of one publisher ends it for the others.
+  if (!stage) return "day-" + FormatWallMicros(WallMicros()).substr(0, sizeof "2027-01-05" - 1);
+  if (!stage->empty() && stage->size() <= kStageBytesMax &&
+      stage->find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz") == std::string_view::npos) {
+    return std::string(*stage);
+  }
+  return Fail(Code::kInvalid, "bad_stage", "{} must be 1 to {} digits and lower-case letters",
+              net::kStageHeader, kStageBytesMax);
+}
+
+net::Task<Status> Transfers::Write(net::AsyncExchange& exchange, std::string_view bytes) {
+  sent_bytes_.Add(net::RoleName(exchange.peer()->role), bytes.size());
+  return exchange.Write(bytes);
+}
+
+net::Task<Status> Transfers::GetMetadata(net::AsyncExchange& exchange, const net::Route& route) {
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
+  LACUNA_CO_ASSIGN(const std::vector<BlobId> blobs, net::DecodeBlobs(body));
+  co_return co_await SendStream(exchange, {}, WriteMetadata(exchange, route.table, blobs));
+}
+
+net::Task<Status> Transfers::WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
+                                           const std::vector<BlobId>& blobs) {
+  std::string small_items;  // Gathered, so that a page does not cost a packet.
+  uint64_t reply_bytes = 0;
+  for (const BlobId& blob : blobs) {
+    if (reply_bytes >= net::kMetadataReplyBytesSoft) {
+      net::AppendMetadataItem(small_items, {net::ItemState::kAskAgain, {}});
+      continue;
+    }
+    MetadataCache::Item item = cache_.Find(table, blob);
+    if (!item) item = co_await Blocking(exchange, [&] { return cache_.Load(table, blob); });
+    if (!item) {
+      net::AppendMetadataItem(small_items, {net::ItemState::kNotHere, {}});
+      continue;
+    }
+    reply_bytes += item->size();
+    std::string_view rest = *item;
+    while (small_items.size() + rest.size() > kSendBytes) {
+      if (!small_items.empty()) LACUNA_CO_TRY(co_await Write(exchange, small_items));
+      small_items.clear();
+      if (rest.size() < kSendBytes) break;
+      LACUNA_CO_TRY(co_await Write(exchange, rest.substr(0, kSendBytes)));
+      rest.remove_prefix(kSendBytes);
+    }
+    small_items += rest;
+  }
+  if (!small_items.empty()) LACUNA_CO_TRY(co_await Write(exchange, small_items));
+  co_return Status();
+}
+
+net::Task<Result<Transfers::OpenFile>> Transfers::Open(net::AsyncExchange& exchange,
+                                                       const std::string& table, Digest file) {
+  const BlobId blob{BlobKind::kFile, file};
+  if (OpenFile open = core_.store().FindOpen(table, blob)) co_return open;
+  co_return co_await Blocking(exchange, [&] { return core_.store().OpenBlob(table, blob); });
+}
+
+net::Task<std::vector<bool>> Transfers::FindRanges(net::AsyncExchange& exchange,
+                                                   const std::string& table,
+                                                   const std::vector<net::FileRange>& ranges) {
+  std::map<Digest, std::optional<uint64_t>> sizes;
+  std::vector<bool> present;
+  for (const net::FileRange& range : ranges) {
+    const auto [size, is_new] = sizes.try_emplace(range.file);
+    if (is_new) {
+      const Result<OpenFile> open = co_await Open(exchange, table, range.file);
+      if (open) size->second = (*open)->size;
+    }
+    present.push_back(size->second && range.offset + range.length <= *size->second);
+  }
+  co_return present;
+}
+
+net::Task<Status> Transfers::WriteRanges(net::AsyncExchange& exchange, const std::string& table,
+                                         std::string_view preamble,
+                                         std::span<const net::FileRange> ranges) {
+  static_assert(kSendBytes > 2 * net::kBatchItemsMax, "the preamble must fit");
+  const auto buffer = std::make_unique_for_overwrite<char[]>(kSendBytes);
+  size_t filled = preamble.copy(buffer.get(), preamble.size());
+  OpenFile open;
+  const Digest* opened = nullptr;
+  for (const net::FileRange& range : ranges) {
+    if (opened == nullptr || *opened != range.file) {
+      LACUNA_CO_ASSIGN(open, co_await Open(exchange, table, range.file));
+      opened = &range.file;
+    }
+    for (uint64_t offset = range.offset, end = offset + range.length; offset < end;) {
+      const std::span<char> piece(buffer.get() + filled,
+                                  std::min<uint64_t>(kSendBytes - filled, end - offset));
+      if (!open->file->ReadIfCached(offset, piece)) {
+        LACUNA_CO_TRY(co_await Blocking(exchange, [&] { return open->file->Read(offset, piece); }));
+      }
+      offset += piece.size();
+      filled += piece.size();
+      if (filled < kSendBytes) continue;
+      LACUNA_CO_TRY(co_await Write(exchange, {buffer.get(), std::exchange(filled, 0)}));
+    }
+  }
+  if (filled > 0) LACUNA_CO_TRY(co_await Write(exchange, {buffer.get(), filled}));
+  co_return Status();
+}
+
+net::Task<Status> Transfers::ReadRanges(net::AsyncExchange& exchange, const net::Route& route) {
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
+  LACUNA_CO_ASSIGN(const std::vector<net::FileRange> asked, net::DecodeRanges(body));
+  const std::vector<bool> present = co_await FindRanges(exchange, route.table, asked);
+  const std::string preamble = net::EncodePresence(present);
+  uint64_t reply_bytes = preamble.size();
+  std::vector<net::FileRange> ranges;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (!present[i]) continue;
+    ranges.push_back(asked[i]);
+    reply_bytes += asked[i].length;
+  }
+  net::ResponseHead head{.content_length = reply_bytes};
+  co_return co_await SendStream(exchange, std::move(head),
+                                WriteRanges(exchange, route.table, preamble, ranges));
+}
+
+net::Task<Status> Transfers::GetFile(net::AsyncExchange& exchange, const net::Route& route) {
+  LACUNA_CO_ASSIGN(const OpenFile open, co_await Open(exchange, route.table, route.file));
+  net::FileRange range{route.file, 0, open->size};
+  net::ResponseHead head;
+  if (const auto header = exchange.request().headers.Find("Range")) {
+    const std::optional<net::FileRange> asked = ParseRange(*header, route.file, open->size);
+    if (!asked) {
+      co_return Fail(Code::kInvalid, "bad_range", "'{:.100}' is not one range within {} bytes",
+                     *header, open->size);
+    }
+    range = *asked;
+    head.status = 206;
+    head.headers.Add("Content-Range", std::format("bytes {}-{}/{}", range.offset,
+                                                  range.offset + range.length - 1, open->size));
+  }
+  head.content_length = range.length;
+  co_return co_await SendStream(exchange, std::move(head),
+                                WriteRanges(exchange, route.table, "", {&range, 1}));
+}
+
+net::Task<Status> Transfers::PutFile(net::AsyncExchange& exchange, const net::Route& route) {
+  LACUNA_CO_ASSIGN(const std::string stage, StageOf(exchange.request()));
+  const std::optional<uint64_t> size = exchange.request().content_length;
+  if (!size) co_return Fail(Code::kInvalid, "no_length", "an upload needs a Content-Length");
+  LACUNA_CO_ASSIGN(auto upload,
+                   co_await Blocking(exchange, [&] { return core_.store().BeginUpload(*size); }));
+  std::string buffer;
+  Status status;
+  for (bool ended = false; status && !ended;) {
+    const Result<std::string_view> piece = co_await exchange.ReadSome();
+    status = piece.status();
+    if (!status) break;
+    buffer += *piece;
+    ended = piece->empty();
+    if (buffer.size() < kWriteBytes && !ended) continue;
+    status = co_await Blocking(exchange, [&] { return upload->Append(buffer); });
+    bytes_received_ += buffer.size();
+    buffer.clear();
+  }
+  co_await exchange.Offload([&] {
+    if (status) status = core_.PutFile(route.table, stage, route.file, *upload);
+    upload.reset();
+  });
+  if (!status.ok()) co_return status.error();
+  co_return co_await Send(exchange, "");
+}
+
+net::Task<Status> Transfers::PutMetadata(net::AsyncExchange& exchange, const net::Route& route) {
+  LACUNA_CO_ASSIGN(const std::string stage, StageOf(exchange.request()));
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(net::kRequestBytesMax));
+  bytes_received_ += body.size();
+  const auto put = [&]() -> Status {
+    LACUNA_ASSIGN(const auto pages, UnpackPages(body));
+    return core_.PutPages(route.table, stage, pages);
+  };
+  LACUNA_CO_TRY(co_await Blocking(exchange, put));
+  co_return co_await Send(exchange, "");
+}
+
+net::Task<Status> Transfers::Claim(net::AsyncExchange& exchange, const net::Route& route) {
+  LACUNA_CO_ASSIGN(const std::string stage, StageOf(exchange.request()));
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
+  LACUNA_CO_ASSIGN(const std::vector<BlobId> blobs, net::DecodeBlobs(body));
+  const auto claim = [&] { return core_.Claim(route.table, stage, blobs); };
+  LACUNA_CO_ASSIGN(const std::vector<bool> present, co_await Blocking(exchange, claim));
+  co_return co_await Send(exchange, net::EncodePresence(present));
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,54 @@
+// The calls that move blobs. The caller has checked the client's grants and admitted it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <string>
+
+#include "net/http/async_exchange.h"
+#include "origin/core.h"
+#include "origin/server/counts.h"
+#include "origin/store/metadata_cache.h"
+
+namespace lacuna::origin {
+
+// The request's stage, or one that ends with the day if it names none.
+Result<std::string> StageOf(const net::RequestHead& request);
+
+// Thread-safe. Each call answers the exchange, or returns an error for the caller to send. A
+// reply that fails after it has begun is cut short. No call waits for the disk on an I/O thread.
+class Transfers {
+ public:
+  Transfers(Core& core, uint64_t metadata_cache_bytes)
+      : core_(core), cache_(core.store(), metadata_cache_bytes) {}
+
+  net::Task<Status> GetMetadata(net::AsyncExchange& exchange, const net::Route& route);
+  net::Task<Status> ReadRanges(net::AsyncExchange& exchange, const net::Route& route);
+  net::Task<Status> GetFile(net::AsyncExchange& exchange, const net::Route& route);
+  net::Task<Status> PutFile(net::AsyncExchange& exchange, const net::Route& route);
+  net::Task<Status> PutMetadata(net::AsyncExchange& exchange, const net::Route& route);
+  net::Task<Status> Claim(net::AsyncExchange& exchange, const net::Route& route);
+
+  const Counts& sent_bytes() const { return sent_bytes_; }  // By the client's role.
+  uint64_t bytes_received() const { return bytes_received_; }
+
+ private:
+  using OpenFile = std::shared_ptr<const BlobStore::OpenFile>;
+
+  net::Task<Result<OpenFile>> Open(net::AsyncExchange& exchange, const std::string& table,
+                                   Digest file);
+  net::Task<std::vector<bool>> FindRanges(net::AsyncExchange& exchange, const std::string& table,
+                                          const std::vector<net::FileRange>& ranges);
+  net::Task<Status> Write(net::AsyncExchange& exchange, std::string_view bytes);
+  net::Task<Status> WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
+                                  const std::vector<BlobId>& blobs);
+  net::Task<Status> WriteRanges(net::AsyncExchange& exchange, const std::string& table,
+                                std::string_view preamble, std::span<const net::FileRange> ranges);
+
+  Core& core_;
+  MetadataCache cache_;
+  Counts sent_bytes_;
+  std::atomic<uint64_t> bytes_received_ = 0;
+};
+
+}  // namespace lacuna::origin

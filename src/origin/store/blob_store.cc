@@ -1,0 +1,306 @@
+#include "origin/store/blob_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/parallel.h"
+#include "base/text.h"
+#include "format/file_check.h"
+#include "format/page.h"
+#include "format/token.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr const char* kBlobsFolder = "blobs";
+constexpr const char* kUploadsFolder = "uploads";
+constexpr size_t kOpenFilesMax = 256;
+constexpr size_t kPageSyncsAtOnce = 8;
+constexpr uint64_t kDefaultReserveBytesMax = 1'000'000'000;
+
+std::string NameOf(const BlobId& blob) {
+  return blob.digest.Hex() + (blob.kind == BlobKind::kFile ? ".file" : ".page");
+}
+
+std::optional<BlobId> ParseName(std::string_view name) {
+  const auto digest = Digest::FromHex(name.substr(0, 2 * Digest::kSize));
+  if (!digest) return std::nullopt;
+  for (const BlobKind kind : {BlobKind::kFile, BlobKind::kPage}) {
+    if (name == NameOf({kind, *digest})) return BlobId{kind, *digest};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<std::string> ReadChecked(const BlobStore::OpenFile& open, const BlobId& blob) {
+  if (blob.kind == BlobKind::kFile) {
+    LACUNA_ASSIGN(const auto source, format::ByteSource::Of(*open.file));
+    LACUNA_ASSIGN(const auto footer, format::ReadFooter(source, blob.digest));
+    return footer->bytes();
+  }
+  LACUNA_ASSIGN(auto bytes, open.file->ReadString(0, std::min(open.size, format::kPageBytesMax)));
+  if (Sha256(bytes) == blob.digest) return bytes;
+  return Fail(Code::kCorrupt, "bad_page", "its bytes do not match its digest");
+}
+
+BlobStore::Upload::Upload(BlobStore& store, Path path, uint64_t size)
+    : store_(store), path_(std::move(path)), size_(size) {
+  store_.promised_bytes_ += size_;
+}
+
+BlobStore::Upload::~Upload() {
+  store_.promised_bytes_ -= size_ - written_;
+  if (!file_) return;
+  if (const Status removed = store_.file_system_.Remove(path_); !removed) {
+    spdlog::warn("{}; the next start removes it", removed.error().message);
+  }
+}
+
+Status BlobStore::Upload::Append(std::string_view bytes) {
+  if (bytes.size() > size_ - written_) {
+    return Fail(Code::kCorrupt, "wrong_size", "the upload is longer than its {} bytes", size_);
+  }
+  LACUNA_TRY(file_->Write(written_, bytes));
+  file_->StartWriteBack(written_, bytes.size());
+  written_ += bytes.size();
+  store_.promised_bytes_ -= bytes.size();
+  return {};
+}
+
+BlobStore::Collector::Collector(BlobStore& store) : store_(store) {
+  const std::scoped_lock lock(store_.names_mutex_);
+  LACUNA_CHECK(!store_.touched_.has_value());
+  store_.touched_.emplace();
+}
+
+BlobStore::Collector::~Collector() {
+  store_.CloseFiles();
+  const std::scoped_lock lock(store_.names_mutex_);
+  store_.touched_.reset();
+}
+
+// The removal is not synced: a crash may bring back a good copy, and the next sweep finds it.
+Result<bool> BlobStore::Collector::Remove(const std::string& table, const BlobId& blob) {
+  const std::scoped_lock lock(store_.names_mutex_);
+  if (store_.touched_->contains({table, blob})) return false;
+  LACUNA_TRY(store_.file_system_.Remove(store_.PathOf(table, blob)));
+  store_.damaged_.erase({table, blob});
+  store_.unsynced_.erase({table, blob});
+  return true;
+}
+
+BlobStore::BlobStore(FileSystem& file_system, Path folder, std::unique_ptr<File> lock,
+                     uint64_t reserve)
+    : file_system_(file_system),
+      folder_(std::move(folder)),
+      lock_(std::move(lock)),
+      reserve_bytes_(reserve) {}
+
+Result<std::unique_ptr<BlobStore>> BlobStore::Open(FileSystem& file_system, const Path& folder,
+                                                   std::optional<uint64_t> reserve_bytes) {
+  LACUNA_TRY(file_system.MakeDirectories(folder));
+  LACUNA_ASSIGN(auto lock, file_system.Open(folder / "lock", OpenMode::kCreate));
+  if (const Status locked = lock->Lock(); !locked) {
+    if (locked.error().code != Code::kConflict) return locked.error();
+    return Fail(Code::kConflict, "folder_in_use",
+                "another process is using {}; stop it, or give this origin its own --data",
+                folder.string());
+  }
+  LACUNA_TRY(file_system.MakeDirectory(folder / kBlobsFolder));
+  LACUNA_TRY(file_system.MakeDirectory(folder / kUploadsFolder));
+  LACUNA_TRY(file_system.SyncDirectory(folder));
+  LACUNA_ASSIGN(const auto leftovers, file_system.List(folder / kUploadsFolder));
+  for (const std::string& name : leftovers) {
+    LACUNA_TRY(file_system.Remove(folder / kUploadsFolder / name));
+  }
+  LACUNA_ASSIGN(const DiskSpace space, file_system.Space(folder));
+  const uint64_t reserve =
+      reserve_bytes.value_or(std::min(space.total_bytes / 50, kDefaultReserveBytesMax));
+  std::unique_ptr<BlobStore> store(new BlobStore(file_system, folder, std::move(lock), reserve));
+  LACUNA_TRY(store->SyncAllNames());
+  return store;
+}
+
+// The last process may have died between naming a blob and syncing its folder.
+Status BlobStore::SyncAllNames() {
+  LACUNA_ASSIGN(const auto tables, Tables());
+  for (const std::string& table : tables) {
+    LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder / table));
+  }
+  return file_system_.SyncDirectory(folder_ / kBlobsFolder);
+}
+
+Path BlobStore::PathOf(const std::string& table, const BlobId& blob) const {
+  return folder_ / kBlobsFolder / table / NameOf(blob);
+}
+
+Result<uint64_t> BlobStore::FreeBytes() {
+  LACUNA_ASSIGN(const DiskSpace space, file_system_.Space(folder_));
+  return space.free_bytes;
+}
+
+Status BlobStore::CheckRoom(uint64_t size) {
+  LACUNA_ASSIGN(const uint64_t free_bytes, FreeBytes());
+  const uint64_t spoken_for = reserve_bytes_ + promised_bytes_;
+  if (free_bytes > spoken_for && size <= free_bytes - spoken_for) return {};
+  return Fail(
+      Code::kNoSpace, "disk_full",
+      "the disk of {} is full: {} is free and {} of it is reserved, leaving no room for {}; "
+      "free space there or run `lacuna expire`",
+      folder_.string(), FormatSize(free_bytes), FormatSize(spoken_for),
+      size == 0 ? "uploads" : FormatSize(size));
+}
+
+Result<std::unique_ptr<BlobStore::Upload>> BlobStore::BeginUpload(uint64_t size) {
+  LACUNA_TRY(CheckRoom(size));
+  auto upload = std::make_unique<Upload>(
+      *this, folder_ / kUploadsFolder / std::to_string(++uploads_begun_), size);
+  LACUNA_ASSIGN(upload->file_, file_system_.Open(upload->path_, OpenMode::kReplace));
+  return upload;
+}
+
+// Always synced, since whoever made the folder may not have got that far yet.
+Status BlobStore::MakeTableFolder(const std::string& table) {
+  LACUNA_TRY(file_system_.MakeDirectory(folder_ / kBlobsFolder / table));
+  return file_system_.SyncDirectory(folder_ / kBlobsFolder);
+}
+
+void BlobStore::TouchLocked(const Key& key) {
+  if (touched_) touched_->insert(key);
+}
+
+Status BlobStore::Name(Upload& upload, const Key& key) {
+  // A crash or a failure here leaves a file in uploads/, which nothing reads.
+  LACUNA_TRY(upload.file_->Sync());
+  // From here a crash leaves the whole blob or none of it.
+  {
+    const std::scoped_lock lock(names_mutex_);
+    const Path path = PathOf(key.first, key.second);
+    if (damaged_.contains(key) || !file_system_.Stat(path)) unsynced_.insert(key);
+    LACUNA_TRY(file_system_.Rename(upload.path_, path));
+    TouchLocked(key);
+    damaged_.erase(key);
+  }
+  upload.file_.reset();
+  const std::scoped_lock lock(open_mutex_);
+  open_.erase(key);
+  return {};
+}
+
+Status BlobStore::SyncNames(const std::string& table, std::span<const BlobId> blobs) {
+  LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder / table));
+  const std::scoped_lock lock(names_mutex_);
+  for (const BlobId& blob : blobs) unsynced_.erase({table, blob});
+  return {};
+}
+
+bool BlobStore::InDoubt(const Key& key) {
+  const std::scoped_lock lock(names_mutex_);
+  return damaged_.contains(key) || unsynced_.contains(key);
+}
+
+Status BlobStore::Install(Upload& upload, const std::string& table, const Digest& id) {
+  if (upload.written_ != upload.size_) {
+    return Fail(Code::kCorrupt, "wrong_size", "the upload ended after {} of its {} bytes",
+                upload.written_, upload.size_);
+  }
+  LACUNA_ASSIGN(const auto source, format::ByteSource::Of(*upload.file_));
+  if (const auto checked = format::CheckFile(source, id); !checked) {
+    return WithContext(std::format("the upload is not file {}", id.Hex()), checked.error());
+  }
+  const BlobId blob{BlobKind::kFile, id};
+  LACUNA_TRY(MakeTableFolder(table));
+  LACUNA_TRY(Name(upload, {table, blob}));
+  return SyncNames(table, {&blob, 1});
+}
+
+Status BlobStore::PutPages(const std::string& table, std::span<const std::string> pages) {
+  LACUNA_TRY(MakeTableFolder(table));
+  std::vector<BlobId> blobs(pages.size());
+  LACUNA_TRY(ParallelFor(pages.size(), kPageSyncsAtOnce, [&](size_t i) -> Status {
+    blobs[i] = {BlobKind::kPage, Sha256(pages[i])};
+    LACUNA_ASSIGN(const auto upload, BeginUpload(pages[i].size()));
+    LACUNA_TRY(upload->Append(pages[i]));
+    return Name(*upload, {table, blobs[i]});
+  }));
+  return SyncNames(table, blobs);
+}
+
+std::vector<bool> BlobStore::Hold(const std::string& table, std::span<const BlobId> blobs) {
+  std::vector<bool> present;
+  for (const BlobId& blob : blobs) {
+    {
+      const std::scoped_lock lock(names_mutex_);
+      TouchLocked({table, blob});
+    }
+    // In this order, since a name is in doubt from before it can be seen.
+    present.push_back(file_system_.Stat(PathOf(table, blob)).ok() && !InDoubt({table, blob}));
+  }
+  return present;
+}
+
+Result<std::string> BlobStore::ReadMetadata(const std::string& table, const BlobId& blob) {
+  LACUNA_ASSIGN(const auto open, OpenBlob(table, blob));
+  Result<std::string> bytes = ReadChecked(*open, blob);
+  if (!bytes) MarkDamaged(table, blob, bytes.error());
+  return bytes;
+}
+
+std::shared_ptr<const BlobStore::OpenFile> BlobStore::FindOpen(const std::string& table,
+                                                               const BlobId& blob) {
+  const std::scoped_lock lock(open_mutex_);
+  const auto found = open_.find({table, blob});
+  return found == open_.end() ? nullptr : found->second;
+}
+
+Result<std::shared_ptr<const BlobStore::OpenFile>> BlobStore::OpenBlob(const std::string& table,
+                                                                       const BlobId& blob) {
+  auto file = file_system_.Open(PathOf(table, blob), OpenMode::kRead);
+  if (!file && file.error().code == Code::kNotFound) {
+    return Fail(Code::kMissing, net::reason::kNotHere,
+                "this origin has no copy of {} of table {}; another may", NameOf(blob), table);
+  }
+  LACUNA_TRY(file);
+  LACUNA_ASSIGN(const FileInfo info, (*file)->Stat());
+  auto open = std::make_shared<const OpenFile>(*std::move(file), info.size);
+  const std::scoped_lock lock(open_mutex_);
+  if (blob.kind == BlobKind::kFile && open_.size() < kOpenFilesMax) open_[{table, blob}] = open;
+  return open;
+}
+
+void BlobStore::CloseFiles() {
+  decltype(open_) closing;
+  const std::scoped_lock lock(open_mutex_);
+  closing.swap(open_);
+}
+
+void BlobStore::MarkDamaged(const std::string& table, const BlobId& blob, const Error& damage) {
+  const std::scoped_lock lock(names_mutex_);
+  if (!damaged_.insert({table, blob}).second) return;
+  ++damage_count_;
+  spdlog::error("{} is damaged: {}", PathOf(table, blob).string(), damage.message);
+}
+
+Result<std::vector<std::string>> BlobStore::Tables() {
+  LACUNA_ASSIGN(auto names, file_system_.List(folder_ / kBlobsFolder));
+  std::erase_if(names, [](const std::string& name) { return !format::CheckTableName(name).ok(); });
+  return names;
+}
+
+Result<std::vector<BlobStore::Stored>> BlobStore::List(const std::string& table) {
+  std::vector<Stored> stored;
+  const auto names = file_system_.List(folder_ / kBlobsFolder / table);
+  if (!names && names.error().code == Code::kNotFound) return stored;
+  LACUNA_TRY(names);
+  for (const std::string& name : *names) {
+    const std::optional<BlobId> blob = ParseName(name);
+    if (!blob) continue;
+    const auto info = file_system_.Stat(PathOf(table, *blob));
+    if (info) stored.push_back({*blob, info->size, InDoubt({table, *blob})});
+  }
+  return stored;
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,34 @@
+#include "origin/store/database.h"
+
+#include <spdlog/spdlog.h>
+
+namespace lacuna::origin {
+namespace {
+
+// Also the version of the whole data folder's layout.
+constexpr int kFormatVersion = 1;
+
+}  // namespace
+
+Result<std::unique_ptr<Database>> OpenChecked(FileSystem& file_system, const Path& path,
+                                              const std::string& schema) {
+  LACUNA_ASSIGN(auto database, Database::Open(file_system, path, kFormatVersion, schema));
+  std::string verdict;
+  LACUNA_TRY(
+      database->Query("PRAGMA quick_check(1)", [&](const SqlRow& row) { verdict = row.Bytes(0); }));
+  if (verdict == "ok") return database;
+  return Fail(Code::kCorrupt, "damaged_database", "database {}: {}", path.string(), verdict);
+}
+
+Status SetAside(FileSystem& file_system, const Path& path, const Error& damage) {
+  spdlog::error("{}; keeping it as {}.damaged and starting a new one", damage.message,
+                path.string());
+  for (const std::string suffix : {"-wal", ""}) {
+    const Status moved =
+        file_system.Rename(path.string() + suffix, path.string() + ".damaged" + suffix);
+    if (!moved && moved.error().code != Code::kNotFound) return moved;
+  }
+  return file_system.SyncDirectory(path.parent_path());
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,57 @@
+// What publishes in progress have uploaded or claimed at this origin.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/sqlite.h"
+#include "origin/store/blob_store.h"
+
+namespace lacuna::origin {
+
+// Thread-safe and durable. Leases only spare publishers a second upload: it is the commit that
+// makes sure of every copy, so no promise rests on their timer.
+class Leases {
+ public:
+  struct Stage {
+    std::string name;
+    int64_t renewed_us = 0;
+    bool lapsed = false;  // Silent for longer than the grace.
+    std::vector<BlobId> blobs;
+  };
+
+  static Result<std::unique_ptr<Leases>> Open(FileSystem& file_system, const Path& path,
+                                              Duration grace);
+
+  // Also renews the rest of the stage.
+  Status Add(const std::string& table, const std::string& stage, std::span<const BlobId> blobs);
+  Result<std::vector<Stage>> List(const std::string& table);
+  std::set<std::string> Tables();
+  // Forgets the stage, unless it was renewed after it was listed.
+  Status Drop(const std::string& table, const Stage& stage);
+
+ private:
+  struct Renewal {
+    int64_t wall_us = 0;
+    Deadline lapses;  // Monotonic, so that a jump of the wall clock frees nothing.
+  };
+
+  Leases(std::unique_ptr<Database> database, Duration grace)
+      : database_(std::move(database)), grace_(grace) {}
+
+  Status Load();
+
+  std::mutex mutex_;
+  const std::unique_ptr<Database> database_;
+  const Duration grace_;
+  std::map<std::pair<std::string, std::string>, Renewal> renewals_;  // By table and stage.
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,45 @@
+// Roots, pages and footers as they go on the wire: checked and compressed once, sent many times.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <utility>
+
+#include "origin/store/blob_store.h"
+
+namespace lacuna::origin {
+
+// Thread-safe. The least recently used items go first.
+class MetadataCache {
+ public:
+  using Item = std::shared_ptr<const std::string>;  // As net::AppendMetadataItem() writes it.
+
+  MetadataCache(BlobStore& store, uint64_t bytes_max) : store_(store), bytes_max_(bytes_max) {}
+
+  // Never waits for the disk. Null unless it is cached.
+  Item Find(const std::string& table, const BlobId& blob);
+  // Null if this origin has no good copy. A herd that asks at once shares one read.
+  Item Load(const std::string& table, const BlobId& blob);
+
+ private:
+  using Key = std::pair<std::string, BlobId>;
+  using Entries = std::list<std::pair<Key, Item>>;
+
+  void Insert(const Key& key, const Item& item);
+
+  BlobStore& store_;
+  const uint64_t bytes_max_;
+  std::array<std::mutex, 16> loading_;  // By digest. Also bounds the footers being compressed.
+
+  std::mutex mutex_;
+  Entries recent_;  // Most recent first.
+  std::map<Key, Entries::iterator> index_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,89 @@
+// Keeps this origin's disk as the catalog and the placement say it should be: it sweeps, fetches
+// the copies that it lacks, and drops those that belong elsewhere. Repair after a loss, refilling
+// an empty disk, rebalancing and retirement are all that one job.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <set>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "net/wire.h"
+#include "origin/core.h"
+#include "origin/store/throttle.h"
+#include "origin/upkeep/sweep.h"
+
+namespace lacuna::origin {
+
+// Tick() is for one thread; the rest is thread-safe.
+class Steward {
+ public:
+  Steward(Core& core, const Options& options, std::stop_token stop);
+
+  // Surveys the disk, and acts on what it finds, if that is due. May take a minute or more.
+  void Tick();
+  // Measures the disk's free space, for status().
+  void CheckDisk();
+
+  // Never waits for the disk or the network.
+  net::OriginStatus status() const;
+  uint64_t freed_bytes() const { return freed_bytes_; }
+  uint64_t repaired_bytes() const { return throttle_.spent_bytes(); }
+
+ private:
+  // What a survey's findings depend on.
+  struct Circumstances {
+    uint64_t ledger_changes = 0;
+    uint64_t membership = 0;
+    uint64_t damage_count = 0;
+    std::set<std::string> down;
+    std::set<std::string> lost;
+
+    bool operator==(const Circumstances&) const = default;
+  };
+
+  struct Chores {
+    std::string table;
+    std::vector<BlobId> missing;
+    std::vector<BlobId> surplus;
+  };
+
+  struct Survey {
+    Circumstances circumstances;
+    bool complete = true;
+    uint64_t needed = 0;  // Across the tier.
+    uint64_t blobs = 0;
+    uint64_t bytes = 0;
+    uint64_t missing = 0;
+    uint64_t surplus = 0;
+    std::string problem;
+  };
+
+  Circumstances Now() const;
+  Result<std::vector<Chores>> SurveyDisk(Survey& survey);
+  Result<Chores> SurveyTable(const std::string& table, Survey& survey);
+  Status DropSurplus(const Chores& chores);
+  // Returns how many no other origin could supply.
+  Result<uint64_t> FetchMissing(const Chores& chores, Deadline deadline);
+
+  Core& core_;
+  const Duration repair_after_;
+  const Duration survey_interval_;
+  const std::stop_token stop_;
+  Throttle throttle_;
+  std::atomic<uint64_t> freed_bytes_ = 0;
+  Deadline not_before_;
+  Deadline due_;
+  Deadline last_change_;
+
+  mutable std::mutex mutex_;
+  Survey last_{.complete = false};
+  uint64_t unreadable_ = 0;
+  uint64_t disk_free_bytes_ = 0;
+  Status disk_;
+};
+
+}  // namespace lacuna::origin

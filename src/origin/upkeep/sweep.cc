@@ -1,0 +1,128 @@
+#include "origin/upkeep/sweep.h"
+
+#include <algorithm>
+
+#include "format/root.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr int kEpochAttemptsMax = 16;
+
+bool HasEnded(const Leases::Stage& stage, const Inventory& inventory) {
+  return stage.lapsed || inventory.committed_stages.contains(stage.name);
+}
+
+struct Garbage {
+  std::vector<BlobStore::Stored> blobs;
+  std::vector<BlobId> unexplained_pages;  // Among those, the ones that no ended stage brought.
+};
+
+// That nothing refers to a blob is not enough, as that is how a table looks to a catalog that has
+// lost it. Something must also explain the blob: a stage that has ended, or an expiry.
+Garbage FindGarbage(const Inventory& inventory) {
+  BlobSet leased;
+  BlobSet left_by_stage;
+  for (const Leases::Stage& stage : inventory.stages) {
+    (HasEnded(stage, inventory) ? left_by_stage : leased)
+        .insert(stage.blobs.begin(), stage.blobs.end());
+  }
+  Garbage garbage;
+  for (const BlobStore::Stored& stored : inventory.stored) {
+    if (inventory.needed.blobs.contains(stored.id) || leased.contains(stored.id)) continue;
+    if (!left_by_stage.contains(stored.id)) {
+      if (inventory.state.retention.expired_below == 0) continue;
+      if (stored.id.kind == BlobKind::kPage) garbage.unexplained_pages.push_back(stored.id);
+    }
+    garbage.blobs.push_back(stored);
+  }
+  return garbage;
+}
+
+// The catalog and the ledgers can go back in time together, as when a lone origin's databases are
+// restored from a backup. A root from after the head gives that away.
+Status CheckNoLaterRoot(Core& core, const std::string& table, const std::vector<BlobId>& pages,
+                        uint64_t head) {
+  for (const BlobId& page : pages) {
+    const auto bytes = core.store().ReadMetadata(table, page);
+    const auto root = bytes ? format::Root::Parse(*bytes) : bytes.error();
+    if (!root || root->number <= head) continue;
+    return Fail(Code::kStale, "catalog_behind",
+                "this disk has version {} of table {}, and the catalog ends at {}; nothing of the "
+                "table is freed until the catalog has passed it",
+                root->number, table, head);
+  }
+  return {};
+}
+
+// Returns once the epoch has changed since the call, by this origin's doing or another's.
+Status ChangeEpoch(Catalog& catalog, const std::string& table) {
+  LACUNA_ASSIGN(Catalog::Snapshot now, catalog.Read(table));
+  const uint64_t epoch = now.state.epoch;
+  for (int attempt = 0; attempt < kEpochAttemptsMax; ++attempt) {
+    TableState to = now.state;
+    ++to.epoch;
+    LACUNA_TRY(catalog.Swap(table, now, to));
+    LACUNA_ASSIGN(now, catalog.Read(table));
+    if (now.state.epoch > epoch) return {};
+  }
+  return Fail(Code::kOverloaded, "catalog_busy", "table {} keeps changing", table);
+}
+
+Status DropEndedStages(Core& core, const std::string& table, const Inventory& inventory) {
+  for (const Leases::Stage& stage : inventory.stages) {
+    if (HasEnded(stage, inventory)) LACUNA_TRY(core.leases().Drop(table, stage));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Inventory> TakeInventory(Core& core, const std::string& table) {
+  Inventory inventory;
+  LACUNA_ASSIGN(inventory.stages, core.leases().List(table));
+  std::set<std::string> stages;
+  for (const Leases::Stage& stage : inventory.stages) stages.insert(stage.name);
+  std::vector<Digest> roots;
+  core.ledger().Read(table, [&](const History& history) {
+    inventory.state = history.state;
+    for (const Record& record : history.records) {
+      if (!history.state.retention.Expired(record.number)) roots.push_back(record.root);
+      if (stages.contains(record.stage)) inventory.committed_stages.insert(record.stage);
+    }
+  });
+  inventory.needed = core.graph().Reach(table, roots);
+  LACUNA_ASSIGN(inventory.stored, core.store().List(table));
+  return inventory;
+}
+
+// A commit reads the epoch, holds its copies, then moves the head if the epoch is the same. One
+// that read it before step 2 is in the inventory of step 3, or fails and starts again. One that
+// read it later holds its copies after step 1, so each is spared or found to be gone.
+Result<uint64_t> Sweep(Core& core, const std::string& table, const Inventory& inventory) {
+  if (!inventory.needed.complete) return 0;
+  const Garbage candidates = FindGarbage(inventory);
+  if (candidates.blobs.empty()) {
+    LACUNA_TRY(DropEndedStages(core, table, inventory));
+    return 0;
+  }
+  LACUNA_TRY(CheckNoLaterRoot(core, table, candidates.unexplained_pages, inventory.state.head));
+
+  BlobStore::Collector collector(core.store());                      // 1
+  LACUNA_TRY(ChangeEpoch(core.catalog(), table));                    // 2
+  LACUNA_ASSIGN(const Inventory fresh, TakeInventory(core, table));  // 3
+  if (!fresh.needed.complete) return 0;
+  // An expiry that a lost catalog could take back must not be acted on.
+  LACUNA_TRY(core.catalog().Confirm(table, fresh.state));
+  uint64_t freed_bytes = 0;
+  bool spared_any = false;
+  for (const BlobStore::Stored& stored : FindGarbage(fresh).blobs) {
+    LACUNA_ASSIGN(const bool removed, collector.Remove(table, stored.id));
+    freed_bytes += removed ? stored.size : 0;
+    spared_any = spared_any || !removed;
+  }
+  if (!spared_any) LACUNA_TRY(DropEndedStages(core, table, fresh));
+  return freed_bytes;
+}
+
+}  // namespace lacuna::origin
