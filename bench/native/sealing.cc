@@ -8,7 +8,7 @@
 #include "format/layout.h"
 #include "format/seal.h"
 #include "net/wire.h"
-#include "query/inspect.h"
+#include "query/inspect/inspect.h"
 
 namespace lacuna::format {
 namespace {

@@ -11,8 +11,8 @@
 #include "cli/tier_options.h"
 #include "format/token.h"
 #include "format/tree.h"
-#include "query/inspect.h"
-#include "query/inspect_filter.h"
+#include "query/inspect/filter.h"
+#include "query/inspect/inspect.h"
 
 namespace lacuna::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/publish_output.h"
 #include "publish/compact.h"
 #include "publish/export.h"
-#include "query/inspect_rewrite.h"
+#include "query/inspect/rewrite.h"
 
 namespace lacuna::cli {
 namespace {

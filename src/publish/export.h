@@ -25,7 +25,7 @@ struct ExportColumn {
   std::optional<std::string> constant;  // a folder's value
 };
 
-// Writes the rows of `input` as these columns: see query/inspect_rewrite.h. No input means no rows.
+// Writes the rows of `input` as these columns: see query/inspect/rewrite.h. No input means no rows.
 using Rewriter = std::function<Status(const format::ByteSource* input,
                                       std::span<const ExportColumn> columns, const Path& output)>;
 

@@ -14,7 +14,7 @@ namespace lacuna::publish {
 
 // The functions may be called from several threads at once.
 struct Workspace {
-  // Decodes a whole file with the engine: see query/inspect.h.
+  // Decodes a whole file with the engine: see query/inspect/inspect.h.
   std::function<Result<format::FileFacts>(const format::ByteSource&, size_t threads_max)> inspect;
   std::function<void(uint64_t done_bytes, uint64_t total_bytes)> progress = [](uint64_t, uint64_t) {
   };

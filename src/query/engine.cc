@@ -8,12 +8,12 @@
 #include "base/text.h"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "query/execution.h"
-#include "query/fill_planner.h"
-#include "query/nanoseconds.h"
+#include "query/plan/fill_planner.h"
 #include "query/query_state.h"
-#include "query/row_group_reader.h"
 #include "query/sandbox.h"
-#include "query/table_scan.h"
+#include "query/scan/row_group_reader.h"
+#include "query/scan/table_scan.h"
+#include "query/types/nanoseconds.h"
 
 namespace lacuna::query {
 namespace {

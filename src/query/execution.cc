@@ -5,9 +5,9 @@
 #include <thread>
 #include <utility>
 
-#include "query/arrow_output.h"
+#include "query/io/arrow_output.h"
+#include "query/io/result_queue.h"
 #include "query/query_state.h"
-#include "query/result_queue.h"
 #include "query/statement.h"
 
 namespace lacuna::query {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "query/file_types.h"
+#include "query/types/file_types.h"
 
 namespace lacuna::query {
 namespace {

@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "duckdb/main/client_context_state.hpp"
-#include "query/arrow_input.h"
 #include "query/duck.h"
 #include "query/engine.h"
+#include "query/io/arrow_input.h"
 
 namespace lacuna::query {
 

@@ -15,7 +15,7 @@
 
 #include "base/scratch_testing.h"
 #include "query/duck.h"
-#include "query/inspect.h"
+#include "query/inspect/inspect.h"
 
 namespace lacuna::query {
 

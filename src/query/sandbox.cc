@@ -8,8 +8,8 @@
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
-#include "query/expressions.h"
-#include "query/table_scan.h"
+#include "query/scan/table_scan.h"
+#include "query/types/expressions.h"
 
 namespace lacuna::query {
 namespace {

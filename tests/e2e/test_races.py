@@ -5,8 +5,8 @@ import pytest
 from scripts.races import is_ours, split_reports
 
 DELETE = "operator delete(void*) tsan_new_delete.cpp:150 (libtsan.so.2+0xa35b8)"
-OURS = "lacuna::query::RowGroupFeed::Next() src/query/scan_plan.cc:10 (lacuna-core+0x1)"
-OUR_DESTRUCTOR = "~RunningScan src/query/table_scan.cc:68 (lacuna-core+0x2)"
+OURS = "lacuna::query::RowGroupFeed::Next() src/query/scan/scan_plan.cc:10 (lacuna-core+0x1)"
+OUR_DESTRUCTOR = "~RunningScan src/query/scan/table_scan.cc:68 (lacuna-core+0x2)"
 DUCKDB = "duckdb::Executor::Work() <null> (libduckdb.so+0x3)"
 
 

@@ -1,0 +1,93 @@
+#include "query/inspect/inspect.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/parallel.h"
+#include "query/inspect/bounds.h"
+#include "query/inspect/reader.h"
+#include "query/types/file_types.h"
+
+namespace lacuna::query {
+namespace {
+
+// A reader keeps a page and a dictionary for each column that it reads, so a large file is read a
+// few columns at a time. Making a reader costs time for every column of the file, so a piece of
+// work is never small.
+constexpr uint64_t kPieceBytesMin = uint64_t{8} << 20;
+constexpr size_t kPieceColumnsMax = 8;
+
+uint64_t DecodedBytes(const duckdb_parquet::RowGroup& row_group) {
+  uint64_t bytes = 0;
+  for (const duckdb_parquet::ColumnChunk& chunk : row_group.columns) {
+    bytes += static_cast<uint64_t>(chunk.meta_data.total_uncompressed_size);
+  }
+  return bytes;
+}
+
+std::vector<ScanArea> SplitIntoPieces(const duckdb_parquet::FileMetaData& metadata,
+                                      size_t columns) {
+  std::vector<ScanArea> pieces;
+  const size_t row_groups = metadata.row_groups.size();
+  for (size_t first = 0, end = 0; first < row_groups; first = end) {
+    uint64_t bytes = 0;
+    while (end < row_groups && bytes < kPieceBytesMin) {
+      bytes += DecodedBytes(metadata.row_groups[end++]);
+    }
+    const size_t step = bytes < kPieceBytesMin ? columns : kPieceColumnsMax;
+    for (size_t column = 0; column < columns; column += step) {
+      pieces.push_back({first, end, column, std::min(column + step, columns)});
+    }
+  }
+  return pieces;
+}
+
+// Writes only the piece's own cells of `facts.bounds`.
+void Decode(const InputParquet& file, const ScanArea& piece, format::FileFacts& facts) {
+  for (InputScan scan(file, piece); scan.Next();) {
+    duckdb::DataChunk& batch = scan.batch();
+    for (size_t i = 0; i < batch.ColumnCount(); ++i) {
+      format::Bounds& bounds = facts.bounds[scan.row_group()][piece.first_column + i];
+      bounds = format::Union(bounds, BoundsOfVector(batch.data[i], batch.size()));
+    }
+  }
+}
+
+format::FileFacts FactsOfNoRows(const InputParquet& file) {
+  const auto reader = file.NewReader();
+  format::FileFacts facts;
+  for (size_t i = 0; i < reader->columns.size(); ++i) {
+    facts.columns.push_back({reader->columns[i].name, TypeText(FileColumnType(*reader, i))});
+  }
+  facts.bounds.assign(reader->NumRowGroups(),
+                      std::vector(facts.columns.size(), format::Bounds::NoRows()));
+  return facts;
+}
+
+Error Unreadable(const std::exception& exception) {
+  return Fail(Code::kInvalid, "unreadable", "the SQL engine can't read it ({})",
+              EngineMessage(exception));
+}
+
+}  // namespace
+
+Result<format::FileFacts> InspectFile(const format::ByteSource& file, size_t threads_max) {
+  try {
+    const InputParquet parquet(file);
+    format::FileFacts facts = FactsOfNoRows(parquet);
+    const std::vector<ScanArea> pieces = SplitIntoPieces(parquet.metadata(), facts.columns.size());
+    LACUNA_TRY(ParallelFor(pieces.size(), threads_max, [&](size_t i) -> Status {
+      try {
+        Decode(parquet, pieces[i], facts);
+        return {};
+      } catch (const std::exception& exception) {
+        return Unreadable(exception);
+      }
+    }));
+    return facts;
+  } catch (const std::exception& exception) {
+    return Unreadable(exception);
+  }
+}
+
+}  // namespace lacuna::query

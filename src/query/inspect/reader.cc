@@ -1,0 +1,157 @@
+#include "query/inspect/reader.h"
+
+#include <algorithm>
+#include <cstring>
+#include <span>
+
+#include "duckdb.hpp"
+#include "duckdb/common/error_data.hpp"
+#include "query/types/file_types.h"
+#include "query/types/nanoseconds.h"
+
+namespace lacuna::query {
+namespace {
+
+constexpr const char* kPath = "lacuna-input";
+constexpr const char* kSourceOption = "source";
+constexpr uint64_t kWindowBytes = uint64_t{32} << 10;
+
+// The engine reads page headers a byte at a time, so small reads are served from a window.
+class InputHandle : public duckdb::FileHandle {
+ public:
+  InputHandle(duckdb::FileSystem& file_system, duckdb::FileOpenFlags open_flags,
+              const format::ByteSource& source)
+      : FileHandle(file_system, kPath, open_flags), source_(source) {}
+
+  void Close() override {}
+  uint64_t size() const { return source_.size; }
+
+  void Fill(uint64_t offset, std::span<char> buffer) {
+    if (offset > size() || buffer.size() > size() - offset) {
+      throw duckdb::IOException("a page runs past the end of the file");
+    }
+    if (buffer.empty()) return;
+    if (buffer.size() >= kWindowBytes) {
+      ReadSource(offset, buffer);
+      return;
+    }
+    if (offset < window_offset_ || offset + buffer.size() > window_offset_ + window_.size()) {
+      window_offset_ = offset;
+      window_.resize(std::min(kWindowBytes, size() - offset));
+      ReadSource(offset, window_);
+    }
+    std::memcpy(buffer.data(), window_.data() + (offset - window_offset_), buffer.size());
+  }
+
+ private:
+  void ReadSource(uint64_t offset, std::span<char> buffer) const {
+    const Status status = source_.read(offset, buffer);
+    if (!status.ok()) throw duckdb::IOException("%s", status.error().message);
+  }
+
+  const format::ByteSource& source_;
+  std::string window_;
+  uint64_t window_offset_ = 0;
+};
+
+class InputFileSystem : public duckdb::FileSystem {
+ public:
+  std::string GetName() const override { return kPath; }
+  bool CanHandleFile(const std::string& path) override { return path == kPath; }
+  bool CanSeek() override { return true; }
+  // Otherwise the engine would load whole row groups ahead.
+  bool OnDiskFile(duckdb::FileHandle& /*handle*/) override { return true; }
+  duckdb::timestamp_t GetLastModifiedTime(duckdb::FileHandle& /*handle*/) override {
+    return duckdb::timestamp_t(0);
+  }
+  int64_t GetFileSize(duckdb::FileHandle& handle) override {
+    return static_cast<int64_t>(handle.Cast<InputHandle>().size());
+  }
+  using FileSystem::Read;
+  void Read(duckdb::FileHandle& handle, void* buffer, int64_t count,
+            duckdb::idx_t offset) override {
+    handle.Cast<InputHandle>().Fill(offset,
+                                    {static_cast<char*>(buffer), static_cast<size_t>(count)});
+  }
+
+ protected:
+  bool SupportsOpenFileExtended() const override { return true; }
+  duckdb::unique_ptr<duckdb::FileHandle> OpenFileExtended(
+      const duckdb::OpenFileInfo& file, duckdb::FileOpenFlags flags,
+      duckdb::optional_ptr<duckdb::FileOpener> /*opener*/) override {
+    const uintptr_t address = file.extended_info->options.at(kSourceOption).GetPointer();
+    return duckdb::make_uniq<InputHandle>(
+        *this, flags, *duckdb::cast_uint64_to_pointer<const format::ByteSource>(address));
+  }
+};
+
+duckdb::DuckDB OpenDatabase() {
+  duckdb::DBConfig config;
+  config.options.maximum_threads = 1;  // Callers bring their own threads.
+  config.options.enable_external_file_cache = false;
+  config.options.autoload_known_extensions = false;
+  config.options.autoinstall_known_extensions = false;
+  config.options.use_temporary_directory = false;
+  duckdb::DuckDB database(nullptr, &config);
+  database.GetFileSystem().RegisterSubSystem(duckdb::make_uniq<InputFileSystem>());
+  duckdb::DBConfig::GetConfig(*database.instance).SetOption("TimeZone", duckdb::Value("UTC"));
+  duckdb::DBConfig::GetConfig(*database.instance).SetOption("Calendar", duckdb::Value("gregorian"));
+  RegisterNanoseconds(*database.instance);
+  return database;
+}
+
+}  // namespace
+
+InputParquet::InputParquet(const format::ByteSource& bytes) : info_(kPath) {
+  info_.extended_info = duckdb::make_shared_ptr<duckdb::ExtendedOpenFileInfo>();
+  info_.extended_info->options[kSourceOption] =
+      duckdb::Value::POINTER(duckdb::cast_pointer_to_uint64(&bytes));
+  const auto reader = NewReader();
+  metadata_ = reader->metadata;
+  column_count_ = reader->columns.size();
+  // The engine hands out the footer as const, but this is its only owner.
+  KeepNanoseconds(const_cast<duckdb_parquet::FileMetaData&>(metadata()).schema);
+}
+
+std::unique_ptr<duckdb::ParquetReader> InputParquet::NewReader() const {
+  auto reader = std::make_unique<duckdb::ParquetReader>(Context(), info_, duckdb::ParquetOptions(),
+                                                        metadata_);
+  KeepTimeNanoseconds(*reader);
+  return reader;
+}
+
+duckdb::ClientContext& InputParquet::Context() {
+  static duckdb::DuckDB database = OpenDatabase();
+  static const duckdb::Connection connection(database);
+  return *connection.context;
+}
+
+InputScan::InputScan(const InputParquet& file, const ScanArea& area) : reader_(file.NewReader()) {
+  duckdb::vector<duckdb::LogicalType> types;
+  for (size_t column = area.first_column; column < area.end_column; ++column) {
+    reader_->column_ids.push_back(duckdb::MultiFileLocalColumnId(column));
+    reader_->column_indexes.emplace_back(column);
+    types.push_back(reader_->columns[column].type);
+  }
+  duckdb::vector<duckdb::idx_t> row_groups;
+  for (size_t i = area.first_row_group; i < area.end_row_group; ++i) row_groups.push_back(i);
+  reader_->InitializeScan(InputParquet::Context(), state_, std::move(row_groups));
+  batch_.Initialize(InputParquet::Context(), types);
+}
+
+bool InputScan::Next() {
+  batch_.Reset();
+  reader_->Scan(InputParquet::Context(), state_, batch_);
+  return batch_.size() > 0;
+}
+
+size_t InputScan::row_group() const {
+  return state_.group_idx_list[static_cast<size_t>(state_.current_group)];
+}
+
+std::string EngineMessage(const std::exception& exception) {
+  const std::string message = duckdb::ErrorData(exception).RawMessage();
+  return duckdb::StringUtil::Replace(message.substr(0, message.find('\n')), kPath, "");
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,190 @@
+#include "query/inspect/rewrite.h"
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "duckdb/common/type_visitor.hpp"
+#include "duckdb/main/extension/extension_loader.hpp"
+#include "duckdb/parser/keyword_helper.hpp"
+#include "format/thrift.h"
+#include "query/inspect/reader.h"
+#include "query/types/file_types.h"
+
+namespace lacuna::query {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+namespace thrift = format::thrift;
+
+constexpr const char* kRowsFunction = "lacuna_rewritten_rows";
+
+// The engine has no cast to nanoseconds from a timestamp with a zone, so that goes by way of UTC.
+void Widen(duckdb::Vector& in, duckdb::Vector& out, size_t count) {
+  if (in.GetType() == out.GetType()) {
+    out.Reference(in);
+    return;
+  }
+  duckdb::Vector in_utc(
+      duckdb::TypeVisitor::VisitReplace(in.GetType(), [](const LogicalType& type) {
+        return type.id() == LogicalTypeId::TIMESTAMP_TZ ? LogicalType(LogicalType::TIMESTAMP)
+                                                        : type;
+      }));
+  duckdb::VectorOperations::DefaultCast(in, in_utc, count);
+  duckdb::VectorOperations::Cast(InputParquet::Context(), in_utc, out, count);
+}
+
+// The engine writes nanoseconds only as local timestamps. MarkNanoseconds then mends the footer.
+LogicalType Disguised(const LogicalType& type) {
+  return type.id() == LogicalTypeId::TIME_NS ? LogicalType::TIMESTAMP_NS : type;
+}
+
+// The rows of the input, as the output's columns.
+class Rows {
+ public:
+  Rows(const format::ByteSource* input, std::span<const publish::ExportColumn> columns)
+      : columns_(columns) {
+    for (const publish::ExportColumn& column : columns) {
+      types_.push_back(duckdb::TypeVisitor::VisitReplace(
+          ParseType(column.type), [this](const LogicalType& type) { return Writable(type); }));
+    }
+    if (input == nullptr) return;
+    const InputParquet file(*input);
+    scan_.emplace(file, ScanArea{0, file.metadata().row_groups.size(), 0, file.column_count()});
+  }
+
+  void Describe(duckdb::vector<LogicalType>& types, duckdb::vector<std::string>& names) const {
+    for (const LogicalType& type : types_) {
+      types.push_back(duckdb::TypeVisitor::VisitReplace(type, Disguised));
+    }
+    for (const publish::ExportColumn& column : columns_) names.push_back(column.name);
+  }
+
+  void Next(duckdb::DataChunk& out) {
+    if (!scan_ || !scan_->Next()) return;
+    duckdb::DataChunk& in = scan_->batch();
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      const publish::ExportColumn& column = columns_[i];
+      duckdb::Vector values(types_[i]);
+      if (column.source) {
+        Widen(in.data[*column.source], values, in.size());
+      } else {
+        const duckdb::Value text = column.constant ? *column.constant : duckdb::Value();
+        values.Reference(text.DefaultCastAs(types_[i]));
+      }
+      out.data[i].Reinterpret(values);
+    }
+    out.SetCardinality(in.size());
+  }
+
+  // The true type of each leaf of nanoseconds, in the file's order.
+  const std::vector<LogicalType>& nano_types() const { return nano_types_; }
+
+ private:
+  LogicalType Writable(const LogicalType& type) {
+    if (type.id() == LogicalTypeId::SQLNULL) return LogicalType::INTEGER;
+    if (Disguised(type).id() != LogicalTypeId::TIMESTAMP_NS) return type;
+    nano_types_.push_back(type);
+    return type.id();
+  }
+
+  const std::span<const publish::ExportColumn> columns_;
+  duckdb::vector<LogicalType> types_;
+  std::vector<LogicalType> nano_types_;
+  std::optional<InputScan> scan_;
+};
+
+struct BoundRows : duckdb::TableFunctionData {
+  Rows* rows = nullptr;
+};
+
+duckdb::unique_ptr<duckdb::FunctionData> BindRows(duckdb::ClientContext& /*context*/,
+                                                  duckdb::TableFunctionBindInput& input,
+                                                  duckdb::vector<LogicalType>& types,
+                                                  duckdb::vector<std::string>& names) {
+  auto bound = duckdb::make_uniq<BoundRows>();
+  bound->rows = duckdb::cast_uint64_to_pointer<Rows>(input.inputs[0].GetValue<uint64_t>());
+  bound->rows->Describe(types, names);
+  return bound;
+}
+
+void ScanRows(duckdb::ClientContext& /*context*/, duckdb::TableFunctionInput& input,
+              duckdb::DataChunk& out) {
+  input.bind_data->Cast<BoundRows>().rows->Next(out);
+}
+
+void Copy(Rows& rows, const Path& output) {
+  duckdb::DatabaseInstance& database = *InputParquet::Context().db;
+  static std::once_flag registered;
+  std::call_once(registered, [&] {
+    duckdb::ExtensionLoader(database, "lacuna")
+        .RegisterFunction(
+            duckdb::TableFunction(kRowsFunction, {LogicalType::UBIGINT}, ScanRows, BindRows));
+  });
+  duckdb::Connection connection(database);
+  const auto result = connection.Query(std::format(
+      "COPY (FROM {}({}::UBIGINT)) TO {} (FORMAT parquet, COMPRESSION zstd)", kRowsFunction,
+      duckdb::cast_pointer_to_uint64(&rows), duckdb::KeywordHelper::WriteQuoted(output.string())));
+  if (result->HasError()) result->ThrowError();
+}
+
+// Follows field ids down through nested structs. Empty if one is absent.
+std::optional<thrift::Field> Descend(std::string_view encoded, std::initializer_list<int16_t> ids) {
+  thrift::Field field{.value = encoded};
+  for (const int16_t id : ids) {
+    const std::vector<thrift::Field> fields = thrift::Fields(field.value);
+    const auto found = std::ranges::find(fields, id, &thrift::Field::id);
+    if (found == fields.end()) return std::nullopt;
+    field = *found;
+  }
+  return field;
+}
+
+// The flag for a zone is the low half of the first byte of TimestampType. TimeType has the same
+// fields, under an id that is the high half of the byte before. So both can be set in place.
+Status MarkNanoseconds(File& file, const std::vector<LogicalType>& types) {
+  constexpr int16_t kSchema = 2;
+  constexpr int16_t kLogicalType = 10;
+  constexpr int16_t kTimestamp = 8;
+  constexpr int16_t kUnit = 2;
+  constexpr int16_t kNanos = 3;
+  constexpr std::string_view kFirstFieldTrue = "\x11";
+  constexpr std::string_view kStructSeven = "\x7C";
+  LACUNA_ASSIGN(const FileInfo info, file.Stat());
+  LACUNA_ASSIGN(const std::string length_bytes, file.ReadString(info.size - 8, 4));
+  const uint64_t length = ByteReader(length_bytes).U32();
+  const uint64_t start = info.size - 8 - length;
+  LACUNA_ASSIGN(const std::string footer, file.ReadString(start, length));
+  size_t leaf = 0;
+  for (const auto element : thrift::Structs(Descend(footer, {kSchema}).value_or(thrift::Field()))) {
+    const auto timestamp = Descend(element, {kLogicalType, kTimestamp});
+    if (!timestamp || !Descend(timestamp->value, {kUnit, kNanos})) continue;
+    const auto offset = static_cast<uint64_t>(timestamp->value.data() - footer.data());
+    const LogicalType& type = types.at(leaf++);
+    if (type == ZonedNanosType()) LACUNA_TRY(file.Write(start + offset, kFirstFieldTrue));
+    if (type == TimeNanosType()) LACUNA_TRY(file.Write(start + offset - 1, kStructSeven));
+  }
+  LACUNA_CHECK(leaf == types.size());
+  return {};
+}
+
+}  // namespace
+
+Status RewriteFile(const format::ByteSource* input, std::span<const publish::ExportColumn> columns,
+                   const Path& output) {
+  try {
+    Rows rows(input, columns);
+    Copy(rows, output);
+    LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(output, OpenMode::kWrite));
+    LACUNA_TRY(MarkNanoseconds(*file, rows.nano_types()));
+    return file->Sync();
+  } catch (const std::exception& exception) {
+    return Fail(Code::kIo, "rewrite_failed", "can't write it with the version's columns ({})",
+                EngineMessage(exception));
+  }
+}
+
+}  // namespace lacuna::query

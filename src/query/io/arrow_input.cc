@@ -1,0 +1,77 @@
+#include "query/io/arrow_input.h"
+
+#include <numeric>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "duckdb/common/type_visitor.hpp"
+#include "duckdb/function/table/arrow.hpp"
+#include "query/types/file_types.h"
+
+namespace lacuna::query {
+namespace {
+
+constexpr const char* kLocalNanosFormat = "tsn:";
+
+// Calls each nanosecond field a local timestamp, the one kind whose digits DuckDB keeps, and lists
+// the fields' true types depth first.
+void DisguiseNanos(ArrowSchema& schema, std::vector<duck::LogicalType>& nano_types) {
+  const std::string_view format = schema.format;
+  if (format.starts_with(kLocalNanosFormat)) {
+    nano_types.push_back(format == kLocalNanosFormat ? LocalNanosType() : ZonedNanosType());
+    schema.format = kLocalNanosFormat;
+  } else if (format == "ttn") {
+    nano_types.push_back(TimeNanosType());
+    schema.format = kLocalNanosFormat;
+  }
+  if (schema.dictionary != nullptr) DisguiseNanos(*schema.dictionary, nano_types);
+  for (int64_t i = 0; i < schema.n_children; ++i) DisguiseNanos(*schema.children[i], nano_types);
+}
+
+void CheckCall(ArrowArrayStream& stream, int code) {
+  if (code == 0) return;
+  const char* message = stream.get_last_error(&stream);
+  throw duck::InvalidInputException(message != nullptr ? message : "its Arrow stream failed");
+}
+
+}  // namespace
+
+InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream) {
+  duck::ArrowSchemaWrapper schema;
+  CheckCall(stream, stream.get_schema(&stream, &schema.arrow_schema));
+  std::vector<duck::LogicalType> nano_types;
+  DisguiseNanos(schema.arrow_schema, nano_types);
+  duck::ArrowTableSchema columns;
+  duck::ArrowTableFunction::PopulateArrowTableSchema(duck::DBConfig::GetConfig(context), columns,
+                                                     schema.arrow_schema);
+  if (columns.GetTypes().empty()) throw duck::InvalidInputException("it has no column");
+  for (const auto& [index, column] : columns.GetColumns()) column->ThrowIfInvalid();
+  duck::vector<duck::LogicalType> types;
+  size_t nanos_seen = 0;
+  for (const duck::LogicalType& type : columns.GetTypes()) {
+    types.push_back(duck::TypeVisitor::VisitReplace(type, [&](const duck::LogicalType& part) {
+      return part.id() == duck::LogicalTypeId::TIMESTAMP_NS ? nano_types.at(nanos_seen++) : part;
+    }));
+  }
+
+  InputTable table = {columns.GetNames(),
+                      std::make_unique<duck::ColumnDataCollection>(context, types)};
+  duck::DataChunk rows;
+  rows.Initialize(context, columns.GetTypes());
+  while (true) {
+    auto batch = duck::make_uniq<duck::ArrowArrayWrapper>();
+    CheckCall(stream, stream.get_next(&stream, &batch->arrow_array));
+    if (batch->arrow_array.release == nullptr) return table;
+    const auto length = static_cast<duck::idx_t>(batch->arrow_array.length);
+    duck::ArrowScanLocalState scan(std::move(batch), context);
+    for (; scan.chunk_offset < length; scan.chunk_offset += rows.size()) {
+      rows.Reset();
+      rows.SetCardinality(std::min<duck::idx_t>(STANDARD_VECTOR_SIZE, length - scan.chunk_offset));
+      duck::ArrowTableFunction::ArrowToDuckDB(scan, columns.GetColumns(), rows, scan.chunk_offset);
+      table.rows->Append(rows);
+    }
+  }
+}
+
+}  // namespace lacuna::query

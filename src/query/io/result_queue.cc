@@ -1,0 +1,192 @@
+#include "query/io/result_queue.h"
+
+#include <limits>
+#include <utility>
+
+#include "duckdb/execution/operator/helper/physical_result_collector.hpp"
+#include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/main/prepared_statement_data.hpp"
+#include "query/io/arrow_output.h"
+
+namespace lacuna::query {
+namespace {
+
+constexpr uint64_t kNoPart = std::numeric_limits<uint64_t>::max();
+// A part's first few rows go to the sending thread as they are. It merges those of many parts.
+constexpr size_t kLooseRowsMax = 512;
+
+class QueueCollector : public duck::PhysicalResultCollector {
+ public:
+  QueueCollector(duck::PhysicalPlan& physical_plan, duck::ClientContext& context,
+                 duck::PreparedStatementData& statement, std::shared_ptr<ResultQueue> queue)
+      : PhysicalResultCollector(physical_plan, statement),
+        queue_(std::move(queue)),
+        ordered_(duck::PhysicalPlanGenerator::PreserveInsertionOrder(context, plan)),
+        numbered_(ordered_ && duck::PhysicalPlanGenerator::UseBatchIndex(context, plan)) {}
+
+  bool ParallelSink() const override { return numbered_ || !ordered_; }
+  bool SinkOrderDependent() const override { return ordered_; }
+  duck::OperatorPartitionInfo RequiredPartitionInfo() const override {
+    return duck::OperatorPartitionInfo(numbered_);
+  }
+  duck::unique_ptr<duck::LocalSinkState> GetLocalSinkState(
+      duck::ExecutionContext& context) const override {
+    return duck::make_uniq<Writer>(context.client, types);
+  }
+
+  duck::SinkResultType Sink(duck::ExecutionContext& /*context*/, duck::DataChunk& rows,
+                            duck::OperatorSinkInput& input) const override {
+    auto& writer = input.local_state.Cast<Writer>();
+    ReportProgress(writer);
+    if (writer.builder.empty() && !queue_->HasRoom(writer.part, input.interrupt_state)) {
+      return duck::SinkResultType::BLOCKED;
+    }
+    writer.rows_in_part += rows.size();
+    if (writer.rows_in_part <= kLooseRowsMax) {
+      auto copy = std::make_unique<duck::DataChunk>();
+      copy->Initialize(duck::Allocator::DefaultAllocator(), types, rows.size());
+      rows.Copy(*copy);
+      queue_->Push(writer.part, {nullptr, std::move(copy), ArrowBytes(rows)});
+    } else {
+      writer.builder.Append(rows);
+      if (writer.builder.full()) Flush(writer);
+    }
+    return duck::SinkResultType::NEED_MORE_INPUT;
+  }
+
+  duck::SinkNextBatchType NextBatch(duck::ExecutionContext& /*context*/,
+                                    duck::OperatorSinkNextBatchInput& input) const override {
+    auto& writer = input.local_state.Cast<Writer>();
+    Flush(writer);
+    writer.part = writer.partition_info.batch_index.GetIndex();
+    writer.rows_in_part = 0;
+    ReportProgress(writer);
+    return duck::SinkNextBatchType::READY;
+  }
+
+  duck::SinkCombineResultType Combine(duck::ExecutionContext& /*context*/,
+                                      duck::OperatorSinkCombineInput& input) const override {
+    auto& writer = input.local_state.Cast<Writer>();
+    Flush(writer);
+    ReportProgress(writer);
+    return duck::SinkCombineResultType::FINISHED;
+  }
+
+  duck::SinkFinalizeType Finalize(duck::Pipeline&, duck::Event&, duck::ClientContext&,
+                                  duck::OperatorSinkFinalizeInput&) const override {
+    queue_->Close();
+    return duck::SinkFinalizeType::READY;
+  }
+
+  duck::unique_ptr<duck::QueryResult> GetResult(duck::GlobalSinkState&) override {
+    return duck::make_uniq<duck::MaterializedQueryResult>(
+        statement_type, properties, names,
+        duck::make_uniq<duck::ColumnDataCollection>(duck::Allocator::DefaultAllocator(), types),
+        duck::ClientProperties());
+  }
+
+ private:
+  struct Writer : duck::LocalSinkState {
+    Writer(duck::ClientContext& context, const duck::vector<duck::LogicalType>& types)
+        : builder(context, types) {}
+    BatchBuilder builder;
+    uint64_t part = 0;
+    uint64_t rows_in_part = 0;
+    uint64_t reported_part = 0;
+  };
+
+  void Flush(Writer& writer) const {
+    if (writer.builder.empty()) return;
+    const size_t bytes = writer.builder.bytes();
+    queue_->Push(writer.part, {writer.builder.Finish(), nullptr, bytes});
+  }
+
+  void ReportProgress(Writer& writer) const {
+    if (!numbered_) return;
+    const uint64_t first_open = writer.partition_info.min_batch_index.GetIndex();
+    if (std::exchange(writer.reported_part, first_open) != first_open) queue_->Advance(first_open);
+  }
+
+  std::shared_ptr<ResultQueue> queue_;
+  bool ordered_;
+  bool numbered_;  // the plan numbers its parts; otherwise all rows are in part 0
+};
+
+}  // namespace
+
+bool ResultQueue::HasRoom(uint64_t part, const duck::InterruptState& task) {
+  const std::lock_guard lock(mutex_);
+  if (bytes_ < bytes_max_) return true;
+  // Later parts can fill the queue, and can't leave it before the first. So that one may go on.
+  if (part <= first_open_part_ && !HasReadyPieceLocked()) return true;
+  waiting_.push_back(task);
+  return false;
+}
+
+void ResultQueue::Push(uint64_t part, Piece piece) {
+  const std::lock_guard lock(mutex_);
+  bytes_ += piece.bytes;
+  parts_[part].push_back(std::move(piece));
+  if (part <= first_open_part_) NotifyLocked();
+}
+
+void ResultQueue::Advance(uint64_t part) {
+  std::unique_lock lock(mutex_);
+  if (part <= first_open_part_) return;
+  first_open_part_ = part;
+  NotifyLocked();
+  WakeTasks(lock);
+}
+
+void ResultQueue::Close() { Advance(kNoPart); }
+
+bool ResultQueue::closed() const {
+  const std::lock_guard lock(mutex_);
+  return first_open_part_ == kNoPart;
+}
+
+std::optional<ResultQueue::Piece> ResultQueue::Pop() {
+  std::unique_lock lock(mutex_);
+  if (!HasReadyPieceLocked()) return std::nullopt;
+  const auto first = parts_.begin();
+  Piece piece = std::move(first->second.front());
+  first->second.pop_front();
+  if (first->second.empty()) parts_.erase(first);
+  bytes_ -= piece.bytes;
+  // Waking every task for the room of one piece would take half of the sender's time.
+  if (!HasReadyPieceLocked() || bytes_ < bytes_max_ / 2) WakeTasks(lock);
+  return piece;
+}
+
+void ResultQueue::Wait(std::chrono::microseconds time_max) {
+  std::unique_lock lock(mutex_);
+  change_.wait_for(lock, time_max, [&] { return changed_; });
+  changed_ = false;
+}
+
+void ResultQueue::WakeTasks(std::unique_lock<std::mutex>& lock) {
+  const auto tasks = std::exchange(waiting_, {});
+  // A call spins until its task has been set aside, which may need the lock.
+  lock.unlock();
+  for (const duck::InterruptState& task : tasks) task.Callback();
+}
+
+bool ResultQueue::HasReadyPieceLocked() const {
+  return !parts_.empty() && parts_.begin()->first <= first_open_part_;
+}
+
+void ResultQueue::NotifyLocked() {
+  changed_ = true;
+  change_.notify_one();
+}
+
+void CollectInto(duck::ClientContext& context, std::shared_ptr<ResultQueue> queue) {
+  duck::ClientConfig::GetConfig(context).get_result_collector =
+      [queue = std::move(queue)](
+          duck::ClientContext& client,
+          duck::PreparedStatementData& statement) -> duck::PhysicalOperator& {
+    return statement.physical_plan->Make<QueueCollector>(client, statement, queue);
+  };
+}
+
+}  // namespace lacuna::query

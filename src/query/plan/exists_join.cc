@@ -1,0 +1,180 @@
+#include "query/plan/exists_join.h"
+
+#include <algorithm>
+#include <optional>
+#include <unordered_set>
+#include <utility>
+#include <vector>
+
+#include "duckdb/planner/expression/bound_columnref_expression.hpp"
+#include "duckdb/planner/expression/bound_comparison_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "duckdb/planner/operator/logical_comparison_join.hpp"
+
+namespace lacuna::query {
+namespace {
+
+using duck::LogicalComparisonJoin;
+using duck::LogicalOperator;
+using Comparison = duck::ExpressionType;
+using Type = duck::LogicalOperatorType;
+
+// DuckDB calls the list of outer values a DELIM_GET.
+bool ReadsOuterValues(const LogicalOperator& op) {
+  return op.type == Type::LOGICAL_DELIM_GET ||
+         std::ranges::any_of(op.children, [](const auto& one) { return ReadsOuterValues(*one); });
+}
+
+bool IsRowByRow(const LogicalOperator& op) {
+  return op.type == Type::LOGICAL_PROJECTION || op.type == Type::LOGICAL_FILTER;
+}
+
+LogicalOperator& FirstJoinIn(LogicalOperator& op) {
+  return IsRowByRow(op) ? FirstJoinIn(*op.children[0]) : op;
+}
+
+bool IsInnerJoin(const LogicalOperator& op) {
+  if (op.type != Type::LOGICAL_COMPARISON_JOIN) return op.type == Type::LOGICAL_CROSS_PRODUCT;
+  const auto& join = op.Cast<LogicalComparisonJoin>();
+  return join.join_type == duck::JoinType::INNER && !join.predicate;
+}
+
+template <typename Replace>
+ExpressionPtr WithColumns(ExpressionPtr expression, const Replace& replace) {
+  duck::ExpressionIterator::VisitExpressionMutable<duck::BoundColumnRefExpression>(
+      expression, [&](duck::BoundColumnRefExpression& column, ExpressionPtr& place) {
+        place = replace(column.binding.column_index)->Copy();
+      });
+  return expression;
+}
+
+// An expression on the output of `op`, in terms of the columns of the first join in it.
+ExpressionPtr AtJoin(ExpressionPtr value, const LogicalOperator& op) {
+  if (op.type == Type::LOGICAL_PROJECTION) {
+    value = WithColumns(std::move(value), [&](size_t i) { return op.expressions[i].get(); });
+  }
+  return IsRowByRow(op) ? AtJoin(std::move(value), *op.children[0]) : std::move(value);
+}
+
+// Whether the join does nothing but give each outer row the outcome for its own values. Where the
+// subquery tests a value for equality, the optimizer may have put the other side in its place.
+bool OnlyMatchesValuesBack(const LogicalComparisonJoin& exists, duck::idx_t values_table,
+                           const duck::vector<duck::JoinCondition>& tests) {
+  const auto& values = exists.duplicate_eliminated_columns;
+  if (exists.conditions.size() != values.size()) return false;
+  for (size_t i = 0; i < values.size(); ++i) {
+    const duck::JoinCondition& back = exists.conditions[i];
+    const ExpressionPtr right = AtJoin(back.right->Copy(), *exists.children[1]);
+    const auto equal = std::ranges::find_if(tests, [&](const duck::JoinCondition& test) {
+      return test.comparison == Comparison::COMPARE_EQUAL && test.left->Equals(*values[i]);
+    });
+    const bool tested = equal != tests.end();
+    const bool same =
+        right->Equals(duck::BoundColumnRefExpression(values[i]->return_type, {values_table, i})) ||
+        (tested && right->Equals(*equal->right));
+    const bool matches = back.comparison == Comparison::COMPARE_NOT_DISTINCT_FROM ||
+                         (tested && back.comparison == Comparison::COMPARE_EQUAL);
+    if (!same || !matches || !back.left->Equals(*values[i])) return false;
+  }
+  return true;
+}
+
+// All that a pair of rows must pass, in the first join of `op` and above it.
+void ListTests(const LogicalOperator& op, std::vector<ExpressionPtr>& tests) {
+  if (op.type == Type::LOGICAL_FILTER) {
+    for (const auto& test : op.expressions) tests.push_back(AtJoin(test->Copy(), op));
+  }
+  if (op.type == Type::LOGICAL_COMPARISON_JOIN) {
+    for (const duck::JoinCondition& condition : op.Cast<LogicalComparisonJoin>().conditions) {
+      tests.push_back(duck::make_uniq<duck::BoundComparisonExpression>(
+          condition.comparison, condition.left->Copy(), condition.right->Copy()));
+    }
+  }
+  if (IsRowByRow(op)) ListTests(*op.children[0], tests);
+}
+
+void Flip(duck::JoinCondition& condition) {
+  std::swap(condition.left, condition.right);
+  condition.comparison = duck::FlipComparisonExpression(condition.comparison);
+}
+
+// Empty unless the test compares outer values, which it puts on the left, with the subquery's.
+std::optional<duck::JoinCondition> AsCondition(ExpressionPtr test, duck::idx_t values_table) {
+  if (test->GetExpressionClass() != duck::ExpressionClass::BOUND_COMPARISON || test->IsVolatile()) {
+    return std::nullopt;
+  }
+  auto& comparison = test->Cast<duck::BoundComparisonExpression>();
+  duck::JoinCondition condition;
+  condition.comparison = comparison.GetExpressionType();
+  condition.left = std::move(comparison.left);
+  condition.right = std::move(comparison.right);
+  std::unordered_set<duck::idx_t> left;
+  std::unordered_set<duck::idx_t> right;
+  duck::LogicalJoin::GetExpressionBindings(*condition.left, left);
+  duck::LogicalJoin::GetExpressionBindings(*condition.right, right);
+  if (right.contains(values_table)) {
+    std::swap(left, right);
+    Flip(condition);
+  }
+  if (left != std::unordered_set{values_table} || right.contains(values_table)) return std::nullopt;
+  return condition;
+}
+
+void Flip(LogicalComparisonJoin& join) {
+  std::swap(join.children[0], join.children[1]);
+  std::swap(join.left_projection_map, join.right_projection_map);
+  for (duck::JoinCondition& condition : join.conditions) Flip(condition);
+  join.join_type = duck::InverseJoinType(join.join_type);
+  join.delim_flipped = !join.delim_flipped;
+}
+
+void Flatten(duck::ClientContext& context, LogicalComparisonJoin& exists) {
+  LogicalOperator& inner = FirstJoinIn(*exists.children[1]);
+  if (exists.predicate || !IsInnerJoin(inner)) return;
+  const size_t values_side = inner.children[0]->type == Type::LOGICAL_DELIM_GET ? 0 : 1;
+  auto& subquery = inner.children[1 - values_side];
+  if (inner.children[values_side]->type != Type::LOGICAL_DELIM_GET || ReadsOuterValues(*subquery) ||
+      subquery->EstimateCardinality(context) >= exists.children[0]->EstimateCardinality(context)) {
+    return;
+  }
+  const duck::idx_t values_table = inner.children[values_side]->GetTableIndex()[0];
+
+  std::vector<ExpressionPtr> tests;
+  ListTests(*exists.children[1], tests);
+  LogicalComparisonJoin flat(duck::JoinType::SEMI);
+  for (ExpressionPtr& test : tests) {
+    auto condition = AsCondition(std::move(test), values_table);
+    if (!condition) return;
+    condition->left = WithColumns(std::move(condition->left), [&](size_t i) {
+      return exists.duplicate_eliminated_columns[i].get();
+    });
+    flat.conditions.push_back(*std::move(condition));
+  }
+  if (!OnlyMatchesValuesBack(exists, values_table, flat.conditions)) return;
+  // Only a hash join can leave out some of its input's columns.
+  duck::idx_t ranges = 0;
+  if (tests.empty() || (!exists.left_projection_map.empty() && !flat.HasEquality(ranges))) return;
+
+  exists.type = Type::LOGICAL_COMPARISON_JOIN;
+  exists.conditions = std::move(flat.conditions);
+  exists.children[1] = std::exchange(subquery, nullptr);
+  exists.duplicate_eliminated_columns.clear();
+  exists.right_projection_map.clear();
+  exists.join_stats.clear();
+  exists.filter_pushdown.reset();
+}
+
+}  // namespace
+
+void PlanExistsAsJoins(duck::ClientContext& context, LogicalOperator& plan) {
+  for (auto& child : plan.children) PlanExistsAsJoins(context, *child);
+  if (plan.type != Type::LOGICAL_DELIM_JOIN) return;
+  auto& join = plan.Cast<LogicalComparisonJoin>();
+  const bool flipped = join.delim_flipped;
+  if (join.join_type != (flipped ? duck::JoinType::RIGHT_SEMI : duck::JoinType::SEMI)) return;
+  if (flipped) Flip(join);
+  Flatten(context, join);
+  if (flipped && join.type == Type::LOGICAL_DELIM_JOIN) Flip(join);
+}
+
+}  // namespace lacuna::query

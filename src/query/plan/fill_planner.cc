@@ -1,0 +1,127 @@
+#include "query/plan/fill_planner.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "duckdb/optimizer/optimizer.hpp"
+#include "duckdb/optimizer/optimizer_extension.hpp"
+#include "duckdb/planner/operator/logical_empty_result.hpp"
+#include "duckdb/planner/operator/logical_explain.hpp"
+#include "query/plan/exists_join.h"
+#include "query/plan/plan_analysis.h"
+#include "query/plan/rewrite_rules.h"
+#include "query/scan/table_scan.h"
+#include "query/types/nanoseconds.h"
+
+namespace lacuna::query {
+namespace {
+
+// One scan, and the row groups that it will read if they can be known before execution.
+struct Foreseen {
+  ScanPlan* plan;
+  ScanShape shape;
+  std::vector<RowGroup> row_groups;
+  Foresight foresight = Foresight::kExact;
+  bool listed = true;  // false if `row_groups` leaves out some that the foresight covers
+};
+
+void ListFirstWaves(duck::ClientContext& context, std::span<const Goal> goals, Foreseen& scan) {
+  for (const Goal& goal : goals) {
+    FirstWave first = FirstWaveOf(context, scan.shape, goal);
+    if (!first.decides) scan.foresight = Foresight::kAtLeast;
+    std::ranges::move(first.row_groups, std::back_inserter(scan.row_groups));
+  }
+  SortAndDeduplicate(scan.row_groups);
+}
+
+Foreseen Foresee(duck::ClientContext& context, duck::LogicalGet& get) {
+  Foreseen scan = {PlanOf(get), ShapeOf(get)};
+  const ScanPlan& plan = *scan.plan;
+  const bool explaining = QueryState::Of(context).mode == Mode::kExplain;
+  if (!plan.goals.empty()) {
+    ListFirstWaves(context, plan.goals, scan);
+  } else if (plan.on_demand) {
+    if (explaining) ListFirstWaves(context, {{Goal{1, plan.on_demand->key}}}, scan);
+    scan.foresight = Foresight::kAtLeast;
+  } else if (get.dynamic_filters || !plan.join_keys.empty()) {
+    scan.foresight = Foresight::kAtMost;
+    scan.listed = false;
+  } else {
+    auto all = explaining ? std::nullopt : ListRowGroups(context, scan.shape);
+    scan.listed = all.has_value();
+    if (all) scan.row_groups = *std::move(all);
+  }
+  return scan;
+}
+
+void Explain(duck::ClientContext& context, std::deque<Foreseen>& scans) {
+  QueryState& query = QueryState::Of(context);
+  std::vector<ScanPart> parts;
+  for (Foreseen& scan : scans) {
+    query.foresight = std::max(query.foresight, scan.foresight);
+    if (!scan.listed) {
+      TreeWalk walk(context, scan.shape);
+      const TreeWalk::Amount amount = {.footer_bytes = query.options().scan_footer_bytes_max};
+      for (scan.row_groups = walk.Next(amount).row_groups; !walk.done();) {
+        query.Check(query.source().Explain(ListNeeds(scan.shape, scan.row_groups)));
+        scan.row_groups.clear();
+        scan.row_groups = walk.Next(amount).row_groups;
+      }
+    }
+    parts.push_back({&scan.shape, scan.row_groups});
+  }
+  query.Check(query.source().Explain(ListNeeds(parts)));
+}
+
+// Returns whether that was all that the query needs.
+bool StartKnownFill(QueryState& query, std::deque<Foreseen>& scans) {
+  const size_t unknown = std::erase_if(scans, [](const Foreseen& scan) {
+    return !scan.listed || scan.foresight != Foresight::kExact;
+  });
+  std::vector<ScanPart> parts;
+  parts.reserve(scans.size());
+  for (Foreseen& scan : scans) parts.push_back({&scan.shape, scan.row_groups});
+  const auto fill = query.StartFill(ListNeeds(parts));
+  for (Foreseen& scan : scans) {
+    scan.plan->wave = std::make_shared<Wave>(std::move(scan.row_groups), fill, scans.size() > 1);
+  }
+  return unknown == 0;
+}
+
+bool WillExecute(const duck::LogicalOperator& plan) {
+  return plan.type != duck::LogicalOperatorType::LOGICAL_EXPLAIN ||
+         plan.Cast<duck::LogicalExplain>().explain_type == duck::ExplainType::EXPLAIN_ANALYZE;
+}
+
+void PlanFills(duck::OptimizerExtensionInput& input,
+               duck::unique_ptr<duck::LogicalOperator>& plan) {
+  QueryState& query = QueryState::Of(input.context);
+  PlanExistsAsJoins(input.context, *plan);
+  const auto gets = AnalyzePlan(input.context, *plan);
+  if (!WillExecute(*plan)) return;
+  std::deque<Foreseen> scans;
+  for (duck::LogicalGet* get : gets) scans.push_back(Foresee(input.context, *get));
+  if (query.mode == Mode::kExplain) {
+    Explain(input.context, scans);
+  } else if (!StartKnownFill(query, scans) || query.mode == Mode::kRun) {
+    return;
+  }
+  plan = duck::make_uniq<duck::LogicalEmptyResult>(std::move(plan));
+}
+
+}  // namespace
+
+void RegisterFillPlanner(duck::DatabaseInstance& database) {
+  duck::OptimizerExtension extension;
+  extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
+                                       duck::unique_ptr<duck::LogicalOperator>& plan) {
+    KeepOnlySoundRules(input.optimizer.rewriter);
+    ExpandNanosecondCalls(input.context, *plan);
+    InlinePlainCtes(*plan);
+  };
+  extension.optimize_function = PlanFills;
+  duck::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
+}
+
+}  // namespace lacuna::query

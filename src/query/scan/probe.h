@@ -1,0 +1,39 @@
+// Finds the few row groups that decide a LIMIT, a top-N, or a min or max.
+//
+// A probe takes row groups in the most promising order, in growing waves, and fetches only the
+// columns that it filters and sorts on. The scan proper then reads just those that had winning
+// rows. The outcome depends on the data alone, never on timing, so a query that is repeated needs
+// the same chunks.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "query/scan/scan_shape.h"
+#include "query/scan/tree_walk.h"
+
+namespace lacuna::query {
+
+// Of the rows that pass a scan's filters and conditions, only the first `rows` matter.
+struct Goal {
+  uint64_t rows = 0;
+  std::optional<SortKey> key;  // empty for the table's order
+  bool keep_ties = false;      // rows that tie with the last matter too: a later key orders them
+  Condition only_if;           // if set, rows that fail it don't count
+};
+
+// In the table's order.
+std::vector<RowGroup> DecidingRowGroups(duck::ClientContext& context, const ScanShape& shape,
+                                        std::span<const Goal> goals);
+
+struct FirstWave {
+  std::vector<RowGroup> row_groups;
+  bool decides = false;  // their bounds show that no other row group matters
+};
+
+// Where a probe would start. It fetches no chunk.
+FirstWave FirstWaveOf(duck::ClientContext& context, const ScanShape& shape, const Goal& goal);
+
+}  // namespace lacuna::query

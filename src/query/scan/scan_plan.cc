@@ -1,0 +1,127 @@
+#include "query/scan/scan_plan.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "duckdb/planner/filter/constant_filter.hpp"
+#include "query/types/bound_values.h"
+
+namespace lacuna::query {
+namespace {
+
+constexpr uint64_t kOnDemandWaveMax = 256;
+// How much of its footers such a scan loads just to learn whether all its chunks are held.
+constexpr uint64_t kOnDemandFooterBytesMax = uint64_t{16} << 20;
+// Below this much work, waking another thread costs more than it saves.
+constexpr uint64_t kRowsPerThreadMin = 8192;
+constexpr uint64_t kRowGroupCostInRows = 512;
+// A thread holds a row group's chunks, and a decompressed page and a dictionary of each.
+constexpr uint64_t kMemoryPerChunkByte = 6;
+constexpr size_t kRowGroupsSampled = 16;
+
+}  // namespace
+
+RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
+                           const ScanPlan& plan)
+    : query_(QueryState::Of(context)), shape_(shape), plan_(plan) {
+  std::optional<std::vector<RowGroup>> all;
+  if (!plan.wave && !plan.on_demand) {
+    all = plan.goals.empty() ? ListRowGroups(context, shape)
+                             : DecidingRowGroups(context, shape, plan.goals);
+  }
+  if (plan.wave) {
+    Adopt(plan.wave);
+  } else if (all) {
+    Adopt(std::make_shared<Wave>(StartWave(query_, shape, *std::move(all))));
+  } else {
+    walk_.emplace(context, shape, plan.on_demand ? plan.on_demand->key : std::nullopt);
+    NextWave();
+  }
+  threads_ = plan.on_demand ? OnDemandThreads(context) : UsefulThreads(wave_->row_groups);
+}
+
+size_t RowGroupFeed::OnDemandThreads(duck::ClientContext& context) const {
+  TreeWalk walk(context, shape_);
+  if (!walk.FootersFit(kOnDemandFooterBytesMax)) return 1;
+  auto all = walk.Next({.footer_bytes = kOnDemandFooterBytesMax}).row_groups;
+  const bool held = query_.Take(query_.source().MissingBytes(ListNeeds(shape_, all))) == 0;
+  return held ? UsefulThreads(all) : 1;
+}
+
+void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
+  wave_ = std::move(wave);
+  given_ = 0;
+  awaited_.clear();
+  if (!plan_.any_order || wave_->shares_fill || !wave_->fill) return;
+  if (wave_->fill->fill->Progress().chunks_missing == 0) return;
+  std::vector<uint32_t> chunks;
+  for (size_t i = 0; i < wave_->row_groups.size(); ++i) {
+    const RowGroup& row_group = wave_->row_groups[i];
+    chunks.clear();
+    shape_.AppendChunks(row_group, chunks);
+    // The fill won't announce a row group that needs no chunk, nor a file's second name.
+    if (chunks.empty() || !awaited_.try_emplace({row_group.fill_file, row_group.index}, i).second) {
+      awaited_.clear();
+      return;
+    }
+  }
+}
+
+bool RowGroupFeed::NextWave() {
+  if (!walk_) return false;
+  wave_.reset();
+  // The last wave's footers and pins go when its fill is finished and its last row group is read.
+  query_.FinishFills();
+  TreeWalk::Amount amount = {.footer_bytes = query_.options().scan_footer_bytes_max / 2};
+  if (plan_.on_demand) {
+    ApplyCutOff();
+    amount.row_groups = std::exchange(wave_size_, std::min(2 * wave_size_, kOnDemandWaveMax));
+  }
+  Adopt(std::make_shared<Wave>(StartWave(query_, shape_, walk_->Next(amount).row_groups)));
+  return !wave_->row_groups.empty();
+}
+
+void RowGroupFeed::ApplyCutOff() {
+  if (!plan_.on_demand->cut_off) return;
+  duck::DynamicFilterData& cut_off = *plan_.on_demand->cut_off;
+  const std::lock_guard lock(cut_off.lock);
+  if (!cut_off.initialized) return;
+  const format::Bounds last = BoundsOfValue(cut_off.filter->Cast<duck::ConstantFilter>().constant);
+  walk_->StopAt(plan_.on_demand->key->ranking.LastIn(last), /*keep_ties=*/true);
+}
+
+std::optional<RowGroupFeed::Task> RowGroupFeed::Next() {
+  const std::lock_guard lock(mutex_);
+  query_.ThrowIfStopped();
+  if (given_ == wave_->row_groups.size() && !NextWave()) return std::nullopt;
+  const size_t place = awaited_.empty() ? given_ : NextArrival();
+  ++given_;
+  return Task{wave_->row_groups[place], wave_->fill, sequence_++};
+}
+
+size_t RowGroupFeed::NextArrival() {
+  const auto arrived = query_.Take(wave_->fill->fill->NextComplete());
+  const auto found = arrived ? awaited_.find({arrived->file, arrived->row_group}) : awaited_.end();
+  LACUNA_CHECK(found != awaited_.end());
+  return awaited_.extract(found).mapped();
+}
+
+size_t RowGroupFeed::UsefulThreads(std::span<const RowGroup> row_groups) const {
+  uint64_t work = 0;
+  for (const RowGroup& row_group : row_groups) work += row_group.rows + kRowGroupCostInRows;
+  uint64_t bytes_max = 1;
+  for (size_t i = 0; i < row_groups.size(); i += 1 + (row_groups.size() / kRowGroupsSampled)) {
+    std::vector<uint32_t> chunks;
+    shape_.AppendChunks(row_groups[i], chunks);
+    uint64_t bytes = 0;
+    for (const uint32_t chunk : chunks) {
+      bytes += row_groups[i].file->footer->chunk_range(chunk).length;
+    }
+    bytes_max = std::max(bytes_max, bytes);
+  }
+  const uint64_t by_memory =
+      query_.options().memory_bytes_max / 2 / kMemoryPerChunkByte / bytes_max;
+  return std::max<uint64_t>(1, std::min({row_groups.size(), work / kRowsPerThreadMin, by_memory}));
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,79 @@
+// What the plan around a scan says about the rows that it needs, and the handing out of those.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "duckdb/planner/filter/dynamic_filter.hpp"
+#include "query/scan/join_keys.h"
+#include "query/scan/probe.h"
+#include "query/scan/wave.h"
+
+namespace lacuna::query {
+
+// For a scan whose rows are thinned out by something that a probe can't evaluate, such as a join,
+// on their way to a LIMIT or a top-N. It fetches in growing waves. Unless all that it could need
+// is held, it runs on one thread, so that what it fetches does not depend on timing.
+struct OnDemand {
+  std::optional<SortKey> key;                         // for a top-N
+  duck::shared_ptr<duck::DynamicFilterData> cut_off;  // where the top-N publishes its last key
+};
+
+// The default asks for every row that passes the scan's own filters, in order.
+struct ScanPlan {
+  std::vector<Condition> conditions;
+  std::vector<JoinKeys> join_keys;
+  std::vector<Goal> goals;  // if there are any, only the rows that some goal wants are needed
+  std::optional<OnDemand> on_demand;
+  uint64_t unused_rows = 0;  // at the table's start, which an OFFSET passes over
+  bool counts_only = false;  // no column's values are used
+  bool any_order = false;
+  // All the row groups, if they were known and their fill was started before execution.
+  std::shared_ptr<const Wave> wave;
+};
+
+// Hands a scan's row groups to its threads, starting fills as it goes. Thread-safe.
+class RowGroupFeed {
+ public:
+  struct Task {
+    RowGroup row_group;
+    std::shared_ptr<SharedFill> fill;
+    uint64_t sequence = 0;
+  };
+
+  // May probe, and starts the first fill. `shape` and `plan` must outlive the feed.
+  RowGroupFeed(duck::ClientContext& context, const ScanShape& shape, const ScanPlan& plan);
+
+  // May wait for chunks. Empty at the end.
+  std::optional<Task> Next();
+  // How many threads the scan can use, given its size and the memory that each takes.
+  size_t threads() const { return threads_; }
+
+ private:
+  size_t UsefulThreads(std::span<const RowGroup> row_groups) const;
+  size_t OnDemandThreads(duck::ClientContext& context) const;
+  void Adopt(std::shared_ptr<const Wave> wave);
+  bool NextWave();
+  void ApplyCutOff();
+  size_t NextArrival();
+
+  QueryState& query_;
+  const ScanShape& shape_;
+  const ScanPlan& plan_;
+  size_t threads_ = 1;
+
+  std::mutex mutex_;
+  std::optional<TreeWalk> walk_;  // if there can be further waves
+  uint64_t wave_size_ = 1;
+  std::shared_ptr<const Wave> wave_;
+  size_t given_ = 0;  // of the wave's row groups
+  uint64_t sequence_ = 0;
+  // By (file in the fill, index), if the wave's row groups are taken as their chunks arrive.
+  std::map<std::pair<size_t, uint32_t>, size_t> awaited_;
+};
+
+}  // namespace lacuna::query

@@ -1,0 +1,22 @@
+// The table function through which SQL reads a published table, and the lookup of table names.
+#pragma once
+
+#include <memory>
+
+#include "duckdb/planner/operator/logical_get.hpp"
+#include "query/scan/scan_plan.h"
+
+namespace lacuna::query {
+
+inline constexpr const char* kScanFunction = "lacuna_scan";
+
+// Also makes it the only way in which a name in FROM can be found, after the user's own tables.
+void RegisterTableScan(duck::DatabaseInstance& database);
+
+// Null unless the operator scans a published table.
+ScanPlan* PlanOf(duck::LogicalOperator& scan);
+// For an operator that has a plan.
+const Table& TableOf(const duck::LogicalGet& scan);
+ScanShape ShapeOf(const duck::LogicalGet& scan);
+
+}  // namespace lacuna::query

@@ -1,0 +1,279 @@
+#include "query/scan/tree_walk.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "query/types/expressions.h"
+
+namespace lacuna::query {
+namespace {
+
+// Bounds the pages that one step opens, and so the size of the queue.
+constexpr uint64_t kFilesOpenedMax = 8192;
+constexpr size_t kFewPages = 8;
+// Rows that are only counted are shared out among threads in pieces of this size.
+constexpr uint64_t kCountedRowsMax = uint64_t{1} << 25;
+
+class SourcePages : public format::PageSource {
+ public:
+  SourcePages(Source& source, const std::string& table) : source_(source), table_(table) {}
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
+    return source_.Pages(table_, ids);
+  }
+
+ private:
+  Source& source_;
+  const std::string& table_;
+};
+
+}  // namespace
+
+bool TreeWalk::PlaceOrder::operator()(const Place& a, const Place& b) const {
+  if (ranking(a.first, b.first)) return true;
+  return !ranking(b.first, a.first) && a.first_row < b.first_row;
+}
+
+TreeWalk::TreeWalk(duck::ClientContext& context, const ScanShape& shape,
+                   const std::optional<SortKey>& key)
+    : query_(QueryState::Of(context)),
+      shape_(shape),
+      ranking_(key ? key->ranking : Ranking{}),
+      bounds_(shape.slots.size()),
+      queue_(PlaceOrder{ranking_}) {
+  std::set<size_t> judged;
+  const auto note = [&](size_t slot) { judged.insert(slot); };
+  for (const auto& [slot, filter] : shape.filters) {
+    const auto condition = filter->ToExpression(*Reference(shape.slots[slot].type, slot));
+    filters_.push_back(CompilePredicate(context, *condition));
+    note(slot);
+  }
+  for (const Condition& condition : shape.conditions) {
+    conditions_.push_back(CompilePredicate(context, *condition));
+    ForEachReference(*condition, note);
+  }
+  if (key) {
+    key_ = CompileBounds(context, *key->value);
+    ForEachReference(*key->value, note);
+  }
+  std::ranges::copy_if(judged, std::back_inserter(judged_slots_),
+                       [&](size_t slot) { return shape.slots[slot].column != nullptr; });
+  const format::Tree& tree = shape.table->root->tree;
+  if (tree.files) AddNode(format::TreeNode(tree), 0);
+}
+
+TreeWalk::Batch TreeWalk::Next(const Amount& amount) {
+  Batch batch;
+  uint64_t rows = 0;
+  while (!queue_.empty() && (batch.row_groups.size() < amount.row_groups || rows < amount.rows)) {
+    query_.ThrowIfStopped();
+    const uint64_t footer_bytes = footer_bytes_loaded_ - footer_bytes_given_;
+    if (!queue_.begin()->second.node) {
+      rows += queue_.begin()->second.row_group.rows;
+      Give(queue_.begin(), batch);
+    } else if (footer_bytes <= amount.footer_bytes) {
+      const uint64_t taken = batch.row_groups.size();
+      OpenFront({amount.row_groups - std::min(amount.row_groups, taken),
+                 amount.rows - std::min(amount.rows, rows), amount.footer_bytes - footer_bytes});
+    } else {
+      // With a key, some of these are out of turn. That costs reads, but frees their footers.
+      for (auto item = queue_.begin(); item != queue_.end();) {
+        item = item->second.node ? std::next(item) : Give(item, batch);
+      }
+      footer_bytes_given_ = footer_bytes_loaded_;
+      if (!batch.row_groups.empty()) break;
+    }
+  }
+  return batch;
+}
+
+TreeWalk::Queue::iterator TreeWalk::Give(Queue::iterator item, Batch& batch) {
+  batch.row_groups.push_back(std::move(item->second.row_group));
+  if (ranking_(batch.last, item->second.last)) batch.last = item->second.last;
+  return queue_.erase(item);
+}
+
+void TreeWalk::StopAt(const Rank& rank, bool keep_ties) {
+  stop_ = rank;
+  keep_ties_ = keep_ties;
+  while (!queue_.empty() && !Beats(queue_.rbegin()->first.first, rank, keep_ties)) {
+    queue_.erase(std::prev(queue_.end()));
+  }
+}
+
+bool TreeWalk::FootersFit(uint64_t bytes_max) {
+  while (true) {
+    size_t subtrees = 0;
+    uint64_t bytes = 0;
+    for (const auto& [place, item] : queue_) {
+      if (!item.node) continue;
+      subtrees += item.node->file() ? 0 : 1;
+      bytes += item.node->file() ? item.node->file()->footer_size : 0;
+    }
+    if (bytes > bytes_max || subtrees > kFewPages) return false;
+    if (subtrees == 0) return true;
+    std::vector<Item> opened;
+    std::erase_if(queue_, [&](const auto& entry) {
+      const bool subtree = entry.second.node && !entry.second.node->file();
+      if (subtree) opened.push_back(entry.second);
+      return subtree;
+    });
+    OpenSubtrees(opened);
+  }
+}
+
+bool TreeWalk::MayBeat(const Rank& rank, bool keep_ties) const {
+  return !queue_.empty() && Beats(queue_.begin()->first.first, rank, keep_ties);
+}
+
+bool TreeWalk::Beats(const Rank& first, const Rank& rank, bool keep_ties) const {
+  return keep_ties ? !ranking_(rank, first) : ranking_(first, rank);
+}
+
+uint64_t TreeWalk::CertainRows() const {
+  uint64_t rows = 0;
+  for (const auto& [place, item] : queue_) {
+    if (item.row_group.all_match && (item.node || item.row_group.file)) rows += item.row_group.rows;
+  }
+  return rows;
+}
+
+std::optional<TreeWalk::Place> TreeWalk::Judge(Item& item) {
+  RowGroup& row_group = item.row_group;
+  row_group.all_match = true;
+  for (size_t i = 0; i < filters_.size(); ++i) {
+    const Outcomes outcomes = filters_[i](bounds_);
+    if (!outcomes.may_be_true) return std::nullopt;
+    if (outcomes.always_true() && i < 64) row_group.proven_filters |= uint64_t{1} << i;
+    row_group.all_match &= outcomes.always_true();
+  }
+  for (const Predicate& condition : conditions_) {
+    const Outcomes outcomes = condition(bounds_);
+    if (!outcomes.may_be_true) return std::nullopt;
+    row_group.all_match &= outcomes.always_true();
+  }
+  Place place = {.first_row = row_group.first_row};
+  if (!key_) return place;
+  const format::Bounds key = key_(bounds_);
+  place.first = ranking_.FirstIn(key);
+  item.last = ranking_.LastIn(key);
+  if (stop_ && !Beats(place.first, *stop_, keep_ties_)) return std::nullopt;
+  return place;
+}
+
+void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_row) {
+  if (node.rows() == 0) return;
+  for (const size_t slot : judged_slots_) bounds_[slot] = node.BoundsOf(*shape_.slots[slot].column);
+  Item item = {node, {.first_row = first_row, .rows = node.rows()}};
+  auto place = Judge(item);
+  if (!place) return;
+  if (!item.row_group.all_match ||
+      (shape_.HasOutputs() && first_row + node.rows() > shape_.unused_rows)) {
+    queue_.emplace(*std::move(place), std::move(item));
+    return;
+  }
+  for (uint64_t row = 0; row < node.rows(); row += kCountedRowsMax) {
+    const RowGroup counted = {.first_row = first_row + row,
+                              .rows = std::min(kCountedRowsMax, node.rows() - row),
+                              .all_match = true};
+    queue_.emplace(Place{place->first, counted.first_row}, Item{std::nullopt, counted, item.last});
+  }
+}
+
+void TreeWalk::AddRowGroups(const format::TreeNode& node, format::FooterPtr footer,
+                            uint64_t first_row) {
+  const format::FileEntry& entry = *node.file();
+  auto file = std::make_shared<ScanFile>(node, std::move(footer));
+  for (const Slot& slot : shape_.slots) {
+    file->columns.push_back(
+        slot.column ? format::SupplyingColumn(entry, *file->footer, *slot.column) : std::nullopt);
+  }
+  std::vector<std::vector<format::Bounds>> bounds;
+  bounds.reserve(judged_slots_.size());
+  for (const size_t slot : judged_slots_) {
+    bounds.push_back(format::RowGroupBounds(entry, *file->footer, *shape_.slots[slot].column));
+  }
+  for (uint32_t index = 0; index < file->footer->row_group_count(); ++index) {
+    Item item = {.row_group = {file, index, first_row, file->footer->rows(index)}};
+    first_row += item.row_group.rows;
+    if (item.row_group.rows == 0) continue;
+    if (first_row <= shape_.unused_rows) item.row_group.file.reset();
+    for (size_t i = 0; i < bounds.size(); ++i) {
+      bounds_[judged_slots_[i]] = std::move(bounds[i][index]);
+    }
+    if (auto place = Judge(item)) queue_.emplace(*std::move(place), std::move(item));
+  }
+}
+
+// Opens the nodes among the first items, which would make up `amount` if nothing were ruled out.
+// Subtrees go first, a level at a time, so that the footers can be loaded all together.
+void TreeWalk::OpenFront(const Amount& amount) {
+  std::vector<Queue::iterator> subtrees;
+  std::vector<Queue::iterator> files;
+  Amount seen = {.row_groups = 0};
+  uint64_t file_count = 0;
+  for (auto item = queue_.begin(); item != queue_.end(); ++item) {
+    const auto& node = item->second.node;
+    seen.rows += item->second.row_group.rows;
+    seen.row_groups += node ? node->row_groups() : 1;
+    if (node) {
+      (node->file() ? files : subtrees).push_back(item);
+      file_count += node->files();
+      seen.footer_bytes += node->file() ? node->file()->footer_size : 0;
+    }
+    if ((seen.row_groups >= amount.row_groups && seen.rows >= amount.rows) ||
+        seen.footer_bytes > amount.footer_bytes || file_count >= kFilesOpenedMax) {
+      break;
+    }
+  }
+  std::vector<Item> items;
+  for (const auto& item : subtrees.empty() ? files : subtrees) {
+    items.push_back(std::move(queue_.extract(item).mapped()));
+  }
+  if (subtrees.empty()) {
+    OpenFiles(items);
+  } else {
+    OpenSubtrees(items);
+  }
+}
+
+// Row groups are told apart by their first row, and counts are answered from the totals.
+void TreeWalk::CheckRows(const Item& opened, uint64_t rows_found) {
+  if (rows_found == opened.row_group.rows) return;
+  query_.Check(Fail(Code::kCorrupt, "bad_tree",
+                    "version {} of {} counts {} rows in a part that has {}; publish it again",
+                    shape_.table->root->number, shape_.table->root->table, opened.row_group.rows,
+                    rows_found));
+}
+
+void TreeWalk::OpenSubtrees(const std::vector<Item>& subtrees) {
+  std::vector<format::TreeNode> nodes;
+  nodes.reserve(subtrees.size());
+  for (const Item& item : subtrees) nodes.push_back(*item.node);
+  SourcePages pages(query_.source(), shape_.table->root->table);
+  const auto children = query_.Take(format::OpenNodes(nodes, pages));
+  auto child = children.begin();
+  for (const Item& item : subtrees) {
+    uint64_t first_row = item.row_group.first_row;
+    for (uint64_t files = 0; files < item.node->files() && child != children.end(); ++child) {
+      AddNode(*child, first_row);
+      first_row += child->rows();
+      files += child->files();
+    }
+    CheckRows(item, first_row - item.row_group.first_row);
+  }
+}
+
+void TreeWalk::OpenFiles(const std::vector<Item>& files) {
+  std::vector<format::FileEntry> entries;
+  entries.reserve(files.size());
+  for (const Item& item : files) entries.push_back(*item.node->file());
+  auto footers = query_.Take(query_.source().Footers(shape_.table->root->table, entries));
+  for (size_t i = 0; i < files.size(); ++i) {
+    footer_bytes_loaded_ += entries[i].footer_size;
+    CheckRows(files[i], footers[i]->rows());
+    AddRowGroups(*files[i].node, std::move(footers[i]), files[i].row_group.first_row);
+  }
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,102 @@
+// Finds the row groups that a scan can't rule out, opening no more of the version tree than it
+// must.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "query/prune/predicate.h"
+#include "query/prune/ranking.h"
+#include "query/scan/scan_shape.h"
+
+namespace lacuna::query {
+
+struct SortKey {
+  Condition value;  // CompileBounds must understand it
+  Ranking ranking;
+};
+
+// Gives each row group at most once: in the table's order, or, with a key, the one that may hold
+// the earliest row first. Not thread-safe.
+class TreeWalk {
+ public:
+  // A batch ends once it has both this many row groups and this many rows. It also ends after
+  // loading about this many bytes of footers, since its row groups keep them in memory.
+  struct Amount {
+    uint64_t row_groups = std::numeric_limits<uint64_t>::max();
+    uint64_t rows = 0;
+    uint64_t footer_bytes = 0;
+  };
+  struct Batch {
+    std::vector<RowGroup> row_groups;
+    Rank last;  // with a key, none of their rows comes after this
+  };
+
+  // `shape` must outlive the walk.
+  TreeWalk(duck::ClientContext& context, const ScanShape& shape,
+           const std::optional<SortKey>& key = std::nullopt);
+
+  // Empty only at the end.
+  Batch Next(const Amount& amount);
+  // From now on, leaves out whatever has no row before `rank`, or none at it either if `keep_ties`.
+  void StopAt(const Rank& rank, bool keep_ties);
+
+  // Whether the footers that are still to be loaded are known to be within this size. It opens a
+  // few pages at most to find out.
+  bool FootersFit(uint64_t bytes_max);
+
+  bool done() const { return queue_.empty(); }
+  // Whether a row that is yet to be given may come before `rank`, or tie with it if `keep_ties`.
+  bool MayBeat(const Rank& rank, bool keep_ties) const;
+  // The rows yet to be given that are certain to be read, as far as the tree has been opened.
+  uint64_t CertainRows() const;
+  uint64_t footer_bytes_loaded() const { return footer_bytes_loaded_; }
+
+ private:
+  struct Place {
+    Rank first;
+    uint64_t first_row = 0;
+  };
+  struct PlaceOrder {
+    Ranking ranking;
+    bool operator()(const Place& a, const Place& b) const;
+  };
+  struct Item {
+    std::optional<format::TreeNode> node;  // empty once it is a row group
+    RowGroup row_group;                    // for a node, all but `file` and `index`
+    Rank last;
+  };
+  using Queue = std::map<Place, Item, PlaceOrder>;
+
+  bool Beats(const Rank& first, const Rank& rank, bool keep_ties) const;
+  // Judges the item by `bounds_`. Returns its place, unless it is ruled out.
+  std::optional<Place> Judge(Item& item);
+  void AddNode(const format::TreeNode& node, uint64_t first_row);
+  void AddRowGroups(const format::TreeNode& node, format::FooterPtr footer, uint64_t first_row);
+  void OpenFront(const Amount& amount);
+  void CheckRows(const Item& opened, uint64_t rows_found);
+  void OpenSubtrees(const std::vector<Item>& subtrees);
+  void OpenFiles(const std::vector<Item>& files);
+  Queue::iterator Give(Queue::iterator item, Batch& batch);
+
+  QueryState& query_;
+  const ScanShape& shape_;
+  std::vector<Predicate> filters_;
+  std::vector<Predicate> conditions_;
+  BoundsFunction key_;
+  Ranking ranking_;
+  std::vector<size_t> judged_slots_;
+  std::vector<format::Bounds> bounds_;  // by slot, of the item being judged
+
+  Queue queue_;
+  std::optional<Rank> stop_;
+  bool keep_ties_ = false;
+  uint64_t footer_bytes_loaded_ = 0;
+  uint64_t footer_bytes_given_ = 0;  // what had been loaded when the queue last had no row group
+};
+
+}  // namespace lacuna::query

@@ -1,0 +1,38 @@
+// Row groups that are fetched together, and the planning of a scan that needs no row to be planned.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "query/scan/scan_shape.h"
+#include "query/scan/tree_walk.h"
+
+namespace lacuna::query {
+
+struct Wave {
+  std::vector<RowGroup> row_groups;
+  std::shared_ptr<SharedFill> fill;  // null if they need no chunk
+  bool shares_fill = false;          // with the waves of other scans
+};
+
+// The row groups of one scan.
+struct ScanPart {
+  const ScanShape* shape = nullptr;
+  std::span<RowGroup> row_groups;
+};
+
+// Merges what the parts need into one list, in order of first use, and sets each `fill_file`.
+std::vector<format::FileChunks> ListNeeds(std::span<const ScanPart> parts);
+std::vector<format::FileChunks> ListNeeds(const ScanShape& shape, std::span<RowGroup> row_groups);
+
+Wave StartWave(QueryState& query, const ScanShape& shape, std::vector<RowGroup> row_groups);
+
+// All the scan's row groups, in order, or nothing if their footers are too many to keep at once.
+// Before it returns, the source has had the chance to refuse a large scan for its size.
+std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
+                                                   const ScanShape& shape);
+
+}  // namespace lacuna::query

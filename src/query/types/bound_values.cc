@@ -1,0 +1,129 @@
+#include "query/types/bound_values.h"
+
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "base/result.h"
+#include "query/types/file_types.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::LogicalTypeId;
+using duck::PhysicalType;
+using format::Int128;
+
+// How many units of a bound there are in one unit of the type.
+int64_t ScaleOf(const duck::LogicalType& type) {
+  const bool micros = type.id() == LogicalTypeId::TIME || type.id() == LogicalTypeId::TIMESTAMP ||
+                      type.id() == LogicalTypeId::TIMESTAMP_TZ;
+  return micros ? kNanosPerMicro : 1;
+}
+
+// Calls `use` with a zero of the C++ type that holds an integer of at most 64 bits.
+template <typename Use>
+auto WithIntegerType(PhysicalType type, const Use& use) {
+  switch (type) {
+    case PhysicalType::INT8:
+      return use(int8_t{});
+    case PhysicalType::INT16:
+      return use(int16_t{});
+    case PhysicalType::INT32:
+      return use(int32_t{});
+    case PhysicalType::INT64:
+      return use(int64_t{});
+    case PhysicalType::BOOL:
+    case PhysicalType::UINT8:
+      return use(uint8_t{});
+    case PhysicalType::UINT16:
+      return use(uint16_t{});
+    case PhysicalType::UINT32:
+      return use(uint32_t{});
+    default:
+      LACUNA_CHECK(type == PhysicalType::UINT64);
+      return use(uint64_t{});
+  }
+}
+
+template <typename T>
+const T& At(const duck::UnifiedVectorFormat& data, size_t index) {
+  return reinterpret_cast<const T*>(data.data)[index];
+}
+
+std::optional<format::Value> UnlessNan(double number) {
+  if (std::isnan(number)) return std::nullopt;
+  return number;
+}
+
+template <typename T>
+duck::Value MakeValue(const duck::LogicalType& type, T raw) {
+  return duck::Vector(type, reinterpret_cast<duck::data_ptr_t>(&raw)).GetValue(0);
+}
+
+duck::Value FloatAtEnd(double bound, End end) {
+  constexpr float kInfinity = std::numeric_limits<float>::infinity();
+  const float outwards = end == End::kMin ? -kInfinity : kInfinity;
+  if (std::abs(bound) > std::numeric_limits<float>::max()) return duck::Value::FLOAT(outwards);
+  const auto rounded = static_cast<float>(bound);
+  return duck::Value::FLOAT(rounded == bound ? rounded : std::nextafter(rounded, outwards));
+}
+
+}  // namespace
+
+bool IsOrdered(const duck::LogicalType& type) {
+  return HasBounds(type) || type.id() == LogicalTypeId::HUGEINT;
+}
+
+std::optional<format::Value> BoundAt(const duck::LogicalType& type,
+                                     const duck::UnifiedVectorFormat& data, size_t index) {
+  switch (type.InternalType()) {
+    case PhysicalType::FLOAT:
+      return UnlessNan(At<float>(data, index));
+    case PhysicalType::DOUBLE:
+      return UnlessNan(At<double>(data, index));
+    case PhysicalType::VARCHAR:
+      return At<duck::string_t>(data, index).GetString();
+    case PhysicalType::INT128: {
+      const auto& number = At<duck::hugeint_t>(data, index);
+      return (Int128{number.upper} << 64) | number.lower;
+    }
+    default:
+      return ScaleOf(type) * WithIntegerType(type.InternalType(), [&]<typename T>(T) {
+               return Int128{At<T>(data, index)};
+             });
+  }
+}
+
+format::Bounds BoundsOfValue(const duck::Value& value) {
+  if (value.IsNull()) return format::Bounds::AllNull();
+  if (!IsOrdered(value.type())) return {.may_have_null = false, .may_have_nan = false};
+  duck::Vector vector(value);
+  duck::UnifiedVectorFormat data;
+  vector.ToUnifiedFormat(1, data);
+  const auto bound = BoundAt(value.type(), data, 0);
+  return {bound, bound, false, !bound.has_value(), bound.has_value()};
+}
+
+std::optional<duck::Value> ValueAtEnd(const duck::LogicalType& type, const format::Value& bound,
+                                      End end) {
+  if (!IsOrdered(type) || std::holds_alternative<std::string>(bound)) return std::nullopt;
+  if (const double* number = std::get_if<double>(&bound)) {
+    return type.id() == LogicalTypeId::FLOAT ? FloatAtEnd(*number, end)
+                                             : duck::Value::DOUBLE(*number);
+  }
+  // The values between two bounds are whole units, so rounding towards zero loses none of them.
+  const Int128 units = std::get<Int128>(bound) / ScaleOf(type);
+  if (type.InternalType() == PhysicalType::INT128) {
+    return MakeValue(
+        type, duck::hugeint_t(static_cast<int64_t>(units >> 64), static_cast<uint64_t>(units)));
+  }
+  return WithIntegerType(type.InternalType(), [&]<typename T>(T) -> std::optional<duck::Value> {
+    if (units < std::numeric_limits<T>::min() || units > std::numeric_limits<T>::max()) {
+      return std::nullopt;
+    }
+    return MakeValue(type, static_cast<T>(units));
+  });
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,59 @@
+#include "query/types/expressions.h"
+
+#include "duckdb/execution/expression_executor.hpp"
+#include "duckdb/function/function_binder.hpp"
+#include "duckdb/planner/expression/bound_constant_expression.hpp"
+#include "duckdb/planner/expression/bound_operator_expression.hpp"
+#include "duckdb/planner/expression/bound_reference_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+
+namespace lacuna::query {
+
+ExpressionPtr Constant(duck::Value value) {
+  return duck::make_uniq<duck::BoundConstantExpression>(std::move(value));
+}
+
+ExpressionPtr Reference(const duck::LogicalType& type, size_t index) {
+  return duck::make_uniq<duck::BoundReferenceExpression>(type, index);
+}
+
+ExpressionPtr Call(duck::ClientContext& context, const std::string& function, ExpressionPtr first,
+                   ExpressionPtr second) {
+  duck::vector<ExpressionPtr> arguments;
+  arguments.push_back(std::move(first));
+  if (second) arguments.push_back(std::move(second));
+  duck::ErrorData error;
+  auto call = duck::FunctionBinder(context).BindScalarFunction(DEFAULT_SCHEMA, function,
+                                                               std::move(arguments), error);
+  if (!call) error.Throw();
+  return call;
+}
+
+ExpressionPtr IsIn(ExpressionPtr value, const duck::vector<duck::Value>& list) {
+  auto in = duck::make_uniq<duck::BoundOperatorExpression>(duck::ExpressionType::COMPARE_IN,
+                                                           duck::LogicalType::BOOLEAN);
+  in->children.push_back(std::move(value));
+  for (const duck::Value& item : list) in->children.push_back(Constant(item));
+  return in;
+}
+
+std::optional<duck::Value> ConstantValue(duck::ClientContext& context,
+                                         const duck::Expression& expression) {
+  if (expression.GetExpressionClass() == duck::ExpressionClass::BOUND_CONSTANT) {
+    return expression.Cast<duck::BoundConstantExpression>().value;
+  }
+  duck::Value value;
+  if (!expression.IsFoldable() ||
+      !duck::ExpressionExecutor::TryEvaluateScalar(context, expression, value)) {
+    return std::nullopt;
+  }
+  return value;
+}
+
+void ForEachReference(const duck::Expression& expression,
+                      const std::function<void(size_t)>& visit) {
+  duck::ExpressionIterator::VisitExpression<duck::BoundReferenceExpression>(
+      expression, [&](const duck::BoundReferenceExpression& reference) { visit(reference.index); });
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,152 @@
+#include "query/types/file_types.h"
+
+#include <unordered_map>
+#include <utility>
+
+#include "duckdb/common/extra_type_info.hpp"
+#include "duckdb/common/type_visitor.hpp"
+#include "parquet_reader.hpp"
+
+namespace lacuna::query {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+using duckdb_parquet::SchemaElement;
+
+// Kept in `scale`, which a timestamp does not use.
+constexpr int32_t kZonedMark = -9;
+
+LogicalType Aliased(const char* alias, LogicalTypeId id = LogicalTypeId::TIMESTAMP_NS) {
+  LogicalType type(id);
+  type.SetAlias(alias);
+  return type;
+}
+
+LogicalType TypeOf(const duckdb::ParquetColumnSchema& column,
+                   const duckdb::vector<SchemaElement>& schema) {
+  switch (column.type.id()) {
+    case LogicalTypeId::TIMESTAMP_NS:
+      return schema[column.schema_index].scale == kZonedMark ? ZonedNanosType() : LocalNanosType();
+    case LogicalTypeId::LIST:
+      return LogicalType::LIST(TypeOf(column.children[0], schema));
+    case LogicalTypeId::MAP: {
+      const auto& entry = column.children[0].children;
+      return LogicalType::MAP(TypeOf(entry[0], schema), TypeOf(entry[1], schema));
+    }
+    case LogicalTypeId::STRUCT: {
+      auto fields = duckdb::StructType::GetChildTypes(column.type);
+      for (size_t i = 0; i < fields.size(); ++i) {
+        fields[i].second = TypeOf(column.children[i], schema);
+      }
+      return LogicalType::STRUCT(std::move(fields));
+    }
+    default:
+      return column.type;
+  }
+}
+
+// Returns whether the column has such a leaf.
+bool RetypeTimes(duckdb::ParquetColumnSchema& column, const duckdb::vector<SchemaElement>& schema) {
+  if (column.type.id() == LogicalTypeId::TIME &&
+      column.type_info == duckdb::ParquetExtraTypeInfo::UNIT_NS) {
+    column.type = TimeNanosType();
+    return true;
+  }
+  bool any = false;
+  for (auto& child : column.children) any |= RetypeTimes(child, schema);
+  if (any) column.type = TypeOf(column, schema);
+  return any;
+}
+
+// The parser leaves most names unresolved, as types of the user's own.
+LogicalType ResolveName(const LogicalType& type) {
+  if (type.id() == LogicalTypeId::TIMESTAMP_NS) return LocalNanosType();
+  if (type.id() == LogicalTypeId::TIME_NS) return TimeNanosType();
+  if (type.id() != LogicalTypeId::USER) return type;
+  const std::string& name = duckdb::UserType::GetTypeName(type);
+  if (name == "TIMESTAMPTZ_NS") return ZonedNanosType();
+  if (name == "JSON") return LogicalType::JSON();
+  if (name == "NULL") return LogicalType::SQLNULL;
+  throw duckdb::InvalidInputException("Unknown column type %s", name);
+}
+
+}  // namespace
+
+void KeepNanoseconds(duckdb::vector<SchemaElement>& schema) {
+  for (SchemaElement& element : schema) {
+    if (!element.__isset.logicalType || !element.logicalType.__isset.TIMESTAMP) continue;
+    auto& timestamp = element.logicalType.TIMESTAMP;
+    if (!timestamp.unit.__isset.NANOS) continue;
+    element.scale = timestamp.isAdjustedToUTC ? kZonedMark : 0;
+    timestamp.isAdjustedToUTC = false;
+  }
+}
+
+void KeepTimeNanoseconds(duckdb::ParquetReader& reader) {
+  if (!RetypeTimes(*reader.root_schema, reader.GetFileMetadata()->schema)) return;
+  for (size_t i = 0; i < reader.columns.size(); ++i) {
+    reader.columns[i].type = reader.root_schema->children[i].type;
+  }
+}
+
+LogicalType FileColumnType(const duckdb::ParquetReader& reader, size_t column) {
+  return TypeOf(reader.root_schema->children[column], reader.GetFileMetadata()->schema);
+}
+
+const LogicalType& LocalNanosType() {
+  static const LogicalType type = Aliased("TIMESTAMP_NS");
+  return type;
+}
+
+const LogicalType& ZonedNanosType() {
+  static const LogicalType type = Aliased("TIMESTAMPTZ_NS");
+  return type;
+}
+
+const LogicalType& TimeNanosType() {
+  static const LogicalType type = Aliased("TIME_NS", LogicalTypeId::TIME_NS);
+  return type;
+}
+
+std::string TypeText(const LogicalType& type) { return type.ToString(); }
+
+LogicalType ParseType(const std::string& text) {
+  // Every query asks for the type of every column, and parsing one takes some 20 microseconds.
+  constexpr size_t kRememberedMax = 256;
+  thread_local std::unordered_map<std::string, LogicalType> remembered;
+  if (const auto known = remembered.find(text); known != remembered.end()) return known->second;
+  if (remembered.size() >= kRememberedMax) remembered.clear();
+  const LogicalType parsed = duckdb::TransformStringToLogicalType(text);
+  return remembered[text] = duckdb::TypeVisitor::VisitReplace(parsed, ResolveName);
+}
+
+bool HasBounds(const LogicalType& type) {
+  switch (type.id()) {
+    case LogicalTypeId::BOOLEAN:
+    case LogicalTypeId::TINYINT:
+    case LogicalTypeId::SMALLINT:
+    case LogicalTypeId::INTEGER:
+    case LogicalTypeId::BIGINT:
+    case LogicalTypeId::UTINYINT:
+    case LogicalTypeId::USMALLINT:
+    case LogicalTypeId::UINTEGER:
+    case LogicalTypeId::UBIGINT:
+    case LogicalTypeId::DECIMAL:
+    case LogicalTypeId::FLOAT:
+    case LogicalTypeId::DOUBLE:
+    case LogicalTypeId::DATE:
+    case LogicalTypeId::TIME:
+    case LogicalTypeId::TIME_NS:
+    case LogicalTypeId::TIMESTAMP:
+    case LogicalTypeId::TIMESTAMP_TZ:
+    case LogicalTypeId::TIMESTAMP_NS:
+    case LogicalTypeId::VARCHAR:
+    case LogicalTypeId::BLOB:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace lacuna::query
