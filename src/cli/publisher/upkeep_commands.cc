@@ -3,7 +3,7 @@
 
 #include "base/text.h"
 #include "cli/command.h"
-#include "cli/publish_output.h"
+#include "cli/publisher/output.h"
 #include "publish/compact.h"
 #include "publish/export.h"
 #include "query/inspect/rewrite.h"

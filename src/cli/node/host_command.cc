@@ -4,7 +4,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/connection.h"
-#include "cli/peer_settings.h"
+#include "cli/node/peer_settings.h"
 #include "cli/tier_options.h"
 #include "host/host.h"
 

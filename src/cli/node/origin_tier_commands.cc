@@ -1,4 +1,4 @@
-#include "cli/origin_tier_commands.h"
+#include "cli/node/origin_tier_commands.h"
 
 #include <algorithm>
 #include <iostream>

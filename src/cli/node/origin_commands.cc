@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/connection.h"
-#include "cli/origin_tier_commands.h"
+#include "cli/node/origin_tier_commands.h"
 #include "origin/origin.h"
 
 namespace lacuna::cli {

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cli/publish_session.h"
+#include "cli/publisher/session.h"
 #include "publish/commit.h"
 
 namespace lacuna::cli {

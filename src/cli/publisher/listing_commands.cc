@@ -3,7 +3,7 @@
 
 #include "base/text.h"
 #include "cli/command.h"
-#include "cli/publish_output.h"
+#include "cli/publisher/output.h"
 #include "cli/tier_options.h"
 
 namespace lacuna::cli {

@@ -1,4 +1,4 @@
-#include "cli/publish_output.h"
+#include "cli/publisher/output.h"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,4 @@
-#include "cli/publish_session.h"
+#include "cli/publisher/session.h"
 
 #include <algorithm>
 #include <cstdlib>

@@ -4,7 +4,7 @@
 
 #include "base/text.h"
 #include "cli/command.h"
-#include "cli/publish_output.h"
+#include "cli/publisher/output.h"
 #include "format/token.h"
 #include "publish/partition.h"
 #include "publish/publish.h"

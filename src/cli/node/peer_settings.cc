@@ -1,4 +1,4 @@
-#include "cli/peer_settings.h"
+#include "cli/node/peer_settings.h"
 
 #include "cli/command.h"
 
