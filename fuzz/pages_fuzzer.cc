@@ -29,7 +29,6 @@ void Use(const Tree& tree, MemoryPages& pages) {
   const std::vector<Column> columns = {{0, "c0", "BIGINT", 1}, {1, "c1", "DOUBLE", 2}};
   const auto keep = [&](const TreeNode& node) { return node.BoundsOf(columns[0]).may_have_value; };
   std::ignore = ListFiles(tree, pages, keep);
-  std::ignore = FileCursor(tree, pages, keep, FileCursor::Order::kNewestFirst).Next();
   std::ignore = FindFiles(tree, pages, names);
   std::ignore =
       EditTree(tree, columns, {.remove = {names.back()}, .append = {{.name = "new"}}}, pages);

@@ -15,7 +15,7 @@ inline void UseFooter(const FooterPtr& footer) {
   for (uint32_t index = 0; index < footer->chunk_count(); ++index) {
     const Chunk chunk = footer->chunk(index);
     LACUNA_CHECK(chunk.offset + chunk.length <= footer->footer_offset());
-    AppendMovedChunk(*footer, index, uint64_t{1} << 40U, Statistics::kDrop, moved);
+    AppendMovedChunk(*footer, index, uint64_t{1} << 40U, moved);
   }
   std::vector<Column> columns;
   for (uint32_t id = 0; id < footer->columns().size(); ++id) {

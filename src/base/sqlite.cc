@@ -25,10 +25,6 @@ Status RewriteLog(FileSystem& file_system, const Path& database) {
 
 }  // namespace
 
-bool SqlRow::IsNull(int column) const {
-  return sqlite3_column_type(statement_, column) == SQLITE_NULL;
-}
-
 int64_t SqlRow::Int(int column) const { return sqlite3_column_int64(statement_, column); }
 
 std::string_view SqlRow::Bytes(int column) const {

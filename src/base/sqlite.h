@@ -23,7 +23,6 @@ class SqlRow {
  public:
   explicit SqlRow(sqlite3_stmt* statement) : statement_(statement) {}
 
-  bool IsNull(int column) const;
   int64_t Int(int column) const;
   uint64_t Uint(int column) const { return static_cast<uint64_t>(Int(column)); }
   std::string_view Bytes(int column) const;

@@ -166,7 +166,6 @@ class VerifiedChunk {
   uint32_t index() const { return index_; }
   const Chunk& chunk() const { return chunk_; }
   std::string_view bytes() const { return *bytes_; }
-  const std::shared_ptr<const std::string>& shared_bytes() const { return bytes_; }
 
  private:
   VerifiedChunk(FooterPtr footer, uint32_t index, std::shared_ptr<const std::string> bytes);

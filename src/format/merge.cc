@@ -29,7 +29,7 @@ void AppendRowGroup(const Footer& input, uint32_t row_group, SealRecord& record,
     Chunk& chunk = record.chunks.emplace_back(input.chunk(index));
     chunk.offset = record.footer_offset;
     record.footer_offset += chunk.length;
-    AppendMovedChunk(input, index, chunk.offset, Statistics::kKeep, out);
+    AppendMovedChunk(input, index, chunk.offset, out);
   }
   for (const Field& field : thrift::Fields(input.row_group_thrift(row_group))) {
     if (field.id == row_group::kFileOffset) {

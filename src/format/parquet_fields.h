@@ -46,8 +46,6 @@ inline constexpr int16_t kFilePath = 1;
 inline constexpr int16_t kFileOffset = 2;
 inline constexpr int16_t kMetadata = 3;
 inline constexpr int16_t kOffsetIndexOffset = 4;
-inline constexpr int16_t kOffsetIndexLength = 5;
-inline constexpr int16_t kColumnIndexOffset = 6;
 inline constexpr int16_t kColumnIndexLength = 7;
 inline constexpr int16_t kCryptoMetadata = 8;
 }  // namespace column_chunk
@@ -63,12 +61,8 @@ inline constexpr int16_t kTotalCompressedSize = 7;
 inline constexpr int16_t kDataPageOffset = 9;
 inline constexpr int16_t kIndexPageOffset = 10;
 inline constexpr int16_t kDictionaryPageOffset = 11;
-inline constexpr int16_t kStatistics = 12;
-inline constexpr int16_t kEncodingStats = 13;
 inline constexpr int16_t kBloomFilterOffset = 14;
 inline constexpr int16_t kBloomFilterLength = 15;
-inline constexpr int16_t kSizeStatistics = 16;
-inline constexpr int16_t kGeospatialStatistics = 17;
 }  // namespace column_metadata
 
 namespace page_header {

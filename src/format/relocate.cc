@@ -10,7 +10,7 @@ namespace {
 using thrift::Field;
 
 void WriteMovedMetadata(std::string_view encoded, const ByteRange& range, uint64_t offset,
-                        Statistics statistics, thrift::Writer writer) {
+                        thrift::Writer writer) {
   thrift::Reader reader(encoded);
   for (Field field; reader.NextWholeField(field);) {
     switch (field.id) {
@@ -33,12 +33,6 @@ void WriteMovedMetadata(std::string_view encoded, const ByteRange& range, uint64
       case column_metadata::kBloomFilterLength:
       case kExtensionField:
         break;
-      case column_metadata::kStatistics:
-      case column_metadata::kEncodingStats:
-      case column_metadata::kSizeStatistics:
-      case column_metadata::kGeospatialStatistics:
-        if (statistics == Statistics::kKeep) writer.Copy(field);
-        break;
       default:
         writer.Copy(field);
     }
@@ -48,16 +42,14 @@ void WriteMovedMetadata(std::string_view encoded, const ByteRange& range, uint64
 
 }  // namespace
 
-void AppendMovedChunk(const Footer& footer, uint32_t index, uint64_t offset, Statistics statistics,
-                      std::string& out) {
+void AppendMovedChunk(const Footer& footer, uint32_t index, uint64_t offset, std::string& out) {
   thrift::Writer writer(out);
   thrift::Reader reader(footer.chunk_thrift(index));
   for (Field field; reader.NextWholeField(field);) {
     if (field.id == column_chunk::kFileOffset) {
       writer.I64(field.id, 0);  // Deprecated: the format now asks for 0.
     } else if (field.id == column_chunk::kMetadata && field.type == thrift::Type::kStruct) {
-      WriteMovedMetadata(field.value, footer.chunk_range(index), offset, statistics,
-                         writer.Struct(field.id));
+      WriteMovedMetadata(field.value, footer.chunk_range(index), offset, writer.Struct(field.id));
     } else if (field.id < column_chunk::kOffsetIndexOffset ||
                (field.id > column_chunk::kColumnIndexLength && field.id != kExtensionField)) {
       writer.Copy(field);

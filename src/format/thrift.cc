@@ -205,13 +205,6 @@ void Writer::Head(int16_t id, Type type) {
   last_id_ = id;
 }
 
-void Writer::Bool(int16_t id, bool value) { Head(id, value ? Type::kTrue : Type::kFalse); }
-
-void Writer::I16(int16_t id, int16_t value) {
-  Head(id, Type::kI16);
-  AppendZigzag(value, out_);
-}
-
 void Writer::I32(int16_t id, int32_t value) {
   Head(id, Type::kI32);
   AppendZigzag(value, out_);

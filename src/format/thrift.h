@@ -85,8 +85,6 @@ class Writer {
  public:
   explicit Writer(std::string& out) : out_(out) {}
 
-  void Bool(int16_t id, bool value);
-  void I16(int16_t id, int16_t value);
   void I32(int16_t id, int32_t value);
   void I64(int16_t id, int64_t value);
   void Binary(int16_t id, std::string_view value);

@@ -105,27 +105,6 @@ Result<std::vector<FileEntry>> ListFiles(const Tree& tree, PageSource& source,
   return files;
 }
 
-FileCursor::FileCursor(const Tree& tree, PageSource& source, NodeFilter keep, Order order)
-    : source_(&source), keep_(std::move(keep)), order_(order) {
-  if (tree.files) pending_.emplace_back(tree);
-}
-
-Result<std::optional<FileEntry>> FileCursor::Next() {
-  while (!pending_.empty()) {
-    const TreeNode node = pending_.back();
-    std::vector<TreeNode> children;
-    const bool kept = !keep_ || keep_(node);
-    if (kept && node.file() == nullptr) {
-      LACUNA_ASSIGN(children, OpenNodes({&node, 1}, *source_));
-    }
-    pending_.pop_back();
-    if (kept && node.file() != nullptr) return *node.file();
-    if (order_ == Order::kOldestFirst) std::ranges::reverse(children);
-    std::ranges::move(children, std::back_inserter(pending_));
-  }
-  return std::nullopt;
-}
-
 Result<std::vector<std::optional<NamedFile>>> FindFiles(const Tree& tree, PageSource& source,
                                                         std::span<const std::string> names) {
   PageSearch search(source);

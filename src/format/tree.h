@@ -50,24 +50,6 @@ using NodeFilter = std::function<bool(const TreeNode&)>;
 Result<std::vector<FileEntry>> ListFiles(const Tree& tree, PageSource& source,
                                          const NodeFilter& keep = {});
 
-// Gives files one at a time, and loads only the pages on the way to each. `keep` is asked just
-// before a node is opened or returned, so it may grow stricter. `source` must outlive the cursor.
-class FileCursor {
- public:
-  enum class Order : uint8_t { kOldestFirst, kNewestFirst };
-
-  FileCursor(const Tree& tree, PageSource& source, NodeFilter keep = {},
-             Order order = Order::kOldestFirst);
-  // Empty at the end. A call that failed may be repeated.
-  Result<std::optional<FileEntry>> Next();
-
- private:
-  PageSource* source_;
-  NodeFilter keep_;
-  Order order_;
-  std::vector<TreeNode> pending_;  // the next is last
-};
-
 // What a name stands for in a version.
 struct NamedFile {
   Digest id;  // of the file that was published under the name

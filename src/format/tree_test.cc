@@ -101,28 +101,12 @@ TEST_F(TreeTest, AppendMakesAtMostOnePageALevel) {
   for (int64_t time = 5000; time < 5040; ++time) EXPECT_LE(Append(time, 1), 4U + 3U);
 }
 
-TEST_F(TreeTest, CursorLoadsOnlyWhatItPasses) {
-  Append(0, 5000);
-  pages_.pages_loaded = 0;
-  FileCursor newest(tree_, pages_, {}, FileCursor::Order::kNewestFirst);
-  EXPECT_EQ(newest.Next().value()->name, "f004999");
-  EXPECT_EQ(newest.Next().value()->name, "f004998");
-  EXPECT_EQ(pages_.pages_loaded, 4U);
-
-  FileCursor oldest(tree_, pages_, TimeIn(250, 300));
-  std::vector<FileEntry> files;
-  while (const auto file = oldest.Next().value()) files.push_back(*file);
-  EXPECT_EQ(files, List(TimeIn(250, 300)));
-}
-
-TEST_F(TreeTest, MissingPageIsAnErrorAndTheCursorResumes) {
+TEST_F(TreeTest, MissingPageIsAnErrorUntilItIsBack) {
   Append(0, 20);
   auto all = std::exchange(pages_.pages, {});
   EXPECT_FALSE(ListFiles(tree_, pages_).ok());
-  FileCursor cursor(tree_, pages_);
-  EXPECT_FALSE(cursor.Next().ok());
   pages_.pages = std::move(all);
-  EXPECT_EQ(cursor.Next().value()->name, "f000000");
+  EXPECT_EQ(ListFiles(tree_, pages_).value().front().name, "f000000");
 }
 
 TEST_F(TreeTest, BadEditsAreRefused) {

@@ -1,4 +1,4 @@
-// Percent-encoding, for request targets and for the URIs in certificates.
+// Percent-encoding, for the URIs in certificates.
 #pragma once
 
 #include <optional>

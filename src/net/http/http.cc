@@ -2,12 +2,8 @@
 
 #include <algorithm>
 #include <cctype>
-#include <charconv>
-#include <format>
-#include <ranges>
 
 #include "base/text.h"
-#include "net/percent.h"
 
 namespace lacuna::net {
 
@@ -27,20 +23,6 @@ std::optional<std::string_view> Headers::Find(std::string_view name) const {
 
 std::string_view RequestHead::Path() const {
   return std::string_view(target).substr(0, target.find('?'));
-}
-
-std::optional<std::string> RequestHead::Parameter(std::string_view name) const {
-  const size_t mark = target.find('?');
-  if (mark == std::string::npos) return std::nullopt;
-  for (const auto& part : std::views::split(std::string_view(target).substr(mark + 1), '&')) {
-    std::string pair(part.begin(), part.end());
-    std::ranges::replace(pair, '+', ' ');
-    const size_t equals = std::min(pair.find('='), pair.size());
-    if (PercentDecode(pair.substr(0, equals)) == name) {
-      return PercentDecode(pair.substr(std::min(equals + 1, pair.size())));
-    }
-  }
-  return std::nullopt;
 }
 
 ResponseSink CollectInto(Response& response, uint64_t body_bytes_max) {

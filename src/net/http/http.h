@@ -42,8 +42,6 @@ struct RequestHead {
 
   // The target up to any '?', still percent-encoded.
   std::string_view Path() const;
-  // The decoded value of a query parameter.
-  std::optional<std::string> Parameter(std::string_view name) const;
 };
 
 struct ResponseHead {

@@ -14,7 +14,6 @@
 #include "net/http/metrics_server.h"
 #include "net/http/unix_client.h"
 #include "net/net_testing.h"
-#include "net/percent.h"
 #include "net/transport/stream.h"
 
 namespace lacuna::net {
@@ -149,9 +148,9 @@ TEST_P(HttpTest, HandlerThatThrowsOrSaysNothingGives500) {
 
 TEST_P(HttpTest, HeaderValuesStayText) {
   Serve([](Exchange& exchange) {
-    ASSERT_OK(exchange.Respond({.headers = {{"Note", *exchange.request().Parameter("note")}}}));
+    ASSERT_OK(exchange.Respond({.headers = {{"Note", "a\r\nEvil: 1"}}}));
   });
-  const auto response = Call({.target = "/?a=1&note=" + PercentEncode("a\r\nEvil: 1")});
+  const auto response = Call({});
   EXPECT_EQ(response->headers.Find("note"), "a  Evil: 1");
   EXPECT_FALSE(response->headers.Find("Evil"));
 }

@@ -92,14 +92,6 @@ Task<Result<size_t>> Stream::ReadSome(std::span<char> buffer, Deadline deadline)
   }
 }
 
-Task<Status> Stream::ReadExactly(std::span<char> buffer, Deadline deadline) {
-  while (!buffer.empty()) {
-    LACUNA_CO_ASSIGN(const size_t received, co_await ReadSome(buffer, deadline));
-    buffer = buffer.subspan(received);
-  }
-  co_return Status();
-}
-
 Task<Status> Stream::WaitReadable(Deadline deadline) {
   if (impl_->channel.has_buffered_input()) co_return Status();
   if (!co_await impl_->readiness->Readable(deadline)) co_return TimedOut();

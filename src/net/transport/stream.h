@@ -45,7 +45,6 @@ class Stream {
 
   // Reads at least one byte. The end of the stream is the error "closed".
   Task<Result<size_t>> ReadSome(std::span<char> buffer, Deadline deadline);
-  Task<Status> ReadExactly(std::span<char> buffer, Deadline deadline);
   // Waits until a read may make progress, holding no buffer meanwhile.
   Task<Status> WaitReadable(Deadline deadline);
 
