@@ -1,7 +1,6 @@
-"""A TCP relay on loopback that can delay, throttle or freeze a link. TLS passes through it."""
+"""A TCP relay on loopback that delays a link and counts its replies. TLS passes through it."""
 
 import contextlib
-import math
 import queue
 import socket
 import threading
@@ -13,9 +12,7 @@ class Proxy:
 
     def __init__(self, target: str, delay_s: float = 0) -> None:
         self.delay_s = delay_s  # each way
-        self.bytes_per_s = math.inf  # of replies, on each connection
         self.reply_bytes = 0
-        self.freeze_after_bytes = math.inf  # Nothing passes while reply_bytes is at or above it.
         name, port = target.rsplit(":", 1)
         self._target = (name, int(port))
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -23,16 +20,6 @@ class Proxy:
         self._closed = False
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept, daemon=True).start()
-
-    @property
-    def frozen(self) -> bool:
-        return self.reply_bytes >= self.freeze_after_bytes
-
-    def freeze(self, after_more_bytes: int = 0) -> None:
-        self.freeze_after_bytes = self.reply_bytes + after_more_bytes
-
-    def thaw(self) -> None:
-        self.freeze_after_bytes = math.inf
 
     def close(self) -> None:
         self._closed = True
@@ -66,11 +53,8 @@ class Proxy:
                 while (piece := in_flight.get())[1]:
                     due, data = piece
                     time.sleep(max(0, due - time.monotonic()))
-                    while self.frozen and not self._closed:
-                        time.sleep(0.005)
                     if is_reply:
                         self.reply_bytes += len(data)
-                        time.sleep(len(data) / self.bytes_per_s)
                     sink.sendall(data)
             with contextlib.suppress(OSError):
                 sink.shutdown(socket.SHUT_RDWR)

@@ -13,11 +13,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, fields
 from typing import Any
 
+from harness.draws import zipf
 from harness.host_client import HostConnection
 from harness.node import Node
+from harness.tokens import number_of
 from torture import queries
-from torture.queries import Query, zipf
-from torture.records import Record, Recorder, number_of
+from torture.queries import Query
+from torture.records import Record, Recorder
 from torture.sources import TABLES
 
 TIMEOUT_S = 150

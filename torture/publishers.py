@@ -12,9 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from harness.draws import zipf
 from harness.program import Argument, command_line
 from torture.model import Contents, next_contents
-from torture.queries import HOURS_KEPT, zipf
+from torture.queries import HOURS_KEPT
 from torture.records import Record, Recorder
 from torture.sources import TABLES, Source, SourceFolder, file_name
 

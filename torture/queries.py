@@ -4,12 +4,11 @@ two versions or two orderings give another one."""
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import TypeVar
 
+from harness.draws import zipf
 from torture.sources import GROUP_ROWS, ROW_GROUPS, TABLES, VALUES
 
 HOURS_KEPT = 16
-Item = TypeVar("Item")
 
 
 @dataclass(frozen=True)
@@ -19,10 +18,6 @@ class Query:
     sql: str
     hours: tuple[int, int] | None = None  # The first and the last, if it is limited to some.
     columns: int = 1
-
-
-def zipf(draw: random.Random, items: Sequence[Item]) -> Item:
-    return draw.choices(items, [1 / rank for rank in range(1, len(items) + 1)])[0]
 
 
 def _mix(columns: Sequence[str]) -> str:

@@ -36,8 +36,3 @@ def read_records(files: Iterable[Path]) -> list[Record]:
             for number, line in enumerate(file, 1):
                 records.append(json.loads(line) | {"where": f"{path}:{number}"})
     return sorted(records, key=lambda record: record["time"])
-
-
-def number_of(version: str) -> int:
-    """Of a token, or of TABLE@NUMBER."""
-    return int(version.split("@")[1].split("-")[0])

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from harness.tokens import number_of
+
 Record = dict[str, Any]
 
 # The machines' clocks may differ by this much.
@@ -19,10 +21,6 @@ def read_records(folders: list[Path], kind: str) -> list[Record]:
     return sorted(map(json.loads, lines), key=lambda record: record["time"])
 
 
-def _number(token: str) -> int:
-    return int(token.rsplit("@", 1)[1].split("-")[0])
-
-
 class History:
     def __init__(self, folders: list[Path]) -> None:
         self.files = {(r["table"], r["hour"]): r for r in read_records(folders, "files")}
@@ -31,7 +29,7 @@ class History:
         self._answers = [reply for reply in self.replies if "rows" in reply]
         self._hours_of_token: dict[str, set[int]] = {}
         hours: dict[str, set[int]] = defaultdict(set)
-        for commit in sorted(self.commits, key=lambda commit: _number(commit["token"])):
+        for commit in sorted(self.commits, key=lambda commit: number_of(commit["token"])):
             hours[commit["table"]] = hours[commit["table"]] | set(range(*commit["added"]))
             self._hours_of_token[commit["token"]] = hours[commit["table"]]
 
@@ -54,10 +52,14 @@ class History:
             yield f"wrong rows, where {expected} is right: {answer}"
 
     def _check_freshness(self, answer: Record) -> Iterator[str]:
-        number = _number(answer["versions"][answer["table"]])
+        number = number_of(answer["versions"][answer["table"]])
         for commit in self.commits:
             before = commit["time"] + CLOCK_SLACK_S < answer["sent"]
-            if before and commit["table"] == answer["table"] and _number(commit["token"]) > number:
+            if (
+                before
+                and commit["table"] == answer["table"]
+                and number_of(commit["token"]) > number
+            ):
                 yield f"{commit['token']} was confirmed before this was sent: {answer}"
 
     def _check_order(self) -> Iterator[str]:
@@ -65,7 +67,7 @@ class History:
         by_host = defaultdict(list)
         for answer in self._answers:
             table = answer["table"]
-            version = _number(answer["versions"][table])
+            version = number_of(answer["versions"][table])
             by_host[answer["host"], table].append((answer["releases"][table], version, answer))
         for answers in by_host.values():
             for release, version, answer in answers:

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from bench.fleet import totals
 from bench.fleet.machine import Machine, sleep_until
+from harness.draws import zipf
 from harness.host_client import HostConnection
 from harness.node import Node
 
@@ -37,10 +38,6 @@ class Query:
     hours: range
 
 
-def _zipf(draw: random.Random, count: int) -> int:
-    return draw.choices(range(count), [1 / (rank + 1) for rank in range(count)])[0]
-
-
 def schedule(load: Load, host: str) -> Iterator[Query]:
     draw = random.Random(f"{load.name} {host}")
     if load.herd_hours:
@@ -51,9 +48,9 @@ def schedule(load: Load, host: str) -> Iterator[Query]:
         at += draw.expovariate(load.steady_per_host_s)
         if at > load.start + load.duration_s:
             return
-        columns = {totals.COLUMNS[_zipf(draw, len(totals.COLUMNS))] for _ in range(3)}
-        stop = load.steady_hours.stop - _zipf(draw, len(load.steady_hours))
-        hours = range(max(load.steady_hours.start, stop - 1 - _zipf(draw, 8)), stop)
+        columns = {zipf(draw, totals.COLUMNS) for _ in range(3)}
+        stop = load.steady_hours.stop - zipf(draw, range(len(load.steady_hours)))
+        hours = range(max(load.steady_hours.start, stop - 1 - zipf(draw, range(8))), stop)
         yield Query(at, "steady", sorted(columns), hours)
 
 

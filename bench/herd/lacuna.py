@@ -13,6 +13,7 @@ from harness.metrics import metric_sum
 from harness.network import Network
 from harness.node import Node
 from harness.program import Argument, wait_until
+from harness.tokens import number_of
 
 METRICS = "127.0.0.1:9100"
 
@@ -92,7 +93,7 @@ class Lacuna(System):
             print(f"host-{host}: {reply}")
             return False
         assert "rows" in reply and same_rows(reply["rows"], question.expected), reply
-        assert _number(reply["versions"]["ticks"]) >= _number(confirmed), reply
+        assert number_of(reply["versions"]["ticks"]) >= number_of(confirmed), reply
         return True
 
     def _fetch(self, origin: Node, page: str) -> str:
@@ -104,7 +105,3 @@ class Lacuna(System):
         return sum(
             int(metric_sum(page, "lacuna_origin_requests_total", role="host")) for page in pages
         )
-
-
-def _number(token: str) -> int:
-    return int(token.rsplit("@", 1)[1].split("-")[0])

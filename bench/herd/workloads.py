@@ -10,6 +10,7 @@ from pathlib import Path
 import pyarrow.parquet
 
 from bench.ticks import Question, footer, generate, numeric_columns
+from harness.draws import zipf
 
 FILES = 10
 COLUMNS_ASKED = 7  # and the time
@@ -80,9 +81,6 @@ class Planner:
         names = [name for name, size in sizes.items() if size >= middle]
         return self._random.sample(names, len(names))
 
-    def _zipf(self, count: int) -> int:
-        return self._random.choices(range(count), [1 / (rank + 1) for rank in range(count)])[0]
-
     def together(self) -> Plan:
         files = self._generate()
         question = Question(tuple(files), tuple(self._large_columns(files[0])[:COLUMNS_ASKED]))
@@ -103,9 +101,9 @@ class Planner:
         for host in range(self._shape.hosts):
             chosen: set[str] = set()
             while len(chosen) < COLUMNS_ASKED:
-                chosen.add(columns[self._zipf(len(columns))])
-            end = FILES - self._zipf(FILES // 2)
-            start = self._zipf(end)
+                chosen.add(zipf(self._random, columns))
+            end = FILES - zipf(self._random, range(FILES // 2))
+            start = zipf(self._random, range(end))
             asks.append(Ask(host, 0, Question(tuple(files[start:end]), tuple(sorted(chosen)))))
         return Plan(files, asks)
 

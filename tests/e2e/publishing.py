@@ -35,10 +35,6 @@ def values(cluster, table, column="x", **options):
     return [value for (value,) in rows]
 
 
-def number(token):
-    return int(token.split("@")[1].split("-")[0])
-
-
 def heads(cluster):
     return {table["table"]: table["token"] for table in listing(cluster, "tables")}
 

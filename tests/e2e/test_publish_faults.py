@@ -8,10 +8,11 @@ import re
 import threading
 
 import pytest
-from publishing import listing, names, number, start, values, write
+from publishing import listing, names, start, values, write
 
 from harness.program import wait_until
 from harness.relay import Relay, Reply
+from harness.tokens import number_of
 
 
 class StepRelay(Relay):
@@ -76,7 +77,7 @@ def test_a_commit_whose_reply_is_lost_is_made_once(cluster, tmp_path):
             "t", write(tmp_path / "a.parquet", x=[1]), "--origins", relay.address
         )
     assert relay.calls.count("commit") == 2
-    assert number(token) == 1 and values(cluster, "t") == [1]
+    assert number_of(token) == 1 and values(cluster, "t") == [1]
 
 
 def test_a_killed_publish_leaves_the_old_version_or_the_new(cluster, tmp_path):
@@ -116,7 +117,7 @@ def test_a_retry_whose_first_attempt_was_undone_neither_appends_nor_succeeds(clu
     for _ in range(2):
         flag = advised_id(cluster.run("publish", table, new, check=False))
         assert values(cluster, table) == [1]
-    assert number(cluster.publish(table, new, flag)) == 4
+    assert number_of(cluster.publish(table, new, flag)) == 4
     assert values(cluster, table) == [1, 2]
 
 

@@ -1,9 +1,10 @@
 """Appends, corrections, retries, rollback and expiry, one command at a time."""
 
 import pytest
-from publishing import listing, names, number, refusal, start, values, write
+from publishing import listing, names, refusal, start, values, write
 
 from harness.program import run
+from harness.tokens import number_of
 
 
 @pytest.fixture
@@ -133,7 +134,7 @@ def test_concurrent_appends_all_land(cluster, table, file):
     running = [start(cluster, "publish", table, path) for path in files]
     outputs = [process.communicate() for process in running]
     assert [process.returncode for process in running] == [0] * 16, outputs
-    assert sorted(number(token) for token, _ in outputs) == list(range(1, 17))
+    assert sorted(number_of(token) for token, _ in outputs) == list(range(1, 17))
     assert values(cluster, table) == list(range(16))
 
 
@@ -159,14 +160,14 @@ def test_files_staged_apart_are_committed_together(cluster, table, tmp_path):
     assert "cut.staged" in refusal(cluster, "publish", table, "--staged", cut)
     assert "staged for" in refusal(cluster, "publish", "other", "--staged", lists[0])
 
-    assert number(cluster.publish(table, "--staged", lists[0], "--staged", lists[1])) == 1
+    assert number_of(cluster.publish(table, "--staged", lists[0], "--staged", lists[1])) == 1
     assert cluster.host.rows(f"FROM {table}") == [[2025, 2025], [2026, 2026]]
 
 
 def test_rollback_restores_files_and_columns(cluster, table, file, tmp_path):
     cluster.publish(table, file("a", 1))
     cluster.publish(table, write(tmp_path / "b.parquet", y=["new"]), "--replace-all")
-    assert number(cluster.run("rollback", table, 1).stdout) == 3
+    assert number_of(cluster.run("rollback", table, 1).stdout) == 3
     assert cluster.host.rows(f"FROM {table}") == [[1]]
     cluster.run("rollback", table, f"{table}@2")
     assert cluster.host.rows(f"FROM {table}") == [["new"]]

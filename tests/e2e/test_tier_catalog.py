@@ -6,7 +6,7 @@ import ssl
 import subprocess
 
 import pytest
-from publishing import listing, number
+from publishing import listing
 from tier_table import SQL, Repeating, Ticks
 
 from harness.program import wait_until
@@ -19,6 +19,7 @@ from harness.tier import (
     metrics_page,
     tls_context,
 )
+from harness.tokens import number_of
 
 
 @pytest.fixture
@@ -82,7 +83,7 @@ def test_without_a_majority_only_named_versions_are_answered(cluster, ticks):
 
     start_all(cluster.catalogs[:2])
     wait_for_head(cluster, ticks.head)
-    assert number(ticks.publish(late)) == 2
+    assert number_of(ticks.publish(late)) == 2
     ticks.assert_latest()
 
 
@@ -94,7 +95,7 @@ def test_a_paused_leader_fails_no_publish(cluster, ticks):
         publishing.wait_for(3)
         leader.resume()
         publishing.wait_for(2)
-    assert number(ticks.head) == len(ticks.answers)
+    assert number_of(ticks.head) == len(ticks.answers)
     ticks.assert_reads_whole()
 
 
@@ -154,7 +155,7 @@ def test_a_catalog_that_went_back_is_rolled_forward_by_running_origins(
     assert cluster.run("cluster", "recover").stdout.split() == [ticks.head]
     assert listing(cluster, "log", "ticks") == log
     assert cluster.publish("ticks", named, "--id=hourly") == second
-    assert number(ticks.append()) == 5
+    assert number_of(ticks.append()) == 5
     ticks.assert_reads_whole(second)
 
 

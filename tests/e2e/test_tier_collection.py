@@ -1,11 +1,11 @@
 """Origins free what has expired, and nothing else."""
 
 import pytest
-from publishing import number
 from tier_table import SQL, Repeating, Ticks
 
 from harness.program import wait_until
 from harness.tier import holders, metric, wait_settled
+from harness.tokens import number_of
 
 
 @pytest.fixture(params=[1, 5], ids=["lone", "tier"])
@@ -71,7 +71,7 @@ def test_rollbacks_that_race_expiry_are_whole_or_refused(ticks):
             if done.returncode == 0:
                 ticks.answers[done.stdout.strip()] = ticks.answers[old]
             ticks.assert_reads_whole(ticks.head)
-    assert number(ticks.head) == len(ticks.answers)
+    assert number_of(ticks.head) == len(ticks.answers)
 
 
 def test_nothing_is_freed_while_the_catalog_is_unreachable_or_empty(make_cluster, tmp_path):

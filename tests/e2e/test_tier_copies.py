@@ -6,7 +6,7 @@ import socket
 import time
 
 import pytest
-from publishing import listing, number, refusal, start
+from publishing import listing, refusal, start
 from tier_table import SQL, Repeating, Ticks
 
 from harness.config import write_config
@@ -21,6 +21,7 @@ from harness.tier import (
     tls_context,
     wait_settled,
 )
+from harness.tokens import number_of
 
 
 @pytest.fixture
@@ -86,7 +87,7 @@ def test_a_publish_that_cannot_have_three_copies_fails_and_changes_nothing(make_
     assert cluster.origins[1].address in refusal(cluster, "publish", "ticks", late)
     ticks.assert_reads_whole()
     cluster.origins[1].start()
-    assert number(ticks.publish(late)) == 2
+    assert number_of(ticks.publish(late)) == 2
 
 
 @pytest.mark.parametrize("victims", [(0, 1), (1, 3), (4, 2)])
@@ -99,7 +100,7 @@ def test_any_two_of_five_origins_can_be_destroyed_during_publishes_and_queries(m
         confirmed = ticks.head
         reply = cluster.host.query(SQL)
         assert "refused" not in reply, reply
-        assert number(reply["versions"]["ticks"]) >= number(confirmed)
+        assert number_of(reply["versions"]["ticks"]) >= number_of(confirmed)
         seen.append((reply["versions"]["ticks"], reply["rows"]))
 
     with Repeating(lambda: ticks.append(files=2)) as publishing, Repeating(query):
@@ -111,7 +112,7 @@ def test_any_two_of_five_origins_can_be_destroyed_during_publishes_and_queries(m
         publishing.wait_for(6)
 
     assert seen and all(rows == [ticks.answers[token]] for token, rows in seen)
-    assert [number(token) for token in ticks.answers] == list(range(1, len(ticks.answers) + 1))
+    assert [number_of(token) for token in ticks.answers] == list(range(1, len(ticks.answers) + 1))
     ticks.assert_reads_whole()
     wait_until(lambda: copy_counts(cluster.origins) == {3}, "the copies to be restored")
 
@@ -125,7 +126,7 @@ def test_origins_that_crash_inside_commits_lose_and_repeat_none(make_tier):
             victim = draw.choice(cluster.origins)
             victim.kill()
             victim.start()
-    assert number(ticks.head) == len(ticks.answers) > 1
+    assert number_of(ticks.head) == len(ticks.answers) > 1
     ticks.assert_reads_whole()
 
 
@@ -143,7 +144,7 @@ def test_a_lone_origin_grows_into_a_tier(make_tier):
     wait_settled(cluster)
     assert copy_counts(cluster.origins) == {3}
     ticks.cluster = cluster
-    assert number(ticks.append()) == 2
+    assert number_of(ticks.append()) == 2
     ticks.assert_reads_whole()
 
 
@@ -156,9 +157,9 @@ def test_concurrent_commits_through_different_origins_all_land(make_tier):
         token, errors = publisher.communicate()
         assert publisher.returncode == 0, errors
         tokens[token.strip()] = path
-    for token in sorted(tokens, key=number):
+    for token in sorted(tokens, key=number_of):
         ticks.record(token, [tokens[token]])
-    assert number(ticks.head) == len(listing(cluster, "log", "ticks", "--all")) == 10
+    assert number_of(ticks.head) == len(listing(cluster, "log", "ticks", "--all")) == 10
     ticks.assert_reads_whole()
 
 

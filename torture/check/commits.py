@@ -3,10 +3,11 @@
 import math
 from collections import Counter, defaultdict
 
+from harness.tokens import number_of
 from torture.check.history import HighWater, History, is_answer
 from torture.check.verdict import Verdict
 from torture.publishers import NOTHING_COMMITTED
-from torture.records import Record, number_of
+from torture.records import Record
 from torture.sources import TABLES, Source
 
 COPIES = 3

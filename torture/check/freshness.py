@@ -3,9 +3,10 @@
 import itertools
 from collections import defaultdict
 
+from harness.tokens import number_of
 from torture.check.history import HighWater, History, is_answer, latest_tables
 from torture.check.verdict import Verdict
-from torture.records import Record, number_of
+from torture.records import Record
 from torture.sources import TABLES
 
 CONFIRM_S = 5

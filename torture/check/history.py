@@ -5,9 +5,10 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
+from harness.tokens import number_of
 from torture.layout import role_of
 from torture.model import Contents, next_contents
-from torture.records import FORMAT, Record, number_of
+from torture.records import FORMAT, Record
 from torture.sources import TABLES
 
 

@@ -2,11 +2,12 @@
 
 from collections import defaultdict
 
+from harness.tokens import number_of
 from torture.check.commits import Expiry
 from torture.check.history import History, is_answer, latest_tables
 from torture.check.verdict import Verdict
 from torture.queries import HOURS_KEPT
-from torture.records import Record, number_of
+from torture.records import Record
 from torture.sources import COLUMN_BYTES, TABLES
 
 GRACE_S = 3  # For which a fault may still cause refusals after it has ended.
