@@ -53,9 +53,7 @@ the wait for ledgers taken out, it failed: both origins offered version 1.
 
 ## What failed
 
-- `--client-cert-allowed-hostname` was meant to keep hosts out of etcd. In 3.4.16 it makes every
-  gateway call hang, because the gateway's connection to its own member fails that check. etcd now
-  trusts a separate authority that signs only origins and members.
+- Keeping hosts out of etcd by a name in the certificate: see [the transport](transport.md#what-failed).
 - Reads time out after 1 s, so that a paused leader fits in a host's 5 s (the longest pause in ten
   trials was 2.05 s). That can never reach a catalog more than 1 s away, so timeouts grow after six
   failures. The test without a majority then failed: questions waited for two long reads, and the

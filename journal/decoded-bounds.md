@@ -44,5 +44,5 @@ decoded. None crashed or hung, so it runs in the publisher.
 
 ## What the tests found
 
-Publishing one-row files exposed a wrong answer on the host: two files holding 1 and 2 sorted as 1, 1.
-DuckDB names a dictionary by file, column and offset, and the host's virtual files made those equal.
+Publishing one-row files exposed [a wrong answer on the host](engine-and-holes.md#what-went-wrong): two files holding
+1 and 2 sorted as 1, 1.

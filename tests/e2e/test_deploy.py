@@ -11,7 +11,7 @@ import shutil
 import subprocess
 
 import pytest
-from manual import examples
+from manual import examples, run_script
 from publishing import write
 
 from harness.deployment import Placement, node_of_bundle, write_bundles
@@ -71,10 +71,16 @@ def test_the_units_run_the_bundles_of_a_plan_and_stop_cleanly(units, tmp_path):
 @contextlib.contextmanager
 def prometheus(cluster, folder):
     """Runs it with the manual's config. Gives a function that calls its API."""
-    nodes = iter([cluster.origin, cluster.host])
+    ports = []
+    for node in (cluster.origin, cluster.host):
+        # As in the manual's plan. Off loopback, the port asks for a certificate.
+        ports.append(node.settings["metrics_listen"].rsplit(":", 1)[1])
+        node.restart(metrics_listen=f"0.0.0.0:{ports[-1]}")
+    issue = re.search(r"lacuna cert issue .*", examples("docs/cluster.md", "sh"))[0]
+    run_script(issue.replace("fleet/", f"{cluster.directory}/"), folder)
     config = re.sub(
         r"targets: \[.*?\]",
-        lambda _: f"targets: ['{next(nodes).settings['metrics_listen']}']",
+        lambda _: f"targets: ['127.0.0.1:{ports.pop(0)}']",
         examples("docs/cluster.md", "yaml"),
     )
     pace = "global: {scrape_interval: 1s, evaluation_interval: 1s}\n"

@@ -1,4 +1,4 @@
-// The list of machines that `lacuna cluster plan` reads. docs/security.md describes it.
+// The list of machines that `lacuna cluster plan` reads. docs/cluster.md describes it.
 #pragma once
 
 #include <map>
