@@ -180,6 +180,11 @@ std::string DecodeTextFile(std::string_view bytes) {
   return text;
 }
 
+size_t CountCharacters(std::string_view text) {
+  return static_cast<size_t>(std::ranges::count_if(
+      text, [](char byte) { return (static_cast<uint8_t>(byte) & 0xc0U) != 0x80U; }));
+}
+
 std::string ToLower(std::string_view text) {
   std::string lower(text);
   for (char& letter : lower) {

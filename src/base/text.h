@@ -26,6 +26,9 @@ std::string FormatDuration(Duration duration);
 // ends), as UTF-8 with "\n" line ends.
 std::string DecodeTextFile(std::string_view bytes);
 
+// The code points in UTF-8 text, which is its width wherever columns are aligned.
+size_t CountCharacters(std::string_view text);
+
 // Folds ASCII letters only, as SQL names do.
 std::string ToLower(std::string_view text);
 

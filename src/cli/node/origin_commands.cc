@@ -1,5 +1,4 @@
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <memory>
 
@@ -7,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/connection.h"
 #include "cli/node/origin_tier_commands.h"
+#include "net/transport/socket.h"
 #include "origin/origin.h"
 
 namespace lacuna::cli {
@@ -40,17 +40,9 @@ Result<origin::Options> ToOptions(const OriginArguments& arguments) {
   return options;
 }
 
-// Every host keeps a connection open, and the usual soft limit is 1,024.
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 Status RunOrigin(const OriginArguments& arguments) {
   const std::stop_token stop = StopOnSignal();
-  RaiseOpenFileLimit();
+  net::RaiseDescriptorLimit();
   LACUNA_ASSIGN(const origin::Options options, ToOptions(arguments));
   LACUNA_ASSIGN(const auto origin, origin::Origin::Start(PosixFileSystem(), options));
   spdlog::info("serving {} on port {}, {}", options.data.string(), origin->port(),

@@ -6,14 +6,6 @@
 #include "base/text.h"
 
 namespace lacuna::cli {
-namespace {
-
-size_t Characters(std::string_view text) {
-  return static_cast<size_t>(std::ranges::count_if(
-      text, [](char byte) { return (static_cast<uint8_t>(byte) & 0xc0U) != 0x80U; }));
-}
-
-}  // namespace
 
 std::string JsonText(const Json& value) {
   return value.dump(2, ' ', true, Json::error_handler_t::replace);
@@ -45,14 +37,14 @@ std::string LayOut(std::vector<std::vector<std::string>> rows, std::string_view 
   for (std::vector<std::string>& row : rows) {
     for (size_t i = 0; i < row.size(); ++i) {
       row[i] = Printable(row[i]);
-      widths[i] = std::max(widths[i], Characters(row[i]));
+      widths[i] = std::max(widths[i], CountCharacters(row[i]));
     }
   }
   std::string text;
   for (const std::vector<std::string>& row : rows) {
     if (!text.empty()) text += '\n';
     for (size_t i = 0; i < row.size(); ++i) {
-      const std::string padding(widths[i] - Characters(row[i]), ' ');
+      const std::string padding(widths[i] - CountCharacters(row[i]), ' ');
       text += (alignment[i] == 'r' ? padding + row[i] : row[i] + padding) + "  ";
     }
     text.erase(text.find_last_not_of(' ') + 1);

@@ -23,11 +23,6 @@ constexpr std::string_view kGap = "  ";
 
 using Row = std::vector<std::string>;
 
-size_t Width(std::string_view text) {
-  return std::ranges::count_if(text,
-                               [](char c) { return (static_cast<uint8_t>(c) & 0xc0U) != 0x80; });
-}
-
 class TableEncoder final : public Encoder {
  public:
   TableEncoder(Answer answer, const EncoderOptions& options, Output output)
@@ -89,8 +84,8 @@ class TableEncoder final : public Encoder {
     for (const auto& field : answer_.schema->fields()) {
       const size_t column = names.size();
       std::string name = Printable(field->name());
-      size_t width = Width(name);
-      for (const Row& row : sample_) width = std::max(width, Width(row[column]));
+      size_t width = CountCharacters(name);
+      for (const Row& row : sample_) width = std::max(width, CountCharacters(row[column]));
       width = std::min(width, kColumnWidthMax);
       if (column > 0 && options_.width_max > 0 && line_width + width > options_.width_max) break;
       line_width += width + kGap.size();
@@ -106,7 +101,8 @@ class TableEncoder final : public Encoder {
   void Print(const Row& cells) {
     std::string& out = buffer_.bytes();
     for (size_t column = 0; column < widths_.size(); ++column) {
-      const size_t padding = widths_[column] - std::min(widths_[column], Width(cells[column]));
+      const size_t padding =
+          widths_[column] - std::min(widths_[column], CountCharacters(cells[column]));
       const arrow::Type::type type = answer_.schema->fields()[column]->type()->id();
       const bool is_number = arrow::is_numeric(type) || arrow::is_decimal(type);
       if (column > 0) out += kGap;
