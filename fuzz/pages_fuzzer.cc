@@ -3,8 +3,8 @@
 
 #include "base/bytes.h"
 #include "format/format_testing.h"
-#include "format/tree.h"
-#include "format/tree_edit.h"
+#include "format/tree/tree.h"
+#include "format/tree/tree_edit.h"
 #include "fuzzer.h"
 
 namespace lacuna::format {

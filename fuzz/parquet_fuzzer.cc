@@ -1,7 +1,7 @@
 // A whole file offered for publishing. If it can be sealed, the result must check out and be
 // stable.
 #include "format/file_check.h"
-#include "format/layout.h"
+#include "format/parquet/layout.h"
 #include "format/seal.h"
 #include "fuzzer.h"
 #include "use_footer.h"

@@ -1,10 +1,10 @@
 // The binary parts of a seal, which base64 hides from the footer's fuzzer.
 #include "base/bytes.h"
 #include "format/format_testing.h"
-#include "format/layout.h"
-#include "format/parquet_fields.h"
-#include "format/seal_record.h"
-#include "format/thrift.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/seal_record.h"
+#include "format/parquet/thrift.h"
 #include "fuzzer.h"
 #include "use_footer.h"
 

@@ -5,7 +5,7 @@
 #include "format/file_entry.h"
 #include "format/footer.h"
 #include "format/merge.h"
-#include "format/relocate.h"
+#include "format/parquet/relocate.h"
 
 namespace lacuna::format {
 

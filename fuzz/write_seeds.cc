@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "fill/peer/message.h"
 #include "format/format_testing.h"
-#include "format/layout.h"
+#include "format/parquet/layout.h"
 #include "host/frames.h"
 #include "net/wire.h"
 #include "origin/catalog/messages.h"

@@ -36,7 +36,7 @@ in apache/parquet-format.
 
 | Assumed | Found |
 |---|---|
-| The field ids of those structs in `format/parquet_fields.h` | Match |
+| The field ids of those structs in `format/parquet/fields.h` | Match |
 | A chunk's length includes its page headers | Yes |
 | A page's CRC does not depend on its place, so chunks can move | Yes: it covers the page's body alone |
 | `ColumnChunk.file_offset` may be 0; a row group's ordinal may be left out | Yes |

@@ -5,7 +5,7 @@
 #include "base/clock.h"
 #include "base/parallel.h"
 #include "format/file_check.h"
-#include "format/layout.h"
+#include "format/parquet/layout.h"
 #include "format/seal.h"
 #include "net/wire.h"
 #include "query/inspect/inspect.h"

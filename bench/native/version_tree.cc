@@ -9,8 +9,8 @@
 #include "base/clock.h"
 #include "base/text.h"
 #include "format/format_testing.h"
-#include "format/tree.h"
-#include "format/tree_edit.h"
+#include "format/tree/tree.h"
+#include "format/tree/tree_edit.h"
 #include "net/wire.h"
 
 namespace lacuna::format {

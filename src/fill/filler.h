@@ -14,9 +14,9 @@
 #include "fill/peer_options.h"
 #include "format/file_entry.h"
 #include "format/footer.h"
-#include "format/page.h"
 #include "format/root.h"
 #include "format/token.h"
+#include "format/tree/page.h"
 
 namespace lacuna::mirror {
 class Mirror;

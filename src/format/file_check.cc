@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "format/layout.h"
-#include "format/range_hasher.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/range_hasher.h"
 
 namespace lacuna::format {
 namespace {

@@ -7,10 +7,10 @@
 #include "base/bytes.h"
 #include "base/text.h"
 #include "format/codec.h"
-#include "format/layout.h"
-#include "format/range_hasher.h"
-#include "format/seal_record.h"
-#include "format/thrift.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/range_hasher.h"
+#include "format/parquet/seal_record.h"
+#include "format/parquet/thrift.h"
 
 namespace lacuna::format {
 namespace {

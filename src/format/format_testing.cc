@@ -6,10 +6,10 @@
 
 #include "base/bytes.h"
 #include "format/merge.h"
-#include "format/parquet_fields.h"
-#include "format/relocate.h"
-#include "format/thrift.h"
-#include "format/tree_edit.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/relocate.h"
+#include "format/parquet/thrift.h"
+#include "format/tree/tree_edit.h"
 
 namespace lacuna::format {
 namespace {

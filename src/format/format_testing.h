@@ -9,9 +9,9 @@
 
 #include "base/hash.h"
 #include "format/footer.h"
-#include "format/page.h"
 #include "format/root.h"
 #include "format/seal.h"
+#include "format/tree/page.h"
 
 namespace lacuna::format {
 

@@ -4,10 +4,10 @@
 #include <deque>
 
 #include "base/bytes.h"
-#include "format/parquet_fields.h"
-#include "format/relocate.h"
-#include "format/seal_record.h"
-#include "format/thrift.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/relocate.h"
+#include "format/parquet/seal_record.h"
+#include "format/parquet/thrift.h"
 
 namespace lacuna::format {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "format/chunk_ranges.h"
-#include "format/layout.h"
-#include "format/range_hasher.h"
-#include "format/seal_record.h"
-#include "format/thrift.h"
+#include "format/parquet/chunk_ranges.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/range_hasher.h"
+#include "format/parquet/seal_record.h"
+#include "format/parquet/thrift.h"
 
 namespace lacuna::format {
 namespace {

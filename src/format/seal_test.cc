@@ -7,10 +7,10 @@
 #include "base/result_testing.h"
 #include "format/file_check.h"
 #include "format/format_testing.h"
-#include "format/layout.h"
 #include "format/merge.h"
-#include "format/relocate.h"
-#include "format/thrift.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/relocate.h"
+#include "format/parquet/thrift.h"
 
 namespace lacuna::format {
 namespace {

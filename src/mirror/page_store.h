@@ -13,8 +13,8 @@
 
 #include "base/hash.h"
 #include "base/result.h"
-#include "format/page.h"
 #include "format/root.h"
+#include "format/tree/page.h"
 #include "mirror/heat.h"
 #include "mirror/presence.h"
 

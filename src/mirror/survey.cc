@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "format/file_entry.h"
-#include "format/tree.h"
+#include "format/tree/tree.h"
 
 namespace lacuna::mirror {
 namespace {

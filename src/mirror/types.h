@@ -15,8 +15,8 @@
 #include "base/hash.h"
 #include "base/result.h"
 #include "format/footer.h"
-#include "format/page.h"
 #include "format/root.h"
+#include "format/tree/page.h"
 
 namespace lacuna::mirror {
 

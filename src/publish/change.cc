@@ -5,7 +5,7 @@
 #include <unordered_set>
 #include <utility>
 
-#include "format/tree_edit.h"
+#include "format/tree/tree_edit.h"
 #include "publish/merge_files.h"
 #include "publish/schema_change.h"
 

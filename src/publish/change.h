@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "format/tree.h"
+#include "format/tree/tree.h"
 #include "publish/commit.h"
 #include "publish/parts.h"
 #include "publish/problems.h"

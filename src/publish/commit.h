@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/result.h"
-#include "format/page.h"
 #include "format/root.h"
+#include "format/tree/page.h"
 #include "publish/table.h"
 
 namespace lacuna::publish {

@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/parallel.h"
-#include "format/tree.h"
-#include "format/tree_edit.h"
+#include "format/tree/tree.h"
+#include "format/tree/tree_edit.h"
 #include "publish/merge_files.h"
 #include "publish/parts.h"
 

@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "format/codec.h"
-#include "format/thrift.h"
+#include "format/parquet/thrift.h"
 
 namespace lacuna::publish {
 namespace {

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "format/name_prefix.h"
-#include "format/tree.h"
+#include "format/tree/name_prefix.h"
+#include "format/tree/tree.h"
 #include "net/placement.h"
 #include "publish/change.h"
 #include "publish/merge_files.h"

@@ -12,8 +12,8 @@
 
 #include "base/result.h"
 #include "format/footer.h"
-#include "format/page.h"
 #include "format/root.h"
+#include "format/tree/page.h"
 #include "net/tier.h"
 
 namespace lacuna::publish {

@@ -13,8 +13,8 @@
 #include "fill/fill.h"
 #include "format/file_entry.h"
 #include "format/footer.h"
-#include "format/page.h"
 #include "format/root.h"
+#include "format/tree/page.h"
 
 namespace lacuna::query {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "format/format_testing.h"
-#include "format/tree.h"
+#include "format/tree/tree.h"
 #include "origin/core.h"
 #include "origin/upkeep/sweep.h"
 #include "sim/workloads_testing.h"

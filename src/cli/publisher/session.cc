@@ -10,7 +10,7 @@
 #include "cli/commands.h"
 #include "cli/tier_options.h"
 #include "format/token.h"
-#include "format/tree.h"
+#include "format/tree/tree.h"
 #include "query/inspect/filter.h"
 #include "query/inspect/inspect.h"
 

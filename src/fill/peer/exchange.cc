@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "format/page.h"
+#include "format/tree/page.h"
 
 namespace lacuna::fill::peer {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "format/page.h"
+#include "format/tree/page.h"
 
 namespace lacuna::origin {
 namespace {

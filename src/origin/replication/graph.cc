@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "format/page.h"
+#include "format/tree/page.h"
 
 namespace lacuna::origin {
 namespace {

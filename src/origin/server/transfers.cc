@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "format/page.h"
+#include "format/tree/page.h"
 #include "origin/server/replies.h"
 
 namespace lacuna::origin {

@@ -7,8 +7,8 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "format/file_check.h"
-#include "format/page.h"
 #include "format/token.h"
+#include "format/tree/page.h"
 
 namespace lacuna::origin {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/result.h"
 #include "format/schema.h"
-#include "format/tree.h"
+#include "format/tree/tree.h"
 
 namespace lacuna::query {
 

@@ -9,7 +9,7 @@
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
 #include "duckdb/parser/keyword_helper.hpp"
-#include "format/thrift.h"
+#include "format/parquet/thrift.h"
 #include "query/inspect/reader.h"
 #include "query/types/file_types.h"
 

@@ -8,7 +8,7 @@
 
 #include "duckdb/common/column_index.hpp"
 #include "duckdb/planner/table_filter.hpp"
-#include "format/tree.h"
+#include "format/tree/tree.h"
 #include "query/duck.h"
 #include "query/query_state.h"
 

@@ -1,6 +1,6 @@
-#include "format/name_prefix.h"
+#include "format/tree/name_prefix.h"
 
-#include "format/page_search.h"
+#include "format/tree/page_search.h"
 
 namespace lacuna::format {
 

@@ -1,8 +1,8 @@
-#include "format/relocate.h"
+#include "format/parquet/relocate.h"
 
 #include "base/bytes.h"
-#include "format/parquet_fields.h"
-#include "format/thrift.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/thrift.h"
 
 namespace lacuna::format {
 namespace {

@@ -1,4 +1,4 @@
-#include "format/page.h"
+#include "format/tree/page.h"
 
 #include <algorithm>
 

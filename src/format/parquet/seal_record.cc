@@ -1,12 +1,12 @@
-#include "format/seal_record.h"
+#include "format/parquet/seal_record.h"
 
 #include <algorithm>
 
 #include "base/bytes.h"
 #include "format/codec.h"
-#include "format/layout.h"
-#include "format/parquet_fields.h"
-#include "format/relocate.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/relocate.h"
 
 namespace lacuna::format {
 namespace {

@@ -1,10 +1,10 @@
-#include "format/tree.h"
+#include "format/tree/tree.h"
 
 #include <algorithm>
 #include <limits>
 #include <set>
 
-#include "format/page_search.h"
+#include "format/tree/page_search.h"
 
 namespace lacuna::format {
 namespace {

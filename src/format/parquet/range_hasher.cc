@@ -1,4 +1,4 @@
-#include "format/range_hasher.h"
+#include "format/parquet/range_hasher.h"
 
 #include <algorithm>
 

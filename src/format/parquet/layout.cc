@@ -1,12 +1,12 @@
-#include "format/layout.h"
+#include "format/parquet/layout.h"
 
 #include <bitset>
 #include <limits>
 
 #include "base/bytes.h"
 #include "base/text.h"
-#include "format/parquet_fields.h"
-#include "format/thrift.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/thrift.h"
 
 namespace lacuna::format {
 namespace {

@@ -1,4 +1,4 @@
-#include "format/thrift.h"
+#include "format/parquet/thrift.h"
 
 namespace lacuna::format::thrift {
 namespace {

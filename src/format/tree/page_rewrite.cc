@@ -1,4 +1,4 @@
-#include "format/page_rewrite.h"
+#include "format/tree/page_rewrite.h"
 
 #include <algorithm>
 #include <ranges>

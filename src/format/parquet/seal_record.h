@@ -9,8 +9,8 @@
 
 #include "base/result.h"
 #include "format/footer.h"
+#include "format/parquet/thrift.h"
 #include "format/seal.h"
-#include "format/thrift.h"
 
 namespace lacuna::format {
 

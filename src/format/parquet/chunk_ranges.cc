@@ -1,13 +1,13 @@
-#include "format/chunk_ranges.h"
+#include "format/parquet/chunk_ranges.h"
 
 #include <algorithm>
 #include <limits>
 #include <optional>
 
 #include "base/text.h"
-#include "format/parquet_fields.h"
-#include "format/range_hasher.h"
-#include "format/thrift.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/range_hasher.h"
+#include "format/parquet/thrift.h"
 
 namespace lacuna::format {
 namespace {

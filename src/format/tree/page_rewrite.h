@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/result.h"
-#include "format/page.h"
-#include "format/page_search.h"
 #include "format/schema.h"
+#include "format/tree/page.h"
+#include "format/tree/page_search.h"
 
 namespace lacuna::format {
 

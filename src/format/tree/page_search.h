@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "format/page.h"
+#include "format/tree/page.h"
 
 namespace lacuna::format {
 

@@ -1,4 +1,4 @@
-#include "format/page_search.h"
+#include "format/tree/page_search.h"
 
 namespace lacuna::format {
 

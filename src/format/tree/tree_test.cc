@@ -1,4 +1,4 @@
-#include "format/tree.h"
+#include "format/tree/tree.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 
 #include "base/result_testing.h"
 #include "format/format_testing.h"
-#include "format/tree_edit.h"
+#include "format/tree/tree_edit.h"
 
 namespace lacuna::format {
 namespace {

@@ -1,11 +1,11 @@
-#include "format/name_prefix.h"
+#include "format/tree/name_prefix.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
 #include "format/format_testing.h"
-#include "format/tree_edit.h"
+#include "format/tree/tree_edit.h"
 
 namespace lacuna::format {
 namespace {

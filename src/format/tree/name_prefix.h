@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/result.h"
-#include "format/page.h"
 #include "format/root.h"
+#include "format/tree/page.h"
 
 namespace lacuna::format {
 

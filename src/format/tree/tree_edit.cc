@@ -1,12 +1,12 @@
-#include "format/tree_edit.h"
+#include "format/tree/tree_edit.h"
 
 #include <algorithm>
 #include <map>
 
 #include "base/text.h"
-#include "format/page_rewrite.h"
-#include "format/page_search.h"
 #include "format/token.h"
+#include "format/tree/page_rewrite.h"
+#include "format/tree/page_search.h"
 
 namespace lacuna::format {
 namespace {

@@ -11,8 +11,8 @@
 #include "base/hash.h"
 #include "base/result.h"
 #include "format/file_entry.h"
-#include "format/page.h"
 #include "format/root.h"
+#include "format/tree/page.h"
 
 namespace lacuna::format {
 

@@ -7,9 +7,9 @@
 
 #include "base/result.h"
 #include "format/file_entry.h"
-#include "format/page.h"
 #include "format/root.h"
 #include "format/schema.h"
+#include "format/tree/page.h"
 
 namespace lacuna::format {
 

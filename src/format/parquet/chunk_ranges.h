@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "format/byte_source.h"
 #include "format/footer.h"
-#include "format/layout.h"
+#include "format/parquet/layout.h"
 
 namespace lacuna::format {
 
