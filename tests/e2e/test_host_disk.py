@@ -106,7 +106,9 @@ def test_an_expired_version_is_not_taken_for_a_lost_one(make_cluster, down):
     publish(cluster, numbers(seed=2), "--replace-all")
     cluster.run("expire", "t", "--keep-last=1", "--older-than=0")
     root = first.split("-")[1]
-    wait_until(lambda: not holders(cluster.origins, f"{root}.*"), "the sweep")
+    wait_until(lambda: not holders(cluster.origins, f"{root}.*"), "the sweep of the root")
+    # The origin that has no copy of the root may not have swept yet.
+    wait_until(lambda: len(holders(cluster.origins, "*.file")) == 1, "the sweep of the file")
 
     for node in [cluster.origin] if down == "origin" else cluster.catalogs:
         node.kill()
