@@ -29,3 +29,7 @@ allocator.
 With DuckDB's calls no longer ignored, `cluster up` hung in `fork`: fork handlers took more than the
 64 locks that the sanitizer can track in one thread. It now calls `_Fork`, which runs no handlers, so
 deadlock detection could stay on.
+
+A later run gave eight reports that were judged ours, all between a scan's constructor and its first
+read on another thread. DuckDB's task queue orders those. The scan now passes through an atomic of its
+own there, in preference to a wider rule that could hide real races.

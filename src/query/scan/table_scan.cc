@@ -1,5 +1,6 @@
 #include "query/scan/table_scan.h"
 
+#include <atomic>
 #include <utility>
 
 #include "duckdb/common/serializer/deserializer.hpp"
@@ -70,12 +71,16 @@ struct RunningScan : duck::GlobalTableFunctionState {
   RunningScan(ClientContext& context, const duck::TableFunctionInitInput& input)
       : shape(ShapeAtStart(input)),
         outputs(input.projection_ids),
-        feed(context, shape, input.bind_data->Cast<BoundScan>().plan) {}
+        feed(context, shape, input.bind_data->Cast<BoundScan>().plan) {
+    started.store(true);
+  }
   idx_t MaxThreads() const override { return feed.threads(); }
 
   ScanShape shape;
   duck::vector<idx_t> outputs;  // empty for all slots
   RowGroupFeed feed;
+  // The engine's task queue hands the scan to its threads. This shows that order to the sanitizer.
+  std::atomic<bool> started = false;
 };
 
 struct ScanThread : duck::LocalTableFunctionState {
@@ -133,6 +138,7 @@ void AddExecution(duck::TableFunction& function) {
   };
   function.init_local = [](duck::ExecutionContext& context, duck::TableFunctionInitInput&,
                            duck::GlobalTableFunctionState* scan) {
+    LACUNA_CHECK(scan->Cast<RunningScan>().started.load());
     return duck::make_uniq_base<duck::LocalTableFunctionState, ScanThread>(
         context.client, scan->Cast<RunningScan>().shape);
   };
