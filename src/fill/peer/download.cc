@@ -25,6 +25,10 @@ constexpr double kStarvedSpeedPart = 1.0 / 8;
 constexpr size_t kNeighboursEnough = 16;
 constexpr size_t kContactsPastEnough = 4;
 
+// The next lease is asked for with this part of the last one still to come, so that the link stays
+// busy. With much more overlap the two reads make each other look slow, and are hedged.
+constexpr size_t kLeaseOverlapParts = 64;
+
 // A list this short costs less than the request that it may save.
 constexpr size_t kKeysSentAtOnce = 128;
 
@@ -215,10 +219,9 @@ void Download::Fetch(const net::PieceSet& lease) {
       });
 }
 
-// Halfway through a lease, so that the link stays busy.
 void Download::AskForMore() {
-  if (more_to_lease_ && !announcing_ && !origin_error_ && 2 * leased_ <= last_lease_ &&
-      !ended_.stop_requested()) {
+  if (more_to_lease_ && !announcing_ && !origin_error_ &&
+      kLeaseOverlapParts * leased_ <= last_lease_ && !ended_.stop_requested()) {
     Announce(starved_);
   }
 }
