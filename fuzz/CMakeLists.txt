@@ -12,13 +12,13 @@ set(sanitizers -fsanitize=address,undefined -fno-sanitize-recover=undefined)
 add_compile_options(-O1 -g1 -D_GLIBCXX_ASSERTIONS ${sanitizers} -fsanitize=fuzzer-no-link)
 add_link_options(${sanitizers})
 
-# Only what the fuzzers reach is built, and the linker drops the functions that need more.
+# Only what the fuzzers reach is built.
 add_compile_options(-ffunction-sections)
 add_link_options(-Wl,--gc-sections)
 set(patterns base/*.cc format/*.cc format/*/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/tree.cc
     sim/vfs.cc net/*wire*.cc net/address.cc net/tls/authority.cc net/http/http.cc net/http/codec.cc
     net/tls/identity.cc net/percent.cc net/tls/signing.cc net/tls/x509.cc fill/peer/message.cc
-    host/request.cc publish/staged_file.cc cli/config_file.cc cli/plan/machine_list.cc)
+    host/request*.cc publish/staged_file.cc cli/config_file.cc cli/plan/machine_list.cc)
 list(TRANSFORM patterns PREPEND ${root}/src/)
 file(GLOB sources CONFIGURE_DEPENDS ${patterns})
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")

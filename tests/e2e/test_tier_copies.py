@@ -58,7 +58,9 @@ def add_origin(cluster, **settings):
 def test_a_confirmed_publish_has_its_copies_spread_over_the_origins(make_tier, origins, copies):
     cluster, ticks = make_tier(origins)
     ticks.append(files=120, rows=50)
-    assert copy_counts(cluster.origins) == {copies}
+    assert min(copy_counts(cluster.origins)) == copies
+    # A slow origin gets a stand-in, whose copy goes once the owners have confirmed theirs.
+    wait_until(lambda: copy_counts(cluster.origins) == {copies}, "surplus copies to go", 180)
     assert all(blob_paths(origin, "*.file") for origin in cluster.origins)
     ticks.assert_reads_whole()
 
@@ -68,7 +70,7 @@ def test_the_next_in_rank_takes_a_copy_and_hands_it_back(make_tier):
     absent, *others = cluster.origins
     absent.kill()
     ticks.append(files=20)
-    assert copy_counts(others) == {3}
+    assert min(copy_counts(others)) == 3
     assert not tier_status(cluster)[absent.address]["reachable"]
     assert "4 of 5 origins up" in cluster.run("cluster", "status").stdout
 
