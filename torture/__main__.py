@@ -15,7 +15,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("torture", description=__doc__)
     add = parser.add_argument
     add("--seed", type=int, default=1)
-    add("--seconds", type=float, default=440, help="for which faults go on")
+    add("--seconds", type=float, help="of faults (default: until 100,000 answers and 1,000 faults)")
     add("--hosts", type=int, default=32)
     add("--origins", type=int, default=5)
     add("--think", type=float, default=0.015, help="a client's mean pause, in seconds")

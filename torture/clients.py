@@ -49,6 +49,7 @@ class Caller:
     def __init__(self, host: Node, recorder: Recorder) -> None:
         self.host = host
         self.recorder = recorder
+        self.answers = 0
 
     def _call(self, path: str, body: Record | None) -> Record:
         try:
@@ -68,6 +69,7 @@ class Caller:
         sent = time.time()
         reply = self._call("query", body)
         if "stats" in reply:
+            self.answers += 1
             reply = {key: reply.get(key) for key in ("versions", "releases", "rows")} | {
                 key: reply["stats"][key] for key in STATS_KEPT
             }

@@ -26,6 +26,7 @@ from torture.records import Recorder, read_records
 from torture.sources import TABLES
 
 FIRST_PORT = 7700
+DEFAULT_S = 300
 HEARTBEAT_S = 0.2
 AUDIT_S = 45  # The origins and the catalog stay up for this long after the clients stop.
 
@@ -126,7 +127,7 @@ class Part:
                 node.kill()
 
     def _left_s(self) -> float:
-        return float(self._options.start + self._options.seconds - time.time())
+        return float(self._options.start + (self._options.seconds or DEFAULT_S) - time.time())
 
     def _bundle(self, name: str) -> Path:
         bundle = self._out / name

@@ -21,11 +21,11 @@ STALL_S = 0.25
 
 
 @contextlib.contextmanager
-def gauging(records: Path, machine: str, disk: Path) -> Iterator[None]:
+def gauging(records: Path, machine: str, disk: Path) -> Iterator[subprocess.Popen[bytes]]:
     line = [sys.executable, "-m", "torture.gauge", str(records), machine, str(disk)]
     with subprocess.Popen(line, cwd=ROOT) as process:
         try:
-            yield
+            yield process
         finally:
             process.kill()
 

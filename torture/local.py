@@ -1,11 +1,13 @@
 """Drives a whole run on this machine."""
 
 import argparse
+import time
 from functools import partial
 from pathlib import Path
 
 from harness.program import wait_until
 from torture import finale
+from torture.clients import Caller
 from torture.copies import record_copies
 from torture.crew import Crew
 from torture.gauge import gauging
@@ -16,6 +18,14 @@ from torture.rig import Rig
 from torture.sources import TABLES
 
 CALM_S = 10  # Clients go on for this long after the last fault, and must be answered again.
+ENOUGH_ANSWERS = 100_000
+ENOUGH_FAULTS = 1_000
+LONGEST_S = 900
+
+
+def _is_enough(callers: list[Caller], nemesis: Nemesis) -> bool:
+    answers = sum(caller.answers for caller in callers)
+    return answers >= ENOUGH_ANSWERS and nemesis.recorder.written >= ENOUGH_FAULTS
 
 
 def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
@@ -40,19 +50,25 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
             wait_until(partial(first.create, table), f"the table {table}", 120)
 
         nemesis = Nemesis(rig, clients, publishers, options.seed, options.faults)
+        callers = [client.caller for client in clients.values()]
         jobs = [job for client in clients.values() for job in client.jobs()]
         publishing = [
             partial(each.run, think_s=options.publish_think) for each in publishers.values()
         ]
         with Crew([*jobs, *publishing]) as load:
             with Crew(nemesis.lanes()) as faults:
-                faults.work_for(options.seconds)
+                faults.work_for(options.seconds or 0)
+                deadline = time.time() + LONGEST_S
+                while not options.seconds and not _is_enough(callers, nemesis):
+                    if time.time() > deadline:
+                        print(f"Stopping after {LONGEST_S} s, short of a full run", flush=True)
+                        break
+                    faults.work_for(1)
             nemesis.note_crashes([name for name in rig.everyone if name != AUDITOR])
             load.work_for(CALM_S)
 
         rig.start_nodes([AUDITOR])
         finale.audit(users.caller(rig.nodes[AUDITOR]), finale.close_books(first))
-        callers = [client.caller for client in clients.values()]
         finale.each(finale.sign_off, callers)
         nemesis.note_crashes(rig.everyone)
         finale.rewind(rig, first, callers, recorder)

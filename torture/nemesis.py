@@ -69,7 +69,7 @@ class Nemesis:
         self._publishers = publishers
         self._seed = seed
         self._kinds = kinds
-        self._recorder = Recorder(rig.records, "faults")
+        self.recorder = Recorder(rig.records, "faults")
         self._locks = {name: threading.Lock() for name in rig.everyone}
 
     def lanes(self) -> list[Callable[[threading.Event], None]]:
@@ -91,7 +91,7 @@ class Nemesis:
         for node in (self._rig.nodes[name] for name in names if name in self._rig.nodes):
             if not node.running():
                 log = node.log.read_text(errors="replace")[-1500:]
-                self._recorder.write("crash", node=node.name, log=log)
+                self.recorder.write("crash", node=node.name, log=log)
                 self._rig.start_nodes([node.name])
 
     def _can(self, kind: str, name: str) -> bool:
@@ -148,7 +148,7 @@ class Nemesis:
                 lifting = time.time()
             self.note_crashes(targets)
             times = {"began": began, "applied": applied, "lifting": lifting}
-            self._recorder.write("fault", fault=kind, targets=targets, **times)
+            self.recorder.write("fault", fault=kind, targets=targets, **times)
 
     @staticmethod
     def _duration_s(kind: str, draw: random.Random) -> float:
@@ -185,4 +185,4 @@ class Nemesis:
         try:
             wait_until(repaired, "repair", REPAIR_TIMEOUT_S)
         except TimeoutError:
-            self._recorder.write("unrepaired", targets=targets, settled=sorted(settled))
+            self.recorder.write("unrepaired", targets=targets, settled=sorted(settled))

@@ -16,12 +16,14 @@ class Recorder:
 
     def __init__(self, folder: Path, name: str) -> None:
         self.path = folder / f"{name}.jsonl"
+        self.written = 0
         self._lock = threading.Lock()
 
     def write(self, kind: str, **fields: Any) -> Record:
         record = {"kind": kind, "time": time.time(), **fields}
         with self._lock, self.path.open("a") as file:
             file.write(json.dumps(record, separators=(",", ":")) + "\n")
+            self.written += 1
         return record
 
     def so_far(self) -> list[Record]:

@@ -16,6 +16,9 @@ Status Ledger::Commit(const Batch& batch) {
   return Healing([&]() -> Status {
     // The bytes were verified and written already. A crash here leaves some of them, unheld.
     LACUNA_TRY(SyncData(batch));
+    const auto moves = [](const auto& entry) { return !entry.second.change.release.empty(); };
+    std::unique_lock no_searches(moves_mutex_, std::defer_lock);
+    if (std::ranges::any_of(batch.items(), moves)) no_searches.lock();
     const std::scoped_lock lock(transaction_mutex_);
     return RecordLocked(batch);
   });

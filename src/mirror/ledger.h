@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <shared_mutex>
 #include <span>
 
 #include "base/clock.h"
@@ -55,6 +56,11 @@ class Ledger {
 
   // Applies the batch, and holds all pending pages, durably and in one step, or does neither.
   Status Commit(const Batch& batch);
+  // While the result lives, no chunk moves from one file to another. Without it, a search could
+  // find the old place in the index, and then find that place empty. Do not commit meanwhile.
+  [[nodiscard]] std::shared_lock<std::shared_mutex> HoldOffMoves() {
+    return std::shared_lock(moves_mutex_);
+  }
   // Holds the files' pending footers and brings their rows up to date.
   Status Save(std::span<const SparseFilePtr> files, Heat heat);
   // Frees the unheld bytes that no fill has wanted since `idle_since`, and any that are useless.
@@ -93,6 +99,7 @@ class Ledger {
   PageStore& pages_;
   const HeatClock& clock_;
   const size_t threads_max_;
+  std::shared_mutex moves_mutex_;  // taken before transaction_mutex_
   std::mutex transaction_mutex_;
   std::mutex reclaim_mutex_;
   std::mutex repair_mutex_;

@@ -108,6 +108,7 @@ Status StoreFooters(Parts& parts, const std::string& table,
 
 Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& coverage) {
   LACUNA_ASSIGN(const SparseFilePtr file, parts.files.Obtain(needed.table, needed.footer));
+  const auto no_moves = parts.ledger.HoldOffMoves();
   const std::vector<uint32_t> unheld = file->Unheld(needed.chunks);
   LACUNA_ASSIGN(const std::vector<Source> sources,
                 FindSources(parts.presence, parts.files, needed.table, *needed.footer, unheld));

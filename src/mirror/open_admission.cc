@@ -191,6 +191,7 @@ class FillAdmission final : public Admission {
       if (file->Readable(file->footer_slot()) && !file->SizeIntact()) {
         LACUNA_TRY(parts_.ledger.Repair(file, {}));
       }
+      const auto no_moves = parts_.ledger.HoldOffMoves();
       LACUNA_ASSIGN(std::vector<Source> sources,
                     FindSources(parts_.presence, parts_.files, file->name().table, *file->footer(),
                                 file->Holes(need.claim.indexes())));
@@ -325,6 +326,7 @@ class FillAdmission final : public Admission {
   bool AllHeldSomewhere() const {
     return std::ranges::all_of(needs_, [&](const Need& need) {
       const SparseFilePtr& file = need.file();
+      const auto no_moves = parts_.ledger.HoldOffMoves();
       const std::vector<uint32_t> unheld = file->Unheld(need.claim.indexes());
       const Result<std::vector<Source>> sources =
           FindSources(parts_.presence, parts_.files, file->name().table, *file->footer(), unheld);

@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <cerrno>
 #include <set>
 #include <string>
+#include <thread>
 
 #include "base/result_testing.h"
 #include "base/sqlite.h"
@@ -216,6 +218,24 @@ TEST_F(MirrorOnDiskTest, CarryOverThatAFullDiskCannotRecordStillAnswers) {
     EXPECT_EQ(fetched->chunks, 0);
   }
   EXPECT_EQ(Query().value().chunks, 0);
+}
+
+TEST_F(MirrorOnDiskTest, ChunksAreFoundWhileTheyMoveBetweenFiles) {
+  ASSERT_OK(Query());
+  const format::TestFile merged =
+      format::MergeTestFiles(std::vector{file_, format::MakeTestFile({.seed = 2})});
+  const format::FileChunks original = file_.AllChunks("ticks");
+  const mirror::Wish moved{&merged, original.chunks};
+  std::atomic<int> misses = 0;
+  std::jthread examiner([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) misses += mirror_->Examine({&original, 1}).lacking.chunks > 0;
+  });
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_OK(mirror::RunQuery(*mirror_, "ticks", {&moved, 1}));
+    ASSERT_OK(Query());
+    ASSERT_OK(Query());  // The second in a row moves them back.
+  }
+  EXPECT_EQ(misses, 0);
 }
 
 TEST_F(MirrorOnDiskTest, DiskThatOthersFillEvictsNothingEvenAtARestart) {

@@ -1,16 +1,20 @@
 """A short seeded run of the history checker, and forged records that it must reject."""
 
 import os
+import signal
 import subprocess
 import sys
+import time
 
 import duckdb
 import pytest
 
-from harness.program import ROOT
+from harness.program import ROOT, wait_until
 from torture import queries
 from torture.check import check_records
+from torture.gauge import gauging
 from torture.layout import description, names
+from torture.records import Recorder
 from torture.sources import TABLES, Source, SourceFolder
 
 SEED = 7
@@ -26,6 +30,16 @@ def test_a_short_run_under_faults_keeps_every_promise(tmp_path):
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "faults of hosts" in done.stdout
+
+
+def test_the_gauge_records_a_process_that_gets_no_time(tmp_path):
+    recorder = Recorder(tmp_path, "gauge")
+    with gauging(tmp_path, "here", tmp_path) as gauge:
+        wait_until(lambda: (tmp_path / "gauge").exists() and (tmp_path / "gauge").read_text(), "it")
+        gauge.send_signal(signal.SIGSTOP)
+        time.sleep(1)
+        gauge.send_signal(signal.SIGCONT)
+        wait_until(lambda: any(s["time"] - s["began"] > 0.8 for s in recorder.so_far()), "a stall")
 
 
 def token(number, table="trades"):
@@ -95,9 +109,9 @@ class Story:
         self.add("fault", ended, fault=kind, targets=list(targets or ["host-0"]), **times)
 
     def probe(self, held_before, held_after):
-        for time, stage, held in ((29, "before", held_before), (39, "after", held_after)):
+        for at, stage, held in ((29, "before", held_before), (39, "after", held_after)):
             counts = {"chunks_needed": 16, "chunks_held": held, "bytes_to_fetch": 16 - held}
-            self.add("explain", time, host="host-0", sent=time, probe="p", stage=stage, **counts)
+            self.add("explain", at, host="host-0", sent=at, probe="p", stage=stage, **counts)
 
     def broken_rules(self):
         records = sorted(self.records, key=lambda record: record["time"])

@@ -23,6 +23,7 @@ QUERIES_PER_PROCESS = 2000
 def _expected(folder: SourceFolder, work: tuple[Files, list[str]]) -> list[list[list[Any]]]:
     files, statements = work
     with duckdb.connect(config={"threads": 1}) as connection:
+        connection.execute("SET enable_progress_bar = false")
         for sources in files:
             paths = [str(folder.path(source)) for source in sources]
             connection.execute(f"CREATE TABLE {sources[0].table} AS FROM read_parquet({paths})")

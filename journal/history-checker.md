@@ -1,0 +1,49 @@
+# The history checker
+
+The tests of each part were written with that part's code in view, and stage one fault at a time. The checker was written from the design's promises, docs/ and `--help`, and `src/` was first opened after it had landed. [docs/promises.md](../docs/promises.md) describes it and has the current counts. The runs below shared a 32-core machine with other work, at load averages of 50 to 340.
+
+## Decisions
+
+- **A version's contents come from what was asked for.** Reading them from `lacuna files` or `export` would let a wrong commit vouch for itself. Only the order of commits is taken from the log.
+- **Source files are made again from their names**, and compared by hash with what was published. Only the records have to be collected from other machines.
+- **Values are stored uncompressed.** With the check on read removed, 99 answers came back as wrong numbers. Another 47 queries failed to decode.
+- **Every refusal needs a cause in the records.** A limit on the share of refusals would have hidden two of the faults below, which showed in 5 of 54,000 queries and in 1 of 7,000.
+- **Starvation is measured**, by a process that works and syncs ten times a second. No run needed that excuse, though the separate machines stalled for 386 s in all.
+
+## Faults that it found
+
+None was a wrong answer or a lost publish.
+
+| Fault | Seen as | Fix | Regression test |
+|---|---|---|---|
+| `explain` counted the written but unheld bytes of a failed fill as held | 64 of 168 chunks "held" before a refused fill, and 125 after. No bit was set. | It counts only held chunks | `IncompleteFillSetsNoBitAndItsBytesSpareARetry` |
+| A disk that others filled made the host evict, far below its budget | 68 repeated queries lacked chunks | Only the budget evicts | `DiskThatOthersFillEvictsNothingEvenAtARestart` |
+| A sparse file deleted while its descriptor was closed | Refusals as `no_such_file`, a minute later and on another table too | A write makes the file again, and a punch has nothing to do | `FileDeletedMidFillWithItsDescriptorClosedIsStartedAgain`, `DeletedFileDoesNotStopEviction` |
+| A query whose chunks were all held, under a compacted file's offsets, was refused when a full disk could not record their move | `disk_full`, twice in 5,194 | It is answered, and the old copies stay held | `CarryOverThatAFullDiskCannotRecordStillAnswers` |
+| An expired version was taken for a lost one while an origin was down, or etcd was electing | `origins_unreachable` with three or four origins up, and `not_here` | Both errors ask the catalog for the cause | `test_an_expired_version_is_not_taken_for_a_lost_one` |
+| One origin with a wrong clock, when no other had the blob | The error `certificate_refused`, which asks for a new certificate | It takes half of the origins to blame the certificate | `OneOriginWithAWrongClockDoesNotCondemnOurCertificate` |
+| A search by hash read a chunk's old place from the index just as another query moved the chunk | `fetch_limit` for held chunks, once in 7,950, in the run after a clean one | A search holds off moves | `ChunksAreFoundWhileTheyMoveBetweenFiles`, which fails without the fix |
+
+## On separate machines
+
+The one run on 30 machines found nothing. Few of its power cuts met a counted fill, 4 of them, because faults from outside can't be aimed; the read-back after each cut is the stronger evidence there. Its last minutes ran with an origin and a catalog member on new machines, and the final read of every version with two of the old origins and one of the old members off.
+
+## Deliberate breaks
+
+Each was a temporary edit in a scratch clone, run once with `--seed 1 --seconds 60 --hosts 8` and all kinds of fault. The breaks that need a power cut are in [power-cut-simulator.md](power-cut-simulator.md).
+
+| Break | Edit | Rule that caught it | Broken, of judged |
+|---|---|---|---|
+| Floor not compared again on release | `Heads::Release` and `Floor::Release` let an older head through | A later release never has an older version | 68 of 5,338 |
+| | | The same by the clients' clocks alone | 3 of 5,364 |
+| No check on read | Drop the hash from `Ledger::ReadChecked` | An answer equals plain DuckDB's | 99 of 4,840 |
+| Head served from an origin's memory | The head call skips `WhenFresh` | A latest query sees every confirmed publish | 5 of 4,860, and 60 refusals as `head_behind` |
+| Floor not stored | `Floor::SaveLocked` writes no heads | Restored origins are refused after a restart | 12 of 24: every query of the hosts that restarted |
+| Publish confirmed before its copies exist | Upload one copy, and skip `Copies::Ensure` | **None at first.** Then: three copies at confirmation | 100 of 112 |
+
+## Where the checker was too weak
+
+- The build that confirmed after one copy passed. Origins were destroyed just after a confirmation, but only once in that minute, and repair makes the other copies quickly. The checker now also lists the origins' disks at every confirmation.
+- The first runs judged no query under promise 4. A partition is aimed at a fill, and the host's one client then waited in that fill until it was over. Each client now has two more threads that go on asking.
+- It first excused any loss of chunks during a full disk. Promise 8 does not, and without the excuse the eviction above showed at once.
+- A floor that is not stored does no harm while heads only move forward, and the tier rolls a restored catalog forward. So each run ends by restoring the whole tier from a backup.
