@@ -40,6 +40,8 @@ def held_at_step(cluster, step, *arguments):
     """Gives a command's process once it is held, or has ended because it needs fewer steps.
 
     A held request reaches the origin afterwards, even if the process has been killed.
+    The process waits only until its own timeout, so a test that runs commands meanwhile needs the
+    release build.
     """
     with contextlib.closing(StepRelay(cluster, step)) as relay:
         process = start(cluster, *arguments, "--origins", relay.address)
@@ -153,6 +155,7 @@ def test_a_killed_compaction_changes_no_row(cluster, tmp_path):
     assert counts == {1, 2} and not os.listdir(temporary)
 
 
+@pytest.mark.release_only
 def test_a_compaction_never_undoes_a_correction_or_an_append(cluster, tmp_path):
     files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3, 4)]
     fixed = write(tmp_path / "fixed/1.parquet", x=[10])
@@ -172,6 +175,7 @@ def test_a_compaction_never_undoes_a_correction_or_an_append(cluster, tmp_path):
     assert overtaken > 0
 
 
+@pytest.mark.release_only
 def test_a_rollback_never_undoes_a_commit_that_it_did_not_see(cluster, tmp_path):
     files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
     conflicts = 0
@@ -229,6 +233,7 @@ def test_an_interrupted_import_resumes(cluster, tmp_path, origin_keeps_files):
     assert values(cluster, "t") == [-1, 1, 2, 3, 4, 5]
 
 
+@pytest.mark.release_only
 def test_a_correction_that_a_compaction_overtakes_lands_or_says_why_not(cluster, tmp_path):
     files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2)]
     fixed = write(tmp_path / "fixed/1.parquet", x=[10])
