@@ -16,9 +16,8 @@ constexpr size_t kStreamsMax = 6;
 constexpr uint64_t kStreamBytesMin = uint64_t{16} << 20;
 constexpr size_t kBlockPiecesMax = 32;
 
-Status FetchBatch(net::Tier& tier, Order& order, std::span<const uint32_t> places, bool crowded,
-                  const std::function<void(uint32_t)>& delivered) {
-  const net::Limit limit{.stop = order.stop(), .crowded = crowded};
+Status FetchBatch(net::Tier& tier, Order& order, std::span<const uint32_t> places,
+                  const net::Limit& limit, const std::function<void(uint32_t)>& delivered) {
   const net::ItemSink sink = [&](size_t at, std::string bytes) -> Status {
     LACUNA_TRY(order.Deliver(places[at], std::move(bytes), Source::kOrigin));
     if (delivered) delivered(places[at]);
@@ -44,19 +43,19 @@ Status FetchBatch(net::Tier& tier, Order& order, std::span<const uint32_t> place
 }  // namespace
 
 Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t> places,
-                        bool crowded, const std::function<void(uint32_t)>& delivered) {
+                        const net::Limit& limit, const std::function<void(uint32_t)>& delivered) {
   uint64_t bytes = 0;
   for (const uint32_t place : places) bytes += order.pieces()[place].length;
   const size_t streams =
       std::min({bytes / kStreamBytesMin, kStreamsMax, CoreCount(), places.size()});
-  if (crowded || streams <= 1) return FetchBatch(tier, order, places, crowded, delivered);
+  if (limit.crowded || streams <= 1) return FetchBatch(tier, order, places, limit, delivered);
 
   // In blocks: the scan wants pieces roughly in order, and writes to one file take turns.
   const size_t block = std::min(kBlockPiecesMax, places.size() / streams);
   std::vector<std::vector<uint32_t>> shares(streams);
   for (size_t i = 0; i < places.size(); ++i) shares[i / block % streams].push_back(places[i]);
   return ParallelFor(streams, streams, [&](size_t stream) {
-    return FetchBatch(tier, order, shares[stream], crowded, delivered);
+    return FetchBatch(tier, order, shares[stream], limit, delivered);
   });
 }
 
@@ -64,7 +63,7 @@ void OriginSupplier::Supply(std::shared_ptr<Order> order) {
   workers_.Run([this, order = std::move(order)] {
     std::vector<uint32_t> places(order->pieces().size());
     std::iota(places.begin(), places.end(), 0);
-    if (const Status status = FetchFromOrigins(tier_, *order, places, /*crowded=*/false);
+    if (const Status status = FetchFromOrigins(tier_, *order, places, {.stop = order->stop()});
         !status.ok()) {
       order->Fail(status.error());
     }

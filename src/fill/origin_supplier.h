@@ -13,11 +13,12 @@
 
 namespace lacuna::fill {
 
-// Fetches some of an order's pieces, and blocks until they are delivered or the order stops. It
-// tells `delivered` the place of each, from any thread. `crowded` is as in net::Limit, and keeps
+// Fetches some of an order's pieces, and blocks until they are delivered or `limit` stops it. It
+// tells `delivered` the place of each, from any thread. A crowded `limit` keeps
 // the pieces in one batch; otherwise many bytes go in a few batches at once.
 Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t> places,
-                        bool crowded, const std::function<void(uint32_t)>& delivered = {});
+                        const net::Limit& limit,
+                        const std::function<void(uint32_t)>& delivered = {});
 
 // Supplies each order whole from the origins.
 class OriginSupplier final : public Supplier {

@@ -29,6 +29,10 @@ constexpr size_t kContactsPastEnough = 4;
 // busy. With much more overlap the two reads make each other look slow, and are hedged.
 constexpr size_t kLeaseOverlapParts = 64;
 
+// After this, leased metadata is taken from a neighbour too: the origin may be busy with the chunks
+// of hosts that have overtaken this one.
+constexpr Duration kMetadataLeaseWait = std::chrono::seconds(1);
+
 // A list this short costs less than the request that it may save.
 constexpr size_t kKeysSentAtOnce = 128;
 
@@ -110,6 +114,7 @@ void Download::Tick(Deadline now) {
 
 void Download::End() {
   if (!ended_.request_stop()) return;
+  if (leased_ > 0) leases_dropped_.request_stop();
   spdlog::debug("download of {} pieces of kind {} ended after {:.3f} s and {} announcements: {}",
                 pieces().size(), static_cast<int>(order_->kind()),
                 Seconds(Clock::now() - started_at_), round_, exchange_.Describe());
@@ -195,7 +200,9 @@ void Download::Fetch(const net::PieceSet& lease) {
   if (places.empty()) return;
   leased_ += places.size();
   last_lease_ = places.size();
-  const bool crowded = dialling_ > 0 || !exchange_.alone();
+  leased_at_ = Clock::now();
+  const net::Limit limit{.stop = leases_dropped_.get_token(),
+                         .crowded = dialling_ > 0 || !exchange_.alone()};
   const auto self = shared_from_this();
   const auto awaited = std::make_shared<std::set<uint32_t>>(places.begin(), places.end());
   const auto on_arrival = [self, awaited](uint32_t place) {
@@ -207,8 +214,8 @@ void Download::Fetch(const net::PieceSet& lease) {
     });
   };
   around_.loop.CallOrigin(
-      [&tier = around_.tier, order = order_, places, crowded, on_arrival] {
-        return FetchFromOrigins(tier, *order, places, crowded, on_arrival);
+      [&tier = around_.tier, order = order_, places, limit, on_arrival] {
+        return FetchFromOrigins(tier, *order, places, limit, on_arrival);
       },
       [self, awaited](const Status& status) {
         if (status.ok()) return;
@@ -253,6 +260,9 @@ void Download::Stored(uint32_t piece) {
 }
 
 void Download::WatchSupply(Deadline now) {
+  if (leased_ > 0 && order_->kind() != PieceKind::kChunk && now - leased_at_ > kMetadataLeaseWait) {
+    exchange_.ReleaseClaims();
+  }
   if (announcing_ || leased_ > 0 || !exchange_.hungry()) {
     hunger_.reset();
     return;

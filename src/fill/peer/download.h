@@ -75,6 +75,8 @@ class Download : public std::enable_shared_from_this<Download> {
   size_t dialling_ = 0;
   size_t leased_ = 0;  // Pieces still to come from the origins.
   size_t last_lease_ = 0;
+  Deadline leased_at_;
+  std::stop_source leases_dropped_;
   std::optional<Error> origin_error_;
 
   // A spell in which the host could fetch more than is offered to it.

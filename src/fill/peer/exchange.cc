@@ -184,7 +184,14 @@ bool Exchange::Claim(uint32_t piece) {
   return true;
 }
 
+void Exchange::ReleaseClaims() {
+  for (uint32_t piece = 0; piece < states_.size(); ++piece) {
+    if (states_[piece] == State::kClaimed) Settle(piece, false);
+  }
+}
+
 void Exchange::Settle(uint32_t piece, bool stored) {
+  if (states_[piece] == State::kStored) return;
   if (states_[piece] == State::kChecking) open_bytes_ -= Cost(piece);
   states_[piece] = stored ? State::kStored : State::kMissing;
   picker_.SetWanted(piece, !stored);

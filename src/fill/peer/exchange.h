@@ -43,6 +43,8 @@ class Exchange {
   // Keeps neighbours from being asked for a piece that is coming from the origins. Returns false
   // if it is not wanted.
   bool Claim(uint32_t piece);
+  // Lets neighbours be asked for the claimed pieces after all. Settle() may still follow.
+  void ReleaseClaims();
   // Ends a claim, or the check of a piece that has arrived. Unless stored, it is wanted again.
   void Settle(uint32_t piece, bool stored);
 
