@@ -29,6 +29,8 @@ mesh's links and metadata path, and fall back on it when starved.
 | All at once | 1.14 | 1.82 | 1.18 |
 | Spread | 1.23 | 1.51 | 1.34 |
 | Faults | 1.14 | 1.93 | 1.21 |
+| A second publish, run side by side | 1.17 | 1.75 | |
+| After a re-sort, side by side on saturated cores | 1.38 | 2.29 | |
 
 The last column was an accident: the first build of cells lacked the part that enforces stripes.
 For uneven and private interests no two hosts have the same list, so cells are the mesh; cells that
@@ -57,8 +59,14 @@ acknowledgements; a 10 kB send buffer against retransmission (1.16); and six set
 footers a host sends and asks for at once (footers in after 1.05 to 1.30 s; the slowest was sending
 to all askers at once).
 
-Two wrong guesses. The private query's loss was first blamed on overlapping leases, and running them
-one at a time changed nothing (1.17, then 1.19). And requests went from 7 to 13 a host at random,
+Overlapping leases were judged wrongly twice. They were blamed for the private query's loss, but
+running them one at a time changed nothing (1.17, then 1.19), as the overloaded origin hid it. So the
+overlap came back, and the slowest of four hosts then took 1.12 to 1.68 with half a lease of
+overlap, 1.07 to 1.15 with an eighth, and 1.05 to 1.07 with a 64th. Giving a lone host all its
+footers in one lease saves round trips, but left the first of 32 hosts waiting 26 s on a busy origin
+(1.58 and 1.93) until neighbours could supply leased metadata too (1.29).
+
+Another wrong guess: requests went from 7 to 13 a host at random,
 which was blamed on hedging. The client was in fact sending a request again when the reply came
 before it had to wait, and the rendezvous then granted leases that nobody heard of: one herd stalled
 for 4 s.
@@ -97,8 +105,9 @@ With 1,000 hosts, 4 Mbit/s and 10 MB (a quarter of it footers), a footer takes h
 | Hosts took slow spreading for failure, and were leased footers again | 9.6 | 1.81 |
 | No extra lease for a piece that other hosts are finding | 5.0 | 1.71 |
 | Roots from peers, and small pieces asked for in batches | 5.8 | 1.72 |
-| No early third lease of a chunk: the last run had leased 3.6 copies | see docs/herd.md | |
+| No early third lease of a chunk, as the last run had leased 3.6 copies; run with 30 MB at 6 Mbit/s, short of cores | 4.6 | 2.09 |
 
-Handshakes and replies cost the origins several kB a host whatever the data's size, so at 1,000
-hosts and 10 MB they are a copy or two by themselves. Batching did not lower a host's CPU time
+In the third run, leases explain 36 of the origins' 59 MB. The rest, 23 kB a host, was not traced;
+handshakes and replies are part of it, and do not shrink with the data. Four announcements also went
+to a second origin after 2 s of silence, and a second rendezvous leases everything again. Batching did not lower a host's CPU time
 (0.74 s, then 0.75 s); its profile is flat, with 46% in the kernel.
