@@ -47,7 +47,8 @@ class Run:
             requests = (self._system.origin_requests() or 0) - requests
         else:
             requests = None
-        healthy = [ask.host for ask in waits]
+        # A host that crashed has counted as refused, and has no costs to read.
+        healthy = [ask.host for ask in waits if self._system.hosts[ask.host].running()]
         costs = {
             "host MB": max(self._system.hosts[h].peak_memory_bytes() for h in healthy) / 1e6,
             "host CPU s": percentile(
