@@ -1,6 +1,6 @@
 # The history checker
 
-The tests of each part were written with that part's code in view, and stage one fault at a time. The checker was written from the design's promises, docs/ and `--help`, and `src/` was first opened after it had landed. [docs/promises.md](../docs/promises.md) describes it and has the current counts. The runs below shared a 32-core machine with other work, at load averages of 50 to 340.
+The tests of each part were written with that part's code in view, and stage one fault at a time. The checker was written from the design's promises, docs/ and `--help`, and `src/` was first opened after it had landed. [docs/promises.md](../docs/promises.md) describes it and has the current counts. The runs below shared a 32-core machine with other work, at load averages of 50 to 500.
 
 ## Decisions
 
@@ -8,7 +8,7 @@ The tests of each part were written with that part's code in view, and stage one
 - **Source files are made again from their names**, and compared by hash with what was published. Only the records have to be collected from other machines.
 - **Values are stored uncompressed.** With the check on read removed, 99 answers came back as wrong numbers. Another 47 queries failed to decode.
 - **Every refusal needs a cause in the records.** A limit on the share of refusals would have hidden two of the faults below, which showed in 5 of 54,000 queries and in 1 of 7,000.
-- **Starvation is measured**, by a process that works and syncs ten times a second. No run needed that excuse, though the separate machines stalled for 386 s in all.
+- **Starvation is measured**, by a process that works and syncs ten times a second. No refusal has been excused by it, though the separate machines stalled for 386 s in all.
 
 ## Faults that it found
 
@@ -23,6 +23,13 @@ None was a wrong answer or a lost publish.
 | An expired version was taken for a lost one while an origin was down, or etcd was electing | `origins_unreachable` with three or four origins up, and `not_here` | Both errors ask the catalog for the cause | `test_an_expired_version_is_not_taken_for_a_lost_one` |
 | One origin with a wrong clock, when no other had the blob | The error `certificate_refused`, which asks for a new certificate | It takes half of the origins to blame the certificate | `OneOriginWithAWrongClockDoesNotCondemnOurCertificate` |
 | A search by hash read a chunk's old place from the index just as another query moved the chunk | `fetch_limit` for held chunks, once in 7,950, in the run after a clean one | A search holds off moves | `ChunksAreFoundWhileTheyMoveBetweenFiles`, which fails without the fix |
+
+## A run that was not clean
+
+Seed 1, after the last fix and with load averages up to 500, checked 102,645 answers under 2,241 faults. No answer was wrong and nothing was lost, but three refusals had no cause.
+
+- One came when a third origin was killed ten seconds after two had been emptied, and its link had been lossy in between. The refusal named that origin alone, so it seems to have had the only copy. That is beyond promise 6, and the checker did not know it: it now records when a repair ends, and counts an emptied origin until then.
+- Two were `latest_unconfirmed` at one moment, with etcd not answering in time. In those seconds one `nft` command took a second and an origin took eight to start, which points to a starved machine. But the gauge lost under a second, so they stand as unexplained. The limit was not changed. A process that mostly sleeps is probably scheduled ahead of busy ones, which would make the gauge read low.
 
 ## On separate machines
 

@@ -173,6 +173,7 @@ class Nemesis:
         """No more data may be lost until every origin says that it has all its copies."""
         publisher = next(iter(self._publishers.values()))
         settled: set[str] = set()
+        began = time.time()
 
         def repaired() -> bool:
             time.sleep(0.5)
@@ -184,5 +185,6 @@ class Nemesis:
 
         try:
             wait_until(repaired, "repair", REPAIR_TIMEOUT_S)
+            self.recorder.write("repair", targets=targets, began=began)
         except TimeoutError:
             self.recorder.write("unrepaired", targets=targets, settled=sorted(settled))

@@ -135,6 +135,9 @@ def test_refusals_and_losses_with_a_cause_pass(story):
     story.refusal(71)
     story.add("stall", 104, machine="here", began=100)
     story.refusal(100)
+    story.add("repair", 130, targets=["origin-0", "origin-3"], began=110)
+    story.fault("kill", 120, 121, "origin-4")
+    story.refusal(120, "missing", "origins_unreachable", at=token(1))
     assert story.broken_rules() == []
 
 
@@ -252,6 +255,11 @@ def a_refusal_with_three_origins_to_ask(story):
     story.refusal(25)
 
 
+def a_refusal_while_two_origins_are_repaired(story):
+    story.add("repair", 40, targets=["origin-0", "origin-3"], began=20)
+    story.refusal(25, "missing", "origins_unreachable")
+
+
 def a_refusal_long_after_the_fault(story):
     story.fault("cut", 20, 30)
     story.refusal(40)
@@ -292,6 +300,7 @@ def a_node_that_crashes(story):
         (held_chunks_that_are_gone_after_a_crash, "4, 8: what was answered"),
         (held_chunks_that_are_fetched_again, "8: held chunks are not fetched"),
         (a_refusal_with_three_origins_to_ask, "progress: a query is answered"),
+        (a_refusal_while_two_origins_are_repaired, "progress: a query is answered"),
         (a_refusal_long_after_the_fault, "progress: a query is answered"),
         (a_refusal_because_of_a_lying_peer, "progress: a query is answered"),
         (a_node_that_crashes, "progress: no node ends"),
