@@ -31,6 +31,14 @@ Seed 1, after the last fix and with load averages up to 500, checked 102,645 ans
 - One came when a third origin was killed ten seconds after two had been emptied, and its link had been lossy in between. The refusal named that origin alone, so it seems to have had the only copy. That is beyond promise 6, and the checker did not know it: it now records when a repair ends, and counts an emptied origin until then.
 - Two were `latest_unconfirmed` at one moment, with etcd not answering in time. In those seconds one `nft` command took a second and an origin took eight to start, which points to a starved machine. But the gauge lost under a second, so they stand as unexplained. The limit was not changed. A process that mostly sleeps is probably scheduled ahead of busy ones, which would make the gauge read low.
 
+A later reading of the code found a cause that needs no starved machine. An origin's probe of etcd gets 1 s, a timeout drops the connection, and the limit rises to 4 s only after six failures in a row. To test that, five origins reached their three etcd members through `harness/proxy.py`, at a load average of 10. A round trip of 0.8 s refused none of 8 queries. A jump to 1.2 s refused two in a row, over 10 s and with the same message as above, and the next 7 were answered at the same delay. The run's records were gone by then, so why etcd was slow in it is still unknown. The timeouts were not changed: the short one is what gets round a paused member within a host's 5 s.
+
+The allowance for a third origin is wider than the case that prompted it. It takes any kind of fault on the third origin, and does not check that the blob had no other copy. It excuses only `origins_unreachable`, and the rules on answers and loss are as before.
+
+## The last run
+
+Seed 29, at commit `da05791`, checked 222,862 answers under 1,761 faults, and failed on one case. No answer was wrong, nothing was lost, every refusal had a cause, and the allowance for a third origin was never used. One of 55 latest queries on a cut-off host was refused as missing instead of stale, in time. It joined the latest `trades` with `quotes@30`, which that host had never read, so both refusals were true and the host gave the named table's. Neither the host nor the rule was changed, and the run was not repeated. Beside it, the power-cut simulator made 701,037 cuts with no violation.
+
 ## On separate machines
 
 The one run on 30 machines found nothing. Few of its power cuts met a counted fill, 4 of them, because faults from outside can't be aimed; the read-back after each cut is the stronger evidence there. Its last minutes ran with an origin and a catalog member on new machines, and the final read of every version with two of the old origins and one of the old members off.
