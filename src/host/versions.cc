@@ -1,5 +1,6 @@
 #include "host/versions.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/parallel.h"
@@ -9,6 +10,16 @@ namespace lacuna::host {
 namespace {
 
 constexpr size_t kTablesAskedAtOnceMax = 64;
+
+// Which failure is the query's. "Missing" says that the versions are acceptable, so it yields to
+// any other.
+size_t DecidingFailure(const std::vector<Result<Pinned>>& results) {
+  const auto rank = [](const Result<Pinned>& result) {
+    if (result.ok()) return 0;
+    return result.error().code == Code::kMissing ? 1 : 2;
+  };
+  return std::ranges::max_element(results, {}, rank) - results.begin();
+}
 
 }  // namespace
 
@@ -52,13 +63,15 @@ Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> tables) {
   });
   waited_ += Clock::now() - start;
 
+  if (!status.ok()) {
+    const size_t i = DecidingFailure(results);
+    latest_expired_ = results[i].error().reason == kVersionExpired && !named_.contains(tables[i]);
+    return results[i].error();
+  }
   std::vector<Pinned> versions;
+  versions.reserve(tables.size());
   for (size_t i = 0; i < tables.size(); ++i) {
-    if (!results[i].ok()) {
-      latest_expired_ = results[i].error().reason == kVersionExpired && !named_.contains(tables[i]);
-      return results[i].error();
-    }
-    if (status.ok()) versions.push_back(pinned_.emplace(tables[i], *results[i]).first->second);
+    versions.push_back(pinned_.emplace(tables[i], *results[i]).first->second);
   }
   return versions;
 }

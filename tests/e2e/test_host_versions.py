@@ -267,3 +267,12 @@ def test_a_lost_floor_refuses_latest_until_a_user_accepts(cluster):
     assert cluster.host.rows(COUNT, at=token) == [[10_000]]
     cluster.host.run("accept-history")
     assert cluster.host.rows(COUNT) == [[10_000]]
+
+
+@pytest.mark.parametrize(("named", "latest"), [("t", "u"), ("u", "t")])
+def test_an_unconfirmed_latest_is_stale_whatever_else_is_missing(cluster, named, latest):
+    for table in (named, latest):
+        publish(cluster, numbers(1), table=table)
+    cluster.origin.pause()
+    reply = cluster.host.query("SELECT count(*) FROM t, u", at=f"{named}@1")
+    assert refusal(reply) == ("stale", "latest_unconfirmed")
