@@ -62,3 +62,5 @@ Each was a temporary edit in a scratch clone, run once with `--seed 1 --seconds 
 - The first runs judged no query under promise 4. A partition is aimed at a fill, and the host's one client then waited in that fill until it was over. Each client now has two more threads that go on asking.
 - It first excused any loss of chunks during a full disk. Promise 8 does not, and without the excuse the eviction above showed at once.
 - A floor that is not stored does no harm while heads only move forward, and the tier rolls a restored catalog forward. So each run ends by restoring the whole tier from a backup.
+
+The fix (`a1f5723`) lets any other failure of a query's tables come before a missing one. The same seed then checked 188,296 answers under 1,702 faults, kept that rule in 44 of 44 cases, and failed on another: 1 of 187 verifies. Host 28's files were damaged on purpose, a `verify` ran 0.6 s later, and a second one 6 s after that found one more damaged chunk. The host had no crash or other fault in between. Our guess is that the damage hit bytes that a fill had written but not yet committed, which `verify` does not read and a later commit made held. That is untested. If it is right, the check on read still stands between those bytes and an answer, but such bytes should be hashed again before they are held. No answer was wrong. We changed neither the checker nor the seed, and did not run it again.
