@@ -129,9 +129,9 @@ class Tier {
                              const Limit& limit = {});
   Result<Version> Keep(std::string_view table, const KeepRequest& request, const Limit& limit = {});
 
-  // Any other small request that is safe to repeat, and that all who use the same `key` should
-  // send to the same origin: the first in its rank that is not dead or silent for 2 s. Returns the
-  // body of the first 200.
+  // Any other small request that is safe to repeat. It goes to an origin that is connected already,
+  // the higher in the rank of `key` the better, and to the next if that is silent for 2 s. Returns
+  // the body of the first 200.
   Result<std::string> Post(const Digest& key, std::string_view path, std::string_view body,
                            const Limit& limit = {});
 

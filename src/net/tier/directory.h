@@ -24,7 +24,7 @@ class Directory {
 
   // Every origin known, for a question that any can answer: connected ones first, suspects last.
   std::vector<Address> AnyOrder() const;
-  // The members in the rank order of `key`, those that are down last.
+  // The members in the rank order of `key`, but connected ones first and those that are down last.
   std::vector<Address> RankOrder(const Roster& roster, const Digest& key) const;
 
  private:

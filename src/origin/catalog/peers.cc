@@ -64,29 +64,14 @@ class Peers::Round {
 
  private:
   net::Task<> AskOne(size_t index) {
-    answers_[index] = co_await Call(questions_[index]);
+    answers_[index] =
+        co_await peers_.Call(questions_[index], patience_.timeout, give_up_.get_token());
     expected_.erase(index);
     if (expected_.empty()) all_expected_.request_stop();
     if (patience_.enough && patience_.enough(index, answers_[index])) {
       co_await net::SleepUntil(After(kLinger), all_expected_.get_token());
       give_up_.request_stop();
     }
-  }
-
-  net::Task<Result<std::string>> Call(const Question& question) {
-    LACUNA_CO_ASSIGN(const net::Address address, net::Address::Parse(question.address));
-    const AnyStop stop(peers_.shutdown_.get_token(), give_up_.get_token(),
-                       patience_.timeout ? std::stop_token() : peers_.WhileUp(question.address));
-    const net::Request request{.method = "POST", .target = question.target, .body = question.body};
-    const net::CallOptions options{.deadline = After(patience_.timeout.value_or(kLongestSilence)),
-                                   .stall_timeout = kLongestSilence,
-                                   .stop = stop.token()};
-    auto response = co_await peers_.client_->AsyncCall(address, request, options);
-    if (!response) co_return NoAnswer(question.address, response.error());
-    peers_.SetUp(question.address, true);
-    if (response->status == 200) co_return std::move(response->body);
-    co_return WithContext("origin " + question.address,
-                          net::DecodeError(response->status, response->body));
   }
 
   Peers& peers_;
@@ -200,6 +185,24 @@ std::vector<Peers::Question> Peers::ToOthers(const std::set<std::string>& addres
     if (address != self_) questions.push_back({address, std::string(target), body});
   }
   return questions;
+}
+
+net::Task<Result<std::string>> Peers::Call(const Question& question,
+                                           std::optional<Duration> timeout,
+                                           std::stop_token give_up) {
+  LACUNA_CO_ASSIGN(const net::Address address, net::Address::Parse(question.address));
+  const AnyStop stop(shutdown_.get_token(), give_up,
+                     timeout ? std::stop_token() : WhileUp(question.address));
+  const net::Request request{.method = "POST", .target = question.target, .body = question.body};
+  const net::CallOptions options{.deadline = After(timeout.value_or(kLongestSilence)),
+                                 .stall_timeout = kLongestSilence,
+                                 .stop = stop.token()};
+  auto response = co_await client_->AsyncCall(address, request, options);
+  if (!response) co_return NoAnswer(question.address, response.error());
+  SetUp(question.address, true);
+  if (response->status == 200) co_return std::move(response->body);
+  co_return WithContext("origin " + question.address,
+                        net::DecodeError(response->status, response->body));
 }
 
 std::vector<Result<std::string>> Peers::Ask(const std::vector<Question>& questions,

@@ -13,6 +13,7 @@
 
 #include "net/http/http.h"
 #include "net/placement.h"
+#include "net/transport/task.h"
 #include "origin/catalog/records.h"
 #include "origin/options.h"
 
@@ -59,6 +60,10 @@ class Peers {
   bool IsUp(const std::string& address) const;
   std::set<std::string> DownFor(Duration least) const;
 
+  // POSTs it, without blocking. `question` must outlive the call. `timeout` is as in Patience.
+  net::Task<Result<std::string>> Call(const Question& question,
+                                      std::optional<Duration> timeout = {},
+                                      std::stop_token give_up = {});
   // POSTs them all at once. The answers are in the same order.
   std::vector<Result<std::string>> Ask(const std::vector<Question>& questions,
                                        const Patience& patience);

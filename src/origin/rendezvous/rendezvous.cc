@@ -1,11 +1,20 @@
 #include "origin/rendezvous/rendezvous.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "origin/rendezvous/swarm_contacts.h"
 #include "origin/rendezvous/swarm_leases.h"
 
 namespace lacuna::origin {
+namespace {
+
+// A host that hears nothing asks through another origin too, and reads only one of the replies. A
+// second lease would be one that nobody fetches.
+constexpr size_t kRecentGrantsMax = 128;
+constexpr Duration kGrantRememberedFor = std::chrono::seconds(10);
+
+}  // namespace
 
 Result<net::Introduction> Rendezvous::Announce(const std::string& table,
                                                const net::Announcement& announcement,
@@ -15,6 +24,26 @@ Result<net::Introduction> Rendezvous::Announce(const std::string& table,
                 announcement.swarm);
   }
   const std::scoped_lock lock(mutex_);
+  while (recent_grants_.size() > kRecentGrantsMax ||
+         (!recent_grants_.empty() && now - recent_grants_.front().at > kGrantRememberedFor)) {
+    recent_grants_.pop_front();
+  }
+  const auto repeated = std::ranges::find_if(recent_grants_, [&](const Grant& grant) {
+    return grant.announcement == announcement && grant.table == table;
+  });
+  if (repeated != recent_grants_.end()) return repeated->introduction;
+
+  LACUNA_ASSIGN(net::Introduction introduction, IntroduceLocked(table, announcement, now));
+  if (!introduction.lease.empty())
+    recent_grants_.push_back({table, announcement, introduction, now});
+  pieces_leased_ += introduction.lease.size();
+  if (announcement.starved) pieces_relieved_ += introduction.lease.size();
+  return introduction;
+}
+
+Result<net::Introduction> Rendezvous::IntroduceLocked(const std::string& table,
+                                                      const net::Announcement& announcement,
+                                                      Deadline now) {
   directory_.Trim(now);
   Swarm* swarm = directory_.Find(table, announcement.swarm, now);
   if (swarm == nullptr) {

@@ -72,6 +72,13 @@ TEST_F(RendezvousTest, AHostThatIsAloneGetsEverythingInThreeLeases) {
   EXPECT_EQ(LeaseAll(Wanting(1, 0, 2048)), (std::vector<size_t>{64, 512, 1472}));
 }
 
+TEST_F(RendezvousTest, AnAnnouncementThatArrivesTwiceIsLeasedOnce) {
+  const net::Introduction first = Announce(Wanting(1, 0, 2048));
+  EXPECT_EQ(Announce(Wanting(1, 0, 2048)), first);
+  EXPECT_EQ(rendezvous_.pieces_leased(), 64);
+  EXPECT_NE(Announce(Wanting(2, 0, 2048)).lease, first.lease);
+}
+
 TEST_F(RendezvousTest, HostsThatOverlapMeetAndAreLeasedOnlyTheDifference) {
   LeaseAll(Wanting(1, 0, 100));
   LeaseAll(Wanting(2, 1000, 100));

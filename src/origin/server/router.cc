@@ -13,7 +13,8 @@ namespace {
 using net::Call;
 using net::Task;
 
-constexpr size_t kTurns = 32;  // For each kind of work but reads.
+constexpr size_t kTurns = 32;       // For each kind of work but reads.
+constexpr size_t kRelayTurns = 16;  // Each is a connection to the rendezvous.
 constexpr size_t kQueueMax = 1024;
 constexpr Duration kQueueWaitMax = std::chrono::seconds(2);
 constexpr auto kStallTimeout = std::chrono::seconds(10);
@@ -68,13 +69,15 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       steward_(steward),
       scrubber_(scrubber),
       transfers_(core, options.metadata_cache_bytes),
+      relay_(core.peers()),
       reads_(options.transfers_max, options.queue_max),
       tier_reads_(kTurns, kQueueMax),
       uploads_(kTurns, kQueueMax),
       commits_(kTurns, kQueueMax),
       holds_(kTurns, kQueueMax),
       witnessing_(kTurns, kQueueMax),
-      reports_(kTurns, kQueueMax) {}
+      reports_(kTurns, kQueueMax),
+      relays_(kRelayTurns, kQueueMax) {}
 
 size_t Router::blocking_threads_needed() const {
   size_t threads = 0;
@@ -216,10 +219,14 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
 Task<Status> Router::Introduce(net::AsyncExchange& exchange, std::string table) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(net::kAnnouncementBytesMax));
   LACUNA_CO_ASSIGN(net::Announcement announcement, net::DecodeAnnouncement(body));
+  if (exchange.peer()->role == net::Role::kOrigin) {
+    co_return co_await Send(exchange, relay_.AnswerHere(table, announcement));
+  }
   if (announcement.address.host.empty()) announcement.address.host = exchange.remote_address().host;
-  LACUNA_CO_ASSIGN(const auto introduction,
-                   rendezvous_.Announce(table, announcement, Clock::now()));
-  co_return co_await Send(exchange, net::EncodeIntroduction(introduction));
+  Turn turn;
+  LACUNA_CO_TRY(co_await turn.Wait(exchange, relays_));
+  Result<std::string> reply = co_await relay_.Forward(std::move(table), std::move(announcement));
+  co_return co_await Send(exchange, std::move(reply));
 }
 
 Result<std::string> Router::Commit(const net::AsyncExchange& exchange, const std::string& table,

@@ -8,7 +8,7 @@
 
 #include "net/http/async_exchange.h"
 #include "origin/core.h"
-#include "origin/rendezvous/rendezvous.h"
+#include "origin/rendezvous/relay.h"
 #include "origin/server/admission.h"
 #include "origin/server/transfers.h"
 #include "origin/upkeep/scrubber.h"
@@ -26,6 +26,7 @@ class Router {
 
   size_t blocking_threads_needed() const;
   const Transfers& transfers() const { return transfers_; }
+  const Relay& relay() const { return relay_; }
   Admission::Load read_load() const { return reads_.load(); }
   uint64_t head_checks() const { return head_checks_; }
   const Counts& requests() const { return requests_; }  // By the client's role.
@@ -57,7 +58,7 @@ class Router {
   Steward& steward_;
   Scrubber& scrubber_;
   Transfers transfers_;
-  Rendezvous rendezvous_;
+  Relay relay_;
 
   Admission reads_;
   Admission tier_reads_;
@@ -66,6 +67,7 @@ class Router {
   Admission holds_;
   Admission witnessing_;
   Admission reports_;
+  Admission relays_;  // These wait without a thread.
 
   std::atomic<uint64_t> head_checks_ = 0;
   Counts requests_;
