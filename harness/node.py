@@ -118,6 +118,13 @@ class Node:
         poll.register(self._handle, select.POLLIN)
         return bool(poll.poll(timeout_s * 1000))
 
+    def tell(self, message: object) -> Any:
+        """For a program started with pipes, that speaks lines of JSON. None if it has ended."""
+        assert self.child and self.child.stdin and self.child.stdout
+        self.child.stdin.write(json.dumps(message).encode() + b"\n")
+        self.child.stdin.flush()
+        return json.loads(self.child.stdout.readline() or "null")
+
     def peak_memory_bytes(self) -> int:
         status = Path(f"/proc/{self.pid}/status").read_text()
         return int(status.split("VmHWM:")[1].split()[0]) * 1024

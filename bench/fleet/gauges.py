@@ -1,6 +1,7 @@
 """What a machine has spent so far, and what a plain transfer costs on it."""
 
 import json
+import re
 import socket
 import subprocess
 import threading
@@ -28,16 +29,26 @@ def _counters(node: Node) -> dict[str, Any]:
     return {
         name: metric_sum(page, f"lacuna_origin_{name}_total", role="host")
         for name in ("requests", "sent_bytes")
+    } | {
+        name: metric_sum(page, f"lacuna_origin_{name}_total")
+        for name in ("announcements_forwarded", "leased_pieces", "relieved_pieces")
     }
 
 
-def _received(machine: Machine) -> int:
-    """The bytes that have come from other machines, with their headers."""
+def interface_bytes(machine: Machine, direction: str) -> int:
+    """The bytes that have come from ("rx") or gone to ("tx") other machines, with their headers."""
     other = next(address for address in machine.fleet if address != machine.address)
     route = subprocess.check_output(["ip", "-j", "route", "get", socket.gethostbyname(other)])
-    return int(
-        Path(f"/sys/class/net/{json.loads(route)[0]['dev']}/statistics/rx_bytes").read_text()
-    )
+    device = Path("/sys/class/net", json.loads(route)[0]["dev"])
+    return int((device / f"statistics/{direction}_bytes").read_text())
+
+
+def _local_links(machine: Machine) -> dict[str, int]:
+    """The bytes that each open connection within this machine has received."""
+    own = socket.gethostbyname(machine.address)
+    listing = subprocess.check_output(["ss", "-tinHO", "src", own, "dst", own], text=True)
+    found = re.findall(r":(\d+) +\S+:(\d+) .*bytes_received:(\d+)", listing)
+    return {f"{port} {other_port}": int(count) for port, other_port, count in found}
 
 
 def sample(machine: Machine, load: str, moment: str) -> None:
@@ -50,7 +61,10 @@ def sample(machine: Machine, load: str, moment: str) -> None:
         }
         for node in machine.running_nodes()
     }
-    machine.record("samples", load=load, moment=moment, nodes=nodes, received=_received(machine))
+    traffic = {direction: interface_bytes(machine, direction) for direction in ("rx", "tx")}
+    machine.record(
+        "samples", load=load, moment=moment, nodes=nodes, local=_local_links(machine), **traffic
+    )
 
 
 def verify(machine: Machine) -> None:

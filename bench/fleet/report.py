@@ -37,8 +37,10 @@ def _costs(history: History, samples: list[Record], load: str) -> dict[str, obje
                 for key in node:
                     spent[f"{role} {key}"].append(node[key] - old[key])
                 spent[f"{role} memory"].append(node["peak_memory_bytes"] / 1e6)
-        if any(name.startswith("host") for name in after["nodes"]):
-            spent["received"].append(after["received"] - first["received"])
+        for role in {name.split("-")[0] for name in after["nodes"]}:
+            spent[f"{role} tx"].append(after["tx"] - first["tx"])
+        for link, count in after["local"].items():
+            spent["local"].append(max(0, count - first["local"].get(link, 0)))
     herd = next((r for r in history.replies if (r["load"], r["kind"]) == (load, "herd")), None)
     hours = range(*herd["hours"]) if herd else ()
     herd_bytes = sum(history.files[herd["table"], hour]["herd_bytes"] for hour in hours if herd)
@@ -48,11 +50,17 @@ def _costs(history: History, samples: list[Record], load: str) -> dict[str, obje
         "herd MB": herd_bytes / 1e6,
         "origins counted": len(spent["origin requests"]),
         "origin requests": int(sum(spent["origin requests"])),
+        "forwarded": int(sum(spent["origin announcements_forwarded"])),
+        "origins that leased": sum(map(bool, spent["origin leased_pieces"])),
+        "leased": int(sum(spent["origin leased_pieces"])),
+        "relieved": int(sum(spent["origin relieved_pieces"])),
         "origin MB": origin_bytes / 1e6,
         "origin copies": origin_bytes / herd_bytes if herd_bytes else None,
-        # The difference of these two passed between hosts on one machine.
+        # With handshakes, headers and the origins' traffic among themselves.
+        "at their interfaces, MB": sum(spent["origin tx"]) / 1e6,
         "hosts got MB": sum(sum(spent[f"host {counter}"]) for counter in FETCHED) / 1e6,
-        "their machines got MB": sum(spent["received"]) / 1e6,
+        "their machines sent MB": sum(spent["host tx"]) / 1e6,
+        "within machines MB": sum(spent["local"]) / 1e6,
     }
     for role in ("host", "origin", "catalog"):
         row[f"{role} CPU s, p50"] = percentile(spent[f"{role} cpu_s"] or [math.nan], 50)
@@ -71,8 +79,11 @@ def report(folders: list[Path]) -> bool:
     transfers = defaultdict(list)
     for each in read_records(folders, "transfers"):
         transfers[each["by"], each["start"], each["bytes"]].append(each["seconds"])
-    for (by, _, size), seconds in transfers.items():
-        spread = ", ".join(f"p{p} {percentile(seconds, p):.2f} s" for p in (50, 99))
+    seeds = read_records(folders, "seeds")
+    for (by, start, size), seconds in transfers.items():
+        spread = ", ".join(f"p{p} {percentile(seconds, p):.2f} s" for p in (50, 99, 100))
+        if seeded := sum(seed["sent"] for seed in seeds if seed["start"] == start):
+            spread += f"; the seeds sent {seeded / size:.1f} copies"
         print(f"{size / 1e6:.1f} MB to each of {len(seconds)} machines by {by}: {spread}")
     verified: Counter[str] = Counter()
     for record in read_records(folders, "verifications"):

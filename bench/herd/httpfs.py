@@ -1,7 +1,7 @@
 """Every host runs DuckDB with httpfs against nginx on the origins, without TLS."""
 
 from bench import httpfs
-from bench.herd.system import System, tell
+from bench.herd.system import System
 from bench.ticks import Question, same_rows
 
 
@@ -21,7 +21,7 @@ class Httpfs(System):
         client = httpfs.client_argv()
         self.hosts = [self.launch(each, client) for each in self.machines("host", self.shape.hosts)]
         for host in self.hosts:
-            if not tell(host, {"sql": "SET threads = 4; SELECT 1"}):
+            if not host.tell({"sql": "SET threads = 4; SELECT 1"}):
                 raise RuntimeError(f"DuckDB did not start: {host.log.read_text()}")
 
     def append(self) -> None:
@@ -30,7 +30,7 @@ class Httpfs(System):
     def ask(self, host: int, question: Question) -> bool:
         origin = self.origins[host % len(self.origins)].address
         urls = [f"http://{origin}/{file.name}" for file in question.files]
-        rows = tell(self.hosts[host], {"sql": question.sql(f"read_parquet({urls})")})
+        rows = self.hosts[host].tell({"sql": question.sql(f"read_parquet({urls})")})
         assert rows is None or same_rows(rows, question.expected), "wrong answer"
         return rows is not None
 

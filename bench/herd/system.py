@@ -2,11 +2,9 @@
 
 import abc
 import contextlib
-import json
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
 
 from bench.herd.workloads import Plan, Shape
 from bench.ticks import Question
@@ -53,7 +51,7 @@ class System(abc.ABC):
         return [self.network.machines[name] for name in machine_names(role, count)]
 
     def launch(self, machine: Machine, argv: Sequence[str | Path]) -> Node:
-        """Starts a program that is not Lacuna. It is driven by lines of JSON, with `tell`."""
+        """Starts a program that is not Lacuna. It is driven by lines of JSON, with `Node.tell`."""
         folder = self.folder / machine.name
         folder.mkdir(parents=True, exist_ok=True)
         command = [*machine.enter, *map(str, argv)]
@@ -61,11 +59,3 @@ class System(abc.ABC):
         node.start(wait=False, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=folder)
         self.cleanup.callback(node.kill)
         return node
-
-
-def tell(node: Node, message: object) -> Any:
-    """The program's reply, or None if it has ended."""
-    assert node.child and node.child.stdin and node.child.stdout
-    node.child.stdin.write(json.dumps(message).encode() + b"\n")
-    node.child.stdin.flush()
-    return json.loads(node.child.stdout.readline() or "null")

@@ -1,15 +1,10 @@
 """libtorrent moves the bytes that the query needs, as one file: no TLS, syncs or SQL."""
 
 import hashlib
-import random
-import subprocess
-from pathlib import Path
 
-from bench.herd.system import System, tell
+from bench.herd.system import System
 from bench.ticks import Question
-
-PEER = ["/usr/bin/python3", str(Path(__file__).with_name("torrent_peer.py"))]
-NEIGHBOURS_DIALLED = 15  # So each host has about 30.
+from bench.torrent import PEER, make_torrent, neighbours
 
 
 class Torrent(System):
@@ -28,7 +23,7 @@ class Torrent(System):
                 digest.update(data)
         self._sha256 = digest.hexdigest()
         torrent = self.folder / "payload.torrent"
-        subprocess.run([*PEER, "make", torrent, seed_folder], check=True)
+        make_torrent(torrent, seed_folder)
         self.origins = [
             self.launch(machine, [*PEER, "seed", torrent, seed_folder, machine.address])
             for machine in self.machines("origin", self.shape.origins)
@@ -38,18 +33,16 @@ class Torrent(System):
             for machine in self.machines("host", self.shape.hosts)
         ]
         for node in self.origins + self.hosts:
-            if not tell(node, {"do": "start"}):
+            if not node.tell({"do": "start"}):
                 raise RuntimeError(f"libtorrent did not start: {node.log.read_text()}")
         self._arrived: list[str] = []
         self._finished: list[int] = []
 
     def ask(self, host: int, question: Question) -> bool:
-        """Like a tracker, names hosts that came earlier. Each host also dials one seed."""
         earlier = list(self._arrived)
         self._arrived.append(self.hosts[host].address)
-        neighbours = random.sample(earlier, min(len(earlier), NEIGHBOURS_DIALLED))
-        neighbours.append(self.origins[host % len(self.origins)].address)
-        if not tell(self.hosts[host], {"do": "fetch", "neighbours": neighbours}):
+        dialled = neighbours(earlier, [origin.address for origin in self.origins])
+        if not self.hosts[host].tell({"do": "fetch", "neighbours": dialled}):
             return False
         self._finished.append(host)
         return True
@@ -57,4 +50,4 @@ class Torrent(System):
     def check(self) -> None:
         for host in self._finished:
             if host not in self.plan.killed_hosts + self.plan.paused_hosts:
-                assert tell(self.hosts[host], {"do": "hash"}) == self._sha256, "wrong bytes"
+                assert self.hosts[host].tell({"do": "hash"}) == self._sha256, "wrong bytes"

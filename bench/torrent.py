@@ -1,0 +1,19 @@
+"""How the benchmarks run libtorrent, as processes of torrent_peer.py."""
+
+import random
+import subprocess
+from pathlib import Path
+
+PEER = ["/usr/bin/python3", str(Path(__file__).with_name("torrent_peer.py"))]
+NEIGHBOURS_DIALLED = 15  # So each host has about 30.
+
+
+def make_torrent(torrent: Path, folder: Path) -> None:
+    """Of the file `payload` in `folder`."""
+    subprocess.run([*PEER, "make", torrent, folder], check=True)
+
+
+def neighbours(earlier_hosts: list[str], seeds: list[str]) -> list[str]:
+    """Like a tracker, names hosts that came earlier. Each host also dials one seed."""
+    hosts = random.sample(earlier_hosts, min(len(earlier_hosts), NEIGHBOURS_DIALLED))
+    return [*hosts, seeds[len(earlier_hosts) % len(seeds)]]
