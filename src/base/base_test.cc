@@ -1,13 +1,18 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <latch>
+#include <thread>
+#include <vector>
 
 #include "base/bytes.h"
+#include "base/lru_map.h"
 #include "base/parallel.h"
 #include "base/result_testing.h"
 #include "base/scratch_testing.h"
 #include "base/sqlite.h"
 #include "base/text.h"
+#include "base/thread_pool.h"
 
 namespace lacuna {
 namespace {
@@ -23,6 +28,45 @@ TEST(Hash, MatchesTheStandardAndItsStreamedForm) {
   EXPECT_EQ(stream.Finish(), FastHash("abc"));
   EXPECT_EQ(Digest::FromHex(Sha256("x").Hex()), Sha256("x"));
   EXPECT_FALSE(Digest::FromHex("ab"));
+}
+
+TEST(LruMap, ForgetsTheLeastRecentlyUsedByWeight) {
+  LruMap<char, int> map(10);
+  map.Put('a', 1, 4);
+  map.Put('b', 2, 4);
+  EXPECT_EQ(*map.Find('a'), 1);
+  map.Put('c', 3, 4);
+  EXPECT_EQ(map.Find('b'), nullptr);
+
+  map.Put('c', 4, 6);
+  EXPECT_TRUE(map.Contains('a')) << "the weight that was replaced no longer counts";
+  EXPECT_EQ(*map.Find('c'), 4);
+
+  map.Put('d', 5, 11);
+  EXPECT_TRUE(map.values().empty());
+}
+
+TEST(ThreadPool, RunsAsManyJobsAtOnceAsItHasThreads) {
+  std::latch all_running(5);
+  ThreadPool pool(4);
+  for (int i = 0; i < 4; ++i) pool.Run([&] { all_running.arrive_and_wait(); });
+  all_running.arrive_and_wait();
+}
+
+TEST(ThreadPool, StopWaitsForStartedJobsAndRunsNoLaterOnes) {
+  std::vector<int> ran;
+  std::latch last_started(1);
+  ThreadPool pool(1);
+  pool.Run([&] { ran.push_back(1); });
+  pool.Run([&] {
+    last_started.count_down();
+    std::this_thread::sleep_for(20ms);
+    ran.push_back(2);
+  });
+  last_started.wait();
+  pool.Stop();
+  pool.Run([&] { ran.push_back(3); });
+  EXPECT_EQ(ran, (std::vector{1, 2}));
 }
 
 TEST(Bytes, EveryTruncationIsNoticed) {

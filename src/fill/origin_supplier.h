@@ -7,8 +7,8 @@
 #include <span>
 
 #include "base/result.h"
+#include "base/thread_pool.h"
 #include "fill/transfers.h"
-#include "fill/workers.h"
 #include "net/tier.h"
 
 namespace lacuna::fill {
@@ -32,7 +32,7 @@ class OriginSupplier final : public Supplier {
   static constexpr size_t kOrdersMax = 64;
 
   net::Tier& tier_;
-  Workers workers_{kOrdersMax};
+  ThreadPool workers_{kOrdersMax};
 };
 
 }  // namespace lacuna::fill

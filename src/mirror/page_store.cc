@@ -27,10 +27,9 @@ Result<PageStore::Entry> PageStore::Get(const FileName& name, const Parser& pars
   std::optional<std::string> bytes;
   {
     const std::scoped_lock lock(mutex_);
-    if (const auto cached = by_name_.find(name); cached != by_name_.end()) {
-      cache_.splice(cache_.end(), cache_, cached->second);
-      cached->second->used = true;
-      return *cached->second;
+    if (Entry* cached = cache_.Find(name)) {
+      cached->used = true;
+      return *cached;
     }
     if (const auto pending = pending_.find(name); pending != pending_.end()) {
       bytes = pending->second.bytes;
@@ -87,25 +86,17 @@ void PageStore::Put(const std::string& table, const format::PagePtr& page) {
   Add(PageEntry({table, page->id()}, page), 0, page->bytes());
 }
 
-void PageStore::Add(Entry entry, uint64_t number, std::string_view bytes) {
+void PageStore::Add(const Entry& entry, uint64_t number, std::string_view bytes) {
   const std::scoped_lock lock(mutex_);
   // A root that is already held is written again, since its number may have been forgotten.
-  if ((number == 0 && by_name_.contains(entry.name)) || pending_.contains(entry.name)) return;
+  if ((number == 0 && cache_.Contains(entry.name)) || pending_.contains(entry.name)) return;
   pending_.emplace(entry.name, PageRow{entry.name, number, Now(), std::string(bytes)});
   pending_bytes_ += bytes.size();
-  CacheLocked(std::move(entry));
+  CacheLocked(entry);
 }
 
-void PageStore::CacheLocked(Entry entry) {
-  if (by_name_.contains(entry.name)) return;
-  memory_bytes_ += entry.memory_bytes;
-  const auto place = cache_.insert(cache_.end(), std::move(entry));
-  by_name_.emplace(place->name, place);
-  while (memory_bytes_ > cache_bytes_) {
-    memory_bytes_ -= cache_.front().memory_bytes;
-    by_name_.erase(cache_.front().name);
-    cache_.pop_front();
-  }
+void PageStore::CacheLocked(const Entry& entry) {
+  if (!cache_.Contains(entry.name)) cache_.Put(entry.name, entry, entry.memory_bytes);
 }
 
 bool PageStore::AnyPending(std::span<const Digest> ids) const {
@@ -125,7 +116,7 @@ void PageStore::Stage(Update& update, bool with_use) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [name, row] : pending_) update.pages.push_back(row);
   if (!with_use) return;
-  for (Entry& entry : cache_) {
+  for (Entry& entry : cache_.values()) {
     if (std::exchange(entry.used, false)) update.pages.push_back({entry.name, 0, Now(), {}});
   }
 }
@@ -139,9 +130,7 @@ void PageStore::Committed(const Update& update) {
 
 void PageStore::DropCache() {
   const std::scoped_lock lock(mutex_);
-  by_name_.clear();
-  cache_.clear();
-  memory_bytes_ = 0;
+  cache_.Clear();
 }
 
 }  // namespace lacuna::mirror

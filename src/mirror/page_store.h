@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -12,6 +11,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/lru_map.h"
 #include "base/result.h"
 #include "format/root.h"
 #include "format/tree/page.h"
@@ -26,7 +26,7 @@ class PageStore {
   using RootPtr = std::shared_ptr<const format::Root>;
 
   PageStore(Presence& presence, const HeatClock& clock, uint64_t cache_bytes)
-      : presence_(presence), clock_(clock), cache_bytes_(cache_bytes) {}
+      : presence_(presence), clock_(clock), cache_(cache_bytes) {}
 
   // Null if it is absent or damaged.
   Result<RootPtr> GetRoot(const FileName& name);
@@ -56,20 +56,17 @@ class PageStore {
   static Entry PageEntry(FileName name, format::PagePtr page);
   template <typename Parser>
   Result<Entry> Get(const FileName& name, const Parser& parse);
-  void Add(Entry entry, uint64_t number, std::string_view bytes);
-  void CacheLocked(Entry entry);
+  void Add(const Entry& entry, uint64_t number, std::string_view bytes);
+  void CacheLocked(const Entry& entry);
   Rank Now() const { return RankOf(static_cast<float>(clock_.now()), false); }
 
   Presence& presence_;
   const HeatClock& clock_;
-  const uint64_t cache_bytes_;
 
   mutable std::mutex mutex_;
   std::map<FileName, PageRow> pending_;
   uint64_t pending_bytes_ = 0;
-  std::list<Entry> cache_;  // least recently used first
-  std::map<FileName, std::list<Entry>::iterator> by_name_;
-  uint64_t memory_bytes_ = 0;
+  LruMap<FileName, Entry> cache_;
 };
 
 }  // namespace lacuna::mirror

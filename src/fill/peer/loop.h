@@ -6,7 +6,7 @@
 #include <cstddef>
 #include <utility>
 
-#include "fill/workers.h"
+#include "base/thread_pool.h"
 #include "net/transport/task.h"
 
 namespace lacuna::fill::peer {
@@ -39,16 +39,16 @@ class Loop {
   static constexpr size_t kOriginThreadsMax = 128;
   static constexpr size_t kStoreThreadsMax = 2;
 
-  void Offload(Workers& workers, auto job, auto then) {
+  void Offload(ThreadPool& workers, auto job, auto then) {
     workers.Run([this, job = std::move(job), then = std::move(then)]() mutable {
       Post([result = job(), then = std::move(then)]() mutable { then(std::move(result)); });
     });
   }
 
   boost::asio::io_context context_{1};
-  Workers origin_{kOriginThreadsMax};
-  Workers store_{kStoreThreadsMax};
-  Workers serve_{1};
+  ThreadPool origin_{kOriginThreadsMax};
+  ThreadPool store_{kStoreThreadsMax};
+  ThreadPool serve_{1};
 };
 
 }  // namespace lacuna::fill::peer

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -12,6 +10,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/lru_map.h"
 #include "fill/piece.h"
 #include "mirror/mirror.h"
 
@@ -35,24 +34,7 @@ class Shelf {
   SharedBytes Load(const std::string& table, PieceKind kind, const Digest& hash);
 
  private:
-  // A map that forgets its oldest entries once their weights pass a limit.
-  template <typename Value>
-  class Recent {
-   public:
-    explicit Recent(uint64_t weight_max) : weight_max_(weight_max) {}
-    void Put(const std::string& table, const Digest& hash, Value value, uint64_t weight);
-    std::optional<Value> Get(const std::string& table, const Digest& hash);
-
-   private:
-    using Map = std::map<std::pair<Digest, std::string>, Value>;
-
-    const uint64_t weight_max_;
-    std::mutex mutex_;
-    Map values_;
-    std::deque<std::pair<typename Map::iterator, uint64_t>> oldest_first_;
-    uint64_t weight_ = 0;
-  };
-
+  using Key = std::pair<Digest, std::string>;  // Hash and table.
   struct Place {
     Digest file;
     uint32_t index = 0;
@@ -60,9 +42,13 @@ class Shelf {
   static constexpr uint64_t kPlacesMax = 65'536;
   static constexpr uint64_t kCompressedBytesMax = uint64_t{16} << 20U;
 
+  std::optional<Place> FindPlace(const std::string& table, const Digest& hash);
+  SharedBytes FindCompressed(const std::string& table, const Digest& hash);
+
   mirror::Mirror& mirror_;
-  Recent<Place> places_{kPlacesMax};
-  Recent<SharedBytes> compressed_{kCompressedBytesMax};
+  std::mutex mutex_;
+  LruMap<Key, Place> places_{kPlacesMax};
+  LruMap<Key, SharedBytes> compressed_{kCompressedBytesMax};
 };
 
 }  // namespace lacuna::fill::peer

@@ -183,7 +183,7 @@ class Server final : public HttpServer {
   // The two below post to the loops, so they are destroyed before them.
   std::vector<std::unique_ptr<Loop>> loops_;
   std::optional<Listener> listener_;
-  BlockingPool pool_;
+  ThreadPool pool_;
 };
 
 }  // namespace

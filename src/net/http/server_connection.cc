@@ -145,7 +145,7 @@ class ServerExchange final : public AsyncExchange {
   Task<> Offload(std::function<void()> work) override {
     const Signal ended(co_await boost::asio::this_coro::executor);
     std::exception_ptr thrown;
-    server_.pool.Submit([&] {
+    server_.pool.Run([&] {
       try {
         work();
       } catch (...) {

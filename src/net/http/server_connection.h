@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <stop_token>
 
+#include "base/thread_pool.h"
 #include "net/http/async_exchange.h"
-#include "net/http/blocking_pool.h"
 #include "net/http/server.h"
 #include "net/transport/stream.h"
 #include "net/transport/task.h"
@@ -17,7 +17,7 @@ namespace lacuna::net {
 struct ServerContext {
   const ServerOptions& options;
   const AsyncHandler& handler;
-  BlockingPool& pool;
+  ThreadPool& pool;
   std::atomic<uint64_t>& requests;
 };
 

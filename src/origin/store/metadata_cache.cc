@@ -9,10 +9,8 @@ constexpr uint64_t kEntryOverheadBytes = 320;
 
 MetadataCache::Item MetadataCache::Find(const std::string& table, const BlobId& blob) {
   const std::scoped_lock lock(mutex_);
-  const auto found = index_.find({table, blob});
-  if (found == index_.end()) return nullptr;
-  recent_.splice(recent_.begin(), recent_, found->second);
-  return found->second->second;
+  const Item* found = items_.Find({table, blob});
+  return found ? *found : nullptr;
 }
 
 MetadataCache::Item MetadataCache::Load(const std::string& table, const BlobId& blob) {
@@ -22,19 +20,9 @@ MetadataCache::Item MetadataCache::Load(const std::string& table, const BlobId& 
   if (!bytes) return nullptr;
   auto item = std::make_shared<std::string>();
   net::AppendMetadataItem(*item, {net::ItemState::kHere, net::Compress(*bytes)});
-  Insert({table, blob}, item);
-  return item;
-}
-
-void MetadataCache::Insert(const Key& key, const Item& item) {
   const std::scoped_lock lock(mutex_);
-  index_[key] = recent_.emplace(recent_.begin(), key, item);
-  bytes_ += item->size() + kEntryOverheadBytes;
-  while (bytes_ > bytes_max_) {
-    bytes_ -= recent_.back().second->size() + kEntryOverheadBytes;
-    index_.erase(recent_.back().first);
-    recent_.pop_back();
-  }
+  items_.Put({table, blob}, item, item->size() + kEntryOverheadBytes);
+  return item;
 }
 
 }  // namespace lacuna::origin

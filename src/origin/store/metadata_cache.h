@@ -3,13 +3,12 @@
 
 #include <array>
 #include <cstdint>
-#include <list>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
 #include <utility>
 
+#include "base/lru_map.h"
 #include "origin/store/blob_store.h"
 
 namespace lacuna::origin {
@@ -19,7 +18,7 @@ class MetadataCache {
  public:
   using Item = std::shared_ptr<const std::string>;  // As net::AppendMetadataItem() writes it.
 
-  MetadataCache(BlobStore& store, uint64_t bytes_max) : store_(store), bytes_max_(bytes_max) {}
+  MetadataCache(BlobStore& store, uint64_t bytes_max) : store_(store), items_(bytes_max) {}
 
   // Never waits for the disk. Null unless it is cached.
   Item Find(const std::string& table, const BlobId& blob);
@@ -27,19 +26,11 @@ class MetadataCache {
   Item Load(const std::string& table, const BlobId& blob);
 
  private:
-  using Key = std::pair<std::string, BlobId>;
-  using Entries = std::list<std::pair<Key, Item>>;
-
-  void Insert(const Key& key, const Item& item);
-
   BlobStore& store_;
-  const uint64_t bytes_max_;
   std::array<std::mutex, 16> loading_;  // By digest. Also bounds the footers being compressed.
 
   std::mutex mutex_;
-  Entries recent_;  // Most recent first.
-  std::map<Key, Entries::iterator> index_;
-  uint64_t bytes_ = 0;
+  LruMap<std::pair<std::string, BlobId>, Item> items_;
 };
 
 }  // namespace lacuna::origin
