@@ -39,6 +39,11 @@ class Snapshot:
 
 def read_versions(path: str | os.PathLike[str]) -> dict[str, str]:
     document = json.loads(Path(path).read_text(encoding="utf-8"))
-    if not isinstance(document, dict) or document.get(_FORMAT_KEY) != _FORMAT_VERSION:
-        raise ValueError(f"{path} is not a snapshot that this version of lacuna can read")
+    if not isinstance(document, dict) or _FORMAT_KEY not in document:
+        raise ValueError(f"{path} is not a snapshot; write one with Snapshot.save")
+    if document[_FORMAT_KEY] != _FORMAT_VERSION:
+        raise ValueError(
+            f"{path} has format {document[_FORMAT_KEY]!r}, and this release reads format "
+            f"{_FORMAT_VERSION}; upgrade the older Lacuna"
+        )
     return dict(document["versions"])

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/format_tag.h"
+
 namespace lacuna {
 
 namespace {
@@ -65,9 +67,8 @@ Status Database::Initialize(int format_version, const std::string& schema) {
       return RunScript(std::format("{}; PRAGMA user_version = {}", schema, format_version));
     }
     if (stored == format_version) return {};
-    return Fail(Code::kInvalid, "unknown_format",
-                "{} has format version {}, and this release reads {}; upgrade Lacuna",
-                path_.string(), stored, format_version);
+    return UnknownFormat(Code::kInvalid, path_.string(), std::to_string(stored),
+                         std::to_string(format_version));
   });
 }
 

@@ -4,27 +4,29 @@
 #include <system_error>
 #include <utility>
 
+#include "base/clock.h"
+
 namespace lacuna {
 
 void ThreadPool::Run(std::function<void()> job) {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (stopped_) return;
-    if (jobs_.size() >= idle_ && threads_.size() < threads_max_) StartThreadLocked();
-    jobs_.push_back(std::move(job));
+  const std::scoped_lock lock(mutex_);
+  if (stopped_) return;
+  if (!idle_.empty()) {
+    idle_.back()->notify_one();
+    idle_.pop_back();
+  } else if (threads_.size() < threads_max_) {
+    StartThreadLocked();
   }
-  changed_.notify_one();
+  jobs_.push_back(std::move(job));
 }
 
 void ThreadPool::Stop() {
-  Threads ending;
-  {
-    const std::scoped_lock lock(mutex_);
-    stopped_ = true;
-    ending.swap(threads_);
-    ending.push_back(std::move(retired_));
-  }
-  changed_.notify_all();
+  Threads ending;  // Joined after the lock is released.
+  const std::scoped_lock lock(mutex_);
+  stopped_ = true;
+  for (std::condition_variable* wake : std::exchange(idle_, {})) wake->notify_one();
+  ending.swap(threads_);
+  ending.push_back(std::move(retired_));
 }
 
 void ThreadPool::StartThreadLocked() {
@@ -37,21 +39,29 @@ void ThreadPool::StartThreadLocked() {
   }
 }
 
+// False if the pool has stopped, or this thread has been idle for too long.
+bool ThreadPool::AwaitJob(std::unique_lock<std::mutex>& lock) {
+  const Deadline give_up = After(std::chrono::seconds(30));
+  std::condition_variable wake;
+  while (!stopped_ && jobs_.empty()) {
+    if (Clock::now() >= give_up) return false;
+    idle_.push_back(&wake);
+    wake.wait_until(lock, give_up);
+    std::erase(idle_, &wake);
+  }
+  return !stopped_;
+}
+
 void ThreadPool::Work(Threads::iterator self) {
-  constexpr auto kIdleMax = std::chrono::seconds(30);
   std::unique_lock lock(mutex_);
-  while (true) {
-    ++idle_;
-    changed_.wait_for(lock, kIdleMax, [this] { return stopped_ || !jobs_.empty(); });
-    --idle_;
-    if (stopped_) return;
-    if (jobs_.empty()) break;
+  while (AwaitJob(lock)) {
     std::function<void()> job = std::move(jobs_.front());
     jobs_.pop_front();
     lock.unlock();
     std::exchange(job, nullptr)();
     lock.lock();
   }
+  if (stopped_) return;
   const std::jthread previous = std::exchange(retired_, std::move(*self));
   threads_.erase(self);
   lock.unlock();

@@ -8,6 +8,7 @@
 #include <list>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 namespace lacuna {
 
@@ -27,15 +28,15 @@ class ThreadPool {
  private:
   using Threads = std::list<std::jthread>;
   void StartThreadLocked();
+  bool AwaitJob(std::unique_lock<std::mutex>& lock);
   void Work(Threads::iterator self);
 
   const size_t threads_max_;
   std::mutex mutex_;
-  std::condition_variable changed_;
   std::deque<std::function<void()>> jobs_;
   Threads threads_;
-  std::jthread retired_;  // The last one that ended, for the next to join.
-  size_t idle_ = 0;
+  std::jthread retired_;                        // The last one that ended, for the next to join.
+  std::vector<std::condition_variable*> idle_;  // Latest last, whose caches are still warm.
   bool stopped_ = false;
 };
 

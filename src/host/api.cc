@@ -7,6 +7,7 @@
 #include <array>
 #include <string>
 
+#include "base/format_tag.h"
 #include "host/calls.h"
 
 namespace lacuna::host {
@@ -57,6 +58,8 @@ Status Dispatch(const Parts& parts, net::Exchange& exchange, Reply& reply) {
   const net::RequestHead& head = exchange.request();
   const auto route = std::ranges::find(kRoutes, head.Path(), &Route::path);
   if (route == kRoutes.end()) {
+    const std::string call = std::format("the call {:.100}", head.Path());
+    LACUNA_TRY(RefuseOtherFormat(Code::kNotFound, call, head.Path(), "/v1"));
     return Fail(Code::kNotFound, "no_such_call", "there is no call {:.100}; see docs/host-api.md",
                 head.Path());
   }

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "base/format_tag.h"
 #include "base/hash.h"
 
 namespace lacuna::mirror {
@@ -90,9 +91,8 @@ Result<Floor::State> Floor::Decode(std::string_view bytes) {
   const Digest checksum = Sha256(bytes.substr(0, bytes.size() - file.rest().size()));
   if (file.Hash() != checksum || magic != kMagic) return damaged;
   if (version != kFormatVersion) {
-    return Fail(Code::kInvalid, "unknown_format",
-                "it has format version {}, and this release reads {}; upgrade Lacuna", version,
-                kFormatVersion);
+    return UnknownFormat(Code::kInvalid, "it", std::to_string(version),
+                         std::to_string(kFormatVersion));
   }
   State state;
   state.generation = body.U64();

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/format_tag.h"
 
 namespace lacuna::net {
 namespace {
@@ -69,8 +70,9 @@ ByteWriter StartBatch(std::string_view magic, size_t items) {
   return writer;
 }
 
-// The count of items, or 0 with the reader failed.
-size_t OpenBatch(ByteReader& reader, std::string_view magic) {
+// The count of items, or 0 with the reader failed. Only a batch of another format is an error here.
+Result<size_t> OpenBatch(ByteReader& reader, std::string_view magic) {
+  LACUNA_TRY(RefuseOtherFormat(Code::kCorrupt, "the message", reader.rest(), magic));
   if (reader.Raw(magic.size()) != magic) reader.Reject();
   const size_t items = reader.U32();
   if (items > kBatchItemsMax) reader.Reject();
@@ -111,6 +113,7 @@ Result<Route> ParseRoute(std::string_view method, std::string_view path) {
       return route;
     }
   }
+  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, std::format("the call {:.200}", path), path, "/v1"));
   return Fail(Code::kInvalid, "no_such_call",
               "an origin has no call {:.10} {:.200}; see docs/origin-api.md", method, path);
 }
@@ -126,7 +129,8 @@ std::string EncodeBlobs(const std::vector<BlobId>& blobs) {
 
 Result<std::vector<BlobId>> DecodeBlobs(std::string_view bytes) {
   ByteReader reader(bytes);
-  std::vector<BlobId> blobs(OpenBatch(reader, kBlobsMagic));
+  LACUNA_ASSIGN(const size_t count, OpenBatch(reader, kBlobsMagic));
+  std::vector<BlobId> blobs(count);
   for (BlobId& blob : blobs) {
     blob = {static_cast<BlobKind>(reader.U8()), reader.Hash()};
     if (blob.kind != BlobKind::kPage && blob.kind != BlobKind::kFile) reader.Reject();
@@ -147,7 +151,8 @@ std::string EncodeRanges(const std::vector<FileRange>& ranges) {
 
 Result<std::vector<FileRange>> DecodeRanges(std::string_view bytes) {
   ByteReader reader(bytes);
-  std::vector<FileRange> ranges(OpenBatch(reader, kRangesMagic));
+  LACUNA_ASSIGN(const size_t count, OpenBatch(reader, kRangesMagic));
+  std::vector<FileRange> ranges(count);
   for (FileRange& range : ranges) {
     range = {reader.Hash(), reader.U64(), reader.U64()};
     if (range.offset + range.length < range.offset) reader.Reject();
@@ -166,7 +171,8 @@ std::string EncodePresence(const std::vector<bool>& present) {
 
 Result<std::vector<bool>> DecodePresence(std::string_view bytes, size_t items) {
   ByteReader reader(bytes);
-  std::vector<bool> present(OpenBatch(reader, kPresenceMagic));
+  LACUNA_ASSIGN(const size_t count, OpenBatch(reader, kPresenceMagic));
+  std::vector<bool> present(count);
   for (auto here : present) {
     const uint8_t flag = reader.U8();
     if (flag > 1) reader.Reject();
@@ -188,6 +194,7 @@ Result<std::vector<MetadataItem>> DecodeMetadataItems(std::string_view message) 
   ByteReader reader(message);
   std::vector<MetadataItem> items;
   while (!reader.rest().empty()) {
+    LACUNA_TRY(RefuseOtherFormat(Code::kCorrupt, "the message", reader.rest(), kItemMagic));
     if (reader.Raw(kItemMagic.size()) != kItemMagic) reader.Reject();
     const auto state = static_cast<ItemState>(reader.U8());
     items.push_back({state, reader.Raw(reader.U32())});

@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/file.h"
+#include "base/format_tag.h"
 #include "net/percent.h"
 
 namespace lacuna::net {
@@ -19,6 +20,7 @@ namespace {
 
 // A URI is this, a key, a colon and a percent-encoded value.
 constexpr std::string_view kUriPrefix = "lacuna:v1:";
+constexpr std::string_view kUriTag = kUriPrefix.substr(0, kUriPrefix.size() - 1);
 
 std::string_view View(const ASN1_STRING* text) {
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
@@ -92,6 +94,7 @@ Result<Identity> IdentityOf(const X509& certificate) {
   Identity identity;
   std::vector<std::string> roles;
   for (std::string_view uri : AlternativeNames(certificate, GEN_URI)) {
+    LACUNA_TRY(RefuseOtherFormat(Code::kDenied, "the certificate", uri, kUriTag));
     if (!uri.starts_with(kUriPrefix)) continue;
     uri.remove_prefix(kUriPrefix.size());
     const size_t colon = uri.find(':');
