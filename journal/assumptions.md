@@ -53,7 +53,7 @@ Source: `src/vacuum.c`, and the statements of the manual in `test/e_wal.test`. W
 | WAL needs no shared memory if `locking_mode = EXCLUSIVE` comes first | Yes, and it does come first |
 | `synchronous = FULL` syncs the log at each commit | Yes |
 | `VACUUM` keeps `user_version` | Yes |
-| `VACUUM` needs little memory | **It copies every live page to a temporary database, and ours are in memory.** It now runs only if those are within 64 MiB. No test covers that size. |
+| `VACUUM` needs little memory | **It copies every live page to a temporary database, and ours are in memory.** It now runs only if those are within 64 MiB. `mirror/presence_test.cc` checks both sides of that bound. |
 
 ## etcd
 

@@ -35,7 +35,8 @@ class Admission {
   virtual Status Read(const format::Footer& footer, uint32_t index, std::span<char> buffer) = 0;
 
   // Makes every chunk held, with its footer, in one durable step, or makes none. It touches no disk
-  // if all are held already. Fails with kMissing (fill_incomplete) while Wanted() is not empty, and
+  // if all are held already. It first reads back and checks each unheld chunk that did not come
+  // through this Write. Fails with kMissing (fill_incomplete) if Wanted() is then not empty, and
   // with kIo or kNoSpace. It may be called again.
   virtual Status Commit() = 0;
 };

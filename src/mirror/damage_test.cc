@@ -17,6 +17,19 @@ class DamageTest : public MirrorFixture {
 
   Path DatabasePath() const { return options_.folder / "presence.db"; }
 
+  void Rot(const TestFile& file, uint32_t index) {
+    Overwrite(PathOf(file), file.footer->chunk_range(index).offset + 50, "rot");
+  }
+
+  // Commits without reading, as `lacuna fetch` does. Returns the chunks that it had to fetch again.
+  static uint64_t Complete(Admission& admission, const TestFile& file) {
+    if (admission.Commit().ok()) return 0;
+    const Wish wish{&file, {}};
+    const uint64_t fetched = Supply(admission, {&wish, 1}).value().chunks;
+    EXPECT_OK(admission.Commit());
+    return fetched;
+  }
+
   // Both files answer, and what was mended lasts.
   void ExpectHealing() {
     Fetches(first_);
@@ -40,7 +53,7 @@ TEST_F(DamageTest, HoleInAHeldChunkCostsOneFetch) {
 }
 
 TEST_F(DamageTest, VerifyDropsExactlyWhatIsDamaged) {
-  Overwrite(PathOf(first_), first_.footer->chunk_range(3).offset + 50, "rot");
+  Rot(first_, 3);
   std::filesystem::remove(PathOf(second_));
   uint64_t last_done = 0;
   const VerifyReport report =
@@ -74,6 +87,60 @@ TEST_F(DamageTest, FileDeletedMidFillWithItsDescriptorClosedIsStartedAgain) {
   EXPECT_EQ(Supply(*admission, {&wish, 1}).value().chunks, kChunks - 1);
   ASSERT_OK(admission->Commit());
   EXPECT_EQ(Fetches(third), 0);
+}
+
+// The history checker's case: the damage came before the first verify, which passed over it.
+TEST_F(DamageTest, VerifyChecksWhatARunningFillHasWritten) {
+  const TestFile third = File(2);
+  const Wish wish{&third, {}};
+  const auto admission = Begin(third).value();
+  ASSERT_OK(Supply(*admission, {&wish, 1}));
+  Rot(third, 3);
+  EXPECT_EQ(mirror_->Verify().value().damaged_chunks, 1);
+  EXPECT_EQ(Complete(*admission, third), 1);
+  EXPECT_EQ(mirror_->Verify().value().damaged_chunks, 0);
+  EXPECT_EQ(HeldChunks(), 3 * kChunks);
+}
+
+TEST_F(DamageTest, LeftoversAreCheckedBeforeARetryHoldsThem) {
+  const TestFile third = File(2);
+  const Wish wish{&third, {}};
+  ASSERT_OK(Supply(*Begin(third).value(), {&wish, 1}));
+  Rot(third, 3);
+  EXPECT_EQ(Complete(*Begin(third).value(), third), 1);
+  EXPECT_EQ(mirror_->Verify().value().damaged_chunks, 0);
+}
+
+TEST_F(DamageTest, FileDeletedOrCutShortAfterAFillsLastWriteIsNotHeld) {
+  for (const bool deleted : {true, false}) {
+    const TestFile file = File(deleted ? 2 : 3);
+    const Wish wish{&file, {}};
+    const auto admission = Begin(file).value();
+    ASSERT_OK(Supply(*admission, {&wish, 1}));
+    std::filesystem::resize_file(PathOf(file), kFileBytes / 2);
+    if (deleted) std::filesystem::remove(PathOf(file));
+    EXPECT_EQ(Complete(*admission, file), kChunks);
+    EXPECT_EQ(mirror_->Verify().value().damaged_chunks, 0);
+  }
+}
+
+TEST_F(DamageTest, CarryOverKeepsTheOldCopyIfTheNewOneIsDamaged) {
+  const TestFile compacted = format::MergeTestFiles(std::vector{first_, second_});
+  {
+    const auto admission = Begin(compacted).value();
+    Rot(compacted, 3);
+    EXPECT_FALSE(admission->Commit().ok());
+  }
+  EXPECT_EQ(Fetches(compacted), 0);
+  EXPECT_EQ(mirror_->Verify().value().damaged_chunks, 0);
+}
+
+TEST_F(DamageTest, OldCopyThatARunningFillKeptIsCheckedBeforeItIsHeldAgain) {
+  const auto running = Begin(first_).value();
+  Fetches(format::MergeTestFiles(std::vector{first_, second_}));
+  Rot(first_, 3);
+  EXPECT_EQ(Complete(*running, first_), 1);
+  EXPECT_EQ(mirror_->Verify().value().damaged_chunks, 0);
 }
 
 TEST_F(DamageTest, DeletedFileDoesNotStopEviction) {

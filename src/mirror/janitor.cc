@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <unordered_set>
 #include <utility>
@@ -118,15 +119,13 @@ Result<ChunkCount> Janitor::VerifyFile(const FileName& name, const std::stop_tok
   ChunkCount checked;
   LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(name));
   if (!file) return checked;
-  std::vector<uint32_t> held;
-  for (const HeldSlot& slot : file->HeldSlots()) held.push_back(slot.index);
-  if (!held.empty()) held.pop_back();
   {
-    const Claim claim(file, held);
+    // Unheld bytes too: a running fill keeps them from being freed, and will then hold them.
+    const Claim claim(file, file->ReadableChunks());
     LACUNA_TRY(ledger_.Repair(file, {}));
     std::vector<uint32_t> suspects;
     std::string buffer;
-    for (const uint32_t index : held) {
+    for (const uint32_t index : claim.indexes()) {
       if (stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "verify was cancelled");
       if (!file->Readable(index)) continue;
       LACUNA_ASSIGN(const bool intact, ChunkIntact(*file, index, buffer));
@@ -145,16 +144,20 @@ Status Janitor::VerifyFiles(const VerifyProgress& progress, const std::stop_toke
                             VerifyReport& report) {
   LACUNA_ASSIGN(const std::vector<FileRow> rows, presence_.ListFiles());
   uint64_t bytes_total = 0;
-  for (const FileRow& row : rows) bytes_total += row.held.bytes;
+  std::map<FileName, uint64_t> held_bytes;
+  for (const FileRow& row : rows) bytes_total += held_bytes[row.name] = row.held.bytes;
+  // A fill may be writing to a file that eviction has just left without a row.
+  for (const SparseFilePtr& file : files_.Loaded()) held_bytes.try_emplace(file->name());
+  const std::vector<std::pair<FileName, uint64_t>> files(held_bytes.begin(), held_bytes.end());
   report.files = rows.size();
   std::mutex mutex;
   uint64_t bytes_done = 0;
-  return ParallelFor(rows.size(), options_.io_threads_max, [&](size_t i) -> Status {
-    LACUNA_ASSIGN(const ChunkCount checked, VerifyFile(rows[i].name, stop));
+  return ParallelFor(files.size(), options_.io_threads_max, [&](size_t i) -> Status {
+    LACUNA_ASSIGN(const ChunkCount checked, VerifyFile(files[i].first, stop));
     ledger_.TrimCache();
     const std::scoped_lock lock(mutex);
     report.checked += checked;
-    bytes_done += rows[i].held.bytes;
+    bytes_done += files[i].second;
     if (progress) progress(bytes_done, bytes_total);
     return {};
   });

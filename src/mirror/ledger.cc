@@ -11,6 +11,14 @@
 #include "base/parallel.h"
 
 namespace lacuna::mirror {
+namespace {
+
+bool ReadsBack(SparseFile& file, uint32_t index, std::span<char> buffer) {
+  return file.Read(index, buffer).ok() &&
+         FastHash({buffer.data(), buffer.size()}) == file.footer()->chunk(index).xxh3;
+}
+
+}  // namespace
 
 Status Ledger::Commit(const Batch& batch) {
   return Healing([&]() -> Status {
@@ -110,21 +118,28 @@ Status Ledger::Write(const SparseFilePtr& file, const format::VerifiedChunk& chu
 }
 
 Status Ledger::ReadChecked(const SparseFilePtr& file, uint32_t index, std::span<char> buffer) {
-  const format::Chunk chunk = file->footer()->chunk(index);
-  LACUNA_CHECK(buffer.size() == chunk.length);
-  const auto read = [&] {
-    return file->Read(index, buffer).ok() && FastHash({buffer.data(), buffer.size()}) == chunk.xxh3;
-  };
+  LACUNA_CHECK(buffer.size() == file->footer()->chunk_range(index).length);
   if (!file->Readable(index)) {
     return Fail(Code::kMissing, "chunk_absent", "chunk {} of {} is not in the mirror", index,
                 file->name().ToString());
   }
-  if (read()) return {};
+  if (ReadsBack(*file, index, buffer)) return {};
   LACUNA_TRY(Repair(file, {&index, 1}));
   // Another reader may have found the damage first, and mended it since.
-  if (file->Readable(index) && read()) return {};
+  if (file->Readable(index) && ReadsBack(*file, index, buffer)) return {};
   return Fail(Code::kCorrupt, "chunk_damaged", "chunk {} of {} was damaged on disk", index,
               file->name().ToString());
+}
+
+Status Ledger::Recheck(const SparseFilePtr& file, std::span<const uint32_t> indexes) {
+  if (!file->SizeIntact()) return Repair(file, indexes);
+  std::vector<uint32_t> suspects;
+  std::string buffer;
+  for (const uint32_t index : indexes) {
+    buffer.resize(file->footer()->chunk_range(index).length);
+    if (!ReadsBack(*file, index, buffer)) suspects.push_back(index);
+  }
+  return suspects.empty() ? Status() : Repair(file, suspects);
 }
 
 Result<bool> ChunkIntact(SparseFile& file, uint32_t index, std::string& buffer) {

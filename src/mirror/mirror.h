@@ -94,8 +94,8 @@ class Mirror {
 
   // Frees what is neither pinned nor in use by a query.
   Result<EvictReport> Evict(const EvictRequest& request);
-  // Checks the database, and every held byte by SHA-256. Drops what is damaged, so that it is
-  // fetched again, and frees every byte that is neither held nor in a running fill.
+  // Checks the database, and by SHA-256 every byte that is held or in a running fill. Drops what is
+  // damaged, so that it is fetched again, and frees all other bytes.
   Result<VerifyReport> Verify(const VerifyProgress& progress = {},
                               const std::stop_token& stop = {});
   // Does the work that calls put off: indexing hashes, saving use, reclaiming leftovers, and

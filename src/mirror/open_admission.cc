@@ -97,7 +97,11 @@ class FillAdmission final : public Admission {
     LACUNA_TRY(FindNeed(*chunk.footer(), chunk.index()));
     // Two tables may have the same file.
     for (auto [place, end] = by_id_.equal_range(chunk.footer()->id()); place != end; ++place) {
-      LACUNA_TRY(parts_.ledger.Write(needs_[place->second].file(), chunk));
+      const SparseFilePtr& file = needs_[place->second].file();
+      if (file->Readable(chunk.index())) continue;
+      LACUNA_TRY(parts_.ledger.Write(file, chunk));
+      const std::scoped_lock lock(fetched_mutex_);
+      fetched_.emplace(file->key(), chunk.index());
     }
     return {};
   }
@@ -114,7 +118,7 @@ class FillAdmission final : public Admission {
     const std::scoped_lock lock(commit_mutex_);
     // If the database is replaced on the way, more is unheld than the batch says.
     for (uint64_t rebuilds = parts_.presence.rebuilds();;) {
-      LACUNA_ASSIGN(const Batch batch, Changes());
+      LACUNA_ASSIGN(const Batch batch, CheckedChanges());
       if (!std::exchange(use_counted_, true)) CountUse();
       if (batch.empty()) return parts_.presence.SettleRemovals();
       const Status committed = parts_.ledger.Commit(batch);
@@ -274,8 +278,7 @@ class FillAdmission final : public Admission {
   }
 
   void CarryOver(std::vector<Carry> carries) {
-    const size_t threads = std::min(parts_.options.io_threads_max, CoreCount());
-    LACUNA_CHECK(ParallelFor(carries.size(), threads, [&](size_t i) {
+    LACUNA_CHECK(ParallelFor(carries.size(), CopyThreads(), [&](size_t i) {
                    carries[i].copied = Copy(carries[i]).ok();
                    return Status();
                  }).ok());
@@ -322,6 +325,27 @@ class FillAdmission final : public Admission {
     return batch;
   }
 
+  // What this fill fetched was verified on its way in. Any other unheld bytes may have lain on the
+  // disk for long, or be about to take the place of a good copy.
+  Result<Batch> CheckedChanges() {
+    LACUNA_ASSIGN(Batch batch, Changes());
+    if (batch.empty()) return batch;
+    std::vector<std::pair<SparseFilePtr, std::vector<uint32_t>>> doubts;
+    for (const auto& [key, item] : batch.items()) {
+      if (item.change.hold.empty()) continue;
+      const std::scoped_lock lock(fetched_mutex_);
+      std::erase_if(doubts.emplace_back(item.file, item.change.hold).second,
+                    [&](uint32_t index) { return fetched_.contains({key, index}); });
+    }
+    const bool reads = std::ranges::any_of(doubts, [](auto& of) { return !of.second.empty(); });
+    LACUNA_TRY(ParallelFor(doubts.size(), reads ? CopyThreads() : 1, [&](size_t i) {
+      return parts_.ledger.Recheck(doubts[i].first, doubts[i].second);
+    }));
+    return Changes();
+  }
+
+  size_t CopyThreads() const { return std::min(parts_.options.io_threads_max, CoreCount()); }
+
   // Whether a commit would only move or copy held chunks, so that the query can do without it.
   bool AllHeldSomewhere() const {
     return std::ranges::all_of(needs_, [&](const Need& need) {
@@ -361,6 +385,9 @@ class FillAdmission final : public Admission {
   std::vector<Need> needs_;
   std::unordered_multimap<Digest, size_t> by_id_;
   Coverage coverage_;
+
+  std::mutex fetched_mutex_;
+  std::set<std::pair<int64_t, uint32_t>> fetched_;  // by file key and chunk index
 
   std::mutex commit_mutex_;
   std::vector<Source> moves_;  // old copies, to be released by the commit

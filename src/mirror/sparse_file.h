@@ -74,6 +74,8 @@ class SparseFile {
   std::vector<uint32_t> Unheld(std::span<const uint32_t> indexes) const;
   // The footer, if it is held, is last.
   std::vector<HeldSlot> HeldSlots() const;
+  // Every chunk that has bytes, held or not. It waits for the writes that are running.
+  std::vector<uint32_t> ReadableChunks();
   uint64_t allocated_bytes() const;
 
   // Charges the budget for the holes among these claimed slots.

@@ -124,6 +124,16 @@ std::vector<HeldSlot> SparseFile::HeldSlots() const {
   return held;
 }
 
+std::vector<uint32_t> SparseFile::ReadableChunks() {
+  const std::scoped_lock no_writes(layout_mutex_);
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint32_t> readable;
+  for (uint32_t index = 0; index < footer_slot(); ++index) {
+    if (slots_[index].state != State::kHole) readable.push_back(index);
+  }
+  return readable;
+}
+
 void SparseFile::MoveLocked(uint32_t index, State to, Update& update) {
   const State from = to == State::kEntering ? State::kDurable : State::kHeld;
   if (slots_[index].state != from) return;
