@@ -135,9 +135,6 @@ def test_refusals_and_losses_with_a_cause_pass(story):
     story.refusal(71)
     story.add("stall", 104, machine="here", began=100)
     story.refusal(100)
-    story.add("repair", 130, targets=["origin-0", "origin-3"], began=110)
-    story.fault("kill", 120, 121, "origin-4")
-    story.refusal(120, "missing", "origins_unreachable", at=token(1))
     assert story.broken_rules() == []
 
 
@@ -257,6 +254,7 @@ def a_refusal_with_three_origins_to_ask(story):
 
 def a_refusal_while_two_origins_are_repaired(story):
     story.add("repair", 40, targets=["origin-0", "origin-3"], began=20)
+    story.fault("kill", 25, 26, "origin-4")
     story.refusal(25, "missing", "origins_unreachable")
 
 

@@ -49,8 +49,6 @@ class Causes:
             return "fault on the host"
         if self._most_impaired("origin", sent, done) > 2:
             return "three origins impaired"
-        if reason == "origins_unreachable" and self._lost_or_impaired(sent, done) > 2:
-            return "a third origin impaired during repair"
         if self._most_impaired("catalog", sent, done) > 1:
             return "catalog's majority impaired"
         if reason == "origins_unreachable" and self._is_so("version_expired", query):
@@ -79,16 +77,6 @@ class Causes:
             if query["sent"] <= answer["time"] and answer["sent"] <= query["time"]
             for table in latest_tables(answer)
         }
-
-    def _lost_or_impaired(self, start: float, end: float) -> int:
-        """An origin that has lost its disk lacks copies until their repair has ended."""
-        history = self._history
-        repairs = [r for r in history["repair"] if r["began"] <= end and start <= r["time"]]
-        lost = {name for repair in repairs for name in repair["targets"]}
-        origins = history.nodes("origin")
-        if lost.isdisjoint(origins):
-            return 0
-        return sum(name in lost or bool(history.faults(name, start, end)) for name in origins)
 
     def _most_impaired(self, role: str, start: float, end: float) -> int:
         """The most nodes that were under a fault, or just out of one, at one time in that span."""
