@@ -54,7 +54,28 @@ the wait for ledgers taken out, it failed: both origins offered version 1.
 ## What failed
 
 - Keeping hosts out of etcd by a name in the certificate: see [the transport](transport.md#what-failed).
-- Reads time out after 1 s, so that a paused leader fits in a host's 5 s (the longest pause in ten
-  trials was 2.05 s). That can never reach a catalog more than 1 s away, so timeouts grow after six
+- Reads timed out after 1 s, so that a paused leader fits in a host's 5 s (the longest pause in ten
+  trials was 2.05 s). That can never reach a catalog more than 1 s away, so timeouts grew after six
   failures. The test without a majority then failed: questions waited for two long reads, and the
   publisher blamed the network. A watchdog now answers any question after 3 s.
+
+## A catalog that slows down
+
+A timeout of 1 s got round a paused member, but it also dropped the connection to a member that was
+only slow. The next try then needed a handshake as well, so it timed out too, until the limit rose
+after six failures. A longer timeout would have spent a host's 5 s on a paused member.
+
+Now silence drops nothing. Each second of it starts a probe over a new connection to the next member,
+and the first answer wins. If that is the old request's, the session goes on.
+
+Five origins reached three members through `harness/proxy.py`. One client asked latest queries for
+20 s from the jump, in one run of each case on a shared machine.
+
+| New round trip | Refused before | Refused now | With a publisher, before | With a publisher, now |
+|---|---|---|---|---|
+| 1.2 s | 2 of 10 | 0 of 17 | 3 of 9, and 2 of 3 publishes failed | 0 of 10, and 0 of 2 |
+| 2 s | 4 of 4 | 0 of 10 | 4 of 4, and 4 of 4 | 1 of 8, and 0 of 1 |
+| 3 s | 4 of 4 | 0 of 7 | | |
+
+The refusal that is left fits a commit: a read that finds one takes three round trips, which at 2 s
+is more than a host may wait.

@@ -23,6 +23,7 @@ None was a wrong answer or a lost publish.
 | An expired version was taken for a lost one while an origin was down, or etcd was electing | `origins_unreachable` with three or four origins up, and `not_here` | Both errors ask the catalog for the cause | `test_an_expired_version_is_not_taken_for_a_lost_one` |
 | One origin with a wrong clock, when no other had the blob | The error `certificate_refused`, which asks for a new certificate | It takes half of the origins to blame the certificate | `OneOriginWithAWrongClockDoesNotCondemnOurCertificate` |
 | A search by hash read a chunk's old place from the index just as another query moved the chunk | `fetch_limit` for held chunks, once in 7,950, in the run after a clean one | A search holds off moves | `ChunksAreFoundWhileTheyMoveBetweenFiles`, which fails without the fix |
+| `verify` passed over unheld bytes that a running fill then held | One damaged chunk, in the second verify after deliberate damage | `verify` reads them too, and a commit checks what it did not fetch. See [below](#damage-that-outlived-a-verify). | `VerifyChecksWhatARunningFillHasWritten` and four beside it, which all fail without the fix |
 
 ## A run that was not clean
 
@@ -31,13 +32,27 @@ Seed 1, after the last fix and with load averages up to 500, checked 102,645 ans
 - One came when a third origin was killed ten seconds after two had been emptied, and its link had been lossy in between. The refusal named that origin alone, so it seems to have had the only copy. That is beyond promise 6, and the checker did not know it: it now records when a repair ends, and counts an emptied origin until then.
 - Two were `latest_unconfirmed` at one moment, with etcd not answering in time. In those seconds one `nft` command took a second and an origin took eight to start, which points to a starved machine. But the gauge lost under a second, so they stand as unexplained. The limit was not changed. A process that mostly sleeps is probably scheduled ahead of busy ones, which would make the gauge read low.
 
-A later reading of the code found a cause that needs no starved machine. An origin's probe of etcd gets 1 s, a timeout drops the connection, and the limit rises to 4 s only after six failures in a row. To test that, five origins reached their three etcd members through `harness/proxy.py`, at a load average of 10. A round trip of 0.8 s refused none of 8 queries. A jump to 1.2 s refused two in a row, over 10 s and with the same message as above, and the next 7 were answered at the same delay. The run's records were gone by then, so why etcd was slow in it is still unknown. The timeouts were not changed: the short one is what gets round a paused member within a host's 5 s.
+A later reading of the code found a cause that needs no starved machine. An origin's probe of etcd gets 1 s, a timeout drops the connection, and the limit rises to 4 s only after six failures in a row. To test that, five origins reached their three etcd members through `harness/proxy.py`, at a load average of 10. A round trip of 0.8 s refused none of 8 queries. A jump to 1.2 s refused two in a row, over 10 s and with the same message as above, and the next 7 were answered at the same delay. The run's records were gone by then, so why etcd was slow in it is still unknown. An origin now keeps the slow request and races other members beside it: see [catalog.md](catalog.md#a-catalog-that-slows-down).
 
 The allowance for a third origin is wider than the case that prompted it. It takes any kind of fault on the third origin, and does not check that the blob had no other copy. It excuses only `origins_unreachable`, and the rules on answers and loss are as before.
 
-## The last run
+## A refusal of the wrong kind
 
-Seed 29, at commit `da05791`, checked 222,862 answers under 1,761 faults, and failed on one case. No answer was wrong, nothing was lost, every refusal had a cause, and the allowance for a third origin was never used. One of 55 latest queries on a cut-off host was refused as missing instead of stale, in time. It joined the latest `trades` with `quotes@30`, which that host had never read, so both refusals were true and the host gave the named table's. Neither the host nor the rule was changed, and the run was not repeated. Beside it, the power-cut simulator made 701,037 cuts with no violation.
+Seed 29, at commit `da05791`, checked 222,862 answers under 1,761 faults, and failed on one case. No answer was wrong, nothing was lost, every refusal had a cause, and the allowance for a third origin was never used. One of 55 latest queries on a cut-off host was refused as missing instead of stale, in time. It joined the latest `trades` with `quotes@30`, which that host had never read, so both refusals were true and the host gave the named table's. Neither the host nor the rule was changed, and the run was not repeated. Beside it, the power-cut simulator made 701,037 cuts with no violation. The fix (`a1f5723`) lets any other failure of a query's tables come before a missing one.
+
+## Damage that outlived a verify
+
+The same seed then checked 188,296 answers under 1,702 faults, kept that rule in 44 of 44 cases, and failed on another: 1 of 187 verifies. Host 28's files were damaged on purpose, a `verify` 0.6 s later dropped 360 chunks, and a second one 6 s after that found one more. No answer was wrong.
+
+The log names the file, and its footer gives hours 4 and 7 of `quotes`. One query, on hours 6 to 12 of an older version, had started during the damage and ended 2.8 s after the first verify. `verify` read only held chunks, and freed only unclaimed ones, so this query's unheld bytes were neither checked nor freed, and its commit held them. The records do not say how they came to be unheld. Either the query had written them, as we first guessed, or a query of the newer version, which carried hour 7 over 70 ms later, had released them. Both were staged, and both gave the same result.
+
+| Option | Cost | Taken |
+|---|---|---|
+| Hash everything again at each commit | A second read of every cold byte. It also leaves a gap: a verify can pass between that hash and the transaction. | No |
+| `verify` reads every chunk that has bytes, after waiting for writes in progress | None for a fill | Yes. This alone closes the gap. |
+| A commit hashes the unheld chunks that it did not fetch, and looks at each file's length | One `stat` a file on the cold path, and a second read of what is carried over | Yes. Staging showed that a move gave up the good copy for a damaged one, and that a deleted file was committed. |
+
+Damage to a chunk between its fetch and its commit still gets a bit, just as damage a moment after the commit keeps one. The next read or verify finds it.
 
 ## On separate machines
 
@@ -62,5 +77,3 @@ Each was a temporary edit in a scratch clone, run once with `--seed 1 --seconds 
 - The first runs judged no query under promise 4. A partition is aimed at a fill, and the host's one client then waited in that fill until it was over. Each client now has two more threads that go on asking.
 - It first excused any loss of chunks during a full disk. Promise 8 does not, and without the excuse the eviction above showed at once.
 - A floor that is not stored does no harm while heads only move forward, and the tier rolls a restored catalog forward. So each run ends by restoring the whole tier from a backup.
-
-The fix (`a1f5723`) lets any other failure of a query's tables come before a missing one. The same seed then checked 188,296 answers under 1,702 faults, kept that rule in 44 of 44 cases, and failed on another: 1 of 187 verifies. Host 28's files were damaged on purpose, a `verify` ran 0.6 s later, and a second one 6 s after that found one more damaged chunk. The host had no crash or other fault in between. Our guess is that the damage hit bytes that a fill had written but not yet committed, which `verify` does not read and a later commit made held. That is untested. If it is right, the check on read still stands between those bytes and an answer, but such bytes should be hashed again before they are held. No answer was wrong. We changed neither the checker nor the seed, and did not run it again.

@@ -105,6 +105,18 @@ def test_a_catalog_slower_than_the_usual_timeout_is_still_used(cluster, ticks, m
     wait_for_head(cluster, ticks.head)
 
 
+def test_a_catalog_that_suddenly_slows_down_refuses_no_query(cluster, ticks, make_proxy):
+    links = [make_proxy(member.address) for member in cluster.catalogs]
+    for origin in cluster.origins:
+        origin.restart(catalog=[link.address for link in links])
+    wait_for_head(cluster, ticks.head)
+    ticks.assert_latest()
+    for link in links:
+        link.delay_s = 0.6
+    for _ in range(4):
+        ticks.assert_latest()
+
+
 def test_a_lost_member_is_replaced_while_publishes_go_on(cluster, ticks):
     lost, helper, other = cluster.catalogs
     members = json.loads(etcdctl(helper, "member", "list", "-w", "json"))["members"]

@@ -48,7 +48,7 @@ class CatalogStore {
 };
 
 // Talks to etcd's JSON gateway. Nothing is dialled until the first Probe(), which tries
-// members[first_member]; after each failure the next one is tried.
+// members[first_member]; after a failure, or beside a call that is silent, the next is tried.
 std::unique_ptr<CatalogStore> MakeEtcdStore(std::shared_ptr<net::TlsContext> tls,
                                             std::vector<net::Address> members, size_t first_member);
 
