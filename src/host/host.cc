@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "base/parallel.h"
@@ -59,6 +60,7 @@ class RunningHost final : public Host {
     LACUNA_TRY(OpenMirror(file_system, options, memory));
     LACUNA_TRY(CheckSocketIsFree(options.socket));
     tier_.emplace(options.tier);
+    LearnOrigins();
     options.filler.tls = options.tier.tls;
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
     heads_.emplace(*mirror_, *tier_, *filler_);
@@ -83,6 +85,13 @@ class RunningHost final : public Host {
     settings.cache_bytes = std::min<uint64_t>(memory / 8, uint64_t{1} << 30);
     LACUNA_ASSIGN(mirror_, mirror::Mirror::Open(file_system, settings));
     return {};
+  }
+
+  // Spares the first query a round trip. If this fails, that query asks again and says why.
+  void LearnOrigins() {
+    learning_origins_ = std::jthread([this](std::stop_token stop) {
+      static_cast<void>(tier_->GetMembership({After(kConfirmTimeout), std::move(stop)}));
+    });
   }
 
   Status StartEngine(const HostOptions& options, uint64_t memory) {
@@ -124,6 +133,7 @@ class RunningHost final : public Host {
   // Each may use those above it, and they end from the bottom up.
   std::unique_ptr<mirror::Mirror> mirror_;
   std::optional<net::Tier> tier_;
+  std::jthread learning_origins_;
   std::unique_ptr<fill::Filler> filler_;
   std::optional<Heads> heads_;
   std::optional<query::Engine> engine_;

@@ -32,7 +32,7 @@ struct TierOptions {
   std::chrono::milliseconds stall_timeout = std::chrono::seconds(10);
   // How long a call keeps coming back to origins that say "overloaded", without any progress.
   std::chrono::milliseconds overload_patience = std::chrono::seconds(60);
-  size_t idle_connections_max = 6;
+  size_t idle_connections_max = 8;
 };
 
 // What ends a call early, with kUnavailable ("timeout") or kCancelled.

@@ -3,11 +3,16 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/parallel.h"
+
 namespace lacuna::net {
 namespace {
 
 constexpr uint64_t kMetadataBytesGuess = 16 << 10;
 constexpr uint64_t kMetadataReplyBytesMax = kMetadataReplyBytesSoft + 2 * kMetadataItemBytesMax;
+// As compressed. A footer of 100 KB takes about a millisecond to decompress and hash.
+constexpr size_t kUnpackedByOneThreadBytes = 128 << 10;
+constexpr size_t kUnpackThreadsMax = 8;
 
 // Moves bytes from `piece` until `buffer` has `size` of them, and says whether it has.
 bool Fill(std::string& buffer, uint64_t size, std::string_view& piece) {
@@ -85,21 +90,36 @@ class MetadataReader final : public ReplyReader {
         items->front().state == ItemState::kAskAgain) {
       return BadReply("is not the list of metadata asked for");
     }
-    for (size_t i = 0; i < blobs_.size(); ++i) {
-      const MetadataItem& item = (*items)[i];
-      if (item.state == ItemState::kNotHere) events_.absent(i);
-      if (item.state != ItemState::kHere) continue;
-      Result<std::string> bytes = Decompress(item.compressed);
-      if (bytes.ok() && Sha256(*bytes) == blobs_[i].digest) {
-        LACUNA_TRY(events_.arrived(i, *std::move(bytes)));
-      } else {
-        events_.damaged(i);
-      }
+    const size_t threads = std::clamp<size_t>(response_.body.size() / kUnpackedByOneThreadBytes, 1,
+                                              std::min(CoreCount(), kUnpackThreadsMax));
+    for (size_t first = 0; first < items->size(); first += threads) {
+      LACUNA_TRY(Unpack(*items, first, std::min(threads, items->size() - first)));
     }
     return {};
   }
 
  private:
+  // Decompresses and hashes `count` items, each on its own thread, and reports them on this one.
+  Status Unpack(std::span<const MetadataItem> items, size_t first, size_t count) {
+    std::vector<std::optional<std::string>> intact(count);
+    LACUNA_TRY(ParallelFor(count, count, [&](size_t i) {
+      if (items[first + i].state != ItemState::kHere) return Status();
+      Result<std::string> bytes = Decompress(items[first + i].compressed);
+      if (bytes.ok() && Sha256(*bytes) == blobs_[first + i].digest) intact[i] = *std::move(bytes);
+      return Status();
+    }));
+    for (size_t i = 0; i < count; ++i) {
+      if (intact[i]) {
+        LACUNA_TRY(events_.arrived(first + i, *std::move(intact[i])));
+      } else if (items[first + i].state == ItemState::kHere) {
+        events_.damaged(first + i);
+      } else if (items[first + i].state == ItemState::kNotHere) {
+        events_.absent(first + i);
+      }
+    }
+    return {};
+  }
+
   const std::vector<BlobId> blobs_;
   const ItemEvents events_;
   Response response_;
