@@ -1,0 +1,82 @@
+"""A small store that uses every stored format, for later releases to open.
+
+When a format changes, keep one more, written by the last release before the change:
+    LACUNA_BIN=that/lacuna PYTHONPATH=.:python python tests/e2e/kept_store.py stores/NAME.tar.xz
+"""
+
+import json
+import sys
+import tarfile
+import tempfile
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import lacuna
+from harness.cluster import Cluster
+
+FILE_ROWS = 20
+QUERY = "SELECT id, price, symbol, epoch_ns(ts), day FROM ticks WHERE id >= 10 ORDER BY id"
+# The source files whose rows each version has. Version 1 has expired.
+VERSIONS = {2: [0, 1, 2], 3: [0, 1, 2], 4: [0, 1, 2, 3], 5: [0, 1, 2, 4]}
+STAGED = 5
+# So that the staged file outlives the test.
+ORIGIN_SETTINGS = {"staging_grace": "36500 days"}
+
+
+def rows_of(file):
+    start_ns = int(datetime(2026, 1, 5, tzinfo=UTC).timestamp()) * 10**9
+    ids = range(file * FILE_ROWS, (file + 1) * FILE_ROWS)
+    return [[n, n / 4, None if n % 7 == 0 else f"s{n}", start_ns + n, 1 + file // 3] for n in ids]
+
+
+def answer(files):
+    return [row for file in files for row in rows_of(file) if row[0] >= 10]
+
+
+def write_source(folder, file):
+    ids, prices, symbols, times, days = zip(*rows_of(file), strict=True)
+    path = folder / f"day={days[0]}/{file}.parquet"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    times = pa.array(times, pa.timestamp("ns", "UTC"))
+    pq.write_table(pa.table({"id": ids, "price": prices, "symbol": symbols, "ts": times}), path, 10)
+    return [path, "--base", folder]
+
+
+def write_store(cluster, store, sources):
+    def publish(file, *flags):
+        return cluster.run("publish", "ticks", *write_source(sources, file), *flags).stdout
+
+    write_source(sources, 1)
+    publish(0, sources)
+    publish(2, "--id=second")
+    cluster.run("compact", "ticks")
+    publish(3)
+    publish(4, "--remove=day=2/3.parquet")
+    publish(STAGED, "--stage", store / "staged")
+    cluster.run("keep", "ticks", 2)
+    cluster.run("expire", "ticks", "--older-than=0", "--keep-last=3")
+    for number, files in VERSIONS.items():
+        assert cluster.host.rows(QUERY, at=f"ticks@{number}") == answer(files)
+    cluster.host.run("fetch", QUERY, "--pin=study")
+    reply = cluster.host.query(QUERY)
+    lacuna.connect(cluster.host.config).snapshot().save(store / "snapshot.json")
+    log = json.loads(cluster.run("log", "ticks", "--json").stdout)
+    seen = {"log": log, "releases": reply["releases"], "status": cluster.host.status()}
+    (store / "seen.json").write_text(json.dumps(seen))
+    # Killed, so that the databases' logs are part of what must be read.
+    for node in (cluster.host, cluster.origin):
+        node.kill()
+        node.data.rename(store / node.role)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        store = Path(scratch, "store")
+        store.mkdir()
+        with Cluster(Path(scratch, "cluster"), origin_settings=ORIGIN_SETTINGS) as cluster:
+            write_store(cluster, store, Path(scratch, "sources"))
+        with tarfile.open(Path(__file__).parent / sys.argv[1], "w:xz") as archive:
+            archive.add(store, ".")

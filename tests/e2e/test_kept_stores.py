@@ -1,0 +1,88 @@
+"""What earlier builds stored opens whole in this one. Each archive is named for its commit."""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from kept_store import ORIGIN_SETTINGS, QUERY, STAGED, VERSIONS, answer, write_source
+from publishing import heads, listing, write
+
+import lacuna
+
+ARCHIVES = sorted(Path(__file__).parent.glob("stores/*.tar.xz"))
+assert ARCHIVES
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
+def store(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path / "store", filter="data")
+    return tmp_path / "store"
+
+
+@pytest.fixture
+def seen(store):
+    """What the earlier build reported."""
+    return json.loads((store / "seen.json").read_text())
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(origin_settings=ORIGIN_SETTINGS)
+
+
+def restore(node, store):
+    node.destroy()
+    shutil.move(store / node.role, node.data)
+    node.start()
+
+
+def assert_keeps(now, before):
+    """Later builds may report more keys."""
+    assert [{key: new[key] for key in old} for new, old in zip(now, before, strict=True)] == before
+
+
+def test_a_mirror_answers_every_version_with_no_origin(cluster, store, seen):
+    host = cluster.host
+    cluster.origin.kill()
+    restore(host, store)
+    status = host.status()
+    assert status["held_chunks"] == seen["status"]["held_chunks"]
+    assert_keeps(status["pins"], seen["status"]["pins"])
+    for number, files in VERSIONS.items():
+        assert host.rows(QUERY, "--fetch-limit=0", at=f"ticks@{number}") == answer(files)
+    host.run("verify")
+    host.run("evict", "--all")
+    snapshot = lacuna.connect(host.config).load_snapshot(store / "snapshot.json")
+    assert host.rows(QUERY, "--fetch-limit=0", at=snapshot.versions["ticks"]) == answer(VERSIONS[5])
+    status = host.status()
+    assert status["damaged_chunks"] == status["damaged_files"] == status["database_rebuilds"] == 0
+
+
+def test_a_floor_refuses_another_history_and_goes_on_with_its_own(cluster, store, seen, tmp_path):
+    cluster.publish("ticks", write(tmp_path / "other.parquet", id=[1]))
+    restore(cluster.host, store)
+    assert cluster.host.status()["tables"][0]["floor"] == seen["log"][0]["token"]
+    assert cluster.host.query("FROM ticks")["refused"] == "stale"
+    restore(cluster.origin, store)
+    reply = cluster.host.query(QUERY, "--fetch-limit=0")
+    assert reply["rows"] == answer(VERSIONS[5])
+    assert reply["releases"]["ticks"] > seen["releases"]["ticks"]
+
+
+def test_an_origin_serves_every_version_and_takes_more(cluster, store, seen, tmp_path):
+    restore(cluster.origin, store)
+    assert_keeps(listing(cluster, "log", "ticks"), seen["log"])
+    for number, files in VERSIONS.items():
+        assert cluster.host.rows(QUERY, at=f"ticks@{number}") == answer(files)
+    assert cluster.host.query(QUERY, at="ticks@1")["reason"] == "version_expired"
+
+    second = write_source(tmp_path / "sources", 2)
+    assert cluster.publish("ticks", *second, "--id=second") == seen["log"][-2]["token"]
+    assert heads(cluster)["ticks"] == seen["log"][0]["token"]
+    cluster.publish("ticks", "--staged", store / "staged")
+    cluster.publish("ticks", "--remove=day=1/1.parquet", "--split-compacted")
+    cluster.run("compact", "ticks")
+    assert cluster.host.rows(QUERY) == answer([0, 2, 4, STAGED])
