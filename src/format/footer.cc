@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "base/format_tag.h"
 #include "base/text.h"
 #include "format/codec.h"
 #include "format/parquet/layout.h"
@@ -99,9 +100,7 @@ class FooterParser {
       return part;
     };
     if (const std::string_view version = next_part(); version != kSealVersion) {
-      return Fail(Code::kCorrupt, "unknown_format",
-                  "the seal has format '{}', and this program reads format {}; upgrade Lacuna",
-                  Printable(version.substr(0, 16)), kSealVersion);
+      return UnknownFormat(Code::kCorrupt, "the seal", version, kSealVersion);
     }
     std::optional<std::string> head = Base64Decode(next_part());
     if (!head) return BadSeal("it is not base64");

@@ -1,5 +1,7 @@
 #include "format/magic.h"
 
+#include "base/format_tag.h"
+
 namespace lacuna::format {
 
 void Magic::Write(ByteWriter& out) const {
@@ -11,9 +13,8 @@ Status Magic::Read(ByteReader& in) const {
   if (in.Raw(letters.size()) != letters) return Malformed();
   const unsigned found = in.U8();
   if (found == version) return {};
-  return Fail(Code::kCorrupt, "unknown_format",
-              "the {} has format {}, and this program reads format {}; upgrade Lacuna", noun, found,
-              version);
+  return UnknownFormat(Code::kCorrupt, std::format("the {}", noun), std::to_string(found),
+                       std::to_string(version));
 }
 
 Status Magic::CheckHash(std::string_view bytes, const Digest& id) const {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "base/format_tag.h"
 
 namespace lacuna::publish {
 namespace {
@@ -37,12 +38,18 @@ Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
 
 }  // namespace
 
-PendingCommit::PendingCommit(const Workspace& workspace, const Digest& command)
-    : path_(workspace.state_dir / command.Hex().append(kPendingSuffix)) {
+Result<PendingCommit> PendingCommit::Load(const Workspace& workspace, const Digest& command) {
   DeleteAbandonedRecords(workspace.state_dir);
-  const Result<std::string> text = PosixFileSystem().ReadFile(path_);
-  std::istringstream words(text.ok() ? *text : "");
-  if (std::string magic; words >> magic && magic == kPendingMagic) words >> contents_ >> id_;
+  PendingCommit pending;
+  pending.path_ = workspace.state_dir / command.Hex().append(kPendingSuffix);
+  const Result<std::string> text = PosixFileSystem().ReadFile(pending.path_);
+  if (!text.ok()) return pending;
+  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, pending.path_.native(), *text, kPendingMagic));
+  std::istringstream words(*text);
+  if (std::string magic; words >> magic && magic == kPendingMagic) {
+    words >> pending.contents_ >> pending.id_;
+  }
+  return pending;
 }
 
 std::string PendingCommit::IdFor(const Workspace& workspace, const Digest& contents) {

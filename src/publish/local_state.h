@@ -19,9 +19,9 @@ namespace lacuna::publish {
 // The id of a commit that has been sent, and whose token the user has not yet been given.
 class PendingCommit {
  public:
-  PendingCommit() = default;
-  // `command` identifies what was asked, as far as is known before any file is read.
-  PendingCommit(const Workspace& workspace, const Digest& command);
+  // `command` identifies what was asked, as far as is known before any file is read. Fails on a
+  // record in another release's format, since a new id could apply its commit twice.
+  static Result<PendingCommit> Load(const Workspace& workspace, const Digest& command);
 
   // Whether an earlier run of this command was left unconfirmed.
   bool exists() const { return !id_.empty(); }

@@ -152,6 +152,7 @@ class Publication {
  private:
   Status ReadList(const Path& path) {
     LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(path));
+    LACUNA_TRY(CheckStagedListFormat(path, bytes));
     StagedList list = DecodeStagedList(bytes);
     if (!list.complete) {
       return Fail(Code::kInvalid, "bad_staged_list",
@@ -251,7 +252,7 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
   Receipt receipt;
   std::optional<net::Version> earlier;
   if (request.commit_id.empty()) {
-    receipt.pending = PendingCommit(workspace, publication.CommandDigest());
+    LACUNA_ASSIGN(receipt.pending, PendingCommit::Load(workspace, publication.CommandDigest()));
   } else {
     LACUNA_ASSIGN(earlier, FindCommit(table, request.commit_id));
   }

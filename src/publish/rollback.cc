@@ -25,7 +25,8 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
   Receipt receipt;
   std::string id = commit_id;
   if (id.empty()) {
-    receipt.pending = PendingCommit(workspace, Sha256("rollback " + target.token.ToString()));
+    LACUNA_ASSIGN(receipt.pending,
+                  PendingCommit::Load(workspace, Sha256("rollback " + target.token.ToString())));
     id = receipt.pending.IdFor(workspace, target.token.root);
   }
   LACUNA_ASSIGN(receipt.outcome, Commit(table, id, drafter));

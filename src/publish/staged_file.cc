@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/format_tag.h"
 #include "format/codec.h"
 
 namespace lacuna::publish {
@@ -127,6 +128,10 @@ std::string StagedListEncoder::Add(const StagedFile& file) {
 }
 
 std::string StagedListEncoder::End() { return Frame(Record::kEnd, ""); }
+
+Status CheckStagedListFormat(const Path& path, std::string_view bytes) {
+  return RefuseOtherFormat(Code::kInvalid, path.native(), bytes, kMagic);
+}
 
 StagedList DecodeStagedList(std::string_view bytes) { return Decoder().Run(bytes); }
 

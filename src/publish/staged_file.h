@@ -60,6 +60,8 @@ struct StagedList {
   bool complete = false;
 };
 
+// Fails if the bytes are a list in another release's format.
+Status CheckStagedListFormat(const Path& path, std::string_view bytes);
 // Reads as much as is sound, which may be nothing.
 StagedList DecodeStagedList(std::string_view bytes);
 
