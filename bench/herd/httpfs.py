@@ -34,5 +34,10 @@ class Httpfs(System):
         assert rows is None or same_rows(rows, question.expected), "wrong answer"
         return rows is not None
 
-    def origin_requests(self) -> int:
-        return sum((node.data / "access.log").read_text().count("\n") for node in self.origins)
+    def origin_counts(self) -> dict[str, float]:
+        return {
+            "requests": sum(
+                (node.data / "access.log").read_text().count("\n") for node in self.origins
+            ),
+            "relays": 0,
+        }

@@ -100,8 +100,9 @@ class Lacuna(System):
         command = [*self._enter(origin.name), "curl", "-sf", "--noproxy", "*", f"{METRICS}/{page}"]
         return subprocess.run(command, capture_output=True, text=True).stdout
 
-    def origin_requests(self) -> int:
-        pages = (self._fetch(origin, "metrics") for origin in self.origins)
-        return sum(
-            int(metric_sum(page, "lacuna_origin_requests_total", role="host")) for page in pages
-        )
+    def origin_counts(self) -> dict[str, float]:
+        pages = "\n".join(self._fetch(origin, "metrics") for origin in self.origins)
+        return {
+            "requests": metric_sum(pages, "lacuna_origin_requests_total", role="host"),
+            "relays": metric_sum(pages, "lacuna_origin_announcements_forwarded_total"),
+        }

@@ -36,17 +36,20 @@ class Run:
         network.cap((self._hosts[h] for h in self._plan.slow_hosts), self._shape.link_mbit_s / 10)
         os.sync()
 
-        requests = self._system.origin_requests()
+        counts_before = self._system.origin_counts()
         cpu_before = [host.cpu_seconds() for host in self._system.hosts]
         sent_before = network.sent_bytes(self._origins + self._hosts)
         waits = self._ask_all()
         sent_after = network.sent_bytes(self._origins + self._hosts)
         sent = [after - before for before, after in zip(sent_before, sent_after, strict=True)]
         # A killed origin takes its count with it.
-        if requests is not None and not self._plan.kill_origin:
-            requests = (self._system.origin_requests() or 0) - requests
-        else:
-            requests = None
+        counts = {} if self._plan.kill_origin else self._system.origin_counts()
+        each_host = {
+            f"{name} a host": (counts[name] - counts_before[name]) / len(self._plan.asks)
+            if counts
+            else None
+            for name in ("requests", "relays")
+        }
         # A host that crashed has counted as refused, and has no costs to read.
         healthy = [ask.host for ask in waits if self._system.hosts[ask.host].running()]
         costs = {
@@ -56,7 +59,7 @@ class Run:
             ),
         }
         self._system.check()
-        return self._summarise(waits, sent, requests) | costs
+        return self._summarise(waits, sent) | each_host | costs
 
     def _ask_all(self) -> dict[Ask, float]:
         """The waits of the healthy hosts."""
@@ -97,9 +100,7 @@ class Run:
         if self._plan.kill_origin:
             self._system.origins[0].kill()
 
-    def _summarise(
-        self, waits: dict[Ask, float], sent: list[int], requests: int | None
-    ) -> dict[str, object]:
+    def _summarise(self, waits: dict[Ask, float], sent: list[int]) -> dict[str, object]:
         questions = {ask.question for ask in self._plan.asks}
         distinct = sum(piece.length for piece in {r for q in questions for r in q.ranges})
         floors = {question: self._shape.floor_s(question) for question in questions}
@@ -116,7 +117,6 @@ class Run:
             ),
             "refused": sum(map(math.isinf, ratios)),
             "origin copies": sum(sent[: self._shape.origins]) / distinct,
-            "requests a host": None if requests is None else requests / len(self._plan.asks),
             "most upload": max(sent[self._shape.origins :])
             / max(q.needed_bytes for q in questions),
             "sent over needed": sum(sent) / sum(a.question.needed_bytes for a in self._plan.asks),

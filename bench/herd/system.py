@@ -43,9 +43,9 @@ class System(abc.ABC):
     def check(self) -> None:  # noqa: B027
         """Checks, after the timing, what `ask` could not."""
 
-    def origin_requests(self) -> int | None:
-        """How many the running origins have had so far, if that is known."""
-        return None
+    def origin_counts(self) -> dict[str, float]:
+        """The running origins' counts so far of "requests" from hosts and "relays" of them."""
+        return {}
 
     def machines(self, role: str, count: int) -> list[Machine]:
         return [self.network.machines[name] for name in machine_names(role, count)]

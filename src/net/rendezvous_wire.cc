@@ -1,5 +1,6 @@
 #include "net/rendezvous_wire.h"
 
+#include "base/format_tag.h"
 #include "base/hash.h"
 
 namespace lacuna::net {
@@ -94,6 +95,7 @@ std::string EncodeAnnouncement(const Announcement& announcement) {
 }
 
 Result<Announcement> DecodeAnnouncement(std::string_view bytes) {
+  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, "the announcement", bytes, kAnnouncementMagic));
   ByteReader reader(bytes);
   if (reader.Raw(kAnnouncementMagic.size()) != kAnnouncementMagic) reader.Reject();
   Announcement announcement{.host = reader.U64(),
@@ -125,6 +127,7 @@ std::string EncodeIntroduction(const Introduction& introduction) {
 }
 
 Result<Introduction> DecodeIntroduction(std::string_view bytes) {
+  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, "the introduction", bytes, kIntroductionMagic));
   ByteReader reader(bytes);
   if (reader.Raw(kIntroductionMagic.size()) != kIntroductionMagic) reader.Reject();
   Introduction introduction{.send_keys = reader.U8() != 0};

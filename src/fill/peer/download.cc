@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -29,9 +30,16 @@ constexpr size_t kContactsPastEnough = 4;
 // busy. With much more overlap the two reads make each other look slow, and are hedged.
 constexpr size_t kLeaseOverlapParts = 64;
 
-// After this, leased metadata is taken from a neighbour too: the origin may be busy with the chunks
-// of hosts that have overtaken this one.
-constexpr Duration kMetadataLeaseWait = std::chrono::seconds(1);
+// After this, leased pieces may be taken from a neighbour too: the origin may be slow, or busy with
+// the chunks of hosts that have overtaken this one.
+constexpr Duration kLeaseWait = std::chrono::seconds(1);
+
+// Nothing waits for a solo host's announcement, so it leaves the open connection to the read.
+constexpr Duration kSoloHeadStart = std::chrono::milliseconds(2);
+constexpr std::chrono::seconds kSoloAnnouncementTimeout(5);
+
+// Neighbours that have offered no page after this, or twice the last step's time, may never do so.
+constexpr Duration kFollowMin = std::chrono::milliseconds(40);
 
 // A list this short costs less than the request that it may save.
 constexpr size_t kKeysSentAtOnce = 128;
@@ -50,7 +58,8 @@ std::vector<T> Collect(std::span<const Piece> pieces, T Piece::* field) {
 
 // Blocks.
 Result<net::Introduction> Introduce(net::Tier& tier, const Listing& listing,
-                                    net::Announcement announcement, const std::stop_token& stop) {
+                                    net::Announcement announcement, bool likely_known,
+                                    const net::Limit& limit) {
   std::vector<uint64_t> keys;
   for (const Digest& hash : listing.hashes()) keys.push_back(hash.Prefix());
   announcement.swarm = net::SwarmKey(keys);
@@ -58,11 +67,10 @@ Result<net::Introduction> Introduce(net::Tier& tier, const Listing& listing,
     LACUNA_ASSIGN(
         const std::string reply,
         tier.Post(Sha256(listing.table()), net::PathOf(net::Call::kRendezvous, listing.table()),
-                  net::EncodeAnnouncement(announcement), {.stop = stop}));
+                  net::EncodeAnnouncement(announcement), limit));
     return net::DecodeIntroduction(reply);
   };
-  // A host that met nobody while it fetched the footers is probably the first to want this list.
-  if (keys.size() > kKeysSentAtOnce && !announcement.linked.empty()) {
+  if (keys.size() > kKeysSentAtOnce && likely_known) {
     auto reply = post();
     if (!reply.ok() || !reply->send_keys) return reply;
   }
@@ -86,12 +94,13 @@ Status DeliverFromPeer(Order& order, size_t place, std::string bytes, Shelf& she
 }  // namespace
 
 Download::Download(const Surroundings& around, uint32_t stream, std::shared_ptr<Order> order,
-                   uint32_t first)
+                   uint32_t first, Trail before)
     : around_(around),
       order_(std::move(order)),
       first_(first),
       listing_(
           around.uploader.Expect(order_->table(), order_->kind(), Collect(pieces(), &Piece::hash))),
+      before_(std::move(before)),
       exchange_(stream, listing_, Collect(pieces(), &Piece::length), around.self.site,
                 [this](const LinkPtr& link, uint32_t piece, std::string bytes) {
                   Check(link, piece, std::move(bytes));
@@ -100,7 +109,10 @@ Download::Download(const Surroundings& around, uint32_t stream, std::shared_ptr<
 
 void Download::Start(std::function<void()> on_end) {
   on_end_ = std::move(on_end);
+  if (FollowNeighbours()) return;
+  solo_ = before_.alone;
   Announce(false);
+  if (solo_) GoSolo();
 }
 
 void Download::Tick(Deadline now) {
@@ -109,6 +121,9 @@ void Download::Tick(Deadline now) {
     return;
   }
   exchange_.Tick(now);
+  WatchFollowing(now);
+  if (following_until_) return;
+  WatchLease(now);
   WatchSupply(now);
 }
 
@@ -118,8 +133,18 @@ void Download::End() {
   spdlog::debug("download of {} pieces of kind {} ended after {:.3f} s and {} announcements: {}",
                 pieces().size(), static_cast<int>(order_->kind()),
                 Seconds(Clock::now() - started_at_), round_, exchange_.Describe());
-  exchange_.RemoveAll();
+  trail_.alone = trail_.alone && exchange_.missing() == 0;
+  trail_.took = Clock::now() - started_at_;
+  for (const LinkPtr& link : exchange_.RemoveAll()) trail_.neighbours.emplace_back(link);
+  ReportSolo();
   std::exchange(on_end_, nullptr)();
+}
+
+void Download::OnInterest(const LinkPtr& link, const Listing& wanted) {
+  exchange_.Add(link);
+  trail_.mixed = trail_.mixed || wanted.id() != listing_->id();
+  trail_.alone = false;
+  LeaveSolo();
 }
 
 uint64_t Download::bytes() const {
@@ -130,24 +155,83 @@ uint64_t Download::bytes() const {
 
 std::span<const Piece> Download::pieces() const { return RunOf(*order_, first_); }
 
-void Download::Announce(bool starved) {
+// Hosts that shared a root mostly go on to the same pages. So only those ahead of all their
+// neighbours need the rendezvous.
+bool Download::FollowNeighbours() {
+  if (order_->kind() != PieceKind::kPage || before_.leased) return false;
+  for (const auto& neighbour : before_.neighbours) {
+    if (const LinkPtr link = neighbour.lock()) exchange_.Add(link);
+  }
+  if (exchange_.alone()) return false;
+  trail_.alone = false;
+  following_until_ = started_at_ + std::clamp(2 * before_.took, kFollowMin, kPatienceMax);
+  return true;
+}
+
+void Download::WatchFollowing(Deadline now) {
+  if (!following_until_ || (now < *following_until_ && exchange_.list_known())) return;
+  following_until_.reset();
+  Announce(false);
+}
+
+void Download::GoSolo() {
+  solo_ = true;
+  Fetch(exchange_.Unsourced());
+}
+
+// The read ends as cancelled, and the host then goes on as a lessee. That waits for the
+// introduction, which may well lease it everything.
+void Download::LeaveSolo() {
+  if (!solo_ || announcing_ || trail_.alone || lease_after_solo_.size() == pieces().size()) return;
+  solo_ = false;
+  std::exchange(leases_dropped_, {}).request_stop();
+}
+
+// Without this, the next host would be leased what this one can give it.
+void Download::ReportSolo() {
+  if (!solo_ || announcing_ || !more_to_lease_ || exchange_.missing() > 0) return;
+  if (around_.self.address.port == 0) return;
+  around_.loop.CallOrigin(
+      [&tier = around_.tier, listing = listing_, announcement = Describe({}, false),
+       limit = net::Limit{After(kSoloAnnouncementTimeout), around_.closing}] {
+        return Introduce(tier, *listing, announcement, /*likely_known=*/true, limit);
+      },
+      [](const Result<net::Introduction>& /*unused*/) {});
+}
+
+net::Announcement Download::Describe(net::PieceSet unsourced, bool starved) const {
   net::Announcement announcement = around_.self;
   announcement.linked = around_.links.hosts();
   announcement.metadata = order_->kind() != PieceKind::kChunk;
   announcement.round = round_;
-  announcement.unsourced = exchange_.Unsourced();
+  announcement.unsourced = std::move(unsourced);
   announcement.starved = starved;
+  return announcement;
+}
+
+void Download::Announce(bool starved) {
+  const net::Announcement announcement = Describe(exchange_.Unsourced(), starved);
   more_to_lease_ = false;
   if (announcement.unsourced.empty()) return;
   announcing_ = true;
+  // Where all wanted the same footers, others have probably named this list too.
+  const bool likely_known = round_ > 0 || (!before_.neighbours.empty() && !before_.mixed);
+  // A solo read may end first, and later hosts must still find this one.
+  const net::Limit limit = solo_ ? net::Limit{After(kSoloAnnouncementTimeout), around_.closing}
+                                 : net::Limit{.stop = ended_.get_token()};
   around_.loop.CallOrigin(
-      [&tier = around_.tier, listing = listing_, announcement, stop = ended_.get_token()] {
-        return Introduce(tier, *listing, announcement, stop);
+      [&tier = around_.tier, listing = listing_, announcement, likely_known, limit, solo = solo_] {
+        if (solo) std::this_thread::sleep_for(kSoloHeadStart);
+        return Introduce(tier, *listing, announcement, likely_known, limit);
       },
       [self = shared_from_this(), starved,
        sent_at = Clock::now()](Result<net::Introduction> reply) {
         self->announcing_ = false;
-        if (self->ended_.stop_requested()) return;
+        if (self->ended_.stop_requested()) {
+          self->more_to_lease_ = reply.ok() && reply->more;
+          self->ReportSolo();
+          return;
+        }
         self->patience_ = std::clamp(kPatiencePerRoundTrip * (Clock::now() - sent_at),
                                      self->patience_, kPatienceMax);
         if (reply.ok()) {
@@ -169,14 +253,27 @@ void Download::OnIntroduction(const net::Introduction& introduction) {
     for (const net::Contact& contact : introduction.contacts | std::views::take(count))
       Meet(contact);
   }
+  trail_.alone = trail_.alone && introduction.contacts.empty();
+  // The first host of a herd has no contacts either, but it had neighbours a step ago.
+  const bool stays_alone = trail_.alone && !starved_ && (round_ > 0 || before_.neighbours.empty());
   ++round_;
   more_to_lease_ = introduction.more;
-  Fetch(introduction.lease);
-  AskForMore();
+  if (solo_) {
+    lease_after_solo_ = introduction.lease;
+    LeaveSolo();
+  } else if (stays_alone && more_to_lease_) {
+    lease_after_solo_ = introduction.lease;
+    GoSolo();
+  } else {
+    Fetch(introduction.lease);
+    AskForMore();
+  }
 }
 
 void Download::OnNoRendezvous(const Error& error, bool starved) {
-  if (error.code == Code::kInvalid || error.code == Code::kNotFound) {
+  if (solo_) {
+    solo_ = false;  // The read goes on as if it were a lease.
+  } else if (error.code == Code::kInvalid || error.code == Code::kNotFound) {
     Fetch(exchange_.Unsourced());  // The origins answer, but hold no rendezvous for us.
   } else if (starved || exchange_.alone()) {
     order_->Fail(error);
@@ -198,6 +295,7 @@ void Download::Fetch(const net::PieceSet& lease) {
     if (exchange_.Claim(piece)) places.push_back(first_ + piece);
   }
   if (places.empty()) return;
+  trail_.leased = true;
   leased_ += places.size();
   last_lease_ = places.size();
   leased_at_ = Clock::now();
@@ -218,23 +316,35 @@ void Download::Fetch(const net::PieceSet& lease) {
         return FetchFromOrigins(tier, *order, places, limit, on_arrival);
       },
       [self, awaited](const Status& status) {
-        if (status.ok()) return;
-        // Neighbours may yet have these pieces. If they don't, this is why the order fails.
-        self->origin_error_ = status.error();
-        self->leased_ -= awaited->size();
-        for (const uint32_t place : *awaited) self->exchange_.Settle(place - self->first_, false);
+        if (!status.ok()) self->OnFetchFailed(status.error(), *awaited);
       });
 }
 
+void Download::OnFetchFailed(const Error& error, const std::set<uint32_t>& undelivered) {
+  if (ended_.stop_requested()) return;
+  leased_ -= undelivered.size();
+  solo_ = false;
+  // Neighbours may yet have these pieces. If they don't, this is why the order fails.
+  if (error.code != Code::kCancelled) origin_error_ = error;
+  net::PieceSet pieces;
+  for (const uint32_t place : undelivered) pieces.push_back(place - first_);
+  exchange_.Unclaim(pieces);
+  if (origin_error_ || leased_ > 0) return;
+  Fetch(std::exchange(lease_after_solo_, {}));
+  AskForMore();
+}
+
 void Download::AskForMore() {
-  if (more_to_lease_ && !announcing_ && !origin_error_ &&
+  if (more_to_lease_ && !solo_ && !announcing_ && !origin_error_ &&
       kLeaseOverlapParts * leased_ <= last_lease_ && !ended_.stop_requested()) {
     Announce(starved_);
   }
 }
 
 void Download::Check(const LinkPtr& link, uint32_t piece, std::string bytes) {
+  const uint64_t size = bytes.size();
   around_.loop.Store(
+      size,
       [&shelf = around_.shelf, order = order_, place = first_ + piece,
        bytes = std::move(bytes)]() mutable {
         return DeliverFromPeer(*order, place, std::move(bytes), shelf);
@@ -259,10 +369,15 @@ void Download::Stored(uint32_t piece) {
   if (exchange_.missing() == 0) End();
 }
 
-void Download::WatchSupply(Deadline now) {
-  if (leased_ > 0 && order_->kind() != PieceKind::kChunk && now - leased_at_ > kMetadataLeaseWait) {
+// Second copies of chunks would slow the rest, so they wait until nothing else is left.
+void Download::WatchLease(Deadline now) {
+  if (leased_ == 0 || exchange_.alone() || now - leased_at_ < kLeaseWait) return;
+  if (order_->kind() != PieceKind::kChunk || exchange_.missing() <= leased_) {
     exchange_.ReleaseClaims();
   }
+}
+
+void Download::WatchSupply(Deadline now) {
   if (announcing_ || leased_ > 0 || !exchange_.hungry()) {
     hunger_.reset();
     return;

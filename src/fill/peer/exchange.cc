@@ -86,13 +86,20 @@ void Exchange::Remove(const Link& link) {
   Ask();
 }
 
-void Exchange::RemoveAll() {
-  for (const Neighbour& neighbour : neighbours_) neighbour.link->Send(Done{stream_});
-  neighbours_.clear();
+std::vector<LinkPtr> Exchange::RemoveAll() {
+  std::vector<LinkPtr> links;
+  for (const Neighbour& neighbour : std::exchange(neighbours_, {})) {
+    neighbour.link->Send(Done{stream_});
+    links.push_back(neighbour.link);
+  }
+  return links;
 }
 
 Status Exchange::On(const LinkPtr& link, const AskList& /*ask*/) {
-  if (Has(*link)) link->Send(List{stream_, listing_->hashes()});
+  Neighbour* neighbour = Find(*link);
+  if (neighbour == nullptr) return {};
+  neighbour->asked_for_list = true;
+  link->Send(List{stream_, listing_->hashes()});
   return {};
 }
 
@@ -190,6 +197,14 @@ void Exchange::ReleaseClaims() {
   }
 }
 
+void Exchange::Unclaim(const net::PieceSet& pieces) {
+  for (const uint32_t piece : pieces) {
+    if (states_[piece] != State::kClaimed) continue;
+    states_[piece] = State::kMissing;
+    picker_.SetWanted(piece, true);
+  }
+}
+
 void Exchange::Settle(uint32_t piece, bool stored) {
   if (states_[piece] == State::kStored) return;
   if (states_[piece] == State::kChecking) open_bytes_ -= Cost(piece);
@@ -202,6 +217,10 @@ void Exchange::Settle(uint32_t piece, bool stored) {
 bool Exchange::Has(const Link& link) const {
   return std::ranges::any_of(neighbours_,
                              [&](const Neighbour& n) { return n.link.get() == &link; });
+}
+
+bool Exchange::list_known() const {
+  return !std::ranges::all_of(neighbours_, &Neighbour::asked_for_list);
 }
 
 bool Exchange::hungry() const { return open_bytes_ < WindowBytes() / 2; }

@@ -30,7 +30,7 @@ class Exchange {
   // Does nothing if the host is a neighbour already, or may not read the table.
   void Add(const LinkPtr& link);
   void Remove(const Link& link);
-  void RemoveAll();
+  std::vector<LinkPtr> RemoveAll();
 
   Status On(const LinkPtr& link, const AskList& ask);
   Status On(const LinkPtr& link, const Offer& offer);
@@ -45,12 +45,16 @@ class Exchange {
   bool Claim(uint32_t piece);
   // Lets neighbours be asked for the claimed pieces after all. Settle() may still follow.
   void ReleaseClaims();
+  // Ends the claims on these pieces. Neighbours are asked for them from the next message or tick.
+  void Unclaim(const net::PieceSet& pieces);
   // Ends a claim, or the check of a piece that has arrived. Unless stored, it is wanted again.
   void Settle(uint32_t piece, bool stored);
 
   bool Has(const Link& link) const;
   size_t neighbours() const { return neighbours_.size(); }
   bool alone() const { return neighbours_.empty(); }
+  // False once every neighbour has had to ask for the list, so none was fetching it.
+  bool list_known() const;
   // Whether it would ask for much more if only its neighbours had it.
   bool hungry() const;
   // How long a piece has lately taken.
@@ -75,6 +79,7 @@ class Exchange {
     size_t offered_count = 0;
     std::vector<Asked> asked;
     std::optional<Deadline> busy_since;
+    bool asked_for_list = false;
     double seconds = 0;  // What a piece has lately taken.
   };
 

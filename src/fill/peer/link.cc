@@ -13,9 +13,13 @@ namespace lacuna::fill::peer {
 namespace {
 
 // A message waits for at most one slice, and for what the kernel has not yet sent.
-constexpr size_t kSliceBytes = 16'000;
+constexpr size_t kSliceBytesMin = 16'000;
+constexpr size_t kSliceBytesMax = 8 * kSliceBytesMin;
+constexpr uint64_t kSliceMicroseconds = 4'000;
 constexpr int kUnsentBytesMax = 16'384;
-constexpr size_t kReadBytes = size_t{32} << 10U;
+// A link's buffer grows to the larger while reads fill it.
+constexpr size_t kReadBytesMin = size_t{4} << 10U;
+constexpr size_t kReadBytesMax = size_t{128} << 10U;
 // A host that lets this much pile up, or takes nothing for this long, is cut off.
 constexpr size_t kMessageBacklogBytesMax = size_t{4} << 20U;
 constexpr auto kWriteStall = std::chrono::seconds(20);
@@ -27,6 +31,16 @@ void TuneSocket(int socket) {
   // The window of requests bounds the queues, so CUBIC does not fill them.
   constexpr std::string_view kCubic = "cubic";
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+}
+
+// On a fast link a larger slice delays nothing, and saves system calls and wake-ups.
+size_t SliceBytes(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return kSliceBytesMin;
+  const uint64_t window = uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
+  const uint64_t in_time = window * kSliceMicroseconds / std::max(info.tcpi_rtt, 1U);
+  return std::clamp<uint64_t>(std::min(window, in_time), kSliceBytesMin, kSliceBytesMax);
 }
 
 }  // namespace
@@ -75,17 +89,24 @@ void Link::DropPieces(uint32_t stream) {
 net::Task<> Link::Read() {
   std::string buffer;
   size_t filled = 0;
+  size_t room = kReadBytesMin;
   while (!closed_) {
-    if (buffer.size() < filled + kReadBytes) buffer.resize(filled + kReadBytes);
+    if (buffer.size() < filled + room) buffer.resize(filled + room);
     const auto count =
         co_await stream_->ReadSome(std::span(buffer).subspan(filled), Deadline::max());
     if (!count.ok()) break;
     heard_at_ = Clock::now();
+    const bool drained = filled + *count < buffer.size();
     std::string_view rest(buffer.data(), filled + *count);
     fault_ = Dispatch(rest);
     if (!fault_.ok()) break;
     if (rest.data() != buffer.data()) std::memmove(buffer.data(), rest.data(), rest.size());
     filled = rest.size();
+    if (!drained) {
+      room = std::min(2 * room, kReadBytesMax);
+    } else if (!(co_await stream_->WaitReadable(Deadline::max())).ok()) {
+      break;
+    }
   }
   Close();
 }
@@ -118,10 +139,10 @@ net::Task<> Link::Write() {
     handler_.OnWriting(*this);
     std::string packet = std::exchange(messages_, {});
     std::vector<Outgoing> finished;
-    while (!pieces_.empty() && packet.size() < kSliceBytes) {
+    const size_t bytes_max = pieces_.empty() ? 0 : SliceBytes(stream_->socket().fd());
+    while (!pieces_.empty() && packet.size() < bytes_max) {
       Outgoing& next = pieces_.front();
-      const auto slice =
-          std::string_view(*next.bytes).substr(next.sent, kSliceBytes - packet.size());
+      const auto slice = std::string_view(*next.bytes).substr(next.sent, bytes_max - packet.size());
       next.sent += slice.size();
       AppendMessage(packet, Data{next.stream, next.piece, next.bytes->size() - next.sent, slice});
       if (next.sent < next.bytes->size()) break;

@@ -4,7 +4,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <cstddef>
+#include <cstdint>
+#include <functional>
 #include <utility>
+#include <vector>
 
 #include "base/thread_pool.h"
 #include "net/transport/task.h"
@@ -17,11 +20,7 @@ class Loop {
   // Returns when no task is left.
   void Run() { context_.run(); }
   // Call it after Run(), and before destroying whatever the jobs use.
-  void StopWorkers() {
-    origin_.Stop();
-    store_.Stop();
-    serve_.Stop();
-  }
+  void StopWorkers();
 
   // Safe from any thread.
   template <typename Step>
@@ -31,24 +30,43 @@ class Loop {
 
   // Each runs `job` on another thread, and then `then`, with its result, on the loop. Reads for
   // other hosts have one thread of their own, so they take little from this host's queries.
-  void CallOrigin(auto job, auto then) { Offload(origin_, std::move(job), std::move(then)); }
-  void Store(auto job, auto then) { Offload(store_, std::move(job), std::move(then)); }
-  void Serve(auto job, auto then) { Offload(serve_, std::move(job), std::move(then)); }
+  //
+  // Waking a thread costs more than hashing and writing a small piece. So the disk jobs of one turn
+  // of the loop go and come back together, as far as their `bytes` are few.
+  void CallOrigin(auto job, auto then) {
+    origin_.Run([this, both = Chain(std::move(job), std::move(then))]() mutable { Post(both()); });
+  }
+  void Store(uint64_t bytes, auto job, auto then) {
+    Gather(store_, bytes, Chain(std::move(job), std::move(then)));
+  }
+  void Serve(uint64_t bytes, auto job, auto then) {
+    Gather(serve_, bytes, Chain(std::move(job), std::move(then)));
+  }
 
  private:
   static constexpr size_t kOriginThreadsMax = 128;
   static constexpr size_t kStoreThreadsMax = 2;
 
-  void Offload(ThreadPool& workers, auto job, auto then) {
-    workers.Run([this, job = std::move(job), then = std::move(then)]() mutable {
-      Post([result = job(), then = std::move(then)]() mutable { then(std::move(result)); });
-    });
+  // Returns what is to follow it on the loop.
+  using Job = std::function<std::function<void()>()>;
+  struct DiskQueue {
+    ThreadPool workers;
+    std::vector<Job> gathered;
+    uint64_t gathered_bytes = 0;
+  };
+
+  static Job Chain(auto job, auto then) {
+    return [job = std::move(job), then = std::move(then)]() mutable {
+      return [result = job(), then = std::move(then)]() mutable { then(std::move(result)); };
+    };
   }
+  void Gather(DiskQueue& queue, uint64_t bytes, Job job);
+  void Launch(DiskQueue& queue);
 
   boost::asio::io_context context_{1};
   ThreadPool origin_{kOriginThreadsMax};
-  ThreadPool store_{kStoreThreadsMax};
-  ThreadPool serve_{1};
+  DiskQueue store_{.workers = ThreadPool(kStoreThreadsMax)};
+  DiskQueue serve_{.workers = ThreadPool(1)};
 };
 
 }  // namespace lacuna::fill::peer

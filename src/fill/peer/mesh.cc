@@ -31,7 +31,7 @@ class LoopMesh final : public Mesh, private LinkHandler {
                [this](const Link& link) { return InUse(link); }),
         uploader_(loop_, shelf_, options,
                   [this](const LinkPtr& link, const Listing& wanted) { OnInterest(link, wanted); }),
-        around_{loop_, tier, shelf_, links_, uploader_, self} {
+        around_{loop_, tier, shelf_, links_, uploader_, self, closing_.get_token()} {
     if (listening) links_.Listen(*std::move(listening));
     net::Spawn(loop_.executor(), KeepTime());
     thread_ = std::jthread([this] { loop_.Run(); });
@@ -41,7 +41,7 @@ class LoopMesh final : public Mesh, private LinkHandler {
 
   ~LoopMesh() override {
     loop_.Post([this] {
-      stopping_ = true;
+      closing_.request_stop();
       for (const auto& download : Downloads()) download->End();
       links_.Shutdown();
       wake_.Notify();
@@ -64,15 +64,19 @@ class LoopMesh final : public Mesh, private LinkHandler {
  private:
   // A long order is fetched as one swarm after another.
   void StartDownload(const std::shared_ptr<Order>& order, size_t first) {
-    if (stopping_ || first >= order->pieces().size() || order->stop().stop_requested()) return;
+    if (closing_.stop_requested() || first >= order->pieces().size() ||
+        order->stop().stop_requested())
+      return;
     const uint32_t stream = (2 * streams_opened_++) + (order->kind() == PieceKind::kChunk ? 1 : 0);
     const auto download =
-        std::make_shared<Download>(around_, stream, order, static_cast<uint32_t>(first));
+        std::make_shared<Download>(around_, stream, order, static_cast<uint32_t>(first),
+                                   trails_.Follow(order->table(), order->kind(), Clock::now()));
     downloads_[stream] = download;
     uint64_t bytes = 0;
     for (const auto& active : downloads_ | std::views::values) bytes += active->bytes();
     uploader_.gate().Earn(bytes);
     download->Start([this, stream, order, first] {
+      trails_.Leave(order->table(), order->kind(), downloads_.at(stream)->trail(), Clock::now());
       downloads_.erase(stream);
       StartDownload(order, first + net::kSwarmPiecesMax);
     });
@@ -90,7 +94,7 @@ class LoopMesh final : public Mesh, private LinkHandler {
   }
 
   net::Task<> KeepTime() {
-    while (!stopping_) {
+    while (!closing_.stop_requested()) {
       const Deadline now = Clock::now();
       for (const auto& download : Downloads()) download->Tick(now);
       busy_ = uploader_.Tick(now) || !downloads_.empty();
@@ -107,9 +111,10 @@ class LoopMesh final : public Mesh, private LinkHandler {
   }
 
   void OnInterest(const LinkPtr& link, const Listing& wanted) {
+    trails_.NoteCompany(wanted.table());
     for (const auto& download : downloads_ | std::views::values) {
       if (!download->listing().Overlaps(wanted)) continue;
-      download->exchange().Add(link);
+      download->OnInterest(link, wanted);
       const uint64_t mean_bytes = download->bytes() / download->listing().hashes().size();
       uploader_.gate().NoteNeighbourWants(mean_bytes * wanted.hashes().size());
     }
@@ -133,7 +138,9 @@ class LoopMesh final : public Mesh, private LinkHandler {
       // Messages for a download that has ended were on their way before our Done.
       const auto found = downloads_.find(message.stream);
       if (found == downloads_.end()) return {};
-      return found->second->exchange().On(link, message);
+      LACUNA_TRY(found->second->exchange().On(link, message));
+      if constexpr (std::is_same_v<Typed, AskList>) found->second->WatchFollowing(Clock::now());
+      return {};
     } else {
       return {};
     }
@@ -153,13 +160,14 @@ class LoopMesh final : public Mesh, private LinkHandler {
   net::Signal wake_;
   LinkPool links_;
   Uploader uploader_;
+  std::stop_source closing_;
   const Surroundings around_;
+  Trails trails_;
   std::map<uint32_t, std::shared_ptr<Download>> downloads_;
   uint32_t streams_opened_ = 0;
   std::atomic<uint64_t> chunk_bytes_received_ = 0;
   std::atomic<uint64_t> metadata_bytes_received_ = 0;
   bool busy_ = false;
-  bool stopping_ = false;
   std::jthread thread_;
 };
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/format_tag.h"
 #include "format/token.h"
 
 namespace lacuna::fill::peer {
@@ -126,6 +127,10 @@ Result<std::optional<Message>> TakeMessage(std::string_view& bytes) {
 
   FieldReader reader{ByteReader(bytes.substr(kHeadBytes, length))};
   Message message = EmptyMessage(type, std::make_index_sequence<kTypes>());
+  if (std::holds_alternative<Hello>(message)) {
+    LACUNA_TRY(
+        RefuseOtherFormat(Code::kCorrupt, "its greeting", ByteReader(reader.in).String(), kMagic));
+  }
   std::visit([&](auto& typed) { Fields(reader, typed); }, message);
   if (!reader.in.done() || !IsSound(message)) {
     return Fail(Code::kCorrupt, "bad_message", "a message of type {} is malformed", type);

@@ -64,6 +64,16 @@ bool UploadGate::Admits(const Link& link, bool metadata, Deadline now) const {
          (!metadata || metadata_bytes < kMetadataBytesAtOnce);
 }
 
+std::optional<SharedBytes> UploadGate::LoadIfRoom(const std::function<SharedBytes()>& load) {
+  if (*loaded_bytes_ >= memory_bytes_max_) return std::nullopt;
+  const SharedBytes bytes = load();
+  if (!bytes) return bytes;
+  *loaded_bytes_ += bytes->size();
+  return SharedBytes(bytes.get(), [bytes, loaded = loaded_bytes_](const std::string* /*same*/) {
+    *loaded -= bytes->size();
+  });
+}
+
 void UploadGate::Loaded(const Link& link, uint32_t stream, uint32_t piece, uint64_t bytes,
                         Deadline now) {
   const auto upload = Find(link, stream, piece);

@@ -2,17 +2,22 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/clock.h"
+#include "fill/peer/shelf.h"
 #include "fill/peer_options.h"
 
 namespace lacuna::fill::peer {
 
 class Link;
 
-// Not thread-safe.
+// Not thread-safe, except for LoadIfRoom().
 class UploadGate {
  public:
   struct Upload {
@@ -38,6 +43,9 @@ class UploadGate {
   bool Admits(const Link& link, bool metadata, Deadline now) const;
   // `upload.bytes` is a guess until Loaded().
   void Begin(const Upload& upload) { uploads_.push_back(upload); }
+  // Admits() went by guesses. This goes by the bytes that are in memory, and calls `load` only if
+  // they leave room.
+  std::optional<SharedBytes> LoadIfRoom(const std::function<SharedBytes()>& load);
   void Loaded(const Link& link, uint32_t stream, uint32_t piece, uint64_t bytes, Deadline now);
   void End(const Link& link, uint32_t stream, uint32_t piece);
   void EndStream(const Link& link, uint32_t stream);
@@ -47,6 +55,9 @@ class UploadGate {
 
   const double rate_;
   const uint64_t memory_bytes_max_;
+  // Shared, since pieces that are queued on links may outlive the gate.
+  const std::shared_ptr<std::atomic<uint64_t>> loaded_bytes_ =
+      std::make_shared<std::atomic<uint64_t>>(0);
   std::vector<Upload> uploads_;
   // The largest need, and the chunk bytes sent, since the allowance was last renewed.
   uint64_t need_bytes_ = 0;

@@ -96,6 +96,7 @@ Status Uploader::On(const LinkPtr& link, const List& list) {
   }
   Attach(*stream, listing);
   loop_.Serve(
+      0,
       [this, listing] { return shelf_.Has(listing->table(), listing->kind(), listing->hashes()); },
       [this, listing](const std::vector<bool>& has) {
         for (uint32_t piece = 0; piece < has.size(); ++piece) {
@@ -111,17 +112,11 @@ Status Uploader::On(const LinkPtr& link, const Request& request) {
   if (!stream->listing || request.piece >= stream->listing->has.size()) {
     return Violation("asked for a piece that is not on its list");
   }
-  const bool metadata = stream->listing->kind() != PieceKind::kChunk;
-  if (!metadata && gate_.spent()) {
-    link->Send(Closed{request.stream});
-    Drop(*link, request.stream);
-  } else if (gate_.Admits(*link, metadata, Clock::now())) {
+  if (CloseIfSpent(*stream)) return {};
+  if (gate_.Admits(*link, stream->listing->kind() != PieceKind::kChunk, Clock::now())) {
     Upload(*stream, request.piece);
   } else {
-    link->Send(Decline{.stream = request.stream, .piece = request.piece, .busy = true});
-    if (!std::exchange(stream->turned_away, true)) {
-      turned_away_.emplace_back(link.get(), request.stream);
-    }
+    TurnAway(*stream, request.piece);
   }
   return {};
 }
@@ -226,29 +221,53 @@ void Uploader::Upload(Stream& stream, uint32_t piece) {
                .bytes = stream.listing->typical_bytes,
                .started_at = Clock::now()});
   loop_.Serve(
+      stream.listing->typical_bytes,
       [this, listing = stream.listing, piece] {
-        return shelf_.Load(listing->table(), listing->kind(), listing->hashes()[piece]);
+        return gate_.LoadIfRoom([&] {
+          return shelf_.Load(listing->table(), listing->kind(), listing->hashes()[piece]);
+        });
       },
-      [this, link = stream.link, listing = stream.listing, request](SharedBytes bytes) {
+      [this, link = stream.link, listing = stream.listing,
+       request](const std::optional<SharedBytes>& loaded) {
         Stream* current = Find(*link, request.stream);
         if (current != nullptr && current->listing == listing) {
-          Send(*current, request.piece, std::move(bytes));
+          Send(*current, request.piece, loaded);
         }
       });
 }
 
-void Uploader::Send(Stream& stream, uint32_t piece, SharedBytes bytes) {
+void Uploader::Send(Stream& stream, uint32_t piece, const std::optional<SharedBytes>& loaded) {
+  if (CloseIfSpent(stream)) return;
   Link& link = *stream.link;
-  if (!bytes) {
-    stream.listing->has[piece] = false;
-    gate_.End(link, stream.want.stream, piece);
-    link.Send(Decline{.stream = stream.want.stream, .piece = piece, .busy = false});
+  if (const SharedBytes bytes = loaded.value_or(nullptr)) {
+    stream.listing->typical_bytes = bytes->size();
+    bytes_served_ += bytes->size();
+    gate_.Loaded(link, stream.want.stream, piece, bytes->size(), Clock::now());
+    link.SendPiece(stream.want.stream, piece, bytes);
     return;
   }
-  stream.listing->typical_bytes = bytes->size();
-  bytes_served_ += bytes->size();
-  gate_.Loaded(link, stream.want.stream, piece, bytes->size(), Clock::now());
-  link.SendPiece(stream.want.stream, piece, std::move(bytes));
+  gate_.End(link, stream.want.stream, piece);
+  if (loaded) {
+    stream.listing->has[piece] = false;
+    link.Send(Decline{.stream = stream.want.stream, .piece = piece, .busy = false});
+  } else {
+    TurnAway(stream, piece);
+  }
+}
+
+bool Uploader::CloseIfSpent(Stream& stream) {
+  if (stream.listing->kind() != PieceKind::kChunk || !gate_.spent()) return false;
+  stream.link->Send(Closed{stream.want.stream});
+  const LinkPtr link = stream.link;
+  Drop(*link, stream.want.stream);
+  return true;
+}
+
+void Uploader::TurnAway(Stream& stream, uint32_t piece) {
+  stream.link->Send(Decline{.stream = stream.want.stream, .piece = piece, .busy = true});
+  if (!std::exchange(stream.turned_away, true)) {
+    turned_away_.emplace_back(stream.link.get(), stream.want.stream);
+  }
 }
 
 void Uploader::InviteTurnedAway(Deadline now) {

@@ -8,6 +8,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "fill/peer/link.h"
@@ -67,7 +68,10 @@ class Uploader {
   void MarkHad(Listing& listing, uint32_t piece);
   static void Offer(Stream& stream);
   void Upload(Stream& stream, uint32_t piece);
-  void Send(Stream& stream, uint32_t piece, SharedBytes bytes);
+  void Send(Stream& stream, uint32_t piece, const std::optional<SharedBytes>& loaded);
+  // Returns whether the host has passed on its share of chunks, and so has closed the stream.
+  bool CloseIfSpent(Stream& stream);
+  void TurnAway(Stream& stream, uint32_t piece);
   void InviteTurnedAway(Deadline now);
   void Drop(Link& link, uint32_t stream);
 

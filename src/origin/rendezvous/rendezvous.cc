@@ -14,6 +14,15 @@ namespace {
 constexpr size_t kRecentGrantsMax = 128;
 constexpr Duration kGrantRememberedFor = std::chrono::seconds(10);
 
+// A host that was alone has fetched pieces without a lease, and after a restart no lease is known.
+// Either way, a piece that a serving host has a source for needs no first copy.
+void CountUnleasedCopies(Swarm& swarm, const net::PieceSet& unsourced) {
+  for (uint32_t place = 0; place < swarm.pieces.size(); ++place) {
+    uint32_t& leases = swarm.pieces[place]->leases;
+    if (leases == 0 && !std::ranges::binary_search(unsourced, place)) leases = 1;
+  }
+}
+
 }  // namespace
 
 Result<net::Introduction> Rendezvous::Announce(const std::string& table,
@@ -61,6 +70,7 @@ Result<net::Introduction> Rendezvous::IntroduceLocked(const std::string& table,
                               .site = announcement.site,
                               .neighbours = static_cast<uint32_t>(choice.contacts.size())});
   }
+  if (announcement.address.port != 0) CountUnleasedCopies(*swarm, announcement.unsourced);
   Lease lease = GrantLease(*swarm, announcement, choice.covered, now);
   return net::Introduction{
       .contacts = std::move(choice.contacts), .lease = std::move(lease.pieces), .more = lease.more};

@@ -89,6 +89,15 @@ TEST_F(RendezvousTest, HostsThatOverlapMeetAndAreLeasedOnlyTheDifference) {
   EXPECT_EQ(met, (std::set<net::HostId>{1, 3}));
 }
 
+TEST_F(RendezvousTest, WhatAHostFetchedWithoutALeaseIsNotLeasedToTheNext) {
+  net::Announcement first = Wanting(1, 0, 640);
+  Announce(first);
+  first.round = 1;
+  first.unsourced.clear();
+  Announce(first);
+  EXPECT_TRUE(Announce(Wanting(2, 0, 640)).lease.empty());
+}
+
 TEST_F(RendezvousTest, HostsOfAnotherTableAreNeverNamed) {
   Announce(Wanting(1, 0, 10), "secret");
   EXPECT_TRUE(Announce(Wanting(2, 0, 10)).contacts.empty());

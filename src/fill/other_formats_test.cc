@@ -1,0 +1,61 @@
+// What another release wrote is refused as such, and never read or taken for damage. This is the
+// lowest folder that sees every binary message. tests/e2e/test_other_formats.py has the files.
+#include <gmock/gmock.h>
+
+#include "fill/peer/message.h"
+#include "format/format_testing.h"
+#include "net/rendezvous_wire.h"
+#include "net/wire.h"
+
+namespace lacuna::fill {
+namespace {
+
+using testing::HasSubstr;
+
+// `parse` must take `bytes`, and refuse them once the format's number at `place` is one higher.
+void ExpectNextFormatRefused(std::string bytes, size_t place, const auto& parse) {
+  ASSERT_TRUE(parse(bytes).ok());
+  ++bytes.at(place);
+  const auto parsed = parse(bytes);
+  ASSERT_FALSE(parsed.ok());
+  EXPECT_EQ(parsed.error().reason, "unknown_format");
+  EXPECT_THAT(parsed.error().message, HasSubstr("upgrade"));
+}
+
+TEST(OtherFormats, RootsAndPages) {
+  format::TestTable table;
+  const format::Root root = table.Append(format::MakeTestFile());
+  ExpectNextFormatRefused(root.Encode(), 4,
+                          [](const std::string& bytes) { return format::Root::Parse(bytes); });
+  for (const auto& [id, page] : table.pages.pages) {
+    ExpectNextFormatRefused(std::string(page->bytes()), 4, [](const std::string& bytes) {
+      return format::Page::Parse(bytes, Sha256(bytes));
+    });
+  }
+}
+
+TEST(OtherFormats, BatchesForOrigins) {
+  ExpectNextFormatRefused(net::EncodeBlobs({{net::BlobKind::kPage, Sha256("a")}}), 3,
+                          net::DecodeBlobs);
+  ExpectNextFormatRefused(net::EncodeRanges({{Sha256("a"), 4, 100}}), 3, net::DecodeRanges);
+  ExpectNextFormatRefused(net::EncodePresence({true}), 3,
+                          [](std::string_view bytes) { return net::DecodePresence(bytes, 1); });
+  std::string items;
+  net::AppendMetadataItem(items, {net::ItemState::kHere, "zstd"});
+  ExpectNextFormatRefused(items, 3, net::DecodeMetadataItems);
+}
+
+TEST(OtherFormats, Rendezvous) {
+  ExpectNextFormatRefused(net::EncodeAnnouncement({}), 3, net::DecodeAnnouncement);
+  ExpectNextFormatRefused(net::EncodeIntroduction({}), 3, net::DecodeIntroduction);
+}
+
+TEST(OtherFormats, APeersGreeting) {
+  std::string hello;
+  peer::AppendMessage(hello, peer::Hello{});
+  ExpectNextFormatRefused(hello, hello.find("LPP") + 3,
+                          [](std::string_view bytes) { return peer::TakeMessage(bytes); });
+}
+
+}  // namespace
+}  // namespace lacuna::fill
