@@ -48,7 +48,8 @@ void lacuna::Fuzz(std::string_view input) {
   CheckBulk(input);
   CheckEachControl<TableList, HeadRequest, HeadReply, HistoryRequest, HistoryReply,
                    FindCommitRequest, FindCommitReply, CommitRequest, CommitReply, ExpireRequest,
-                   ExpireReply, KeepRequest, Membership, ClusterStatus>(input);
+                   ExpireReply, KeepRequest, SeenRequest, SeenReply, Membership, ClusterStatus>(
+      input);
   std::ignore = DecodeError(500, input);
   for (const std::string_view method : {"GET", "POST", "PUT"}) {
     if (const Result<Route> route = ParseRoute(method, input); route.ok()) {

@@ -21,7 +21,21 @@ These were reasoned through, not built.
 Nothing on the origins can tell a retry from a deliberate repeat. Only the publisher knows whether its
 user ever saw the token. So it stores a random id durably before it commits, and deletes it after it
 has printed the token. For retries from another machine, the name index remembers files that
-compactions absorbed, and `--id` covers the rest.
+compactions absorbed.
+
+That left one gap, which we first only documented: a retry from another machine, after the file had been
+removed, added it again. It is a fault, since a scheduler reruns a job on another machine just when the
+first has died. We weighed three ways to close it.
+
+| Option | Trouble |
+|---|---|
+| Only the machine that printed a token may repeat that change | Jobs in fresh containers could no longer publish a removed file again, as the manual allowed |
+| Derived ids, and an acknowledgement uploaded like a page | Built first, since the origins needed no change. Six tests of the tier then failed: repair copies only what a version needs, so acknowledgements were lost with their origins. They would also have been freed after `staging_grace`. |
+| **Derived ids, and a mark in the catalog that says "seen"** | A second catalog write for each commit |
+
+The nth commit of one change is named by the change's hash and n, so any machine finds the last one.
+The catalog keeps a high-water mark and the few exceptions below it. A mark that is lost makes a
+deliberate repeat ask for an `--id`. It never lets a retry through.
 
 One case stays ambiguous. If a killed publish is never retried, and its file is removed, the next
 publish of that file from that machine looks just like the retry. At first it was taken for one: it

@@ -39,8 +39,21 @@ A later audit, with some 70 functions and aggregates on both types, found three 
 - JSON functions go by a type's id, and wrote UTC with no offset. They now get zoned values as text.
 - A `TIME` column of nanoseconds, which is what Polars writes, lost three digits. It is now a `TIME_NS` under an alias.
 
-INT96 stays in microseconds. Spark writes years into it that nanoseconds can't hold, and a file must give the rows that
-plain DuckDB gives.
-
 The differential test can't check the last three digits, since its oracle drops them. It uses nanosecond columns that hold
 whole microseconds, which checks that they otherwise behave exactly as DuckDB's own types do.
+
+## INT96
+
+We first left INT96 in microseconds, as plain DuckDB does, because Spark writes years into it that nanoseconds can't hold.
+But Impala, Hive and pyarrow write nanoseconds into it, and those lost three digits silently. So did times of day with
+a zone.
+
+| Option | Trouble |
+|---|---|
+| Always nanoseconds | The year 9999 wraps around, and the bounds in existing seals would no longer describe the values |
+| Refuse files that have the digits | Safe, but their owners have to rewrite them |
+| **Let each file's values decide, and record the type in its seal** | Such a column is decoded three times at publish |
+
+The seal already had a type for each column, so no format changed, and the rule that widens microseconds to nanoseconds
+covers a table with both kinds of file. Compaction and export take the type from the seal. If they judged again, a file
+split off from a merged one could come out with another type than its bounds were taken in.

@@ -304,6 +304,13 @@ Result<Version> Tier::Keep(std::string_view table, const KeepRequest& request, c
   return state_->Ask<Version>(RequestFor(Call::kKeep, table, body), Mode::kChange, limit);
 }
 
+Result<SeenReply> Tier::Seen(std::string_view table, const SeenRequest& request,
+                             const Limit& limit) {
+  LACUNA_TRY(format::CheckTableName(table));
+  const std::string body = Encode(request);
+  return state_->Ask<SeenReply>(RequestFor(Call::kSeen, table, body), Mode::kChange, limit);
+}
+
 Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::string_view body,
                                const Limit& limit) {
   LACUNA_ASSIGN(const auto roster, state_->directory.Current(limit));

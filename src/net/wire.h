@@ -57,6 +57,7 @@ enum class Call : uint8_t {
   kCommit,         // POST CommitRequest: CommitReply
   kExpire,         // POST ExpireRequest: ExpireReply
   kKeep,           // POST KeepRequest: Version
+  kSeen,           // POST SeenRequest: SeenReply
   kMembership,     // GET: Membership. Needs no catalog.
   kClusterStatus,  // GET: ClusterStatus. Needs no catalog.
   // Answered from this origin's disk alone.
@@ -218,6 +219,19 @@ struct ExpireReply {
 struct KeepRequest {
   uint64_t number = 0;
   bool keep = true;
+};
+
+// Starts the id of each commit whose publisher will say when its user has seen the token.
+inline constexpr std::string_view kSeriesIdPrefix = "series-";
+
+// Says that, or only asks whether it has been said. After 30 days every commit counts as seen.
+struct SeenRequest {
+  uint64_t number = 0;
+  bool mark = false;
+};
+
+struct SeenReply {
+  bool seen = false;
 };
 
 struct Member {

@@ -107,6 +107,8 @@ LACUNA_MESSAGE(CommitReply, version, repeated);
 LACUNA_MESSAGE(ExpireRequest, keep_last, older_than_s, dry_run);
 LACUNA_MESSAGE(ExpireReply, expired, remaining);
 LACUNA_MESSAGE(KeepRequest, number, keep);
+LACUNA_MESSAGE(SeenRequest, number, mark);
+LACUNA_MESSAGE(SeenReply, seen);
 LACUNA_MESSAGE(Member, address, retiring);
 LACUNA_MESSAGE(Membership, members, revision, lone);
 LACUNA_MESSAGE(OriginStatus, address, retiring, reachable, problem, catalog_ok, blobs, bytes,

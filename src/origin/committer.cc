@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "origin/catalog/versions.h"
 
@@ -60,6 +61,19 @@ net::ExpireReply ApplyRule(const net::ExpireRequest& rule, const History& histor
   retention.expired_below = std::max(retention.expired_below, reply.expired.back() + 1);
   retention.spared = {remaining.begin(), remaining.lower_bound(retention.expired_below)};
   return reply;
+}
+
+bool AwaitsUser(const Record& record) {
+  constexpr std::chrono::milliseconds kRetryPeriod = std::chrono::days(30);
+  return record.commit_id.starts_with(net::kSeriesIdPrefix) &&
+         (WallMicros() / 1000) - record.time_ms < kRetryPeriod.count();
+}
+
+void MarkSeen(const History& history, uint64_t number, Retention& retention) {
+  while (retention.seen_through < number) retention.unseen.insert(++retention.seen_through);
+  std::erase_if(retention.unseen, [&](uint64_t each) {
+    return each == number || !AwaitsUser(history.records.at(each - 1));
+  });
 }
 
 }  // namespace
@@ -199,6 +213,19 @@ Result<net::Version> Committer::Keep(const std::string& table, const net::KeepRe
     return {};
   }));
   return version;
+}
+
+Result<net::SeenReply> Committer::Seen(const std::string& table, const net::SeenRequest& request) {
+  net::SeenReply reply;
+  const uint64_t number = request.number;
+  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
+    LACUNA_TRY(CheckExists(table, history, number));
+    if (request.mark) MarkSeen(history, number, retention);
+    reply.seen = !AwaitsUser(history.records[number - 1]) ||
+                 (number <= retention.seen_through && !retention.unseen.contains(number));
+    return {};
+  }));
+  return reply;
 }
 
 }  // namespace lacuna::origin

@@ -24,6 +24,7 @@ class Committer {
   Result<net::FindCommitReply> FindCommit(const std::string& table, const std::string& commit_id);
   Result<net::ExpireReply> Expire(const std::string& table, const net::ExpireRequest& request);
   Result<net::Version> Keep(const std::string& table, const net::KeepRequest& request);
+  Result<net::SeenReply> Seen(const std::string& table, const net::SeenRequest& request);
 
  private:
   // Edits `retention`, which starts as the history's.

@@ -134,7 +134,9 @@ class Exporter {
       if (from_folder && keep_folders_) continue;
       columns.push_back({column.name, column.type});
       if (from_folder) columns.back().constant = value->text;
-      if (footer != nullptr) columns.back().source = format::SupplyingColumn(file, *footer, column);
+      if (footer == nullptr) continue;
+      const auto source = columns.back().source = format::SupplyingColumn(file, *footer, column);
+      if (source) columns.back().source_type = footer->columns()[*source].type;
     }
     return columns;
   }

@@ -23,6 +23,7 @@ struct ExportColumn {
   std::string type;
   std::optional<uint32_t> source;       // a top-level column of the input
   std::optional<std::string> constant;  // a folder's value
+  std::string source_type;              // as the input's seal has it
 };
 
 // Writes the rows of `input` as these columns: see query/inspect/rewrite.h. No input means no rows.

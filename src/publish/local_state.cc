@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/format_tag.h"
+#include "publish/commit_series.h"
 
 namespace lacuna::publish {
 namespace {
@@ -15,6 +16,7 @@ constexpr std::string_view kPendingMagic = "lacuna-pending-1";
 constexpr std::string_view kPendingSuffix = ".pending";
 constexpr std::string_view kResumeSuffix = ".staged";
 constexpr std::chrono::nanoseconds kRecordLifetime = std::chrono::days(30);
+constexpr auto kMarkPatience = std::chrono::seconds(10);
 
 void DeleteAbandonedRecords(const Path& state_dir) {
   FileSystem& disk = PosixFileSystem();
@@ -41,6 +43,7 @@ Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
 Result<PendingCommit> PendingCommit::Load(const Workspace& workspace, const Digest& command) {
   DeleteAbandonedRecords(workspace.state_dir);
   PendingCommit pending;
+  pending.command_ = command;
   pending.path_ = workspace.state_dir / command.Hex().append(kPendingSuffix);
   const Result<std::string> text = PosixFileSystem().ReadFile(pending.path_);
   if (!text.ok()) return pending;
@@ -52,11 +55,14 @@ Result<PendingCommit> PendingCommit::Load(const Workspace& workspace, const Dige
   return pending;
 }
 
-std::string PendingCommit::IdFor(const Workspace& workspace, const Digest& contents) {
+Result<std::string> PendingCommit::IdFor(Table& table, const Workspace& workspace,
+                                         const Digest& contents) {
   inherited_ = exists() && contents_ == contents.Hex();
   if (inherited_) return id_;
   contents_ = contents.Hex();
-  id_ = NewCommitId();
+  LACUNA_ASSIGN(SeriesId next, NextInSeries(table, Sha256(command_.Hex() + contents_)));
+  id_ = std::move(next.id);
+  inherited_ = next.committed;
   Status stored = PosixFileSystem().MakeDirectories(workspace.state_dir);
   if (stored.ok()) {
     stored = PosixFileSystem().WriteFile(path_,
@@ -71,9 +77,19 @@ std::string PendingCommit::IdFor(const Workspace& workspace, const Digest& conte
   return id_;
 }
 
-void PendingCommit::Settle() const {
-  if (exists() && PosixFileSystem().Remove(path_).ok()) {
+void PendingCommit::Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const {
+  if (!exists()) return;
+  if (PosixFileSystem().Remove(path_).ok()) {
     std::ignore = PosixFileSystem().SyncDirectory(path_.parent_path());
+  }
+  if (outcome.kind == Outcome::Kind::kUnchanged) return;
+  const net::SeenRequest seen = {.number = outcome.version.token.number, .mark = true};
+  if (const auto marked = table.tier().Seen(table.name(), seen, {After(kMarkPatience)}); !marked) {
+    workspace.note(
+        std::format("the commit is made, but the origins were not told that you saw it ({}); to "
+                    "make this very change again "
+                    "within 30 days, add --id",
+                    marked.error().message));
   }
 }
 

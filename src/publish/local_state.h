@@ -25,16 +25,18 @@ class PendingCommit {
 
   // Whether an earlier run of this command was left unconfirmed.
   bool exists() const { return !id_.empty(); }
-  // That run's id if it had the same `contents`. Otherwise a new one, which is stored durably.
-  std::string IdFor(const Workspace& workspace, const Digest& contents);
-  // Whether `outcome` is that of the earlier run, whose id IdFor returned.
+  // That run's id if it had the same `contents`. Otherwise the one that commit_series.h gives,
+  // which may be that of a run on another machine, and is stored durably.
+  Result<std::string> IdFor(Table& table, const Workspace& workspace, const Digest& contents);
+  // Whether `outcome` is that of an earlier run, whose id IdFor returned.
   bool MadeEarlier(const Outcome& outcome) const {
     return inherited_ && outcome.kind == Outcome::Kind::kRepeated;
   }
   // Call once the outcome has reached the user. The same command is then a new commit.
-  void Settle() const;
+  void Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const;
 
  private:
+  Digest command_;
   Path path_;
   std::string contents_;
   std::string id_;

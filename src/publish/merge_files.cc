@@ -126,7 +126,8 @@ Result<format::FooterPtr> MergeFiles(Table& table, std::span<const format::Foote
   LACUNA_ASSIGN(const std::unique_ptr<File> file, OpenTemporary(workspace.temp_dir));
   LACUNA_TRY(Assemble(table, inputs, options, *file));
   LACUNA_ASSIGN(const format::ByteSource data, format::ByteSource::Of(*file));
-  LACUNA_ASSIGN(const format::FileFacts facts, workspace.inspect(data, threads_max));
+  LACUNA_ASSIGN(const format::FileFacts facts,
+                workspace.inspect(data, threads_max, inputs.front()->columns()));
   LACUNA_ASSIGN(format::FooterPtr sealed, format::Seal(data, facts));
   LACUNA_TRY(CheckMerged(inputs, options, *sealed));
   LACUNA_TRY(Upload(table, data, *sealed));

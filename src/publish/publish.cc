@@ -274,9 +274,10 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
   LACUNA_TRY(bad_files.ToStatus());
 
   publication.StartWriting();
-  const std::string id = request.commit_id.empty()
-                             ? receipt.pending.IdFor(workspace, publication.ContentsDigest())
-                             : request.commit_id;
+  std::string id = request.commit_id;
+  if (id.empty()) {
+    LACUNA_ASSIGN(id, receipt.pending.IdFor(table, workspace, publication.ContentsDigest()));
+  }
   LACUNA_ASSIGN(receipt.outcome, Commit(table, id, [&](const std::optional<Snapshot>& head) {
                   Problems problems;
                   return publication.DraftOn(head, problems);

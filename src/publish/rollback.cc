@@ -27,7 +27,7 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
   if (id.empty()) {
     LACUNA_ASSIGN(receipt.pending,
                   PendingCommit::Load(workspace, Sha256("rollback " + target.token.ToString())));
-    id = receipt.pending.IdFor(workspace, target.token.root);
+    LACUNA_ASSIGN(id, receipt.pending.IdFor(table, workspace, target.token.root));
   }
   LACUNA_ASSIGN(receipt.outcome, Commit(table, id, drafter));
   if (receipt.outcome.version.operation != operation) return CommitIdInUse(receipt.outcome.version);

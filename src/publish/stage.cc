@@ -132,7 +132,7 @@ class Stager {
     // Threads go to files in proportion to their size, so that one huge file uses them all.
     const double share = static_cast<double>(data.size) / static_cast<double>(total_bytes_);
     const auto threads = static_cast<size_t>(share * static_cast<double>(workspace_.jobs));
-    LACUNA_ASSIGN(const auto facts, workspace_.inspect(data, std::max<size_t>(threads, 1)));
+    LACUNA_ASSIGN(const auto facts, workspace_.inspect(data, std::max<size_t>(threads, 1), {}));
     return format::Seal(data, facts);
   }
 

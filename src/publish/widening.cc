@@ -136,7 +136,8 @@ bool HoldsWithoutLoss(std::string_view wide, std::string_view narrow,
     return HoldsWithoutLoss(wide.substr(0, wide.size() - 2), narrow.substr(0, narrow.size() - 2),
                             {});
   }
-  if (wide == "TIME_NS" && narrow == "TIME") return true;
+  // Parquet's zoned times of day are all in UTC, and are TIME_NS in a file that uses the digits.
+  if (wide == "TIME_NS" && (narrow == "TIME" || narrow == "TIME WITH TIME ZONE")) return true;
   if ((wide == "TIMESTAMP_NS" && narrow == "TIMESTAMP") ||
       (wide == "TIMESTAMPTZ_NS" && narrow == "TIMESTAMP WITH TIME ZONE")) {
     return FitsInNanoseconds(values);

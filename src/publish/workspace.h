@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <string>
 
 #include "base/file.h"
@@ -15,7 +16,9 @@ namespace lacuna::publish {
 // The functions may be called from several threads at once.
 struct Workspace {
   // Decodes a whole file with the engine: see query/inspect/inspect.h.
-  std::function<Result<format::FileFacts>(const format::ByteSource&, size_t threads_max)> inspect;
+  std::function<Result<format::FileFacts>(const format::ByteSource&, size_t threads_max,
+                                          std::span<const format::FileColumn> sealed)>
+      inspect;
   std::function<void(uint64_t done_bytes, uint64_t total_bytes)> progress = [](uint64_t, uint64_t) {
   };
   // Something that the user should know, though nothing has failed.

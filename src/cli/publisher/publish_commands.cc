@@ -36,7 +36,7 @@ Status Deliver(Session& session, const publish::Receipt& receipt, bool json) {
     session.Tell("the table already has these files, so no version was made");
   }
   LACUNA_TRY(PrintOutcome(session, receipt.outcome, json));
-  receipt.pending.Settle();
+  receipt.pending.Settle(session.table(), session.workspace(), receipt.outcome);
   return {};
 }
 

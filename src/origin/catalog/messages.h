@@ -83,7 +83,28 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::kActive, "active"},
                                         {Standing::kForgotten, "forgotten"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, number, root, parent, uuid, time_ms, operation,
                                    publisher, commit_id, stage)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Retention, revision, expired_below, spared, kept)
+
+// A compare-and-set compares text, so a state stored without the last two fields must keep its own.
+inline void to_json(nlohmann::json& out, const Retention& retention) {
+  out = {{"revision", retention.revision},
+         {"expired_below", retention.expired_below},
+         {"spared", retention.spared},
+         {"kept", retention.kept}};
+  if (retention.seen_through == 0) return;
+  out["seen_through"] = retention.seen_through;
+  out["unseen"] = retention.unseen;
+}
+
+inline void from_json(const nlohmann::json& in, Retention& retention) {
+  in.at("revision").get_to(retention.revision);
+  in.at("expired_below").get_to(retention.expired_below);
+  in.at("spared").get_to(retention.spared);
+  in.at("kept").get_to(retention.kept);
+  if (!in.contains("seen_through")) return;
+  in.at("seen_through").get_to(retention.seen_through);
+  in.at("unseen").get_to(retention.unseen);
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableState, head, root, retention, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, standing, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, seats)

@@ -34,6 +34,9 @@ struct Retention {
   uint64_t expired_below = 0;
   std::set<uint64_t> spared;  // Below `expired_below`, yet not expired.
   std::set<uint64_t> kept;    // Marked to be kept for good.
+  // Whose publishers have shown their tokens: all up to this, except those in `unseen`.
+  uint64_t seen_through = 0;
+  std::set<uint64_t> unseen;
 
   bool Expired(uint64_t number) const { return number < expired_below && !spared.contains(number); }
   bool operator==(const Retention&) const = default;

@@ -31,8 +31,8 @@ Result<std::string> Encoded(const Result<Reply>& reply) {
 
 bool IsWrite(Call call) {
   return call == Call::kFindCommit || call == Call::kCommit || call == Call::kExpire ||
-         call == Call::kKeep || call == Call::kPutFile || call == Call::kPutMetadata ||
-         call == Call::kClaim;
+         call == Call::kKeep || call == Call::kSeen || call == Call::kPutFile ||
+         call == Call::kPutMetadata || call == Call::kClaim;
 }
 
 Status CheckGrant(const net::Identity& client, const net::Route& route) {
@@ -191,6 +191,11 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
       return InTurn(exchange, commits_, [this, table](std::string_view body) -> Reply {
         LACUNA_ASSIGN(const auto request, net::Decode<net::KeepRequest>(body));
         return Encoded(core_.committer().Keep(table, request));
+      });
+    case Call::kSeen:
+      return InTurn(exchange, commits_, [this, table](std::string_view body) -> Reply {
+        LACUNA_ASSIGN(const auto request, net::Decode<net::SeenRequest>(body));
+        return Encoded(core_.committer().Seen(table, request));
       });
     case Call::kSuspect:
       return AtOnce(exchange, [this, table](std::string_view body) -> Reply {

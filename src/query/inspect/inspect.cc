@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "query/inspect/bounds.h"
+#include "query/inspect/optional_nanoseconds.h"
 #include "query/inspect/reader.h"
 #include "query/types/file_types.h"
 
@@ -64,30 +65,31 @@ format::FileFacts FactsOfNoRows(const InputParquet& file) {
   return facts;
 }
 
-Error Unreadable(const std::exception& exception) {
-  return Fail(Code::kInvalid, "unreadable", "the SQL engine can't read it ({})",
-              EngineMessage(exception));
+Status DecodeAll(const InputParquet& file, size_t threads_max, format::FileFacts& facts) {
+  facts = FactsOfNoRows(file);
+  const std::vector<ScanArea> pieces = SplitIntoPieces(file.metadata(), facts.columns.size());
+  return ParallelFor(pieces.size(), threads_max, [&](size_t i) {
+    return CatchUnreadable([&] {
+      Decode(file, pieces[i], facts);
+      return Status();
+    });
+  });
 }
 
 }  // namespace
 
-Result<format::FileFacts> InspectFile(const format::ByteSource& file, size_t threads_max) {
-  try {
-    const InputParquet parquet(file);
-    format::FileFacts facts = FactsOfNoRows(parquet);
-    const std::vector<ScanArea> pieces = SplitIntoPieces(parquet.metadata(), facts.columns.size());
-    LACUNA_TRY(ParallelFor(pieces.size(), threads_max, [&](size_t i) -> Status {
-      try {
-        Decode(parquet, pieces[i], facts);
-        return {};
-      } catch (const std::exception& exception) {
-        return Unreadable(exception);
-      }
-    }));
-    return facts;
-  } catch (const std::exception& exception) {
-    return Unreadable(exception);
-  }
+Result<format::FileFacts> InspectFile(const format::ByteSource& file, size_t threads_max,
+                                      std::span<const format::FileColumn> sealed) {
+  format::FileFacts facts;
+  LACUNA_TRY(CatchUnreadable([&]() -> Status {
+    InputParquet parquet(file);
+    for (size_t i = 0; i < std::min(sealed.size(), parquet.column_count()); ++i) {
+      parquet.ReadAs(i, ParseType(sealed[i].type));
+    }
+    if (sealed.empty()) LACUNA_TRY(ChooseOptionalNanoseconds(parquet, threads_max));
+    return DecodeAll(parquet, threads_max, facts);
+  }));
+  return facts;
 }
 
 }  // namespace lacuna::query

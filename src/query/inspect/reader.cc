@@ -117,6 +117,7 @@ std::unique_ptr<duckdb::ParquetReader> InputParquet::NewReader() const {
   auto reader = std::make_unique<duckdb::ParquetReader>(Context(), info_, duckdb::ParquetOptions(),
                                                         metadata_);
   KeepTimeNanoseconds(*reader);
+  for (const auto& [column, type] : types_) KeepOptionalNanoseconds(*reader, column, type);
   return reader;
 }
 
@@ -152,6 +153,15 @@ size_t InputScan::row_group() const {
 std::string EngineMessage(const std::exception& exception) {
   const std::string message = duckdb::ErrorData(exception).RawMessage();
   return duckdb::StringUtil::Replace(message.substr(0, message.find('\n')), kPath, "");
+}
+
+Status CatchUnreadable(const std::function<Status()>& read) {
+  try {
+    return read();
+  } catch (const std::exception& exception) {
+    return Fail(Code::kInvalid, "unreadable", "the SQL engine can't read it ({})",
+                EngineMessage(exception));
+  }
 }
 
 }  // namespace lacuna::query

@@ -3,8 +3,11 @@
 #pragma once
 
 #include <exception>
+#include <functional>
+#include <map>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "format/byte_source.h"
 #include "parquet_reader.hpp"
@@ -17,6 +20,8 @@ class InputParquet {
   // `bytes` must outlive this and its readers.
   explicit InputParquet(const format::ByteSource& bytes);
 
+  // Later readers give the column this type: see KeepOptionalNanoseconds. Not thread-safe.
+  void ReadAs(size_t column, duckdb::LogicalType type) { types_[column] = std::move(type); }
   // A reader that keeps nanoseconds, for use by one thread.
   std::unique_ptr<duckdb::ParquetReader> NewReader() const;
   const duckdb_parquet::FileMetaData& metadata() const { return *metadata_->metadata; }
@@ -29,6 +34,7 @@ class InputParquet {
   duckdb::OpenFileInfo info_;
   duckdb::shared_ptr<duckdb::ParquetFileMetadataCache> metadata_;
   size_t column_count_ = 0;
+  std::map<size_t, duckdb::LogicalType> types_;
 };
 
 // A rectangle of a file's row groups and top-level columns.
@@ -57,5 +63,8 @@ class InputScan {
 
 // The first line of what the engine has to say about a failure.
 std::string EngineMessage(const std::exception& exception);
+
+// Turns what `read` throws into kInvalid (unreadable).
+Status CatchUnreadable(const std::function<Status()>& read);
 
 }  // namespace lacuna::query

@@ -22,7 +22,7 @@ namespace thrift = format::thrift;
 
 constexpr const char* kRowsFunction = "lacuna_rewritten_rows";
 
-// The engine has no cast to nanoseconds from a timestamp with a zone, so that goes by way of UTC.
+// The engine has no cast to nanoseconds from a time with a zone, so that goes by way of UTC.
 void Widen(duckdb::Vector& in, duckdb::Vector& out, size_t count) {
   if (in.GetType() == out.GetType()) {
     out.Reference(in);
@@ -30,6 +30,7 @@ void Widen(duckdb::Vector& in, duckdb::Vector& out, size_t count) {
   }
   duckdb::Vector in_utc(
       duckdb::TypeVisitor::VisitReplace(in.GetType(), [](const LogicalType& type) {
+        if (type.id() == LogicalTypeId::TIME_TZ) return LogicalType(LogicalType::TIME);
         return type.id() == LogicalTypeId::TIMESTAMP_TZ ? LogicalType(LogicalType::TIMESTAMP)
                                                         : type;
       }));
@@ -52,7 +53,11 @@ class Rows {
           ParseType(column.type), [this](const LogicalType& type) { return Writable(type); }));
     }
     if (input == nullptr) return;
-    const InputParquet file(*input);
+    InputParquet file(*input);
+    for (const publish::ExportColumn& column : columns) {
+      if (!column.source || column.source_type.empty()) continue;
+      file.ReadAs(*column.source, ParseType(column.source_type));
+    }
     scan_.emplace(file, ScanArea{0, file.metadata().row_groups.size(), 0, file.column_count()});
   }
 

@@ -181,6 +181,7 @@ class RowGroupReader::Impl {
     for (size_t slot = 0; slot < columns_.size(); ++slot) {
       if (const auto& stored = file_->columns[slot]) {
         for (const auto element : file_->footer->column_schema_thrift(*stored)) schema += element;
+        schema += file_->footer->columns()[*stored].type;
       } else if (shape_.slots[slot].column != nullptr) {
         columns_[slot].implied = ImpliedValue(context_, *file_->node.file(), shape_.slots[slot]);
       }
@@ -230,13 +231,15 @@ class RowGroupReader::Impl {
     // The handle refers to the file system object of the reader that opened it.
     decoders_.thrift_file_proto.reset();
     decoders_.file_handle.reset();
-    for (size_t slot = 0; slot < columns_.size(); ++slot) PrepareWidening(slot);
+    for (size_t slot = 0; slot < columns_.size(); ++slot) PrepareType(slot);
   }
 
-  void PrepareWidening(size_t slot) {
+  void PrepareType(size_t slot) {
     Column& column = columns_[slot];
     column.narrow.reset();
     if (!column.field) return;
+    KeepOptionalNanoseconds(*reader_, *column.field,
+                            ParseType(file_->footer->columns()[*file_->columns[slot]].type));
     const duck::LogicalType stored = FileColumnType(*reader_, *column.field);
     if (stored == shape_.slots[slot].type) return;
     column.narrow = std::make_unique<duck::DataChunk>();

@@ -1,7 +1,9 @@
 #include "query/types/file_types.h"
 
+#include <optional>
 #include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "duckdb/common/extra_type_info.hpp"
 #include "duckdb/common/type_visitor.hpp"
@@ -46,17 +48,44 @@ LogicalType TypeOf(const duckdb::ParquetColumnSchema& column,
   }
 }
 
-// Returns whether the column has such a leaf.
-bool RetypeTimes(duckdb::ParquetColumnSchema& column, const duckdb::vector<SchemaElement>& schema) {
-  if (column.type.id() == LogicalTypeId::TIME &&
-      column.type_info == duckdb::ParquetExtraTypeInfo::UNIT_NS) {
-    column.type = TimeNanosType();
-    return true;
+// Gives the new type of a leaf, or nothing to leave it as it is.
+using LeafRetyper = std::function<std::optional<LogicalType>(const duckdb::ParquetColumnSchema&)>;
+
+// Visits the leaves in order, taking a VARIANT for one. Returns whether any has changed.
+bool Retype(duckdb::ParquetColumnSchema& column, const duckdb::vector<SchemaElement>& schema,
+            const LeafRetyper& retype) {
+  if (!column.type.IsNested()) {
+    const auto type = retype(column);
+    if (type) column.type = *type;
+    return type.has_value();
   }
   bool any = false;
-  for (auto& child : column.children) any |= RetypeTimes(child, schema);
+  for (auto& child : column.children) any |= Retype(child, schema, retype);
   if (any) column.type = TypeOf(column, schema);
   return any;
+}
+
+void Retype(duckdb::ParquetReader& reader, size_t column, const LeafRetyper& retype) {
+  duckdb::ParquetColumnSchema& root = *reader.root_schema;
+  if (!Retype(root.children[column], reader.GetFileMetadata()->schema, retype)) return;
+  reader.columns[column].type = root.children[column].type;
+}
+
+// Empty unless the leaf is optional, in the sense of KeepOptionalNanoseconds.
+std::optional<LogicalType> OptionalNanosType(const duckdb::ParquetColumnSchema& leaf) {
+  using Stored = duckdb::ParquetExtraTypeInfo;
+  if (leaf.type_info == Stored::IMPALA_TIMESTAMP) return LocalNanosType();
+  if (leaf.type.id() != LogicalTypeId::TIME_TZ || leaf.type_info != Stored::UNIT_NS) return {};
+  return TimeNanosType();
+}
+
+std::vector<LogicalType> LeavesOf(const LogicalType& type) {
+  std::vector<LogicalType> leaves;
+  duckdb::TypeVisitor::Contains(type, [&](const LogicalType& part) {
+    if (!part.IsNested()) leaves.push_back(part);
+    return false;
+  });
+  return leaves;
 }
 
 // The parser leaves most names unresolved, as types of the user's own.
@@ -84,10 +113,36 @@ void KeepNanoseconds(duckdb::vector<SchemaElement>& schema) {
 }
 
 void KeepTimeNanoseconds(duckdb::ParquetReader& reader) {
-  if (!RetypeTimes(*reader.root_schema, reader.GetFileMetadata()->schema)) return;
-  for (size_t i = 0; i < reader.columns.size(); ++i) {
-    reader.columns[i].type = reader.root_schema->children[i].type;
-  }
+  const LeafRetyper retype = [](const duckdb::ParquetColumnSchema& leaf) {
+    const bool cut = leaf.type.id() == LogicalTypeId::TIME &&
+                     leaf.type_info == duckdb::ParquetExtraTypeInfo::UNIT_NS;
+    return cut ? std::optional(TimeNanosType()) : std::nullopt;
+  };
+  for (size_t column = 0; column < reader.columns.size(); ++column) Retype(reader, column, retype);
+}
+
+void KeepOptionalNanoseconds(duckdb::ParquetReader& reader, size_t column,
+                             const LogicalType& sealed_type) {
+  const std::vector<LogicalType> sealed = LeavesOf(sealed_type);
+  size_t next = 0;
+  Retype(reader, column, [&](const duckdb::ParquetColumnSchema& leaf) {
+    const size_t place = next++;
+    const auto type = OptionalNanosType(leaf);
+    return place < sealed.size() && sealed[place] == type ? type : std::nullopt;
+  });
+}
+
+LogicalType WithOptionalNanoseconds(const duckdb::ParquetReader& reader, size_t column,
+                                    const std::function<bool(size_t)>& wanted) {
+  const auto& schema = reader.GetFileMetadata()->schema;
+  duckdb::ParquetColumnSchema copy = reader.root_schema->children[column];
+  size_t next = 0;
+  Retype(copy, schema, [&](const duckdb::ParquetColumnSchema& leaf) {
+    const size_t place = next++;
+    const auto type = OptionalNanosType(leaf);
+    return type && wanted(place) ? type : std::nullopt;
+  });
+  return TypeOf(copy, schema);
 }
 
 LogicalType FileColumnType(const duckdb::ParquetReader& reader, size_t column) {

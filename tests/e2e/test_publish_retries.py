@@ -1,0 +1,77 @@
+"""A command that is run again from a machine that knows nothing of the first run."""
+
+import contextlib
+import itertools
+import re
+
+import pytest
+from publishing import listing, refusal, start, values, write
+from test_publish_faults import StepRelay
+
+from harness.program import wait_until
+from harness.tokens import number_of
+
+
+@pytest.fixture
+def elsewhere(tmp_path):
+    """Gives the flag for a new machine each time."""
+    machines = itertools.count()
+    return lambda: f"--state-dir={tmp_path}/machine-{next(machines)}"
+
+
+class CommitRelay(StepRelay):
+    def wait_if_held(self, call, midway):
+        if call == "commit" and midway:
+            self.holding.set()
+            self.go_on.wait()
+
+
+def kill_once_committed(cluster, *arguments):
+    with contextlib.closing(CommitRelay(cluster)) as relay:
+        process = start(cluster, *arguments, "--origins", relay.address)
+        wait_until(relay.holding.is_set, "the commit's reply")
+        process.kill()
+        assert process.communicate()[0] == ""
+        relay.go_on.set()
+
+
+def test_a_retry_from_another_machine_brings_no_removed_file_back(cluster, tmp_path, elsewhere):
+    base, new = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2))
+    cluster.publish("t", base)
+    kill_once_committed(cluster, "publish", "t", new, elsewhere())
+    assert values(cluster, "t") == [1, 2]
+    cluster.publish("t", "--remove", new.name)
+    for _ in range(2):
+        message = refusal(cluster, "publish", "t", new, elsewhere())
+        assert "[retry_undone]" in message
+    cluster.publish("t", new, "--id", re.search(r"`--id (\w+)`", message)[1])
+    assert values(cluster, "t") == [1, 2]
+
+
+def test_a_retry_from_another_machine_settles_the_first_run(cluster, tmp_path, elsewhere):
+    base, new = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2))
+    cluster.publish("t", base)
+    kill_once_committed(cluster, "publish", "t", new, elsewhere())
+    assert number_of(cluster.publish("t", new, elsewhere())) == 2
+    cluster.publish("t", "--remove", new.name)
+    assert number_of(cluster.publish("t", new, elsewhere())) == 4
+
+
+def test_a_rollback_retried_from_another_machine_loses_no_append(cluster, tmp_path, elsewhere):
+    files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
+    for path in files[:2]:
+        cluster.publish("t", path)
+    kill_once_committed(cluster, "rollback", "t", 1, elsewhere())
+    cluster.publish("t", files[2])
+    assert "[retry_undone]" in refusal(cluster, "rollback", "t", 1, elsewhere())
+    assert values(cluster, "t") == [1, 3]
+
+
+def test_a_command_that_printed_its_token_can_be_repeated_anywhere(cluster, tmp_path, elsewhere):
+    base, new = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2))
+    cluster.publish("t", base)
+    for _ in range(6):
+        cluster.publish("t", new, elsewhere())
+        assert values(cluster, "t") == [1, 2]
+        cluster.publish("t", "--remove", new.name, elsewhere())
+    assert len(listing(cluster, "log", "t", "--all")) == 13
