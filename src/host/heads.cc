@@ -102,6 +102,11 @@ Result<Pinned> Heads::PinLatest(const std::string& table, const net::Limit& limi
   return pinned;
 }
 
+std::shared_ptr<const format::Root> Heads::FloorRoot(const std::string& table) const {
+  const auto floor = FloorOf(table);
+  return floor.ok() && *floor ? mirror_.GetRoot(table, (*floor)->root) : nullptr;
+}
+
 Result<net::Version> Heads::AskHead(const std::string& table,
                                     const std::optional<mirror::Head>& floor,
                                     const net::Limit& limit) {

@@ -50,6 +50,8 @@ class Heads final : public mirror::VersionSource {
   // Asks an origin, every time. Refuses as stale without a reply by the deadline, or if the head is
   // not the floor or one of its descendants. The deadline does not cover fetching the root.
   Result<Pinned> PinLatest(const std::string& table, const net::Limit& limit);
+  // The likeliest result of PinLatest, without asking anyone. Null if this host has none.
+  std::shared_ptr<const format::Root> FloorRoot(const std::string& table) const;
   // Needs no network if this host has the version's root.
   Result<Pinned> PinNamed(const format::VersionName& name, const net::Limit& limit);
   Result<std::vector<std::string>> ListTables(const net::Limit& limit);

@@ -68,8 +68,8 @@ class RunningHost final : public Host {
     spill_.emplace(*mirror_, *engine_);
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
     trimmer_.emplace(memory);
-    parts_.emplace(Parts{*mirror_, *filler_, *engine_, *heads_, metrics_, *spill_, *request_memory_,
-                         *trimmer_, options.fetch_limit_bytes, options.threads});
+    parts_.emplace(Parts{*mirror_, *filler_, *engine_, *heads_, head_checks_, metrics_, *spill_,
+                         *request_memory_, *trimmer_, options.fetch_limit_bytes, options.threads});
     LACUNA_TRY(Listen(file_system, options));
     spdlog::info("host ready on {}, with a disk budget of {} and {} of memory",
                  options.socket.string(), FormatSize(mirror_->usage().budget_bytes),
@@ -136,6 +136,7 @@ class RunningHost final : public Host {
   std::jthread learning_origins_;
   std::unique_ptr<fill::Filler> filler_;
   std::optional<Heads> heads_;
+  ThreadPool head_checks_{kQueriesRunningMax};
   std::optional<query::Engine> engine_;
   std::optional<SpillAccount> spill_;
   std::optional<RequestMemory> request_memory_;

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/thread_pool.h"
 #include "fill/filler.h"
 #include "host/heads.h"
 #include "mirror/mirror.h"
@@ -21,6 +22,7 @@ struct Parts {
   fill::Filler& filler;
   query::Engine& engine;
   Heads& heads;
+  ThreadPool& head_checks;  // A thread for each query that may run.
   HostMetrics& metrics;
   SpillAccount& spill;
   RequestMemory& request_memory;

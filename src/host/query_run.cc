@@ -87,9 +87,16 @@ Attempt::Attempt(const Call& call, const QuerySpec& spec, FillLog& fills, int nu
       number_(number),
       start_(start),
       versions_(call.parts.heads, spec.named, call.stop),
-      source_(call.parts, versions_, fills, {spec.fetch_limit_bytes, spec.will_pin, call.stop}) {}
+      source_(call.parts, versions_, fills, {spec.fetch_limit_bytes, spec.will_pin, call.stop}),
+      guessing_(call.parts, spec.named, source_) {}
 
 Result<query::Outcome> Attempt::Execute(query::Mode mode, query::Sink* sink) {
+  Result<query::Outcome> outcome = RunEngine(mode, sink);
+  LACUNA_ASSIGN(const bool again, guessing_.MustRunAgain());
+  return again ? RunEngine(mode, sink) : outcome;
+}
+
+Result<query::Outcome> Attempt::RunEngine(query::Mode mode, query::Sink* sink) {
   query::Request request{.sql = spec_.sql, .time_zone = spec_.time_zone, .mode = mode};
   std::vector<std::shared_ptr<ArrowArrayStream>> streams;
   if (spec_.params != nullptr) {
@@ -102,10 +109,11 @@ Result<query::Outcome> Attempt::Execute(query::Mode mode, query::Sink* sink) {
   }
   NoSink no_sink;
   const std::shared_ptr<void> watch = call_.parts.spill.Watch();
-  return call_.parts.engine.Run(request, source_, sink != nullptr ? *sink : no_sink, call_.stop);
+  return call_.parts.engine.Run(request, guessing_, sink != nullptr ? *sink : no_sink, call_.stop);
 }
 
 Result<Json> Attempt::Release() {
+  LACUNA_TRY(guessing_.Confirm());
   LACUNA_TRY(source_.FlushMetadata());
   return versions_.Release();
 }

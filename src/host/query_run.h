@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "host/calls.h"
 #include "host/fill_log.h"
+#include "host/guessing_source.h"
 #include "host/query_source.h"
 #include "host/user_data.h"
 #include "host/versions.h"
@@ -50,6 +51,8 @@ class Attempt {
   QuerySource& source() { return source_; }
 
  private:
+  Result<query::Outcome> RunEngine(query::Mode mode, query::Sink* sink);
+
   const Call& call_;
   const QuerySpec& spec_;
   const FillLog& fills_;
@@ -57,6 +60,7 @@ class Attempt {
   const Clock::time_point start_;
   Versions versions_;
   QuerySource source_;
+  GuessingSource guessing_;
 };
 
 // Calls `run` until it succeeds, fails for good, or has been overtaken too often.

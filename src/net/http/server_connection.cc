@@ -17,6 +17,7 @@ using Event = MessageReader::Event;
 
 // To keep a connection, it is worth reading this much of a body that the handler did not want.
 constexpr uint64_t kDrainBytesMax = 1 << 20;
+constexpr uint64_t kEarlyBodyBytesMax = 16 << 10;
 constexpr auto kLinger = std::chrono::seconds(2);
 
 Response Plain(int status, std::string text) {
@@ -26,15 +27,20 @@ Response Plain(int status, std::string text) {
 // Runs each call on the connection's I/O thread, and waits for it.
 class BlockingExchange final : public Exchange {
  public:
-  BlockingExchange(AsyncExchange& inner, Executor executor)
-      : inner_(inner), executor_(std::move(executor)) {}
+  // `body` is the request's, if it has been read already.
+  BlockingExchange(AsyncExchange& inner, Executor executor, std::optional<std::string> body)
+      : inner_(inner), executor_(std::move(executor)), body_(std::move(body)) {}
 
   const RequestHead& request() const override { return inner_.request(); }
   const Identity* peer() const override { return inner_.peer(); }
   std::stop_token stop_token() const override { return inner_.stop_token(); }
 
-  Result<std::string_view> ReadSome() override { return Await(inner_.ReadSome()); }
+  Result<std::string_view> ReadSome() override {
+    if (body_ && !std::exchange(body_given_, true)) return std::string_view(*body_);
+    return Await(inner_.ReadSome());
+  }
   Result<std::string> ReadBody(uint64_t bytes_max) override {
+    if (body_ && body_->size() <= bytes_max && !std::exchange(body_given_, true)) return *body_;
     return Await(inner_.ReadBody(bytes_max));
   }
   Status Respond(const Response& response) override { return Await(inner_.Respond(response)); }
@@ -58,6 +64,8 @@ class BlockingExchange final : public Exchange {
 
   AsyncExchange& inner_;
   Executor executor_;
+  const std::optional<std::string> body_;
+  bool body_given_ = false;
 };
 
 class ServerExchange final : public AsyncExchange {
@@ -158,7 +166,13 @@ class ServerExchange final : public AsyncExchange {
   }
 
   Task<> RunBlocking(const Handler& handler) override {
-    BlockingExchange blocking(*this, co_await boost::asio::this_coro::executor);
+    // Reading a short body here spares the handler two switches of thread.
+    std::optional<std::string> body;
+    if (request().content_length.value_or(UINT64_MAX) <= kEarlyBodyBytesMax && !owes_continue_) {
+      Result<std::string> read = co_await ReadBody(kEarlyBodyBytesMax);
+      if (read.ok()) body = *std::move(read);  // The handler's own read repeats a failure.
+    }
+    BlockingExchange blocking(*this, co_await boost::asio::this_coro::executor, std::move(body));
     co_await Offload([&] { handler(blocking); });
   }
 

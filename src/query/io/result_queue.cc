@@ -7,6 +7,7 @@
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/prepared_statement_data.hpp"
 #include "query/io/arrow_output.h"
+#include "query/solo.h"
 
 namespace lacuna::query {
 namespace {
@@ -185,6 +186,7 @@ void CollectInto(duck::ClientContext& context, std::shared_ptr<ResultQueue> queu
       [queue = std::move(queue)](
           duck::ClientContext& client,
           duck::PreparedStatementData& statement) -> duck::PhysicalOperator& {
+    ChooseScheduler(client, statement.physical_plan->Root());
     return statement.physical_plan->Make<QueueCollector>(client, statement, queue);
   };
 }

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <utility>
 
 #include "duckdb/planner/table_filter_state.hpp"
 #include "parquet_reader.hpp"
+#include "query/scan/side_tasks.h"
 #include "query/types/file_types.h"
 #include "reader/struct_column_reader.hpp"
 #include "thrift_tools.hpp"
@@ -37,6 +39,11 @@ constexpr const char* kNoFilePath = "lacuna://chunks";
 // Each chunk that a query reads has its own range of addresses. A read past the end of one then
 // finds no other, and DuckDB, which caches work on a dictionary by its address, confuses no two.
 constexpr idx_t kChunkSpacing = idx_t{1} << 32;
+// A row group that is decoded ahead has enough stored bytes to pay for waking a thread, and is
+// small enough to hold decoded, even with many such queries at once.
+constexpr uint64_t kAheadStoredBytesMin = uint64_t{128} << 10;
+constexpr uint64_t kAheadDecodedBytesMax = uint64_t{32} << 20;
+constexpr uint64_t kAheadPartsOfMemory = 128;
 
 // The reader insists on an open file. This one is all hole: every read of it fails.
 class NoFileSystem : public duck::FileSystem {
@@ -136,10 +143,32 @@ class RowGroupReader::Impl {
     for (size_t slot = 0; slot < columns_.size(); ++slot) {
       columns_[slot].decoded = row_group_.file && shape_.Decodes(row_group_, slot);
       columns_[slot].protocol.reset();
+      columns_[slot].ahead.clear();
     }
     std::ranges::stable_sort(filters_, {}, [](const Filter& filter) {
       return static_cast<double>(filter.rows_passed) / static_cast<double>(filter.rows_seen);
     });
+  }
+
+  void DecodeAhead() {
+    if (context_.db->GetScheduler().NumberOfThreads() == 1) return;
+    if (!fill_ || fill_->fill->Progress().chunks_missing > 0) return;
+    std::vector<size_t> slots;
+    uint64_t stored_bytes = 0;
+    uint64_t decoded_bytes = 0;
+    for (size_t slot = 0; slot < columns_.size(); ++slot) {
+      const Column& column = columns_[slot];
+      if (!column.decoded || !column.field || column.narrow || shape_.slots[slot].type.IsNested()) {
+        continue;
+      }
+      slots.push_back(slot);
+      stored_bytes += StoredBytes(slot);
+      decoded_bytes += DecodedBytes(slot);
+    }
+    const uint64_t room =
+        std::min(kAheadDecodedBytesMax, query_.options().memory_bytes_max / kAheadPartsOfMemory);
+    if (slots.size() < 2 || stored_bytes < kAheadStoredBytesMin || decoded_bytes > room) return;
+    RunSideTasks(*context_.db, slots.size(), [&](size_t i) { DecodeWhole(slots[i]); });
   }
 
   duck::DataChunk* Next() {
@@ -165,8 +194,14 @@ class RowGroupReader::Impl {
     bool decoded = false;
     std::unique_ptr<ChunkProtocol> protocol;  // null until its chunks are read
     duck::AllocatedData bytes;
+    std::deque<duck::Vector> ahead;  // its remaining values, if they were decoded ahead
+    duck::AllocatedData ahead_values;
     // For the present rows.
     bool filled = false;
+  };
+  struct Levels {
+    std::array<uint8_t, STANDARD_VECTOR_SIZE> defines{};
+    std::array<uint8_t, STANDARD_VECTOR_SIZE> repeats{};
   };
   struct Filter {
     size_t index = 0;
@@ -250,6 +285,46 @@ class RowGroupReader::Impl {
     return decoders_.root_reader->Cast<duck::StructColumnReader>().GetChildReader(*column.field);
   }
 
+  size_t StoredBytes(size_t slot) const {
+    const format::Footer& footer = *file_->footer;
+    const uint32_t first = footer.chunk_index(row_group_.index, 0);
+    size_t total = 0;
+    shape_.ForEachLeaf(*file_, slot,
+                       [&](uint32_t leaf) { total += footer.chunk_range(first + leaf).length; });
+    return total;
+  }
+
+  // For a column of one leaf. Strings point into their decompressed pages, which are kept too.
+  uint64_t DecodedBytes(size_t slot) {
+    const duck::PhysicalType type = shape_.slots[slot].type.InternalType();
+    const uint64_t values = row_group_.rows * duck::GetTypeIdSize(type);
+    if (type != duck::PhysicalType::VARCHAR) return values;
+    const format::Footer& footer = *file_->footer;
+    const uint32_t leaf = footer.columns()[*file_->columns[slot]].first_leaf;
+    const auto chunk = thrift_.Parse<duckdb_parquet::ColumnChunk>(
+        footer.chunk_thrift(footer.chunk_index(row_group_.index, leaf)));
+    return values + std::min<uint64_t>(chunk.meta_data.total_uncompressed_size, UINT32_MAX);
+  }
+
+  // May run for several slots at once.
+  void DecodeWhole(size_t slot) {
+    Column& column = columns_[slot];
+    const duck::LogicalType& type = shape_.slots[slot].type;
+    const idx_t width = duck::GetTypeIdSize(type.InternalType());
+    column.ahead_values = allocator_.Allocate((row_group_.rows + STANDARD_VECTOR_SIZE) * width);
+    Levels levels;
+    for (uint64_t row = 0; row < row_group_.rows; row += STANDARD_VECTOR_SIZE) {
+      const idx_t count = std::min<uint64_t>(row_group_.rows - row, STANDARD_VECTOR_SIZE);
+      duck::Vector& values =
+          column.ahead.emplace_back(type, column.ahead_values.get() + (row * width));
+      ReadAll(slot, count, levels, values);
+      // This copies a dictionary's selection, which the next read would overwrite.
+      if (values.GetVectorType() == duck::VectorType::DICTIONARY_VECTOR) {
+        values.Slice(duck::SelectionVector(0, count), count);
+      }
+    }
+  }
+
   // Reads the column's chunks when its first value is wanted, which a filter may prevent.
   duck::ColumnReader& LoadedDecoder(size_t slot) {
     Column& column = columns_[slot];
@@ -258,9 +333,7 @@ class RowGroupReader::Impl {
     const format::Footer& footer = *file_->footer;
     const uint32_t first = footer.chunk_index(row_group_.index, 0);
     const uint32_t first_leaf = footer.columns()[*file_->columns[slot]].first_leaf;
-    size_t total = 0;
-    shape_.ForEachLeaf(*file_, slot,
-                       [&](uint32_t leaf) { total += footer.chunk_range(first + leaf).length; });
+    const size_t total = StoredBytes(slot);
     if (column.bytes.GetSize() <= total) {
       column.bytes.Reset();
       column.bytes = allocator_.Allocate(total + (total / 8) + 1);
@@ -287,8 +360,9 @@ class RowGroupReader::Impl {
       held->buffer_ptr = buffer;
       held->data_isset = true;
     }
-    const auto written =
-        thrift_.Parse<duckdb_parquet::ColumnChunk>(file_->footer->chunk_thrift(index)).meta_data;
+    const auto written = ThriftParser()
+                             .Parse<duckdb_parquet::ColumnChunk>(file_->footer->chunk_thrift(index))
+                             .meta_data;
     duckdb_parquet::ColumnMetaData& chunk = chunks_[place].meta_data;
     chunk.type = written.type;
     chunk.codec = written.codec;
@@ -302,9 +376,14 @@ class RowGroupReader::Impl {
   bool ReadRows(idx_t count) {
     rows_.Reset();
     rows_.SetCardinality(count);
-    defines_.fill(0);
-    repeats_.fill(0);
-    for (Column& column : columns_) column.filled = false;
+    levels_ = {};
+    for (size_t slot = 0; slot < columns_.size(); ++slot) {
+      Column& column = columns_[slot];
+      column.filled = !column.ahead.empty();
+      if (!column.filled) continue;
+      rows_.data[slot].Reference(column.ahead.front());
+      column.ahead.pop_front();
+    }
     duck::SelectionVector passed;
     const idx_t passed_count = row_group_.file ? ApplyFilters(count, passed) : count;
     for (size_t slot = 0; slot < columns_.size(); ++slot) {
@@ -332,12 +411,13 @@ class RowGroupReader::Impl {
       const auto& [slot, filter] = shape_.filters[entry.index];
       Column& column = columns_[slot];
       entry.rows_seen += passed_count;
-      if (column.field && !column.narrow) {
+      if (column.field && !column.narrow && !column.filled) {
         // The decoder can test a dictionary's entries in place of the rows.
-        LoadedDecoder(slot).Filter(count, defines_.data(), repeats_.data(), rows_.data[slot],
-                                   *filter, *entry.state, passed, passed_count, first);
+        LoadedDecoder(slot).Filter(count, levels_.defines.data(), levels_.repeats.data(),
+                                   rows_.data[slot], *filter, *entry.state, passed, passed_count,
+                                   first);
       } else {
-        Fill(slot, count, passed, passed_count);
+        if (!column.filled) Fill(slot, count, passed, passed_count);
         duck::ColumnReader::ApplyFilter(rows_.data[slot], *filter, *entry.state, count, passed,
                                         passed_count);
       }
@@ -356,18 +436,19 @@ class RowGroupReader::Impl {
       values.Reference(column.implied);
     } else if (column.narrow) {
       column.narrow->Reset();
-      ReadAll(slot, count, column.narrow->data[0]);
+      ReadAll(slot, count, levels_, column.narrow->data[0]);
       duck::VectorOperations::Cast(context_, column.narrow->data[0], values, count);
     } else if (passed_count == count) {
-      ReadAll(slot, count, values);
+      ReadAll(slot, count, levels_, values);
     } else {
-      LoadedDecoder(slot).Select(count, defines_.data(), repeats_.data(), values, passed,
-                                 passed_count);
+      LoadedDecoder(slot).Select(count, levels_.defines.data(), levels_.repeats.data(), values,
+                                 passed, passed_count);
     }
   }
 
-  void ReadAll(size_t slot, idx_t count, duck::Vector& values) {
-    if (LoadedDecoder(slot).Read(count, defines_.data(), repeats_.data(), values) == count) return;
+  void ReadAll(size_t slot, idx_t count, Levels& levels, duck::Vector& values) {
+    duck::ColumnReader& decoder = LoadedDecoder(slot);
+    if (decoder.Read(count, levels.defines.data(), levels.repeats.data(), values) == count) return;
     throw duck::IOException("column %s of %s has fewer values than its row group has rows",
                             shape_.slots[slot].column->name, file_->node.file()->name);
   }
@@ -389,8 +470,7 @@ class RowGroupReader::Impl {
   RowGroup row_group_;
   std::shared_ptr<SharedFill> fill_;
   uint64_t rows_left_ = 0;
-  std::array<uint8_t, STANDARD_VECTOR_SIZE> defines_{};
-  std::array<uint8_t, STANDARD_VECTOR_SIZE> repeats_{};
+  Levels levels_;
   duck::DataChunk rows_;
 };
 
@@ -402,6 +482,8 @@ RowGroupReader::~RowGroupReader() = default;
 void RowGroupReader::Open(RowGroup row_group, std::shared_ptr<SharedFill> fill) {
   impl_->Open(std::move(row_group), std::move(fill));
 }
+
+void RowGroupReader::DecodeAhead() { impl_->DecodeAhead(); }
 
 duck::DataChunk* RowGroupReader::Next() { return impl_->Next(); }
 

@@ -16,6 +16,7 @@
 #include "duckdb/parser/tableref/table_function_ref.hpp"
 #include "format/token.h"
 #include "query/scan/row_group_reader.h"
+#include "query/solo.h"
 
 namespace lacuna::query {
 namespace {
@@ -111,7 +112,7 @@ unique_ptr<FunctionData> Bind(ClientContext& context, duck::TableFunctionBindInp
   return duck::make_uniq<BoundScan>(std::move(table));
 }
 
-void Scan(ClientContext& /*context*/, duck::TableFunctionInput& input, duck::DataChunk& output) {
+void Scan(ClientContext& context, duck::TableFunctionInput& input, duck::DataChunk& output) {
   auto& scan = input.global_state->Cast<RunningScan>();
   auto& thread = input.local_state->Cast<ScanThread>();
   duck::DataChunk* rows = nullptr;
@@ -120,6 +121,10 @@ void Scan(ClientContext& /*context*/, duck::TableFunctionInput& input, duck::Dat
     if (!task) return;
     thread.sequence = task->sequence;
     thread.reader.Open(std::move(task->row_group), std::move(task->fill));
+    // A scan with a goal may stop long before the row group ends.
+    if (RunsSolo(context) && input.bind_data->Cast<BoundScan>().plan.goals.empty()) {
+      thread.reader.DecodeAhead();
+    }
   }
   if (scan.outputs.empty()) {
     output.Reference(*rows);
@@ -231,6 +236,10 @@ ScanPlan* PlanOf(duck::LogicalOperator& scan) {
   if (scan.type != duck::LogicalOperatorType::LOGICAL_GET) return nullptr;
   auto& get = scan.Cast<duck::LogicalGet>();
   return get.function.name == kScanFunction ? &get.bind_data->Cast<BoundScan>().plan : nullptr;
+}
+
+const ScanPlan* PlanOf(const duck::PhysicalTableScan& scan) {
+  return scan.function.name == kScanFunction ? &scan.bind_data->Cast<BoundScan>().plan : nullptr;
 }
 
 const Table& TableOf(const duck::LogicalGet& scan) {

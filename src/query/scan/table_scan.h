@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "duckdb/execution/operator/scan/physical_table_scan.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
 #include "query/scan/scan_plan.h"
 
@@ -15,6 +16,7 @@ void RegisterTableScan(duck::DatabaseInstance& database);
 
 // Null unless the operator scans a published table.
 ScanPlan* PlanOf(duck::LogicalOperator& scan);
+const ScanPlan* PlanOf(const duck::PhysicalTableScan& scan);
 // For an operator that has a plan.
 const Table& TableOf(const duck::LogicalGet& scan);
 ScanShape ShapeOf(const duck::LogicalGet& scan);

@@ -1,0 +1,16 @@
+// Lends the engine's idle threads to one of its tasks.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+
+#include "query/duck.h"
+
+namespace lacuna::query {
+
+// Calls `task` with 0 to `count` - 1, and throws what any call threw. The calling thread takes
+// those that no idle thread has, and spins while it waits for the rest: so none should block.
+void RunSideTasks(duck::DatabaseInstance& database, size_t count,
+                  const std::function<void(size_t)>& task);
+
+}  // namespace lacuna::query
