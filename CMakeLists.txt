@@ -29,6 +29,7 @@ lacuna_folder(query lacuna_fill lacuna_publish duckdb Arrow::arrow_shared)
 lacuna_folder(host lacuna_query Parquet::parquet_shared)
 lacuna_folder(generate lacuna_base Parquet::parquet_shared)
 lacuna_folder(cli lacuna_host lacuna_origin lacuna_generate tomlplusplus::tomlplusplus)
+target_compile_definitions(lacuna_cli PUBLIC CLI11_COMPILE) # See src/cli/cli11.cc.
 # Tests only: the power-cut simulator.
 lacuna_folder(sim lacuna_mirror lacuna_origin)
 add_executable(power_cuts src/sim/main.cc)

@@ -5,6 +5,11 @@
 
 namespace lacuna {
 
+Error FormatError(Code code, std::string_view reason, std::string_view format,
+                  std::format_args args) {
+  return {code, std::string(reason), std::vformat(format, args)};
+}
+
 Error WithContext(std::string_view context, Error error) {
   error.message = std::format("{}: {}", context, error.message);
   return error;

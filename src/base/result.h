@@ -35,10 +35,15 @@ struct Error {
   std::string message;  // A sentence that names the bad value and says what to do.
 };
 
+// For Fail(). It is out of line because each file that formats inline takes seconds longer to
+// build.
+Error FormatError(Code code, std::string_view reason, std::string_view format,
+                  std::format_args args);
+
 template <typename... Args>
 [[nodiscard]] Error Fail(Code code, std::string_view reason, std::format_string<Args...> format,
                          Args&&... args) {
-  return {code, std::string(reason), std::format(format, std::forward<Args>(args)...)};
+  return FormatError(code, reason, format.get(), std::make_format_args(args...));
 }
 
 // The same error, with "`context`: " before its message.
