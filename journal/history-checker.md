@@ -29,12 +29,12 @@ None was a wrong answer or a lost publish.
 
 Seed 1, after the last fix and with load averages up to 500, checked 102,645 answers under 2,241 faults. No answer was wrong and nothing was lost, but three refusals had no cause.
 
-- One came when a third origin was killed ten seconds after two had been emptied, and its link had been lossy in between. The refusal named that origin alone, so it seems to have had the only copy. That is beyond promise 6, and the checker did not know it: it now records when a repair ends, and counts an emptied origin until then.
+- One came when a third origin was killed ten seconds after two had been emptied, and its link had been lossy in between. The refusal named that origin alone, so it seems to have had the only copy. That is beyond promise 6, and the checker did not know it: for a while it counted an emptied origin as impaired until its repair had ended.
 - Two were `latest_unconfirmed` at one moment, with etcd not answering in time. In those seconds one `nft` command took a second and an origin took eight to start, which points to a starved machine. But the gauge lost under a second, so they stand as unexplained. The limit was not changed. A process that mostly sleeps is probably scheduled ahead of busy ones, which would make the gauge read low.
 
 A later reading of the code found a cause that needs no starved machine. An origin's probe of etcd gets 1 s, a timeout drops the connection, and the limit rises to 4 s only after six failures in a row. To test that, five origins reached their three etcd members through `harness/proxy.py`, at a load average of 10. A round trip of 0.8 s refused none of 8 queries. A jump to 1.2 s refused two in a row, over 10 s and with the same message as above, and the next 7 were answered at the same delay. The run's records were gone by then, so why etcd was slow in it is still unknown. An origin now keeps the slow request and races other members beside it: see [catalog.md](catalog.md#a-catalog-that-slows-down).
 
-The allowance for a third origin is wider than the case that prompted it. It takes any kind of fault on the third origin, and does not check that the blob had no other copy. It excuses only `origins_unreachable`, and the rules on answers and loss are as before.
+The allowance for a third origin was wider than the case that prompted it. It took any kind of fault on the third origin, and did not check that the blob had no other copy, so it was taken out again.
 
 ## A refusal of the wrong kind
 

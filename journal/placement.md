@@ -48,3 +48,11 @@ carry a random id of the process, so that two spellings of one address count as 
   not yet heard of its retirement would have looked drained, and `forget` would have accepted it. We
   saw this while chasing a test in which a forgotten origin was still listed. A survey now says which
   membership it was for.
+- Tests now and then found a fourth copy just after a publish. We blamed a slow origin's stand-in, and
+  let the tests wait for it to go. Two faults were behind such copies. The committing origin did not
+  count an owner that had missed its last ping, though the publisher had just reached it, and so had
+  another copy made: 3 of 4 publishes straight after a restart. It now pings first. And a publisher
+  passed over an owner for 5 s or more after one reply had taken 200 ms. It now passes over only those
+  that are down. The tests require exactly three again.
+- A test that one host's 40 files come from all five origins was loosened when a read was limited to
+  four. The limit is now eight, still with at least 2 MiB each, and the test is as it was.

@@ -383,6 +383,17 @@ TEST_F(TierTest, NextInRankStandsInForADeadFullOrPausedOrigin) {
   EXPECT_EQ(Put(bytes).error().code, Code::kNoSpace);
 }
 
+TEST_F(TierTest, OwnerThatWasOnceSlowStillGetsItsCopy) {
+  StartTier(4);
+  const Digest id = Sha256("file");
+  Prefer(*Rank(id)[0]);
+  Rank(id)[0]->Set(Paused());
+  ASSERT_OK(tier_->Latest("ticks", std::nullopt));
+  Rank(id)[0]->Set(Faults());
+  ASSERT_OK(Put("file"));
+  EXPECT_EQ(PlacesOf(id), (std::vector<size_t>{0, 1, 2}));
+}
+
 TEST_F(TierTest, UploadWaitsForABusyOwnerAndClaimSeesIt) {
   StartTier(4);
   const std::vector<BlobId> ids = {{BlobKind::kFile, Sha256("file")}, {.digest = Sha256("other")}};

@@ -58,9 +58,7 @@ def add_origin(cluster, **settings):
 def test_a_confirmed_publish_has_its_copies_spread_over_the_origins(make_tier, origins, copies):
     cluster, ticks = make_tier(origins)
     ticks.append(files=120, rows=50)
-    assert min(copy_counts(cluster.origins)) == copies
-    # A slow origin gets a stand-in, whose copy goes once the owners have confirmed theirs.
-    wait_until(lambda: copy_counts(cluster.origins) == {copies}, "surplus copies to go", 180)
+    assert copy_counts(cluster.origins) == {copies}
     assert all(blob_paths(origin, "*.file") for origin in cluster.origins)
     ticks.assert_reads_whole()
 
@@ -70,7 +68,7 @@ def test_the_next_in_rank_takes_a_copy_and_hands_it_back(make_tier):
     absent, *others = cluster.origins
     absent.kill()
     ticks.append(files=20)
-    assert min(copy_counts(others)) == 3
+    assert copy_counts(others) == {3}
     assert not tier_status(cluster)[absent.address]["reachable"]
     assert "4 of 5 origins up" in cluster.run("cluster", "status").stdout
 
@@ -79,6 +77,25 @@ def test_the_next_in_rank_takes_a_copy_and_hands_it_back(make_tier):
     assert blob_paths(absent)
     assert copy_counts(cluster.origins) == {3}
     ticks.assert_reads_whole()
+
+
+def test_an_origin_that_has_just_returned_causes_no_fourth_copy(make_tier):
+    cluster, ticks = make_tier()
+    *others, returning = cluster.origins
+    paths = [ticks.new_file() for _ in range(20)]
+    returning.kill()
+    gone = f"origin {returning.address} does not answer"
+
+    def all_have_noticed():
+        return all(
+            log.rfind(gone) > log.rfind(f"{returning.address} answers again")
+            for log in (origin.log.read_text() for origin in others)
+        )
+
+    wait_until(all_have_noticed, "the others to miss it")
+    returning.start()
+    ticks.publish(*paths)
+    assert copy_counts(cluster.origins) == {3}
 
 
 def test_a_publish_that_cannot_have_three_copies_fails_and_changes_nothing(make_tier):
@@ -165,17 +182,12 @@ def test_concurrent_commits_through_different_origins_all_land(make_tier):
     ticks.assert_reads_whole()
 
 
-def test_one_seed_is_enough_and_hosts_spread_their_reads(make_tier):
+def test_one_seed_is_enough_and_reads_spread_over_the_origins(make_tier):
     cluster, ticks = make_tier()
     ticks.append(files=40, rows=100_000)
     cluster.host.configure(origins=[cluster.origin.address])
-
-    def all_have_served():
-        ticks.assert_reads_whole()  # Each new host chooses its own few origins.
-        sent = [metric(origin, "sent_bytes_total", role="host") for origin in cluster.origins]
-        return min(sent) > 0.05 * sum(sent)
-
-    wait_until(all_have_served, "every origin to serve chunks")
+    ticks.assert_reads_whole()
+    assert all(metric(origin, "sent_bytes_total", role="host") > 0 for origin in cluster.origins)
     cluster.origin.kill()
     ticks.append()
     ticks.assert_latest()

@@ -7,7 +7,7 @@ namespace lacuna::net {
 namespace {
 
 // One origin can fill a host's link. A few hide each other's disk waits; more add only requests.
-constexpr size_t kOriginsForSpeedMax = 4;
+constexpr size_t kOriginsForSpeedMax = 8;
 
 // An origin not yet chosen that could supply nearly the most, if any could supply anything.
 std::optional<size_t> BestAddition(std::span<const Want> wants, std::span<const size_t> preference,

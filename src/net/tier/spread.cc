@@ -20,13 +20,14 @@ class Spreader {
         courier_(courier),
         limit_(limit),
         failed_(roster.addresses.size()) {
-    std::vector<bool> suspect;
-    suspect.reserve(roster.addresses.size());
-    for (const Address& address : roster.addresses) suspect.push_back(origins.IsSuspect(address));
+    // An owner that is merely slow keeps its place, or its copy would have to be moved later.
+    std::vector<bool> down;
+    down.reserve(roster.addresses.size());
+    for (const Address& address : roster.addresses) down.push_back(origins.IsDown(address));
     for (const Digest& digest : blobs) {
       std::vector<size_t> rank = roster.placement.Rank(digest);
       rank.resize(roster.placement.active());
-      std::ranges::stable_partition(rank, [&](size_t member) { return !suspect[member]; });
+      std::ranges::stable_partition(rank, [&](size_t member) { return !down[member]; });
       blobs_.push_back({.rank = std::move(rank)});
     }
   }

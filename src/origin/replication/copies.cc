@@ -125,6 +125,9 @@ Status Copies::Ensure(const std::string& table, const std::vector<BlobId>& blobs
     Tally tally(*this, table, batch);
     const size_t active = tally.placement().active();
     tally.Count(active, "");
+    if (tally.Verdict()) continue;
+    // The publisher may have reached an owner that is back since the last ping.
+    if (!peers_.DownFor({}).empty()) peers_.Ping();
     tally.Count(active, stage);
     if (tally.Verdict()) continue;
     // An origin may be back since the last ping, or have been too busy.
