@@ -21,6 +21,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--think", type=float, default=0.015, help="a client's mean pause, in seconds")
     add("--publish-think", type=float, default=0.5, help="a publisher's")
     add("--faults", type=lambda text: text.split(","), default=[], help="only these kinds")
+    add("--refill", action="store_true", help="every second host evicts and fills without rest")
     add("--loopback", action="store_true", help="make no namespaces or mounts")
     add("--dir", type=Path, help="a new folder to keep the run in (default: kept only if it fails)")
     add_step = parser.add_subparsers(dest="step").add_parser

@@ -139,6 +139,10 @@ class Client:
                     stop.wait(0.1)
                 self._next_round(table)(table)
 
+    def keep_refilling(self) -> None:
+        """Makes most rounds a probe that has much to fetch, for faults that can't be aimed."""
+        self._rounds[self._refill] = 3 * sum(self._rounds.values())
+
     def next_fill(self, timeout_s: float) -> int:
         """Waits until the host is about to start a fill, and returns its bytes, or 0."""
         watcher: queue.SimpleQueue[int] = queue.SimpleQueue()
@@ -211,6 +215,10 @@ class Client:
         if before:
             self._remember(query, self.caller.ask(query, token, probe=probe))
             self.finish_probe(before)
+
+    def _refill(self, table: str) -> None:
+        self.caller.upkeep("evict", {"table": table})
+        self._probe(table)
 
     @contextlib.contextmanager
     def _slow_query(self, table: str) -> Iterator[Callable[[], bool]]:

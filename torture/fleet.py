@@ -100,7 +100,8 @@ class Part:
         self._recorder = Recorder(self._out, "machine")
         self._life = len(self._recorder.so_far())
         self._heartbeat = self._out / "heartbeat"
-        self._users = Users(self._out, read_records([options.plan / "run.jsonl"])[0]["seed"])
+        seed = read_records([options.plan / "run.jsonl"])[0]["seed"]
+        self._users = Users(self._out, seed, options.refill)
         self._nodes = {
             name: make_node(self._bundle(name), [])
             for name in self._names

@@ -69,6 +69,7 @@ class Users:
 
     folder: Path
     seed: int
+    refill: bool
 
     def __post_init__(self) -> None:
         self._sightings = Sightings()
@@ -80,7 +81,10 @@ class Users:
     def client(self, host: Node, think_s: float, life: int = 0) -> Client:
         evicts = is_tight(host.name) or index_of(host.name) % 8 == 2
         seed = f"{self.seed} {host.name} {life}"
-        return Client(self.caller(host), self._sightings, seed, think_s, evicts)
+        client = Client(self.caller(host), self._sightings, seed, think_s, evicts)
+        if self.refill and index_of(host.name) % 2 == 0:
+            client.keep_refilling()
+        return client
 
     def publisher(self, bundle: Path, prefix: list[str], sources: Path, life: int = 0) -> Publisher:
         draw = random.Random(f"{self.seed} {bundle.name} {life}")

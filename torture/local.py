@@ -35,7 +35,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         rig.enter_context(gauging(rig.records, "here", folder))
         recorder = Recorder(rig.records, "run")
         recorder.write("run", **description(options.seed, dict.fromkeys(rig.everyone, "here"), 0))
-        users = Users(rig.records, options.seed)
+        users = Users(rig.records, options.seed, options.refill)
         clients = {name: users.client(rig.nodes[name], options.think) for name in rig.names["host"]}
         publishers = {
             name: users.publisher(rig.bundle(name), rig.prefix(name), folder / "sources")
