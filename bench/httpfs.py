@@ -8,14 +8,17 @@ from harness.program import ROOT
 ENVIRONMENT = ROOT / ".conda-httpfs"
 
 
+def environment(folder: Path, description: Path) -> Path:
+    """Makes the conda environment, unless it exists."""
+    if not folder.exists():
+        subprocess.run([ROOT / "scripts/conda-create", folder, description], check=True)
+    return folder
+
+
 def client_argv() -> list[str]:
     """A process that answers each line of JSON {"sql": ...} with a line of rows."""
-    if not ENVIRONMENT.exists():
-        subprocess.run(
-            [ROOT / "scripts/conda-create", ENVIRONMENT, ROOT / "bench/httpfs-environment.yml"],
-            check=True,
-        )
-    return [str(ENVIRONMENT / "bin/python"), str(Path(__file__).with_name("httpfs_client.py"))]
+    python = environment(ENVIRONMENT, ROOT / "bench/httpfs-environment.yml") / "bin/python"
+    return [str(python), str(Path(__file__).with_name("httpfs_client.py"))]
 
 
 def nginx_argv(folder: Path, root: Path, listen: str) -> list[str]:

@@ -1,39 +1,33 @@
-"""A new host's first query, beside DuckDB's httpfs, which is told just which files to read.
+"""A new host's first query, beside persistent caches on loopback and httpfs on a long link.
 
 Lacuna's link has TLS, and it hashes and syncs what it fetches. Its rivals do none of these.
 """
 
 import contextlib
-import json
 import os
-import shutil
-import socket
-import subprocess
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
-from pathlib import Path
 
-from bench import httpfs
-from bench.query.rig import INTERFACES, Options, Rig, asking, disk_bytes, open_rig, parquet_source
+from bench.query.rig import INTERFACES, Options, Rig, asking, disk_bytes, open_rig
+from bench.query.rivals import (
+    Job,
+    Rival,
+    by_fsspec,
+    by_httpfs,
+    by_rclone,
+    by_slices,
+    nginx,
+    running,
+)
 from bench.query.tables import FIRST_REAL_FILE
-from bench.query.timing import Ask, Figures, Rows, Times, listed
+from bench.query.timing import Figures, Rows, Times, listed
 from bench.query.warm import large_queries
-from harness.program import LACUNA, wait_until
+from harness.program import LACUNA
 
 ROUND_TRIP_MS = 20
-SLICES = ("128k", "1m")
-
-# Gets a rival ready, with nothing cached, and then cleans up.
-Rival = Callable[[], contextlib.AbstractContextManager[Ask]]
-
-
-@contextlib.contextmanager
-def running(argv: Sequence[str | Path]) -> Iterator[subprocess.Popen[str]]:
-    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as child:
-        try:
-            yield child
-        finally:
-            child.terminate()
+BLOCKS = {"128k": 128 << 10, "1m": 1 << 20}
+CACHES = {"nginx": by_slices, "rclone": by_rclone, "fsspec": by_fsspec}
 
 
 @contextlib.contextmanager
@@ -44,53 +38,6 @@ def delayed(address: str) -> Iterator[str]:
         yield f"127.0.0.1:{int(relay.stdout.readline())}"
 
 
-@contextlib.contextmanager
-def nginx(rig: Rig, name: str, http: str, server: str) -> Iterator[str]:
-    """With as many workers as the host has threads. Gives its address."""
-    folder = rig.scratch / name
-    folder.mkdir(parents=True)
-    with socket.create_server(("127.0.0.1", 0)) as spare:
-        port = spare.getsockname()[1]
-    (folder / "nginx.conf").write_text(f"""
-        daemon off; worker_processes {rig.options.threads}; pid nginx.pid; error_log stderr;
-        {"user root;" if os.geteuid() == 0 else ""} events {{}}
-        http {{
-          access_log off; sendfile on; keepalive_requests 100000; proxy_temp_path temp; {http}
-          server {{ listen 127.0.0.1:{port} reuseport; {server} }}
-        }}""")
-    with running(["nginx", "-e", "stderr", "-p", folder, "-c", folder / "nginx.conf"]):
-        wait_until((folder / "nginx.pid").exists, "nginx to listen")
-        yield f"127.0.0.1:{port}"
-    shutil.rmtree(folder)
-
-
-@contextlib.contextmanager
-def by_httpfs(rig: Rig, address: str, sql: str, files: Sequence[Path]) -> Iterator[Ask]:
-    with running(httpfs.client_argv()) as client:
-
-        def ask(text: str) -> Rows:
-            assert client.stdin and client.stdout
-            print(json.dumps({"sql": text}), file=client.stdin, flush=True)
-            return list(json.loads(client.stdout.readline()))
-
-        ask(f"SET threads = {rig.options.threads}")
-        urls = [f"http://{address}/{file.name}" for file in files]
-        yield partial(ask, sql.format(parquet_source(urls)))
-
-
-@contextlib.contextmanager
-def by_slices(rig: Rig, address: str, size: str, sql: str, files: Sequence[Path]) -> Iterator[Ask]:
-    http = f"""
-        proxy_cache_path cache keys_zone=slices:10m use_temp_path=off;
-        upstream files {{ server {address}; keepalive 64; }}"""
-    server = f"""location / {{
-        slice {size}; proxy_cache slices; proxy_cache_key $uri$slice_range;
-        proxy_set_header Range $slice_range; proxy_cache_valid 200 206 1h;
-        proxy_http_version 1.1; proxy_set_header Connection ""; proxy_pass http://files; }}"""
-    with nginx(rig, "slices", http, server) as cache, by_httpfs(rig, cache, sql, files) as ask:
-        yield ask
-
-
 def race(
     rig: Rig, origin: str, sql: str, expected: Rows, rivals: dict[str, Rival]
 ) -> tuple[str, bool]:
@@ -98,6 +45,8 @@ def race(
     times = {name: Times() for name in (*INTERFACES, *rivals)}
     for _ in range(rig.options.rounds):
         for name in INTERFACES:
+            rig.host.destroy()
+            os.sync()  # Or the host's syncs would wait for what others have left to the disk.
             rig.new_host(origins=[origin])
             times[name].add(asking(rig.host, sql.format("mixed"))[name], expected)
         for name, rival in rivals.items():
@@ -114,14 +63,20 @@ def cold(options: Options) -> Figures:
         sql = large_queries(rig.random)["totals"]
         expected = rig.truth(sql, files)
         origin = rig.cluster.origin.address
-        with nginx(rig, "files", "", f'root "{files[0].parent}";') as server:
+        served = rig.scratch / "served"
+        served.mkdir()
+        for file in files:
+            (served / file.name).symlink_to(file)
+        with nginx(rig, "files", "", f'root "{served}"; autoindex on;') as server:
+            job = Job(rig, server, sql, [file.name for file in files])
             rivals: dict[str, Rival] = {
-                f"nginx {size}": partial(by_slices, rig, server, size, sql, files)
-                for size in SLICES
+                f"{name} {block}": partial(by_cache, job, block_bytes)
+                for name, by_cache in CACHES.items()
+                for block, block_bytes in BLOCKS.items()
             }
             yield "Cold, loopback", *race(rig, origin, sql, expected, rivals)
             with delayed(server) as far_server, delayed(origin) as far_origin:
-                rivals = {"httpfs": partial(by_httpfs, rig, far_server, sql, files)}
+                rivals = {"httpfs": partial(by_httpfs, replace(job, server=far_server))}
                 yield f"Cold, {ROUND_TRIP_MS} ms", *race(rig, far_origin, sql, expected, rivals)
 
         status = rig.host.status()

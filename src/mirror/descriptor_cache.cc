@@ -4,12 +4,39 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/parallel.h"
+#include "format/footer.h"
 
 namespace lacuna::mirror {
 namespace {
 
 constexpr size_t kWriteBackBytesMin = size_t{32} << 10U;
+// While pieces of one file come faster than this, they go to the disk in batches, which it takes
+// faster. Otherwise each goes at once, so that little is left for the sync.
+constexpr Duration kWriteBackBatchTime = std::chrono::milliseconds(10);
+constexpr uint64_t kWriteBackBatchBytes = uint64_t{2} << 20U;
+
+// The pieces of a file whose write-back has not been started.
+class WriteBackBatch {
+ public:
+  // Returns the range to start now, which may be empty.
+  format::ByteRange Add(uint64_t offset, uint64_t length) {
+    begin_ = bytes_ == 0 ? offset : std::min(begin_, offset);
+    end_ = bytes_ == 0 ? offset + length : std::max(end_, offset + length);
+    bytes_ += length;
+    if (bytes_ < kWriteBackBatchBytes && Clock::now() < due_) return {};
+    bytes_ = 0;
+    due_ = After(kWriteBackBatchTime);
+    return {begin_, end_ - begin_};
+  }
+
+ private:
+  uint64_t begin_ = 0;
+  uint64_t end_ = 0;
+  uint64_t bytes_ = 0;
+  Deadline due_;
+};
 
 }  // namespace
 
@@ -21,6 +48,7 @@ struct DescriptorCache::Entry {
   std::shared_ptr<File> file;
   std::list<EntryPtr>::iterator place;
   bool written = false;
+  WriteBackBatch write_back;
   Status sync_outcome;
 
   bool idle() const { return file.use_count() == 1; }
@@ -123,9 +151,12 @@ Status CachedFile::Read(uint64_t offset, std::span<char> buffer) {
 Status CachedFile::Write(uint64_t offset, std::string_view bytes) {
   LACUNA_ASSIGN(const auto file, cache_.Lease(entry_, OpenMode::kWrite));
   LACUNA_TRY(file->Write(offset, bytes));
-  if (bytes.size() >= kWriteBackBytesMin) file->StartWriteBack(offset, bytes.size());
-  const std::scoped_lock lock(cache_.mutex_);
+  std::unique_lock lock(cache_.mutex_);
   entry_->written = true;
+  if (bytes.size() < kWriteBackBytesMin) return {};
+  const format::ByteRange batch = entry_->write_back.Add(offset, bytes.size());
+  lock.unlock();
+  if (batch.length > 0) file->StartWriteBack(batch.offset, batch.length);
   return {};
 }
 

@@ -43,6 +43,16 @@ TEST_F(EvictionTest, HotSetSurvivesASweepOfThreeBudgetsAndARestart) {
   EXPECT_GT(FolderBytes(), kBudget / 4 * 3);
 }
 
+TEST_F(EvictionTest, FootersThatAScanLookedUpDoNotOutlastNewerOnes) {
+  const TestFile old = File(0);
+  ASSERT_OK(mirror_->PutFooters(kTable, {&old.footer, 1}));
+  for (int pass = 0; pass < 3; ++pass) {
+    ASSERT_NE(mirror_->GetFooter(kTable, old.footer->id()), nullptr);
+  }
+  Sweep(2 * kBudgetFiles);
+  EXPECT_EQ(mirror_->GetFooter(kTable, old.footer->id()), nullptr);
+}
+
 TEST_F(EvictionTest, NewHotSetDisplacesTheOld) {
   const auto read_set = [&](int first) {
     uint64_t fetched = 0;

@@ -92,6 +92,7 @@ Status StoreFooters(Parts& parts, const std::string& table,
   std::vector<Claim> claims;
   for (const format::FooterPtr& footer : footers) {
     LACUNA_ASSIGN(const SparseFilePtr file, parts.files.Obtain(table, footer));
+    parts.clock.Advance(footer->bytes().size());
     file->Warm(file->footer_slot(), static_cast<float>(parts.clock.now()));
     claims.emplace_back(file, std::vector<uint32_t>());
   }
@@ -204,7 +205,8 @@ format::FooterPtr Mirror::GetFooter(const std::string& table, const Digest& id) 
   if (!file) return nullptr;
   const uint32_t slot = file->footer_slot();
   if (!file->Readable(slot)) return nullptr;
-  file->Use({&slot, 1}, parts_->clock.now());
+  // Not a use, or a footer that one scan looked up thrice would outlast all that is fetched later.
+  file->Warm(slot, static_cast<float>(parts_->clock.now()));
   parts_->ledger.TrimCache();
   return file->footer();
 }

@@ -50,6 +50,7 @@ Foreseen Foresee(duck::ClientContext& context, duck::LogicalGet& get) {
   } else {
     auto all = explaining ? std::nullopt : ListRowGroups(context, scan.shape);
     scan.listed = all.has_value();
+    scan.plan->many_waves = !explaining && !all;
     if (all) scan.row_groups = *std::move(all);
   }
   return scan;

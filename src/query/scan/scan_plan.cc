@@ -25,7 +25,7 @@ RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
                            const ScanPlan& plan)
     : query_(QueryState::Of(context)), shape_(shape), plan_(plan) {
   std::optional<std::vector<RowGroup>> all;
-  if (!plan.wave && !plan.on_demand) {
+  if (!plan.wave && !plan.on_demand && !plan.many_waves) {
     all = plan.goals.empty() ? ListRowGroups(context, shape)
                              : DecidingRowGroups(context, shape, plan.goals);
   }

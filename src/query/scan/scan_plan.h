@@ -34,6 +34,8 @@ struct ScanPlan {
   bool any_order = false;
   // All the row groups, if they were known and their fill was started before execution.
   std::shared_ptr<const Wave> wave;
+  // Planning has checked the scan's size, and found its footers too many for one wave.
+  bool many_waves = false;
 };
 
 // Hands a scan's row groups to its threads, starting fills as it goes. Thread-safe.
