@@ -101,6 +101,8 @@ Result<Record> Committer::Prepare(const net::CommitRequest& request, const Table
   if (root.parent.value_or(Digest{}) != state.root) return HeadMoved(token, state);
   for (const Record& first : ledger_.Records(token.table, 1, 1)) {
     if (first.uuid == root.uuid) continue;
+    // A rival has created the table since `state` was read.
+    if (state.head == 0) return HeadMoved(token, ledger_.StateOf(token.table));
     return Fail(Code::kInvalid, "other_table", "table {} has UUID {}, and the new version has {}",
                 token.table, first.uuid, root.uuid);
   }

@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "base/parallel.h"
 #include "base/result_testing.h"
 #include "base/scratch_testing.h"
 #include "format/format_testing.h"
@@ -118,6 +119,29 @@ TEST_F(CoreTest, ACommitOnAnotherParentConflicts) {
   EXPECT_EQ(Commit(rival, "rival").error().reason, net::reason::kHeadMoved);
   rival.number = 3;
   EXPECT_EQ(Commit(rival, "rival").error().reason, net::reason::kHeadMoved);
+}
+
+TEST_F(CoreTest, AllWhoLoseTheRaceToCreateATableAreToldThatItsHeadMoved) {
+  constexpr size_t kRivals = 24;
+  for (int round = 0; round < 40; ++round) {
+    const std::string name = std::format("t{}", round);
+    std::vector<Root> roots(kRivals, format::TestTable(name).Commit({}));
+    std::vector<std::string> pages;
+    for (size_t i = 0; i < kRivals; ++i) {
+      roots[i].uuid = std::to_string(i);
+      pages.push_back(roots[i].Encode());
+    }
+    ASSERT_OK(core_->PutPages(name, "stage", pages));
+    std::vector<std::string> outcomes(kRivals);
+    ASSERT_OK(ParallelFor(kRivals, kRivals, [&](size_t i) {
+      std::this_thread::sleep_for(i * std::chrono::microseconds(50));
+      const auto reply = core_->committer().Commit({roots[i].token(), roots[i].uuid}, "alice", "");
+      outcomes[i] = reply.ok() ? "won" : reply.error().reason;
+      return Status();
+    }));
+    std::erase(outcomes, net::reason::kHeadMoved);
+    ASSERT_EQ(outcomes, std::vector<std::string>{"won"});
+  }
 }
 
 TEST_F(CoreTest, AnIdIsRememberedAfterItsVersionExpiresAndTheOriginRestarts) {
