@@ -43,6 +43,7 @@ class Relay:
         self.calls: list[str] = []
         self.holding = threading.Event()
         self._hold: tuple[str, bool] | None = None
+        self._drip: str | None = None
         self._resumed = threading.Event()
         self._origin = origin.address
         self._client_tls = _tls(host, ssl.PROTOCOL_TLS_CLIENT)
@@ -62,8 +63,13 @@ class Relay:
         self._resumed.clear()
         self._hold = (call, midway)
 
+    def drip(self, call: str) -> None:
+        """Like `hold`, but its reply comes a byte at a time, so that the host never gives up."""
+        self._resumed.clear()
+        self._drip = call
+
     def resume(self) -> None:
-        self._hold = None
+        self._hold = self._drip = None
         self._resumed.set()
 
     def close(self) -> None:
@@ -93,7 +99,10 @@ class Relay:
         handler.send_header("Content-Length", str(reply.declared_bytes or len(reply.body)))
         handler.end_headers()
         half = len(reply.body) // 2
-        handler.wfile.write(reply.body[:half])
+        dripped = 0
+        while self._drip == call and dripped < half and not self._resumed.wait(0.5):
+            dripped += handler.wfile.write(reply.body[dripped : dripped + 1])
+        handler.wfile.write(reply.body[dripped:half])
         self.wait_if_held(call, midway=True)
         handler.wfile.write(reply.body[half:])
         handler.close_connection = reply.declared_bytes is not None

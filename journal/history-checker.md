@@ -34,6 +34,8 @@ Seed 1, after the last fix and with load averages up to 500, checked 102,645 ans
 
 A later reading of the code found a cause that needs no starved machine. An origin's probe of etcd gets 1 s, a timeout drops the connection, and the limit rises to 4 s only after six failures in a row. To test that, five origins reached their three etcd members through `harness/proxy.py`, at a load average of 10. A round trip of 0.8 s refused none of 8 queries. A jump to 1.2 s refused two in a row, over 10 s and with the same message as above, and the next 7 were answered at the same delay. The run's records were gone by then, so why etcd was slow in it is still unknown. An origin now keeps the slow request and races other members beside it: see [catalog.md](catalog.md#a-catalog-that-slows-down).
 
+Starving etcd alone gives the same refusals, and the gauge would not see it. With all three members stopped for 1.1 s at a time and run for 3 ms between, 2 of 8 queries were refused before that change, and none of 11 after. With stops of 2.2 s and 30 ms between, it was 3 of 6 before and 1 of 17 after. So the two refusals are consistent with this cause, but not proven to have had it.
+
 The allowance for a third origin was wider than the case that prompted it. It took any kind of fault on the third origin, and did not check that the blob had no other copy, so it was taken out again.
 
 ## A refusal of the wrong kind
@@ -54,9 +56,17 @@ The log names the file, and its footer gives hours 4 and 7 of `quotes`. One quer
 
 Damage to a chunk between its fetch and its commit still gets a bit, just as damage a moment after the commit keeps one. The next read or verify finds it.
 
+## Faults that other tests found
+
+| Seen as | Cause | Fix |
+|---|---|---|
+| `test_queries_past_the_limit_are_refused...` timed out once, under extreme load | Reproduced with 40 busy loops on its one core. Its 256 queries waited on a relay that kept silent, and the host rightly refused them after 5 or 10 s, before the last had started. | The test was wrong. Its queries now name a version, and the relay sends a byte every half second. It asserts the same, and passes under that load. |
+| One of 16 concurrent first publishes failed as `other_table` | The committer read the table's first record after a rival had created it | It is told that the head moved, and tries again: `AllWhoLoseTheRaceToCreateATableAreToldThatItsHeadMoved` |
+| A fourth copy after a publish | See [placement.md](placement.md#wrong-guesses) | |
+
 ## On separate machines
 
-The one run on 30 machines found nothing. Few of its power cuts met a counted fill, 4 of them, because faults from outside can't be aimed; the read-back after each cut is the stronger evidence there. Its last minutes ran with an origin and a catalog member on new machines, and the final read of every version with two of the old origins and one of the old members off.
+The one run on 30 machines found nothing. Few of its power cuts met a counted fill, 4 of them, because faults from outside can't be aimed; the read-back after each cut is the stronger evidence there. `--refill` was added for that: on one machine, at 20 Mbit/s, four hosts that used it were inside a counted fill for 60 to 82% of the time, and one that did not for 8%. Its last minutes ran with an origin and a catalog member on new machines, and the final read of every version with two of the old origins and one of the old members off.
 
 ## Deliberate breaks
 

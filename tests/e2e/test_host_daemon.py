@@ -116,12 +116,13 @@ def test_sigterm_ends_running_queries_with_an_error(make_cluster):
 
 
 def test_queries_past_the_limit_are_refused_while_status_still_answers(cluster):
-    publish(cluster, numbers(1))
+    # On a busy machine they take long to start, so none may wait for a head or a silent origin.
+    request = json.dumps({"sql": SUM, "at": [publish(cluster, numbers(1))]}).encode()
     with relay_for(cluster) as relay:
-        relay.hold("ranges")
+        relay.drip("ranges")
         connections = [HostConnection(cluster.host.socket) for _ in range(256)]
         for connection in connections:
-            connection.request("POST", "/v1/query", json.dumps({"sql": SUM}).encode())
+            connection.request("POST", "/v1/query", request)
         wait_until(lambda: cluster.host.status()["queries"]["running"] == 256, "the queries")
         assert refusal(cluster.host.query("SELECT 1")) == ("missing", "host_busy")
         relay.resume()
