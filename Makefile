@@ -6,15 +6,16 @@ PREFIX ?= /usr/local
 # A compiler needs up to 1.5 GB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 # Each end-to-end test runs a cluster of its own.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 CXX_FILES = $(shell find src bench fuzz -name '*.cc' -o -name '*.h')
 
-.PHONY: build env demo test test-asan test-tsan lint format package install torture fuzz bench \
-        bench-herd bench-origin bench-query power-cuts clean
+.PHONY: build program env demo test build-asan build-tsan test-asan test-tsan lint format package \
+        install torture build-fuzz fuzz bench bench-herd bench-origin bench-query power-cuts clean
 
-build: env
+# `program` leaves out the unit tests and the benchmarks.
+build program: env
 	cmake --preset release --log-level=WARNING
-	cmake --build build --parallel $(JOBS)
+	cmake --build build --parallel $(JOBS) --target $(if $(filter program,$@),lacuna,all)
 
 env: $(ENV)/.ready
 
@@ -22,15 +23,19 @@ $(ENV)/.ready: environment.yml scripts/create-environment
 	@scripts/create-environment "$(ENV)"
 	@touch "$@"
 
-demo: build
+demo: program
 	$(PYTHON) -m demo
 
 test: build
 	ctest --test-dir build --parallel $(TEST_JOBS) --output-on-failure
 	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
 
-test-asan test-tsan: test-%: env
-	scripts/test-sanitized $* $(JOBS) $(TEST_JOBS)
+build-asan build-tsan: build-%: env
+	cmake --preset $* --log-level=WARNING
+	cmake --build $@ --parallel $(JOBS)
+
+test-asan test-tsan: test-%: build-%
+	scripts/test-sanitized $* $(TEST_JOBS)
 
 lint: env
 	clang-format --dry-run --Werror $(CXX_FILES)
@@ -44,10 +49,10 @@ format: env
 	clang-format -i $(CXX_FILES)
 	ruff format .
 
-package: build
+package: program
 	$(PYTHON) -m scripts.package
 
-install: build
+install: program
 	$(PYTHON) -m scripts.package --install "$(DESTDIR)$(PREFIX)"
 
 # ARGS passes options on, as in `make bench-herd ARGS=--help`.
@@ -57,7 +62,11 @@ torture: build
 power-cuts: build
 	build/bin/power_cuts $(ARGS)
 
-fuzz: env
+build-fuzz: env
+	cmake -S fuzz -B build/fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++ --log-level=WARNING
+	cmake --build build/fuzz --parallel $(JOBS)
+
+fuzz: build-fuzz
 	fuzz/run $(ARGS)
 
 bench: build

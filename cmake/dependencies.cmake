@@ -3,6 +3,10 @@ set(LACUNA_ENV ${CMAKE_SOURCE_DIR}/.conda CACHE PATH "The tool environment")
 list(PREPEND CMAKE_PREFIX_PATH ${LACUNA_ENV})
 set(CMAKE_BUILD_RPATH ${LACUNA_ENV}/lib)
 
+# With relative paths, one checkout's objects serve another's build.
+cmake_path(GET CMAKE_CURRENT_LIST_DIR PARENT_PATH checkout)
+set(CMAKE_CXX_COMPILER_LAUNCHER ${LACUNA_ENV}/bin/ccache base_dir=${checkout} hash_dir=false)
+
 find_package(Arrow REQUIRED)
 find_package(Boost REQUIRED CONFIG)
 find_package(GTest REQUIRED)

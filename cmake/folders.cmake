@@ -1,3 +1,5 @@
+include(GoogleTest)
+
 # lacuna_folder(NAME DEPENDENCY...) builds src/NAME:
 #   lacuna_NAME          the library
 #   lacuna_NAME_testing  its *_testing.cc files, which the tests of later folders may use too
@@ -19,7 +21,9 @@ function(lacuna_folder name)
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE lacuna_${name}_testing GTest::gmock_main)
-    add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
+    # One process a test, so that those that wait do so side by side.
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}
+                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   endif()
 endfunction()
 

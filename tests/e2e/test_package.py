@@ -27,7 +27,7 @@ def output_of(*command, **options):
 
 def make(*arguments):
     """Returns the path that it prints last. Other tests are running the build, so that stays."""
-    done = output_of("make", "--silent", "--old-file=build", *arguments, cwd=ROOT)
+    done = output_of("make", "--silent", "--old-file=program", *arguments, cwd=ROOT)
     return Path(done.splitlines()[-1])
 
 
