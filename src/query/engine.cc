@@ -13,6 +13,7 @@
 #include "query/sandbox.h"
 #include "query/scan/row_group_reader.h"
 #include "query/scan/table_scan.h"
+#include "query/schedulers.h"
 #include "query/types/nanoseconds.h"
 
 namespace lacuna::query {
@@ -53,6 +54,7 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   // Both default to the machine's.
   duck::DBConfig::GetConfig(instance).SetOption("TimeZone", duck::Value("UTC"));
   duck::DBConfig::GetConfig(instance).SetOption("Calendar", duck::Value("gregorian"));
+  StartLightScheduler(instance, options.threads != 0 ? options.threads : CoreCount());
   RegisterChunkFileSystem(instance);
   RegisterNanoseconds(instance);
   RegisterTableScan(instance);

@@ -7,7 +7,7 @@
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/prepared_statement_data.hpp"
 #include "query/io/arrow_output.h"
-#include "query/solo.h"
+#include "query/schedulers.h"
 
 namespace lacuna::query {
 namespace {

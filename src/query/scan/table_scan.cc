@@ -16,7 +16,7 @@
 #include "duckdb/parser/tableref/table_function_ref.hpp"
 #include "format/token.h"
 #include "query/scan/row_group_reader.h"
-#include "query/solo.h"
+#include "query/schedulers.h"
 
 namespace lacuna::query {
 namespace {
