@@ -36,7 +36,7 @@ A later reading of the code found a cause that needs no starved machine. An orig
 
 Starving etcd alone gives the same refusals, and the gauge would not see it. With all three members stopped for 1.1 s at a time and run for 3 ms between, 2 of 8 queries were refused before that change, and none of 11 after. With stops of 2.2 s and 30 ms between, it was 3 of 6 before and 1 of 17 after. So the two refusals are consistent with this cause, but not proven to have had it.
 
-The allowance for a third origin was wider than the case that prompted it. It took any kind of fault on the third origin, and did not check that the blob had no other copy, so it was taken out again.
+The allowance for a third origin was wider than the case that prompted it. It took any kind of fault on the third origin, and did not check that the blob had no other copy, so it was taken out again. The host changed instead. It used to refuse 100 ms after the only holder had turned its connection away. Now, if the catalog answers and serves the version, it runs the query again for up to 15 s (`test_a_query_waits_a_while_for_the_only_origin_with_a_copy`). Waiting inside the read would have been simpler, but a read can't tell this case from an expired version, which should be refused at once.
 
 ## A refusal of the wrong kind
 

@@ -10,7 +10,6 @@ namespace {
 
 // For questions whose answer only improves a refusal.
 constexpr Duration kBestEffortTimeout = std::chrono::seconds(1);
-constexpr std::string_view kOriginsUnreachable = "origins_unreachable";
 // Past this many versions, running the query again is cheaper than following parents.
 constexpr uint64_t kParentsFollowedMax = 64;
 
@@ -209,13 +208,16 @@ Status Heads::CheckStillServed(const format::Token& token, const std::stop_token
 
 Error Heads::Diagnose(const format::Token& token, Error error, const std::stop_token& stop) {
   const bool all_answered = error.reason == net::reason::kNotHere;
-  if (!all_answered && error.reason != kOriginsUnreachable) return error;
+  if (!all_answered && error.reason != kOriginsUnreachable && error.reason != kHoldersDown) {
+    return error;
+  }
   // Reporting a loss is worth waiting out an election. A host that is offline should not wait.
   const Deadline deadline = After(all_answered ? kConfirmTimeout : kBestEffortTimeout);
   const Result<net::Version> version = tier_.Resolve(token.table, token.number, {deadline, stop});
   if (version.ok()) {
-    const Status served = CheckServed(token, *version);
-    return served.ok() ? error : served.error();
+    if (const Status served = CheckServed(token, *version); !served.ok()) return served.error();
+    if (!all_answered && tier_.AnyOriginDown()) error.reason = kHoldersDown;
+    return error;
   }
   if (IsAnswer(version.error())) return version.error();
   if (!all_answered) return error;

@@ -26,6 +26,11 @@ namespace lacuna::host {
 // How long one query may wait for origins to name its versions, for all its tables together.
 inline constexpr Duration kConfirmTimeout = std::chrono::seconds(5);
 
+inline constexpr std::string_view kOriginsUnreachable = "origins_unreachable";
+// Its case where the tier answers and serves the version, but not from an origin that has the
+// bytes. Such an origin is likely restarting. Clients are not told this reason.
+inline constexpr std::string_view kHoldersDown = "holders_down";
+
 // The two refusals after which a query for the latest version is worth running again.
 inline constexpr std::string_view kOvertaken = "overtaken";
 inline constexpr std::string_view kVersionExpired = "version_expired";

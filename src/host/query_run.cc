@@ -1,5 +1,6 @@
 #include "host/query_run.h"
 
+#include <algorithm>
 #include <memory>
 #include <thread>
 
@@ -10,6 +11,10 @@ namespace lacuna::host {
 namespace {
 
 constexpr int kAttemptsMax = 5;
+// From a query's start. It covers an origin's restart.
+constexpr Duration kHolderPatience = std::chrono::seconds(15);
+constexpr Duration kHolderPauseFirst = std::chrono::milliseconds(250);
+constexpr Duration kHolderPauseMax = std::chrono::seconds(2);
 constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
 
 class NoSink final : public query::Sink {
@@ -135,15 +140,22 @@ Status RunAttempts(const Call& call, const QuerySpec& spec,
   if (spec.progress) {
     reporter = std::jthread(ReportProgress, std::cref(fills), std::ref(call.reply));
   }
-  for (int number = 1;; ++number) {
+  Duration pause = kHolderPauseFirst;
+  for (int number = 1, versions_tried = 1;; ++number) {
     Attempt attempt(call, spec, fills, number, start);
     const Status status = run(attempt);
     if (status.ok()) return {};
     Error error = attempt.versions().Diagnose(status.error());
-    if (number < kAttemptsMax && attempt.versions().WorthRunningAgain(error)) {
+    if (attempt.versions().WorthRunningAgain(error) && versions_tried++ < kAttemptsMax) {
       call.parts.metrics.QueryRanAgain();
       continue;
     }
+    if (attempt.versions().WorthWaiting(error) && Clock::now() < start + kHolderPatience &&
+        SleepFor(Jitter(pause), call.stop)) {
+      pause = std::min(2 * pause, kHolderPauseMax);
+      continue;
+    }
+    if (error.reason == kHoldersDown) error.reason = kOriginsUnreachable;
     if (error.code != Code::kStale) return error;
     return OfferLastConfirmed(std::move(error), attempt.versions(), call.reply);
   }

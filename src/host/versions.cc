@@ -135,6 +135,11 @@ bool Versions::WorthRunningAgain(const Error& error) const {
          (error.reason == kOvertaken || latest_expired_);
 }
 
+bool Versions::WorthWaiting(const Error& error) const {
+  const std::scoped_lock lock(mutex_);
+  return !released_ && error.reason == kHoldersDown;
+}
+
 Json Versions::Tokens() const {
   const std::scoped_lock lock(mutex_);
   Json tokens = Json::object();

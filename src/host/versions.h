@@ -41,6 +41,8 @@ class Versions {
   Result<Json> Release();
   // Whether a run that ended in this error could succeed on newer versions.
   bool WorthRunningAgain(const Error& error) const;
+  // Whether it could succeed after a wait.
+  bool WorthWaiting(const Error& error) const;
 
   Json Tokens() const;
   Duration time_waited() const;

@@ -327,6 +327,8 @@ Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::st
   return reply;
 }
 
+bool Tier::AnyOriginDown() const { return state_->origins.AnyDown(); }
+
 TierStats Tier::stats() const {
   const Origins::Counters& counters = state_->origins.counters();
   return {.requests = counters.requests,

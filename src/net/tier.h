@@ -137,6 +137,8 @@ class Tier {
   Result<std::string> Post(const Digest& key, std::string_view path, std::string_view body,
                            const Limit& limit = {});
 
+  // Whether some origin has lately failed to answer, and has not answered since.
+  bool AnyOriginDown() const;
   TierStats stats() const;
 
  private:

@@ -4,6 +4,7 @@ import random
 import shutil
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from publishing import listing, refusal, start
@@ -134,6 +135,28 @@ def test_any_two_of_five_origins_can_be_destroyed_during_publishes_and_queries(m
     assert [number_of(token) for token in ticks.answers] == list(range(1, len(ticks.answers) + 1))
     ticks.assert_reads_whole()
     wait_until(lambda: copy_counts(cluster.origins) == {3}, "the copies to be restored")
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_query_waits_a_while_for_the_only_origin_with_a_copy(make_tier, returns):
+    cluster, ticks = make_tier()
+    ticks.append()
+    (names,) = holders(cluster.origins, "*.file").values()
+    only, *emptied = (origin for origin in cluster.origins if origin.name in names)
+    only.kill()
+    for origin in emptied:
+        (copy,) = blob_paths(origin, "*.file")
+        copy.unlink()
+    with ThreadPoolExecutor() as pool:
+        asked = pool.submit(cluster.host.query, SQL)
+        if returns:
+            time.sleep(2)
+            only.start()
+        reply = asked.result()
+    if returns:
+        assert reply.get("rows") == [ticks.answers[ticks.head]], reply
+    else:
+        assert (reply["refused"], reply["reason"]) == ("missing", "origins_unreachable")
 
 
 def test_origins_that_crash_inside_commits_lose_and_repeat_none(make_tier):

@@ -160,11 +160,19 @@ void Origins::MarkDown(const Address& origin) {
   Suspect(origin);
   const std::scoped_lock lock(mutex_);
   Health& health = health_[origin];
+  // An earlier suspicion may be about to end.
+  health.suspect_until = std::max(health.suspect_until, After(kSuspicionFirst / 2));
   health.down_until = health.suspect_until;
 }
 
 bool Origins::IsDown(const Address& origin) const {
   return Clock::now() < HealthOf(origin).down_until;
+}
+
+bool Origins::AnyDown() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(health_,
+                             [](const auto& of) { return Clock::now() < of.second.down_until; });
 }
 
 Deadline Origins::BusyUntil(const Address& origin) const { return HealthOf(origin).busy_until; }

@@ -64,6 +64,7 @@ class Origins {
   // Stronger: it could not be reached, or was silent for seconds. It is a suspect too.
   void MarkDown(const Address& origin);
   bool IsDown(const Address& origin) const;
+  bool AnyDown() const;
   bool IsConnected(const Address& origin) const { return client_.HasIdleConnection(origin); }
   Deadline BusyUntil(const Address& origin) const;
 
