@@ -6,6 +6,7 @@ import statistics
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 from bench.figures import percentile, print_table
 from bench.origin.rig import NGINX_TUNINGS, TABLE, Rig
@@ -15,6 +16,9 @@ from harness.cluster import Cluster
 CHUNK_BYTES = 556_000
 SMALL_CHUNK_BYTES = 50_000
 BATCH = 16
+REQUEST_GB = BATCH * CHUNK_BYTES / 1e9
+# In the first seconds of an overload, the origin also pays for every new host's handshake.
+OVERLOADS = [("5 x, from 1 s", 5, {"warmup_s": 1}), ("5 x, from 10 s", 5, {"warmup_s": 10})]
 Row = dict[str, object]
 
 
@@ -42,30 +46,27 @@ def serving(rig: Rig, rounds: int) -> list[Row]:
     ]
 
 
-def overload(rig: Rig) -> list[Row]:
-    """Requests arrive at random from many hosts, whatever became of earlier ones."""
-    shape = {"range_bytes": CHUNK_BYTES, "batch": BATCH, "heads": 1, "threads": 8}
-    peak = rig.load(rig.origin, **shape)
-    capacity = sum(peak["served_by_host"]) / rig.seconds
-    results = {"16 clients, back to back": peak}
-    results["the same, and 4,000 idle"] = rig.load(rig.origin, idle=4000, **shape)
-    # In the first seconds of an overload, the origin also pays for every new host's handshake.
-    for name, times, warmup_s in (
-        ("0.5 x", 0.5, 1),
-        ("5 x, from 1 s", 5, 1),
-        ("5 x, from 10 s", 5, 10),
-    ):
-        results[name] = rig.load(
-            rig.origin, arrivals_per_s=times * capacity, warmup_s=warmup_s, **shape
-        )
+def overload(rig: Rig, rounds: int) -> list[Row]:
+    """Requests arrive at random from many hosts, whatever became of earlier ones.
+
+    A virtual core's speed drifts, so each load is set against the peaks just before and after it.
+    """
+
+    def load(**options: float) -> tuple[float, dict[str, Any]]:
+        shape = {"range_bytes": CHUNK_BYTES, "batch": BATCH, "heads": 1, "threads": 8}
+        result = rig.load(rig.origin, **shape, **options)
+        return sum(result["served_by_host"]) / rig.seconds, result
+
     rows: list[Row] = []
-    for name, result in results.items():
-        served = sum(result["served_by_host"]) / rig.seconds
+    peak, _ = load()
+    for name, times, options in [*OVERLOADS * rounds, ("4,000 idle", 0, {"idle": 4000})]:
+        served, result = load(arrivals_per_s=times * peak, **options)
+        before, (peak, _) = peak, load()
         rows.append(
             {
                 "load": name,
-                "GB/s": served * BATCH * CHUNK_BYTES / 1e9,
-                "% of peak": 100 * served / capacity,
+                "peak GB/s": f"{before * REQUEST_GB:.2f}, {peak * REQUEST_GB:.2f}",
+                "% of peak": 200 * served / (before + peak),
                 "503/s": result["refused"] / rig.seconds,
                 "failed": result["failed"],
                 "head p50 ms": percentile(result["head_ms"], 50),
@@ -124,7 +125,7 @@ def main() -> None:
             if "serving" in options.parts:
                 print_table(serving(rig, options.rounds))
             if "overload" in options.parts:
-                print_table(overload(rig))
+                print_table(overload(rig, options.rounds))
         if "tier" in options.parts:
             with Cluster(scratch / "tier", origins=5) as cluster:
                 published.append(publishing(cluster, files))
