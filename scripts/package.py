@@ -57,9 +57,9 @@ def lay_out(top: Path) -> None:
     (top / "bin/lacuna").symlink_to(".." / LIBRARIES / "lacuna")
 
     shared = top / SHARED
-    for folder in ("docs", "deploy", "harness"):
+    for folder in ("docs", "journal", "deploy", "harness"):
         shutil.copytree(ROOT / folder, shared / folder, ignore=shutil.ignore_patterns("__*__"))
-    for name in ("README.md", "CHANGELOG.md", "LICENSE", "demo.py"):
+    for name in ("README.md", "CHANGELOG.md", "CONTRIBUTING.md", "LICENSE", "demo.py"):
         shutil.copy(ROOT / name, shared)
     (shared / "licences").mkdir()
     copy_licences(libraries | set(etcd), shared / "licences")

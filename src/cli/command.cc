@@ -10,6 +10,8 @@
 namespace lacuna::cli {
 namespace {
 
+constexpr std::string_view kSettingMissing = "setting_missing";
+
 int ExitCode(Code code) {
   switch (code) {
     case Code::kMissing:
@@ -46,6 +48,14 @@ std::string Suggestion(const CLI::App& app) {
                      DidYouMean(unknown.front(), names));
 }
 
+Status RunWithConfig(const Path& file, CLI::App& command, const std::function<Status()>& run) {
+  if (!file.empty()) LACUNA_TRY(ApplyConfigFile(file, command));
+  Status status = run();
+  if (status.ok() || status.error().reason != kSettingMissing || file.empty()) return status;
+  // It may be another role's file, found in a default place.
+  return WithContext(file.string(), status.error());
+}
+
 }  // namespace
 
 CLI::App& AddPlainCommand(CLI::App& parent, const std::string& name, const std::string& summary,
@@ -59,9 +69,9 @@ CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::strin
                      const std::string& examples, std::function<Status()> run) {
   auto config = std::make_shared<Path>();
   CLI::App& command = AddPlainCommand(
-      parent, name, summary, examples, [&parent, name, config, run = std::move(run)]() -> Status {
-        LACUNA_TRY(ApplyConfigFile(*config, *parent.get_subcommand(name)));
-        return run();
+      parent, name, summary, examples, [&parent, name, config, run = std::move(run)] {
+        return RunWithConfig(config->empty() ? DefaultConfigFile() : *config,
+                             *parent.get_subcommand(name), run);
       });
   command
       .add_option(
@@ -89,10 +99,15 @@ CLI::Option* Setting(CLI::App& command, const std::string& name, Duration& value
 
 CLI::Option* DurationOption(CLI::App& command, const std::string& flag, Duration& value,
                             const std::string& help) {
-  const auto store = [&value, flag](const std::string& text) {
+  return DurationOption(command, flag, [&value](Duration given) { value = given; }, help);
+}
+
+CLI::Option* DurationOption(CLI::App& command, const std::string& flag,
+                            std::function<void(Duration)> take, const std::string& help) {
+  const auto store = [take = std::move(take), flag](const std::string& text) {
     const Result<Duration> parsed = ParseDuration(text);
     if (!parsed.ok()) throw CLI::ValidationError(flag, parsed.error().message);
-    value = *parsed;
+    take(*parsed);
   };
   return command.add_option_function<std::string>(flag, store, help)->type_name("TIME");
 }
@@ -109,7 +124,7 @@ CLI::Validator AsSize() {
 
 Status RequireSetting(bool present, const std::string& name) {
   if (present) return {};
-  return Fail(Code::kInvalid, "setting_missing",
+  return Fail(Code::kInvalid, kSettingMissing,
               "'{}' is not set; pass --{}, or name a config file with --config or LACUNA_CONFIG",
               ConfigKey(name), name);
 }
@@ -151,6 +166,10 @@ int RunProgram(CLI::App& app, int argc, char** argv) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return app.exit(error);
+    if (argc == 1) {
+      std::cerr << app.help();
+      return kExitUsage;
+    }
     const std::string suggestion = Suggestion(app);
     std::cerr << std::format("lacuna: usage: {}\nAdd --help for the commands and options.\n",
                              Printable(suggestion.empty() ? error.what() : suggestion));

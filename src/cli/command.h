@@ -55,6 +55,8 @@ CLI::Option* Setting(CLI::App& command, const std::string& name, Duration& value
 // An option that takes a length of time, as in "90s".
 CLI::Option* DurationOption(CLI::App& command, const std::string& flag, Duration& value,
                             const std::string& help);
+CLI::Option* DurationOption(CLI::App& command, const std::string& flag,
+                            std::function<void(Duration)> take, const std::string& help);
 // For ->transform() on an integer option that takes a size, as in "1.5 TiB".
 CLI::Validator AsSize();
 

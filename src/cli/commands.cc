@@ -12,6 +12,7 @@ void AddAllCommands(CLI::App& app) {
   AddClusterCommands(app);
   AddOriginCommands(app);
   AddCertCommands(app);
+  AddPlanCommand(app);
 }
 
 }  // namespace lacuna::cli

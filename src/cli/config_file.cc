@@ -14,16 +14,6 @@
 namespace lacuna::cli {
 namespace {
 
-Path DefaultPlace() {
-  std::vector<Path> places = {"/etc/lacuna/config.toml"};
-  if (const char* home = std::getenv("HOME")) {
-    places.insert(places.begin(), Path(home) / ".config/lacuna/config.toml");
-  }
-  const auto found = std::ranges::find_if(
-      places, [](const Path& place) { return PosixFileSystem().Stat(place).ok(); });
-  return found == places.end() ? Path() : *found;
-}
-
 std::vector<CLI::Option*> SettingsOf(CLI::App& command) {
   return command.get_options(
       [](const CLI::Option* option) { return option->get_group() == kSettingsGroup; });
@@ -117,9 +107,17 @@ void DeclareConfigKeys(CLI::App& program, std::span<const char* const> keys) {
   for (const char* key : keys) holder.add_option(std::string("--") + key)->group(kSettingsGroup);
 }
 
-Status ApplyConfigFile(Path path, CLI::App& command) {
-  if (path.empty()) path = DefaultPlace();
-  if (path.empty()) return {};
+Path DefaultConfigFile() {
+  std::vector<Path> places = {"/etc/lacuna/config.toml"};
+  if (const char* home = std::getenv("HOME")) {
+    places.insert(places.begin(), Path(home) / ".config/lacuna/config.toml");
+  }
+  const auto found = std::ranges::find_if(
+      places, [](const Path& place) { return PosixFileSystem().Stat(place).ok(); });
+  return found == places.end() ? Path() : *found;
+}
+
+Status ApplyConfigFile(const Path& path, CLI::App& command) {
   LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(path));
   const Status status = Apply(text, std::filesystem::absolute(path).parent_path(), command);
   if (!status.ok()) return WithContext(path.string(), status.error());

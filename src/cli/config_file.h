@@ -23,9 +23,11 @@ std::vector<std::string> ConfigKeysOf(CLI::App& command);
 // Tells a program that has only some of the commands about the keys of the others.
 void DeclareConfigKeys(CLI::App& program, std::span<const char* const> keys);
 
-// Gives `command` the file's value for each setting that no flag gave. With an empty `path` it
-// reads the first default place that exists, if any. One file may serve several commands, so only
-// a key that none of them has is an error.
-Status ApplyConfigFile(Path path, CLI::App& command);
+// The first of the default places that exists, or an empty path.
+Path DefaultConfigFile();
+
+// Gives `command` the file's value for each setting that no flag gave. One file may serve several
+// commands, so only a key that none of them has is an error.
+Status ApplyConfigFile(const Path& path, CLI::App& command);
 
 }  // namespace lacuna::cli

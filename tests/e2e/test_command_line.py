@@ -80,6 +80,19 @@ def test_a_bad_config_line_is_named(tmp_path, command, line, message):
     assert done.returncode == 1 and f"{config}: line 2: " in done.stderr and message in done.stderr
 
 
+def test_a_missing_setting_names_the_file_that_was_read(tmp_path):
+    config = tmp_path / ".config/lacuna/config.toml"
+    config.parent.mkdir(parents=True)
+    config.write_text('origins = ["127.0.0.1:7700"]\n')
+    environment = os.environ | {"HOME": str(tmp_path), "LACUNA_CONFIG": ""}
+    assert f"{config}: 'socket' is not set" in run("status", env=environment, check=False).stderr
+
+
+def test_the_bare_program_lists_its_commands():
+    done = run(check=False)
+    assert done.returncode == 2 and "publish" in done.stderr and "query" in done.stderr
+
+
 def test_a_flag_beats_the_named_file_which_beats_the_default_one(tmp_path):
     def socket_tried(*flags, **variables):
         environment = os.environ | {"HOME": str(tmp_path), "LACUNA_CONFIG": ""} | variables

@@ -22,7 +22,7 @@ origin-1 origin 10.0.0.1
 * host disk_budget="1.5 TiB"  # for the hosts below
 desk-1\thost\tdesk-1.example.com:7801  read=Trades,quotes
 desk-2.example.com disk_budget=20G
-loader publisher publish=trades
+loader publisher publish=trades socket=/run/lacuna.sock
 """
 
 
@@ -55,6 +55,7 @@ def test_plan_reads_a_list_however_it_was_saved(tmp_path, saved):
     assert desk["peer_advertise"] == "desk-1.example.com:7801"
     assert desk["disk_budget"] == "1.5 TiB"
     assert read_config(fleet / "desk-2.example.com/config.toml")["disk_budget"] == "20G"
+    assert read_config(fleet / "loader/config.toml")["socket"] == "/run/lacuna.sock"
     assert show(fleet / "desk-1").startswith("desk-1 host read=trades,quotes ")
     assert show(fleet / "loader").startswith("loader publisher publish=trades ")
     assert {file.name for file in (fleet / "desk-1").iterdir()} == {

@@ -1,4 +1,4 @@
-// `lacuna cert ...` and `lacuna cluster plan`: the commands that use the authority.
+// `lacuna cert ...`: single certificates.
 #include <algorithm>
 #include <boost/algorithm/string/join.hpp>
 #include <iostream>
@@ -7,8 +7,7 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/commands.h"
-#include "cli/config_file.h"
-#include "cli/plan/bundles.h"
+#include "cli/plan/issuing.h"
 #include "cli/plan/machine_list.h"
 #include "net/tls/authority.h"
 
@@ -25,12 +24,6 @@ struct Arguments {
   std::vector<Path> bundles;
   std::string role;
   net::CertificateRequest request;
-  Duration lifetime = request.lifetime;
-  bool renew = false;
-
-  std::chrono::seconds Lifetime() const {
-    return std::chrono::ceil<std::chrono::seconds>(lifetime);
-  }
 };
 
 std::string Describe(const IssuedCertificate& certificate) {
@@ -54,16 +47,6 @@ Status Show(const Path& path) {
   return {};
 }
 
-Result<Authority> OpenOrCreate(const Path& folder) {
-  const bool existed = Authority::Open(folder).ok();
-  LACUNA_ASSIGN(Authority authority, Authority::OpenOrCreate(folder));
-  if (!existed) {
-    std::cerr << std::format("Created a new authority in {}. Keep it safe, and off the nodes.\n",
-                             Printable(folder.string()));
-  }
-  return authority;
-}
-
 Status RunIssue(const Arguments& arguments) {
   net::CertificateRequest request = arguments.request;
   LACUNA_ASSIGN(request.identity.role, net::ParseRole(arguments.role));
@@ -71,9 +54,8 @@ Status RunIssue(const Arguments& arguments) {
     std::ranges::transform(*tables, tables->begin(), ToLower);
   }
   AddDefaultGrants(request.identity);
-  request.lifetime = arguments.Lifetime();
   LACUNA_TRY(Authority::Validate(request));
-  LACUNA_ASSIGN(const Authority authority, OpenOrCreate(arguments.authority));
+  LACUNA_ASSIGN(const Authority authority, OpenOrCreateAuthority(arguments.authority));
   const Path bundle = arguments.out.empty() ? Path(request.identity.name) : arguments.out;
   if (const auto present = net::ReadCertificate(bundle / "cert.pem");
       present.ok() && present->identity.name != request.identity.name) {
@@ -98,7 +80,7 @@ Status RunRenew(const Arguments& arguments) {
                   bundle.string(),
                   record == issued.end() ? "is not this authority's" : "is revoked");
     }
-    requests.push_back({record->identity, record->addresses, arguments.Lifetime()});
+    requests.push_back({record->identity, record->addresses, arguments.request.lifetime});
   }
   for (size_t i = 0; i < requests.size(); ++i) {
     LACUNA_ASSIGN(const net::TlsFiles files, authority.Issue(requests[i], arguments.bundles[i]));
@@ -124,37 +106,8 @@ Status RunList(const Arguments& arguments) {
   return {};
 }
 
-RoleKeys KeysOfRoles(CLI::App& app) {
-  RoleKeys keys;
-  for (const auto& [role, name] :
-       {std::pair(net::Role::kHost, "host"), std::pair(net::Role::kOrigin, "origin"),
-        std::pair(net::Role::kPublisher, "publish")}) {
-    keys[role] = ConfigKeysOf(*app.get_subcommand(name));
-  }
-  return keys;
-}
-
-Status RunPlan(const Arguments& arguments, const RoleKeys& keys) {
-  LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(arguments.file));
-  const Result<std::vector<Machine>> machines = ParseMachineList(text, keys);
-  if (!machines.ok()) return WithContext(arguments.file.string(), machines.error());
-  LACUNA_ASSIGN(const Authority authority,
-                OpenOrCreate(arguments.authority.empty() ? arguments.out / "authority"
-                                                         : arguments.authority));
-  LACUNA_ASSIGN(
-      const size_t issued,
-      WriteBundles(*machines, authority, {arguments.out, arguments.Lifetime(), arguments.renew}));
-  std::cout << std::format("{} bundles are in {}, {} of them with a new certificate.\n",
-                           machines->size(), Printable(arguments.out.string()), issued);
-  return {};
-}
-
 void AddAuthorityOption(CLI::App& command, Arguments& arguments) {
   command.add_option("--authority", arguments.authority, "The authority's folder")->required();
-}
-
-void AddLifetimeOption(CLI::App& command, Arguments& arguments) {
-  DurationOption(command, "--lifetime", arguments.lifetime, "How long certificates are valid");
 }
 
 void AddIssue(CLI::App& cert, const std::shared_ptr<Arguments>& arguments) {
@@ -175,22 +128,7 @@ void AddIssue(CLI::App& cert, const std::shared_ptr<Arguments>& arguments) {
   add_list("--publish", request.identity.publish_tables,
            "Tables it may publish and read (a publisher's default: all)");
   add_list("--address", request.addresses, "The machine's names or IP addresses, for etcd");
-  AddLifetimeOption(command, *arguments);
-}
-
-void AddPlan(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
-  CLI::App& command = AddCommand(
-      CommandGroup(app, "cluster", "Start a local cluster, or look after the origins"), "plan",
-      "Write a config and certificates for each line of NAME ROLE HOST[:PORT] KEY=VALUE...",
-      "lacuna cluster plan machines.txt --out fleet\n"
-      "lacuna cluster plan machines.txt --out fleet --renew",
-      [arguments, &app] { return RunPlan(*arguments, KeysOfRoles(app)); });
-  command.add_option("MACHINES", arguments->file, "The list of machines")->required();
-  command.add_option("--out", arguments->out, "Gets one folder for each node")->required();
-  command.add_option("--authority", arguments->authority,
-                     "The authority's folder, created if need be (default: OUT/authority)");
-  command.add_flag("--renew", arguments->renew, "Replace every certificate");
-  AddLifetimeOption(command, *arguments);
+  AddLifetimeOption(command, request.lifetime);
 }
 
 }  // namespace
@@ -206,7 +144,7 @@ void AddCertCommands(CLI::App& app) {
                  [arguments] { return RunRenew(*arguments); });
   renew.add_option("BUNDLE", arguments->bundles, "Folders that hold a cert.pem")->required();
   AddAuthorityOption(renew, *arguments);
-  AddLifetimeOption(renew, *arguments);
+  AddLifetimeOption(renew, arguments->request.lifetime);
 
   CLI::App& revoke = AddCommand(cert, "revoke", "Shut out a node, by revoking all its certificates",
                                 "lacuna cert revoke desk-7 --authority fleet/authority",
@@ -223,8 +161,6 @@ void AddCertCommands(CLI::App& app) {
              "lacuna cert show /etc/lacuna/cert.pem", [arguments] { return Show(arguments->file); })
       .add_option("PATH", arguments->file, "A certificate, or a bundle")
       ->required();
-
-  AddPlan(app, arguments);
 }
 
 }  // namespace lacuna::cli

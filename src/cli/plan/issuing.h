@@ -1,0 +1,18 @@
+// What the commands that issue certificates share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "net/tls/authority.h"
+
+namespace lacuna::cli {
+
+// Tells the user if it had to create one.
+Result<net::Authority> OpenOrCreateAuthority(const Path& folder);
+
+void AddLifetimeOption(CLI::App& command, std::chrono::seconds& lifetime);
+
+}  // namespace lacuna::cli

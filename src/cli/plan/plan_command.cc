@@ -1,0 +1,68 @@
+// `lacuna cluster plan`: a bundle for each line of a list of machines.
+#include <iostream>
+#include <memory>
+
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/config_file.h"
+#include "cli/plan/bundles.h"
+#include "cli/plan/issuing.h"
+#include "cli/plan/machine_list.h"
+
+namespace lacuna::cli {
+namespace {
+
+struct Arguments {
+  Path file;
+  Path out;
+  Path authority;
+  std::chrono::seconds lifetime = net::CertificateRequest().lifetime;
+  bool renew = false;
+};
+
+RoleKeys KeysOfRoles(CLI::App& app) {
+  RoleKeys keys;
+  for (const auto& [role, name] :
+       {std::pair(net::Role::kHost, "host"), std::pair(net::Role::kOrigin, "origin"),
+        std::pair(net::Role::kPublisher, "publish")}) {
+    keys[role] = ConfigKeysOf(*app.get_subcommand(name));
+  }
+  keys[net::Role::kPublisher].emplace_back("socket");  // For a user who also queries.
+  return keys;
+}
+
+Status RunPlan(const Arguments& arguments, const RoleKeys& keys) {
+  LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(arguments.file));
+  const Result<std::vector<Machine>> machines = ParseMachineList(text, keys);
+  if (!machines.ok()) return WithContext(arguments.file.string(), machines.error());
+  LACUNA_ASSIGN(const net::Authority authority,
+                OpenOrCreateAuthority(arguments.authority.empty() ? arguments.out / "authority"
+                                                                  : arguments.authority));
+  LACUNA_ASSIGN(
+      const size_t issued,
+      WriteBundles(*machines, authority, {arguments.out, arguments.lifetime, arguments.renew}));
+  std::cout << std::format("{} bundles are in {}, {} of them with a new certificate.\n",
+                           machines->size(), Printable(arguments.out.string()), issued);
+  return {};
+}
+
+}  // namespace
+
+void AddPlanCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = AddCommand(
+      CommandGroup(app, "cluster", "Start a local cluster, or look after the origins"), "plan",
+      "Write a config and certificates for each line of NAME ROLE HOST[:PORT] KEY=VALUE...",
+      "lacuna cluster plan machines.txt --out fleet\n"
+      "lacuna cluster plan machines.txt --out fleet --renew",
+      [arguments, &app] { return RunPlan(*arguments, KeysOfRoles(app)); });
+  command.add_option("MACHINES", arguments->file, "The list of machines")->required();
+  command.add_option("--out", arguments->out, "Gets one folder for each node")->required();
+  command.add_option("--authority", arguments->authority,
+                     "The authority's folder, created if need be (default: OUT/authority)");
+  command.add_flag("--renew", arguments->renew, "Replace every certificate");
+  AddLifetimeOption(command, arguments->lifetime);
+}
+
+}  // namespace lacuna::cli
