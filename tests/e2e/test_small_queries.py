@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from host_support import refusal
+from host_support import refusal, sparse_files
 from sql_support import ask, plain_duckdb, publish_rows, rows_of
 
 ROWS = 50_001
@@ -34,7 +34,7 @@ def one_row_group():
 
 
 @pytest.mark.parametrize(("compression", "pages"), [("zstd", "1.0"), ("snappy", "2.0")])
-def test_one_row_group_gives_the_same_rows_cold_and_warm(
+def test_one_row_group_gives_the_same_rows_cold_warm_and_damaged(
     make_cluster, tmp_path, compression, pages
 ):
     cluster = make_cluster(threads=4, memory_limit="8G")
@@ -44,9 +44,18 @@ def test_one_row_group_gives_the_same_rows_cold_and_warm(
         one_row_group(), path, compression=compression, data_page_version=pages, **layout
     )
     cluster.publish("t", path)
-    for sql in QUERIES * 2:
-        expected = plain_duckdb().execute(sql.format(f"'{path}'")).fetch_arrow_table()
-        assert rows_of(ask(cluster.host, sql.format("t"))) == rows_of(expected), sql
+
+    def check(queries):
+        for sql in queries:
+            expected = plain_duckdb().execute(sql.format(f"'{path}'")).fetch_arrow_table()
+            assert rows_of(ask(cluster.host, sql.format("t"))) == rows_of(expected), sql
+
+    check(QUERIES[:1] + QUERIES)
+    fetched = cluster.host.chunk_bytes_fetched()
+    with sparse_files(cluster.host)[0].open("r+b") as mirror:
+        mirror.write(bytes(fetched // 2))
+    check(QUERIES[:1])
+    assert cluster.host.chunk_bytes_fetched() >= fetched * 1.4
 
 
 def test_a_plan_for_the_last_version_decides_nothing(cluster, tmp_path):

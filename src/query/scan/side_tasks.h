@@ -9,7 +9,7 @@
 namespace lacuna::query {
 
 // Calls `task` with 0 to `count` - 1, and throws what any call threw. The calling thread takes
-// those that no idle thread has, and spins while it waits for the rest: so none should block.
+// those that no idle thread has, so a busy engine does not hold it up.
 void RunSideTasks(duck::DatabaseInstance& database, size_t count,
                   const std::function<void(size_t)>& task);
 
