@@ -15,12 +15,12 @@ add_link_options(${sanitizers})
 # Only what the fuzzers reach is built.
 add_compile_options(-ffunction-sections)
 add_link_options(-Wl,--gc-sections)
-set(patterns base/*.cc format/*.cc format/*/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/tree.cc
-    sim/vfs.cc net/*wire*.cc net/address.cc net/tls/authority.cc net/http/http.cc net/http/codec.cc
-    net/tls/identity.cc net/percent.cc net/tls/signing.cc net/tls/x509.cc fill/peer/message.cc
-    host/request*.cc publish/staged_file.cc cli/config_file.cc cli/plan/machine_list.cc)
+set(patterns base/*.cc format/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/tree.cc sim/vfs.cc
+    net/*wire*.cc net/address.cc net/percent.cc net/http/http.cc net/http/codec.cc
+    net/tls/authority.cc net/tls/identity.cc net/tls/signing.cc net/tls/x509.cc fill/peer/message.cc
+    host/wire/request*.cc publish/input/staged_file.cc cli/config_file.cc cli/plan/machine_list.cc)
 list(TRANSFORM patterns PREPEND ${root}/src/)
-file(GLOB sources CONFIGURE_DEPENDS ${patterns})
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 add_library(parsers STATIC ${sources})
 target_include_directories(parsers PUBLIC ${root}/src)

@@ -1,7 +1,7 @@
 // What a client sends to a host's socket: JSON, or frames.
 #include "fuzzer.h"
-#include "host/frames.h"
-#include "host/request.h"
+#include "host/wire/frames.h"
+#include "host/wire/request.h"
 
 namespace lacuna::host {
 namespace {

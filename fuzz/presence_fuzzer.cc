@@ -6,7 +6,7 @@
 #include "base/sqlite.h"
 #include "fuzzer.h"
 #include "mirror/mirror_testing.h"
-#include "mirror/presence_schema.h"
+#include "mirror/store/presence_schema.h"
 #include "sim/disk.h"
 
 namespace lacuna::mirror {

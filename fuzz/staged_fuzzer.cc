@@ -1,7 +1,7 @@
 // The lists of `publish --stage`. The input is tried as it is, and with its checksums mended.
 #include "base/bytes.h"
 #include "fuzzer.h"
-#include "publish/staged_file.h"
+#include "publish/input/staged_file.h"
 
 namespace lacuna::publish {
 namespace {

@@ -9,10 +9,10 @@
 #include "fill/peer/message.h"
 #include "format/format_testing.h"
 #include "format/parquet/layout.h"
-#include "host/frames.h"
+#include "host/wire/frames.h"
 #include "net/wire.h"
 #include "origin/catalog/messages.h"
-#include "publish/staged_file.h"
+#include "publish/input/staged_file.h"
 
 namespace lacuna::format {
 namespace {

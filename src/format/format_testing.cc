@@ -9,6 +9,7 @@
 #include "format/parquet/fields.h"
 #include "format/parquet/relocate.h"
 #include "format/parquet/thrift.h"
+#include "format/tree/page_search.h"
 #include "format/tree/tree_edit.h"
 
 namespace lacuna::format {
@@ -257,6 +258,28 @@ Root TestTable::Commit(std::span<const TestFile> added, std::vector<std::string>
   root.tree = edited.tree;
   roots.push_back(root);
   return root;
+}
+
+Status WalkBlobs(const Tree& tree, PageSource& source,
+                 const std::function<bool(const Digest& page)>& visit_page,
+                 const std::function<void(const FileEntry& file)>& visit_file) {
+  std::vector<Digest> pending;
+  for (const std::optional<Digest>& top : {tree.files, tree.names}) {
+    if (top && visit_page(*top)) pending.push_back(*top);
+  }
+  // A batch at a time, deepest first, so that memory does not grow with the table.
+  while (!pending.empty()) {
+    const size_t count = std::min(pending.size(), PageSource::kPageBatchMax);
+    LACUNA_ASSIGN(const auto pages, LoadPages(std::span(pending).last(count), source));
+    pending.resize(pending.size() - count);
+    for (const PagePtr& page : pages) {
+      for (const Page::File& file : page->files()) visit_file(file.entry);
+      for (const Page::Child& child : page->children()) {
+        if (visit_page(child.page)) pending.push_back(child.page);
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace lacuna::format

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -84,5 +85,12 @@ struct TestTable {
   std::map<Digest, TestFile> files;
   uint64_t files_named = 0;
 };
+
+// Finds every blob that a tree needs, the name index included. `visit_page` is called before a
+// page is loaded and returns false to skip it with all below it, so a caller that walks many
+// versions passes over shared pages. If the walk fails, what it has visited is incomplete.
+Status WalkBlobs(const Tree& tree, PageSource& source,
+                 const std::function<bool(const Digest& page)>& visit_page,
+                 const std::function<void(const FileEntry& file)>& visit_file);
 
 }  // namespace lacuna::format

@@ -7,8 +7,8 @@
 #include "base/result.h"
 #include "host/metrics.h"
 #include "host/parts.h"
-#include "host/reply.h"
-#include "host/request.h"
+#include "host/wire/reply.h"
+#include "host/wire/request.h"
 
 namespace lacuna::host {
 

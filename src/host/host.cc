@@ -12,8 +12,8 @@
 #include "host/api.h"
 #include "host/memory_trimmer.h"
 #include "host/metrics.h"
-#include "host/request_memory.h"
 #include "host/spill_account.h"
+#include "host/wire/request_memory.h"
 #include "net/http/metrics_server.h"
 #include "net/http/unix_client.h"
 

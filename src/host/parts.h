@@ -6,7 +6,7 @@
 
 #include "base/thread_pool.h"
 #include "fill/filler.h"
-#include "host/heads.h"
+#include "host/freshness/heads.h"
 #include "mirror/mirror.h"
 #include "query/engine.h"
 

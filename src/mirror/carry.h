@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/result.h"
-#include "mirror/file_set.h"
-#include "mirror/presence.h"
-#include "mirror/sparse_file.h"
+#include "mirror/store/file_set.h"
+#include "mirror/store/presence.h"
+#include "mirror/store/sparse_file.h"
 
 namespace lacuna::mirror {
 

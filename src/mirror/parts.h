@@ -6,18 +6,18 @@
 #include <memory>
 
 #include "base/file.h"
-#include "mirror/budget.h"
-#include "mirror/evictor.h"
-#include "mirror/file_set.h"
 #include "mirror/floor.h"
-#include "mirror/heat.h"
-#include "mirror/janitor.h"
-#include "mirror/ledger.h"
-#include "mirror/page_store.h"
-#include "mirror/presence.h"
-#include "mirror/sparse_file.h"
-#include "mirror/survey.h"
+#include "mirror/store/file_set.h"
+#include "mirror/store/heat.h"
+#include "mirror/store/ledger.h"
+#include "mirror/store/page_store.h"
+#include "mirror/store/presence.h"
+#include "mirror/store/sparse_file.h"
 #include "mirror/types.h"
+#include "mirror/upkeep/budget.h"
+#include "mirror/upkeep/evictor.h"
+#include "mirror/upkeep/janitor.h"
+#include "mirror/upkeep/survey.h"
 
 namespace lacuna::mirror {
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "format/tree/tree_edit.h"
-#include "publish/merge_files.h"
+#include "publish/merge/merge_files.h"
 #include "publish/schema_change.h"
 
 namespace lacuna::publish {

@@ -9,11 +9,11 @@
 
 #include "base/result.h"
 #include "format/tree/tree.h"
-#include "publish/commit.h"
-#include "publish/parts.h"
+#include "publish/head/commit.h"
+#include "publish/head/table.h"
+#include "publish/input/staged_file.h"
+#include "publish/merge/parts.h"
 #include "publish/problems.h"
-#include "publish/staged_file.h"
-#include "publish/table.h"
 
 namespace lacuna::publish {
 

@@ -7,8 +7,8 @@
 #include "base/parallel.h"
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
-#include "publish/merge_files.h"
-#include "publish/parts.h"
+#include "publish/merge/merge_files.h"
+#include "publish/merge/parts.h"
 
 namespace lacuna::publish {
 namespace {

@@ -5,8 +5,8 @@
 #include <span>
 
 #include "base/result.h"
-#include "publish/commit.h"
-#include "publish/compaction_plan.h"
+#include "publish/head/commit.h"
+#include "publish/merge/compaction_plan.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {

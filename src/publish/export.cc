@@ -9,8 +9,8 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "format/file_check.h"
-#include "publish/input_files.h"
-#include "publish/partition.h"
+#include "publish/columns/partition.h"
+#include "publish/input/input_files.h"
 
 namespace lacuna::publish {
 namespace {

@@ -12,7 +12,7 @@
 #include "format/byte_source.h"
 #include "format/file_entry.h"
 #include "format/root.h"
-#include "publish/table.h"
+#include "publish/head/table.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {

@@ -10,9 +10,9 @@
 #include "format/tree/tree.h"
 #include "net/placement.h"
 #include "publish/change.h"
-#include "publish/merge_files.h"
+#include "publish/input/stage.h"
+#include "publish/merge/merge_files.h"
 #include "publish/schema_change.h"
-#include "publish/stage.h"
 
 namespace lacuna::publish {
 namespace {

@@ -9,9 +9,9 @@
 
 #include "base/file.h"
 #include "base/result.h"
-#include "publish/commit.h"
-#include "publish/local_state.h"
-#include "publish/table.h"
+#include "publish/head/commit.h"
+#include "publish/head/table.h"
+#include "publish/input/local_state.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {

@@ -7,8 +7,8 @@
 
 #include "base/text.h"
 #include "format/token.h"
-#include "publish/partition.h"
-#include "publish/widening.h"
+#include "publish/columns/partition.h"
+#include "publish/columns/widening.h"
 
 namespace lacuna::publish {
 namespace {

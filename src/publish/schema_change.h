@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 #include "format/root.h"
-#include "publish/staged_file.h"
+#include "publish/input/staged_file.h"
 
 namespace lacuna::publish {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/sqlite.h"
-#include "mirror/presence_schema.h"
+#include "mirror/store/presence_schema.h"
 #include "sim/contents.h"
 
 namespace lacuna::sim {

@@ -7,7 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/progress.h"
-#include "host/frames.h"
+#include "host/wire/frames.h"
 #include "net/http/unix_client.h"
 
 namespace lacuna::cli {

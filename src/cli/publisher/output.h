@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "cli/publisher/session.h"
-#include "publish/commit.h"
+#include "publish/head/commit.h"
 
 namespace lacuna::cli {
 

@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "cli/publisher/output.h"
 #include "format/token.h"
-#include "publish/partition.h"
+#include "publish/columns/partition.h"
 #include "publish/publish.h"
 #include "publish/rollback.h"
 

@@ -10,7 +10,7 @@
 #include "base/parallel.h"
 #include "cli/connection.h"
 #include "cli/progress.h"
-#include "publish/table.h"
+#include "publish/head/table.h"
 #include "publish/workspace.h"
 
 namespace lacuna::cli {

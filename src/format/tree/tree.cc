@@ -128,26 +128,4 @@ Result<std::vector<std::optional<NamedFile>>> FindFiles(const Tree& tree, PageSo
   return found;
 }
 
-Status WalkBlobs(const Tree& tree, PageSource& source,
-                 const std::function<bool(const Digest& page)>& visit_page,
-                 const std::function<void(const FileEntry& file)>& visit_file) {
-  std::vector<Digest> pending;
-  for (const std::optional<Digest>& top : {tree.files, tree.names}) {
-    if (top && visit_page(*top)) pending.push_back(*top);
-  }
-  // A batch at a time, deepest first, so that memory does not grow with the table.
-  while (!pending.empty()) {
-    const size_t count = std::min(pending.size(), PageSource::kPageBatchMax);
-    LACUNA_ASSIGN(const auto pages, LoadPages(std::span(pending).last(count), source));
-    pending.resize(pending.size() - count);
-    for (const PagePtr& page : pages) {
-      for (const Page::File& file : page->files()) visit_file(file.entry);
-      for (const Page::Child& child : page->children()) {
-        if (visit_page(child.page)) pending.push_back(child.page);
-      }
-    }
-  }
-  return {};
-}
-
 }  // namespace lacuna::format

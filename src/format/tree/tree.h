@@ -62,11 +62,4 @@ struct NamedFile {
 Result<std::vector<std::optional<NamedFile>>> FindFiles(const Tree& tree, PageSource& source,
                                                         std::span<const std::string> names);
 
-// Finds every blob that a tree needs, the name index included. `visit_page` is called before a
-// page is loaded and returns false to skip it with all below it, so a caller that walks many
-// versions passes over shared pages. If the walk fails, what it has visited is incomplete.
-Status WalkBlobs(const Tree& tree, PageSource& source,
-                 const std::function<bool(const Digest& page)>& visit_page,
-                 const std::function<void(const FileEntry& file)>& visit_file);
-
 }  // namespace lacuna::format

@@ -1,0 +1,67 @@
+// Lets the engine bind and optimize a query while an origin is asked for the latest versions.
+#pragma once
+
+#include <future>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "host/freshness/versions.h"
+#include "host/parts.h"
+#include "query/source.h"
+
+namespace lacuna::host {
+
+// The first Resolve() returns the versions that this host last gave as the latest, and asks `inner`
+// in the background. Every other call first waits for that, and fails unless the guess was right:
+// so nothing is loaded, fetched or answered on a guess. Thread-safe. Its arguments must outlive it.
+class GuessingSource final : public query::Source {
+ public:
+  GuessingSource(const Parts& parts, const NamedVersions& named, query::Source& inner)
+      : parts_(parts), named_(named), inner_(inner) {}
+  GuessingSource(const GuessingSource&) = delete;
+  GuessingSource& operator=(const GuessingSource&) = delete;
+  ~GuessingSource() override { static_cast<void>(Confirm()); }
+
+  // After the engine's run, however it ended. True if the guess was wrong: the next run then gets
+  // the confirmed versions, without asking again. Fails if they could not be confirmed.
+  Result<bool> MustRunAgain();
+
+  Status Confirm() override;
+  Result<std::vector<std::string>> ListTables() override;
+  Result<std::vector<std::shared_ptr<const format::Root>>> Resolve(
+      std::span<const std::string> tables) override;
+  Result<std::vector<format::PagePtr>> Pages(const std::string& table,
+                                             std::span<const Digest> ids) override;
+  Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
+                                                 std::span<const format::FileEntry> files) override;
+  Result<std::unique_ptr<fill::Fill>> StartFill(std::vector<format::FileChunks> needs,
+                                                std::stop_token stop) override;
+  Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
+  Status CheckSize(const query::ScanSize& size) override;
+  Status Explain(std::span<const format::FileChunks> needs) override;
+
+ private:
+  using Roots = std::vector<std::shared_ptr<const format::Root>>;
+
+  // Returns whether it could guess them all.
+  bool StartGuessLocked(std::span<const std::string> tables);
+  Status ConfirmLocked();
+
+  const Parts& parts_;
+  const NamedVersions& named_;
+  query::Source& inner_;
+
+  std::mutex mutex_;
+  bool asked_ = false;
+  // The guess, and once `answer_` has been taken, the confirmed versions.
+  std::map<std::string, std::shared_ptr<const format::Root>> roots_;
+  std::vector<std::string> guessed_;
+  std::future<Result<Roots>> answer_;
+  Status answered_;
+  bool wrong_ = false;
+};
+
+}  // namespace lacuna::host

@@ -1,0 +1,182 @@
+#include "host/run/query_source.h"
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+
+#include "base/text.h"
+#include "host/memory_trimmer.h"
+
+namespace lacuna::host {
+namespace {
+
+uint64_t BytesOf(const format::FileChunks& file) {
+  uint64_t bytes = 0;
+  for (const uint32_t chunk : file.chunks) bytes += file.footer->chunk_range(chunk).length;
+  return bytes;
+}
+
+uint64_t RowGroupsOf(const format::Footer& footer, std::span<const uint32_t> chunks) {
+  std::set<uint32_t> row_groups;
+  for (const uint32_t chunk : chunks) row_groups.insert(chunk / footer.leaf_count());
+  return row_groups.size();
+}
+
+std::set<std::string> TablesOf(std::span<const format::FileChunks> needs) {
+  std::set<std::string> tables;
+  for (const format::FileChunks& file : needs) tables.insert(file.table);
+  return tables;
+}
+
+}  // namespace
+
+QuerySource::QuerySource(const Parts& parts, Versions& versions, FillLog& fills,
+                         SourceOptions options)
+    : parts_(parts), versions_(versions), fills_(fills), options_(std::move(options)) {}
+
+Result<std::vector<std::string>> QuerySource::ListTables() { return versions_.ListTables(); }
+
+Result<std::vector<std::shared_ptr<const format::Root>>> QuerySource::Resolve(
+    std::span<const std::string> tables) {
+  LACUNA_ASSIGN(const std::vector<Pinned> pinned, versions_.Pin(tables));
+  std::vector<std::shared_ptr<const format::Root>> roots;
+  for (const Pinned& version : pinned) {
+    NoteMetadata({&version.token.root, 1});
+    roots.push_back(version.root);
+  }
+  return roots;
+}
+
+Result<std::vector<format::PagePtr>> QuerySource::Pages(const std::string& table,
+                                                        std::span<const Digest> ids) {
+  LACUNA_ASSIGN(auto pages, parts_.filler.Pages(table, ids, options_.stop));
+  NoteMetadata(ids);
+  return pages;
+}
+
+Result<std::vector<format::FooterPtr>> QuerySource::Footers(
+    const std::string& table, std::span<const format::FileEntry> files) {
+  parts_.trimmer.TrimIfNearLimit();
+  LACUNA_ASSIGN(auto footers, parts_.filler.Footers(table, files, options_.stop));
+  for (const format::FileEntry& file : files) NoteMetadata({&file.id, 1});
+  return footers;
+}
+
+Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::FileChunks> needs,
+                                                           std::stop_token stop) {
+  parts_.trimmer.TrimIfNearLimit();
+  LACUNA_TRY(CheckFill(needs));
+  const std::set<std::string> tables = TablesOf(needs);
+  if (options_.will_pin) {
+    const std::scoped_lock lock(mutex_);
+    chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
+  }
+  LACUNA_ASSIGN(std::shared_ptr<fill::Fill> fill,
+                parts_.filler.Start(std::move(needs), std::move(stop)));
+  if (fill->Progress().chunks_missing > 0) {
+    for (const std::string& table : tables) {
+      LACUNA_TRY(versions_.CheckMayFetch(table));
+    }
+  }
+  if (options_.will_pin) {
+    const std::scoped_lock lock(mutex_);
+    fills_to_pin_.push_back(fill);
+  }
+  return fills_.Add(std::move(fill));
+}
+
+Status QuerySource::CheckFill(std::span<const format::FileChunks> needs) {
+  query::ScanSize size;
+  for (const std::string& table : TablesOf(needs)) {
+    size.table += (size.table.empty() ? "" : " and ") + table;
+  }
+  for (const format::FileChunks& file : needs) size.bytes_needed += BytesOf(file);
+  // Most fills pass even if nothing is held, which spares looking up each of their chunks.
+  size.bytes_missing = size.bytes_needed;
+  if (CheckSize(size).ok()) return {};
+  LACUNA_ASSIGN(size.bytes_missing, MissingBytes(needs));
+  return CheckSize(size);
+}
+
+Result<uint64_t> QuerySource::MissingBytes(std::span<const format::FileChunks> needs) {
+  return parts_.mirror.Examine(needs).lacking.bytes;
+}
+
+Status QuerySource::CheckSize(const query::ScanSize& size) {
+  if (size.bytes_missing == 0) return {};
+  const uint64_t budget = parts_.mirror.usage().budget_bytes;
+  if (size.bytes_needed > budget) {
+    return Fail(Code::kMissing, "over_budget",
+                "this query needs {} of {}, and the disk budget is {}; read fewer rows or columns, "
+                "or raise disk_budget",
+                FormatSize(size.bytes_needed), size.table, FormatSize(budget));
+  }
+  const uint64_t to_fetch = fills_.totals().bytes_missing + size.bytes_missing;
+  if (to_fetch > options_.fetch_limit_bytes) {
+    return Fail(Code::kMissing, "fetch_limit",
+                "this query would fetch {} of {}, and the limit is {}; read fewer rows or columns, "
+                "or pass a higher --fetch-limit",
+                FormatSize(to_fetch), size.table, FormatSize(options_.fetch_limit_bytes));
+  }
+  return {};
+}
+
+Status QuerySource::Explain(std::span<const format::FileChunks> needs) {
+  const std::scoped_lock lock(mutex_);
+  for (const format::FileChunks& file : needs) {
+    std::vector<uint32_t>& seen = explained_[{file.table, file.footer->id()}];
+    format::FileChunks unseen{file.table, file.footer, {}};
+    std::ranges::set_difference(file.chunks, seen, std::back_inserter(unseen.chunks));
+    if (unseen.chunks.empty()) continue;
+
+    Need& need = needs_[file.table];
+    need.files += seen.empty() ? 1 : 0;
+    need.row_groups -= RowGroupsOf(*file.footer, seen);
+    seen.insert(seen.end(), unseen.chunks.begin(), unseen.chunks.end());
+    std::ranges::sort(seen);
+    need.row_groups += RowGroupsOf(*file.footer, seen);
+    need.chunks += unseen.chunks.size();
+    need.bytes += BytesOf(unseen);
+    const mirror::ChunkCount lacking = parts_.mirror.Examine({&unseen, 1}).lacking;
+    need.lacking.chunks += lacking.chunks;
+    need.lacking.bytes += lacking.bytes;
+  }
+  return {};
+}
+
+Json QuerySource::Explanation() const {
+  const Json tokens = versions_.Tokens();
+  const std::scoped_lock lock(mutex_);
+  Json tables = Json::object();
+  for (const auto& [table, token] : tokens.items()) {
+    const Need need = needs_.contains(table) ? needs_.at(table) : Need();
+    tables[table] = {{"files", need.files},
+                     {"row_groups", need.row_groups},
+                     {"chunks_needed", need.chunks},
+                     {"bytes_needed", need.bytes},
+                     {"chunks_held", need.chunks - need.lacking.chunks},
+                     {"bytes_held", need.bytes - need.lacking.bytes},
+                     {"bytes_to_fetch", need.lacking.bytes}};
+  }
+  return tables;
+}
+
+void QuerySource::NoteMetadata(std::span<const Digest> ids) {
+  const std::scoped_lock lock(mutex_);
+  metadata_.insert(metadata_.end(), ids.begin(), ids.end());
+}
+
+Status QuerySource::FlushMetadata() {
+  const std::scoped_lock lock(mutex_);
+  if (metadata_flushed_ == metadata_.size()) return {};
+  LACUNA_TRY(parts_.mirror.Flush(std::span(metadata_).subspan(metadata_flushed_)));
+  metadata_flushed_ = metadata_.size();
+  return {};
+}
+
+Status QuerySource::Pin(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  return parts_.mirror.Pin(name, chunks_to_pin_, metadata_);
+}
+
+}  // namespace lacuna::host

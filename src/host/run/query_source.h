@@ -1,0 +1,81 @@
+// What the engine can reach during one run of a query.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "host/freshness/versions.h"
+#include "host/json.h"
+#include "host/parts.h"
+#include "host/run/fill_log.h"
+#include "query/source.h"
+
+namespace lacuna::host {
+
+struct SourceOptions {
+  uint64_t fetch_limit_bytes = 0;
+  // Keeps every fill, and so its chunks, for Pin().
+  bool will_pin = false;
+  std::stop_token stop;
+};
+
+// Thread-safe. Its arguments must outlive it.
+class QuerySource final : public query::Source {
+ public:
+  QuerySource(const Parts& parts, Versions& versions, FillLog& fills, SourceOptions options);
+
+  Result<std::vector<std::string>> ListTables() override;
+  Result<std::vector<std::shared_ptr<const format::Root>>> Resolve(
+      std::span<const std::string> tables) override;
+  Result<std::vector<format::PagePtr>> Pages(const std::string& table,
+                                             std::span<const Digest> ids) override;
+  Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
+                                                 std::span<const format::FileEntry> files) override;
+  Result<std::unique_ptr<fill::Fill>> StartFill(std::vector<format::FileChunks> needs,
+                                                std::stop_token stop) override;
+  Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
+  Status CheckSize(const query::ScanSize& size) override;
+  Status Explain(std::span<const format::FileChunks> needs) override;
+
+  // Makes the roots, pages and footers used so far durable. Without them, the chunks of an answered
+  // query would be of no use offline after a crash.
+  Status FlushMetadata();
+  // Keeps all that the run used from eviction.
+  Status Pin(const std::string& name);
+  // By table, what Explain() was told.
+  Json Explanation() const;
+
+ private:
+  struct Need {
+    uint64_t files = 0;
+    uint64_t row_groups = 0;
+    uint64_t chunks = 0;
+    uint64_t bytes = 0;
+    mirror::ChunkCount lacking;
+  };
+
+  void NoteMetadata(std::span<const Digest> ids);
+  Status CheckFill(std::span<const format::FileChunks> needs);
+
+  const Parts& parts_;
+  Versions& versions_;
+  FillLog& fills_;
+  const SourceOptions options_;
+
+  mutable std::mutex mutex_;
+  std::vector<Digest> metadata_;
+  size_t metadata_flushed_ = 0;
+  std::vector<format::FileChunks> chunks_to_pin_;
+  std::vector<std::shared_ptr<fill::Fill>> fills_to_pin_;
+  std::map<std::string, Need> needs_;
+  // Scans of a self-join can name the same chunk, which is fetched once.
+  std::map<std::pair<std::string, Digest>, std::vector<uint32_t>> explained_;
+};
+
+}  // namespace lacuna::host

@@ -1,0 +1,146 @@
+#include "host/wire/reply.h"
+
+#include <limits>
+#include <utility>
+
+namespace lacuna::host {
+namespace {
+
+constexpr size_t kUnsentBytesMax = size_t{64} << 10;
+constexpr const char* kJsonType = "application/json";
+
+struct Description {
+  int status;
+  const char* key;
+  const char* value;
+};
+
+Description Describe(const Error& error) {
+  switch (error.code) {
+    case Code::kMissing:
+      return {503, "refused", "missing"};
+    case Code::kStale:
+      return {409, "refused", "stale"};
+    case Code::kInvalid:
+      return {error.reason == "too_large" ? 413 : 400, "error", "invalid"};
+    case Code::kDenied:
+      return {403, "error", "denied"};
+    case Code::kNotFound:
+      return {404, "error", "not_found"};
+    default:
+      return {500, "error", "failed"};
+  }
+}
+
+}  // namespace
+
+Reply::Reply(net::Exchange& exchange)
+    : exchange_(exchange), framed_(exchange.request().headers.Find("Accept") == kFramesType) {
+  if (framed_) unsent_.headers.Add("Content-Type", std::string(kFramesType));
+}
+
+void Reply::Progress(uint64_t bytes_done, uint64_t bytes_total) {
+  const std::scoped_lock lock(mutex_);
+  if (!framed_ || ended_) return;
+  AddFrameLocked(FrameKind::kProgress, {{"bytes_done", bytes_done}, {"bytes_total", bytes_total}});
+  // A client that has gone is noticed through the exchange's stop token.
+  static_cast<void>(FlushLocked());
+}
+
+void Reply::BeginAnswer(std::string_view content_type, const Json& versions, const Json& releases) {
+  const std::scoped_lock lock(mutex_);
+  if (framed_) {
+    AddFrameLocked(FrameKind::kHead, {{"versions", versions}, {"releases", releases}});
+    return;
+  }
+  unsent_.headers = {{"Content-Type", std::string(content_type)},
+                     {"Lacuna-Versions", Dump(versions)},
+                     {"Lacuna-Releases", Dump(releases)}};
+}
+
+Status Reply::Data(std::string_view piece) {
+  if (piece.size() > std::numeric_limits<uint32_t>::max()) {
+    return Fail(Code::kInvalid, "too_large",
+                "one batch of the result is over 4 GB; select smaller values");
+  }
+  const std::scoped_lock lock(mutex_);
+  if (framed_) unsent_.body += FrameHead(FrameKind::kData, piece.size());
+  if (unsent_.body.size() + piece.size() <= kUnsentBytesMax) {
+    unsent_.body += piece;
+    return {};
+  }
+  LACUNA_TRY(FlushLocked());
+  return Sent(exchange_.Write(piece));
+}
+
+Status Reply::EndAnswer(const Json& stats) {
+  const std::scoped_lock lock(mutex_);
+  if (framed_) AddFrameLocked(FrameKind::kEnd, stats);
+  return EndLocked();
+}
+
+Status Reply::EndWith(const Json& body) {
+  if (framed_) return EndAnswer(body);
+  const std::scoped_lock lock(mutex_);
+  unsent_ = {.headers = {{"Content-Type", kJsonType}}, .body = Dump(body) + '\n'};
+  return EndLocked();
+}
+
+void Reply::EndWithError(const Error& error) {
+  const Description description = Describe(error);
+  Json body = {
+      {description.key, description.value}, {"reason", error.reason}, {"message", error.message}};
+  if (error.code == Code::kStale) body["last_confirmed"] = last_confirmed_;
+
+  const std::scoped_lock lock(mutex_);
+  if (ended_ || (head_sent_ && !framed_)) return;
+  if (head_sent_) {
+    unsent_.body.clear();
+    AddFrameLocked(FrameKind::kFailure, body);
+  } else {
+    unsent_ = {description.status, {{"Content-Type", kJsonType}}, Dump(body) + '\n'};
+  }
+  static_cast<void>(EndLocked());  // There is nobody left to tell.
+}
+
+Status Reply::Sent(Status status) {
+  if (!status.ok()) broken_ = true;
+  return status;
+}
+
+void Reply::AddFrameLocked(FrameKind kind, const Json& payload) {
+  const std::string text = Dump(payload);
+  unsent_.body += FrameHead(kind, text.size()) + text;
+}
+
+Status Reply::FlushLocked() {
+  if (!std::exchange(head_sent_, true)) {
+    LACUNA_TRY(Sent(exchange_.Begin({.headers = unsent_.headers})));
+  }
+  if (unsent_.body.empty()) return {};
+  return Sent(exchange_.Write(std::exchange(unsent_.body, {})));
+}
+
+Status Reply::EndLocked() {
+  ended_ = true;
+  if (!head_sent_) return Sent(exchange_.Respond(unsent_));
+  LACUNA_TRY(FlushLocked());
+  return Sent(exchange_.Finish());
+}
+
+Error AsSeenByClient(Error error) {
+  switch (error.code) {
+    case Code::kOverloaded:
+    case Code::kUnavailable:
+    case Code::kCorrupt:
+    case Code::kNoSpace:
+    case Code::kIo:
+      error.code = Code::kMissing;
+      break;
+    default:
+      break;
+  }
+  return error;
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,134 @@
+#include "host/wire/request.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+#include "host/wire/frames.h"
+
+namespace lacuna::host {
+namespace {
+
+// Copying and printing JSON recurse, so depth must be bounded where it comes in.
+constexpr int kJsonDepthMax = 16;
+// Ordinary queries are never kept out by large ones. The server's threads bound their number.
+constexpr uint64_t kUncountedBytesMax = uint64_t{64} << 10;
+
+bool IsText(const Json& value) { return value.is_string(); }
+
+}  // namespace
+
+Result<Request> Request::Read(net::Exchange& exchange, RequestMemory& memory) {
+  const bool framed = exchange.request().headers.Find("Content-Type") == kFramesType;
+  const uint64_t limit =
+      framed ? memory.bytes_max() : std::min(memory.bytes_max(), kJsonRequestBytesMax);
+  const auto claim = [&memory](uint64_t bytes) {
+    return memory.Claim(bytes > kUncountedBytesMax ? bytes : 0);
+  };
+  // Before reading, if the length is declared. One that is over the limit fails in ReadBody.
+  const uint64_t declared = exchange.request().content_length.value_or(0);
+  LACUNA_ASSIGN(std::shared_ptr<void> claimed, claim(declared <= limit ? declared : 0));
+  LACUNA_ASSIGN(const std::string body, exchange.ReadBody(limit));
+  if (body.empty()) return Request();
+  if (declared == 0) {
+    LACUNA_ASSIGN(claimed, claim(body.size()));
+  }
+  LACUNA_ASSIGN(Request request, framed ? FromFrames(body) : FromJson(body));
+  request.claim_ = std::move(claimed);
+  return request;
+}
+
+Result<Request> Request::FromJson(std::string_view text) {
+  Request request;
+  bool too_deep = false;
+  try {
+    request.object_ = Json::parse(text, [&too_deep](int depth, Json::parse_event_t, Json&) {
+      too_deep = too_deep || depth > kJsonDepthMax;
+      return !too_deep;
+    });
+  } catch (const Json::exception& error) {
+    return BadRequest("the request is not JSON: {:.300}", error.what());
+  }
+  if (too_deep) return BadRequest("the request nests deeper than {} levels", kJsonDepthMax);
+  if (!request.object_.is_object()) return BadRequest("the request must be a JSON object");
+  return request;
+}
+
+Result<Request> Request::FromFrames(std::string_view bytes) {
+  std::optional<Frame> frame = TakeFrame(bytes);
+  if (!frame || frame->kind != FrameKind::kRequest) {
+    return BadRequest("a request in frames must start with a whole 'Q' frame");
+  }
+  LACUNA_ASSIGN(Request request, FromJson(frame->payload));
+  while ((frame = TakeFrame(bytes))) {
+    if (frame->kind == FrameKind::kTable) {
+      request.table_streams.emplace_back(frame->payload);
+    } else if (frame->kind == FrameKind::kParams && !request.params_stream) {
+      request.params_stream = frame->payload;
+    } else {
+      return BadRequest("only 'T' frames and one 'A' frame may follow the 'Q' frame");
+    }
+  }
+  if (!bytes.empty()) return BadRequest("the request's last frame is cut short");
+  return request;
+}
+
+std::string Request::Text(const std::string& key, const std::string& otherwise) {
+  const Json* value = Take(key, IsText, "a string");
+  return value != nullptr ? value->get<std::string>() : otherwise;
+}
+
+std::vector<std::string> Request::Texts(const std::string& key) {
+  const Json* value = Take(
+      key, [](const Json& list) { return list.is_array() && std::ranges::all_of(list, IsText); },
+      "an array of strings");
+  return value != nullptr ? value->get<std::vector<std::string>>() : std::vector<std::string>();
+}
+
+bool Request::Flag(const std::string& key) {
+  const Json* value =
+      Take(key, [](const Json& flag) { return flag.is_boolean(); }, "true or false");
+  return value != nullptr && value->get<bool>();
+}
+
+uint64_t Request::Count(const std::string& key, uint64_t otherwise) {
+  const Json* value =
+      Take(key, [](const Json& count) { return count.is_number_unsigned(); }, "a whole number");
+  return value != nullptr ? value->get<uint64_t>() : otherwise;
+}
+
+uint64_t Request::Size(const std::string& key, uint64_t otherwise) {
+  const auto is_size = [](const Json& size) {
+    return size.is_number_unsigned() ||
+           (size.is_string() && ParseSize(size.get<std::string>()).ok());
+  };
+  const Json* value = Take(key, is_size, "a number of bytes, or a size such as \"500G\"");
+  if (value == nullptr) return otherwise;
+  return value->is_string() ? *ParseSize(value->get<std::string>()) : value->get<uint64_t>();
+}
+
+Json Request::Any(const std::string& key) {
+  const Json* value = Take(key, [](const Json&) { return true; }, "");
+  return value != nullptr ? *value : Json();
+}
+
+Status Request::Check() const {
+  LACUNA_TRY(status_);
+  for (const auto& [key, value] : object_.items()) {
+    if (std::ranges::find(known_keys_, key) != known_keys_.end()) continue;
+    return BadRequest("this call has no key '{:.100}'{}", key, DidYouMean(key, known_keys_));
+  }
+  return {};
+}
+
+const Json* Request::Take(const std::string& key, Test has_type, std::string_view type_name) {
+  known_keys_.push_back(key);
+  const auto found = object_.find(key);
+  if (found == object_.end() || found->is_null()) return nullptr;
+  if (has_type(*found)) return &*found;
+  if (status_.ok())
+    status_ = BadRequest("'{}' must be {}, not {:.100}", key, type_name, Dump(*found));
+  return nullptr;
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,176 @@
+#include "mirror/store/descriptor_cache.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/parallel.h"
+#include "format/footer.h"
+
+namespace lacuna::mirror {
+namespace {
+
+constexpr size_t kWriteBackBytesMin = size_t{32} << 10U;
+// While pieces of one file come faster than this, they go to the disk in batches, which it takes
+// faster. Otherwise each goes at once, so that little is left for the sync.
+constexpr Duration kWriteBackBatchTime = std::chrono::milliseconds(10);
+constexpr uint64_t kWriteBackBatchBytes = uint64_t{2} << 20U;
+
+// The pieces of a file whose write-back has not been started.
+class WriteBackBatch {
+ public:
+  // Returns the range to start now, which may be empty.
+  format::ByteRange Add(uint64_t offset, uint64_t length) {
+    begin_ = bytes_ == 0 ? offset : std::min(begin_, offset);
+    end_ = bytes_ == 0 ? offset + length : std::max(end_, offset + length);
+    bytes_ += length;
+    if (bytes_ < kWriteBackBatchBytes && Clock::now() < due_) return {};
+    bytes_ = 0;
+    due_ = After(kWriteBackBatchTime);
+    return {begin_, end_ - begin_};
+  }
+
+ private:
+  uint64_t begin_ = 0;
+  uint64_t end_ = 0;
+  uint64_t bytes_ = 0;
+  Deadline due_;
+};
+
+}  // namespace
+
+struct DescriptorCache::Entry {
+  Path path;
+  std::mutex sync_mutex;
+
+  // Guarded by the cache's mutex. Each copy of `file` is a lease, which holds off closing.
+  std::shared_ptr<File> file;
+  std::list<EntryPtr>::iterator place;
+  bool written = false;
+  WriteBackBatch write_back;
+  Status sync_outcome;
+
+  bool idle() const { return file.use_count() == 1; }
+};
+
+Result<std::shared_ptr<File>> DescriptorCache::Lease(const EntryPtr& entry, OpenMode mode) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (entry->file) {
+      open_.splice(open_.end(), open_, entry->place);
+      return entry->file;
+    }
+  }
+  MakeRoom();
+  LACUNA_ASSIGN(std::unique_ptr<File> opened, file_system_.Open(entry->path, mode));
+  const std::scoped_lock lock(mutex_);
+  if (!entry->file) {
+    entry->file = std::move(opened);
+    entry->place = open_.insert(open_.end(), entry);
+  }
+  return entry->file;
+}
+
+void DescriptorCache::MakeRoom() {
+  std::unique_lock lock(mutex_);
+  while (open_.size() >= descriptors_max_) {
+    const auto clean = std::ranges::find_if(
+        open_, [](const EntryPtr& entry) { return entry->idle() && !entry->written; });
+    if (clean != open_.end()) {
+      CloseLocked(*EntryPtr(*clean));
+      continue;
+    }
+    // Syncing them all at once lets the file system share one journal commit among them.
+    std::vector<EntryPtr> written;
+    std::ranges::copy_if(open_, std::back_inserter(written),
+                         [](const EntryPtr& entry) { return entry->idle(); });
+    if (written.empty()) return;
+    lock.unlock();
+    LACUNA_CHECK(ParallelFor(written.size(), sync_threads_max_, [&](size_t i) {
+                   Sync(*written[i]);
+                   return Status();
+                 }).ok());
+    lock.lock();
+  }
+}
+
+void DescriptorCache::Sync(Entry& entry) {
+  const std::scoped_lock one_syncer(entry.sync_mutex);
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(entry.written, false)) return;
+  const std::shared_ptr<File> file = entry.file;
+  lock.unlock();
+  Status outcome = file->Sync();
+  lock.lock();
+  if (!outcome.ok()) entry.sync_outcome = std::move(outcome);
+}
+
+void DescriptorCache::CloseLocked(Entry& entry) {
+  if (!entry.file) return;
+  entry.file.reset();
+  entry.written = false;
+  open_.erase(entry.place);
+}
+
+CachedFile::CachedFile(DescriptorCache& cache, Path path)
+    : cache_(cache), entry_(std::make_shared<DescriptorCache::Entry>()) {
+  entry_->path = std::move(path);
+}
+
+CachedFile::~CachedFile() { Close(); }
+
+const Path& CachedFile::path() const { return entry_->path; }
+
+void CachedFile::Close() {
+  const std::scoped_lock lock(cache_.mutex_);
+  cache_.CloseLocked(*entry_);
+}
+
+Status CachedFile::Create() {
+  LACUNA_TRY(Remove());
+  return cache_.Lease(entry_, OpenMode::kCreate).status();
+}
+
+void CachedFile::Reopen() {
+  const std::scoped_lock lock(cache_.mutex_);
+  if (entry_->idle() && !entry_->written) cache_.CloseLocked(*entry_);
+}
+
+Status CachedFile::Remove() {
+  Status removed = cache_.file_system_.Remove(entry_->path);
+  Close();
+  return removed;
+}
+
+Status CachedFile::Read(uint64_t offset, std::span<char> buffer) {
+  LACUNA_ASSIGN(const auto file, cache_.Lease(entry_, OpenMode::kWrite));
+  return file->Read(offset, buffer);
+}
+
+Status CachedFile::Write(uint64_t offset, std::string_view bytes) {
+  LACUNA_ASSIGN(const auto file, cache_.Lease(entry_, OpenMode::kWrite));
+  LACUNA_TRY(file->Write(offset, bytes));
+  std::unique_lock lock(cache_.mutex_);
+  entry_->written = true;
+  if (bytes.size() < kWriteBackBytesMin) return {};
+  const format::ByteRange batch = entry_->write_back.Add(offset, bytes.size());
+  lock.unlock();
+  if (batch.length > 0) file->StartWriteBack(batch.offset, batch.length);
+  return {};
+}
+
+Status CachedFile::PunchHole(uint64_t offset, uint64_t length) {
+  const auto file = cache_.Lease(entry_, OpenMode::kWrite);
+  if (file.ok()) return (*file)->PunchHole(offset, length);
+  // A deleted file has nothing left to free.
+  return file.error().code == Code::kNotFound ? Status() : file.status();
+}
+
+Status CachedFile::Sync() {
+  cache_.Sync(*entry_);
+  const std::scoped_lock lock(cache_.mutex_);
+  return std::exchange(entry_->sync_outcome, {});
+}
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,193 @@
+#include "mirror/store/ledger.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/parallel.h"
+
+namespace lacuna::mirror {
+namespace {
+
+bool ReadsBack(SparseFile& file, uint32_t index, std::span<char> buffer) {
+  return file.Read(index, buffer).ok() &&
+         FastHash({buffer.data(), buffer.size()}) == file.footer()->chunk(index).xxh3;
+}
+
+}  // namespace
+
+Status Ledger::Commit(const Batch& batch) {
+  return Healing([&]() -> Status {
+    // The bytes were verified and written already. A crash here leaves some of them, unheld.
+    LACUNA_TRY(SyncData(batch));
+    const auto moves = [](const auto& entry) { return !entry.second.change.release.empty(); };
+    std::unique_lock no_searches(moves_mutex_, std::defer_lock);
+    if (std::ranges::any_of(batch.items(), moves)) no_searches.lock();
+    const std::scoped_lock lock(transaction_mutex_);
+    return RecordLocked(batch);
+  });
+}
+
+Status Ledger::SyncData(const Batch& batch) {
+  std::vector<SparseFile*> written;
+  for (const auto& [key, item] : batch.items()) {
+    if (item.change.hold_footer || !item.change.hold.empty()) written.push_back(item.file.get());
+  }
+  // All are synced even after a failure, so that one retry learns of everything that was lost.
+  std::vector<Status> outcomes(written.size());
+  LACUNA_TRY(ParallelFor(written.size(), threads_max_, [&](size_t i) {
+    outcomes[i] = written[i]->WriteFooter();
+    if (outcomes[i].ok()) outcomes[i] = written[i]->Sync();
+    return Status();
+  }));
+  for (const Status& outcome : outcomes) LACUNA_TRY(outcome);
+  return {};
+}
+
+Status Ledger::RecordLocked(const Batch& batch) {
+  Update update;
+  update.clock = clock_.now();
+  pages_.Stage(update, batch.save_page_use);
+  Status status;
+  for (const auto& [key, item] : batch.items()) {
+    if (status.ok()) status = item.file->Stage(item.change, update);
+  }
+  // A crash here may lose new files, which have no rows yet.
+  if (status.ok() && update.new_names) status = disk_.file_system.SyncDirectory(disk_.folder);
+  // A crash here leaves all of the bits or none, and every one has its bytes behind it.
+  if (status.ok() && !update.empty()) status = presence_.Write(update);
+  // Only now may what left the map be punched.
+  for (const auto& [key, item] : batch.items()) item.file->Finish(status.ok());
+  if (status.ok()) pages_.Committed(update);
+  return status;
+}
+
+Status Ledger::Save(std::span<const SparseFilePtr> files, Heat heat) {
+  Batch batch;
+  batch.save_page_use = heat == Heat::kSave;
+  std::vector<Claim> footers;
+  for (const SparseFilePtr& file : files) {
+    const SparseFile::Chores chores = file->chores();
+    if (chores.hold_footer) footers.emplace_back(file, std::vector<uint32_t>());
+    if (chores.hold_footer || chores.save_row || (chores.save_heat && heat == Heat::kSave)) {
+      batch[file].hold_footer = chores.hold_footer;
+    }
+  }
+  return Commit(batch);
+}
+
+Status Ledger::Reclaim(std::span<const SparseFilePtr> files, Deadline idle_since) {
+  const std::scoped_lock lock(reclaim_mutex_);
+  std::vector<SparseFile*> loose;
+  for (const SparseFilePtr& file : files) {
+    const SparseFile::Chores chores = file->chores();
+    const bool due = chores.leftovers_since && *chores.leftovers_since <= idle_since;
+    if (due) file->DropUnclaimed();
+    if (due || chores.punch) loose.push_back(file.get());
+  }
+  if (loose.empty()) return {};
+  // A commit that reported failure could still set these chunks' bits after a crash.
+  LACUNA_TRY(presence_.Settle());
+  return ParallelFor(loose.size(), threads_max_, [&](size_t i) { return loose[i]->PunchHoles(); });
+}
+
+void Ledger::DropUnheld(SparseFile& file) {
+  // A Reclaim that has already settled the database must not punch these.
+  const std::scoped_lock lock(reclaim_mutex_);
+  file.DropUnclaimed();
+}
+
+void Ledger::TrimCache() {
+  std::vector<SparseFilePtr> surplus = files_.Surplus();
+  if (surplus.empty()) return;
+  Status status = Reclaim(surplus);
+  if (status.ok()) status = Save(surplus, Heat::kSave);
+  if (!status.ok()) spdlog::warn("{}", status.error().message);
+  files_.Unload(std::move(surplus));
+}
+
+Status Ledger::Write(const SparseFilePtr& file, const format::VerifiedChunk& chunk) {
+  Status written = file->Write(chunk);
+  if (written.ok() || written.error().code != Code::kNotFound) return written;
+  LACUNA_TRY(Repair(file, {}));
+  return file->Write(chunk);
+}
+
+Status Ledger::ReadChecked(const SparseFilePtr& file, uint32_t index, std::span<char> buffer) {
+  LACUNA_CHECK(buffer.size() == file->footer()->chunk_range(index).length);
+  if (!file->Readable(index)) {
+    return Fail(Code::kMissing, "chunk_absent", "chunk {} of {} is not in the mirror", index,
+                file->name().ToString());
+  }
+  if (ReadsBack(*file, index, buffer)) return {};
+  LACUNA_TRY(Repair(file, {&index, 1}));
+  // Another reader may have found the damage first, and mended it since.
+  if (file->Readable(index) && ReadsBack(*file, index, buffer)) return {};
+  return Fail(Code::kCorrupt, "chunk_damaged", "chunk {} of {} was damaged on disk", index,
+              file->name().ToString());
+}
+
+Status Ledger::Recheck(const SparseFilePtr& file, std::span<const uint32_t> indexes) {
+  if (!file->SizeIntact()) return Repair(file, indexes);
+  std::vector<uint32_t> suspects;
+  std::string buffer;
+  for (const uint32_t index : indexes) {
+    buffer.resize(file->footer()->chunk_range(index).length);
+    if (!ReadsBack(*file, index, buffer)) suspects.push_back(index);
+  }
+  return suspects.empty() ? Status() : Repair(file, suspects);
+}
+
+Result<bool> ChunkIntact(SparseFile& file, uint32_t index, std::string& buffer) {
+  const format::Chunk chunk = file.footer()->chunk(index);
+  buffer.resize(chunk.length);
+  if (file.Read(index, buffer).ok()) return Sha256(buffer) == chunk.sha256;
+  // A bad sector is damage, and a lack of descriptors is not: it fails this read too.
+  LACUNA_TRY(file.FooterIntact());
+  return false;
+}
+
+Status Ledger::Repair(const SparseFilePtr& file, std::span<const uint32_t> suspects) {
+  const std::scoped_lock one_repair(repair_mutex_);
+  if (!file->Readable(file->footer_slot())) return {};
+  LACUNA_ASSIGN(const bool footer_intact, file->FooterIntact());
+  Batch batch;
+  std::vector<uint32_t>& damaged = batch[file].release;
+  if (footer_intact) {
+    std::string buffer;
+    for (const uint32_t index : suspects) {
+      if (!file->Readable(index)) continue;
+      LACUNA_ASSIGN(const bool intact, ChunkIntact(*file, index, buffer));
+      if (!intact) damaged.push_back(index);
+    }
+    if (damaged.empty()) return {};
+    disk_.damaged_chunks += damaged.size();
+    spdlog::warn("dropping {} damaged chunks of {}", damaged.size(), file->name().ToString());
+  } else {
+    damaged.resize(file->footer_slot() + 1);
+    std::iota(damaged.begin(), damaged.end(), 0);
+    disk_.damaged_chunks += std::max<size_t>(file->HeldSlots().size(), 1) - 1;
+    ++disk_.damaged_files;
+    spdlog::warn("dropping {}, which is gone or has another footer", file->name().ToString());
+  }
+  const std::scoped_lock lock(transaction_mutex_);
+  // The bytes are bad whether or not the database can be told so now.
+  if (const Status status = RecordLocked(batch); !status.ok()) {
+    spdlog::warn("{}", status.error().message);
+  }
+  file->Discard(damaged);
+  return {};
+}
+
+Status Ledger::Heal() {
+  const std::scoped_lock lock(transaction_mutex_);
+  if (!presence_.damaged()) return {};
+  pages_.DropCache();
+  return files_.Rebuild();
+}
+
+}  // namespace lacuna::mirror

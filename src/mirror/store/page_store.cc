@@ -1,0 +1,136 @@
+#include "mirror/store/page_store.h"
+
+#include <algorithm>
+#include <unordered_set>
+#include <utility>
+
+namespace lacuna::mirror {
+
+PageStore::Entry PageStore::RootEntry(FileName name, format::Root root, size_t encoded_bytes) {
+  const uint64_t memory_bytes = encoded_bytes + (root.columns.size() * sizeof(format::Column));
+  return {.name = std::move(name),
+          .root = std::make_shared<const format::Root>(std::move(root)),
+          .page = nullptr,
+          .memory_bytes = sizeof(format::Root) + memory_bytes};
+}
+
+PageStore::Entry PageStore::PageEntry(FileName name, format::PagePtr page) {
+  const uint64_t memory_bytes = page->memory_bytes();
+  return {.name = std::move(name),
+          .root = nullptr,
+          .page = std::move(page),
+          .memory_bytes = memory_bytes};
+}
+
+template <typename Parser>
+Result<PageStore::Entry> PageStore::Get(const FileName& name, const Parser& parse) {
+  std::optional<std::string> bytes;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (Entry* cached = cache_.Find(name)) {
+      cached->used = true;
+      return *cached;
+    }
+    if (const auto pending = pending_.find(name); pending != pending_.end()) {
+      bytes = pending->second.bytes;
+    }
+  }
+  if (!bytes) {
+    LACUNA_ASSIGN(bytes, presence_.FindPage(name));
+  }
+  if (!bytes) return Entry();
+  // A damaged row stays until the page is fetched again, which replaces it.
+  Result<Entry> entry = parse(std::move(*bytes));
+  if (!entry.ok()) return Entry();
+  entry->used = true;
+  const std::scoped_lock lock(mutex_);
+  CacheLocked(*entry);
+  return entry;
+}
+
+Result<PageStore::RootPtr> PageStore::GetRoot(const FileName& name) {
+  const auto parse = [&](const std::string& bytes) -> Result<Entry> {
+    if (Sha256(bytes) != name.id) return Fail(Code::kCorrupt, "root_damaged", "wrong hash");
+    LACUNA_ASSIGN(format::Root root, format::Root::Parse(bytes));
+    return RootEntry(name, std::move(root), bytes.size());
+  };
+  LACUNA_ASSIGN(Entry entry, Get(name, parse));
+  return std::move(entry.root);
+}
+
+Result<format::PagePtr> PageStore::GetPage(const FileName& name) {
+  const auto parse = [&](std::string bytes) -> Result<Entry> {
+    LACUNA_ASSIGN(format::PagePtr page, format::Page::Parse(std::move(bytes), name.id));
+    return PageEntry(name, std::move(page));
+  };
+  LACUNA_ASSIGN(Entry entry, Get(name, parse));
+  return std::move(entry.page);
+}
+
+Result<std::optional<Digest>> PageStore::FindRoot(const std::string& table, uint64_t number) {
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [name, row] : pending_) {
+      if (row.number == number && number > 0 && name.table == table) return name.id;
+    }
+  }
+  return presence_.FindRoot(table, number);
+}
+
+void PageStore::Put(const format::Root& root) {
+  const std::string bytes = root.Encode();
+  Add(RootEntry({root.table, Sha256(bytes)}, root, bytes.size()), root.number, bytes);
+}
+
+void PageStore::Put(const std::string& table, const format::PagePtr& page) {
+  Add(PageEntry({table, page->id()}, page), 0, page->bytes());
+}
+
+void PageStore::Add(const Entry& entry, uint64_t number, std::string_view bytes) {
+  const std::scoped_lock lock(mutex_);
+  // A root that is already held is written again, since its number may have been forgotten.
+  if ((number == 0 && cache_.Contains(entry.name)) || pending_.contains(entry.name)) return;
+  pending_.emplace(entry.name, PageRow{entry.name, number, Now(), std::string(bytes)});
+  pending_bytes_ += bytes.size();
+  CacheLocked(entry);
+}
+
+void PageStore::CacheLocked(const Entry& entry) {
+  if (!cache_.Contains(entry.name)) cache_.Put(entry.name, entry, entry.memory_bytes);
+}
+
+bool PageStore::AnyPending(std::span<const Digest> ids) const {
+  const std::scoped_lock lock(mutex_);
+  if (pending_.empty()) return false;
+  const std::unordered_set<Digest> asked(ids.begin(), ids.end());
+  return std::ranges::any_of(pending_,
+                             [&](const auto& pending) { return asked.contains(pending.first.id); });
+}
+
+uint64_t PageStore::pending_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return pending_bytes_;
+}
+
+void PageStore::Stage(Update& update, bool with_use) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, row] : pending_) update.pages.push_back(row);
+  if (!with_use) return;
+  for (Entry& entry : cache_.values()) {
+    if (std::exchange(entry.used, false)) update.pages.push_back({entry.name, 0, Now(), {}});
+  }
+}
+
+void PageStore::Committed(const Update& update) {
+  const std::scoped_lock lock(mutex_);
+  for (const PageRow& row : update.pages) {
+    if (!row.bytes.empty() && pending_.erase(row.name) > 0) pending_bytes_ -= row.bytes.size();
+  }
+}
+
+void PageStore::DropCache() {
+  const std::scoped_lock lock(mutex_);
+  cache_.Clear();
+}
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,72 @@
+// Roots and pages of version trees: in the presence database, with a bounded cache of them parsed.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/lru_map.h"
+#include "base/result.h"
+#include "format/root.h"
+#include "format/tree/page.h"
+#include "mirror/store/heat.h"
+#include "mirror/store/presence.h"
+
+namespace lacuna::mirror {
+
+// Thread-safe. What is put stays pending, in memory, until a transaction takes it along.
+class PageStore {
+ public:
+  using RootPtr = std::shared_ptr<const format::Root>;
+
+  PageStore(Presence& presence, const HeatClock& clock, uint64_t cache_bytes)
+      : presence_(presence), clock_(clock), cache_(cache_bytes) {}
+
+  // Null if it is absent or damaged.
+  Result<RootPtr> GetRoot(const FileName& name);
+  Result<format::PagePtr> GetPage(const FileName& name);
+  Result<std::optional<Digest>> FindRoot(const std::string& table, uint64_t number);
+  void Put(const format::Root& root);
+  void Put(const std::string& table, const format::PagePtr& page);
+
+  bool AnyPending(std::span<const Digest> ids) const;
+  uint64_t pending_bytes() const;
+  // Adds what is pending to `update`, and with `with_use`, when each cached page was last used.
+  void Stage(Update& update, bool with_use);
+  void Committed(const Update& update);
+  // Call it after removing pages from the database, so that none seems held because it is cached.
+  void DropCache();
+
+ private:
+  struct Entry {
+    FileName name;
+    RootPtr root;
+    format::PagePtr page;
+    uint64_t memory_bytes = 0;
+    bool used = false;
+  };
+
+  static Entry RootEntry(FileName name, format::Root root, size_t encoded_bytes);
+  static Entry PageEntry(FileName name, format::PagePtr page);
+  template <typename Parser>
+  Result<Entry> Get(const FileName& name, const Parser& parse);
+  void Add(const Entry& entry, uint64_t number, std::string_view bytes);
+  void CacheLocked(const Entry& entry);
+  Rank Now() const { return RankOf(static_cast<float>(clock_.now()), false); }
+
+  Presence& presence_;
+  const HeatClock& clock_;
+
+  mutable std::mutex mutex_;
+  std::map<FileName, PageRow> pending_;
+  uint64_t pending_bytes_ = 0;
+  LruMap<FileName, Entry> cache_;
+};
+
+}  // namespace lacuna::mirror

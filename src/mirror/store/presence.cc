@@ -1,0 +1,403 @@
+#include "mirror/store/presence.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "format/token.h"
+#include "mirror/store/presence_schema.h"
+
+namespace lacuna::mirror {
+namespace {
+
+constexpr uint64_t kDatabasePageBytes = 4096;
+constexpr double kClockStepsPerHalfLife = 1e9;
+constexpr std::string_view kFileColumns =
+    "key, table_name, id, file_size, footer_size, row_groups, leaves, held_chunks, held_bytes, "
+    "allocated_bytes, loose, retired, coldest";
+
+FileRow ToFileRow(const SqlRow& row) {
+  FileRow file;
+  file.key = row.Int(0);
+  file.name = {std::string(row.Bytes(1)), row.Hash(2)};
+  file.file_size = row.Uint(3);
+  file.footer_size = row.Uint(4);
+  file.row_groups = static_cast<uint32_t>(row.Int(5));
+  file.leaves = static_cast<uint32_t>(row.Int(6));
+  file.held = {row.Uint(7), row.Uint(8)};
+  file.allocated_bytes = row.Uint(9);
+  file.loose = row.Int(10) != 0;
+  file.retired = row.Int(11) != 0;
+  file.coldest = row.Int(12);
+  return file;
+}
+
+Result<uint64_t> QueryNumber(Database& database, std::string_view sql) {
+  uint64_t number = 0;
+  LACUNA_TRY(database.Query(sql, [&](const SqlRow& row) { number = row.Uint(0); }));
+  return number;
+}
+
+Status RemoveFile(Database& database, int64_t key) {
+  return database.Run("DELETE FROM files WHERE key = ?", key);
+}
+
+Status RemovePage(Database& database, int64_t rowid) {
+  return database.Run("DELETE FROM pages WHERE rowid = ?", rowid);
+}
+
+Status WriteFile(Database& database, const FileRow& file) {
+  LACUNA_TRY(RemoveFile(database, file.key));
+  LACUNA_TRY(database.Run("INSERT INTO files VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                          file.key, file.name.table, file.name.id, file.file_size, file.footer_size,
+                          file.row_groups, file.leaves, file.held.chunks, file.held.bytes,
+                          file.allocated_bytes, file.loose, file.retired, file.coldest));
+  return database.Run("INSERT INTO maps VALUES (?, ?, ?)", file.key, file.map, file.heat);
+}
+
+Status WritePage(Database& database, const PageRow& page) {
+  if (page.bytes.empty()) {
+    return database.Run("UPDATE pages SET used = ? WHERE table_name = ? AND id = ?", page.used,
+                        page.name.table, page.name.id);
+  }
+  LACUNA_TRY(database.Run("DELETE FROM pages WHERE table_name = ? AND id = ?", page.name.table,
+                          page.name.id));
+  return database.Run("INSERT INTO pages VALUES (?, ?, ?, ?, ?)", page.name.table, page.name.id,
+                      page.number, page.used, page.bytes);
+}
+
+Status RemovePin(Database& database, const std::string& name) {
+  LACUNA_TRY(
+      database.Run("DELETE FROM pinned WHERE pin = (SELECT key FROM pins WHERE name = ?)", name));
+  return database.Run("DELETE FROM pins WHERE name = ?", name);
+}
+
+}  // namespace
+
+std::optional<FileName> FileName::Parse(std::string_view text) {
+  const size_t dot = text.find('.');
+  if (dot == std::string_view::npos) return std::nullopt;
+  const std::optional<Digest> id = Digest::FromHex(text.substr(dot + 1));
+  if (!id || !format::CheckTableName(text.substr(0, dot)).ok()) return std::nullopt;
+  return FileName{std::string(text.substr(0, dot)), *id};
+}
+
+Result<std::unique_ptr<Presence>> Presence::Open(FileSystem& file_system, Path path) {
+  std::unique_ptr<Presence> presence(new Presence(file_system, std::move(path)));
+  const Status connected = presence->ConnectLocked();
+  if (!connected.ok() && connected.error().code != Code::kCorrupt) return connected.error();
+  // On a full disk this fails, and what is held can still be read.
+  if (connected.ok()) std::ignore = presence->Settle();
+  if (!connected.ok() || presence->damaged()) {
+    LACUNA_TRY(presence->Recreate());
+  }
+  return presence;
+}
+
+Status Presence::ConnectLocked() {
+  LACUNA_ASSIGN(database_,
+                Database::Open(file_system_, path_, kPresenceFormatVersion, kPresenceSchema));
+  return Measure(*database_);
+}
+
+Status Presence::Recreate() {
+  spdlog::warn("{} is damaged; starting an empty one, so chunks and pins must be fetched again",
+               path_.string());
+  std::unique_lock lock(mutex_);
+  damaged_ = true;
+  database_.reset();
+  // The old log must be gone for good before there is a new database to replay it into.
+  for (const char* suffix : {"-wal", "-journal", ""}) {
+    LACUNA_TRY(file_system_.Remove(Path(path_) += suffix));
+  }
+  LACUNA_TRY(file_system_.SyncDirectory(path_.parent_path()));
+  LACUNA_TRY(ConnectLocked());
+  damaged_ = false;
+  ++rebuilds_;
+  const uint64_t log_bytes = log_bytes_max_;
+  lock.unlock();
+  return LimitLog(log_bytes);
+}
+
+Status Presence::Use(const Body& body) {
+  const std::scoped_lock lock(mutex_);
+  if (damaged_) return Fail(Code::kCorrupt, "damaged_database", "{} is damaged", path_.string());
+  Status status = body(*database_);
+  // We never break a constraint ourselves.
+  if (!status.ok() &&
+      (status.error().code == Code::kCorrupt || status.error().code == Code::kConflict)) {
+    damaged_ = true;
+  }
+  return status;
+}
+
+Status Presence::Transact(const Body& body, Effect effect) {
+  return Use([&](Database& database) -> Status {
+    const Status status = database.Transaction([&]() -> Status {
+      // A commit that changes nothing would not overwrite a failed one in the log.
+      if (in_doubt_) {
+        LACUNA_TRY(database.Run("UPDATE totals SET settles = settles + 1"));
+      }
+      return body(database);
+    });
+    in_doubt_ = !status.ok();
+    removal_in_doubt_ =
+        in_doubt_ &&
+        (removal_in_doubt_ || (effect == Effect::kRemoves && status.error().code == Code::kIo));
+    LACUNA_TRY(status);
+    // The commit stands even if the totals can't be read.
+    std::ignore = Measure(database);
+    return {};
+  });
+}
+
+Status Presence::Measure(Database& database) {
+  Totals totals;
+  LACUNA_TRY(database.Query(
+      "SELECT files, held_chunks, held_bytes, footer_bytes, allocated_bytes, page_bytes, clock, "
+      "(SELECT max(key) FROM files), EXISTS (SELECT 1 FROM pins) FROM totals",
+      [&](const SqlRow& row) {
+        totals = {.files = row.Uint(0),
+                  .held = {row.Uint(1), row.Uint(2)},
+                  .footer_bytes = row.Uint(3),
+                  .allocated_bytes = row.Uint(4),
+                  .page_bytes = row.Uint(5),
+                  .file_key_max = row.Int(7),
+                  .has_pins = row.Int(8) != 0,
+                  .clock = static_cast<double>(row.Int(6)) / kClockStepsPerHalfLife};
+      }));
+  LACUNA_ASSIGN(const uint64_t pages, QueryNumber(database, "PRAGMA page_count"));
+
+  totals.database_bytes = (pages * kDatabasePageBytes) + std::max(log_bytes_max_, LogBytes());
+  const std::scoped_lock lock(totals_mutex_);
+  totals_ = totals;
+  return {};
+}
+
+Totals Presence::totals() const {
+  const std::scoped_lock lock(totals_mutex_);
+  return totals_;
+}
+
+Status Presence::LimitLog(uint64_t bytes) {
+  return Use([&](Database& database) -> Status {
+    log_bytes_max_ = bytes;
+    LACUNA_TRY(database.Run(std::format("PRAGMA journal_size_limit = {}", bytes)));
+    LACUNA_TRY(database.Run(
+        std::format("PRAGMA wal_autocheckpoint = {}", bytes / 2 / kDatabasePageBytes)));
+    return Measure(database);
+  });
+}
+
+Status Presence::Write(const Update& update) {
+  const auto write = [&](Database& database) -> Status {
+    for (const int64_t key : update.removed_files) LACUNA_TRY(RemoveFile(database, key));
+    for (const FileRow& file : update.files) LACUNA_TRY(WriteFile(database, file));
+    for (const PageRow& page : update.pages) LACUNA_TRY(WritePage(database, page));
+    LACUNA_TRY(LogPlaces(database, update.places));
+    if (!update.clock) return {};
+    return database.Run("UPDATE totals SET clock = ?",
+                        static_cast<int64_t>(*update.clock * kClockStepsPerHalfLife));
+  };
+  const bool keeps =
+      update.removed_files.empty() && std::ranges::all_of(update.places, &PlaceChange::held);
+  return Transact(write, keeps ? Effect::kKeeps : Effect::kRemoves);
+}
+
+Status Presence::Settle() { return in_doubt_ ? Write({}) : Status(); }
+
+Result<std::optional<FileRow>> Presence::FindFile(const FileName& name) {
+  static const std::string kSql = std::format(
+      "SELECT {}, map, heat FROM files LEFT JOIN maps USING (key) WHERE table_name = ? AND id = ?",
+      kFileColumns);
+  std::optional<FileRow> file;
+  const auto on_row = [&](const SqlRow& row) {
+    file = ToFileRow(row);
+    file->map = row.Bytes(13);
+    file->heat = row.Bytes(14);
+  };
+  LACUNA_TRY(
+      Use([&](Database& database) { return database.Query(kSql, on_row, name.table, name.id); }));
+  return file;
+}
+
+Result<std::vector<FileRow>> Presence::ListFiles(const std::string& table, int64_t after_key) {
+  static const std::string kSql = std::format(
+      "SELECT {} FROM files WHERE key > ?2 AND (length(?1) = 0 OR table_name = ?1) ORDER BY key",
+      kFileColumns);
+  std::vector<FileRow> files;
+  const auto on_row = [&](const SqlRow& row) { files.push_back(ToFileRow(row)); };
+  LACUNA_TRY(
+      Use([&](Database& database) { return database.Query(kSql, on_row, table, after_key); }));
+  return files;
+}
+
+Result<std::vector<TableUsage>> Presence::ListTables() {
+  std::vector<TableUsage> tables;
+  LACUNA_TRY(Use([&](Database& database) {
+    return database.Query(
+        "SELECT table_name, sum(held_chunks), sum(held_bytes), count(*), sum(footer_size) "
+        "FROM files GROUP BY table_name",
+        [&](const SqlRow& row) {
+          tables.push_back(
+              {std::string(row.Bytes(0)), {row.Uint(1), row.Uint(2)}, row.Uint(3), row.Uint(4)});
+        });
+  }));
+  return tables;
+}
+
+Result<std::optional<std::string>> Presence::FindPage(const FileName& name) {
+  std::optional<std::string> bytes;
+  LACUNA_TRY(Use([&](Database& database) {
+    return database.Query(
+        "SELECT bytes FROM pages WHERE table_name = ? AND id = ?",
+        [&](const SqlRow& row) { bytes = row.Bytes(0); }, name.table, name.id);
+  }));
+  return bytes;
+}
+
+Result<std::optional<Digest>> Presence::FindRoot(const std::string& table, uint64_t number) {
+  std::optional<Digest> id;
+  LACUNA_TRY(Use([&](Database& database) {
+    return database.Query(
+        "SELECT id FROM pages WHERE table_name = ? AND number = ? AND number > 0 "
+        "ORDER BY rowid DESC LIMIT 1",
+        [&](const SqlRow& row) { id = row.Hash(0); }, table, number);
+  }));
+  return id;
+}
+
+Status Presence::ForgetNumbers(const std::string& table) {
+  return Transact([&](Database& database) {
+    return database.Run("UPDATE pages SET number = 0 WHERE table_name = ? AND number > 0", table);
+  });
+}
+
+Status Presence::TrimPages(const std::string& table, uint64_t keep_bytes) {
+  const auto trim = [&](Database& database) -> Status {
+    LACUNA_ASSIGN(uint64_t bytes, QueryNumber(database, "SELECT page_bytes FROM totals"));
+    std::vector<int64_t> doomed;
+    LACUNA_TRY(database.Query(
+        "SELECT rowid, length(bytes) FROM pages WHERE (length(?1) = 0 OR table_name = ?1) "
+        "AND NOT EXISTS (SELECT 1 FROM pinned WHERE hash = id) ORDER BY used",
+        [&](const SqlRow& row) {
+          if (bytes <= keep_bytes) return;
+          doomed.push_back(row.Int(0));
+          bytes -= std::min(bytes, row.Uint(1));
+        },
+        table));
+    for (const int64_t rowid : doomed) LACUNA_TRY(RemovePage(database, rowid));
+    return {};
+  };
+  return Transact(trim, Effect::kRemoves);
+}
+
+Result<uint64_t> Presence::RemoveDamagedPages() {
+  std::vector<int64_t> doomed;
+  LACUNA_TRY(Transact([&](Database& database) -> Status {
+    LACUNA_TRY(database.Query("SELECT rowid, id, bytes FROM pages", [&](const SqlRow& row) {
+      if (Sha256(row.Bytes(2)) != row.Hash(1)) doomed.push_back(row.Int(0));
+    }));
+    for (const int64_t rowid : doomed) LACUNA_TRY(RemovePage(database, rowid));
+    return {};
+  }));
+  return doomed.size();
+}
+
+Status Presence::Pin(const PinInfo& pin, std::span<const Digest> hashes) {
+  return Transact([&](Database& database) -> Status {
+    LACUNA_TRY(RemovePin(database, pin.name));
+    LACUNA_TRY(database.Run("INSERT INTO pins VALUES (NULL, ?, ?, ?, ?)", pin.name,
+                            pin.pinned.chunks, pin.pinned.bytes, pin.made_unix_us));
+    LACUNA_ASSIGN(const uint64_t key, QueryNumber(database, "SELECT last_insert_rowid()"));
+    for (const Digest& hash : hashes) {
+      LACUNA_TRY(database.Run("INSERT OR IGNORE INTO pinned VALUES (?, ?)", hash, key));
+    }
+    return {};
+  });
+}
+
+Result<bool> Presence::Unpin(const std::string& name) {
+  bool existed = false;
+  LACUNA_TRY(Transact([&](Database& database) -> Status {
+    LACUNA_TRY(RemovePin(database, name));
+    existed = database.Changes() > 0;
+    return {};
+  }));
+  return existed;
+}
+
+Result<std::vector<PinInfo>> Presence::ListPins() {
+  std::vector<PinInfo> pins;
+  LACUNA_TRY(Use([&](Database& database) {
+    return database.Query(
+        "SELECT name, chunks, bytes, made_unix_us FROM pins ORDER BY name", [&](const SqlRow& row) {
+          pins.push_back({std::string(row.Bytes(0)), {row.Uint(1), row.Uint(2)}, row.Int(3)});
+        });
+  }));
+  return pins;
+}
+
+Result<std::vector<bool>> Presence::ArePinned(std::span<const Digest> hashes) {
+  std::vector<bool> pinned(hashes.size());
+  if (!totals().has_pins) return pinned;
+  LACUNA_TRY(Use([&](Database& database) -> Status {
+    for (size_t i = 0; i < hashes.size(); ++i) {
+      LACUNA_TRY(database.Query(
+          "SELECT 1 FROM pinned WHERE hash = ? LIMIT 1", [&](const SqlRow&) { pinned[i] = true; },
+          hashes[i]));
+    }
+    return {};
+  }));
+  return pinned;
+}
+
+Status Presence::Check() {
+  return Transact([&](Database& database) -> Status {
+    std::string verdict;
+    LACUNA_TRY(database.Query("PRAGMA integrity_check(1)",
+                              [&](const SqlRow& row) { verdict = row.Bytes(0); }));
+    if (verdict != "ok") {
+      return Fail(Code::kCorrupt, "damaged_database", "{}: {}", path_.string(), verdict);
+    }
+    LACUNA_TRY(database.Run("DELETE FROM places WHERE file NOT IN (SELECT key FROM files)"));
+    return database.Run(
+        "UPDATE totals SET page_bytes = (SELECT ifnull(sum(length(bytes)), 0) FROM pages), "
+        "(files, held_chunks, held_bytes, footer_bytes, allocated_bytes) = (SELECT count(*), "
+        "ifnull(sum(held_chunks), 0), ifnull(sum(held_bytes), 0), ifnull(sum(footer_size), 0), "
+        "ifnull(sum(allocated_bytes), 0) FROM files)");
+  });
+}
+
+uint64_t Presence::LogBytes() const {
+  const Result<FileInfo> log = file_system_.Stat(Path(path_) += "-wal");
+  return log.ok() ? log->allocated_bytes : 0;
+}
+
+Status Presence::EmptyLog(Database& database) {
+  LACUNA_TRY(database.Run("PRAGMA wal_checkpoint(TRUNCATE)"));
+  return Measure(database);
+}
+
+Status Presence::TrimLog() {
+  return Use([&](Database& database) {
+    return LogBytes() > log_bytes_max_ + kDatabasePageBytes ? EmptyLog(database) : Status();
+  });
+}
+
+Status Presence::Shrink() {
+  LACUNA_TRY(IndexPlaces());
+  return Use([&](Database& database) -> Status {
+    LACUNA_ASSIGN(const uint64_t pages, QueryNumber(database, "PRAGMA page_count"));
+    LACUNA_ASSIGN(const uint64_t free_pages, QueryNumber(database, "PRAGMA freelist_count"));
+    // VACUUM builds its copy in memory. A larger database keeps its free pages for later rows.
+    constexpr uint64_t kCopyBytesMax = uint64_t{64} << 20U;
+    if (free_pages > pages / 2 && (pages - free_pages) * kDatabasePageBytes <= kCopyBytesMax) {
+      LACUNA_TRY(database.Run("VACUUM"));
+    }
+    return EmptyLog(database);
+  });
+}
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,181 @@
+// The presence database: all of the mirror's SQL. docs/mirror.md describes the tables.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "base/result.h"
+#include "base/sqlite.h"
+#include "mirror/store/heat.h"
+#include "mirror/types.h"
+
+namespace lacuna::mirror {
+
+struct FileName {
+  std::string table;
+  Digest id;
+
+  // Its name in the mirror's folder.
+  std::string ToString() const { return table + "." + id.Hex(); }
+  static std::optional<FileName> Parse(std::string_view text);
+  auto operator<=>(const FileName&) const = default;
+};
+
+// A file has a row exactly when its footer is held.
+struct FileRow {
+  int64_t key = 0;  // grows in the order in which files were first seen
+  FileName name;
+  uint64_t file_size = 0;
+  uint64_t footer_size = 0;
+  uint32_t row_groups = 0;
+  uint32_t leaves = 0;
+  ChunkCount held;
+  uint64_t allocated_bytes = 0;
+  bool loose = false;    // it may have bytes that are not held
+  bool retired = false;  // the newest version surveyed does not have it
+  Rank coldest = 0;
+  std::string map;  // a bit for each chunk
+  std::string heat;
+
+  bool Holds(size_t index) const {
+    return index / 8 < map.size() && ((static_cast<uint8_t>(map[index / 8]) >> (index % 8)) & 1U);
+  }
+};
+
+// One change to the index from hash to place.
+struct PlaceChange {
+  uint64_t hash_prefix = 0;
+  int64_t file_key = 0;
+  uint32_t index = 0;
+  bool held = false;
+};
+
+// Where a chunk is likely held. Only the file's footer and map can confirm it.
+struct Place {
+  FileName file;
+  uint32_t index = 0;
+};
+
+struct PageRow {
+  FileName name;
+  uint64_t number = 0;  // the version's, for a root
+  Rank used = 0;
+  std::string bytes;  // empty to change only `used`
+};
+
+// What one transaction writes.
+struct Update {
+  std::vector<FileRow> files;
+  std::vector<int64_t> removed_files;
+  std::vector<PlaceChange> places;
+  std::vector<PageRow> pages;
+  std::optional<double> clock;
+  bool new_names = false;  // some file gets its first row, so the folder must be synced before
+
+  bool empty() const { return files.empty() && removed_files.empty() && pages.empty(); }
+};
+
+struct Totals {
+  uint64_t files = 0;
+  ChunkCount held;
+  uint64_t footer_bytes = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t page_bytes = 0;
+  uint64_t database_bytes = 0;  // with room for the write-ahead log
+  int64_t file_key_max = 0;
+  bool has_pins = false;
+  double clock = 0;
+};
+
+// Thread-safe. Every write is durable when it returns. One that fails may still take effect at a
+// crash: see Settle.
+class Presence {
+ public:
+  static Result<std::unique_ptr<Presence>> Open(FileSystem& file_system, Path path);
+
+  // Never waits for the disk.
+  Totals totals() const;
+  // Whether a call has met damage. All then fail until Recreate.
+  bool damaged() const { return damaged_; }
+  uint64_t rebuilds() const { return rebuilds_; }
+  Status Recreate();
+  Status LimitLog(uint64_t bytes);
+
+  Status Write(const Update& update);
+  // Makes sure that a crash can't bring back a state other than the one that reads see. Call it
+  // before freeing any bytes. It costs nothing unless the last write failed.
+  Status Settle();
+  // Settle, but only if the sync of a removal failed. Call it before promising that something
+  // stays held.
+  Status SettleRemovals() { return removal_in_doubt_ ? Settle() : Status(); }
+
+  Result<std::optional<FileRow>> FindFile(const FileName& name);
+  // Rows without `map` and `heat`, in order of key. An empty table means all.
+  Result<std::vector<FileRow>> ListFiles(const std::string& table = {}, int64_t after_key = 0);
+  Result<std::vector<TableUsage>> ListTables();
+
+  // A few places for each hash.
+  Result<std::vector<std::vector<Place>>> FindPlaces(std::span<const Digest> hashes);
+  // Applies logged place changes to the index, which Write leaves for later to keep commits short.
+  // It stops early if `pause`, which it calls between transactions, returns false.
+  Status IndexPlaces(const std::function<bool(Duration last_transaction)>& pause = {});
+
+  Result<std::optional<std::string>> FindPage(const FileName& name);
+  Result<std::optional<Digest>> FindRoot(const std::string& table, uint64_t number);
+  Status ForgetNumbers(const std::string& table);
+  // Removes unpinned pages, least recently used first. An empty table means all.
+  Status TrimPages(const std::string& table, uint64_t keep_bytes);
+  // Returns how many it removed.
+  Result<uint64_t> RemoveDamagedPages();
+
+  Status Pin(const PinInfo& pin, std::span<const Digest> hashes);
+  Result<bool> Unpin(const std::string& name);
+  Result<std::vector<PinInfo>> ListPins();
+  Result<std::vector<bool>> ArePinned(std::span<const Digest> hashes);
+
+  // Checks the whole database, counts the totals again and drops the places of removed files.
+  Status Check();
+  // Empties the log if a large transaction has grown it past its limit.
+  Status TrimLog();
+  // Gives free pages and the log back to the file system.
+  Status Shrink();
+
+ private:
+  Presence(FileSystem& file_system, Path path)
+      : file_system_(file_system), path_(std::move(path)) {}
+
+  using Body = std::function<Status(Database&)>;
+  Status Use(const Body& body);
+  enum class Effect : uint8_t { kKeeps, kRemoves };
+  Status Transact(const Body& body, Effect effect = Effect::kKeeps);
+  Status ConnectLocked();
+  Status LogPlaces(Database& database, std::span<const PlaceChange> changes);
+  Status Measure(Database& database);
+  uint64_t LogBytes() const;
+  Status EmptyLog(Database& database);
+
+  FileSystem& file_system_;
+  const Path path_;
+  std::mutex mutex_;
+  std::unique_ptr<Database> database_;
+  uint64_t log_bytes_max_ = uint64_t{4} << 20U;
+  std::atomic<bool> damaged_ = false;
+  // The last process may have been killed between writing a commit and syncing it.
+  std::atomic<bool> in_doubt_ = true;
+  std::atomic<bool> removal_in_doubt_ = false;
+  std::atomic<bool> places_logged_ = true;
+  std::atomic<uint64_t> rebuilds_ = 0;
+  mutable std::mutex totals_mutex_;
+  Totals totals_;
+};
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,213 @@
+// One source file's local copy, and the state of each of its chunks.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <shared_mutex>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/result.h"
+#include "format/footer.h"
+#include "mirror/store/descriptor_cache.h"
+#include "mirror/store/heat.h"
+#include "mirror/store/presence.h"
+
+namespace lacuna::mirror {
+
+inline constexpr uint64_t kBlockBytes = 4096;
+
+// What all sparse files share.
+struct Disk {
+  FileSystem& file_system;
+  Path folder;
+  DescriptorCache descriptors;
+  // Allocated bytes beyond those that the presence database records. It can be negative.
+  std::atomic<int64_t> unrecorded_bytes = 0;
+  // Promised to fills and spill, and perhaps not allocated yet.
+  std::atomic<int64_t> reserved_bytes = 0;
+  std::atomic<uint64_t> failed_syncs = 0;
+  std::atomic<uint64_t> damaged_chunks = 0;
+  std::atomic<uint64_t> damaged_files = 0;
+};
+
+// A change to one file's presence map.
+struct MapChange {
+  std::vector<uint32_t> hold;     // written already; the footer goes with them
+  std::vector<uint32_t> evict;    // skipped if a query uses them
+  std::vector<uint32_t> release;  // even if a query uses them; they stay readable until it ends
+  bool hold_footer = false;
+};
+
+struct HeldSlot {
+  uint32_t index = 0;
+  Rank rank = 0;
+  uint64_t length = 0;
+  bool in_use = false;
+};
+
+// A slot is a chunk, or the footer, which comes after the last chunk. Thread-safe.
+class SparseFile {
+ public:
+  // With no `row`, nothing of it is on disk yet.
+  SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr footer, const FileRow* row);
+  SparseFile(const SparseFile&) = delete;
+  SparseFile& operator=(const SparseFile&) = delete;
+  ~SparseFile();
+
+  const FileName& name() const { return name_; }
+  int64_t key() const { return key_; }
+  const format::FooterPtr& footer() const { return footer_; }
+  uint32_t footer_slot() const { return footer_->chunk_count(); }
+  size_t memory_bytes() const;
+
+  // Readable: held, or written and not yet held. A chunk of no bytes always is.
+  bool Readable(uint32_t index) const;
+  bool Held(uint32_t index) const;
+  // Those of `indexes` that are not readable, and those that are not held.
+  std::vector<uint32_t> Holes(std::span<const uint32_t> indexes) const;
+  std::vector<uint32_t> Unheld(std::span<const uint32_t> indexes) const;
+  // The footer, if it is held, is last.
+  std::vector<HeldSlot> HeldSlots() const;
+  // Every chunk that has bytes, held or not. It waits for the writes that are running.
+  std::vector<uint32_t> ReadableChunks();
+  uint64_t allocated_bytes() const;
+
+  // Charges the budget for the holes among these claimed slots.
+  void Reserve(std::span<const uint32_t> indexes);
+  // Makes the file, unless its footer is readable.
+  Status WriteFooter();
+  // Does nothing if the chunk is readable or nobody claims it.
+  Status Write(const format::VerifiedChunk& chunk);
+  // Unchecked. The caller must claim the slot.
+  Status Read(uint32_t index, std::span<char> buffer);
+  // Makes all that is written durable. A failure turns what was not yet durable into holes.
+  Status Sync();
+
+  // The two halves of a transaction, which the caller runs one at a time. Stage adds to `update`,
+  // and fails if something to hold is not durable. Finish must follow it either way.
+  Status Stage(const MapChange& change, Update& update);
+  void Finish(bool committed);
+  // After the database was replaced by an empty one.
+  void Unrecord();
+  // Turns damaged slots into holes, whatever the database says. No transaction may be running.
+  void Discard(std::span<const uint32_t> indexes);
+
+  // The two halves of freeing space. Between them the caller settles the database.
+  void DropUnclaimed();
+  Status PunchHoles();
+
+  // Whether the file at its path has this footer. Fails only if that can't be told.
+  Result<bool> FooterIntact();
+  // A cheaper test, which finds deletion and truncation.
+  bool SizeIntact() const;
+
+  void Use(std::span<const uint32_t> indexes, double now);
+  // Raises a slot's heat to at least `heat`.
+  void Warm(uint32_t index, float heat);
+  float heat(uint32_t index) const;
+  // Marks it as in no current version, with those of its chunks that are in none either.
+  void Retire(std::span<const uint32_t> dead);
+  void Revive();
+  // Notes that a fill asked for this file by name, and returns when one last did.
+  uint64_t Ask(uint64_t fill_number) { return asked_.exchange(fill_number); }
+  uint64_t asked() const { return asked_; }
+
+  // What is left to do before the file can leave memory.
+  struct Chores {
+    bool hold_footer = false;
+    bool save_row = false;
+    bool save_heat = false;
+    bool punch = false;
+    // Since when it has had unheld bytes. Those that no retry can use date from the epoch.
+    std::optional<Deadline> leftovers_since;
+  };
+  Chores chores() const;
+
+ private:
+  friend class Claim;
+
+  enum class State : uint8_t {
+    kHole,
+    kWritten,
+    kSyncing,
+    kDurable,
+    kEntering,  // in a transaction that sets its bit
+    kHeld,
+    kLeaving,  // in a transaction that clears its bit
+  };
+  struct Slot {
+    float heat = 0;
+    uint32_t claims = 0;
+    State state = State::kHole;
+    bool reserved = false;
+    bool dead = false;
+
+    bool recorded() const { return state == State::kHeld || state == State::kEntering; }
+  };
+
+  format::ByteRange Range(uint32_t index) const;
+  void Load(const FileRow& row);
+  void AddClaims(std::span<const uint32_t> indexes);
+  void RemoveClaims(std::span<const uint32_t> indexes);
+  void SetLocked(uint32_t index, State state);
+  void ReplaceLocked(State from, State to);
+  void MoveLocked(uint32_t index, State to, Update& update);
+  void EvictLocked(std::span<const uint32_t> indexes, Update& update);
+  FileRow RowLocked() const;
+  void MeasureLocked();
+  void ChargeLocked();
+
+  Disk& disk_;
+  const FileName name_;
+  const int64_t key_;
+  const format::FooterPtr footer_;
+  CachedFile file_;
+  std::atomic<uint64_t> asked_ = 0;
+
+  std::mutex sync_mutex_;
+  // Shared by writes, and exclusive for whatever frees bytes, so that no punch hits a new write.
+  std::shared_mutex layout_mutex_;
+
+  mutable std::mutex mutex_;  // guards the rest, and is never held across a read, write or sync
+  std::vector<Slot> slots_;
+  uint32_t unheld_chunks_ = 0;  // neither holes nor held
+  uint64_t discards_ = 0;       // a write that overlaps one can't be trusted
+  Deadline leftovers_since_;
+  bool dirty_holes_ = false;  // holes may have allocated blocks
+  bool footer_evicted_ = false;
+  bool footer_lost_ = false;  // to a failed sync, after a query may have used it
+  bool retired_ = false;
+  bool row_stale_ = false;
+  bool heat_stale_ = false;
+  std::optional<uint64_t> staged_bytes_;
+  uint64_t recorded_bytes_ = 0;
+  uint64_t allocated_bytes_ = 0;
+  int64_t charged_unrecorded_ = 0;
+  int64_t charged_reserved_ = 0;
+};
+
+using SparseFilePtr = std::shared_ptr<SparseFile>;
+
+// Keeps some slots of a file, and its footer, from being evicted or punched.
+class Claim {
+ public:
+  Claim(SparseFilePtr file, std::vector<uint32_t> indexes);
+  Claim(Claim&&) noexcept = default;
+  Claim& operator=(Claim&& other) noexcept;
+  ~Claim();
+
+  const SparseFilePtr& file() const { return file_; }
+  const std::vector<uint32_t>& indexes() const { return indexes_; }
+
+ private:
+  SparseFilePtr file_;
+  std::vector<uint32_t> indexes_;
+};
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,268 @@
+// A sparse file's presence map and heat, and how they become a row of the database.
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "base/bytes.h"
+#include "mirror/store/sparse_file.h"
+
+namespace lacuna::mirror {
+
+void SparseFile::Load(const FileRow& row) {
+  const std::scoped_lock lock(mutex_);
+  for (uint32_t index = 0; index < footer_slot(); ++index) {
+    if (row.Holds(index)) slots_[index].state = State::kHeld;
+  }
+  slots_.back().state = State::kHeld;
+  ByteReader reader(row.heat);
+  for (uint64_t index = 0; !reader.rest().empty();) {
+    const uint64_t step = reader.Varint();
+    const auto heat = std::bit_cast<float>(reader.U32());
+    index += step / 2;
+    constexpr float kHeatMax = 1e12;
+    if (index >= slots_.size() || std::isnan(heat) || heat < 0 || heat > kHeatMax) break;
+    slots_[index].heat = heat;
+    slots_[index].dead = step % 2 == 1;
+  }
+  retired_ = row.retired;
+  recorded_bytes_ = allocated_bytes_ = row.allocated_bytes;
+  MeasureLocked();
+  // A crash left bytes of a fill that never committed, or of an eviction that never punched.
+  dirty_holes_ = row.loose || allocated_bytes_ != recorded_bytes_;
+}
+
+FileRow SparseFile::RowLocked() const {
+  FileRow row;
+  row.key = key_;
+  row.name = name_;
+  row.file_size = footer_->file_size();
+  row.footer_size = footer_->bytes().size();
+  row.row_groups = footer_->row_group_count();
+  row.leaves = footer_->leaf_count();
+  row.allocated_bytes = allocated_bytes_;
+  row.loose = dirty_holes_;
+  row.retired = retired_;
+  row.coldest = std::numeric_limits<Rank>::max();
+  row.map.resize((footer_slot() + 7) / 8);
+  ByteWriter heats;
+  uint32_t last = 0;
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    const Slot& slot = slots_[index];
+    // The heat of an evicted chunk is kept, so that it counts if the chunk comes back.
+    if (slot.heat > 0 || slot.dead) {
+      heats.Varint((uint64_t{index - std::exchange(last, index)} * 2) + (slot.dead ? 1 : 0));
+      heats.U32(std::bit_cast<uint32_t>(slot.heat));
+    }
+    if (!slot.recorded()) {
+      row.loose = row.loose || slot.state != State::kHole || slot.claims > 0;
+      continue;
+    }
+    if (index < footer_slot()) {
+      row.map[index / 8] = static_cast<char>(row.map[index / 8] | (1 << (index % 8)));
+      row.held.Add(Range(index).length);
+    }
+    if (index < footer_slot() || row.held.chunks == 0) {
+      row.coldest = std::min(row.coldest, RankOf(slot.heat, slot.dead));
+    }
+  }
+  row.heat = heats.Take();
+  return row;
+}
+
+void SparseFile::SetLocked(uint32_t index, State state) {
+  const auto unheld = [&](State of) {
+    return index < footer_slot() && of != State::kHole && of != State::kHeld ? 1U : 0U;
+  };
+  unheld_chunks_ += unheld(state) - unheld(slots_[index].state);
+  slots_[index].state = state;
+}
+
+void SparseFile::ReplaceLocked(State from, State to) {
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].state == from) SetLocked(index, to);
+  }
+}
+
+bool SparseFile::Readable(uint32_t index) const {
+  const std::scoped_lock lock(mutex_);
+  return slots_[index].state != State::kHole || Range(index).length == 0;
+}
+
+bool SparseFile::Held(uint32_t index) const {
+  const std::scoped_lock lock(mutex_);
+  return slots_[index].state == State::kHeld;
+}
+
+std::vector<uint32_t> SparseFile::Holes(std::span<const uint32_t> indexes) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint32_t> holes;
+  std::ranges::copy_if(indexes, std::back_inserter(holes), [&](uint32_t index) {
+    return slots_[index].state == State::kHole && Range(index).length > 0;
+  });
+  return holes;
+}
+
+std::vector<uint32_t> SparseFile::Unheld(std::span<const uint32_t> indexes) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint32_t> unheld;
+  std::ranges::copy_if(indexes, std::back_inserter(unheld), [&](uint32_t index) {
+    return slots_[index].state != State::kHeld && Range(index).length > 0;
+  });
+  return unheld;
+}
+
+std::vector<HeldSlot> SparseFile::HeldSlots() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<HeldSlot> held;
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    const Slot& slot = slots_[index];
+    if (slot.state != State::kHeld) continue;
+    held.push_back({index, RankOf(slot.heat, slot.dead), Range(index).length, slot.claims > 0});
+  }
+  return held;
+}
+
+std::vector<uint32_t> SparseFile::ReadableChunks() {
+  const std::scoped_lock no_writes(layout_mutex_);
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint32_t> readable;
+  for (uint32_t index = 0; index < footer_slot(); ++index) {
+    if (slots_[index].state != State::kHole) readable.push_back(index);
+  }
+  return readable;
+}
+
+void SparseFile::MoveLocked(uint32_t index, State to, Update& update) {
+  const State from = to == State::kEntering ? State::kDurable : State::kHeld;
+  if (slots_[index].state != from) return;
+  SetLocked(index, to);
+  row_stale_ = true;
+  if (index == footer_slot()) return;
+  update.places.push_back(
+      {footer_->chunk(index).sha256.Prefix(), key_, index, to == State::kEntering});
+}
+
+void SparseFile::EvictLocked(std::span<const uint32_t> indexes, Update& update) {
+  for (const uint32_t index : indexes) {
+    if (slots_[index].claims > 0) continue;
+    if (index == footer_slot()) {
+      const auto chunks = std::span(slots_).first(footer_slot());
+      if (std::ranges::any_of(chunks, &Slot::recorded)) continue;
+      footer_evicted_ = true;
+    }
+    MoveLocked(index, State::kLeaving, update);
+  }
+}
+
+Status SparseFile::Stage(const MapChange& change, Update& update) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint32_t> hold = change.hold;
+  if (change.hold_footer || !hold.empty()) hold.push_back(footer_slot());
+  for (const uint32_t index : hold) {
+    if (slots_[index].state < State::kDurable) {
+      return Fail(Code::kMissing, "fill_incomplete",
+                  "part {} of {} has not been written, or was lost; run the query again", index,
+                  name_.ToString());
+    }
+    MoveLocked(index, State::kEntering, update);
+  }
+  if (!hold.empty()) footer_evicted_ = false;
+  for (const uint32_t index : change.release) MoveLocked(index, State::kLeaving, update);
+  EvictLocked(change.evict, update);
+
+  const bool changed = std::exchange(row_stale_, false) || heat_stale_;
+  heat_stale_ = false;
+  if (slots_.back().recorded() && changed) {
+    MeasureLocked();
+    update.files.push_back(RowLocked());
+    staged_bytes_ = allocated_bytes_;
+  } else if (!slots_.back().recorded() && recorded_bytes_ > 0) {
+    update.removed_files.push_back(key_);
+    staged_bytes_ = 0;
+  }
+  update.new_names = update.new_names || slots_.back().state == State::kEntering;
+  return {};
+}
+
+void SparseFile::Finish(bool committed) {
+  const std::scoped_lock lock(mutex_);
+  const uint32_t unheld_before = unheld_chunks_;
+  ReplaceLocked(State::kEntering, committed ? State::kHeld : State::kDurable);
+  const bool left = std::ranges::find(slots_, State::kLeaving, &Slot::state) != slots_.end();
+  ReplaceLocked(State::kLeaving, committed ? State::kDurable : State::kHeld);
+  if (committed && left) leftovers_since_ = {};
+  const std::optional<uint64_t> staged_bytes = std::exchange(staged_bytes_, std::nullopt);
+  if (!committed) {
+    row_stale_ = row_stale_ || staged_bytes.has_value() || unheld_before != unheld_chunks_;
+    footer_evicted_ = footer_evicted_ && slots_.back().state != State::kHeld;
+  } else if (staged_bytes) {
+    // Never zero for a file that has a row, even on a file system that reports no blocks.
+    recorded_bytes_ =
+        slots_.back().state == State::kHeld ? std::max(*staged_bytes, uint64_t{1}) : 0;
+    ChargeLocked();
+  }
+}
+
+void SparseFile::Unrecord() {
+  const std::scoped_lock lock(mutex_);
+  ReplaceLocked(State::kHeld, State::kDurable);
+  leftovers_since_ = Clock::now();
+  recorded_bytes_ = 0;
+  ChargeLocked();
+}
+
+SparseFile::Chores SparseFile::chores() const {
+  const std::scoped_lock lock(mutex_);
+  const State footer = slots_.back().state;
+  const bool footer_unheld = footer != State::kHole && footer != State::kHeld;
+  Chores chores;
+  chores.hold_footer = footer_lost_ || (footer_unheld && !footer_evicted_);
+  chores.save_row = row_stale_ && recorded_bytes_ > 0;
+  chores.save_heat = heat_stale_ && recorded_bytes_ > 0;
+  if (unheld_chunks_ > 0) chores.leftovers_since = leftovers_since_;
+  chores.punch = dirty_holes_;
+  if (footer_unheld && footer_evicted_) chores.leftovers_since = Deadline();
+  return chores;
+}
+
+void SparseFile::Use(std::span<const uint32_t> indexes, double now) {
+  const std::scoped_lock lock(mutex_);
+  // Chunks that are read together have equal heats, so the logarithm is seldom needed.
+  std::pair<float, float> last(-1, 0);
+  for (const uint32_t index : indexes) {
+    float& heat = slots_[index].heat;
+    if (heat != last.first) last = {heat, HeatClock::AfterUse(heat, now)};
+    heat = last.second;
+    slots_.back().heat = std::max(slots_.back().heat, heat);
+  }
+  heat_stale_ = true;
+}
+
+void SparseFile::Warm(uint32_t index, float heat) {
+  const std::scoped_lock lock(mutex_);
+  heat_stale_ = heat_stale_ || heat > slots_[index].heat;
+  slots_[index].heat = std::max(slots_[index].heat, heat);
+}
+
+float SparseFile::heat(uint32_t index) const {
+  const std::scoped_lock lock(mutex_);
+  return slots_[index].heat;
+}
+
+void SparseFile::Retire(std::span<const uint32_t> dead) {
+  const std::scoped_lock lock(mutex_);
+  for (Slot& slot : slots_) slot.dead = false;
+  for (const uint32_t index : dead) slots_[index].dead = true;
+  slots_.back().dead = retired_ = row_stale_ = true;
+}
+
+void SparseFile::Revive() {
+  const std::scoped_lock lock(mutex_);
+  for (Slot& slot : slots_) slot.dead = false;
+  retired_ = false;
+  row_stale_ = true;
+}
+
+}  // namespace lacuna::mirror

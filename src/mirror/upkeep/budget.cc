@@ -1,0 +1,182 @@
+#include "mirror/upkeep/budget.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/text.h"
+
+namespace lacuna::mirror {
+namespace {
+
+// The folders themselves, the lock and the floor.
+constexpr uint64_t kFixedBytes = 6 * kBlockBytes;
+constexpr uint64_t kFolderEntryBytes = 192;
+// This share of the disk, up to a limit, is left free for its other users.
+constexpr uint64_t kDiskMarginShare = 50;
+constexpr uint64_t kDiskMarginBytesMax = uint64_t{1} << 30U;
+// An eviction frees this share of the budget more than it must, so that few fills wait for one.
+constexpr uint64_t kSlackShare = 64;
+// Roots and pages are small and every query needs them, so they are evicted only past this share.
+constexpr uint64_t kPageShare = 8;
+
+}  // namespace
+
+Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
+               PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey)
+    : is_default_(kind == Kind::kDefault),
+      bytes_(bytes),
+      disk_(disk),
+      presence_(presence),
+      files_(files),
+      pages_(pages),
+      ledger_(ledger),
+      evictor_(evictor),
+      survey_(survey) {
+  // Starting on a full disk is no reason to evict.
+  if (is_default_) bytes_ = std::max(bytes, used_bytes() + (used_bytes() / kSlackShare));
+}
+
+uint64_t Budget::used_bytes() const {
+  const Totals totals = presence_.totals();
+  const auto files = static_cast<int64_t>(totals.allocated_bytes) + disk_.unrecorded_bytes;
+  return std::max<int64_t>(files, 0) + disk_.reserved_bytes + totals.database_bytes +
+         pages_.pending_bytes() + kFixedBytes + (totals.files * kFolderEntryBytes);
+}
+
+int64_t Budget::DiskSpareBytes() const {
+  const Result<DiskSpace> space = disk_.file_system.Space(disk_.folder.parent_path());
+  if (!space.ok()) return std::numeric_limits<int64_t>::max();
+  const uint64_t margin = std::min(space->total_bytes / kDiskMarginShare, kDiskMarginBytesMax);
+  return static_cast<int64_t>(space->free_bytes - margin) - disk_.reserved_bytes;
+}
+
+int64_t Budget::SpareBytes() const { return std::min(-ExcessBytes(), DiskSpareBytes()); }
+
+void Budget::GrowDefault() {
+  const Result<DiskSpace> space = disk_.file_system.Space(disk_.folder.parent_path());
+  if (!space.ok()) return;
+  const uint64_t half = (space->free_bytes + presence_.totals().allocated_bytes) / 2;
+  // It never shrinks, so that another program's use of the disk evicts nothing.
+  if (half > bytes_) bytes_ = half;
+}
+
+Budget::Turn Budget::TakeTurn(uint64_t bytes, Dead dead) {
+  const auto over = [&] { return ExcessBytes() + static_cast<int64_t>(bytes) > 0; };
+  if (is_default_ && over()) GrowDefault();
+  if (dead == Dead::kFindFirst && over()) survey_.Run();
+  return Turn(turn_mutex_);
+}
+
+Status Budget::FreeUnheld() {
+  LACUNA_TRY(ledger_.Reclaim(files_.Loaded()));
+  if (presence_.totals().page_bytes > bytes_ / kPageShare) {
+    LACUNA_TRY(ledger_.Save({}, Ledger::Heat::kSave));
+    LACUNA_TRY(presence_.TrimPages({}, bytes_ / kPageShare / 2));
+    pages_.DropCache();
+  }
+  return {};
+}
+
+Status Budget::MakeRoom(const Turn& turn, std::string_view purpose) {
+  LACUNA_CHECK(turn.owns_lock());
+  if (SpareBytes() >= 0) return {};
+  LACUNA_TRY(FreeUnheld());
+  // Only the budget may evict. A disk that others have filled may have room again in a moment.
+  const int64_t disk_spare = DiskSpareBytes();
+  const int64_t freed = std::max<int64_t>(ExcessBytes(), 0);
+  if (disk_spare >= -freed) return EvictExcess(purpose);
+  return Fail(Code::kNoSpace, "disk_full",
+              "no room for {}: the disk of {} is {} short; free some of it, run `lacuna evict`, or "
+              "set a disk_budget that the disk can hold",
+              purpose, disk_.folder.string(), FormatSize(-disk_spare - freed));
+}
+
+Status Budget::EvictExcess(std::string_view purpose) {
+  if (is_default_) GrowDefault();
+  // Neighbours share blocks, so an eviction may free less than it planned to.
+  for (int64_t excess = ExcessBytes(); excess > 0; excess = ExcessBytes()) {
+    const auto needed = static_cast<uint64_t>(excess);
+    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(needed + (bytes_ / kSlackShare), {}));
+    if (plan.bytes < needed) {
+      // The log of a large transaction may be all that is in the way.
+      LACUNA_TRY(presence_.Shrink());
+      if (ExcessBytes() < excess) continue;
+      return OverBudget(purpose, needed - plan.bytes);
+    }
+    EvictReport report;
+    LACUNA_TRY(evictor_.Apply(std::move(plan), report));
+    if (report.evicted.chunks + report.files_removed == 0) return OverBudget(purpose, needed);
+  }
+  return {};
+}
+
+Status Budget::Enforce() {
+  LACUNA_TRY(presence_.TrimLog());
+  const uint64_t used = used_bytes();
+  if (used <= bytes_ || used == stuck_at_bytes_) return {};
+  const Turn turn = TakeTurn(0, Dead::kFindFirst);
+  LACUNA_TRY(FreeUnheld());
+  Status status = EvictExcess("what is held");
+  if (!status.ok()) stuck_at_bytes_ = used_bytes();
+  return status;
+}
+
+Error Budget::OverBudget(std::string_view purpose, uint64_t short_bytes) const {
+  return Fail(Code::kNoSpace, "over_budget",
+              "no room for {}: the disk budget of {} is {} short, with all evicted that is not "
+              "pinned or in use; narrow the query, remove a pin or raise disk_budget",
+              purpose, FormatSize(bytes_), FormatSize(short_bytes));
+}
+
+Result<EvictReport> Budget::Evict(const EvictRequest& request) {
+  const bool everything = !request.dead_only && request.keep_bytes == 0;
+  if (!everything) {
+    LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
+    survey_.Run();
+  }
+  const Turn turn(turn_mutex_);
+  const uint64_t used_before = used_bytes();
+  LACUNA_TRY(ledger_.Reclaim(files_.Loaded()));
+  Evictor::Scope scope{.table = request.table};
+  if (request.dead_only) scope.rank_below = 0;
+  EvictReport report;
+  for (uint64_t done = 0, used = used_bytes(); used > request.keep_bytes; used = used_bytes()) {
+    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(used - request.keep_bytes, scope));
+    LACUNA_TRY(evictor_.Apply(std::move(plan), report));
+    const uint64_t done_now = report.evicted.chunks + report.files_removed;
+    if (std::exchange(done, done_now) == done_now || request.keep_bytes == 0) break;
+  }
+  LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
+  if (everything) {
+    LACUNA_TRY(presence_.TrimPages(request.table, 0));
+    pages_.DropCache();
+  }
+  LACUNA_TRY(presence_.Shrink());
+  report.freed_bytes = used_before - std::min(used_before, used_bytes());
+  return report;
+}
+
+Budget::Tenant::Tenant(Budget& budget) : budget_(budget) {
+  const std::scoped_lock lock(budget_.mutex_);
+  ++budget_.tenants_;
+}
+
+Budget::Tenant::~Tenant() {
+  const std::scoped_lock lock(budget_.mutex_);
+  --budget_.tenants_;
+  ++budget_.departures_;
+  budget_.departed_.notify_all();
+}
+
+uint64_t Budget::departures() const {
+  const std::scoped_lock lock(mutex_);
+  return departures_;
+}
+
+bool Budget::AwaitDeparture(uint64_t seen, Deadline deadline, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (Clock::now() >= deadline || (tenants_ == 0 && departures_ == seen)) return false;
+  return departed_.wait_until(lock, stop, deadline, [&] { return departures_ > seen; });
+}
+
+}  // namespace lacuna::mirror

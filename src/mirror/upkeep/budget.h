@@ -1,0 +1,93 @@
+// Keeps the mirror within its disk budget.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+#include <stop_token>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "mirror/store/file_set.h"
+#include "mirror/store/ledger.h"
+#include "mirror/store/page_store.h"
+#include "mirror/store/presence.h"
+#include "mirror/store/sparse_file.h"
+#include "mirror/types.h"
+#include "mirror/upkeep/evictor.h"
+#include "mirror/upkeep/survey.h"
+
+namespace lacuna::mirror {
+
+// Thread-safe.
+class Budget {
+ public:
+  // Whether making room may run a survey. One that is made for a survey's own fetches must not.
+  enum class Dead : uint8_t { kFindFirst, kAsKnown };
+  // Held while reserving, so that two fills never both count on the same room, or both give up.
+  using Turn = std::unique_lock<std::mutex>;
+
+  // A default budget grows when the disk has more room than it had at startup.
+  enum class Kind : uint8_t { kGiven, kDefault };
+
+  Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
+         PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey);
+
+  uint64_t bytes() const { return bytes_; }
+  // Allocated and reserved.
+  uint64_t used_bytes() const;
+  // How much more fits in both the budget and the disk. Negative if too much is promised.
+  int64_t SpareBytes() const;
+
+  // `bytes` is about what the caller will reserve.
+  Turn TakeTurn(uint64_t bytes, Dead dead);
+  // Evicts until what is reserved fits the budget, unless it would still not fit the disk.
+  // `purpose` completes "no room for".
+  Status MakeRoom(const Turn& turn, std::string_view purpose);
+  Result<EvictReport> Evict(const EvictRequest& request);
+  // Evicts if the mirror is over its budget with no fill to blame, as when the budget was lowered.
+  Status Enforce();
+
+  // Counts a query that claims chunks or reserves space, for the sake of those that wait for it.
+  class Tenant {
+   public:
+    explicit Tenant(Budget& budget);
+    Tenant(const Tenant&) = delete;
+    Tenant& operator=(const Tenant&) = delete;
+    ~Tenant();
+
+   private:
+    Budget& budget_;
+  };
+  uint64_t departures() const;
+  // Waits until departures() is past `seen`. False if the time is up, or no tenant is left to go.
+  bool AwaitDeparture(uint64_t seen, Deadline deadline, const std::stop_token& stop);
+
+ private:
+  int64_t DiskSpareBytes() const;
+  Status FreeUnheld();
+  int64_t ExcessBytes() const { return static_cast<int64_t>(used_bytes() - bytes_); }
+  void GrowDefault();
+  Status EvictExcess(std::string_view purpose);
+  Error OverBudget(std::string_view purpose, uint64_t short_bytes) const;
+
+  const bool is_default_;
+  std::atomic<uint64_t> bytes_;
+  Disk& disk_;
+  Presence& presence_;
+  FileSet& files_;
+  PageStore& pages_;
+  Ledger& ledger_;
+  Evictor& evictor_;
+  Survey& survey_;
+  std::mutex turn_mutex_;
+  std::atomic<uint64_t> stuck_at_bytes_ = 0;  // what was used when Enforce last gave up
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any departed_;
+  uint64_t tenants_ = 0;
+  uint64_t departures_ = 0;
+};
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,130 @@
+#include "mirror/upkeep/evictor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lacuna::mirror {
+namespace {
+
+// The memory of the files that one transaction evicts from.
+constexpr size_t kBatchMemoryBytesMax = size_t{32} << 20U;
+
+// Keeps the plan a max-heap of the fewest coldest victims that add up to `bytes`.
+void Offer(const EvictionPlan::Victim& victim, uint64_t bytes, EvictionPlan& plan) {
+  plan.victims.push_back(victim);
+  std::ranges::push_heap(plan.victims);
+  plan.bytes += victim.bytes;
+  while (!plan.victims.empty() && plan.bytes - plan.victims.front().bytes >= bytes) {
+    plan.bytes -= plan.victims.front().bytes;
+    std::ranges::pop_heap(plan.victims);
+    plan.victims.pop_back();
+  }
+}
+
+}  // namespace
+
+// The lengths in the result are scaled to add up to the file's allocated bytes.
+Result<std::vector<HeldSlot>> Evictor::Candidates(SparseFile& file) {
+  const std::vector<HeldSlot> held = file.HeldSlots();
+  std::vector<Digest> hashes;
+  uint64_t held_bytes = 0;
+  for (const HeldSlot& slot : held) {
+    hashes.push_back(slot.index == file.footer_slot() ? file.name().id
+                                                      : file.footer()->chunk(slot.index).sha256);
+    held_bytes += slot.length;
+  }
+  LACUNA_ASSIGN(const std::vector<bool> pinned, presence_.ArePinned(hashes));
+  const double scale =
+      static_cast<double>(file.allocated_bytes()) / static_cast<double>(held_bytes);
+  std::vector<HeldSlot> candidates;
+  Rank warmest = std::numeric_limits<Rank>::min();
+  for (size_t i = 0; i < held.size(); ++i) {
+    HeldSlot slot = held[i];
+    // So that the next evictions need not look at it again.
+    if (pinned[i]) file.Warm(slot.index, static_cast<float>(clock_.now()));
+    if (pinned[i] || slot.in_use) continue;
+    warmest = std::max(warmest, slot.rank);
+    if (slot.index == file.footer_slot()) {
+      // The footer goes last, and only if every chunk can.
+      if (candidates.size() < i) continue;
+      slot.rank = warmest;
+    }
+    slot.length = static_cast<uint64_t>(static_cast<double>(slot.length) * scale);
+    candidates.push_back(slot);
+  }
+  return candidates;
+}
+
+Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
+  LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSave));
+  LACUNA_ASSIGN(std::vector<FileRow> rows, presence_.ListFiles(scope.table));
+  std::ranges::stable_sort(rows, {}, &FileRow::coldest);
+  EvictionPlan plan;
+  for (const FileRow& row : rows) {
+    const bool enough =
+        plan.bytes >= bytes && (plan.victims.empty() || plan.victims.front().rank <= row.coldest);
+    if (enough || row.coldest >= scope.rank_below) break;
+    ledger_.TrimCache();
+    LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name));
+    if (!file) continue;
+    LACUNA_ASSIGN(const std::vector<HeldSlot> candidates, Candidates(*file));
+    const auto place = static_cast<uint32_t>(plan.files.size());
+    plan.files.push_back(row.name);
+    for (const HeldSlot& slot : candidates) {
+      if (slot.rank < scope.rank_below)
+        Offer({slot.rank, place, slot.index, slot.length}, bytes, plan);
+    }
+  }
+  return plan;
+}
+
+Status Evictor::Apply(EvictionPlan plan, EvictReport& report) {
+  std::ranges::sort(plan.victims, {}, [](const EvictionPlan::Victim& victim) {
+    return std::pair(victim.file, victim.index);
+  });
+  Batch batch;
+  size_t memory_bytes = 0;
+  for (auto victim = plan.victims.begin(); victim != plan.victims.end();) {
+    const uint32_t place = victim->file;
+    std::vector<uint32_t> indexes;
+    for (; victim != plan.victims.end() && victim->file == place; ++victim) {
+      indexes.push_back(victim->index);
+    }
+    LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(plan.files[place]));
+    if (!file) continue;
+    batch[file].evict = std::move(indexes);
+    memory_bytes += file->memory_bytes();
+    if (memory_bytes < kBatchMemoryBytesMax) continue;
+    LACUNA_TRY(EvictBatch(std::exchange(batch, {}), report));
+    memory_bytes = 0;
+    ledger_.TrimCache();
+  }
+  return EvictBatch(batch, report);
+}
+
+Status Evictor::EvictBatch(const Batch& batch, EvictReport& report) {
+  // The bits go first, durably. A crash before the punch leaves rows that are marked loose.
+  LACUNA_TRY(ledger_.Commit(batch));
+  std::vector<SparseFilePtr> files;
+  for (const auto& [key, item] : batch.items()) {
+    files.push_back(item.file);
+    const std::scoped_lock lock(mutex_);
+    for (const uint32_t index : item.file->Unheld(item.change.evict)) {
+      if (index == item.file->footer_slot()) {
+        ++report.files_removed;
+        continue;
+      }
+      const uint64_t length = item.file->footer()->chunk_range(index).length;
+      report.evicted.Add(length);
+      evicted_.Add(length);
+    }
+  }
+  return ledger_.Reclaim(files);
+}
+
+ChunkCount Evictor::evicted() const {
+  const std::scoped_lock lock(mutex_);
+  return evicted_;
+}
+
+}  // namespace lacuna::mirror

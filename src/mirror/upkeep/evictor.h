@@ -1,0 +1,64 @@
+// Chooses the coldest chunks and footers, and evicts them.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "mirror/store/file_set.h"
+#include "mirror/store/heat.h"
+#include "mirror/store/ledger.h"
+#include "mirror/store/presence.h"
+#include "mirror/types.h"
+
+namespace lacuna::mirror {
+
+struct EvictionPlan {
+  struct Victim {
+    Rank rank = 0;
+    uint32_t file = 0;  // in `files`
+    uint32_t index = 0;
+    uint64_t bytes = 0;  // its share of the file's allocated bytes
+
+    auto operator<=>(const Victim&) const = default;
+  };
+
+  std::vector<FileName> files;
+  std::vector<Victim> victims;
+  uint64_t bytes = 0;
+};
+
+// Thread-safe. Between Plan and Apply nothing may be pinned, which the caller sees to.
+class Evictor {
+ public:
+  struct Scope {
+    std::string table;  // empty for all
+    Rank rank_below = std::numeric_limits<Rank>::max();
+  };
+
+  Evictor(Presence& presence, FileSet& files, Ledger& ledger, const HeatClock& clock)
+      : presence_(presence), files_(files), ledger_(ledger), clock_(clock) {}
+
+  // The coldest slots that are neither pinned nor in use, up to about `bytes`.
+  Result<EvictionPlan> Plan(uint64_t bytes, const Scope& scope);
+  // Passes over what a query has claimed since. Adds to `report`.
+  Status Apply(EvictionPlan plan, EvictReport& report);
+
+  ChunkCount evicted() const;
+
+ private:
+  Result<std::vector<HeldSlot>> Candidates(SparseFile& file);
+  Status EvictBatch(const Batch& batch, EvictReport& report);
+
+  Presence& presence_;
+  FileSet& files_;
+  Ledger& ledger_;
+  const HeatClock& clock_;
+  mutable std::mutex mutex_;
+  ChunkCount evicted_;
+};
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,188 @@
+#include "mirror/upkeep/janitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <unordered_set>
+#include <utility>
+#include <vector>
+
+#include "base/parallel.h"
+
+namespace lacuna::mirror {
+namespace {
+
+// A crash forgets at most this much use, which only makes eviction a little less wise.
+constexpr Duration kHeatSaveInterval = std::chrono::seconds(30);
+
+}  // namespace
+
+Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files,
+                 Ledger& ledger, Budget& budget)
+    : options_(options),
+      disk_(disk),
+      presence_(presence),
+      files_(files),
+      ledger_(ledger),
+      budget_(budget),
+      heat_due_(After(kHeatSaveInterval)) {
+  if (options.tidy_interval > Duration::zero()) {
+    thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
+  }
+}
+
+Janitor::~Janitor() {
+  thread_ = {};
+  const std::vector<SparseFilePtr> loaded = files_.Loaded();
+  Status status = ledger_.Reclaim(loaded);
+  if (status.ok()) status = ledger_.Save(loaded, Ledger::Heat::kSave);
+  if (!status.ok()) spdlog::warn("closing the mirror: {}", status.error().message);
+}
+
+void Janitor::Wake() {
+  const std::scoped_lock lock(mutex_);
+  awake_ = true;
+  woken_.notify_one();
+}
+
+void Janitor::Run(const std::stop_token& stop) {
+  std::string last_failure;
+  while (!stop.stop_requested()) {
+    const Status status = Tidy(stop);
+    const std::string failure = status.ok() ? "" : status.error().message;
+    if (std::exchange(last_failure, failure) != failure && !failure.empty()) {
+      spdlog::warn("tidying the mirror: {}", failure);
+    }
+    std::unique_lock lock(mutex_);
+    woken_.wait_for(lock, stop, options_.tidy_interval, [&] { return awake_; });
+    awake_ = false;
+  }
+}
+
+Status Janitor::Tidy(const std::stop_token& stop) {
+  return ledger_.Healing([&]() -> Status {
+    LACUNA_TRY(ScanOnce());
+    const bool save_heat = Clock::now() >= heat_due_.load();
+    if (save_heat) heat_due_ = After(kHeatSaveInterval);
+    {
+      const std::vector<SparseFilePtr> loaded = files_.Loaded();
+      LACUNA_TRY(ledger_.Reclaim(loaded, std::max(Deadline(), After(-options_.leftover_wait))));
+      LACUNA_TRY(ledger_.Save(loaded, save_heat ? Ledger::Heat::kSave : Ledger::Heat::kSkip));
+    }
+    ledger_.TrimCache();
+    LACUNA_TRY(presence_.IndexPlaces([&](Duration last_transaction) {
+      // The database's lock is not fair, so queries would wait for the whole backlog.
+      return !stop.stop_possible() || SleepFor(last_transaction, stop);
+    }));
+    return budget_.Enforce();
+  });
+}
+
+Status Janitor::ScanOnce() {
+  const std::scoped_lock lock(scan_mutex_);
+  const uint64_t rebuilds = presence_.rebuilds();
+  if (scanned_rebuilds_ == rebuilds) return {};
+  LACUNA_TRY(Scan());
+  scanned_rebuilds_ = rebuilds;
+  return {};
+}
+
+Status Janitor::Scan() {
+  LACUNA_ASSIGN(const std::vector<FileRow> rows, presence_.ListFiles());
+  Result<std::vector<std::string>> entries = disk_.file_system.List(disk_.folder);
+  if (!entries.ok() && entries.error().code != Code::kNotFound) return entries.error();
+  std::unordered_set<std::string> strays;
+  if (entries.ok()) strays.insert(entries->begin(), entries->end());
+  for (const FileRow& row : rows) {
+    const std::string entry = row.name.ToString();
+    strays.erase(entry);
+    const Result<FileInfo> info = disk_.file_system.Stat(disk_.folder / entry);
+    if (row.loose || !info.ok() || info->size != row.file_size ||
+        info->allocated_bytes != row.allocated_bytes) {
+      LACUNA_TRY(Inspect(row.name));
+    }
+  }
+  for (const std::string& entry : strays) LACUNA_TRY(files_.RemoveIfStray(entry));
+  return {};
+}
+
+Status Janitor::Inspect(const FileName& name) {
+  ledger_.TrimCache();
+  // Loading it drops a damaged file, and notices unheld bytes in a sound one.
+  LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(name));
+  return file ? ledger_.Reclaim({&file, 1}, Deadline()) : Status();
+}
+
+Result<ChunkCount> Janitor::VerifyFile(const FileName& name, const std::stop_token& stop) {
+  ChunkCount checked;
+  LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(name));
+  if (!file) return checked;
+  {
+    // Unheld bytes too: a running fill keeps them from being freed, and will then hold them.
+    const Claim claim(file, file->ReadableChunks());
+    LACUNA_TRY(ledger_.Repair(file, {}));
+    std::vector<uint32_t> suspects;
+    std::string buffer;
+    for (const uint32_t index : claim.indexes()) {
+      if (stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "verify was cancelled");
+      if (!file->Readable(index)) continue;
+      LACUNA_ASSIGN(const bool intact, ChunkIntact(*file, index, buffer));
+      if (!intact) suspects.push_back(index);
+      checked.Add(buffer.size());
+    }
+    if (!suspects.empty()) {
+      LACUNA_TRY(ledger_.Repair(file, suspects));
+    }
+  }
+  LACUNA_TRY(ledger_.Reclaim({&file, 1}));
+  return checked;
+}
+
+Status Janitor::VerifyFiles(const VerifyProgress& progress, const std::stop_token& stop,
+                            VerifyReport& report) {
+  LACUNA_ASSIGN(const std::vector<FileRow> rows, presence_.ListFiles());
+  uint64_t bytes_total = 0;
+  std::map<FileName, uint64_t> held_bytes;
+  for (const FileRow& row : rows) bytes_total += held_bytes[row.name] = row.held.bytes;
+  // A fill may be writing to a file that eviction has just left without a row.
+  for (const SparseFilePtr& file : files_.Loaded()) held_bytes.try_emplace(file->name());
+  const std::vector<std::pair<FileName, uint64_t>> files(held_bytes.begin(), held_bytes.end());
+  report.files = rows.size();
+  std::mutex mutex;
+  uint64_t bytes_done = 0;
+  return ParallelFor(files.size(), options_.io_threads_max, [&](size_t i) -> Status {
+    LACUNA_ASSIGN(const ChunkCount checked, VerifyFile(files[i].first, stop));
+    ledger_.TrimCache();
+    const std::scoped_lock lock(mutex);
+    report.checked += checked;
+    bytes_done += files[i].second;
+    if (progress) progress(bytes_done, bytes_total);
+    return {};
+  });
+}
+
+Result<VerifyReport> Janitor::Verify(const VerifyProgress& progress, const std::stop_token& stop) {
+  const uint64_t damaged_chunks = disk_.damaged_chunks;
+  const uint64_t damaged_files = disk_.damaged_files;
+  const uint64_t rebuilds = presence_.rebuilds();
+  VerifyReport report;
+  LACUNA_TRY(ledger_.Healing([&]() -> Status {
+    report = {};
+    LACUNA_TRY(presence_.Check());
+    LACUNA_ASSIGN(report.damaged_pages, presence_.RemoveDamagedPages());
+    LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
+    LACUNA_TRY(VerifyFiles(progress, stop, report));
+    LACUNA_TRY(Scan());
+    const std::vector<SparseFilePtr> loaded = files_.Loaded();
+    LACUNA_TRY(ledger_.Reclaim(loaded));
+    return ledger_.Save(loaded, Ledger::Heat::kSkip);
+  }));
+  report.damaged_chunks = disk_.damaged_chunks - damaged_chunks;
+  report.damaged_files = disk_.damaged_files - damaged_files;
+  report.database_rebuilt = presence_.rebuilds() != rebuilds;
+  return report;
+}
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,68 @@
+// The work that no query waits for: leftovers, deferred writes and verification.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "mirror/store/file_set.h"
+#include "mirror/store/ledger.h"
+#include "mirror/store/presence.h"
+#include "mirror/store/sparse_file.h"
+#include "mirror/types.h"
+#include "mirror/upkeep/budget.h"
+
+namespace lacuna::mirror {
+
+// Thread-safe.
+class Janitor {
+ public:
+  // Starts the background thread, if the options ask for one.
+  Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files, Ledger& ledger,
+          Budget& budget);
+  Janitor(const Janitor&) = delete;
+  Janitor& operator=(const Janitor&) = delete;
+  // Stops the thread, then frees leftovers and saves heat.
+  ~Janitor();
+
+  // Has the background thread tidy now.
+  void Wake();
+  // With a `stop`, it is background work: it leaves the database free half of the time.
+  Status Tidy(const std::stop_token& stop = {});
+  // Compares the folder with the database and frees what a crash left, once for each database.
+  // Until then the budget does not know of those bytes.
+  Status ScanOnce();
+  Result<VerifyReport> Verify(const VerifyProgress& progress, const std::stop_token& stop);
+
+ private:
+  void Run(const std::stop_token& stop);
+  Status Scan();
+  Status Inspect(const FileName& name);
+  Result<ChunkCount> VerifyFile(const FileName& name, const std::stop_token& stop);
+  Status VerifyFiles(const VerifyProgress& progress, const std::stop_token& stop,
+                     VerifyReport& report);
+
+  const Options& options_;
+  Disk& disk_;
+  Presence& presence_;
+  FileSet& files_;
+  Ledger& ledger_;
+  Budget& budget_;
+
+  std::mutex scan_mutex_;
+  std::optional<uint64_t> scanned_rebuilds_;
+  std::atomic<Deadline> heat_due_;
+
+  std::mutex mutex_;
+  std::condition_variable_any woken_;
+  bool awake_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace lacuna::mirror

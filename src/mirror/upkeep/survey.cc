@@ -1,0 +1,144 @@
+#include "mirror/upkeep/survey.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <unordered_set>
+#include <utility>
+
+#include "format/file_entry.h"
+#include "format/tree/tree.h"
+
+namespace lacuna::mirror {
+namespace {
+
+// The most footer bytes that are read to judge one file. Past it, the file is left to its heat.
+constexpr uint64_t kSuccessorFooterBytesMax = uint64_t{64} << 20U;
+// So that an unreachable origin does not slow every fill.
+constexpr Duration kRetryWait = std::chrono::seconds(30);
+
+class TablePages final : public format::PageSource {
+ public:
+  TablePages(VersionSource& source, const std::string& table) : source_(source), table_(table) {}
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
+    return source_.Pages(table_, ids);
+  }
+
+ private:
+  VersionSource& source_;
+  const std::string& table_;
+};
+
+Result<std::vector<uint64_t>> ListFilePrefixes(const format::Root& root,
+                                               format::PageSource& pages) {
+  std::vector<uint64_t> prefixes;
+  // The filter sees every file, so none needs to be copied into the result.
+  LACUNA_TRY(format::ListFiles(root.tree, pages, [&](const format::TreeNode& node) {
+    if (node.file() != nullptr) prefixes.push_back(node.file()->id.Prefix());
+    return node.file() == nullptr;
+  }));
+  std::ranges::sort(prefixes);
+  return prefixes;
+}
+
+bool MayOverlap(const format::Bounds& a, const format::Bounds& b) {
+  const auto below = [](const format::Bounds& low, const format::Bounds& high) {
+    return low.max && high.min && low.max->index() == high.min->index() && *low.max < *high.min;
+  };
+  return !below(a, b) && !below(b, a);
+}
+
+// A compaction or a correction leaves each row's time as it was, so only the files that overlap
+// the old one in time can have its chunks. With no time column, any file can.
+format::NodeFilter SuccessorFilter(const format::Root& root, const format::Footer& old) {
+  const auto time = std::ranges::find_if(root.columns, [](const format::Column& column) {
+    return !column.partition && (column.type.starts_with("TIMESTAMP") || column.type == "DATE");
+  });
+  if (time == root.columns.end()) return {};
+  const format::FileEntry entry = format::DescribeFile("old", old, root.columns, root.number);
+  return [column = *time, bounds = entry.BoundsOf(*time)](const format::TreeNode& node) {
+    return MayOverlap(node.BoundsOf(column), bounds);
+  };
+}
+
+}  // namespace
+
+void Survey::SetSource(VersionSource* source) {
+  const std::scoped_lock lock(mutex_);
+  source_ = source;
+}
+
+void Survey::Run() {
+  const std::scoped_lock lock(mutex_);
+  if (source_ == nullptr) return;
+  const Result<std::vector<TableUsage>> tables = presence_.ListTables();
+  if (!tables.ok()) return;
+  for (const TableUsage& usage : *tables) {
+    Seen& seen = seen_[usage.table];
+    if (Clock::now() < seen.retry_at) continue;
+    const Status status = SurveyTable(usage.table, seen);
+    if (status.ok() || status.error().code == Code::kNotFound) continue;
+    seen.retry_at = After(kRetryWait);
+    spdlog::info("can't tell what of {} is dead: {}", usage.table, status.error().message);
+  }
+}
+
+Status Survey::SurveyTable(const std::string& table, Seen& seen) {
+  LACUNA_ASSIGN(const format::Root root, source_->Newest(table));
+  const Digest root_id = root.token().root;
+  const bool new_version = root_id != seen.root;
+  if (new_version) {
+    TablePages pages(*source_, table);
+    LACUNA_ASSIGN(std::vector<uint64_t> files, ListFilePrefixes(root, pages));
+    // An append kills nothing, so earlier judgements stand.
+    if (!std::ranges::includes(files, seen.files)) seen.last_key = 0;
+    seen.files = std::move(files);
+    seen.root = root_id;
+  }
+  LACUNA_ASSIGN(const auto rows, presence_.ListFiles(table, new_version ? 0 : seen.last_key));
+  for (const FileRow& row : rows) {
+    const bool current = std::ranges::binary_search(seen.files, row.name.id.Prefix());
+    if (current && row.retired) {
+      LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name));
+      if (file) file->Revive();
+    } else if (!current && row.key > seen.last_key) {
+      LACUNA_TRY(Judge(root, row.name));
+    }
+    seen.last_key = std::max(seen.last_key, row.key);
+    ledger_.TrimCache();
+  }
+  return {};
+}
+
+Status Survey::Judge(const format::Root& root, const FileName& name) {
+  LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(name));
+  if (!file) return {};
+  const format::Footer& old = *file->footer();
+  std::unordered_set<uint64_t> unmatched;
+  for (uint32_t index = 0; index < old.chunk_count(); ++index) {
+    unmatched.insert(old.chunk(index).sha256.Prefix());
+  }
+  // With only its footer held, what became of its chunks is not worth a fetch.
+  if (file->HeldSlots().size() > 1) {
+    TablePages pages(*source_, name.table);
+    LACUNA_ASSIGN(const auto entries,
+                  format::ListFiles(root.tree, pages, SuccessorFilter(root, old)));
+    uint64_t footer_bytes = 0;
+    for (const format::FileEntry& entry : entries) footer_bytes += entry.footer_size;
+    if (footer_bytes > kSuccessorFooterBytesMax) return {};
+    LACUNA_ASSIGN(const auto successors, source_->Footers(name.table, entries));
+    for (const format::FooterPtr& footer : successors) {
+      for (uint32_t index = 0; index < footer->chunk_count() && !unmatched.empty(); ++index) {
+        unmatched.erase(footer->chunk(index).sha256.Prefix());
+      }
+    }
+  }
+  std::vector<uint32_t> dead;
+  for (uint32_t index = 0; index < old.chunk_count(); ++index) {
+    if (unmatched.contains(old.chunk(index).sha256.Prefix())) dead.push_back(index);
+  }
+  file->Retire(dead);
+  return {};
+}
+
+}  // namespace lacuna::mirror

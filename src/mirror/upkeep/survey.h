@@ -1,0 +1,51 @@
+// Finds the held chunks that no current version has under any offset.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/result.h"
+#include "format/root.h"
+#include "mirror/store/file_set.h"
+#include "mirror/store/ledger.h"
+#include "mirror/store/presence.h"
+#include "mirror/types.h"
+
+namespace lacuna::mirror {
+
+// Thread-safe.
+class Survey {
+ public:
+  Survey(Presence& presence, FileSet& files, Ledger& ledger)
+      : presence_(presence), files_(files), ledger_(ledger) {}
+
+  void SetSource(VersionSource* source);
+  // Marks dead chunks as such. It may fetch pages and footers, so call it with no lock held. It
+  // does little unless a table has a new version. What it can't find out, it leaves as it was.
+  void Run();
+
+ private:
+  // What the last survey of a table saw.
+  struct Seen {
+    Digest root;
+    std::vector<uint64_t> files;  // prefixes of the version's file ids, sorted
+    int64_t last_key = 0;         // held files up to this one have been judged
+    Deadline retry_at;
+  };
+
+  Status SurveyTable(const std::string& table, Seen& seen);
+  Status Judge(const format::Root& root, const FileName& name);
+
+  Presence& presence_;
+  FileSet& files_;
+  Ledger& ledger_;
+  std::mutex mutex_;
+  VersionSource* source_ = nullptr;
+  std::map<std::string, Seen> seen_;
+};
+
+}  // namespace lacuna::mirror

@@ -1,0 +1,55 @@
+#include "publish/columns/partition.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace lacuna::publish {
+namespace {
+
+using format::PartitionValue;
+
+std::string Inferred(const std::vector<std::string_view>& texts) {
+  return InferPartitionType(texts);
+}
+
+TEST(Partition, FoldersGiveValuesAndFileNamesDoNot) {
+  const std::vector<PartitionValue> expected = {
+      {"sym", "A/B=%"}, {"venue", std::nullopt}, {"my key", "100%"}};
+  EXPECT_EQ(*PartitionOf("x/sym=A%2FB%3d%25/=y/venue=__HIVE_DEFAULT_PARTITION__/my%20key=100%/k=v"),
+            expected);
+  EXPECT_TRUE(PartitionOf("a=1.parquet")->empty());
+}
+
+TEST(Partition, RefusesAmbiguousAndUnprintableFolders) {
+  EXPECT_EQ(PartitionOf("a=1/A=2/f").error().reason, "bad_partition");
+  EXPECT_EQ(PartitionOf("a=%ff/f").error().reason, "bad_partition");
+}
+
+TEST(Partition, InferenceLosesNothing) {
+  EXPECT_EQ(Inferred({"7", "-12", ""}), "BIGINT");
+  EXPECT_EQ(Inferred({"7", "007"}), "VARCHAR");
+  EXPECT_EQ(Inferred({"99999999999999999999"}), "VARCHAR");
+  EXPECT_EQ(Inferred({"2027-01-05"}), "DATE");
+  EXPECT_EQ(Inferred({"2027-02-30"}), "VARCHAR");
+  EXPECT_EQ(Inferred({"2027-01-05", "2027-01-05 09:30:00.25"}), "TIMESTAMP");
+  EXPECT_EQ(Inferred({"2027-01-05 09:30:00.123456789"}), "VARCHAR");
+  EXPECT_EQ(Inferred({""}), "VARCHAR");
+}
+
+TEST(Partition, BoundsAreTheValueItself) {
+  const auto min_of = [](const char* text, const char* type) {
+    return ReadPartitionValue({"c", text}, type)->bounds.min;
+  };
+  EXPECT_EQ(min_of("1969-12-31", "DATE"), format::Value(format::Int128{-1}));
+  EXPECT_EQ(min_of("1970-01-01T00:01:01.5", "TIMESTAMP"),
+            format::Value(format::Int128{61'500'000'000}));
+  EXPECT_EQ(min_of("07", "TINYINT"), format::Value(format::Int128{7}));
+  EXPECT_EQ(min_of("", "VARCHAR"), format::Value(""));
+  EXPECT_EQ(ReadPartitionValue({"c", ""}, "DATE")->bounds, format::Bounds::AllNull());
+  EXPECT_FALSE(ReadPartitionValue({"c", "128"}, "TINYINT").ok());
+  EXPECT_FALSE(ReadPartitionValue({"c", "1.5"}, "BIGINT").ok());
+}
+
+}  // namespace
+}  // namespace lacuna::publish

@@ -1,0 +1,52 @@
+// Moving a table's head, beside other publishers and through failures.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "format/root.h"
+#include "format/tree/page.h"
+#include "publish/head/table.h"
+
+namespace lacuna::publish {
+
+// A version that is not committed yet.
+struct Draft {
+  format::Root root;
+  std::vector<format::PagePtr> pages;  // those that the origins lack
+};
+
+// The next version after `head`, with the same contents.
+Draft DraftAfter(const Table& table, const std::optional<Snapshot>& head);
+
+// Drafts the version that follows `head`, which is empty for a new table. Returns no draft if the
+// head already is as wanted, and an error if the change no longer applies.
+using Drafter = std::function<Result<std::optional<Draft>>(const std::optional<Snapshot>& head)>;
+
+struct Outcome {
+  enum class Kind : uint8_t {
+    kCommitted,
+    kRepeated,   // an earlier attempt with this id made `version`
+    kUnchanged,  // there was nothing to do, and `version` is the head
+  };
+  Kind kind = Kind::kCommitted;
+  net::Version version;
+};
+
+std::string NewCommitId();
+
+// Commits at most once for each id, drafting again whenever another commit gets there first. The
+// files must be on the origins already. Any error but outcome_unknown means nothing was committed.
+Result<Outcome> Commit(Table& table, const std::string& commit_id, const Drafter& drafter);
+
+// The version that this id made, if it has made one.
+Result<std::optional<net::Version>> FindCommit(Table& table, const std::string& commit_id);
+
+// For a command whose id turns out to have made some other change.
+Error CommitIdInUse(const net::Version& earlier);
+
+}  // namespace lacuna::publish

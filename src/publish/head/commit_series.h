@@ -1,0 +1,24 @@
+// The ids of commits that the user has not named. They let any machine recognise a retry.
+//
+// The nth commit of one and the same change has the id series-CHANGE-n. Once its token has been
+// printed, the publisher marks it as seen in the catalog. The same command is a new request if the
+// last commit of its series has been seen, and is otherwise a retry of that commit.
+#pragma once
+
+#include <string>
+
+#include "base/hash.h"
+#include "base/result.h"
+#include "publish/head/table.h"
+
+namespace lacuna::publish {
+
+struct SeriesId {
+  std::string id;
+  bool committed = false;  // by a run whose outcome may never have reached its user
+};
+
+// The id under which to commit `change`.
+Result<SeriesId> NextInSeries(Table& table, const Digest& change);
+
+}  // namespace lacuna::publish

@@ -1,0 +1,147 @@
+#include "publish/head/table.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/text.h"
+#include "format/token.h"
+
+namespace lacuna::publish {
+namespace {
+
+// Long enough to ride out the election of a new catalog leader.
+constexpr auto kHeadPatience = std::chrono::seconds(5);
+constexpr size_t kPageCacheBytesMax = size_t{256} << 20;
+
+Error NoSuchTable(net::Tier& tier, const std::string& name) {
+  std::vector<std::string> names;
+  if (const Result<net::TableList> tables = tier.Tables(); tables.ok()) {
+    for (const net::Version& head : tables->heads) names.push_back(head.token.table);
+  }
+  const std::string guess = DidYouMean(name, names);
+  return Fail(Code::kNotFound, net::reason::kNoSuchTable, "there is no table '{}'{}", name,
+              guess.empty() ? "; `lacuna tables` lists them" : guess);
+}
+
+bool IsNoSuchTable(const Status& status) {
+  return !status.ok() && status.error().reason == net::reason::kNoSuchTable;
+}
+
+}  // namespace
+
+Result<std::optional<Snapshot>> Table::Head() {
+  const Result<net::HeadReply> reply = tier_.Latest(name_, std::nullopt, {After(kHeadPatience)});
+  if (IsNoSuchTable(reply.status())) return std::nullopt;
+  LACUNA_TRY(reply);
+  LACUNA_ASSIGN(Snapshot head, Open(reply->head));
+  return head;
+}
+
+Result<net::Version> Table::Resolve(std::string_view version) {
+  if (version.empty()) {
+    const Result<net::HeadReply> reply = tier_.Latest(name_, std::nullopt, {After(kHeadPatience)});
+    if (IsNoSuchTable(reply.status())) return NoSuchTable(tier_, name_);
+    LACUNA_TRY(reply);
+    return reply->head;
+  }
+  const bool bare_number = version.find_first_not_of("0123456789") == std::string_view::npos;
+  LACUNA_ASSIGN(
+      const auto wanted,
+      format::VersionName::Parse(bare_number ? std::format("{}@{}", name_, version) : version));
+  if (wanted.table != name_) {
+    return Fail(Code::kInvalid, "other_table", "{} is not a version of '{}'", version, name_);
+  }
+  LACUNA_ASSIGN(net::Version found, tier_.Resolve(name_, wanted.number));
+  if (wanted.root && *wanted.root != found.token.root) {
+    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+                "{} is not in the table's history, which has {} instead", version,
+                found.token.ToString());
+  }
+  return found;
+}
+
+Result<Snapshot> Table::Open(std::string_view version) {
+  LACUNA_ASSIGN(const net::Version found, Resolve(version));
+  return Open(found);
+}
+
+Result<Snapshot> Table::Open(const net::Version& version) {
+  if (version.expired) {
+    return Fail(Code::kStale, "version_expired",
+                "{}@{} has expired; `lacuna log {}` shows the versions that remain", name_,
+                version.token.number, name_);
+  }
+  LACUNA_ASSIGN(std::vector<format::Root> roots, Roots({&version.token, 1}));
+  return Snapshot{version, std::move(roots.front())};
+}
+
+Result<std::vector<format::Root>> Table::Roots(std::span<const format::Token> tokens) {
+  std::vector<net::BlobId> blobs;
+  blobs.reserve(tokens.size());
+  for (const format::Token& token : tokens) blobs.push_back({net::BlobKind::kPage, token.root});
+  std::vector<format::Root> roots(tokens.size());
+  LACUNA_TRY(tier_.GetMetadata(name_, blobs, [&](size_t i, const std::string& bytes) -> Status {
+    LACUNA_ASSIGN(roots[i], format::Root::Parse(bytes, tokens[i]));
+    return {};
+  }));
+  return roots;
+}
+
+Result<std::vector<format::PagePtr>> Table::Load(std::span<const Digest> ids) {
+  const std::scoped_lock lock(mutex_);
+  if (page_bytes_ > kPageCacheBytesMax) {
+    pages_.clear();
+    page_bytes_ = 0;
+  }
+  std::vector<net::BlobId> wanted;
+  for (const Digest& id : ids) {
+    if (!pages_.contains(id)) wanted.push_back({net::BlobKind::kPage, id});
+  }
+  const auto keep = [&](size_t i, std::string bytes) -> Status {
+    LACUNA_ASSIGN(format::PagePtr page, format::Page::Parse(std::move(bytes), wanted[i].digest));
+    page_bytes_ += page->memory_bytes();
+    pages_[wanted[i].digest] = std::move(page);
+    return {};
+  };
+  if (!wanted.empty()) {
+    LACUNA_TRY(tier_.GetMetadata(name_, wanted, keep));
+  }
+  std::vector<format::PagePtr> pages;
+  pages.reserve(ids.size());
+  for (const Digest& id : ids) pages.push_back(pages_.at(id));
+  return pages;
+}
+
+Result<std::vector<format::FooterPtr>> Table::Footers(std::span<const format::FileEntry> files) {
+  std::vector<net::BlobId> blobs;
+  blobs.reserve(files.size());
+  for (const format::FileEntry& file : files) blobs.push_back({net::BlobKind::kFile, file.id});
+  std::vector<format::FooterPtr> footers(files.size());
+  LACUNA_TRY(tier_.GetMetadata(name_, blobs, [&](size_t i, std::string bytes) -> Status {
+    LACUNA_ASSIGN(footers[i], format::Footer::Parse(std::move(bytes), files[i].id));
+    return {};
+  }));
+  return footers;
+}
+
+Status Table::ReadChunks(std::span<const format::FooterPtr> files, const ChunkSink& sink) {
+  std::vector<net::FileRange> ranges;
+  std::vector<std::pair<size_t, uint32_t>> chunks;
+  for (size_t file = 0; file < files.size(); ++file) {
+    for (uint32_t index = 0; index < files[file]->chunk_count(); ++index) {
+      const format::ByteRange range = files[file]->chunk_range(index);
+      if (range.length == 0) continue;
+      ranges.push_back({files[file]->id(), range.offset, range.length});
+      chunks.emplace_back(file, index);
+    }
+  }
+  return tier_.ReadChunks(name_, ranges, [&](size_t i, std::string bytes) -> Status {
+    const auto [file, index] = chunks[i];
+    LACUNA_ASSIGN(const auto chunk,
+                  format::VerifiedChunk::Verify(files[file], index, std::move(bytes)));
+    return sink(file, chunk);
+  });
+}
+
+}  // namespace lacuna::publish

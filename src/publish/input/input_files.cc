@@ -1,0 +1,139 @@
+#include "publish/input/input_files.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <unordered_map>
+#include <utility>
+
+#include "base/text.h"
+#include "publish/columns/partition.h"
+
+namespace lacuna::publish {
+namespace {
+
+constexpr std::array<std::string_view, 4> kParquetExtensions = {".parquet", ".parq", ".pq", ".pqt"};
+
+int64_t Nanos(const timespec& time) { return (time.tv_sec * 1'000'000'000) + time.tv_nsec; }
+
+FileStamp StampOf(const struct stat& info) {
+  return {info.st_ino, static_cast<uint64_t>(info.st_size), Nanos(info.st_mtim),
+          Nanos(info.st_ctim)};
+}
+
+Result<struct stat> StatOf(const Path& path) {
+  struct stat info{};
+  if (::stat(path.c_str(), &info) != 0) return SystemError(errno, "read", path);
+  return info;
+}
+
+// Hive and Athena write files with no extension at all. One with another extension, such as
+// "a.parquet.tmp" or "a.parquet.bak", is someone's working copy.
+Result<bool> LooksLikeParquet(const Path& path, uint64_t size) {
+  const std::string name = ToLower(path.filename().string());
+  const auto ends_name = [&](std::string_view extension) { return name.ends_with(extension); };
+  if (std::ranges::any_of(kParquetExtensions, ends_name)) return true;
+  if (path.has_extension() || size < 4) return false;
+  LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(path, OpenMode::kRead));
+  LACUNA_ASSIGN(const std::string magic, file->ReadString(0, 4));
+  return magic == "PAR1" || magic == "PARE";
+}
+
+class Finder {
+ public:
+  explicit Finder(Path base) : base_(std::move(base)) {}
+
+  Status AddPath(const Path& path) {
+    LACUNA_ASSIGN(const struct stat info, StatOf(path));
+    if (S_ISREG(info.st_mode)) return AddFile(path, path.filename(), info);
+    if (!S_ISDIR(info.st_mode)) {
+      return Fail(Code::kInvalid, "not_a_file", "{} is neither a file nor a folder", path.string());
+    }
+    const size_t seen_before = seen_;
+    LACUNA_TRY(AddFolder(path, {}, info));
+    if (seen_ > seen_before) return {};
+    return Fail(Code::kInvalid, "no_files",
+                "there is no Parquet file in {}; name a file itself to publish it whatever it is "
+                "called",
+                path.string());
+  }
+
+  FoundFiles Take() { return std::move(found_); }
+
+ private:
+  Status AddFolder(const Path& folder, const Path& prefix, const struct stat& info) {
+    const std::pair identity(info.st_dev, info.st_ino);
+    if (std::ranges::find(ancestors_, identity) != ancestors_.end()) {
+      return Fail(Code::kInvalid, "folder_loop", "{} links to a folder above it; remove the link",
+                  folder.string());
+    }
+    ancestors_.push_back(identity);
+    LACUNA_ASSIGN(std::vector<std::string> names, PosixFileSystem().List(folder));
+    std::ranges::sort(names);
+    for (const std::string& name : names) LACUNA_TRY(AddEntry(folder / name, prefix / name));
+    ancestors_.pop_back();
+    return {};
+  }
+
+  Status AddEntry(const Path& path, const Path& name) {
+    const std::string last = path.filename().string();
+    const bool hidden = last.starts_with('_');
+    if (last.starts_with('.') || (hidden && !ParsePartitionFolder(last))) return {};
+    LACUNA_ASSIGN(const struct stat info, StatOf(path));
+    if (S_ISDIR(info.st_mode)) return AddFolder(path, name, info);
+    if (hidden || !S_ISREG(info.st_mode)) return {};
+    LACUNA_ASSIGN(const bool parquet, LooksLikeParquet(path, static_cast<uint64_t>(info.st_size)));
+    if (parquet) return AddFile(path, name, info);
+    found_.ignored.push_back(path);
+    return {};
+  }
+
+  Status AddFile(const Path& path, Path name, const struct stat& info) {
+    ++seen_;
+    if (!base_.empty()) {
+      name = AbsolutePath(path).lexically_relative(AbsolutePath(base_));
+      if (name.empty() || *name.begin() == "..") {
+        return Fail(Code::kInvalid, "outside_base", "{} is not below --base {}", path.string(),
+                    base_.string());
+      }
+    }
+    const auto [place, added] = places_.emplace(name.string(), found_.files.size());
+    if (added) found_.files.push_back({path, AbsolutePath(path), name.string(), StampOf(info)});
+    const InputFile& first = found_.files[place->second];
+    if (first.stamp == StampOf(info)) return {};
+    return Fail(Code::kInvalid, "duplicate_name",
+                "{} and {} would both be named '{}'; publish the folder above them, or give it as "
+                "--base",
+                first.path.string(), path.string(), first.name);
+  }
+
+  const Path base_;
+  FoundFiles found_;
+  size_t seen_ = 0;
+  std::unordered_map<std::string, size_t> places_;
+  std::vector<std::pair<dev_t, ino_t>> ancestors_;
+};
+
+}  // namespace
+
+Path AbsolutePath(const Path& path) {
+  std::error_code ignored;
+  return std::filesystem::absolute(path, ignored).lexically_normal();
+}
+
+Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base) {
+  Finder finder(base);
+  for (const Path& path : paths) LACUNA_TRY(finder.AddPath(path));
+  return finder.Take();
+}
+
+Status CheckUnchanged(const InputFile& input) {
+  const Result<struct stat> now = StatOf(input.path);
+  if (now.ok() && StampOf(*now) == input.stamp) return {};
+  return Fail(Code::kInvalid, "file_changed",
+              "it changed while it was being published; publish it once its writer has finished");
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,138 @@
+#include "publish/input/local_state.h"
+
+#include <chrono>
+#include <sstream>
+#include <tuple>
+#include <utility>
+
+#include "base/clock.h"
+#include "base/format_tag.h"
+#include "publish/head/commit_series.h"
+
+namespace lacuna::publish {
+namespace {
+
+constexpr std::string_view kPendingMagic = "lacuna-pending-1";
+constexpr std::string_view kPendingSuffix = ".pending";
+constexpr std::string_view kResumeSuffix = ".staged";
+constexpr std::chrono::nanoseconds kRecordLifetime = std::chrono::days(30);
+constexpr auto kMarkPatience = std::chrono::seconds(10);
+
+void DeleteAbandonedRecords(const Path& state_dir) {
+  FileSystem& disk = PosixFileSystem();
+  const auto names = disk.List(state_dir);
+  if (!names.ok()) return;
+  const int64_t oldest_nanos = (WallMicros() * 1000) - kRecordLifetime.count();
+  for (const std::string& name : *names) {
+    if (!name.ends_with(kPendingSuffix) && !name.ends_with(kResumeSuffix)) continue;
+    const Result<FileInfo> info = disk.Stat(state_dir / name);
+    if (info.ok() && info->modified_nanos < oldest_nanos)
+      std::ignore = disk.Remove(state_dir / name);
+  }
+}
+
+Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
+  LACUNA_TRY(PosixFileSystem().MakeDirectories(path.parent_path()));
+  LACUNA_ASSIGN(auto file, PosixFileSystem().Open(path, OpenMode::kCreate));
+  LACUNA_TRY(file->Lock());
+  return file;
+}
+
+}  // namespace
+
+Result<PendingCommit> PendingCommit::Load(const Workspace& workspace, const Digest& command) {
+  DeleteAbandonedRecords(workspace.state_dir);
+  PendingCommit pending;
+  pending.command_ = command;
+  pending.path_ = workspace.state_dir / command.Hex().append(kPendingSuffix);
+  const Result<std::string> text = PosixFileSystem().ReadFile(pending.path_);
+  if (!text.ok()) return pending;
+  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, pending.path_.native(), *text, kPendingMagic));
+  std::istringstream words(*text);
+  if (std::string magic; words >> magic && magic == kPendingMagic) {
+    words >> pending.contents_ >> pending.id_;
+  }
+  return pending;
+}
+
+Result<std::string> PendingCommit::IdFor(Table& table, const Workspace& workspace,
+                                         const Digest& contents) {
+  inherited_ = exists() && contents_ == contents.Hex();
+  if (inherited_) return id_;
+  contents_ = contents.Hex();
+  LACUNA_ASSIGN(SeriesId next, NextInSeries(table, Sha256(command_.Hex() + contents_)));
+  id_ = std::move(next.id);
+  inherited_ = next.committed;
+  Status stored = PosixFileSystem().MakeDirectories(workspace.state_dir);
+  if (stored.ok()) {
+    stored = PosixFileSystem().WriteFile(path_,
+                                         std::format("{} {} {}\n", kPendingMagic, contents_, id_));
+  }
+  if (!stored.ok()) {
+    workspace.note(std::format(
+        "can't keep a record of this commit ({}); set --state-dir. If this command is interrupted, "
+        "add `--id {}` when you retry it",
+        stored.error().message, id_));
+  }
+  return id_;
+}
+
+void PendingCommit::Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const {
+  if (!exists()) return;
+  if (PosixFileSystem().Remove(path_).ok()) {
+    std::ignore = PosixFileSystem().SyncDirectory(path_.parent_path());
+  }
+  if (outcome.kind == Outcome::Kind::kUnchanged) return;
+  const net::SeenRequest seen = {.number = outcome.version.token.number, .mark = true};
+  if (const auto marked = table.tier().Seen(table.name(), seen, {After(kMarkPatience)}); !marked) {
+    workspace.note(
+        std::format("the commit is made, but the origins were not told that you saw it ({}); to "
+                    "make this very change again "
+                    "within 30 days, add --id",
+                    marked.error().message));
+  }
+}
+
+Error RetryUndone(const net::Version& earlier) {
+  return Fail(Code::kConflict, "retry_undone",
+              "nothing was committed: an interrupted run of this command made version {} at {}, "
+              "and a later commit has changed what it did. If this was a retry, there is nothing "
+              "left to do. To make the change again, add `--id {}` [retry_undone]",
+              earlier.token.number, FormatWallMicros(earlier.time_ms * 1000), NewCommitId());
+}
+
+ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command)
+    : path_(workspace.state_dir / command.Hex().append(kResumeSuffix)) {
+  Result<std::unique_ptr<File>> file = OpenLocked(path_);
+  const Result<std::string> bytes = PosixFileSystem().ReadFile(path_);
+  if (!file.ok() || !bytes.ok()) return;
+  StagedList list = DecodeStagedList(*bytes);
+  for (StagedFile& staged : list.files) {
+    const std::string source = staged.source;
+    earlier_.insert_or_assign(source, std::move(staged));
+  }
+  const std::string start = list.good_bytes == 0 ? StagedListEncoder::Begin(table) : "";
+  if (!(*file)->Resize(list.good_bytes).ok() || !(*file)->Write(0, start).ok()) return;
+  size_ = list.good_bytes + start.size();
+  file_ = *std::move(file);
+}
+
+const StagedFile* ResumeLog::Find(const InputFile& input) const {
+  const auto found = earlier_.find(input.absolute_path);
+  return found != earlier_.end() && found->second.stamp == input.stamp ? &found->second : nullptr;
+}
+
+void ResumeLog::Add(const StagedFile& file) {
+  const std::scoped_lock lock(mutex_);
+  if (!file_) return;
+  const std::string record = encoder_.Add(file);
+  if (file_->Write(size_, record).ok()) size_ += record.size();
+}
+
+void ResumeLog::Discard() {
+  const std::scoped_lock lock(mutex_);
+  if (file_) std::ignore = PosixFileSystem().Remove(path_);
+  file_.reset();
+}
+
+}  // namespace lacuna::publish

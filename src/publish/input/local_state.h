@@ -1,0 +1,71 @@
+// What a publisher remembers on its own disk between an interrupted command and its retry. Records
+// that nobody comes back for are deleted after 30 days.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "publish/head/commit.h"
+#include "publish/input/staged_file.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+// The id of a commit that has been sent, and whose token the user has not yet been given.
+class PendingCommit {
+ public:
+  // `command` identifies what was asked, as far as is known before any file is read. Fails on a
+  // record in another release's format, since a new id could apply its commit twice.
+  static Result<PendingCommit> Load(const Workspace& workspace, const Digest& command);
+
+  // Whether an earlier run of this command was left unconfirmed.
+  bool exists() const { return !id_.empty(); }
+  // That run's id if it had the same `contents`. Otherwise the one that commit_series.h gives,
+  // which may be that of a run on another machine, and is stored durably.
+  Result<std::string> IdFor(Table& table, const Workspace& workspace, const Digest& contents);
+  // Whether `outcome` is that of an earlier run, whose id IdFor returned.
+  bool MadeEarlier(const Outcome& outcome) const {
+    return inherited_ && outcome.kind == Outcome::Kind::kRepeated;
+  }
+  // Call once the outcome has reached the user. The same command is then a new commit.
+  void Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const;
+
+ private:
+  Digest command_;
+  Path path_;
+  std::string contents_;
+  std::string id_;
+  bool inherited_ = false;
+};
+
+// For a command whose earlier run was committed and has since been undone. Nothing can tell whether
+// this run is its retry or a new request, so it must neither commit nor pass for a success. The
+// record stays, or a script that retries until it succeeds would apply the change twice.
+Error RetryUndone(const net::Version& earlier);
+
+// The files that an import has sealed and uploaded so far. Losing it only costs time, so it is
+// never synced, and a failure to write it is ignored. Thread-safe.
+class ResumeLog {
+ public:
+  ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command);
+
+  // What an earlier run made of this file, if the file has not changed since.
+  const StagedFile* Find(const InputFile& input) const;
+  void Add(const StagedFile& file);
+  void Discard();
+
+ private:
+  const Path path_;
+  std::unordered_map<std::string, StagedFile> earlier_;  // by source
+  std::mutex mutex_;
+  std::unique_ptr<File> file_;  // null if another process has it
+  uint64_t size_ = 0;
+  StagedListEncoder encoder_;
+};
+
+}  // namespace lacuna::publish

@@ -1,0 +1,202 @@
+#include "publish/input/stage.h"
+
+#include <algorithm>
+#include <atomic>
+#include <optional>
+#include <utility>
+
+#include "base/parallel.h"
+#include "format/seal.h"
+#include "format/token.h"
+#include "publish/columns/partition.h"
+
+namespace lacuna::publish {
+namespace {
+
+// A file is read to decode it, to hash it and to send it.
+constexpr uint64_t kPasses = 3;
+
+// An hourly job names `lake/date=2027-01-05/9.parquet`, and its rows must not get a null date.
+// Other folders above the name are not the table's business.
+Result<std::vector<format::PartitionValue>> PartitionOfInput(
+    const InputFile& input, const FileSchema& schema, std::span<const format::Column> columns) {
+  LACUNA_ASSIGN(std::vector<format::PartitionValue> values, PartitionOf(input.name));
+  for (Path folder = input.absolute_path.parent_path(); folder.has_filename();
+       folder = folder.parent_path()) {
+    const auto value = ParsePartitionFolder(folder.filename().native());
+    const format::Column* column = value ? format::FindColumn(columns, value->column) : nullptr;
+    const auto same = [&](const auto& other) {
+      return format::SameColumnName(other.column, column->name);
+    };
+    if (column == nullptr || !column->partition || std::ranges::any_of(values, same)) continue;
+    LACUNA_ASSIGN(const auto checked, PartitionOf(folder.filename().native() + "/"));
+    values.push_back(checked.front());
+  }
+  std::erase_if(values, [&](const format::PartitionValue& value) {
+    return std::ranges::any_of(schema.columns, [&](const auto& own) {
+      return format::SameColumnName(own.name, value.column);
+    });
+  });
+  return values;
+}
+
+format::FileEntry DescribeByPlace(const format::Footer& footer) {
+  std::vector<format::Column> own;
+  for (const format::FileColumn& column : footer.columns()) {
+    own.push_back({static_cast<uint32_t>(own.size()), column.name, column.type});
+  }
+  return format::DescribeFile("", footer, own, 0);
+}
+
+class Stager {
+ public:
+  Stager(Table& table, std::span<const InputFile> inputs, const StageOptions& options,
+         const Workspace& workspace, Problems& problems)
+      : table_(table),
+        inputs_(inputs),
+        options_(options),
+        workspace_(workspace),
+        problems_(problems),
+        staged_(inputs.size()) {
+    for (const InputFile& input : inputs) total_bytes_ += input.stamp.size;
+  }
+
+  Result<std::vector<StagedFile>> Run() {
+    LACUNA_TRY(Resume());
+    LACUNA_TRY(ParallelFor(inputs_.size(), workspace_.jobs, [this](size_t i) -> Status {
+      if (staged_[i] || (!options_.keep_going && !problems_.empty())) return {};
+      return StageOne(inputs_[i], staged_[i]);
+    }));
+    std::vector<StagedFile> files;
+    for (std::optional<StagedFile>& file : staged_) {
+      if (file) files.push_back(*std::move(file));
+    }
+    return files;
+  }
+
+ private:
+  // Takes over each file that an earlier run uploaded, if the origins still have it.
+  Status Resume() {
+    std::vector<std::pair<size_t, const StagedFile*>> earlier;
+    std::vector<net::BlobId> blobs;
+    for (size_t i = 0; options_.log != nullptr && i < inputs_.size(); ++i) {
+      if (const StagedFile* file = options_.log->Find(inputs_[i])) {
+        earlier.emplace_back(i, file);
+        blobs.push_back({net::BlobKind::kFile, file->entry.id});
+      }
+    }
+    if (earlier.empty()) return {};
+    LACUNA_ASSIGN(const std::vector<bool> present, table_.tier().Claim(table_.name(), blobs));
+    for (size_t i = 0; i < earlier.size(); ++i) {
+      const auto [place, found] = earlier[i];
+      StagedFile file = *found;
+      if (!present[i] || !Name(inputs_[place], file).ok()) continue;
+      staged_[place] = std::move(file);
+      Advance(inputs_[place].stamp.size * kPasses);
+    }
+    workspace_.note(std::format("resuming: {} of {} files are on the origins already",
+                                std::ranges::count(present, true), inputs_.size()));
+    return {};
+  }
+
+  Status StageOne(const InputFile& input, std::optional<StagedFile>& result) {
+    const auto accepted = [&](const Status& status) {
+      // Whatever went wrong with a file that was changing, the change is the cause to report.
+      return problems_.Check(input.path.native(), CheckUnchanged(input)) &&
+             problems_.Check(input.path.native(), status);
+    };
+    const auto file = PosixFileSystem().Open(input.path, OpenMode::kRead);
+    if (!accepted(file.status())) return {};
+    const format::ByteSource data = Counted(**file, input.stamp.size);
+    const Result<format::FooterPtr> footer = InspectAndSeal(input, data);
+    if (!accepted(footer.status())) return {};
+
+    StagedFile staged{DescribeByPlace(**footer), SchemaOf(**footer), input.absolute_path,
+                      input.stamp};
+    if (!accepted(Name(input, staged))) return {};
+    const Result<bool> upload = options_.should_upload(staged);
+    if (!accepted(upload.status())) return {};
+    if (*upload) {
+      const Status sent = Upload(table_, data, **footer);
+      if (!accepted({})) return {};
+      if (!sent.ok()) return WithContext(input.path.native(), sent.error());
+      if (options_.log != nullptr) options_.log->Add(staged);
+    }
+    result = std::move(staged);
+    return {};
+  }
+
+  Result<format::FooterPtr> InspectAndSeal(const InputFile& input, const format::ByteSource& data) {
+    LACUNA_TRY(format::CheckFileName(input.name));
+    LACUNA_TRY(format::CheckSealable(data));
+    // Threads go to files in proportion to their size, so that one huge file uses them all.
+    const double share = static_cast<double>(data.size) / static_cast<double>(total_bytes_);
+    const auto threads = static_cast<size_t>(share * static_cast<double>(workspace_.jobs));
+    LACUNA_ASSIGN(const auto facts, workspace_.inspect(data, std::max<size_t>(threads, 1), {}));
+    return format::Seal(data, facts);
+  }
+
+  std::shared_ptr<const FileSchema> SchemaOf(const format::Footer& footer) {
+    std::vector<format::FileFacts::Column> columns;
+    for (const auto& column : footer.columns()) columns.push_back({column.name, column.type});
+    return schemas_.Intern(std::move(columns));
+  }
+
+  Status Name(const InputFile& input, StagedFile& file) const {
+    LACUNA_TRY(format::CheckFileName(input.name));
+    file.entry.name = input.name;
+    LACUNA_ASSIGN(file.entry.partition, PartitionOfInput(input, *file.schema, options_.columns));
+    return {};
+  }
+
+  // Reading moves the progress bar, up to the file's share of it.
+  format::ByteSource Counted(const File& file, uint64_t size) {
+    auto read_bytes = std::make_shared<std::atomic<uint64_t>>(0);
+    return {size, [this, &file, read_bytes, share = size * kPasses](uint64_t offset,
+                                                                    std::span<char> buffer) {
+              const uint64_t before = std::min(read_bytes->fetch_add(buffer.size()), share);
+              Advance(std::min(before + buffer.size(), share) - before);
+              return file.Read(offset, buffer);
+            }};
+  }
+
+  void Advance(uint64_t read_bytes) {
+    workspace_.progress((read_bytes_ += read_bytes) / kPasses, total_bytes_);
+  }
+
+  Table& table_;
+  const std::span<const InputFile> inputs_;
+  const StageOptions& options_;
+  const Workspace& workspace_;
+  Problems& problems_;
+  std::vector<std::optional<StagedFile>> staged_;
+  SchemaPool schemas_;
+  uint64_t total_bytes_ = 0;
+  std::atomic<uint64_t> read_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<std::vector<StagedFile>> StageFiles(Table& table, std::span<const InputFile> inputs,
+                                           const StageOptions& options, const Workspace& workspace,
+                                           Problems& problems) {
+  return Stager(table, inputs, options, workspace, problems).Run();
+}
+
+Status Upload(Table& table, const format::ByteSource& data, const format::Footer& footer) {
+  const net::BlobId blob{net::BlobKind::kFile, footer.id()};
+  LACUNA_ASSIGN(const std::vector<bool> present, table.tier().Claim(table.name(), {&blob, 1}));
+  if (present.front()) return {};
+  const auto read = [&](uint64_t offset, std::span<char> buffer) -> Status {
+    const uint64_t data_left = footer.footer_offset() - std::min(offset, footer.footer_offset());
+    const size_t from_data = std::min<uint64_t>(buffer.size(), data_left);
+    if (from_data < buffer.size()) {
+      footer.bytes().copy(buffer.data() + from_data, buffer.size() - from_data,
+                          offset + from_data - footer.footer_offset());
+    }
+    return from_data == 0 ? Status() : data.read(offset, buffer.first(from_data));
+  };
+  return table.tier().PutFile(table.name(), footer.id(), footer.file_size(), read);
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,38 @@
+// Sealing the user's files and putting them on the origins, ahead of a commit.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "format/schema.h"
+#include "publish/head/table.h"
+#include "publish/input/input_files.h"
+#include "publish/input/local_state.h"
+#include "publish/input/staged_file.h"
+#include "publish/problems.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+struct StageOptions {
+  // The table's columns, whose `column=value` folders count even above a file's name.
+  std::span<const format::Column> columns;
+  // Says whether to upload a sealed file, or refuses it. Called from several threads.
+  std::function<Result<bool>(const StagedFile&)> should_upload;
+  // Look at every file, rather than stop at the first bad one.
+  bool keep_going = false;
+  ResumeLog* log = nullptr;
+};
+
+// Returns the good files in order, and adds the bad ones to `problems`. Fails only if the origins
+// do. Memory grows with the number of jobs and of files, and not with their size.
+Result<std::vector<StagedFile>> StageFiles(Table& table, std::span<const InputFile> inputs,
+                                           const StageOptions& options, const Workspace& workspace,
+                                           Problems& problems);
+
+// Uploads the sealed file that `footer` makes of `data`, unless the origins have it.
+Status Upload(Table& table, const format::ByteSource& data, const format::Footer& footer);
+
+}  // namespace lacuna::publish

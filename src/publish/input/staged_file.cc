@@ -1,0 +1,138 @@
+#include "publish/input/staged_file.h"
+
+#include <cstdint>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/format_tag.h"
+#include "format/codec.h"
+
+namespace lacuna::publish {
+namespace {
+
+constexpr std::string_view kMagic = "LCNSTG01";
+
+enum class Record : uint8_t { kTable = 1, kSchema = 2, kFile = 3, kEnd = 4 };
+
+std::string Frame(Record kind, std::string_view payload) {
+  ByteWriter out;
+  out.U8(static_cast<uint8_t>(kind));
+  out.String(payload);
+  out.U64(FastHash(payload, static_cast<uint8_t>(kind)));
+  return out.Take();
+}
+
+std::string EncodeColumns(const std::vector<format::FileFacts::Column>& columns) {
+  ByteWriter out;
+  out.Varint(columns.size());
+  for (const auto& column : columns) {
+    out.String(column.name);
+    out.String(column.type);
+  }
+  return out.Take();
+}
+
+std::string EncodeFile(const StagedFile& file) {
+  ByteWriter out;
+  out.Hash(file.schema->digest);
+  format::WriteFileEntry(file.entry, out);
+  out.String(file.source.native());
+  out.U64(file.stamp.inode);
+  out.U64(file.stamp.size);
+  out.U64(static_cast<uint64_t>(file.stamp.modified_nanos));
+  out.U64(static_cast<uint64_t>(file.stamp.changed_nanos));
+  return out.Take();
+}
+
+class Decoder {
+ public:
+  StagedList Run(std::string_view bytes) {
+    ByteReader in(bytes);
+    if (in.Raw(kMagic.size()) != kMagic) return {};
+    while (!in.rest().empty()) {
+      const uint8_t kind = in.U8();
+      const std::string_view payload = in.String();
+      const bool sound = in.U64() == FastHash(payload, kind) && in.ok() && !list_.complete;
+      if (!sound || !Take(static_cast<Record>(kind), payload)) break;
+      list_.good_bytes = bytes.size() - in.rest().size();
+    }
+    list_.complete = list_.complete && list_.good_bytes == bytes.size();
+    return std::move(list_);
+  }
+
+ private:
+  bool Take(Record kind, std::string_view payload) {
+    switch (kind) {
+      case Record::kTable:
+        list_.table = payload;
+        return true;
+      case Record::kSchema:
+        return TakeSchema(payload);
+      case Record::kFile:
+        return TakeFile(payload);
+      case Record::kEnd:
+        list_.complete = true;
+        return true;
+    }
+    return false;
+  }
+
+  bool TakeSchema(std::string_view payload) {
+    ByteReader in(payload);
+    FileSchema schema{std::vector<format::FileFacts::Column>(in.Count(2)), Sha256(payload)};
+    for (auto& column : schema.columns) {
+      column.name = in.String();
+      column.type = in.String();
+    }
+    const Digest digest = schema.digest;
+    schemas_[digest] = std::make_shared<const FileSchema>(std::move(schema));
+    return in.done();
+  }
+
+  bool TakeFile(std::string_view payload) {
+    ByteReader in(payload);
+    StagedFile file;
+    file.schema = schemas_[in.Hash()];
+    file.entry = format::ReadFileEntry(in);
+    file.source = in.String();
+    file.stamp = {in.U64(), in.U64(), static_cast<int64_t>(in.U64()),
+                  static_cast<int64_t>(in.U64())};
+    if (!in.done() || !file.schema) return false;
+    list_.files.push_back(std::move(file));
+    return true;
+  }
+
+  StagedList list_;
+  std::unordered_map<Digest, std::shared_ptr<const FileSchema>> schemas_;
+};
+
+}  // namespace
+
+std::shared_ptr<const FileSchema> SchemaPool::Intern(
+    std::vector<format::FileFacts::Column> columns) {
+  const Digest digest = Sha256(EncodeColumns(columns));
+  const std::scoped_lock lock(mutex_);
+  std::shared_ptr<const FileSchema>& schema = schemas_[digest];
+  if (!schema) schema = std::make_shared<const FileSchema>(std::move(columns), digest);
+  return schema;
+}
+
+std::string StagedListEncoder::Begin(std::string_view table) {
+  return std::string(kMagic) + Frame(Record::kTable, table);
+}
+
+std::string StagedListEncoder::Add(const StagedFile& file) {
+  const bool first = schemas_written_.insert(file.schema->digest).second;
+  return (first ? Frame(Record::kSchema, EncodeColumns(file.schema->columns)) : "") +
+         Frame(Record::kFile, EncodeFile(file));
+}
+
+std::string StagedListEncoder::End() { return Frame(Record::kEnd, ""); }
+
+Status CheckStagedListFormat(const Path& path, std::string_view bytes) {
+  return RefuseOtherFormat(Code::kInvalid, path.native(), bytes, kMagic);
+}
+
+StagedList DecodeStagedList(std::string_view bytes) { return Decoder().Run(bytes); }
+
+}  // namespace lacuna::publish

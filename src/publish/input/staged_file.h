@@ -1,0 +1,68 @@
+// What a commit needs to know of a sealed file, and the list that carries this between processes.
+// docs/publishing.md has the list's layout.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "base/hash.h"
+#include "format/file_entry.h"
+#include "format/seal.h"
+#include "publish/input/input_files.h"
+
+namespace lacuna::publish {
+
+// Shared by all files that have the same columns.
+struct FileSchema {
+  std::vector<format::FileFacts::Column> columns;
+  Digest digest;
+};
+
+// Thread-safe.
+class SchemaPool {
+ public:
+  std::shared_ptr<const FileSchema> Intern(std::vector<format::FileFacts::Column> columns);
+
+ private:
+  std::mutex mutex_;
+  std::unordered_map<Digest, std::shared_ptr<const FileSchema>> schemas_;
+};
+
+// It depends on no version, so it can be committed on top of any, and is far smaller than a footer.
+struct StagedFile {
+  // Bounds are keyed by place in `schema`, and `written_at` is not set.
+  format::FileEntry entry;
+  std::shared_ptr<const FileSchema> schema;
+  Path source;  // absolute
+  FileStamp stamp;
+};
+
+// A list is Begin(), then Add() for each file, then End(). Not thread-safe.
+class StagedListEncoder {
+ public:
+  static std::string Begin(std::string_view table);
+  std::string Add(const StagedFile& file);
+  static std::string End();
+
+ private:
+  std::unordered_set<Digest> schemas_written_;
+};
+
+struct StagedList {
+  std::string table;
+  std::vector<StagedFile> files;
+  size_t good_bytes = 0;  // up to the first record that is cut short or damaged
+  bool complete = false;
+};
+
+// Fails if the bytes are a list in another release's format.
+Status CheckStagedListFormat(const Path& path, std::string_view bytes);
+// Reads as much as is sound, which may be nothing.
+StagedList DecodeStagedList(std::string_view bytes);
+
+}  // namespace lacuna::publish

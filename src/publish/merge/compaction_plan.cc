@@ -1,0 +1,80 @@
+#include "publish/merge/compaction_plan.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+
+#include "base/bytes.h"
+#include "format/merge.h"
+
+namespace lacuna::publish {
+namespace {
+
+std::string PartitionKey(const format::FileEntry& file) {
+  ByteWriter out;
+  for (const format::PartitionValue& value : file.partition) {
+    out.String(value.column);
+    out.U8(value.text ? 1 : 0);
+    out.String(value.text.value_or(""));
+  }
+  return out.Take();
+}
+
+struct OpenGroup {
+  size_t index = 0;
+  uint64_t row_groups = 0;
+  uint64_t bytes = 0;
+};
+
+}  // namespace
+
+bool IsSmall(const format::FileEntry& file, const CompactionLimits& limits) {
+  return file.row_groups <= limits.row_groups_max / 2 && file.size <= limits.bytes_max / 2;
+}
+
+Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& footer,
+                        std::span<const format::Column> columns) {
+  ByteWriter out;
+  out.Hash(format::MergeKey(footer));
+  out.String(PartitionKey(file));
+  // An output has one `written_at`, so it can't hide a dropped column in only some of its rows.
+  for (const format::Column& column : columns) {
+    if (file.written_at >= column.added_at) continue;
+    const auto same = [&](const auto& value) {
+      return format::SameColumnName(value.column, column.name);
+    };
+    if (footer.FindColumn(column.name) || std::ranges::any_of(file.partition, same)) {
+      out.String(column.name);
+    }
+  }
+  return Sha256(out.view());
+}
+
+std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntry> files,
+                                                std::span<const Digest> keys,
+                                                const CompactionLimits& limits) {
+  std::vector<std::vector<size_t>> groups;
+  std::map<std::string, std::map<Digest, OpenGroup>> open_by_partition;
+  for (size_t place = 0; place < files.size(); ++place) {
+    const format::FileEntry& file = files[place];
+    std::map<Digest, OpenGroup>& open = open_by_partition[PartitionKey(file)];
+    if (!IsSmall(file, limits)) {
+      open.clear();
+      continue;
+    }
+    const bool first = !open.contains(keys[place]);
+    OpenGroup& group = open[keys[place]];
+    if (first || group.row_groups + file.row_groups > limits.row_groups_max ||
+        group.bytes + file.size > limits.bytes_max) {
+      group = {.index = groups.size()};
+      groups.emplace_back();
+    }
+    groups[group.index].push_back(place);
+    group.row_groups += file.row_groups;
+    group.bytes += file.size;
+  }
+  std::erase_if(groups, [](const std::vector<size_t>& group) { return group.size() < 2; });
+  return groups;
+}
+
+}  // namespace lacuna::publish

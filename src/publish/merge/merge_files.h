@@ -1,0 +1,32 @@
+// Making one file of the row groups of others, with every chunk copied verbatim.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "format/file_entry.h"
+#include "format/footer.h"
+#include "format/merge.h"
+#include "format/root.h"
+#include "publish/head/table.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+// Fetches the inputs into a temporary file, decodes and seals that as a publish would, checks it
+// against the inputs, and uploads it. Returns its footer.
+Result<format::FooterPtr> MergeFiles(Table& table, std::span<const format::FooterPtr> inputs,
+                                     const format::MergeOptions& options, size_t threads_max,
+                                     const Workspace& workspace);
+
+// Fails with kCorrupt (compaction_mismatch) unless `output` has exactly the inputs' columns, and in
+// order their row groups that are not omitted, with the same rows, chunk hashes and decoded bounds.
+Status CheckMerged(std::span<const format::FooterPtr> inputs, const format::MergeOptions& options,
+                   const format::Footer& output);
+
+// The entry, under a new name, of a file merged from `inputs`, whose compatibility keys are equal.
+format::FileEntry DescribeMerged(std::span<const format::FileEntry> inputs,
+                                 const format::Footer& footer, const format::Root& root);
+
+}  // namespace lacuna::publish
