@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -13,7 +14,7 @@
 namespace lacuna::fill {
 namespace {
 
-// How often one read or commit fetches again before it blames the disk.
+// How often one read or commit fetches a lost chunk yet again before it blames the disk.
 constexpr int kRefetchesMax = 2;
 
 // The state of a fill's chunks, which it shares with their transfers. A slot is a chunk's place
@@ -233,27 +234,34 @@ class ChunkFill final : public Fill {
   }
 
  private:
-  size_t OrderLacking() {
-    size_t count = 0;
+  // Returns their slots.
+  std::vector<size_t> OrderLacking() {
+    std::vector<size_t> slots;
     for (auto& [table, needs] : chunks_->AwaitLacking()) {
-      count += needs.size();
+      for (const Need& need : needs) slots.push_back(need.slot);
       ordered_ = true;
       transfers_.Join(chunks_, table, PieceKind::kChunk, std::move(needs));
     }
-    return count;
+    return slots;
   }
 
   // The mirror drops a chunk that it finds damaged, so fetching what it lacks repairs it.
   template <typename Step>
   Status Retry(Step step) {
-    for (int refetches = 0;; ++refetches) {
+    std::set<size_t> lost;
+    for (int refetches = 0;;) {
       Status status = step();
       if (status.ok() || status.error().code == Code::kInvalid) return status;
       if (!IsLostChunk(status.error()) || refetches == kRefetchesMax) {
         return AsRefusal(status.error());
       }
       refetched_ = true;
-      tally_.chunks_refetched += OrderLacking();
+      const std::vector<size_t> slots = OrderLacking();
+      tally_.chunks_refetched += slots.size();
+      // Damage that goes from file to file can hit a large fill many times.
+      const size_t if_all_are_new = lost.size() + slots.size();
+      lost.insert(slots.begin(), slots.end());
+      if (slots.empty() || lost.size() < if_all_are_new) ++refetches;
     }
   }
 

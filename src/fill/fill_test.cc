@@ -168,6 +168,25 @@ TEST_F(FillTest, DamageFoundAfterFinishIsRefetchedAndHeldAgain) {
   EXPECT_EQ(Held(), 2);
 }
 
+TEST_F(FillTest, LossesOfDifferentChunksDoNotAddUpToARefusal) {
+  const auto fill = Start({0, 1, 2, 3, 4});
+  Deliver(*supplier_.Next());
+  const auto lose = [&](uint32_t chunk) {
+    Damage(chunk);
+    ASSERT_OK(mirror_->Verify());
+  };
+  lose(0);
+  auto finished = std::async(std::launch::async, [&] { return fill->Finish(); });
+  for (uint32_t chunk = 1; chunk <= 5; ++chunk) {
+    while (supplier_.waiting() == 0) {
+      ASSERT_EQ(finished.wait_for(std::chrono::milliseconds(1)), std::future_status::timeout);
+    }
+    if (chunk < 5) lose(chunk);
+    Deliver(*supplier_.Next());
+  }
+  EXPECT_OK(finished.get());
+}
+
 TEST_F(FillTest, AFooterIsFetchedOnceAndThenComesFromTheMirror) {
   const auto fetch = [&] {
     return FetchMetadata(*mirror_, transfers_, "ticks", PieceKind::kFooter,

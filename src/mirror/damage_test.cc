@@ -1,5 +1,6 @@
 #include <filesystem>
 #include <functional>
+#include <thread>
 
 #include "mirror/fixture_testing.h"
 
@@ -141,6 +142,22 @@ TEST_F(DamageTest, OldCopyThatARunningFillKeptIsCheckedBeforeItIsHeldAgain) {
   Rot(first_, 3);
   EXPECT_EQ(Complete(*running, first_), 1);
   EXPECT_EQ(mirror_->Verify().value().damaged_chunks, 0);
+}
+
+TEST_F(DamageTest, FlushOutlastsTheDroppingOfItsFile) {
+  for (int round = 0; round < 60; ++round) {
+    const TestFile file = File(2 + round);
+    const auto admission = Begin(file).value();
+    ASSERT_OK(admission->Write(file.Verified(0)));
+    std::filesystem::resize_file(PathOf(file), 1);
+    const std::jthread finder([&] {
+      std::this_thread::sleep_for(round * std::chrono::microseconds(10));
+      std::string bytes = file.ChunkBytes(0);
+      EXPECT_FALSE(admission->Read(*file.footer, 0, bytes).ok());
+    });
+    const Digest id = file.footer->id();
+    ASSERT_OK(mirror_->Flush({&id, 1}));
+  }
 }
 
 TEST_F(DamageTest, DeletedFileDoesNotStopEviction) {

@@ -13,6 +13,8 @@
 namespace lacuna::mirror {
 namespace {
 
+constexpr int kFooterRewritesMax = 4;
+
 bool ReadsBack(SparseFile& file, uint32_t index, std::span<char> buffer) {
   return file.Read(index, buffer).ok() &&
          FastHash({buffer.data(), buffer.size()}) == file.footer()->chunk(index).xxh3;
@@ -21,15 +23,27 @@ bool ReadsBack(SparseFile& file, uint32_t index, std::span<char> buffer) {
 }  // namespace
 
 Status Ledger::Commit(const Batch& batch) {
-  return Healing([&]() -> Status {
-    // The bytes were verified and written already. A crash here leaves some of them, unheld.
-    LACUNA_TRY(SyncData(batch));
-    const auto moves = [](const auto& entry) { return !entry.second.change.release.empty(); };
-    std::unique_lock no_searches(moves_mutex_, std::defer_lock);
-    if (std::ranges::any_of(batch.items(), moves)) no_searches.lock();
-    const std::scoped_lock lock(transaction_mutex_);
-    return RecordLocked(batch);
-  });
+  const auto commit = [&] { return Healing([&] { return SyncAndRecord(batch); }); };
+  const auto holds_chunks = [](const auto& entry) { return !entry.second.change.hold.empty(); };
+  Status status = commit();
+  if (std::ranges::any_of(batch.items(), holds_chunks)) return status;
+  // A file may be dropped as damaged between the two steps. Unlike a chunk, its footer is in
+  // memory, so it can be written again.
+  for (int rewrites = 0; rewrites < kFooterRewritesMax; ++rewrites) {
+    if (status.ok() || status.error().reason != "fill_incomplete") break;
+    status = commit();
+  }
+  return status;
+}
+
+Status Ledger::SyncAndRecord(const Batch& batch) {
+  // The bytes were verified and written already. A crash here leaves some of them, unheld.
+  LACUNA_TRY(SyncData(batch));
+  const auto moves = [](const auto& entry) { return !entry.second.change.release.empty(); };
+  std::unique_lock no_searches(moves_mutex_, std::defer_lock);
+  if (std::ranges::any_of(batch.items(), moves)) no_searches.lock();
+  const std::scoped_lock lock(transaction_mutex_);
+  return RecordLocked(batch);
 }
 
 Status Ledger::SyncData(const Batch& batch) {

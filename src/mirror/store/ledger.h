@@ -92,6 +92,7 @@ class Ledger {
   }
 
  private:
+  Status SyncAndRecord(const Batch& batch);
   Status SyncData(const Batch& batch);
   Status RecordLocked(const Batch& batch);
   Status Heal();
