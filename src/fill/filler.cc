@@ -36,6 +36,7 @@ class MirrorFiller final : public Filler {
                   "{} names the root of version {}; copy the token again", token.ToString(),
                   roots[0].number);
     }
+    if (mesh_ != nullptr) mesh_->NoteRoot(roots[0]);
     return std::move(roots[0]);
   }
 
@@ -88,7 +89,7 @@ class MirrorFiller final : public Filler {
   net::Tier& tier_;
   FillTally tally_;
   Transfers transfers_;
-  const peer::Mesh* mesh_ = nullptr;    // The supplier, if peers are on.
+  peer::Mesh* mesh_ = nullptr;          // The supplier, if peers are on.
   std::unique_ptr<Supplier> supplier_;  // Last, so that its work ends first.
 };
 

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/knob.h"
 #include "fill/origin_supplier.h"
 #include "net/wire.h"
 
@@ -20,6 +21,8 @@ namespace {
 constexpr Duration kPatienceMin = std::chrono::milliseconds(500);
 constexpr Duration kPatienceMax = std::chrono::seconds(8);
 constexpr int kPatiencePerRoundTrip = 4;
+// Where this host's lease was slow to come, other hosts' leases are as slow.
+constexpr int kLeaseTimePerPatience = 8;
 constexpr double kStarvedSpeedPart = 1.0 / 8;
 
 // A starved host that is well connected already adds only a few links.
@@ -232,8 +235,7 @@ void Download::Announce(bool starved) {
           self->ReportSolo();
           return;
         }
-        self->patience_ = std::clamp(kPatiencePerRoundTrip * (Clock::now() - sent_at),
-                                     self->patience_, kPatienceMax);
+        self->BePatientFor(kPatiencePerRoundTrip * (Clock::now() - sent_at));
         if (reply.ok()) {
           self->OnIntroduction(*reply);
         } else {
@@ -306,7 +308,8 @@ void Download::Fetch(const net::PieceSet& lease) {
   const auto on_arrival = [self, awaited](uint32_t place) {
     self->around_.loop.Post([self, awaited, place] {
       awaited->erase(place);
-      --self->leased_;
+      if (--self->leased_ == 0)
+        self->BePatientFor((Clock::now() - self->leased_at_) / kLeaseTimePerPatience);
       self->Stored(place - self->first_);
       self->AskForMore();
     });
@@ -396,9 +399,13 @@ void Download::WatchSupply(Deadline now) {
   const double gained = static_cast<double>(last->unsourced) - static_cast<double>(unsourced);
   const double speed = sourced / Seconds(now - started_at_);
   if (gained <= kStarvedSpeedPart * speed * Seconds(now - last->since)) {
-    patience_ = std::min(2 * patience_, kPatienceMax);
+    BePatientFor(2 * patience_);
     Starve();
   }
+}
+
+void Download::BePatientFor(Duration wait) {
+  patience_ = std::clamp(wait, patience_, kPatienceMax);
 }
 
 void Download::Starve() {

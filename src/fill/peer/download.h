@@ -77,6 +77,7 @@ class Download : public std::enable_shared_from_this<Download> {
   void Stored(uint32_t piece);
   void WatchLease(Deadline now);
   void WatchSupply(Deadline now);
+  void BePatientFor(Duration wait);
   void Starve();
 
   const Surroundings& around_;

@@ -15,8 +15,8 @@ constexpr uint64_t kWindowMetadataPieces = 6;
 constexpr uint64_t kWindowBytesMin = uint64_t{512} << 10U;
 constexpr double kWindowSeconds = 0.1;
 constexpr uint64_t kWindowBytesMax = uint64_t{16} << 20U;
-// A host that is behind its neighbours widens its window, and one that is ahead narrows it, so that
-// they all end together.
+// A host that loses ground to its neighbours widens its window, and one that gains narrows it, so
+// that all wait equally long.
 constexpr double kWindowPerLag = 0.5;
 constexpr double kLagFactorMax = 2;
 // One neighbour gets at most this part of the window, if there are that many.
@@ -38,8 +38,19 @@ constexpr double kFirstPieceSeconds = 0.3;
 constexpr Duration kBusyMax = std::chrono::seconds(3);
 constexpr Duration kSilenceMax = std::chrono::seconds(15);
 
+// On a slow link every packet would wake the loop, and that is most of a host's processor time.
+// While the window is full, events can wait for as long as this many bytes take to arrive.
+constexpr double kSlackBytes = 24 << 10U;
+constexpr double kSlackPerPieceTime = 32;
+constexpr double kSlackSecondsMin = 0.001;
+constexpr double kSlackSecondsMax = 0.02;
+
 constexpr Duration kRatePeriod = std::chrono::milliseconds(100);
 constexpr double kSmoothing = 0.25;
+
+Duration DurationOf(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
 
 Error Violation(std::string_view what, uint32_t piece) {
   return Fail(Code::kCorrupt, "bad_message", "it {} piece {}", what, piece);
@@ -111,6 +122,7 @@ Status Exchange::On(const LinkPtr& link, const Offer& offer) {
     picker_.Mark(neighbour->offered, piece, true);
   }
   neighbour->offered_count += offer.pieces.size();
+  if (!neighbour->first_lead) neighbour->first_lead = Lead(*neighbour);
   Ask();
   return {};
 }
@@ -225,9 +237,13 @@ bool Exchange::list_known() const {
 
 bool Exchange::hungry() const { return open_bytes_ < WindowBytes() / 2; }
 
-Duration Exchange::piece_time() const {
-  return std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(piece_seconds_.value_or(0)));
+Duration Exchange::piece_time() const { return DurationOf(piece_seconds_.value_or(0)); }
+
+Duration Exchange::slack() const {
+  if (listing_->kind() != PieceKind::kChunk || hungry() || bytes_per_second_ == 0) return {};
+  const double seconds = std::min({kSlackBytes / bytes_per_second_, kSlackSecondsMax,
+                                   piece_seconds_.value_or(0) / kSlackPerPieceTime});
+  return seconds < kSlackSecondsMin ? Duration() : DurationOf(seconds);
 }
 
 // A neighbour that is late, or has long been busy, may stay so for good and is no source.
@@ -277,14 +293,24 @@ uint64_t Exchange::WindowBytes() const {
                                                                     usual * kLagFactorMax)));
 }
 
-// How many more pieces the median neighbour has.
+// How many more pieces the median neighbour has gained since we met. One that came earlier has more
+// pieces, but is no faster for that, and one that has them all gains nothing.
 double Exchange::Lag() const {
-  if (neighbours_.empty() || listing_->kind() != PieceKind::kChunk) return 0;
-  std::vector<size_t> counts;
-  for (const Neighbour& neighbour : neighbours_) counts.push_back(neighbour.offered_count);
-  const auto median = counts.begin() + static_cast<ptrdiff_t>(counts.size() / 2);
-  std::ranges::nth_element(counts, median);
-  return static_cast<double>(*median) - static_cast<double>(states_.size() - missing_);
+  if (listing_->kind() != PieceKind::kChunk) return 0;
+  std::vector<double> lags;
+  for (const Neighbour& neighbour : neighbours_) {
+    if (!neighbour.first_lead || *neighbour.first_lead >= missing_) continue;
+    lags.push_back(Lead(neighbour) - *neighbour.first_lead);
+  }
+  if (lags.empty()) return 0;
+  const auto median = lags.begin() + static_cast<ptrdiff_t>(lags.size() / 2);
+  std::ranges::nth_element(lags, median);
+  return *median;
+}
+
+double Exchange::Lead(const Neighbour& neighbour) const {
+  return static_cast<double>(neighbour.offered_count) -
+         static_cast<double>(states_.size() - missing_);
 }
 
 bool Exchange::HasRoom(const Neighbour& neighbour) const {

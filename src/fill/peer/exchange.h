@@ -59,6 +59,8 @@ class Exchange {
   bool hungry() const;
   // How long a piece has lately taken.
   Duration piece_time() const;
+  // How long the loop may leave events waiting without slowing this exchange.
+  Duration slack() const;
   uint32_t missing() const { return missing_; }
   net::PieceSet Unsourced() const;
   // For the log.
@@ -77,6 +79,7 @@ class Exchange {
     LinkPtr link;
     PieceBits offered;
     size_t offered_count = 0;
+    std::optional<double> first_lead;  // At its first offer.
     std::vector<Asked> asked;
     std::optional<Deadline> busy_since;
     bool asked_for_list = false;
@@ -88,6 +91,7 @@ class Exchange {
   uint64_t Cost(uint32_t piece) const;
   uint64_t WindowBytes() const;
   double Lag() const;
+  double Lead(const Neighbour& neighbour) const;
   bool HasRoom(const Neighbour& neighbour) const;
   double Load(const Neighbour& neighbour) const;
   void Ask();

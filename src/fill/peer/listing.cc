@@ -9,12 +9,12 @@
 namespace lacuna::fill::peer {
 
 Listing::Listing(std::string table, PieceKind kind, std::vector<Digest> hashes)
-    : has(hashes.size()),
-      table_(std::move(table)),
+    : table_(std::move(table)),
       kind_(kind),
       hashes_(std::move(hashes)),
       id_(ListId(table_, kind_, hashes_)),
-      by_hash_(hashes_.size()) {
+      by_hash_(hashes_.size()),
+      has_(hashes_.size()) {
   std::iota(by_hash_.begin(), by_hash_.end(), 0);
   std::ranges::sort(by_hash_, {}, [this](uint32_t place) { return hashes_[place].Prefix(); });
 }
@@ -26,6 +26,12 @@ std::optional<uint32_t> Listing::Find(const Digest& hash) const {
     if (hashes_[place] == hash) return place;
   }
   return std::nullopt;
+}
+
+void Listing::SetHas(uint32_t piece, bool has) {
+  if (has_[piece] == has) return;
+  has_[piece] = has;
+  had_ = has ? had_ + 1 : had_ - 1;
 }
 
 bool Listing::Overlaps(const Listing& other) const {

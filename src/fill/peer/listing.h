@@ -25,7 +25,9 @@ class Listing {
   bool Overlaps(const Listing& other) const;
 
   // The rest belongs to the loop.
-  std::vector<bool> has;
+  bool Has(uint32_t piece) const { return has_[piece]; }
+  void SetHas(uint32_t piece, bool has);
+  bool complete() const { return had_ == hashes_.size(); }
   // Stands in for the size of a piece until it has been read.
   uint64_t typical_bytes = 0;
 
@@ -35,6 +37,8 @@ class Listing {
   const std::vector<Digest> hashes_;
   const Digest id_;
   std::vector<uint32_t> by_hash_;
+  std::vector<bool> has_;
+  size_t had_ = 0;
 };
 
 using ListingPtr = std::shared_ptr<Listing>;

@@ -1,5 +1,7 @@
 #include "fill/peer/loop.h"
 
+#include <thread>
+
 namespace lacuna::fill::peer {
 namespace {
 
@@ -7,6 +9,14 @@ namespace {
 constexpr uint64_t kBatchBytesMax = uint64_t{256} << 10U;
 
 }  // namespace
+
+void Loop::Run() {
+  while (context_.run_one() > 0) {
+    if (rest_ == Duration()) continue;
+    context_.poll();
+    std::this_thread::sleep_for(rest_);
+  }
+}
 
 void Loop::StopWorkers() {
   origin_.Stop();

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/thread_pool.h"
 #include "net/transport/task.h"
 
@@ -18,7 +19,9 @@ class Loop {
  public:
   net::Executor executor() { return context_.get_executor(); }
   // Returns when no task is left.
-  void Run() { context_.run(); }
+  void Run();
+  // From now on the loop rests this long whenever it has run out of work, whatever comes meanwhile.
+  void SetRest(Duration rest) { rest_ = rest; }
   // Call it after Run(), and before destroying whatever the jobs use.
   void StopWorkers();
 
@@ -64,6 +67,7 @@ class Loop {
   void Launch(DiskQueue& queue);
 
   boost::asio::io_context context_{1};
+  Duration rest_{};
   ThreadPool origin_{kOriginThreadsMax};
   DiskQueue store_{.workers = ThreadPool(kStoreThreadsMax)};
   DiskQueue serve_{.workers = ThreadPool(1)};

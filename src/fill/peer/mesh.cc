@@ -54,6 +54,10 @@ class LoopMesh final : public Mesh, private LinkHandler {
     loop_.Post([this, order = std::move(order)] { StartDownload(order, 0); });
   }
 
+  void NoteRoot(const format::Root& root) override {
+    loop_.Post([this, root] { trails_.NoteRoot(root); });
+  }
+
   Traffic traffic() const override {
     return {.chunk_bytes_received = chunk_bytes_received_,
             .metadata_bytes_received = metadata_bytes_received_,
@@ -72,6 +76,7 @@ class LoopMesh final : public Mesh, private LinkHandler {
         std::make_shared<Download>(around_, stream, order, static_cast<uint32_t>(first),
                                    trails_.Follow(order->table(), order->kind(), Clock::now()));
     downloads_[stream] = download;
+    loop_.SetRest({});
     uint64_t bytes = 0;
     for (const auto& active : downloads_ | std::views::values) bytes += active->bytes();
     uploader_.gate().Earn(bytes);
@@ -89,6 +94,14 @@ class LoopMesh final : public Mesh, private LinkHandler {
     return {all.begin(), all.end()};
   }
 
+  Duration Slack() const {
+    Duration least = downloads_.empty() ? Duration() : Duration::max();
+    for (const auto& download : downloads_ | std::views::values) {
+      least = std::min(least, download->exchange().slack());
+    }
+    return least;
+  }
+
   void Wake() {
     if (!std::exchange(busy_, true)) wake_.Notify();
   }
@@ -99,6 +112,7 @@ class LoopMesh final : public Mesh, private LinkHandler {
       for (const auto& download : Downloads()) download->Tick(now);
       busy_ = uploader_.Tick(now) || !downloads_.empty();
       links_.CloseIdle(now);
+      loop_.SetRest(Slack());
       co_await wake_.Wait(now + (busy_ ? kBusyTick : kIdleTick));
     }
   }

@@ -27,10 +27,11 @@ class Mesh : public Supplier {
   // Fails if an address is malformed or can't be listened on. `mirror` and `tier` must
   // outlive the mesh.
   static Result<std::unique_ptr<Mesh>> Start(mirror::Mirror& mirror, net::Tier& tier,
-
                                              std::shared_ptr<net::TlsContext> tls,
                                              const PeerOptions& options);
 
+  // A hint about the orders that will follow.
+  virtual void NoteRoot(const format::Root& root) = 0;
   virtual Traffic traffic() const = 0;
 };
 

@@ -23,7 +23,18 @@ Trail Trails::Follow(const std::string& table, PieceKind kind, Deadline now) con
   const auto found = steps_.find(table);
   if (found == steps_.end() || kind == PieceKind::kRoot) return {};
   const Step& step = found->second;
-  return step.kind <= kind && now - step.ended_at <= kTrailLife ? step.trail : Trail();
+  if (step.kind > kind || now - step.ended_at > kTrailLife) return {};
+  Trail trail = step.trail;
+  if (kind == PieceKind::kChunk && compacted_.contains(table)) trail.alone = false;
+  return trail;
+}
+
+void Trails::NoteRoot(const format::Root& root) {
+  if (root.operation == "compact") {
+    compacted_.insert(root.table);
+  } else {
+    compacted_.erase(root.table);
+  }
 }
 
 void Trails::NoteCompany(const std::string& table) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,9 @@ class Trails {
   Trail Follow(const std::string& table, PieceKind kind, Deadline now) const;
   // Another host has asked for pieces of the table.
   void NoteCompany(const std::string& table);
+  // The latest root fetched says whether its version put old chunks into new files. Being the first
+  // to want those footers says nothing about the chunks.
+  void NoteRoot(const format::Root& root);
 
  private:
   struct Step {
@@ -38,6 +42,7 @@ class Trails {
     Trail trail;
   };
   std::map<std::string, Step> steps_;
+  std::set<std::string> compacted_;
 };
 
 }  // namespace lacuna::fill::peer

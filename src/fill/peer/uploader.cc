@@ -45,7 +45,7 @@ auto Uploader::StreamsOf(const Link& link) {
 ListingPtr Uploader::Expect(std::string table, PieceKind kind, std::vector<Digest> hashes) {
   auto listing = std::make_shared<Listing>(std::move(table), kind, std::move(hashes));
   if (ListingPtr known = FindListing(listing->id())) {
-    known->has = listing->has;
+    for (uint32_t piece = 0; piece < known->hashes().size(); ++piece) known->SetHas(piece, false);
     return known;
   }
   Remember(listing);
@@ -54,7 +54,8 @@ ListingPtr Uploader::Expect(std::string table, PieceKind kind, std::vector<Diges
 
 void Uploader::Arrived(const Listing& listing, uint32_t piece) {
   for (const ListingPtr& other : listings_) {
-    if (other->kind() != listing.kind() || other->table() != listing.table()) continue;
+    if (other->complete() || other->kind() != listing.kind() || other->table() != listing.table())
+      continue;
     if (const auto place = other->Find(listing.hashes()[piece])) MarkHad(*other, *place);
   }
 }
@@ -109,7 +110,7 @@ Status Uploader::On(const LinkPtr& link, const List& list) {
 Status Uploader::On(const LinkPtr& link, const Request& request) {
   Stream* stream = Find(*link, request.stream);
   if (stream == nullptr) return {};  // It crossed our Closed.
-  if (!stream->listing || request.piece >= stream->listing->has.size()) {
+  if (!stream->listing || request.piece >= stream->listing->hashes().size()) {
     return Violation("asked for a piece that is not on its list");
   }
   if (CloseIfSpent(*stream)) return {};
@@ -168,13 +169,13 @@ bool Uploader::Remember(const ListingPtr& listing) {
   listing->typical_bytes = kTypicalBytesUnknown;
   listings_.push_back(listing);
   size_t pieces = 0;
-  for (const ListingPtr& kept : listings_) pieces += kept->has.size();
+  for (const ListingPtr& kept : listings_) pieces += kept->hashes().size();
   const auto fits = [&] { return listings_.size() <= kListingsMax && pieces <= kListedPiecesMax; };
   for (auto kept = listings_.begin(); kept != listings_.end() && !fits();) {
     if (kept->use_count() > 1) {
       ++kept;
     } else {
-      pieces -= (*kept)->has.size();
+      pieces -= (*kept)->hashes().size();
       kept = listings_.erase(kept);
     }
   }
@@ -183,15 +184,15 @@ bool Uploader::Remember(const ListingPtr& listing) {
 
 void Uploader::Attach(Stream& stream, ListingPtr listing) {
   stream.listing = std::move(listing);
-  for (uint32_t piece = 0; piece < stream.listing->has.size(); ++piece) {
-    if (stream.listing->has[piece]) stream.unoffered.push_back(piece);
+  for (uint32_t piece = 0; piece < stream.listing->hashes().size(); ++piece) {
+    if (stream.listing->Has(piece)) stream.unoffered.push_back(piece);
   }
   Offer(stream);
   on_interest_(stream.link, *stream.listing);
 }
 
 void Uploader::MarkHad(Listing& listing, uint32_t piece) {
-  listing.has[piece] = true;
+  listing.SetHas(piece, true);
   const Deadline now = Clock::now();
   for (Stream& stream : streams_ | std::views::values) {
     if (stream.listing.get() != &listing) continue;
@@ -248,7 +249,7 @@ void Uploader::Send(Stream& stream, uint32_t piece, const std::optional<SharedBy
   }
   gate_.End(link, stream.want.stream, piece);
   if (loaded) {
-    stream.listing->has[piece] = false;
+    stream.listing->SetHas(piece, false);
     link.Send(Decline{.stream = stream.want.stream, .piece = piece, .busy = false});
   } else {
     TurnAway(stream, piece);

@@ -1,6 +1,7 @@
 #include "origin/rendezvous/swarm_contacts.h"
 
 #include <algorithm>
+#include <ranges>
 #include <unordered_map>
 #include <utility>
 
@@ -11,6 +12,8 @@ namespace {
 constexpr size_t kOwnContacts = 10;
 // Of those, how many ignore the site, so that the sites stay connected.
 constexpr size_t kAnySiteContacts = 2;
+// And how many, for chunks, are its latest members.
+constexpr size_t kLatestContacts = 4;
 // With those from swarms that overlap it.
 constexpr size_t kAllContacts = 24;
 // How many contacts should want each piece.
@@ -26,7 +29,10 @@ class Chooser {
 
   ContactChoice Choose() && {
     // A starved host's links have failed it, so it needs new ones.
-    if (!announcement_.starved) ReuseLinks();
+    if (!announcement_.starved) {
+      AddLatest();
+      ReuseLinks();
+    }
     while (contacts_.size() < kOwnContacts && AddOneOf(swarm_)) {
     }
     cover_.assign(announcement_.unsourced.size(), static_cast<uint32_t>(contacts_.size()));
@@ -47,9 +53,22 @@ class Chooser {
     return contacts_.size() + kAnySiteContacts < kOwnContacts && member.site != announcement_.site;
   }
 
+  bool IsHandy(const SwarmMember& member) const {
+    return IsNew(member) && !IsRemote(member) && member.neighbours < 2 * kOwnContacts;
+  }
+
   void Add(SwarmMember& member) {
     ++member.neighbours;
     contacts_.push_back(member.contact);
+  }
+
+  // In a herd that is spread out, older hosts are busy with each other and these are idle.
+  void AddLatest() {
+    if (announcement_.metadata) return;
+    for (SwarmMember& member :
+         swarm_.members | std::views::reverse | std::views::take(kLatestContacts)) {
+      if (IsHandy(member)) Add(member);
+    }
   }
 
   // Links from the step before (pages, then footers) have had their handshakes already.
@@ -57,10 +76,7 @@ class Chooser {
     for (const net::HostId host : announcement_.linked) {
       SwarmMember* member = swarm_.FindMember(host);
       if (contacts_.size() + kAnySiteContacts >= kOwnContacts) return;
-      if (member != nullptr && IsNew(*member) && !IsRemote(*member) &&
-          member->neighbours < 2 * kOwnContacts) {
-        Add(*member);
-      }
+      if (member != nullptr && IsHandy(*member)) Add(*member);
     }
   }
 
