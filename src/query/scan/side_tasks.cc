@@ -5,6 +5,7 @@
 #include <latch>
 #include <vector>
 
+#include "base/result.h"
 #include "duckdb/parallel/task_executor.hpp"
 
 namespace lacuna::query {
