@@ -5,7 +5,7 @@ import json
 import sys
 from pathlib import Path
 
-from bench.fleet import gauges
+from bench.fleet import gauges, totals
 from bench.fleet.load import Load, run_load
 from bench.fleet.machine import Machine, prepare, sleep_until
 from bench.fleet.publisher import Publisher
@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
         step.add_argument("lists", nargs="*", type=Path, help="for commit: what `stage` wrote")
         step.add_argument("--row-groups", type=int, default=25, help="in a file")
         step.add_argument("--rows", type=int, default=600, help="in a row group")
+        step.add_argument("--lean", action="store_true", help="only the herd's columns are large")
         step.add_argument("--batch", type=int, default=20, help="files on the disk at a time")
     step = add_step("load", help="on every machine: hosts are asked, and all nodes are measured")
     step.add_argument("name")
@@ -65,6 +66,8 @@ def parse_arguments() -> argparse.Namespace:
 def publish(machine: Machine, options: argparse.Namespace) -> None:
     publisher = Publisher(machine, options.table, options.at)
     shape = [f"--row-groups={options.row_groups}", f"--rows={options.rows}"]
+    if options.lean:
+        shape.append(f"--large-columns={','.join(('ts', *totals.SIGNALS))}")
     lists = options.lists
     if options.step in ("append", "stage"):
         lists = publisher.stage(options.hours, shape, options.batch)

@@ -14,7 +14,7 @@ from harness.draws import zipf
 from harness.host_client import HostConnection
 from harness.node import Node
 
-QUERY_TIMEOUT_S = 400
+QUERY_TIMEOUT_S = 900
 
 
 @dataclass(frozen=True)
