@@ -99,8 +99,10 @@ class FooterParser {
       seal.remove_prefix(std::min(seal.size(), part.size() + 1));
       return part;
     };
-    if (const std::string_view version = next_part(); version != kSealVersion) {
-      return UnknownFormat(Code::kCorrupt, "the seal", version, kSealVersion);
+    const std::string_view version = next_part();
+    footer_.has_optional_nanoseconds_ = version == kOptionalNanosSealVersion;
+    if (version != kSealVersion && !footer_.has_optional_nanoseconds_) {
+      return UnknownFormat(Code::kCorrupt, "the seal", version, kOptionalNanosSealVersion);
     }
     std::optional<std::string> head = Base64Decode(next_part());
     if (!head) return BadSeal("it is not base64");

@@ -76,6 +76,8 @@ class Footer {
   const std::vector<FileColumn>& columns() const { return columns_; }
   // The place in columns() of a name, ignoring case.
   std::optional<uint32_t> FindColumn(std::string_view name) const;
+  // As in FileFacts.
+  bool has_optional_nanoseconds() const { return has_optional_nanoseconds_; }
   uint32_t leaf_count() const { return leaf_count_; }
 
   uint32_t row_group_count() const { return static_cast<uint32_t>(row_groups_.size()); }
@@ -131,6 +133,7 @@ class Footer {
   uint64_t footer_offset_ = 0;
   uint64_t rows_ = 0;
   uint32_t leaf_count_ = 0;
+  bool has_optional_nanoseconds_ = false;
   std::vector<FileColumn> columns_;
   std::vector<uint32_t> column_elements_;  // where each column starts in schema_, then the end
   std::vector<std::string_view> schema_;

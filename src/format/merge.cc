@@ -90,6 +90,7 @@ Result<std::string> WriteChangedFields(std::span<const Part> parts, SealRecord& 
 
 void RecordColumns(std::span<const Part> parts, SealRecord& record) {
   const Footer& first = *parts.front().input;
+  record.has_optional_nanoseconds = first.has_optional_nanoseconds();
   for (uint32_t column = 0; column < first.columns().size(); ++column) {
     std::string_view schema_name;
     for (const Field& field : thrift::Fields(first.column_schema_thrift(column).front())) {

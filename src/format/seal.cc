@@ -27,6 +27,7 @@ Status CheckFacts(const FileFacts& facts, const Layout& layout) {
 }
 
 void RecordFacts(const FileFacts& facts, const Layout& layout, SealRecord& record) {
+  record.has_optional_nanoseconds = facts.has_optional_nanoseconds;
   for (size_t column = 0; column < layout.columns.size(); ++column) {
     record.columns.push_back({StoredName(facts.columns[column].name, layout.columns[column].name),
                               facts.columns[column].type});

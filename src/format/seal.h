@@ -22,6 +22,8 @@ struct FileFacts {
   // bounds[row_group][column], for every row group, empty ones included. Leave it empty if
   // nothing is known.
   std::vector<std::vector<Bounds>> bounds;
+  // Some INT96 timestamp or zoned time of day has a type of nanoseconds.
+  bool has_optional_nanoseconds = false;
 };
 
 // Reads only the footer, and returns the number of rows in each row group. Fails with kInvalid

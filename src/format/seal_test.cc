@@ -182,7 +182,7 @@ TEST(Footer, RefusesOtherBytesAndUnsealedFooters) {
   const std::string unsealed = MakeUnsealedTestFile().bytes;
   EXPECT_EQ(Footer::Parse(ReadTail(ByteSource::Of(unsealed)).value()).error().reason, "not_sealed");
   std::string newer = file.footer->bytes();
-  newer[newer.find("1:", newer.find(kSealKey))] = '2';
+  newer[newer.find("1:", newer.find(kSealKey))] = '3';
   EXPECT_EQ(Footer::Parse(newer).error().reason, "unknown_format");
 }
 

@@ -96,6 +96,7 @@ class RunningHost final : public Host {
 
   Status StartEngine(const HostOptions& options, uint64_t memory) {
     query::EngineOptions settings{.memory_bytes_max = memory / 8 * 5,
+                                  .process_bytes_max = std::max(memory, kMemoryCapBytesMin),
                                   .threads = options.threads,
                                   .spill_folder = options.data / "spill",
                                   .spill_bytes_max = mirror_->usage().budget_bytes / 2};

@@ -15,6 +15,8 @@
 namespace lacuna::host {
 
 inline constexpr uint64_t kMemoryBytesMin = 128'000'000;
+// The program and one spilling sort need this much. A lower limit only makes the caches smaller.
+inline constexpr uint64_t kMemoryCapBytesMin = 320'000'000;
 
 struct HostOptions {
   Path data;

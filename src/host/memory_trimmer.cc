@@ -1,21 +1,13 @@
 #include "host/memory_trimmer.h"
 
 #include <malloc.h>
-#include <unistd.h>
 
-#include <fstream>
+#include "base/resident_memory.h"
 
 namespace lacuna::host {
 namespace {
 
 constexpr Duration kLookInterval = std::chrono::milliseconds(50);
-
-uint64_t ResidentBytes() {
-  uint64_t mapped_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  return resident_pages * ::sysconf(_SC_PAGESIZE);
-}
 
 }  // namespace
 

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "query/execution.h"
+#include "query/memory_cap.h"
 #include "query/plan/fill_planner.h"
 #include "query/query_state.h"
 #include "query/sandbox.h"
@@ -37,6 +38,7 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   config.options.allocator_bulk_deallocation_flush_threshold = options.memory_bytes_max / 16;
   config.options.allocator_flush_threshold =
       options.memory_bytes_max / 16 / config.options.maximum_threads;
+  if (options.process_bytes_max != 0) CapProcessMemory(options.process_bytes_max, config);
   config.options.pin_threads = duck::ThreadPinMode::OFF;
   // Threads take turns at all queries' tasks, so a long scan does not keep them to itself.
   config.options.scheduler_process_partial = true;

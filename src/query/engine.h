@@ -24,6 +24,8 @@ inline constexpr size_t kSqlBytesMax = size_t{4} << 20;
 struct EngineOptions {
   // For all queries together: operators, chunks being decoded and users' tables.
   uint64_t memory_bytes_max = uint64_t{4} << 30;
+  // For the whole process, or 0 for no cap. A query that would pass it fails as out_of_memory.
+  uint64_t process_bytes_max = 0;
   // The footers that one scan keeps at a time. A scan that needs more is several fills.
   uint64_t scan_footer_bytes_max = uint64_t{512} << 20;
   // 0 means one for each core. The thread that calls Run counts as one. There are fewer if

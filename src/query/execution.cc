@@ -7,6 +7,7 @@
 
 #include "query/io/arrow_output.h"
 #include "query/io/result_queue.h"
+#include "query/memory_cap.h"
 #include "query/query_state.h"
 #include "query/statement.h"
 
@@ -171,7 +172,7 @@ class StatementRun {
     using State = duck::PendingExecutionResult;
     microseconds wait = kIdleWaitMin;
     State state = State::RESULT_NOT_READY;
-    while (true) {
+    for (MemoryWatch memory;; memory.Check()) {
       query_.ThrowIfStopped();
       if (auto piece = queue_->Pop()) {
         if (sender != nullptr) sender->Send(*std::move(piece));

@@ -174,6 +174,66 @@ TEST_F(PruningTest, BoundsFoundAtRunTime) {
   EXPECT_EQ(trace.chunks, 2);
 }
 
+TEST_F(PruningTest, DistancesFromAConstant) {
+  const std::string noon = "TIMESTAMPTZ '2026-02-03 12:00:00+00'";
+  ExpectMatches(noon + " - ts > INTERVAL 1 MONTH", 7168, 4);
+  ExpectMatches("ts - " + noon + " BETWEEN INTERVAL 0 HOUR AND INTERVAL 3 HOUR", 257, 1);
+  ExpectMatches("abs(epoch(ts - " + noon + ")) < 60", 3, 1, "America/New_York");
+  ExpectMatches("extract(epoch FROM " + noon + " - ts) = 86400", 1, 1);
+  ExpectMatches("now() - ts > INTERVAL 100 YEAR", 0, 0);
+  ExpectMatches("abs(id - 5000) <= 2", 5, 1);
+}
+
+TEST_F(PruningTest, AJoinAboveGroupsOrWindows) {
+  host_.scan_bytes_max = 200'000;
+  for (const std::string days : {"SELECT ts::DATE AS day, count(*) AS n FROM ticks GROUP BY day",
+                                 "SELECT DISTINCT ts::DATE AS day, 2048 AS n FROM ticks",
+                                 "SELECT day, count(*) OVER (PARTITION BY day) AS n FROM (SELECT "
+                                 "ts::DATE AS day FROM ticks)"}) {
+    const Trace trace =
+        Run("SELECT count(DISTINCT day), min(n) FROM (" + days +
+            ") JOIN (VALUES (DATE '2026-01-05'), ('2026-12-05')) v(day) USING (day)");
+    EXPECT_THAT(trace.rows, ElementsAre("2,2048")) << days;
+    EXPECT_EQ(trace.chunks, 2) << days;
+  }
+}
+
+TEST_F(PruningTest, SubqueriesUnderOr) {
+  host_.scan_bytes_max = 200'000;
+  ExpectMatches("ts > (SELECT max(ts) FROM ticks) - INTERVAL 1 DAY OR ts < '2026-01-02'", 4096, 2);
+  ExpectMatches("id = (SELECT 5) OR id = (SELECT 5000) OR id IN (FROM range(9000, 9009))", 11, 3);
+  ExpectMatches("id < 2 OR EXISTS (FROM range(5000, 5003) r(x) WHERE x = id)", 5, 2);
+  ExpectMatches("id < 2 OR EXISTS (FROM range(999) r(x) WHERE x = id // 10 AND x > 997)", 12, 2);
+  ExpectMatches("id < 2 OR id IN (SELECT NULL::BIGINT) OR id > (SELECT 1 WHERE false)", 2, 1);
+  const Trace trace =
+      Run("SELECT count(*) FROM ticks WHERE (SELECT max(ts) FROM ticks) - ts < INTERVAL 1 HOUR");
+  EXPECT_THAT(trace.rows, ElementsAre("86"));
+  EXPECT_EQ(trace.chunks, 1);
+}
+
+TEST_F(PruningTest, TheRightSideOfAnAsofJoin) {
+  host_.scan_bytes_max = 200'000;
+  const auto matches = [&](const std::string& left, const std::string& on) {
+    return Run("SELECT r.id FROM (" + left + ") l ASOF LEFT JOIN ticks r ON " + on + " ORDER BY 1");
+  };
+  // The first row of a day, whose match is in the day before.
+  Trace trace = matches("FROM ticks WHERE id = 204800", "l.sym = r.sym AND l.ts > r.ts");
+  EXPECT_THAT(trace.rows, ElementsAre("204793"));
+  EXPECT_LE(trace.chunks, 9);
+  trace = matches("FROM ticks WHERE id = 204799", "l.sym = r.sym AND l.ts < r.ts");
+  EXPECT_THAT(trace.rows, ElementsAre("204806"));
+  EXPECT_LE(trace.chunks, 9);
+  trace = matches("SELECT unnest([-5, 5000, NULL]) AS id", "l.id >= r.id");
+  EXPECT_THAT(trace.rows, ElementsAre("5000", "null", "null"));
+  EXPECT_EQ(trace.chunks, 3);
+  // A match far back is found, and only its row group gives the other columns.
+  trace =
+      Run("SELECT r.sym FROM (VALUES (3, 40000)) l(k, id) ASOF JOIN "
+          "(SELECT *, if(id % 30000 = 10, 3, 4) AS k FROM ticks) r ON l.k = r.k AND l.id >= r.id");
+  EXPECT_THAT(trace.rows, ElementsAre("S1"));
+  EXPECT_LE(trace.chunks, 10);
+}
+
 TEST_F(PruningTest, EachUseOfAPlainCteIsPrunedByItself) {
   const Trace trace =
       Run("WITH a AS (SELECT id, sym FROM ticks), b AS (SELECT id FROM a WHERE id > 5) "

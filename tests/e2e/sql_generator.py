@@ -114,6 +114,7 @@ class Queries:
     def __init__(self, rng: random.Random, sample):
         self.rng = rng
         self.sample = sample
+        self.plainly = {}  # For a query that plain DuckDB can get wrong, one that means the same.
 
     def time_expression(self):
         pick = self.rng.choice

@@ -10,14 +10,17 @@ import random
 
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from sql_generator import ZONES, Queries, write_table
+from sql_shapes import Shapes, write_odd_table
 from sql_support import ask, plain_duckdb, publish_rows, rows_of
 
 from harness.host_client import HostConnection
 
 SEEDS = range(*map(int, os.environ.get("LACUNA_SEEDS", "0:6").split(":")))
 QUERIES_PER_SEED = 250
+SHAPES_PER_SEED = 120
 
 
 def in_microseconds(table):
@@ -28,6 +31,12 @@ def in_microseconds(table):
         for field in table.schema
     ]
     return table.cast(pa.schema(fields))
+
+
+def comparable(table):
+    """Python has no infinite date, so dates become numbers of days."""
+    columns = [c.cast(pa.int32()) if c.type == pa.date32() else c for c in table.columns]
+    return rows_of(in_microseconds(pa.table(columns, table.column_names)))
 
 
 def load(rows, table, zone):
@@ -42,6 +51,7 @@ def sampler(rng, oracle, table, rows):
         text, kind = oracle.execute(sql, [rng.randrange(rows)]).fetchone()
         if text is None:
             return "NULL"
+        text = text.replace("'", "''")
         return f"'{text}'" if rng.random() < 0.3 else f"CAST('{text}' AS {kind})"
 
     return sample
@@ -49,6 +59,30 @@ def sampler(rng, oracle, table, rows):
 
 def answer_of(host, sql, zone):
     return rows_of(in_microseconds(ask(host, sql, time_zone=zone)))
+
+
+def compare(host, oracle, queries, table, zone, count):
+    """Returns how many queries were compared, and how many of those were planned to skip rows."""
+    connection = HostConnection(host.socket)
+
+    def row_groups_read(sql):
+        explained = connection.call("/v1/explain", {"sql": sql, "time_zone": zone})
+        return explained["tables"][table]["row_groups"]
+
+    all_row_groups = row_groups_read(f"FROM {table}")
+    compared = pruned = 0
+    for _ in range(count):
+        try:
+            sql = queries.query(table)
+            plain = oracle.execute(queries.plainly.get(sql, sql)).fetch_arrow_table()
+        except (duckdb.DataError, duckdb.BinderException, duckdb.InvalidInputException):
+            continue  # An overflow, say, which a host may rightly never meet.
+        assert comparable(ask(host, sql, time_zone=zone)) == comparable(plain), (
+            f"{table}, {zone}: {sql}"
+        )
+        compared += 1
+        pruned += row_groups_read(sql) < all_row_groups
+    return compared, pruned
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -62,26 +96,26 @@ def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
         shared_cluster.publish(table, *some)
     oracle = load(rows, table, zone)
     queries = Queries(rng, sampler(rng, oracle, table, len(rows)))
-    host = HostConnection(shared_cluster.host.socket)
-
-    def row_groups_read(sql):
-        explained = host.call("/v1/explain", {"sql": sql, "time_zone": zone})
-        return explained["tables"][table]["row_groups"]
-
-    all_row_groups = row_groups_read(f"FROM {table}")
-    compared = pruned = 0
-    for _ in range(QUERIES_PER_SEED):
-        try:
-            sql = queries.query(table)
-            expected = rows_of(oracle.execute(sql).fetch_arrow_table())
-        except (duckdb.DataError, duckdb.BinderException, duckdb.InvalidInputException):
-            continue  # An overflow, say, which a host may rightly never meet.
-        answer = answer_of(shared_cluster.host, sql, zone)
-        assert answer == expected, f"seed {seed}, {zone}: {sql}"
-        compared += 1
-        pruned += row_groups_read(sql) < all_row_groups
+    compared, pruned = compare(shared_cluster.host, oracle, queries, table, zone, QUERIES_PER_SEED)
     assert compared > 0.8 * QUERIES_PER_SEED
     assert pruned > 0.3 * compared
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_odd_types_and_late_bounds_equal_plain_duckdb(shared_cluster, tmp_path, seed):
+    rng = random.Random(seed)
+    table, zone = f"odd{seed}", ZONES[seed % len(ZONES)]
+    folder = tmp_path / table
+    folder.mkdir()
+    paths, rows = write_odd_table(rng, folder)
+    for some in (paths[:2], paths[2:]):
+        shared_cluster.publish(table, *some, "--base", folder)
+    pq.write_table(in_microseconds(rows), tmp_path / "all.parquet")
+    oracle = plain_duckdb(zone)
+    oracle.read_parquet(str(tmp_path / "all.parquet")).create(table)
+    queries = Shapes(rng, sampler(rng, oracle, table, len(rows)))
+    compared, _ = compare(shared_cluster.host, oracle, queries, table, zone, SHAPES_PER_SEED)
+    assert compared > 0.6 * SHAPES_PER_SEED
 
 
 @pytest.mark.parametrize(

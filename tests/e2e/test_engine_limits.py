@@ -12,6 +12,7 @@ from harness.host_client import HostConnection
 from harness.program import wait_until
 
 MEMORY_BYTES = 160 * 10**6
+CAP_BYTES = 400 * 10**6
 ROWS = 4_000_000
 # Each row has 200 bytes of text once it is decoded, which makes five times the memory.
 TEXT = "(SELECT i, k, repeat(k::VARCHAR, 200)[:200] AS text FROM wide)"
@@ -54,9 +55,23 @@ def test_five_times_the_memory_spills_and_streams(small_host, sql):
         spilled = spilled or any((small_host.data / "spill").glob("*"))
     assert total == ROWS * (ROWS - 1) // 2
     assert spilled and size > 5 * MEMORY_BYTES
-    # A cap this small is all needed by one thread's sort, which leaves the allocator no slack.
+    # A limit this small is all needed by one thread's sort, and is below the least that is enforced.
     assert small_host.peak_memory_bytes() < idle_bytes + 1.5 * MEMORY_BYTES
     wait_until(lambda: not any((small_host.data / "spill").glob("*")), "the spill to be removed")
+
+
+@pytest.mark.release_only
+def test_what_duckdb_does_not_count_is_refused_at_the_cap(make_cluster):
+    host = make_cluster(memory_limit=CAP_BYTES).host
+    for sql in (
+        "SELECT median(i) FROM range(100000000) t(i)",  # One vector that doubles.
+        "SELECT cardinality(histogram(i)) FROM range(20000000) t(i)",  # Many small nodes.
+        "SELECT length(repeat('x', 1000000000 + i)) FROM range(2) t(i)",  # One large value.
+        "SELECT sum(length(repeat(i::VARCHAR, 200000))) FROM range(10000) t(i)",  # Many.
+    ):
+        assert host.query(sql).get("reason") == "out_of_memory", sql
+        assert host.peak_memory_bytes() <= CAP_BYTES, sql
+        assert host.rows("SELECT median(i) FROM range(1000001) t(i)") == [[500_000]]
 
 
 def test_short_queries_are_answered_while_an_endless_one_has_every_thread(small_host):

@@ -37,6 +37,11 @@ def test_int96_keeps_its_digits_through_widening_and_compaction(shared_cluster, 
     expected = [[time] for times in files for time in times]
     assert rows_of(ask(cluster.host, "FROM digits")) == expected
     assert exported(cluster, "digits", tmp_path / "out") == expected
+    # Only a file that an older release would misread has the new format, which that one refuses.
+    seals = [pq.read_metadata(tmp_path / f"out/{i}.parquet").metadata for i in (1, 3)]
+    assert [seal[b"lacuna.seal"][:2] for seal in seals] == [b"2:", b"2:"]
+    cluster.run("export", "digits", tmp_path / "first", "--at=1")
+    assert pq.read_metadata(tmp_path / "first/0.parquet").metadata[b"lacuna.seal"][:2] == b"1:"
     cluster.run("compact", "digits")
     assert len(names(cluster, "digits")) == 2
     sql = "FROM digits WHERE ts > '2027-01-05 12:00:00.000000001' AND ts < '2027-01-05 12:00:00.000001'"

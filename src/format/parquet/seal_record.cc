@@ -46,7 +46,7 @@ std::string EncodeSeal(const SealRecord& record) {
   }
 
   // Values must be UTF-8, hence base64. Separate parts let a reader decode only what it needs.
-  std::string seal(kSealVersion);
+  std::string seal(record.has_optional_nanoseconds ? kOptionalNanosSealVersion : kSealVersion);
   for (const ByteWriter* part : {&head, &hashes, &bounds}) {
     seal += kSealSeparator;
     seal += Base64Encode(part->view());

@@ -15,6 +15,8 @@
 namespace lacuna::format {
 
 inline constexpr std::string_view kSealVersion = "1";
+// The same layout, for a file that a reader of version 1 would read without its nanoseconds.
+inline constexpr std::string_view kOptionalNanosSealVersion = "2";
 inline constexpr char kSealSeparator = ':';
 inline constexpr size_t kChunkHashBytes = Digest::kSize + sizeof(uint64_t);
 
@@ -25,6 +27,7 @@ struct SealRecord {
   std::vector<FileFacts::Column> columns;
   std::vector<Chunk> chunks;
   std::vector<std::vector<Bounds>> bounds;  // [column][row group]
+  bool has_optional_nanoseconds = false;
 };
 
 // The seal's form of `name`, for a column that the Parquet schema calls `schema_name`.

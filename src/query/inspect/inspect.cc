@@ -60,6 +60,7 @@ format::FileFacts FactsOfNoRows(const InputParquet& file) {
   for (size_t i = 0; i < reader->columns.size(); ++i) {
     facts.columns.push_back({reader->columns[i].name, TypeText(FileColumnType(*reader, i))});
   }
+  facts.has_optional_nanoseconds = HasOptionalNanoseconds(*reader);
   facts.bounds.assign(reader->NumRowGroups(),
                       std::vector(facts.columns.size(), format::Bounds::NoRows()));
   return facts;

@@ -10,6 +10,8 @@
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
+#include "duckdb/planner/operator/logical_filter.hpp"
+#include "query/types/expressions.h"
 
 namespace lacuna::query {
 namespace {
@@ -128,39 +130,111 @@ void Flip(LogicalComparisonJoin& join) {
   join.delim_flipped = !join.delim_flipped;
 }
 
+// The mark of an EXISTS is never null, but that of a join on `=` is when a key is null. With no
+// null on the right, IS NOT DISTINCT FROM finds the same matches, and its mark is never null.
+bool MakeMarkTwoValued(duck::vector<duck::JoinCondition>& conditions,
+                       duck::vector<ExpressionPtr>& subquery_filters) {
+  for (duck::JoinCondition& condition : conditions) {
+    if (condition.comparison != Comparison::COMPARE_EQUAL ||
+        condition.right->return_type.IsNested()) {
+      return false;
+    }
+    condition.comparison = Comparison::COMPARE_NOT_DISTINCT_FROM;
+    subquery_filters.push_back(IsNotNull(condition.right->Copy()));
+  }
+  return true;
+}
+
+// Null unless `op` is the list of outer values, perhaps filtered.
+const LogicalOperator* OuterValuesIn(const LogicalOperator& op) {
+  const LogicalOperator& source = op.type == Type::LOGICAL_FILTER ? *op.children[0] : op;
+  return source.type == Type::LOGICAL_DELIM_GET ? &source : nullptr;
+}
+
+// The optimizer copies a filter on the subquery's side of an equality to the outer values. Equal
+// values compare alike, so such a comparison with a constant can go back. Null if it is another.
+ExpressionPtr OnSubquerySide(const duck::Expression& filter,
+                             const duck::vector<duck::JoinCondition>& conditions) {
+  ExpressionPtr moved = filter.Copy();
+  if (filter.GetExpressionClass() != duck::ExpressionClass::BOUND_COMPARISON &&
+      filter.GetExpressionClass() != duck::ExpressionClass::BOUND_BETWEEN) {
+    return nullptr;
+  }
+  bool all = true;
+  duck::ExpressionIterator::EnumerateChildren(*moved, [&](ExpressionPtr& side) {
+    const auto equal = std::ranges::find_if(conditions, [&](const duck::JoinCondition& one) {
+      return one.comparison == Comparison::COMPARE_EQUAL && one.left->Equals(*side);
+    });
+    if (equal != conditions.end()) side = equal->right->Copy();
+    all &= equal != conditions.end() || side->IsFoldable();
+  });
+  return all ? std::move(moved) : nullptr;
+}
+
+// An EXISTS as a join of the outer rows with the subquery, once that has been filtered.
+struct FlatJoin {
+  duck::vector<duck::JoinCondition> conditions;
+  duck::vector<ExpressionPtr> subquery_filters;
+};
+
+// `values` is the side of the subquery's first join that has the outer values.
+std::optional<FlatJoin> AsFlatJoin(const LogicalComparisonJoin& exists,
+                                   const LogicalOperator& values) {
+  const duck::idx_t values_table = OuterValuesIn(values)->GetTableIndex()[0];
+  const auto on_outer_rows = [&](ExpressionPtr expression) {
+    return WithColumns(std::move(expression),
+                       [&](size_t i) { return exists.duplicate_eliminated_columns[i].get(); });
+  };
+  std::vector<ExpressionPtr> tests;
+  ListTests(*exists.children[1], tests);
+  FlatJoin flat;
+  for (ExpressionPtr& test : tests) {
+    auto condition = AsCondition(std::move(test), values_table);
+    if (!condition) return std::nullopt;
+    condition->left = on_outer_rows(std::move(condition->left));
+    flat.conditions.push_back(*std::move(condition));
+  }
+  for (const ExpressionPtr& filter : values.expressions) {
+    ExpressionPtr moved = OnSubquerySide(*on_outer_rows(filter->Copy()), flat.conditions);
+    if (!moved) return std::nullopt;
+    flat.subquery_filters.push_back(std::move(moved));
+  }
+  if (tests.empty() || !OnlyMatchesValuesBack(exists, values_table, flat.conditions)) return {};
+  // Only a hash join can leave out some of its input's columns.
+  const bool hashed = std::ranges::any_of(flat.conditions, [](const duck::JoinCondition& one) {
+    return one.comparison == Comparison::COMPARE_EQUAL ||
+           one.comparison == Comparison::COMPARE_NOT_DISTINCT_FROM;
+  });
+  if (!hashed && !exists.left_projection_map.empty()) return std::nullopt;
+  if (exists.join_type == duck::JoinType::MARK &&
+      !MakeMarkTwoValued(flat.conditions, flat.subquery_filters)) {
+    return std::nullopt;
+  }
+  return flat;
+}
+
 void Flatten(duck::ClientContext& context, LogicalComparisonJoin& exists) {
   LogicalOperator& inner = FirstJoinIn(*exists.children[1]);
   if (exists.predicate || !IsInnerJoin(inner)) return;
-  const size_t values_side = inner.children[0]->type == Type::LOGICAL_DELIM_GET ? 0 : 1;
+  const size_t values_side = OuterValuesIn(*inner.children[0]) != nullptr ? 0 : 1;
   auto& subquery = inner.children[1 - values_side];
-  if (inner.children[values_side]->type != Type::LOGICAL_DELIM_GET || ReadsOuterValues(*subquery) ||
+  if (OuterValuesIn(*inner.children[values_side]) == nullptr || ReadsOuterValues(*subquery) ||
       subquery->EstimateCardinality(context) >= exists.children[0]->EstimateCardinality(context)) {
     return;
   }
-  const duck::idx_t values_table = inner.children[values_side]->GetTableIndex()[0];
+  std::optional<FlatJoin> flat = AsFlatJoin(exists, *inner.children[values_side]);
+  if (!flat) return;
 
-  std::vector<ExpressionPtr> tests;
-  ListTests(*exists.children[1], tests);
-  LogicalComparisonJoin flat(duck::JoinType::SEMI);
-  for (ExpressionPtr& test : tests) {
-    auto condition = AsCondition(std::move(test), values_table);
-    if (!condition) return;
-    condition->left = WithColumns(std::move(condition->left), [&](size_t i) {
-      return exists.duplicate_eliminated_columns[i].get();
-    });
-    flat.conditions.push_back(*std::move(condition));
-  }
-  if (!OnlyMatchesValuesBack(exists, values_table, flat.conditions)) return;
-  // Only a hash join can leave out some of its input's columns.
-  duck::idx_t ranges = 0;
-  if (tests.empty() || (!exists.left_projection_map.empty() && !flat.HasEquality(ranges))) return;
-
+  auto filtered = duck::make_uniq<duck::LogicalFilter>();  // planned as nothing if it is empty
+  filtered->expressions = std::move(flat->subquery_filters);
+  filtered->children.push_back(std::move(subquery));
   exists.type = Type::LOGICAL_COMPARISON_JOIN;
-  exists.conditions = std::move(flat.conditions);
-  exists.children[1] = std::exchange(subquery, nullptr);
+  exists.conditions = std::move(flat->conditions);
+  exists.children[1] = std::move(filtered);
   exists.duplicate_eliminated_columns.clear();
   exists.right_projection_map.clear();
   exists.join_stats.clear();
+  exists.mark_types.clear();
   exists.filter_pushdown.reset();
 }
 
@@ -171,7 +245,10 @@ void PlanExistsAsJoins(duck::ClientContext& context, LogicalOperator& plan) {
   if (plan.type != Type::LOGICAL_DELIM_JOIN) return;
   auto& join = plan.Cast<LogicalComparisonJoin>();
   const bool flipped = join.delim_flipped;
-  if (join.join_type != (flipped ? duck::JoinType::RIGHT_SEMI : duck::JoinType::SEMI)) return;
+  if (join.join_type != (flipped ? duck::JoinType::RIGHT_SEMI : duck::JoinType::SEMI) &&
+      join.join_type != duck::JoinType::MARK) {
+    return;
+  }
   if (flipped) Flip(join);
   Flatten(context, join);
   if (flipped && join.type == Type::LOGICAL_DELIM_JOIN) Flip(join);

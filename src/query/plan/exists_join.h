@@ -7,7 +7,7 @@
 
 namespace lacuna::query {
 
-// In an optimized plan, makes a plain semi join of each EXISTS whose subquery is the smaller side
+// In an optimized plan, makes a plain join of each EXISTS whose subquery is the smaller side
 // and meets the outer rows only in comparisons. Its keys then prune like any join's.
 void PlanExistsAsJoins(duck::ClientContext& context, duck::LogicalOperator& plan);
 

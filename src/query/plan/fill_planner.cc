@@ -8,7 +8,9 @@
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/operator/logical_empty_result.hpp"
 #include "duckdb/planner/operator/logical_explain.hpp"
+#include "query/plan/engine_faults.h"
 #include "query/plan/exists_join.h"
+#include "query/plan/plain_ctes.h"
 #include "query/plan/plan_analysis.h"
 #include "query/plan/rewrite_rules.h"
 #include "query/scan/table_scan.h"
@@ -44,7 +46,7 @@ Foreseen Foresee(duck::ClientContext& context, duck::LogicalGet& get) {
   } else if (plan.on_demand) {
     if (explaining) ListFirstWaves(context, {{Goal{1, plan.on_demand->key}}}, scan);
     scan.foresight = Foresight::kAtLeast;
-  } else if (get.dynamic_filters || !plan.join_keys.empty()) {
+  } else if (get.dynamic_filters || !plan.late_conditions.empty()) {
     scan.foresight = Foresight::kAtMost;
     scan.listed = false;
   } else {
@@ -99,7 +101,8 @@ void PlanFills(duck::OptimizerExtensionInput& input,
                duck::unique_ptr<duck::LogicalOperator>& plan) {
   QueryState& query = QueryState::Of(input.context);
   PlanExistsAsJoins(input.context, *plan);
-  const auto gets = AnalyzePlan(input.context, *plan);
+  const auto gets = AnalyzePlan(input.optimizer.binder, plan);
+  MendJoins(*plan);
   if (!WillExecute(*plan)) return;
   std::deque<Foreseen> scans;
   for (duck::LogicalGet* get : gets) scans.push_back(Foresee(input.context, *get));
@@ -114,6 +117,7 @@ void PlanFills(duck::OptimizerExtensionInput& input,
 }  // namespace
 
 void RegisterFillPlanner(duck::DatabaseInstance& database) {
+  TurnOffFaultyPlans(duck::DBConfig::GetConfig(database));
   duck::OptimizerExtension extension;
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {

@@ -1,13 +1,9 @@
 #include "query/prune/expression_bounds.h"
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
-#include <map>
 #include <memory>
 #include <optional>
-#include <set>
-#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -15,9 +11,9 @@
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/expression/bound_operator_expression.hpp"
 #include "duckdb/planner/expression/bound_reference_expression.hpp"
+#include "query/prune/monotone_rules.h"
 #include "query/types/bound_values.h"
 #include "query/types/expressions.h"
-#include "query/types/file_types.h"
 #include "query/types/nanoseconds.h"
 #include "query/types/zone_shifts.h"
 
@@ -25,166 +21,8 @@ namespace lacuna::query {
 namespace {
 
 using duck::LogicalType;
-using duck::LogicalTypeId;
 using format::Bounds;
 using format::Int128;
-
-// The years 1000 to 9999. Outside them eras, infinity and the width of a year break monotony.
-constexpr Int128 kCalendarFirst = Int128{-354'000} * kDayNanos;
-constexpr Int128 kCalendarLast = Int128{2'932'000} * kDayNanos;
-// Adding a month folds the last days of a long month onto one day, at any time of that day.
-constexpr int64_t kMonthFoldNanos = 5 * kDayNanos;
-constexpr int64_t kWithinOneDayNanos = 21 * kHourNanos;
-
-// In what way an expression is monotone in one of its arguments.
-struct Rule {
-  size_t argument = 0;
-  // For a field that wraps around, such as the hour. Over a shorter span than this, it has not
-  // wrapped unless its last value is below its first.
-  int64_t span_nanos_max = 0;
-  bool ignores_zone = false;
-  bool adds_interval = false;
-  int64_t slack_nanos = 0;          // how far back the function can step, zones aside
-  std::optional<std::string> zone;  // if it is not the query's
-};
-
-bool IsTimestamp(const LogicalType& type) {
-  return type.id() == LogicalTypeId::TIMESTAMP || type.id() == LogicalTypeId::TIMESTAMP_TZ ||
-         type.id() == LogicalTypeId::TIMESTAMP_NS;
-}
-
-bool IsTime(const LogicalType& type) {
-  return type.id() == LogicalTypeId::TIME || type.id() == LogicalTypeId::TIME_NS;
-}
-
-bool IsOnCalendar(const LogicalType& type) {
-  return IsTimestamp(type) || type.id() == LogicalTypeId::DATE;
-}
-
-bool IsInstant(const LogicalType& type) {
-  return type.id() == LogicalTypeId::TIMESTAMP_TZ || type == ZonedNanosType();
-}
-
-std::optional<Rule> CastRule(const LogicalType& from, const LogicalType& to) {
-  if (from.IsNumeric() && to.IsNumeric()) return Rule{};
-  if (IsOnCalendar(from) && IsOnCalendar(to)) {
-    return Rule{.ignores_zone = IsInstant(from) && IsInstant(to)};
-  }
-  if (IsTimestamp(from) && IsTime(to)) return Rule{.span_nanos_max = kWithinOneDayNanos};
-  if (IsTime(from) && IsTime(to)) return Rule{};
-  return std::nullopt;
-}
-
-// For year(x), and for date_part('year', x).
-std::optional<Rule> FieldRule(std::string_view field) {
-  static const std::map<std::string_view, int64_t> kSpans = {{"year", 0},
-                                                             {"isoyear", 0},
-                                                             {"yearweek", 0},
-                                                             {"decade", 0},
-                                                             {"century", 0},
-                                                             {"quarter", 260 * kDayNanos},
-                                                             {"month", 300 * kDayNanos},
-                                                             {"week", 300 * kDayNanos},
-                                                             {"dayofyear", 300 * kDayNanos},
-                                                             {"day", 25 * kDayNanos},
-                                                             {"dayofmonth", 25 * kDayNanos},
-                                                             {"dayofweek", 5 * kDayNanos},
-                                                             {"isodow", 5 * kDayNanos},
-                                                             {"hour", kWithinOneDayNanos}};
-  if (field.starts_with("epoch")) return Rule{.ignores_zone = true};
-  const auto span = kSpans.find(field);
-  if (span == kSpans.end()) return std::nullopt;
-  return Rule{.span_nanos_max = span->second};
-}
-
-// A call's arguments: the values of all but the one at `varying`.
-struct Arguments {
-  std::vector<duck::Value> values;
-  size_t varying = 0;
-
-  std::optional<std::string> Text(size_t index) const {
-    if (index >= values.size() || index == varying) return std::nullopt;
-    if (values[index].type().id() != LogicalTypeId::VARCHAR) return std::nullopt;
-    return duck::StringValue::Get(values[index]);
-  }
-  bool HasMonths(size_t index) const {
-    return index < values.size() && values[index].type().id() == LogicalTypeId::INTERVAL &&
-           duck::IntervalValue::Get(values[index]).months != 0;
-  }
-};
-
-// Zero, infinity and NaN can make NaN of a value between two ends that both give numbers.
-bool AreOrdinaryNumbers(const Arguments& arguments) {
-  return std::ranges::all_of(arguments.values, [](const duck::Value& value) {
-    if (!value.type().IsFloating()) return true;
-    return std::isnormal(value.GetValue<double>());
-  });
-}
-
-// To tens or more, round() gives 0 for NaN, infinity and the largest numbers.
-bool RoundsFloatsToTens(const std::string& name, const LogicalType& input,
-                        const Arguments& arguments) {
-  return name == "round" && input.IsFloating() && arguments.values.size() == 2 &&
-         arguments.values[1].GetValue<int64_t>() < 0;
-}
-
-std::optional<Rule> NumberRule(const std::string& name, const LogicalType& input,
-                               const Arguments& arguments) {
-  static const std::set<std::string_view> kAnyArgument = {"+", "-", "*"};
-  static const std::set<std::string_view> kFirstArgument = {
-      "/",     "//",       "floor",        "ceil",           "ceiling",          "round",
-      "trunc", "epoch_ms", "to_timestamp", "make_timestamp", "make_timestamp_ns"};
-  const bool monotone =
-      kAnyArgument.contains(name) || (kFirstArgument.contains(name) && arguments.varying == 0);
-  if (!monotone || arguments.values.size() > 2 || !AreOrdinaryNumbers(arguments)) return {};
-  if (RoundsFloatsToTens(name, input, arguments)) return {};
-  return Rule{.ignores_zone = true};
-}
-
-std::optional<Rule> CalendarRule(const std::string& name, const Arguments& arguments) {
-  static const std::set<std::string_view> kSortableFormats = {
-      "%Y",     "%Y-%m",       "%Y-%m-%d",       "%Y%m",
-      "%Y%m%d", "%Y-%m-%d %H", "%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%S"};
-  if (arguments.values.size() == 1) return name == "last_day" ? Rule{} : FieldRule(name);
-  if (name == "+" || name == "-") {
-    const bool months = arguments.HasMonths(1 - arguments.varying);
-    return Rule{.adds_interval = true, .slack_nanos = months ? kMonthFoldNanos : 0};
-  }
-  if (name == "strftime") {
-    const auto text = arguments.Text(1 - arguments.varying);
-    return text && kSortableFormats.contains(*text) ? std::optional(Rule{}) : std::nullopt;
-  }
-  if (name == "date_diff" || name == "datediff") return Rule{};
-  if (arguments.varying != 1) return std::nullopt;
-  if (name == "date_trunc" || name == "datetrunc") return Rule{};
-  if (name == "timezone") return Rule{.zone = arguments.Text(0)};
-  if (name == "time_bucket" && !arguments.HasMonths(2)) return Rule{.zone = arguments.Text(2)};
-  if ((name == "date_part" || name == "datepart") && arguments.Text(0)) {
-    return FieldRule(duck::StringUtil::Lower(*arguments.Text(0)));
-  }
-  return std::nullopt;
-}
-
-std::optional<Rule> FunctionRule(duck::ClientContext& context,
-                                 const duck::BoundFunctionExpression& call) {
-  Arguments arguments;
-  size_t varying_count = 0;
-  for (size_t i = 0; i < call.children.size(); ++i) {
-    const auto value = ConstantValue(context, *call.children[i]);
-    if (value && value->IsNull()) return std::nullopt;
-    arguments.values.push_back(value.value_or(duck::Value()));
-    if (value) continue;
-    arguments.varying = i;
-    ++varying_count;
-  }
-  if (varying_count != 1) return std::nullopt;
-  const LogicalType& input = call.children[arguments.varying]->return_type;
-  std::optional<Rule> rule;
-  if (input.IsNumeric()) rule = NumberRule(call.function.name, input, arguments);
-  if (IsOnCalendar(input)) rule = CalendarRule(call.function.name, arguments);
-  if (rule) rule->argument = arguments.varying;
-  return rule;
-}
 
 // One cast or function, applied to the ends of its argument's bounds.
 class MonotoneStep {
@@ -242,6 +80,7 @@ class MonotoneStep {
 
   int64_t ShiftAt(Int128 time, End end) {
     if (!shifts_) return 0;
+    if (rule_.other_instant) return shifts_->Around(time) + shifts_->Around(*rule_.other_instant);
     if (!rule_.adds_interval) {
       return IsInstant(input_) ? shifts_->AtInstant(time) : shifts_->Around(time);
     }
@@ -273,7 +112,7 @@ class MonotoneStep {
 // `argument` is a part of `function`.
 BoundsFunction CompileStep(duck::ClientContext& context, ExpressionPtr function,
                            ExpressionPtr& argument, Rule rule) {
-  if (!IsOrdered(function->return_type)) return {};
+  if (!IsOrdered(function->return_type) && !rule.other_instant) return {};
   BoundsFunction inner = CompileBounds(context, *argument);
   if (!inner) return {};
   LogicalType input = argument->return_type;
@@ -307,9 +146,38 @@ BoundsFunction CompileWithNanos(duck::ClientContext& context, const duck::Expres
   };
 }
 
+// abs falls until 0 and then rises, so its extremes are at the ends or at 0. NaN stays NaN.
+template <typename Number>
+void FoldAtZero(Number& min, Number& max) {
+  const Number least = std::max({min, -max, Number{0}});
+  max = std::max(-min, max);
+  min = least;
+}
+
+BoundsFunction CompileAbs(duck::ClientContext& context, const duck::Expression& number) {
+  BoundsFunction inner = CompileBounds(context, number);
+  if (!inner || !number.return_type.IsNumeric()) return {};
+  return [inner = std::move(inner)](SlotBounds slots) {
+    Bounds bounds = inner(slots);
+    if (!bounds.may_have_value) return bounds;
+    if (!bounds.min || !bounds.max) return Bounds{};
+    if (auto* min = std::get_if<double>(&*bounds.min)) {
+      FoldAtZero(*min, std::get<double>(*bounds.max));
+    } else if (std::get<Int128>(*bounds.min) == std::numeric_limits<Int128>::min()) {
+      return Bounds{};
+    } else {
+      FoldAtZero(std::get<Int128>(*bounds.min), std::get<Int128>(*bounds.max));
+    }
+    return bounds;
+  };
+}
+
 BoundsFunction CompileCall(duck::ClientContext& context,
                            const duck::BoundFunctionExpression& call) {
   if (call.function.name == kWithNanosFunction) return CompileWithNanos(context, *call.children[0]);
+  // The binder puts this around intervals that are compared. It keeps their length and sign.
+  if (call.function.name == "normalized_interval") return CompileBounds(context, *call.children[0]);
+  if (call.function.name == "abs") return CompileAbs(context, *call.children[0]);
   auto rule = FunctionRule(context, call);
   if (!rule) return {};
   ExpressionPtr copy = call.Copy();

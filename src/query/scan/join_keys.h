@@ -1,12 +1,15 @@
 // Prunes the large side of a join by the keys that its small side turns out to have.
 #pragma once
 
-#include <memory>
+#include <map>
+#include <mutex>
+#include <string>
+#include <utility>
 #include <vector>
 
-#include "duckdb/planner/logical_operator.hpp"
 #include "query/duck.h"
 #include "query/scan/scan_shape.h"
+#include "query/scan/watch.h"
 
 namespace lacuna::query {
 
@@ -15,22 +18,28 @@ struct KeyComparison {
   duck::ExpressionType comparison = duck::ExpressionType::COMPARE_EQUAL;
 };
 
-class SeenKeys;
+using KeyRow = std::vector<duck::Value>;
 
-class JoinKeys {
+// What a scanned row must satisfy to match one of `rows`, which have a value for each comparison.
+ExpressionPtr MatchesAnyOf(const std::vector<KeyComparison>& comparisons, std::vector<KeyRow> rows);
+
+// Watches the right sides of `comparisons`.
+class JoinKeys : public Watcher {
  public:
-  // Puts an operator above `build_side` that records the values of `keys`, which are the right
-  // sides of `comparisons`.
-  JoinKeys(std::vector<KeyComparison> comparisons, duck::vector<ExpressionPtr> keys,
-           duck::unique_ptr<duck::LogicalOperator>& build_side);
+  explicit JoinKeys(std::vector<KeyComparison> comparisons)
+      : comparisons_(std::move(comparisons)) {}
+
+  bool Observe(duck::DataChunk& values) override;
 
   // What a scanned row must satisfy to find a match. Null if the build side has not finished, or
   // had too many keys to list.
-  Condition ToCondition() const;
+  ExpressionPtr ToCondition() const;
 
  private:
-  std::vector<KeyComparison> comparisons_;
-  std::shared_ptr<SeenKeys> seen_;
+  const std::vector<KeyComparison> comparisons_;
+  mutable std::mutex mutex_;
+  std::map<std::string, KeyRow, std::less<>> rows_;  // by sort key
+  size_t rows_watched_ = 0;
 };
 
 }  // namespace lacuna::query

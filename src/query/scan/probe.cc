@@ -1,30 +1,22 @@
 #include "query/scan/probe.h"
 
 #include <algorithm>
-#include <exception>
 #include <map>
-#include <mutex>
 #include <utility>
 
-#include "base/parallel.h"
-#include "duckdb/execution/expression_executor.hpp"
-#include "duckdb/parallel/task_scheduler.hpp"
-#include "query/scan/row_group_reader.h"
-#include "query/scan/wave.h"
+#include "query/scan/examine.h"
 #include "query/types/bound_values.h"
-#include "query/types/expressions.h"
 
 namespace lacuna::query {
 namespace {
 
 using duck::idx_t;
 
-constexpr uint64_t kWaveRowGroupsMax = 2048;
-
 // What a row group has to offer.
 struct Finding {
-  uint64_t rows = 0;        // that match; it stops counting at the goal's
-  std::vector<Rank> ranks;  // with a key: the earliest of those rows, in no order
+  uint64_t rows = 0;         // that match; it stops counting at the goal's
+  std::vector<Rank> ranks;   // with a key: the earliest of those rows, in no order
+  std::optional<Rank> last;  // rows that come after it are of no interest
 };
 
 void KeepEarliest(std::vector<Rank>& ranks, uint64_t count, const Ranking& ranking) {
@@ -33,64 +25,21 @@ void KeepEarliest(std::vector<Rank>& ranks, uint64_t count, const Ranking& ranki
   ranks.resize(count);
 }
 
-// Reads row groups for a goal, on one thread.
-class Examiner {
- public:
-  Examiner(duck::ClientContext& context, const ScanShape& shape, const Goal& goal)
-      : goal_(goal), reader_(context, shape) {
-    for (const Condition& condition : shape.conditions) {
-      conditions_.push_back(std::make_unique<duck::ExpressionExecutor>(context, *condition));
-    }
-    if (goal.key) key_.emplace(context, *goal.key->value);
+void AddRanks(duck::DataChunk& keys, const Goal& goal, Finding& finding) {
+  const Ranking& ranking = goal.key->ranking;
+  const duck::LogicalType& type = goal.key->value->return_type;
+  duck::UnifiedVectorFormat data;
+  keys.data[0].ToUnifiedFormat(keys.size(), data);
+  for (idx_t row = 0; row < keys.size(); ++row) {
+    const idx_t index = data.sel->get_index(row);
+    Rank rank =
+        data.validity.RowIsValid(index) ? ranking.Of(BoundAt(type, data, index)) : ranking.OfNull();
+    if (!finding.last || !ranking(*finding.last, rank)) finding.ranks.push_back(std::move(rank));
   }
-
-  // Rows that come after `last` are of no interest.
-  Finding Examine(const RowGroup& row_group, const Wave& wave, std::optional<Rank> last) {
-    Finding finding;
-    reader_.Open(row_group, wave.fill);
-    while (duck::DataChunk* rows = reader_.Next()) {
-      if (!row_group.all_match) DropFailures(*rows);
-      finding.rows += rows->size();
-      if (!key_ && finding.rows >= goal_.rows) break;
-      if (!key_ || rows->size() == 0) continue;
-      AddRanks(*rows, last, finding.ranks);
-      if (finding.ranks.size() < 2 * goal_.rows) continue;
-      KeepEarliest(finding.ranks, goal_.rows, goal_.key->ranking);
-      last = finding.ranks.back();
-    }
-    if (key_) KeepEarliest(finding.ranks, goal_.rows, goal_.key->ranking);
-    return finding;
-  }
-
- private:
-  void DropFailures(duck::DataChunk& rows) {
-    for (const auto& condition : conditions_) {
-      if (rows.size() == 0) return;
-      duck::SelectionVector passed(rows.size());
-      rows.Slice(passed, condition->SelectExpression(rows, passed));
-    }
-  }
-
-  void AddRanks(duck::DataChunk& rows, const std::optional<Rank>& last, std::vector<Rank>& ranks) {
-    const Ranking& ranking = goal_.key->ranking;
-    const duck::LogicalType& type = goal_.key->value->return_type;
-    duck::Vector keys(type);
-    key_->ExecuteExpression(rows, keys);
-    duck::UnifiedVectorFormat data;
-    keys.ToUnifiedFormat(rows.size(), data);
-    for (idx_t row = 0; row < rows.size(); ++row) {
-      const idx_t index = data.sel->get_index(row);
-      Rank rank = data.validity.RowIsValid(index) ? ranking.Of(BoundAt(type, data, index))
-                                                  : ranking.OfNull();
-      if (!last || !ranking(*last, rank)) ranks.push_back(std::move(rank));
-    }
-  }
-
-  const Goal& goal_;
-  RowGroupReader reader_;
-  std::vector<std::unique_ptr<duck::ExpressionExecutor>> conditions_;
-  std::optional<duck::ExpressionExecutor> key_;
-};
+  if (finding.ranks.size() < 2 * goal.rows) return;
+  KeepEarliest(finding.ranks, goal.rows, ranking);
+  finding.last = finding.ranks.back();
+}
 
 ScanShape WithCondition(ScanShape shape, const Condition& condition) {
   if (condition) shape.conditions.push_back(condition);
@@ -100,19 +49,12 @@ ScanShape WithCondition(ScanShape shape, const Condition& condition) {
 class Probe {
  public:
   Probe(duck::ClientContext& context, const ScanShape& shape, const Goal& goal)
-      : context_(context),
-        query_(QueryState::Of(context)),
+      : query_(QueryState::Of(context)),
         goal_(goal),
         walked_(WithCondition(shape, goal.only_if)),
-        examined_(walked_),
-        walk_(context, walked_, goal.key) {
-    examined_.DropOutputs();
-    const auto use = [&](size_t slot) {
-      examined_.slots[slot].output = examined_.slots[slot].column != nullptr;
-    };
-    for (const Condition& condition : examined_.conditions) ForEachReference(*condition, use);
-    if (goal.key) ForEachReference(*goal.key->value, use);
-  }
+        examiner_(context, walked_,
+                  goal.key ? std::vector{goal.key->value} : std::vector<Condition>()),
+        walk_(context, walked_, goal.key) {}
 
   FirstWave Start() {
     TreeWalk::Batch batch = NextBatch(goal_.rows);
@@ -200,37 +142,23 @@ class Probe {
   }
 
   std::vector<Finding> Examine(std::vector<RowGroup> row_groups, const std::optional<Rank>& last) {
-    const Wave wave = StartWave(query_, examined_, std::move(row_groups));
-    std::vector<Finding> findings(wave.row_groups.size());
-    const size_t threads = std::min<size_t>(
-        findings.size(), duck::TaskScheduler::GetScheduler(context_).NumberOfThreads());
-    std::atomic<size_t> next = 0;
-    std::mutex mutex;
-    std::exception_ptr failure;
-    const Status status = ParallelFor(threads, threads, [&](size_t) {
-      try {
-        Examiner examiner(context_, examined_, goal_);
-        for (size_t i = next++; i < findings.size(); i = next++) {
-          findings[i] = examiner.Examine(wave.row_groups[i], wave, last);
-        }
-      } catch (const std::exception&) {
-        next = findings.size();
-        const std::lock_guard lock(mutex);
-        if (!failure) failure = std::current_exception();
-      }
-      return Status();
+    std::vector<Finding> findings(row_groups.size(), {.last = last});
+    examiner_.Examine(std::move(row_groups), [&](size_t place, duck::DataChunk& keys) {
+      Finding& finding = findings[place];
+      finding.rows += keys.size();
+      if (goal_.key) AddRanks(keys, goal_, finding);
+      return goal_.key || finding.rows < goal_.rows;
     });
-    query_.Check(status);
-    if (failure) std::rethrow_exception(failure);
-    query_.FinishFills();
+    for (Finding& finding : findings) {
+      if (goal_.key) KeepEarliest(finding.ranks, goal_.rows, goal_.key->ranking);
+    }
     return findings;
   }
 
-  duck::ClientContext& context_;
   QueryState& query_;
   const Goal& goal_;
   ScanShape walked_;
-  ScanShape examined_;  // only the columns that the goal looks at
+  Examiner examiner_;
   TreeWalk walk_;
   uint64_t wave_size_ = 1;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -9,8 +10,8 @@
 #include <vector>
 
 #include "duckdb/planner/filter/dynamic_filter.hpp"
-#include "query/scan/join_keys.h"
 #include "query/scan/probe.h"
+#include "query/scan/watch.h"
 #include "query/scan/wave.h"
 
 namespace lacuna::query {
@@ -23,10 +24,14 @@ struct OnDemand {
   duck::shared_ptr<duck::DynamicFilterData> cut_off;  // where the top-N publishes its last key
 };
 
+// A condition that is known only when the scan starts, given its shape so far. May give null.
+using LateCondition = std::function<ExpressionPtr(duck::ClientContext&, const ScanShape&)>;
+
 // The default asks for every row that passes the scan's own filters, in order.
 struct ScanPlan {
   std::vector<Condition> conditions;
-  std::vector<JoinKeys> join_keys;
+  std::vector<LateCondition> late_conditions;
+  Watchers watchers;        // on which those depend
   std::vector<Goal> goals;  // if there are any, only the rows that some goal wants are needed
   std::optional<OnDemand> on_demand;
   uint64_t unused_rows = 0;  // at the table's start, which an OFFSET passes over

@@ -40,9 +40,6 @@ struct BoundScan : FunctionData {
     ScanShape shape(table, columns, outputs);
     shape.conditions = plan.conditions;
     shape.unused_rows = plan.unused_rows;
-    for (const JoinKeys& keys : plan.join_keys) {
-      if (Condition condition = keys.ToCondition()) shape.conditions.push_back(condition);
-    }
     if (plan.counts_only) shape.DropOutputs();
     return shape;
   }
@@ -58,19 +55,22 @@ void AddFilter(ScanShape& shape, size_t slot, const duck::TableFilter& filter) {
 // A planned wave's proofs go by the position of each filter, so both ways to a shape use one order.
 void SortFilters(ScanShape& shape) { std::ranges::sort(shape.filters, {}, &SlotFilter::slot); }
 
-ScanShape ShapeAtStart(const duck::TableFunctionInitInput& input) {
-  ScanShape shape =
-      input.bind_data->Cast<BoundScan>().Shape(input.column_indexes, input.projection_ids);
+ScanShape ShapeAtStart(ClientContext& context, const duck::TableFunctionInitInput& input) {
+  const auto& bound = input.bind_data->Cast<BoundScan>();
+  ScanShape shape = bound.Shape(input.column_indexes, input.projection_ids);
   if (input.filters) {
     for (const auto& [slot, filter] : input.filters->filters) AddFilter(shape, slot, *filter);
   }
   SortFilters(shape);
+  for (const LateCondition& late : bound.plan.late_conditions) {
+    if (ExpressionPtr known = late(context, shape)) shape.conditions.emplace_back(known.release());
+  }
   return shape;
 }
 
 struct RunningScan : duck::GlobalTableFunctionState {
   RunningScan(ClientContext& context, const duck::TableFunctionInitInput& input)
-      : shape(ShapeAtStart(input)),
+      : shape(ShapeAtStart(context, input)),
         outputs(input.projection_ids),
         feed(context, shape, input.bind_data->Cast<BoundScan>().plan) {
     started.store(true);

@@ -1,5 +1,6 @@
 #include "query/types/bound_values.h"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -69,6 +70,22 @@ duck::Value FloatAtEnd(double bound, End end) {
   return duck::Value::FLOAT(rounded == bound ? rounded : std::nextafter(rounded, outwards));
 }
 
+// DuckDB compares intervals field by field, after carrying 24 hours into a day and 30 days into a
+// month. That is the order of their lengths, unless the fields differ in sign.
+std::optional<format::Value> LengthOf(const duck::interval_t& interval) {
+  const auto [least, most] =
+      std::minmax<int64_t>({interval.months, interval.days, interval.micros});
+  if (least < 0 && most > 0) return std::nullopt;
+  const Int128 days = (Int128{interval.months} * duck::Interval::DAYS_PER_MONTH) + interval.days;
+  return ((days * duck::Interval::MICROS_PER_DAY) + interval.micros) * kNanosPerMicro;
+}
+
+std::optional<duck::Value> IntervalOf(Int128 nanos) {
+  const Int128 micros = nanos / kNanosPerMicro;
+  if (micros != static_cast<int64_t>(micros)) return std::nullopt;
+  return duck::Value::INTERVAL(duck::Interval::FromMicro(static_cast<int64_t>(micros)));
+}
+
 }  // namespace
 
 bool IsOrdered(const duck::LogicalType& type) {
@@ -97,6 +114,10 @@ std::optional<format::Value> BoundAt(const duck::LogicalType& type,
 
 format::Bounds BoundsOfValue(const duck::Value& value) {
   if (value.IsNull()) return format::Bounds::AllNull();
+  if (value.type().id() == LogicalTypeId::INTERVAL) {
+    const auto length = LengthOf(duck::IntervalValue::Get(value));
+    return {length, length, false, false, true};
+  }
   if (!IsOrdered(value.type())) return {.may_have_null = false, .may_have_nan = false};
   duck::Vector vector(value);
   duck::UnifiedVectorFormat data;
@@ -107,6 +128,7 @@ format::Bounds BoundsOfValue(const duck::Value& value) {
 
 std::optional<duck::Value> ValueAtEnd(const duck::LogicalType& type, const format::Value& bound,
                                       End end) {
+  if (type.id() == LogicalTypeId::INTERVAL) return IntervalOf(std::get<Int128>(bound));
   if (!IsOrdered(type) || std::holds_alternative<std::string>(bound)) return std::nullopt;
   if (const double* number = std::get_if<double>(&bound)) {
     return type.id() == LogicalTypeId::FLOAT ? FloatAtEnd(*number, end)

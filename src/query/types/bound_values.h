@@ -17,12 +17,14 @@ bool IsOrdered(const duck::LogicalType& type);
 std::optional<format::Value> BoundAt(const duck::LogicalType& type,
                                      const duck::UnifiedVectorFormat& data, size_t index);
 
-// The tightest bounds that are known to hold the value.
+// The tightest bounds that are known to hold the value. An interval's are its length, in
+// nanoseconds.
 format::Bounds BoundsOfValue(const duck::Value& value);
 
 enum class End : uint8_t { kMin, kMax };
 
-// A number, date or time of `type` that is at or outside this end of some bounds, if there is one.
+// A number, date, time or interval of `type` that is at or outside this end of some bounds, if
+// there is one.
 std::optional<duck::Value> ValueAtEnd(const duck::LogicalType& type, const format::Value& bound,
                                       End end);
 

@@ -2,12 +2,26 @@
 
 #include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/function/function_binder.hpp"
+#include "duckdb/planner/expression/bound_conjunction_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
 #include "duckdb/planner/expression/bound_operator_expression.hpp"
 #include "duckdb/planner/expression/bound_reference_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 
 namespace lacuna::query {
+namespace {
+
+ExpressionPtr Conjunction(duck::ExpressionType type, duck::vector<ExpressionPtr> parts) {
+  if (parts.empty()) {
+    return Constant(duck::Value::BOOLEAN(type == duck::ExpressionType::CONJUNCTION_AND));
+  }
+  if (parts.size() == 1) return std::move(parts[0]);
+  auto conjunction = duck::make_uniq<duck::BoundConjunctionExpression>(type);
+  conjunction->children = std::move(parts);
+  return conjunction;
+}
+
+}  // namespace
 
 ExpressionPtr Constant(duck::Value value) {
   return duck::make_uniq<duck::BoundConstantExpression>(std::move(value));
@@ -35,6 +49,28 @@ ExpressionPtr IsIn(ExpressionPtr value, const duck::vector<duck::Value>& list) {
   in->children.push_back(std::move(value));
   for (const duck::Value& item : list) in->children.push_back(Constant(item));
   return in;
+}
+
+ExpressionPtr IsNotNull(ExpressionPtr value) {
+  auto test = duck::make_uniq<duck::BoundOperatorExpression>(
+      duck::ExpressionType::OPERATOR_IS_NOT_NULL, duck::LogicalType::BOOLEAN);
+  test->children.push_back(std::move(value));
+  return test;
+}
+
+ExpressionPtr AllOf(duck::vector<ExpressionPtr> parts) {
+  return Conjunction(duck::ExpressionType::CONJUNCTION_AND, std::move(parts));
+}
+
+ExpressionPtr AnyOf(duck::vector<ExpressionPtr> parts) {
+  return Conjunction(duck::ExpressionType::CONJUNCTION_OR, std::move(parts));
+}
+
+std::vector<duck::Value> ValuesAt(const duck::DataChunk& rows, size_t row) {
+  std::vector<duck::Value> values;
+  values.reserve(rows.ColumnCount());
+  for (size_t i = 0; i < rows.ColumnCount(); ++i) values.push_back(rows.GetValue(i, row));
+  return values;
 }
 
 std::optional<duck::Value> ConstantValue(duck::ClientContext& context,

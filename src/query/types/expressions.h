@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "query/duck.h"
 
@@ -16,6 +17,12 @@ ExpressionPtr Reference(const duck::LogicalType& type, size_t index);
 ExpressionPtr Call(duck::ClientContext& context, const std::string& function, ExpressionPtr first,
                    ExpressionPtr second = nullptr);
 ExpressionPtr IsIn(ExpressionPtr value, const duck::vector<duck::Value>& list);
+ExpressionPtr IsNotNull(ExpressionPtr value);
+// AND and OR. Of no part, they are true and false.
+ExpressionPtr AllOf(duck::vector<ExpressionPtr> parts);
+ExpressionPtr AnyOf(duck::vector<ExpressionPtr> parts);
+
+std::vector<duck::Value> ValuesAt(const duck::DataChunk& rows, size_t row);
 
 // Empty if the expression is not constant, or fails.
 std::optional<duck::Value> ConstantValue(duck::ClientContext& context,

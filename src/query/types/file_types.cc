@@ -1,5 +1,6 @@
 #include "query/types/file_types.h"
 
+#include <algorithm>
 #include <optional>
 #include <unordered_map>
 #include <utility>
@@ -79,6 +80,18 @@ std::optional<LogicalType> OptionalNanosType(const duckdb::ParquetColumnSchema& 
   return TimeNanosType();
 }
 
+bool HasOptionalNanoseconds(const duckdb::ParquetColumnSchema& column,
+                            const duckdb::vector<SchemaElement>& schema) {
+  if (column.type_info == duckdb::ParquetExtraTypeInfo::IMPALA_TIMESTAMP) {
+    return column.type == LocalNanosType();
+  }
+  if (column.type == TimeNanosType()) {
+    return schema[column.schema_index].logicalType.TIME.isAdjustedToUTC;
+  }
+  return std::ranges::any_of(
+      column.children, [&](const auto& child) { return HasOptionalNanoseconds(child, schema); });
+}
+
 std::vector<LogicalType> LeavesOf(const LogicalType& type) {
   std::vector<LogicalType> leaves;
   duckdb::TypeVisitor::Contains(type, [&](const LogicalType& part) {
@@ -130,6 +143,10 @@ void KeepOptionalNanoseconds(duckdb::ParquetReader& reader, size_t column,
     const auto type = OptionalNanosType(leaf);
     return place < sealed.size() && sealed[place] == type ? type : std::nullopt;
   });
+}
+
+bool HasOptionalNanoseconds(const duckdb::ParquetReader& reader) {
+  return HasOptionalNanoseconds(*reader.root_schema, reader.GetFileMetadata()->schema);
 }
 
 LogicalType WithOptionalNanoseconds(const duckdb::ParquetReader& reader, size_t column,

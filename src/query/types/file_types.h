@@ -29,6 +29,8 @@ void KeepTimeNanoseconds(duckdb::ParquetReader& reader);
 // Makes the optional leaves of a top-level column read as they do in `sealed_type`.
 void KeepOptionalNanoseconds(duckdb::ParquetReader& reader, size_t column,
                              const duckdb::LogicalType& sealed_type);
+// Whether any optional leaf now reads as nanoseconds.
+bool HasOptionalNanoseconds(const duckdb::ParquetReader& reader);
 // The column's type if the optional leaves that `wanted` accepts were nanoseconds. It is given the
 // place of each among the column's leaves, counted from 0.
 duckdb::LogicalType WithOptionalNanoseconds(const duckdb::ParquetReader& reader, size_t column,

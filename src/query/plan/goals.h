@@ -1,0 +1,21 @@
+// Operators that need only some of their input's rows: LIMIT, top-N, min, max and count.
+// Each function records that in the plan of the scan that `lineage` leads to.
+#pragma once
+
+#include "duckdb/planner/operator/logical_aggregate.hpp"
+#include "duckdb/planner/operator/logical_limit.hpp"
+#include "duckdb/planner/operator/logical_top_n.hpp"
+#include "query/plan/lineage.h"
+
+namespace lacuna::query {
+
+void PlanLimit(duck::LogicalLimit& limit, const Lineage& lineage);
+void PlanTopN(duck::ClientContext& context, const duck::LogicalTopN& top, const Lineage& lineage);
+// May replace a count(*) with a constant.
+void PlanAggregate(duck::ClientContext& context, duck::LogicalAggregate& op,
+                   const Lineage& lineage);
+
+// Whether the order of its input changes no result, but for rounding.
+bool IgnoresOrder(const duck::LogicalAggregate& op);
+
+}  // namespace lacuna::query

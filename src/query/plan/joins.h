@@ -1,0 +1,20 @@
+// What a join tells the scans on its left, whose rows stream through it, about those they need.
+#pragma once
+
+#include <memory>
+
+#include "duckdb/planner/operator/logical_comparison_join.hpp"
+#include "query/plan/lineage.h"
+
+namespace lacuna::query {
+
+// For a comparison join, a join on any condition, or a cross product. Returns whether the rows
+// stream out of it. Without `may_watch`, nothing is learnt from the right side.
+bool PassJoin(duck::ClientContext& context, duck::LogicalOperator& join, Lineage& lineage,
+              bool may_watch);
+
+// Makes the scan wait for the keys that the join's right side has.
+std::shared_ptr<const JoinKeys> WatchKeys(duck::LogicalOperator& join, const JoinMatch& match,
+                                          ScanPlan& plan);
+
+}  // namespace lacuna::query

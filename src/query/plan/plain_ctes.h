@@ -1,0 +1,17 @@
+// A CTE that is used twice is materialized whole, though each use may need few of its rows.
+#pragma once
+
+#include <set>
+
+#include "duckdb/planner/logical_operator.hpp"
+#include "query/duck.h"
+
+namespace lacuna::query {
+
+// Whether `op` only filters and projects a published table, or one of the CTEs with these indexes.
+bool IsPlainScan(duck::LogicalOperator& op, const std::set<duck::idx_t>& plain_ctes = {});
+
+// Before optimization. Makes each CTE that is a plain scan run once for each use.
+void InlinePlainCtes(duck::LogicalOperator& plan);
+
+}  // namespace lacuna::query

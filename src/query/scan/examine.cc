@@ -1,0 +1,102 @@
+#include "query/scan/examine.h"
+
+#include <algorithm>
+#include <atomic>
+#include <exception>
+#include <memory>
+#include <mutex>
+#include <utility>
+
+#include "base/parallel.h"
+#include "duckdb/execution/expression_executor.hpp"
+#include "duckdb/parallel/task_scheduler.hpp"
+#include "query/scan/row_group_reader.h"
+#include "query/scan/wave.h"
+#include "query/types/expressions.h"
+
+namespace lacuna::query {
+namespace {
+
+// For one thread.
+class MatchReader {
+ public:
+  MatchReader(duck::ClientContext& context, const ScanShape& shape,
+              std::span<const Condition> values)
+      : reader_(context, shape), executor_(context) {
+    for (const Condition& condition : shape.conditions) {
+      conditions_.push_back(std::make_unique<duck::ExpressionExecutor>(context, *condition));
+    }
+    duck::vector<duck::LogicalType> types;
+    for (const Condition& value : values) {
+      executor_.AddExpression(*value);
+      types.push_back(value->return_type);
+    }
+    if (!types.empty()) values_.Initialize(context, types);
+  }
+
+  void Read(const Wave& wave, size_t place, const Examiner::Visitor& visit) {
+    const RowGroup& row_group = wave.row_groups[place];
+    reader_.Open(row_group, wave.fill);
+    while (duck::DataChunk* rows = reader_.Next()) {
+      if (!row_group.all_match) DropFailures(*rows);
+      if (rows->size() == 0) continue;
+      values_.Reset();
+      if (values_.ColumnCount() > 0) executor_.Execute(*rows, values_);
+      values_.SetCardinality(rows->size());
+      if (!visit(place, values_)) return;
+    }
+  }
+
+ private:
+  void DropFailures(duck::DataChunk& rows) {
+    for (const auto& condition : conditions_) {
+      if (rows.size() == 0) return;
+      duck::SelectionVector passed(rows.size());
+      rows.Slice(passed, condition->SelectExpression(rows, passed));
+    }
+  }
+
+  RowGroupReader reader_;
+  std::vector<std::unique_ptr<duck::ExpressionExecutor>> conditions_;
+  duck::ExpressionExecutor executor_;
+  duck::DataChunk values_;
+};
+
+}  // namespace
+
+Examiner::Examiner(duck::ClientContext& context, ScanShape shape, std::vector<Condition> values)
+    : context_(context), shape_(std::move(shape)), values_(std::move(values)) {
+  shape_.DropOutputs();
+  const auto use = [&](size_t slot) {
+    shape_.slots[slot].output = shape_.slots[slot].column != nullptr;
+  };
+  for (const Condition& condition : shape_.conditions) ForEachReference(*condition, use);
+  for (const Condition& value : values_) ForEachReference(*value, use);
+}
+
+void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit) const {
+  QueryState& query = QueryState::Of(context_);
+  const Wave wave = StartWave(query, shape_, std::move(row_groups));
+  const size_t count = wave.row_groups.size();
+  const size_t threads =
+      std::min<size_t>(count, duck::TaskScheduler::GetScheduler(context_).NumberOfThreads());
+  std::atomic<size_t> next = 0;
+  std::mutex mutex;
+  std::exception_ptr failure;
+  const Status status = ParallelFor(threads, threads, [&](size_t) {
+    try {
+      MatchReader reader(context_, shape_, values_);
+      for (size_t i = next++; i < count; i = next++) reader.Read(wave, i, visit);
+    } catch (const std::exception&) {
+      next = count;
+      const std::lock_guard lock(mutex);
+      if (!failure) failure = std::current_exception();
+    }
+    return Status();
+  });
+  query.Check(status);
+  if (failure) std::rethrow_exception(failure);
+  query.FinishFills();
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,33 @@
+// Reads a few columns of some row groups ahead of a scan, to learn which ones the scan needs.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "query/scan/scan_shape.h"
+
+namespace lacuna::query {
+
+// Waves start with one row group, and double up to this many.
+inline constexpr uint64_t kWaveRowGroupsMax = 2048;
+
+class Examiner {
+ public:
+  // Given the values on some matching rows of row group `place`. Returns whether to go on with it.
+  using Visitor = std::function<bool(size_t place, duck::DataChunk& values)>;
+
+  // It fetches only the columns that `values`, and the filters and conditions of `shape`, use.
+  Examiner(duck::ClientContext& context, ScanShape shape, std::vector<Condition> values);
+
+  // Makes one fill. `visit` is called from several threads, but from one for each row group.
+  void Examine(std::vector<RowGroup> row_groups, const Visitor& visit) const;
+
+ private:
+  duck::ClientContext& context_;
+  ScanShape shape_;
+  std::vector<Condition> values_;
+};
+
+}  // namespace lacuna::query
