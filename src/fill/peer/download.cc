@@ -9,7 +9,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/knob.h"
 #include "fill/origin_supplier.h"
 #include "net/wire.h"
 
