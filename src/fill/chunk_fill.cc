@@ -5,7 +5,6 @@
 #include <deque>
 #include <map>
 #include <mutex>
-#include <set>
 #include <string>
 #include <utility>
 
@@ -59,14 +58,19 @@ class Chunks final : public Waiter {
     for (size_t slot = 0; lacks_any && slot < slots_.size(); ++slot) {
       if (slots_[slot].awaited || Has(slot)) continue;
       slots_[slot].awaited = true;
+      if (started_ && !std::exchange(slots_[slot].lost, true)) ++lost_count_;
       ++groups_[slots_[slot].group].awaited;
       ++awaited_;
       const format::FileChunks& file = FileOf(slot);
       needs[file.table].push_back({slot, ChunkPiece(file.footer, slots_[slot].index)});
     }
     for (Group& group : groups_) ReportIfCompleteLocked(group);
+    started_ = true;
     return needs;
   }
+
+  // How many different chunks have had to be ordered since the first order.
+  size_t lost_count() const { return lost_count_; }
 
   bool Recheck(size_t slot) override {
     if (!Has(slot)) return false;
@@ -119,6 +123,7 @@ class Chunks final : public Waiter {
     uint32_t index = 0;
     uint32_t group = 0;
     bool awaited = false;
+    bool lost = false;
     bool watched = false;  // Spares readers a wake-up for each chunk that is not theirs.
   };
   struct Group {
@@ -188,6 +193,8 @@ class Chunks final : public Waiter {
   std::vector<Group> groups_;
   std::deque<RowGroupRef> complete_;
   size_t awaited_ = 0;
+  bool started_ = false;
+  std::atomic<size_t> lost_count_ = 0;
   bool groups_watched_ = false;
   std::optional<Error> error_;
   FillProgress progress_;
@@ -234,34 +241,30 @@ class ChunkFill final : public Fill {
   }
 
  private:
-  // Returns their slots.
-  std::vector<size_t> OrderLacking() {
-    std::vector<size_t> slots;
+  size_t OrderLacking() {
+    size_t count = 0;
     for (auto& [table, needs] : chunks_->AwaitLacking()) {
-      for (const Need& need : needs) slots.push_back(need.slot);
+      count += needs.size();
       ordered_ = true;
       transfers_.Join(chunks_, table, PieceKind::kChunk, std::move(needs));
     }
-    return slots;
+    return count;
   }
 
   // The mirror drops a chunk that it finds damaged, so fetching what it lacks repairs it.
   template <typename Step>
   Status Retry(Step step) {
-    std::set<size_t> lost;
     for (int refetches = 0;;) {
+      const size_t lost_before = chunks_->lost_count();
       Status status = step();
       if (status.ok() || status.error().code == Code::kInvalid) return status;
       if (!IsLostChunk(status.error()) || refetches == kRefetchesMax) {
         return AsRefusal(status.error());
       }
       refetched_ = true;
-      const std::vector<size_t> slots = OrderLacking();
-      tally_.chunks_refetched += slots.size();
-      // Damage that goes from file to file can hit a large fill many times.
-      const size_t if_all_are_new = lost.size() + slots.size();
-      lost.insert(slots.begin(), slots.end());
-      if (slots.empty() || lost.size() < if_all_are_new) ++refetches;
+      tally_.chunks_refetched += OrderLacking();
+      // A large fill can meet damage many times, a chunk or a file at a time.
+      if (chunks_->lost_count() == lost_before) ++refetches;
     }
   }
 
