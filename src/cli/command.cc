@@ -36,16 +36,25 @@ void ExitOnError(const Status& status) {
   throw CLI::RuntimeError(ExitCode(error.code));
 }
 
-std::string Suggestion(const CLI::App& app) {
+std::string Unknown(const CLI::App& command, const std::string& word) {
+  if (command.get_require_subcommand_min() == 0 && !word.starts_with('-')) {
+    return std::format("'{}' is one argument too many; put SQL or a path with spaces in quotes", word);
+  }
+  std::vector<std::string> names;
+  for (const CLI::App* child : command.get_subcommands({})) names.push_back(child->get_name());
+  for (const CLI::Option* option : command.get_options()) names.push_back(option->get_name());
+  return std::format("'{}' is not a command or option here{}", word, DidYouMean(word, names));
+}
+
+// What is wrong with the arguments. For a bare `lacuna` or `lacuna cert`, it is the help.
+std::string UsageError(const CLI::App& app, const CLI::ParseError& error) {
   const CLI::App* command = &app;
   while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  const bool is_group = command->get_require_subcommand_min() > 0;
   const std::vector<std::string> unknown = app.remaining(true);
-  if (unknown.empty()) return "";
-  std::vector<std::string> names;
-  for (const CLI::App* child : command->get_subcommands({})) names.push_back(child->get_name());
-  for (const CLI::Option* option : command->get_options()) names.push_back(option->get_name());
-  return std::format("'{}' is not a command or option here{}", unknown.front(),
-                     DidYouMean(unknown.front(), names));
+  if (is_group && (unknown.empty() || unknown.front() == "help")) return app.help();
+  const std::string complaint = unknown.empty() ? error.what() : Unknown(*command, unknown.front());
+  return std::format("lacuna: usage: {}\nAdd --help for the commands and options.\n", Printable(complaint));
 }
 
 Status RunWithConfig(const Path& file, CLI::App& command, const std::function<Status()>& run) {
@@ -166,13 +175,7 @@ int RunProgram(CLI::App& app, int argc, char** argv) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return app.exit(error);
-    if (argc == 1) {
-      std::cerr << app.help();
-      return kExitUsage;
-    }
-    const std::string suggestion = Suggestion(app);
-    std::cerr << std::format("lacuna: usage: {}\nAdd --help for the commands and options.\n",
-                             Printable(suggestion.empty() ? error.what() : suggestion));
+    std::cerr << UsageError(app, error);
     return kExitUsage;
   }
   if (!std::cout.flush()) {

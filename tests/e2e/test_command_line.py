@@ -88,9 +88,13 @@ def test_a_missing_setting_names_the_file_that_was_read(tmp_path):
     assert f"{config}: 'socket' is not set" in run("status", env=environment, check=False).stderr
 
 
-def test_the_bare_program_lists_its_commands():
-    done = run(check=False)
-    assert done.returncode == 2 and "publish" in done.stderr and "query" in done.stderr
+@pytest.mark.parametrize(
+    ("words", "shown"),
+    [("", "publish"), ("help", "publish"), ("cert", "revoke"), ("query SELECT 1", "in quotes")],
+)
+def test_wrong_usage_says_what_would_do(words, shown):
+    done = run(*words.split(), check=False)
+    assert done.returncode == 2 and shown in done.stderr
 
 
 def test_a_flag_beats_the_named_file_which_beats_the_default_one(tmp_path):

@@ -32,9 +32,10 @@ class ReplyReader {
     if (end_) return std::move(*end_);
     if (transfer.ok() && !framed_) return Failure(Json::parse(unread_, nullptr, false));
     if (!transfer.ok() && !framed_ && transfer.error().reason != "closed") {
-      return Fail(Code::kUnavailable, "no_host",
-                  "{}; start `lacuna host`, or name its config with --config",
-                  transfer.error().message);
+      const bool denied = transfer.error().code == Code::kDenied;
+      return Fail(Code::kUnavailable, "no_host", "{}; {}", transfer.error().message,
+                  denied ? "run this as the host's owner, or see `socket_for_group`"
+                         : "start `lacuna host`, or name its config with --config");
     }
     return Fail(Code::kUnavailable, "cut_short",
                 "the host stopped before the end of its reply, so any output is incomplete; check "
