@@ -38,7 +38,8 @@ void ExitOnError(const Status& status) {
 
 std::string Unknown(const CLI::App& command, const std::string& word) {
   if (command.get_require_subcommand_min() == 0 && !word.starts_with('-')) {
-    return std::format("'{}' is one argument too many; put SQL or a path with spaces in quotes", word);
+    return std::format("'{}' is one argument too many; put SQL or a path with spaces in quotes",
+                       word);
   }
   std::vector<std::string> names;
   for (const CLI::App* child : command.get_subcommands({})) names.push_back(child->get_name());
@@ -54,7 +55,8 @@ std::string UsageError(const CLI::App& app, const CLI::ParseError& error) {
   const std::vector<std::string> unknown = app.remaining(true);
   if (is_group && (unknown.empty() || unknown.front() == "help")) return app.help();
   const std::string complaint = unknown.empty() ? error.what() : Unknown(*command, unknown.front());
-  return std::format("lacuna: usage: {}\nAdd --help for the commands and options.\n", Printable(complaint));
+  return std::format("lacuna: usage: {}\nAdd --help for the commands and options.\n",
+                     Printable(complaint));
 }
 
 Status RunWithConfig(const Path& file, CLI::App& command, const std::function<Status()>& run) {
