@@ -1,6 +1,7 @@
 #include "fill/chunk_fill.h"
 
 #include <algorithm>
+#include <bit>
 #include <condition_variable>
 #include <deque>
 #include <map>
@@ -262,6 +263,13 @@ class ChunkFill final : public Fill {
         return AsRefusal(status.error());
       }
       refetched_ = true;
+      // A refetch for each chunk that a read finds damaged would take a round trip or more each.
+      // Looking for the rest reads the whole fill, so it is done ever more seldom.
+      if (const size_t losses = ++losses_; losses > 1 && std::has_single_bit(losses)) {
+        if (const Status dropped = chunks_->admission().DropDamaged(); !dropped.ok()) {
+          return AsRefusal(dropped.error());
+        }
+      }
       tally_.chunks_refetched += OrderLacking();
       // A large fill can meet damage many times, a chunk or a file at a time.
       if (chunks_->lost_count() == lost_before) ++refetches;
@@ -280,6 +288,7 @@ class ChunkFill final : public Fill {
   std::atomic<bool> ordered_ = false;
   std::atomic<bool> finished_ = false;
   std::atomic<bool> refetched_ = false;
+  std::atomic<size_t> losses_ = 0;
 };
 
 }  // namespace

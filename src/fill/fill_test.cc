@@ -168,6 +168,22 @@ TEST_F(FillTest, DamageFoundAfterFinishIsRefetchedAndHeldAgain) {
   EXPECT_EQ(Held(), 2);
 }
 
+TEST_F(FillTest, WideDamageIsRefetchedTogether) {
+  const auto fill = Start({0, 1, 2, 3, 4});
+  Deliver(*supplier_.Next());
+  ASSERT_OK(fill->Finish());
+  for (uint32_t chunk = 0; chunk < 5; ++chunk) Damage(chunk);
+  std::vector<size_t> order_sizes;
+  for (uint32_t chunk = 0; chunk < 2; ++chunk) {
+    auto read = std::async(std::launch::async, [&] { return Read(*fill, chunk); });
+    const auto order = supplier_.Next();
+    order_sizes.push_back(order->pieces().size());
+    Deliver(*order);
+    EXPECT_EQ(*read.get(), file_.ChunkBytes(chunk));
+  }
+  EXPECT_EQ(order_sizes, (std::vector<size_t>{1, 4}));
+}
+
 TEST_F(FillTest, LossesOfDifferentChunksDoNotAddUpToARefusal) {
   const auto fill = Start({0, 1, 2, 3, 4});
   Deliver(*supplier_.Next());

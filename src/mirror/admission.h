@@ -34,6 +34,9 @@ class Admission {
   // has just stopped holding. After either, fetch the chunk, Write it and Commit again.
   virtual Status Read(const format::Footer& footer, uint32_t index, std::span<char> buffer) = 0;
 
+  // Reads every chunk that it has, and drops the damaged ones, so that one fetch can replace all.
+  virtual Status DropDamaged() = 0;
+
   // Makes every chunk held, with its footer, in one durable step, or makes none. It touches no disk
   // if all are held already. It first reads back and checks each unheld chunk that did not come
   // through this Write. Fails with kMissing (fill_incomplete) if Wanted() is then not empty, and

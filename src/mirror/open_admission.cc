@@ -114,6 +114,16 @@ class FillAdmission final : public Admission {
     return parts_.ledger.ReadChecked(need->file(), index, buffer);
   }
 
+  Status DropDamaged() override {
+    return ParallelFor(needs_.size(), CopyThreads(), [&](size_t i) {
+      const Need& need = needs_[i];
+      for (const auto& [index, source] : need.borrowed) {
+        LACUNA_TRY(parts_.ledger.Recheck(source.file(), source.claim.indexes()));
+      }
+      return parts_.ledger.Recheck(need.file(), need.claim.indexes());
+    });
+  }
+
   Status Commit() override {
     const std::scoped_lock lock(commit_mutex_);
     // If the database is replaced on the way, more is unheld than the batch says.

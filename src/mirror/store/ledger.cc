@@ -150,6 +150,7 @@ Status Ledger::Recheck(const SparseFilePtr& file, std::span<const uint32_t> inde
   std::vector<uint32_t> suspects;
   std::string buffer;
   for (const uint32_t index : indexes) {
+    if (!file->Readable(index)) continue;
     buffer.resize(file->footer()->chunk_range(index).length);
     if (!ReadsBack(*file, index, buffer)) suspects.push_back(index);
   }

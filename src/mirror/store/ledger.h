@@ -75,7 +75,7 @@ class Ledger {
   // Reads a claimed chunk and checks it. If it is damaged, stops holding it, or the whole file if
   // the footer is damaged too.
   Status ReadChecked(const SparseFilePtr& file, uint32_t index, std::span<char> buffer);
-  // Before a commit: drops the file if it was deleted or cut short, and those of these claimed
+  // Drops the file if it was deleted or cut short, and those of these claimed
   // chunks that are damaged.
   Status Recheck(const SparseFilePtr& file, std::span<const uint32_t> indexes);
   // Stops holding whatever of these claimed chunks fails its SHA-256, or the whole file.
