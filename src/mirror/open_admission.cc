@@ -115,7 +115,7 @@ class FillAdmission final : public Admission {
   }
 
   Status DropDamaged() override {
-    return ParallelFor(needs_.size(), CopyThreads(), [&](size_t i) {
+    return ParallelFor(needs_.size(), CopyThreads(), [&](size_t i) -> Status {
       const Need& need = needs_[i];
       for (const auto& [index, source] : need.borrowed) {
         LACUNA_TRY(parts_.ledger.Recheck(source.file(), source.claim.indexes()));
