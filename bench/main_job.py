@@ -51,8 +51,9 @@ def main() -> None:
     parser = argparse.ArgumentParser("bench.main_job", description=__doc__)
     parser.add_argument("--hosts", type=int, default=16)
     parser.add_argument("--rows", type=int, default=8000, help="in a row group")
+    parser.add_argument("--seed", type=int, help="instead of new data, to compare two builds")
     options = parser.parse_args()
-    seed = secrets.randbelow(10**9)
+    seed = options.seed or secrets.randbelow(10**9)
     with tempfile.TemporaryDirectory(prefix="lacuna-bench-") as scratch:
         files = generate(Path(scratch, "in"), files=12, row_groups=25, rows=options.rows, seed=seed)
         names = list(numeric_columns(files[0]))

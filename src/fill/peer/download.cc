@@ -23,6 +23,10 @@ constexpr int kPatiencePerRoundTrip = 4;
 // Where this host's lease was slow to come, other hosts' leases are as slow.
 constexpr int kLeaseTimePerPatience = 8;
 constexpr double kStarvedSpeedPart = 1.0 / 8;
+// Past half way, a busy host counts as starved too if a hundredth of the list has no source, and
+// under an eighth of that found one in the last eighth of the download's time.
+constexpr size_t kLookAheadParts = 100;
+constexpr int kAgePerLookAhead = 8;
 
 // A starved host that is well connected already adds only a few links.
 constexpr size_t kNeighboursEnough = 16;
@@ -276,7 +280,7 @@ void Download::OnNoRendezvous(const Error& error, bool starved) {
     solo_ = false;  // The read goes on as if it were a lease.
   } else if (error.code == Code::kInvalid || error.code == Code::kNotFound) {
     Fetch(exchange_.Unsourced());  // The origins answer, but hold no rendezvous for us.
-  } else if (starved || exchange_.alone()) {
+  } else if ((starved && exchange_.hungry()) || exchange_.alone()) {
     order_->Fail(error);
     End();
   }
@@ -380,8 +384,9 @@ void Download::WatchLease(Deadline now) {
 }
 
 void Download::WatchSupply(Deadline now) {
-  if (announcing_ || leased_ > 0 || !exchange_.hungry()) {
-    hunger_.reset();
+  const bool hungry = exchange_.hungry();
+  if (announcing_ || leased_ > 0 || !(hungry || LooksAhead())) {
+    spell_.reset();
     return;
   }
   // With nobody to wait for, the first appeal need not wait.
@@ -389,18 +394,33 @@ void Download::WatchSupply(Deadline now) {
     Starve();
     return;
   }
-  if (hunger_ && now - hunger_->since < std::max(patience_, 2 * exchange_.piece_time())) return;
-  const size_t unsourced = exchange_.Unsourced().size();
-  const std::optional<Hunger> last = std::exchange(hunger_, Hunger{now, unsourced});
-  if (!last || last->unsourced == 0 || unsourced == 0) return;
-
-  const auto sourced = static_cast<double>(pieces().size() - unsourced);
-  const double gained = static_cast<double>(last->unsourced) - static_cast<double>(unsourced);
-  const double speed = sourced / Seconds(now - started_at_);
-  if (gained <= kStarvedSpeedPart * speed * Seconds(now - last->since)) {
+  if (spell_ && spell_->hungry != hungry) spell_.reset();
+  const Duration ahead = hungry ? Duration() : (now - started_at_) / kAgePerLookAhead;
+  if (spell_ && now - spell_->since < std::max({patience_, 2 * exchange_.piece_time(), ahead}))
+    return;
+  const Spell next{now, exchange_.Unsourced().size(), hungry};
+  if (const auto last = std::exchange(spell_, next); last && SupplyFailed(*last, next)) {
     BePatientFor(2 * patience_);
     Starve();
   }
+}
+
+// The pieces of a dead or slow lessee are best replaced while there is still other work.
+bool Download::LooksAhead() const {
+  return order_->kind() == PieceKind::kChunk && !origin_error_ &&
+         size_t{2} * exchange_.missing() <= pieces().size();
+}
+
+bool Download::SupplyFailed(const Spell& last, const Spell& next) const {
+  if (last.unsourced == 0 || next.unsourced == 0) return false;
+  const double gained = static_cast<double>(last.unsourced) - static_cast<double>(next.unsourced);
+  if (!next.hungry) {
+    return next.unsourced * kLookAheadParts >= pieces().size() &&
+           gained <= kStarvedSpeedPart * static_cast<double>(last.unsourced);
+  }
+  const auto sourced = static_cast<double>(pieces().size() - next.unsourced);
+  const double speed = sourced / Seconds(next.since - started_at_);
+  return gained <= kStarvedSpeedPart * speed * Seconds(next.since - last.since);
 }
 
 void Download::BePatientFor(Duration wait) {
@@ -409,7 +429,7 @@ void Download::BePatientFor(Duration wait) {
 
 void Download::Starve() {
   if (exchange_.Unsourced().empty()) return;
-  hunger_.reset();
+  spell_.reset();
   if (origin_error_) {
     order_->Fail(*origin_error_);
     End();

@@ -60,6 +60,13 @@ class Download : public std::enable_shared_from_this<Download> {
   uint64_t bytes() const;
 
  private:
+  // A time over which the host watches whether its neighbours get more of what it lacks.
+  struct Spell {
+    Deadline since;
+    size_t unsourced = 0;
+    bool hungry = false;
+  };
+
   std::span<const Piece> pieces() const;
   bool FollowNeighbours();
   void GoSolo();
@@ -77,6 +84,8 @@ class Download : public std::enable_shared_from_this<Download> {
   void Stored(uint32_t piece);
   void WatchLease(Deadline now);
   void WatchSupply(Deadline now);
+  bool LooksAhead() const;
+  bool SupplyFailed(const Spell& last, const Spell& next) const;
   void BePatientFor(Duration wait);
   void Starve();
 
@@ -105,12 +114,7 @@ class Download : public std::enable_shared_from_this<Download> {
   std::stop_source leases_dropped_;
   std::optional<Error> origin_error_;
 
-  // A spell in which the host could fetch more than is offered to it.
-  struct Hunger {
-    Deadline since;
-    size_t unsourced = 0;
-  };
-  std::optional<Hunger> hunger_;
+  std::optional<Spell> spell_;
   Duration patience_;
 };
 

@@ -89,6 +89,11 @@ TEST_F(RendezvousTest, HostsThatOverlapMeetAndAreLeasedOnlyTheDifference) {
   EXPECT_EQ(met, (std::set<net::HostId>{1, 3}));
 }
 
+TEST_F(RendezvousTest, AHostThatSharesOnlyPartOfItsListGetsTheRestInTwoLeases) {
+  LeaseAll(Wanting(1, 0, 48));
+  EXPECT_EQ(LeaseAll(Wanting(2, 0, 2048)), (std::vector<size_t>{64, 1936}));
+}
+
 TEST_F(RendezvousTest, WhatAHostFetchedWithoutALeaseIsNotLeasedToTheNext) {
   net::Announcement first = Wanting(1, 0, 640);
   Announce(first);

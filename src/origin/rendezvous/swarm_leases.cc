@@ -7,7 +7,7 @@ namespace lacuna::origin {
 namespace {
 
 // The first host of a herd looks like a host that is alone. So a first lease is a small part of
-// the swarm, and a host that is still alone gets a quarter next, and then the rest.
+// the swarm, and a second at most a quarter. That cap is for lists that others may yet want too.
 constexpr size_t kFirstLeaseParts = 32;
 constexpr size_t kSecondLeaseParts = 4;
 // For a little metadata those round trips would cost more than they could save.
@@ -69,7 +69,7 @@ net::PieceSet Spread(const net::PieceSet& pieces, size_t count) {
 }
 
 net::PieceSet TakeShare(const Swarm& swarm, const net::Announcement& announcement,
-                        const net::PieceSet& due) {
+                        const net::PieceSet& due, bool own_list) {
   const size_t least = DivideUp(swarm.pieces.size(), kFirstLeaseParts);
   if (announcement.round == 0) {
     const bool whole =
@@ -78,16 +78,19 @@ net::PieceSet TakeShare(const Swarm& swarm, const net::Announcement& announcemen
     return whole ? due : Spread(due, std::min(least, due.size()));
   }
 
-  // Twice the host's fair share, or the last few pieces would take many rounds. If many rounds
-  // pass anyway, the other askers are gone.
-  const double eagerness = std::pow(2.0, announcement.starved ? 2 * announcement.round : 1);
+  // Twice the host's fair share, or the last few pieces would take many rounds. With a list of its
+  // own it shares few pieces with any one host, so twice that again. If many rounds pass anyway,
+  // the other askers are gone.
+  const double usual = own_list ? 4 : 2;
+  const double eagerness = announcement.starved ? std::pow(4.0, announcement.round) : usual;
   double share = 0;
   for (const uint32_t place : due) {
     share += std::min(1.0, eagerness / std::max(swarm.pieces[place]->askers, 1U));
   }
   const auto fair = static_cast<size_t>(std::ceil(share));
-  const size_t most =
-      announcement.round == 1 ? DivideUp(swarm.pieces.size(), kSecondLeaseParts) : due.size();
+  const size_t most = announcement.round == 1 && !own_list
+                          ? DivideUp(swarm.pieces.size(), kSecondLeaseParts)
+                          : due.size();
   const size_t count = std::min({std::max(fair, least), most, due.size()});
   if (fair < due.size()) return Spread(due, count);
   return {due.begin(), due.begin() + static_cast<ptrdiff_t>(count)};
@@ -112,7 +115,9 @@ Lease GrantLease(Swarm& swarm, const net::Announcement& announcement,
       spare.push_back(place);
     }
   }
-  Lease lease{.pieces = TakeShare(swarm, announcement, due.empty() ? spare : due)};
+  // Others want parts of this list, and nobody the same: interests are uneven.
+  const bool own_list = swarm.members.size() <= 1 && std::ranges::count(covered, true) > 0;
+  Lease lease{.pieces = TakeShare(swarm, announcement, due.empty() ? spare : due, own_list)};
   lease.more = lease.pieces.size() < due.size();
 
   for (const uint32_t place : lease.pieces) {
