@@ -5,6 +5,8 @@ import contextlib
 import statistics
 import tempfile
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -16,9 +18,9 @@ from harness.cluster import Cluster
 CHUNK_BYTES = 556_000
 SMALL_CHUNK_BYTES = 50_000
 BATCH = 16
-REQUEST_GB = BATCH * CHUNK_BYTES / 1e9
-# In the first seconds of an overload, the origin also pays for every new host's handshake.
-OVERLOADS = [("5 x, from 1 s", 5, {"warmup_s": 1}), ("5 x, from 10 s", 5, {"warmup_s": 10})]
+# Name, times the capacity (0: like the twin), and seconds before the measurement. In the first
+# seconds of an overload, the origin also pays for every new host's handshake.
+LOADS = [("back to back", 0, 1), ("5 x, from 1 s", 5, 1), ("5 x, from 10 s", 5, 10)]
 Row = dict[str, object]
 
 
@@ -46,27 +48,29 @@ def serving(rig: Rig, rounds: int) -> list[Row]:
     ]
 
 
-def overload(rig: Rig, rounds: int) -> list[Row]:
+def overload(rig: Rig, twin: Rig, rounds: int) -> list[Row]:
     """Requests arrive at random from many hosts, whatever became of earlier ones.
 
-    A virtual core's speed drifts, so each load is set against the peaks just before and after it.
+    A virtual core's speed drifts by a third within seconds. So the peak is measured at the same
+    time, by a twin that shares the core and has 16 clients asking back to back.
     """
+    shape = {"range_bytes": CHUNK_BYTES, "batch": BATCH, "heads": 1, "threads": 4}
 
-    def load(**options: float) -> tuple[float, dict[str, Any]]:
-        shape = {"range_bytes": CHUNK_BYTES, "batch": BATCH, "heads": 1, "threads": 8}
-        result = rig.load(rig.origin, **shape, **options)
-        return sum(result["served_by_host"]) / rig.seconds, result
+    def beside_the_peak(warmup_s: float, **options: float) -> tuple[float, dict[str, Any]]:
+        with ThreadPoolExecutor(1) as pool:
+            peak = pool.submit(twin.load, twin.origin, warmup_s=warmup_s, **shape)
+            result = rig.load(rig.origin, warmup_s=warmup_s, **shape, **options)
+        return sum(peak.result()["served_by_host"]) / rig.seconds, result
 
     rows: list[Row] = []
-    peak, _ = load()
-    for name, times, options in [*OVERLOADS * rounds, ("4,000 idle", 0, {"idle": 4000})]:
-        served, result = load(arrivals_per_s=times * peak, **options)
-        before, (peak, _) = peak, load()
+    peak, _ = beside_the_peak(1)
+    for name, times, warmup_s in LOADS * rounds:
+        peak, result = beside_the_peak(warmup_s, arrivals_per_s=times * peak)
         rows.append(
             {
                 "load": name,
-                "peak GB/s": f"{before * REQUEST_GB:.2f}, {peak * REQUEST_GB:.2f}",
-                "% of peak": 200 * served / (before + peak),
+                "twin GB/s": peak * BATCH * CHUNK_BYTES / 1e9,
+                "% of peak": 100 * sum(result["served_by_host"]) / rig.seconds / peak,
                 "503/s": result["refused"] / rig.seconds,
                 "failed": result["failed"],
                 "head p50 ms": percentile(result["head_ms"], 50),
@@ -74,8 +78,25 @@ def overload(rig: Rig, rounds: int) -> list[Row]:
                 "with handshake, max ms": max(result["cold_head_ms"]),
             }
         )
+    return rows
+
+
+def idle_connections(rig: Rig) -> list[Row]:
+    rows: list[Row] = []
+    for idle in (0, 4000):
+        result = rig.load(rig.origin, range_bytes=CHUNK_BYTES, batch=BATCH, heads=1, idle=idle)
+        rate = sum(result["served_by_host"]) / rig.seconds * BATCH * CHUNK_BYTES / 1e9
+        rows.append({"idle": idle, "GB/s": rate, "head p99 ms": percentile(result["head_ms"], 99)})
     print(f"origin's peak memory: {rig.origin.peak_memory_bytes() / 1e6:.0f} MB")
     return rows
+
+
+@contextlib.contextmanager
+def lone_origin(folder: Path, files: list[Path], seconds: float) -> Iterator[tuple[Rig, Row]]:
+    """Also gives the figures of its publish."""
+    with Cluster(folder / "lone", hosts=0, origin_settings={"threads": 1}) as cluster:
+        published = publishing(cluster, files)
+        yield Rig(cluster, folder, seconds), published
 
 
 def publishing(cluster: Cluster, files: list[Path]) -> Row:
@@ -119,13 +140,14 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="lacuna-bench-") as name:
         scratch = Path(name)
         files = generate(scratch / "in", files=8, row_groups=3, rows=65536)
-        with Cluster(scratch / "lone", hosts=0, origin_settings={"threads": 1}) as cluster:
-            published = [publishing(cluster, files)]
-            rig = Rig(cluster, scratch, options.seconds)
+        with lone_origin(scratch / "first", files, options.seconds) as (rig, row):
+            published = [row]
             if "serving" in options.parts:
                 print_table(serving(rig, options.rounds))
             if "overload" in options.parts:
-                print_table(overload(rig, options.rounds))
+                with lone_origin(scratch / "twin", files, options.seconds) as (twin, _):
+                    print_table(overload(rig, twin, options.rounds))
+                print_table(idle_connections(rig))
         if "tier" in options.parts:
             with Cluster(scratch / "tier", origins=5) as cluster:
                 published.append(publishing(cluster, files))
