@@ -116,7 +116,11 @@ def memory(options: Options) -> Figures:
         with ThreadPoolExecutor(SWEEPERS) as pool:
             seconds = seconds_of(lambda: list(pool.map(sweep, range(0, files, SWEEP_FILES))))
         peak = rig.host.peak_memory_bytes()
-        found = f"{peak / 1e6:.0f} MB of {MEMORY_LIMIT / 1e6:.0f}; the sweep took {seconds:.0f} s"
+        metadata = rig.host.status()["metadata_bytes_fetched"]
+        found = (
+            f"{peak / 1e6:.0f} MB of {MEMORY_LIMIT / 1e6:.0f}; the sweep took {seconds:.0f} s "
+            f"and {metadata / files / 1e3:.0f} KB of metadata a file"
+        )
         yield "Memory after touching every file", found, peak <= MEMORY_LIMIT
 
 

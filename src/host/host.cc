@@ -56,6 +56,7 @@ class RunningHost final : public Host {
                   FormatSize(memory), FormatSize(kMemoryBytesMin));
     }
     if (options.threads == 0) options.threads = CoreCount();
+    trimmer_.emplace(memory);
     // First, since it locks the folder.
     LACUNA_TRY(OpenMirror(file_system, options, memory));
     LACUNA_TRY(CheckSocketIsFree(options.socket));
@@ -67,7 +68,6 @@ class RunningHost final : public Host {
     LACUNA_TRY(StartEngine(options, memory));
     spill_.emplace(*mirror_, *engine_);
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
-    trimmer_.emplace(memory);
     parts_.emplace(Parts{*mirror_, *filler_, *engine_, *heads_, head_checks_, metrics_, *spill_,
                          *request_memory_, *trimmer_, options.fetch_limit_bytes, options.threads});
     LACUNA_TRY(Listen(file_system, options));

@@ -2,14 +2,26 @@
 
 #include <malloc.h>
 
+#include <algorithm>
+
+#include "base/parallel.h"
 #include "base/resident_memory.h"
 
 namespace lacuna::host {
 namespace {
 
 constexpr Duration kLookInterval = std::chrono::milliseconds(50);
+// An arena keeps what was freed in it, and trimming gives back only part of that. By default each
+// thread has its own, and footers pass through many threads.
+constexpr uint64_t kLimitBytesPerArena = 128'000'000;
 
 }  // namespace
+
+MemoryTrimmer::MemoryTrimmer(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {
+  const uint64_t arenas =
+      std::clamp<uint64_t>(limit_bytes / kLimitBytesPerArena, 1, 8 * CoreCount());
+  ::mallopt(M_ARENA_MAX, static_cast<int>(arenas));
+}
 
 void MemoryTrimmer::TrimIfNearLimit() {
   const std::unique_lock lock(mutex_, std::try_to_lock);

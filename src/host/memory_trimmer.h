@@ -12,7 +12,8 @@ namespace lacuna::host {
 // threads, so a host can hold several times the memory that it uses. Thread-safe.
 class MemoryTrimmer {
  public:
-  explicit MemoryTrimmer(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  // Make it before any threads: it also bounds the allocator's arenas, for the whole process.
+  explicit MemoryTrimmer(uint64_t limit_bytes);
 
   // Cheap enough to call before each batch of footers, and each fill.
   void TrimIfNearLimit();
