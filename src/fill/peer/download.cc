@@ -115,6 +115,8 @@ Download::Download(const Surroundings& around, uint32_t stream, std::shared_ptr<
 
 void Download::Start(std::function<void()> on_end) {
   on_end_ = std::move(on_end);
+  // Metadata comes from hosts that are a step ahead, and they were no quicker at the last step.
+  if (order_->kind() != PieceKind::kChunk) BePatientFor(before_.took);
   if (FollowNeighbours()) return;
   solo_ = before_.alone;
   Announce(false);

@@ -141,6 +141,26 @@ TEST_F(RendezvousTest, APieceThatOthersAreFindingIsNotRelievedUntilAHostHasStarv
   EXPECT_EQ(Announce(starved).lease.size(), 1);
 }
 
+TEST_F(RendezvousTest, TheLargerTheSwarmTheLongerItsMetadataIsLeftToSpread) {
+  const auto first_relieved_round = [&](uint64_t key, net::HostId hosts, bool linked) {
+    net::Announcement announcement;
+    for (net::HostId host = 1; host <= hosts; ++host) {
+      announcement = Wanting(host, key, 1);
+      announcement.metadata = true;
+      Announce(announcement);
+    }
+    now_ += milliseconds(5000);
+    announcement.starved = true;
+    if (linked) announcement.linked = {1};
+    for (announcement.round = 1; Announce(announcement).lease.empty();) ++announcement.round;
+    return announcement.round;
+  };
+  EXPECT_EQ(first_relieved_round(0, 8, true), 1);
+  EXPECT_EQ(first_relieved_round(1, 400, true), 4);
+  EXPECT_EQ(first_relieved_round(2, 4000, true), 5);
+  EXPECT_EQ(first_relieved_round(3, 4000, false), 1);
+}
+
 TEST_F(RendezvousTest, AHostThatDoesNotServeIsNeitherNamedNorCountedAsACopy) {
   net::Announcement taker = Wanting(1, 0, 1);
   taker.address = {};

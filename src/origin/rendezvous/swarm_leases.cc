@@ -1,6 +1,7 @@
 #include "origin/rendezvous/swarm_leases.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace lacuna::origin {
@@ -27,7 +28,7 @@ constexpr Duration kReliefPeriod = std::chrono::milliseconds(1500);
 // After this many announcements, what others can find no longer counts against a starved host.
 constexpr uint32_t kRoundsOnHearsay = 5;
 // Two recent lessees of a chunk are likelier to be slow than both dead, until after this many.
-constexpr uint32_t kRoundsOnTrust = 3;
+constexpr uint32_t kChunkRoundsOnTrust = 3;
 constexpr Duration kLeaseTrustedFor = std::chrono::minutes(1);
 
 size_t DivideUp(size_t total, size_t parts) { return (total + parts - 1) / parts; }
@@ -39,10 +40,18 @@ uint32_t CopiesAllowed(const SwarmPiece& piece, const Swarm& swarm, bool metadat
   return std::min(static_cast<uint32_t>(most), 1 + (piece.askers / kAskersPerMetadataCopy));
 }
 
+// A piece needs more hops to cross a larger swarm, so its far end starves for longer with nothing
+// amiss: one round for each fourfold size. A host without links is not waiting for hops.
+uint32_t RoundsOnTrust(const SwarmPiece& piece, const net::Announcement& announcement) {
+  const auto for_size = static_cast<uint32_t>(std::bit_width(piece.askers / 2)) / 2;
+  return std::max(announcement.metadata ? 0 : kChunkRoundsOnTrust,
+                  announcement.linked.empty() ? 0 : for_size);
+}
+
 // A piece that other hosts are finding is only slow to spread, and new contacts are the cure.
 bool ReliefIsDue(const SwarmPiece& piece, const net::Announcement& announcement, Deadline now) {
   const uint32_t round = announcement.round;
-  if (!announcement.metadata && piece.leases >= kChunkCopiesMax && round < kRoundsOnTrust &&
+  if (piece.leases >= kChunkCopiesMax && round < RoundsOnTrust(piece, announcement) &&
       now - piece.leased_at < kLeaseTrustedFor) {
     return false;
   }
