@@ -6,10 +6,13 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
+#include <limits>
 #include <mutex>
 #include <new>
 
+#include "base/clock.h"
 #include "base/resident_memory.h"
+#include "duckdb/storage/buffer/buffer_pool.hpp"
 
 namespace lacuna::query {
 namespace {
@@ -21,32 +24,77 @@ using duck::idx_t;
 // A thread looks at the process each time that it has allocated this much.
 constexpr uint64_t kStepBytes = uint64_t{1} << 20;
 constexpr std::chrono::milliseconds kLookInterval(2);
-// One part in this many of the cap is left for what is allocated between looks.
-constexpr uint64_t kMarginParts = 12;
+constexpr std::chrono::milliseconds kPurgeInterval(10);
+// Relief starts one part in this many below the cap. Refusals start a little below it too, since
+// some memory is allocated between looks.
+constexpr uint64_t kReliefParts = 6;
+constexpr uint64_t kMarginParts = 16;
 
-struct Ledger {
-  std::atomic<uint64_t> mark_bytes = 0;  // the cap less its margin; 0 if there is none
-  std::atomic<uint64_t> idle_bytes = 0;  // resident before the engine started
+class Ledger {
+ public:
+  void Start(uint64_t cap_bytes) {
+    idle_bytes_ = ResidentBytes();
+    cap_bytes_ = cap_bytes;
+  }
+  void SetPool(const duck::shared_ptr<duck::BufferPool>& pool) {
+    const std::lock_guard lock(mutex_);
+    pool_ = pool;
+    ballast_bytes_ = 0;
+  }
+
+  // `more_bytes` are about to be written. If they are a block, block_bytes already has them.
+  bool HasRoom(uint64_t more_bytes) {
+    const uint64_t cap = cap_bytes_;
+    const auto within = [&](uint64_t parts) {
+      return std::max(ResidentBytes() + more_bytes, idle_bytes_ + block_bytes) <=
+             cap - (cap / parts);
+    };
+    if (cap == 0 || within(kReliefParts)) return true;
+    const std::lock_guard lock(mutex_);
+    if (Clock::now() < next_purge_ && within(kMarginParts)) return true;
+    Allocator::FlushAll();
+    if (!within(kMarginParts)) ::malloc_trim(0);  // FlushAll does this only ten times a second.
+    next_purge_ = After(kPurgeInterval);
+    SqueezePoolLocked(cap - (cap / kReliefParts));
+    return within(kMarginParts);
+  }
+
+  void DropBallast() {
+    if (ballast_bytes_ == 0) return;
+    const std::lock_guard lock(mutex_);
+    SqueezePoolLocked(std::numeric_limits<int64_t>::max());
+  }
+
   // Pages are not resident until they are written, so blocks also count from their allocation.
   std::atomic<uint64_t> block_bytes = 0;
-  std::mutex purging;
+
+ private:
+  // Charges the buffer pool for what it does not count, up to a third of its size, so that the
+  // process is within `goal_bytes` when the pool is full. It then spills sooner. Evicting from here
+  // could deadlock, since the pool allocates while it holds a block's lock.
+  void SqueezePoolLocked(uint64_t goal_bytes) {
+    const auto pool = pool_.lock();
+    if (!pool) return;
+    const auto size = static_cast<int64_t>(pool->GetMaxMemory());
+    const int64_t counted = static_cast<int64_t>(pool->GetUsedMemory()) - ballast_bytes_;
+    const int64_t when_full = static_cast<int64_t>(ResidentBytes()) - counted + size;
+    const int64_t ballast =
+        std::clamp<int64_t>(when_full - static_cast<int64_t>(goal_bytes), 0, size / 3);
+    pool->UpdateUsedMemory(duck::MemoryTag::EXTENSION, ballast - ballast_bytes_.exchange(ballast));
+  }
+
+  std::atomic<uint64_t> cap_bytes_ = 0;   // 0 if there is none
+  std::atomic<uint64_t> idle_bytes_ = 0;  // resident before the engine started
+  std::mutex mutex_;
+  Deadline next_purge_;
+  duck::weak_ptr<duck::BufferPool> pool_;
+  std::atomic<int64_t> ballast_bytes_ = 0;
 };
 
-constinit Ledger ledger;  // NOLINT(*-non-const-global-variables): allocators are global
-
-// `more_bytes` are about to be written. If they are a block, block_bytes already has them.
-bool HasRoom(uint64_t more_bytes) {
-  const uint64_t mark = ledger.mark_bytes;
-  const auto fits = [&] {
-    return std::max(ResidentBytes() + more_bytes, ledger.idle_bytes + ledger.block_bytes) <= mark;
-  };
-  if (mark == 0 || fits()) return true;
-  const std::lock_guard lock(ledger.purging);
-  if (fits()) return true;
-  Allocator::FlushAll();
-  if (fits()) return true;
-  ::malloc_trim(0);  // FlushAll does this only ten times a second.
-  return fits();
+// Never destroyed, since blocks are still freed while the process exits.
+Ledger& TheLedger() {
+  static auto* const ledger = new Ledger;  // NOLINT(*-owning-memory)
+  return *ledger;
 }
 
 [[noreturn]] void ThrowAtCap() {
@@ -55,12 +103,12 @@ bool HasRoom(uint64_t more_bytes) {
 
 void AddBlock(uint64_t bytes) {
   thread_local uint64_t since_look = 0;
-  ledger.block_bytes.fetch_add(bytes, std::memory_order_relaxed);
+  TheLedger().block_bytes.fetch_add(bytes, std::memory_order_relaxed);
   since_look += bytes;
   if (since_look < kStepBytes) return;
   since_look = 0;
-  if (HasRoom(bytes) || std::uncaught_exceptions() > 0) return;
-  ledger.block_bytes -= bytes;
+  if (TheLedger().HasRoom(bytes) || std::uncaught_exceptions() > 0) return;
+  TheLedger().block_bytes -= bytes;
   ThrowAtCap();
 }
 
@@ -70,14 +118,14 @@ data_ptr_t Allocate(duck::PrivateAllocatorData* data, idx_t size) {
 }
 
 void Free(duck::PrivateAllocatorData* data, data_ptr_t block, idx_t size) {
-  ledger.block_bytes.fetch_sub(size, std::memory_order_relaxed);
+  TheLedger().block_bytes.fetch_sub(size, std::memory_order_relaxed);
   Allocator::DefaultFree(data, block, size);
 }
 
 data_ptr_t Reallocate(duck::PrivateAllocatorData* data, data_ptr_t block, idx_t old_size,
                       idx_t size) {
   AddBlock(size);
-  ledger.block_bytes.fetch_sub(old_size, std::memory_order_relaxed);
+  TheLedger().block_bytes.fetch_sub(old_size, std::memory_order_relaxed);
   return Allocator::DefaultReallocate(data, block, old_size, size);
 }
 
@@ -92,15 +140,20 @@ void CapProcessMemory(uint64_t cap_bytes, duck::DBConfig& config) {
   static const auto original =
       std::exchange(Allocator::DefaultAllocatorReference(), NewAllocator());
   config.allocator = NewAllocator();
-  ledger.idle_bytes = ResidentBytes();
-  ledger.mark_bytes = cap_bytes - (cap_bytes / kMarginParts);
+  config.buffer_pool = duck::make_shared_ptr<duck::BufferPool>(
+      config.options.maximum_memory, false,
+      config.options.allocator_bulk_deallocation_flush_threshold);
+  TheLedger().SetPool(config.buffer_pool);
+  TheLedger().Start(cap_bytes);
 }
+
+MemoryWatch::~MemoryWatch() { TheLedger().DropBallast(); }
 
 void MemoryWatch::Check() {
   const auto now = std::chrono::steady_clock::now();
   if (now - last_look_ < kLookInterval) return;
   last_look_ = now;
-  if (!HasRoom(0)) ThrowAtCap();
+  if (!TheLedger().HasRoom(0)) ThrowAtCap();
 }
 
 }  // namespace lacuna::query
@@ -121,8 +174,8 @@ bool IsInDuckDb(const void* code) {
 
 // NOLINTBEGIN(*-no-malloc,*-owning-memory,misc-new-delete-overloads): `delete` calls free
 void* New(size_t size, const void* caller) {
-  using lacuna::query::HasRoom;
-  const bool refused = size >= lacuna::query::kStepBytes && !HasRoom(size) && IsInDuckDb(caller);
+  const bool refused = size >= lacuna::query::kStepBytes &&
+                       !lacuna::query::TheLedger().HasRoom(size) && IsInDuckDb(caller);
   void* block = refused ? nullptr : std::malloc(size);
   if (block == nullptr) throw std::bad_alloc();
   return block;

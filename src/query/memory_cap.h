@@ -13,13 +13,19 @@
 namespace lacuna::query {
 
 // Sets the process's one cap, and makes `config`'s database heed it. Near the cap, an allocation by
-// DuckDB first returns all freed memory to the system, and throws if there is still no room. Call
-// it while no other thread uses DuckDB.
+// DuckDB returns all freed memory to the system and makes the pool spill sooner. It throws if there
+// is still no room. Call it once the pool's options are set, while no other thread uses DuckDB.
 void CapProcessMemory(uint64_t cap_bytes, duck::DBConfig& config);
 
 // For growth by many small objects, where DuckDB would not survive an exception. For one thread.
 class MemoryWatch {
  public:
+  MemoryWatch() = default;
+  MemoryWatch(const MemoryWatch&) = delete;
+  MemoryWatch& operator=(const MemoryWatch&) = delete;
+  // Gives the pool its full size back. A query that is still near the cap takes it again.
+  ~MemoryWatch();
+
   // Throws duck::OutOfMemoryException if the process is at its cap. Cheap: it looks only every few
   // milliseconds, so never during a short query.
   void Check();

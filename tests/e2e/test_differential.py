@@ -13,14 +13,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from sql_generator import ZONES, Queries, write_table
+from sql_plans import Plans, small_rows
 from sql_shapes import Shapes, write_odd_table
-from sql_support import ask, plain_duckdb, publish_rows, rows_of
+from sql_support import QueryFailed, ask, plain_duckdb, publish_rows, rows_of
 
 from harness.host_client import HostConnection
 
 SEEDS = range(*map(int, os.environ.get("LACUNA_SEEDS", "0:6").split(":")))
 QUERIES_PER_SEED = 250
 SHAPES_PER_SEED = 120
+PLANS_PER_SEED = 200
 
 
 def in_microseconds(table):
@@ -116,6 +118,41 @@ def test_odd_types_and_late_bounds_equal_plain_duckdb(shared_cluster, tmp_path, 
     queries = Shapes(rng, sampler(rng, oracle, table, len(rows)))
     compared, _ = compare(shared_cluster.host, oracle, queries, table, zone, SHAPES_PER_SEED)
     assert compared > 0.6 * SHAPES_PER_SEED
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_trees_of_operators_equal_plain_duckdb(shared_cluster, tmp_path, seed):
+    rng, table = random.Random(seed), f"plans{seed}"
+    rows = small_rows(rng)
+    publish_rows(shared_cluster, tmp_path, table, rows, row_group_size=3)
+    oracle, plans, with_rows = load(rows, table, "UTC"), Plans(rng), 0
+    for _ in range(PLANS_PER_SEED):
+        sql = plans.query(table)
+        try:
+            expected = comparable(oracle.execute(sql).fetch_arrow_table())
+            assert comparable(ask(shared_cluster.host, sql)) == expected, f"seed {seed}: {sql}"
+            with_rows += bool(expected)
+        except duckdb.NotImplementedException:
+            continue
+        except QueryFailed:
+            # A host may fail where DuckDB's own optimizer does, which is about one query in 10,000.
+            with pytest.raises(duckdb.InternalException):
+                load(rows, table, "UTC").execute(f"PRAGMA enable_optimizer; {sql}")
+    assert with_rows > 0.3 * PLANS_PER_SEED
+
+
+def test_joins_that_duckdbs_optimizer_gets_wrong(shared_cluster, tmp_path):
+    rows = pa.table({"k": [1] * 50, "t": range(50)})
+    publish_rows(shared_cluster, tmp_path, "fifty", rows)
+    few = "FROM (VALUES (1, 10), (1, 99), (1, 20), (1, NULL)) v(k, u)"
+    for rest, expected in (
+        ("SEMI JOIN fifty f ON f.k = v.k AND t > u", [10, 20]),
+        ("ANTI JOIN fifty f ON f.k = v.k AND t > u", [99, None]),
+        ("WHERE u < ANY (SELECT t FROM fifty f WHERE f.k = v.k)", [10, 20]),
+        ("WHERE EXISTS (FROM fifty WHERE t IS DISTINCT FROM u)", [10, 20, 99, None]),
+    ):
+        answer = shared_cluster.host.rows(f"SELECT u {few} {rest} ORDER BY u")
+        assert answer == [[u] for u in expected], rest
 
 
 @pytest.mark.parametrize(

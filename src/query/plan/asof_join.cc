@@ -6,6 +6,7 @@
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_cteref.hpp"
 #include "duckdb/planner/operator/logical_materialized_cte.hpp"
+#include "query/plan/join_conditions.h"
 #include "query/scan/asof_keys.h"
 #include "query/types/bound_values.h"
 
@@ -33,11 +34,6 @@ class StandIn : public duck::LogicalCTERef {
   duck::vector<duck::ColumnBinding> columns_;
 };
 
-bool IsEquality(ExpressionType comparison) {
-  return comparison == ExpressionType::COMPARE_EQUAL ||
-         comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
-}
-
 // Values of these types are equal exactly when their sort keys are.
 bool IsPlainKey(const duck::LogicalType& type) {
   return IsOrdered(type) || type.id() == duck::LogicalTypeId::UUID;
@@ -57,7 +53,7 @@ bool WatchLeftSide(duck::ClientContext& context, duck::LogicalComparisonJoin& jo
         comparison == ExpressionType::COMPARE_DISTINCT_FROM) {
       return false;
     }
-    if (!IsEquality(comparison)) {
+    if (!IsEquality(condition)) {
       time = {right.Bounded(context, *condition.right), comparison};
       left_time = condition.left->Copy();
     } else if (auto key = right.Translate(*condition.right); key && IsPlainKey(key->return_type)) {

@@ -5,6 +5,7 @@
 
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_distinct.hpp"
+#include "query/plan/join_conditions.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -54,6 +55,20 @@ void KeepNullsFromMatching(duck::LogicalComparisonJoin& join) {
 void TurnOffFaultyPlans(duck::DBConfig& config) {
   // It takes an outer ASOF join for empty if either side is.
   config.options.disabled_optimizers.insert(duck::OptimizerType::EMPTY_RESULT_PULLUP);
+  // It mistakes nulls in a correlated subquery that has `<>` or IS DISTINCT FROM. It also leaves
+  // most plans that have a filter alone, and exists_join.h makes the joins that matter for pruning.
+  config.options.disabled_optimizers.insert(duck::OptimizerType::DELIMINATOR);
+}
+
+// A semi or anti join that has been flipped, to build its table from the left side, takes all rows
+// of a key for matched once one of them is. That ignores the conditions that are not equalities.
+void UndoFaultyFlips(LogicalOperator& plan) {
+  for (auto& child : plan.children) UndoFaultyFlips(*child);
+  if (plan.type != Type::LOGICAL_COMPARISON_JOIN && plan.type != Type::LOGICAL_DELIM_JOIN) return;
+  auto& join = plan.Cast<duck::LogicalComparisonJoin>();
+  const bool flipped =
+      join.join_type == duck::JoinType::RIGHT_SEMI || join.join_type == duck::JoinType::RIGHT_ANTI;
+  if (flipped && !std::ranges::all_of(join.conditions, IsEquality)) Flip(join);
 }
 
 void MendJoins(LogicalOperator& plan) {

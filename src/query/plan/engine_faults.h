@@ -9,7 +9,9 @@ namespace lacuna::query {
 // Once for each database, before its settings are locked.
 void TurnOffFaultyPlans(duck::DBConfig& config);
 
-// For a plan that has been optimized and analyzed.
+// For an optimized plan, before it is analyzed.
+void UndoFaultyFlips(duck::LogicalOperator& plan);
+// And after.
 void MendJoins(duck::LogicalOperator& plan);
 
 }  // namespace lacuna::query

@@ -11,6 +11,7 @@
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_filter.hpp"
+#include "query/plan/join_conditions.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -95,11 +96,6 @@ void ListTests(const LogicalOperator& op, std::vector<ExpressionPtr>& tests) {
   if (IsRowByRow(op)) ListTests(*op.children[0], tests);
 }
 
-void Flip(duck::JoinCondition& condition) {
-  std::swap(condition.left, condition.right);
-  condition.comparison = duck::FlipComparisonExpression(condition.comparison);
-}
-
 // Empty unless the test compares outer values, which it puts on the left, with the subquery's.
 std::optional<duck::JoinCondition> AsCondition(ExpressionPtr test, duck::idx_t values_table) {
   if (test->GetExpressionClass() != duck::ExpressionClass::BOUND_COMPARISON || test->IsVolatile()) {
@@ -120,14 +116,6 @@ std::optional<duck::JoinCondition> AsCondition(ExpressionPtr test, duck::idx_t v
   }
   if (left != std::unordered_set{values_table} || right.contains(values_table)) return std::nullopt;
   return condition;
-}
-
-void Flip(LogicalComparisonJoin& join) {
-  std::swap(join.children[0], join.children[1]);
-  std::swap(join.left_projection_map, join.right_projection_map);
-  for (duck::JoinCondition& condition : join.conditions) Flip(condition);
-  join.join_type = duck::InverseJoinType(join.join_type);
-  join.delim_flipped = !join.delim_flipped;
 }
 
 // The mark of an EXISTS is never null, but that of a join on `=` is when a key is null. With no
@@ -201,10 +189,7 @@ std::optional<FlatJoin> AsFlatJoin(const LogicalComparisonJoin& exists,
   }
   if (tests.empty() || !OnlyMatchesValuesBack(exists, values_table, flat.conditions)) return {};
   // Only a hash join can leave out some of its input's columns.
-  const bool hashed = std::ranges::any_of(flat.conditions, [](const duck::JoinCondition& one) {
-    return one.comparison == Comparison::COMPARE_EQUAL ||
-           one.comparison == Comparison::COMPARE_NOT_DISTINCT_FROM;
-  });
+  const bool hashed = std::ranges::any_of(flat.conditions, IsEquality);
   if (!hashed && !exists.left_projection_map.empty()) return std::nullopt;
   if (exists.join_type == duck::JoinType::MARK &&
       !MakeMarkTwoValued(flat.conditions, flat.subquery_filters)) {

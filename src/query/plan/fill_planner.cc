@@ -100,6 +100,7 @@ bool WillExecute(const duck::LogicalOperator& plan) {
 void PlanFills(duck::OptimizerExtensionInput& input,
                duck::unique_ptr<duck::LogicalOperator>& plan) {
   QueryState& query = QueryState::Of(input.context);
+  UndoFaultyFlips(*plan);
   PlanExistsAsJoins(input.context, *plan);
   const auto gets = AnalyzePlan(input.optimizer.binder, plan);
   MendJoins(*plan);
