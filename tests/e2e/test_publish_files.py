@@ -187,3 +187,13 @@ def test_a_dry_run_lists_every_bad_file_and_stores_nothing(cluster, tmp_path):
     assert listing(cluster, "files", "t")["token"] == token
     cluster.publish("t", lake / "good.parquet")
     assert estimate["bytes"] == listing(cluster, "files", "t")["files"][-1]["bytes"]
+
+
+def test_a_decimal_of_over_38_digits_is_a_double_or_is_refused(shared_cluster, tmp_path):
+    """DuckDB decodes only those that fill whole words, such as BigQuery's of 76 digits."""
+    for digits in (39, 76):
+        column = pa.array([decimal.Decimal("-12.5")], pa.decimal256(digits, 1))
+        pq.write_table(pa.table({"x": column}), tmp_path / f"{digits}.parquet")
+    assert "39 digits" in refusal(shared_cluster, "publish", "vast", tmp_path / "39.parquet")
+    shared_cluster.publish("vast", tmp_path / "76.parquet")
+    assert shared_cluster.host.rows("FROM vast") == [[-12.5]]

@@ -109,6 +109,7 @@ InputParquet::InputParquet(const format::ByteSource& bytes) : info_(kPath) {
   const auto reader = NewReader();
   metadata_ = reader->metadata;
   column_count_ = reader->columns.size();
+  RefuseMisreadColumns(metadata().schema);
   // The engine hands out the footer as const, but this is its only owner.
   KeepNanoseconds(const_cast<duckdb_parquet::FileMetaData&>(metadata()).schema);
 }

@@ -252,6 +252,7 @@ class RowGroupReader::Impl {
     }
     if (fields.empty()) return;
     metadata->schema[0].__set_num_children(static_cast<int32_t>(fields.size()));
+    RefuseMisreadColumns(metadata->schema);
     KeepNanoseconds(metadata->schema);
     chunks_.resize(leaves);
 

@@ -115,6 +115,21 @@ LogicalType ResolveName(const LogicalType& type) {
 
 }  // namespace
 
+void RefuseMisreadColumns(const duckdb::vector<SchemaElement>& schema) {
+  for (const SchemaElement& element : schema) {
+    const bool wide = element.__isset.converted_type &&
+                      element.converted_type == duckdb_parquet::ConvertedType::DECIMAL &&
+                      element.precision > duckdb::DecimalType::MaxWidth();
+    const bool whole_words =
+        element.type == duckdb_parquet::Type::FIXED_LEN_BYTE_ARRAY && element.type_length % 8 == 0;
+    if (!wide || whole_words) continue;
+    throw duckdb::InvalidInputException(
+        "'%s' is a decimal of %d digits, which would be misread; write it with at most 38 digits, "
+        "as a DOUBLE, or as text",
+        element.name, element.precision);
+  }
+}
+
 void KeepNanoseconds(duckdb::vector<SchemaElement>& schema) {
   for (SchemaElement& element : schema) {
     if (!element.__isset.logicalType || !element.logicalType.__isset.TIMESTAMP) continue;

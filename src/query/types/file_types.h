@@ -14,6 +14,10 @@ class ParquetReader;
 
 namespace lacuna::query {
 
+// DuckDB reads a decimal of over 38 digits as a DOUBLE, and gets it wrong by powers of 256 unless
+// its size is a multiple of 8 bytes. Throws duckdb::Exception if the schema has such a leaf.
+void RefuseMisreadColumns(const duckdb::vector<duckdb_parquet::SchemaElement>& schema);
+
 // DuckDB reads nanoseconds that have a time zone as microseconds. This changes a schema so that it
 // reads them as TIMESTAMP_NS, at any depth, and marks them for FileColumnType. Call it before
 // making the reader.
