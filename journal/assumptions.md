@@ -26,8 +26,27 @@ Source: version 1.4.3. In `src/`: `optimizer/optimizer.cpp`, the rules `comparis
 The differential test used to accept any answer that DuckDB's optimizer also gave, and so passed over the first three.
 It no longer does, and then passed 30 new seeds.
 
-Nothing was wrong with collations, NaN and -0.0 in filters and join keys, long strings, infinite dates, outer, anti, ASOF
-and lateral joins, set operations, recursive CTEs, or top-N with ties and nulls.
+Nothing was wrong with collations, NaN and -0.0 in filters and join keys, long strings, infinite dates, set operations,
+recursive CTEs, or top-N with ties and nulls. We thought the same of anti and ASOF joins, and were wrong.
+
+### A second pass
+
+Two more generators followed. `sql_shapes.py` has 13 more column types, subqueries, and ASOF joins. `sql_plans.py` has
+random trees of operators over 14 rows. Source: `physical_asof_join.cpp`, `join_hashtable.cpp`, `deliminator.cpp`,
+`empty_result_pullup.cpp`, `interval.hpp`, `icu-dateadd.cpp`, `buffer_pool.cpp` and `decimal_column_reader.cpp`.
+
+| Assumed | Found | Done |
+|---|---|---|
+| With its optimizer off, DuckDB is a sound oracle | **Its ASOF join looks for nulls in the first condition only.** A left row with a null time got its key's latest row. Host and oracle agreed until pruning changed which row that was. | An added condition. The test now asks the oracle for a join and a `max`. |
+| An empty side is handled by the join's type | **An outer ASOF join gave no rows** | That pass is off |
+| Swapping a join's sides keeps its answer | **A swapped semi or anti join ignores its inequalities** once one row of a key has matched | Such joins are swapped back |
+| Removing a correlated subquery's join keeps its answer | **`IS DISTINCT FROM` became `<>`** | That pass is off. Two of our correlated queries then needed 1 chunk in place of 100. |
+| The optimizer gives a valid plan | **Not for about 1 tree in 20,000.** Each had a long `IN` list. It fails loudly. | Documented. Without that rewrite, each row would try every item. |
+| Intervals compare by length | Only if their fields agree in sign | Others have no bounds |
+| A decimal of over 38 digits is rounded to a `DOUBLE` | **It is off by powers of 256**, unless its size is a multiple of 8 bytes. 2^53 + 1 came out as 6.5e32. | Refused |
+| `memory_limit` bounds what queries allocate | **Only the buffer pool** | See [the memory cap](memory-cap.md) |
+
+The swapped join showed in 2 of 40,000 trees, so the default seeds would not find it again. Each has a test of its own.
 
 ## Parquet
 
@@ -42,6 +61,16 @@ in apache/parquet-format.
 | `ColumnChunk.file_offset` may be 0; a row group's ordinal may be left out | Yes |
 | A compaction moves or drops every offset | All of the standard ones. **A vendor's extension, field 32767, may hold offsets too**, and was copied. It is now dropped. |
 | Statistics can't be trusted with NaN or zero's sign | Yes. We use none. |
+
+We later read the first half of `LogicalTypes.md`, and compared a host with pyarrow on the files of parquet-testing and 17
+of our own. Until then the only judge had been DuckDB, which shares our decoders.
+
+| Assumed | Found |
+|---|---|
+| A decimal has at most 38 digits | **It may have any number.** See above. |
+| INT96, and a time of day with a zone, hold microseconds | **They hold nanoseconds.** See [nanoseconds](nanoseconds.md#int96). |
+| An old `TIMESTAMP_MICROS` with no logical type has no zone | pyarrow takes it for UTC, and DuckDB for local. The numbers are the same, and we keep DuckDB's type. |
+| Every valid file can be read | Four can't: LZ4 with Hadoop's framing, a map with no values, and `BYTE_STREAM_SPLIT` on other types than floats. Each is refused with that cause. |
 
 ## SQLite
 
@@ -67,12 +96,13 @@ API page on response headers, and its issue 14370.
 | A new `raft_term` in a reply means an election | Yes |
 | A transaction of 100 records fits | Yes: the defaults are 128 operations and 1.5 MiB |
 | Records can stay for good | **Up to a quota of 2 GB by default.** Now in [the limits](../docs/origins.md#limits). |
+| Old values of a key go away | Only if the history is compacted (`op-guide/maintenance.md`). Our flags ask for that. |
 | A completed write is durable | A cluster of one member can lose it in a crash. A publish is confirmed only once origins hold its record too. |
 
 ## Linux
 
-Source: the manual pages, release 6.03, of `fsync`, `sync_file_range`, `fallocate`, `readv`, `flock`, `rename` and
-`close`. We found no mismatch.
+Source: the manual pages, release 6.03, of `fsync`, `sync_file_range`, `fallocate`, `readv`, `write`, `flock`, `fcntl`,
+`rename`, `close`, `inode` and `proc`.
 
 | Assumed | Found |
 |---|---|
@@ -83,3 +113,9 @@ Source: the manual pages, release 6.03, of `fsync`, `sync_file_range`, `fallocat
 | `rename` replaces its target atomically | Yes |
 | Holes can be punched, and `flock` excludes | Not on every file system. [The manual](../docs/cluster.md) asks for a local one such as ext4 or XFS. |
 | Syncs and punches are not interrupted | They can be, by a signal's handler. Nodes have none, and use `sigwait`. |
+| `fdatasync` covers a change of size | Yes |
+| One `pwrite` takes a whole buffer | At most 2 GB less a page. We loop. |
+| A punch frees its whole range | Only whole blocks. The rest is zeroed. |
+| SQLite's own locks keep a second process out | Closing any descriptor of a file drops them. Each node takes an `flock` on its folder before it opens a database. |
+| `/proc/self/statm` is exact | No, it lags a little. The memory cap keeps a margin. |
+| `st_size` is how much can be read | **Only of a regular file.** A config or a list of names given as a pipe read as empty. |

@@ -56,7 +56,28 @@ filter and project are now inlined. A second list of some 90 queries, on 960 row
 | `last(price ORDER BY ts)` | 1,920 | 2 | Treated like `arg_max` |
 | `LIMIT 10 OFFSET 90000` | 4,505 | 5 | The rows before it are only counted |
 
-A subquery under `OR`, an ASOF join and a join above a `GROUP BY` still prune nothing.
+## Bounds that arrive late
+
+Four shapes still pruned nothing. On 100 row groups, one a day:
+
+| Query | Chunks before | After | How |
+|---|---|---|---|
+| Daily counts joined to two days | 100 | 2 | The scan's pipeline is made to depend on the one that watches the keys |
+| The last day by a subquery, `OR` the first | 100 | 3 | The filter is weakened to one on the scan alone, once the subqueries have ended |
+| `c - ts < INTERVAL 1 HOUR` | 100 | 1 | Intervals get bounds, by their length |
+| One day `ASOF JOIN` the whole table | 300 | 14 | The left side runs first, into a CTE |
+
+Under a `GROUP BY`, the scan and the join's small side run at once, so its keys came too late, or not, by chance. Making
+the whole left side wait would have been simpler. But DuckDB has the build sides of one pipeline's joins wait for each
+other, so that could deadlock, as could any wait across an IEJoin. We saw both in its source, and only the scan waits.
+
+For an ASOF join, the upper bound is the left side's last time. The lower bound is the one that matters, since the right
+side is usually a table's whole history, and it depends on that side's rows: a rare key's match may be a year old. So a
+probe reads keys and times backwards until each key has a match. Its outcome is an ordinary condition, "after the left
+side's first time, or at one of these times", so waves, sizes and limits needed no change.
+
+We expected DuckDB's way of joining a few left rows, by `arg_max`, to drop nanoseconds, and turned it off. A test showed
+that it keeps them, so it is on again.
 
 ## Does the test notice?
 
@@ -72,3 +93,7 @@ optimizer also makes; [those rewrites are now off](assumptions.md#duckdb). We th
 
 We had assumed that tables which straddle clock changes would be enough. Random constants seldom land on the few rows that
 matter. A second test now tries every value across six such places, and catches both.
+
+We did the same for the late bounds, with seven faults. The six default seeds and the edge tests caught five at once. They
+missed a change of offset near the constant in `c - ts`, and an ASOF probe that ignores a join on its own side. Each now
+has a test.

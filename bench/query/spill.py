@@ -29,6 +29,12 @@ QUERIES = {
     "ASOF join": f"SELECT {DIGEST}, sum(epoch_us(a.ts) - epoch_us(b.ts)) FROM {ROWS} a ASOF JOIN "
     f"{ROWS} b ON epoch_us(a.ts) % 1000 = epoch_us(b.ts) % 1000 AND a.ts > b.ts",
 }
+# DuckDB's own limit does not count these.
+TOO_LARGE = {
+    "median": "SELECT median(i) FROM range(150000000) t(i)",
+    "histogram": "SELECT cardinality(histogram(i)) FROM range(20000000) t(i)",
+    "long strings": "SELECT sum(length(repeat(i::VARCHAR, 200000))) FROM range(10000) t(i)",
+}
 
 
 def spill(options: Options) -> Figures:
@@ -48,3 +54,9 @@ def spill(options: Options) -> Figures:
             found = f"{query.result():.1f} s, {spilled / 1e6:.0f} MB spilled, "
             found += f"{peak / 1e6:.0f} MB of memory of {MEMORY_LIMIT / 1e6:.0f}"
             yield f"Spill: {name}", found, private and used <= DISK_BUDGET and peak <= MEMORY_LIMIT
+        for name, sql in TOO_LARGE.items():
+            rig.new_host(memory_limit=MEMORY_LIMIT)
+            outcome = rig.host.query(sql).get("reason", "answered")
+            peak = rig.host.peak_memory_bytes()
+            found = f"{outcome}, {peak / 1e6:.0f} MB of memory of {MEMORY_LIMIT / 1e6:.0f}"
+            yield f"Can't spill: {name}", found, peak <= MEMORY_LIMIT

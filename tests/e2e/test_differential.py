@@ -135,7 +135,7 @@ def test_trees_of_operators_equal_plain_duckdb(shared_cluster, tmp_path, seed):
         except duckdb.NotImplementedException:
             continue
         except QueryFailed:
-            # A host may fail where DuckDB's own optimizer does, which is about one query in 10,000.
+            # A host may fail where DuckDB's own optimizer does, which is about one query in 20,000.
             with pytest.raises(duckdb.InternalException):
                 load(rows, table, "UTC").execute(f"PRAGMA enable_optimizer; {sql}")
     assert with_rows > 0.3 * PLANS_PER_SEED

@@ -28,13 +28,15 @@ def agree(host, oracle, sql, zone="UTC"):
 def test_distances_across_a_change_of_offset(shared_cluster, tmp_path, zone, change):
     """DuckDB counts whole days on the calendar, so a distance can step back as a time moves on."""
     middle = datetime.datetime.fromisoformat(change)
-    steps = [datetime.timedelta(days=d, minutes=m) for d in (-1, 0, 1) for m in range(-90, 90, 20)]
+    steps = [
+        datetime.timedelta(days=d, minutes=m) for d in (-10, -1, 0, 1) for m in range(-90, 90, 20)
+    ]
     rows = pa.table({"ts": pa.array([middle + step for step in steps], pa.timestamp("us", "UTC"))})
     table = f"distances_{middle:%Y%m}"
     publish_rows(shared_cluster, tmp_path, table, rows, row_group_size=3)
     oracle = plain_duckdb(zone)
     oracle.from_arrow(rows).create(table)
-    for hours, form in itertools.product([-23.5, 0.5, 23.5, 480], ["ts - {}", "{} - ts"]):
+    for hours, form in itertools.product([-23.5, 0.2, 23.5, 480], ["ts - {}", "{} - ts"]):
         distance = form.format(f"TIMESTAMPTZ '{middle + datetime.timedelta(hours=hours)}+00'")
         values = oracle.execute(f"SELECT DISTINCT ({distance})::VARCHAR FROM {table}").fetchall()
         counts = (f"(SELECT count(*) FROM {table} WHERE {distance} = '{v}')" for (v,) in values)
@@ -123,3 +125,10 @@ def test_asof_joins_with_nulls_nan_and_infinity(shared_cluster, tmp_path, spare_
 def test_an_outer_asof_join_with_an_empty_side_keeps_the_other(shared_cluster):
     sql = "FROM range(2) a(t) ASOF LEFT JOIN (SELECT 1 AS u WHERE false) ON t >= u ORDER BY t"
     assert shared_cluster.host.rows(sql) == [[0, None], [1, None]]
+
+
+def test_an_asof_join_looks_past_rows_that_a_join_drops(shared_cluster, tmp_path):
+    publish_rows(shared_cluster, tmp_path, "steps", pa.table({"t": range(50)}), row_group_size=2)
+    right = "(FROM steps WHERE t NOT IN (FROM range(21, 45)))"
+    sql = f"SELECT t FROM (VALUES (39)) v(u) ASOF JOIN {right} ON u >= t"
+    assert shared_cluster.host.rows(sql) == [[20]]
