@@ -10,6 +10,9 @@
 namespace lacuna {
 
 uint64_t ResidentBytes() {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  return 0;
+#endif
   static const int statm = ::open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
   std::array<char, 64> text{};
   if (::pread(statm, text.data(), text.size(), 0) <= 0) return 0;

@@ -5,8 +5,8 @@
 
 namespace lacuna {
 
-// What the kernel counts as resident, or 0 without /proc. Allocates nothing, and takes about a
-// microsecond. Thread-safe.
+// What the kernel counts as resident. It is 0 without /proc, and under a sanitizer, whose own
+// memory would be most of it. Allocates nothing, and takes about a microsecond. Thread-safe.
 uint64_t ResidentBytes();
 
 }  // namespace lacuna

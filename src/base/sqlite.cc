@@ -57,9 +57,19 @@ Database::~Database() {
 }
 
 Status Database::Initialize(int format_version, const std::string& schema) {
-  LACUNA_TRY(RunScript(
-      "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-      "PRAGMA temp_store = MEMORY; PRAGMA journal_size_limit = 4194304;"));
+  LACUNA_TRY(RunScript("PRAGMA locking_mode = EXCLUSIVE"));
+  // If the mode can't be set, only the row that comes back says so.
+  std::string mode;
+  LACUNA_TRY(Query("PRAGMA journal_mode = WAL", [&](const SqlRow& row) { mode = row.Bytes(0); }));
+  if (mode != "wal") {
+    return Fail(
+        Code::kIo, "disk_error",
+        "{} can't have a write-ahead log, and is in mode '{}'; put it on a local file system",
+        path_.string(), mode);
+  }
+  LACUNA_TRY(
+      RunScript("PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY; PRAGMA journal_size_limit "
+                "= 4194304"));
   return Transaction([&]() -> Status {
     int64_t stored = 0;
     LACUNA_TRY(Query("PRAGMA user_version", [&](const SqlRow& row) { stored = row.Int(0); }));

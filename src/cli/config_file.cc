@@ -10,6 +10,7 @@
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/user_file.h"
 
 namespace lacuna::cli {
 namespace {
@@ -118,7 +119,7 @@ Path DefaultConfigFile() {
 }
 
 Status ApplyConfigFile(const Path& path, CLI::App& command) {
-  LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(path));
+  LACUNA_ASSIGN(const std::string text, ReadUserFile(path));
   const Status status = Apply(text, std::filesystem::absolute(path).parent_path(), command);
   if (!status.ok()) return WithContext(path.string(), status.error());
   return {};

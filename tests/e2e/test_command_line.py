@@ -80,6 +80,13 @@ def test_a_bad_config_line_is_named(tmp_path, command, line, message):
     assert done.returncode == 1 and f"{config}: line 2: " in done.stderr and message in done.stderr
 
 
+def test_a_config_may_be_a_pipe_but_not_a_folder_or_endless(tmp_path):
+    piped = run("status", config="/dev/stdin", input=f'socket = "{tmp_path}/x.sock"', check=False)
+    assert "x.sock" in piped.stderr
+    assert "Is a directory" in run("status", config=tmp_path, check=False).stderr
+    assert "has more than" in run("status", config="/dev/zero", check=False).stderr
+
+
 def test_a_missing_setting_names_the_file_that_was_read(tmp_path):
     config = tmp_path / ".config/lacuna/config.toml"
     config.parent.mkdir(parents=True)

@@ -9,6 +9,7 @@
 #include "cli/plan/bundles.h"
 #include "cli/plan/issuing.h"
 #include "cli/plan/machine_list.h"
+#include "cli/user_file.h"
 
 namespace lacuna::cli {
 namespace {
@@ -33,7 +34,7 @@ RoleKeys KeysOfRoles(CLI::App& app) {
 }
 
 Status RunPlan(const Arguments& arguments, const RoleKeys& keys) {
-  LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(arguments.file));
+  LACUNA_ASSIGN(const std::string text, ReadUserFile(arguments.file));
   const Result<std::vector<Machine>> machines = ParseMachineList(text, keys);
   if (!machines.ok()) return WithContext(arguments.file.string(), machines.error());
   LACUNA_ASSIGN(const net::Authority authority,

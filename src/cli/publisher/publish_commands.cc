@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/publisher/output.h"
+#include "cli/user_file.h"
 #include "format/token.h"
 #include "publish/columns/partition.h"
 #include "publish/publish.h"
@@ -41,7 +42,7 @@ Status Deliver(Session& session, const publish::Receipt& receipt, bool json) {
 }
 
 Status ReadRemoveList(const Path& path, std::vector<std::string>& names) {
-  LACUNA_ASSIGN(const std::string text, PosixFileSystem().ReadFile(path));
+  LACUNA_ASSIGN(const std::string text, ReadUserFile(path));
   std::istringstream lines(DecodeTextFile(text));
   const size_t before = names.size();
   for (std::string line; std::getline(lines, line);) {
