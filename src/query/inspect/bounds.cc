@@ -4,26 +4,18 @@
 #include <type_traits>
 
 #include "duckdb/common/operator/comparison_operators.hpp"
+#include "query/types/bound_values.h"
 #include "query/types/file_types.h"
 
 namespace lacuna::query {
 namespace {
 
-using duckdb::LogicalTypeId;
 using duckdb::PhysicalType;
 using format::Bounds;
 using format::Int128;
 
-// The engine counts these types in microseconds, and bounds count them in nanoseconds.
-int UnitsPerStep(const duckdb::LogicalType& type) {
-  const LogicalTypeId id = type.id();
-  const bool micros = id == LogicalTypeId::TIME || id == LogicalTypeId::TIMESTAMP ||
-                      id == LogicalTypeId::TIMESTAMP_TZ;
-  return micros ? 1000 : 1;
-}
-
 template <typename T>
-format::Value ToValue(const T& value, int units_per_step) {
+format::Value ToValue(const T& value, int64_t units_per_step) {
   if constexpr (std::is_same_v<T, duckdb::string_t>) {
     return value.GetString();
   } else if constexpr (std::is_floating_point_v<T>) {
@@ -36,7 +28,8 @@ format::Value ToValue(const T& value, int units_per_step) {
 }
 
 template <typename T>
-Bounds BoundsOfValues(const duckdb::UnifiedVectorFormat& vector, size_t count, int units_per_step) {
+Bounds BoundsOfValues(const duckdb::UnifiedVectorFormat& vector, size_t count,
+                      int64_t units_per_step) {
   const T* values = duckdb::UnifiedVectorFormat::GetData<T>(vector);
   Bounds bounds = Bounds::NoRows();
   T low{};
@@ -81,7 +74,7 @@ Bounds BoundsOfVector(duckdb::Vector& values, size_t count) {
   values.ToUnifiedFormat(count, vector);
   const duckdb::LogicalType& type = values.GetType();
   if (!HasBounds(type)) return FlagsOnly(vector, count);
-  const int units = UnitsPerStep(type);
+  const int64_t units = ScaleOf(type);
   switch (type.InternalType()) {
     case PhysicalType::BOOL:
     case PhysicalType::UINT8:

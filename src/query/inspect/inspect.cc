@@ -8,6 +8,7 @@
 #include "query/inspect/optional_nanoseconds.h"
 #include "query/inspect/reader.h"
 #include "query/types/file_types.h"
+#include "query/types/parquet_columns.h"
 
 namespace lacuna::query {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "base/parallel.h"
 #include "query/types/bound_values.h"
-#include "query/types/file_types.h"
+#include "query/types/parquet_columns.h"
 
 namespace lacuna::query {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "duckdb.hpp"
 #include "duckdb/common/error_data.hpp"
-#include "query/types/file_types.h"
 #include "query/types/nanoseconds.h"
+#include "query/types/parquet_columns.h"
 
 namespace lacuna::query {
 namespace {

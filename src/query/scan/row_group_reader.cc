@@ -11,6 +11,7 @@
 #include "parquet_reader.hpp"
 #include "query/scan/side_tasks.h"
 #include "query/types/file_types.h"
+#include "query/types/parquet_columns.h"
 #include "reader/struct_column_reader.hpp"
 #include "thrift_tools.hpp"
 

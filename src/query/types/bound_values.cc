@@ -15,13 +15,6 @@ using duck::LogicalTypeId;
 using duck::PhysicalType;
 using format::Int128;
 
-// How many units of a bound there are in one unit of the type.
-int64_t ScaleOf(const duck::LogicalType& type) {
-  const bool micros = type.id() == LogicalTypeId::TIME || type.id() == LogicalTypeId::TIMESTAMP ||
-                      type.id() == LogicalTypeId::TIMESTAMP_TZ;
-  return micros ? kNanosPerMicro : 1;
-}
-
 // Calls `use` with a zero of the C++ type that holds an integer of at most 64 bits.
 template <typename Use>
 auto WithIntegerType(PhysicalType type, const Use& use) {
@@ -87,6 +80,12 @@ std::optional<duck::Value> IntervalOf(Int128 nanos) {
 }
 
 }  // namespace
+
+int64_t ScaleOf(const duck::LogicalType& type) {
+  const bool micros = type.id() == LogicalTypeId::TIME || type.id() == LogicalTypeId::TIMESTAMP ||
+                      type.id() == LogicalTypeId::TIMESTAMP_TZ;
+  return micros ? kNanosPerMicro : 1;
+}
 
 bool IsOrdered(const duck::LogicalType& type) {
   return HasBounds(type) || type.id() == LogicalTypeId::HUGEINT;

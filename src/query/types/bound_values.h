@@ -10,6 +10,9 @@ namespace lacuna::query {
 
 inline constexpr int64_t kNanosPerMicro = 1000;
 
+// How many units of a bound there are in one unit of the type.
+int64_t ScaleOf(const duck::LogicalType& type);
+
 // Whether values of the type have a format::Value that sorts as they do.
 bool IsOrdered(const duck::LogicalType& type);
 
