@@ -66,7 +66,7 @@ bool UploadGate::Admits(const Link& link, bool metadata, Deadline now) const {
 
 std::optional<SharedBytes> UploadGate::LoadIfRoom(const std::function<SharedBytes()>& load) {
   if (*loaded_bytes_ >= memory_bytes_max_) return std::nullopt;
-  const SharedBytes bytes = load();
+  SharedBytes bytes = load();
   if (!bytes) return bytes;
   *loaded_bytes_ += bytes->size();
   return SharedBytes(bytes.get(), [bytes, loaded = loaded_bytes_](const std::string* /*same*/) {
