@@ -74,6 +74,9 @@ std::vector<Address> Directory::AnyOrder() const {
 std::vector<Address> Directory::RankOrder(const Roster& roster, const Digest& key) const {
   std::vector<Address> order;
   for (const size_t member : roster.placement.Rank(key)) order.push_back(roster.addresses[member]);
+  // While every connection is in use, this is the one origin that is known to be alive.
+  std::ranges::stable_partition(
+      order, [&](const Address& origin) { return origins_.AnsweredLast(origin); });
   std::ranges::stable_partition(
       order, [&](const Address& origin) { return origins_.IsConnected(origin); });
   std::ranges::stable_partition(order,

@@ -76,6 +76,7 @@ Task<Outcome> Origins::Send(Address origin, Request request, ResponseSink sink,
 Outcome Origins::Judge(const Address& origin, const Status& status, const Response& refusal) {
   if (status.ok() && refusal.status == 200) {
     const std::scoped_lock lock(mutex_);
+    answered_last_ = origin;
     health_[origin].down_until = {};
     // A slow origin answers too, so only one that has served its time starts afresh.
     if (Health& health = health_[origin]; Clock::now() > health.suspect_until) health.strikes = 0;
@@ -173,6 +174,11 @@ bool Origins::AnyDown() const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(health_,
                              [](const auto& of) { return Clock::now() < of.second.down_until; });
+}
+
+bool Origins::AnsweredLast(const Address& origin) const {
+  const std::scoped_lock lock(mutex_);
+  return origin == answered_last_;
 }
 
 Deadline Origins::BusyUntil(const Address& origin) const { return HealthOf(origin).busy_until; }

@@ -66,6 +66,7 @@ class Origins {
   bool IsDown(const Address& origin) const;
   bool AnyDown() const;
   bool IsConnected(const Address& origin) const { return client_.HasIdleConnection(origin); }
+  bool AnsweredLast(const Address& origin) const;
   Deadline BusyUntil(const Address& origin) const;
 
   // The configured delay, or up to three times that while every origin is slow to answer. Hedging
@@ -96,6 +97,7 @@ class Origins {
   Counters counters_;
   mutable std::mutex mutex_;
   std::map<Address, Health> health_;
+  Address answered_last_;
   Duration answer_time_{};
   double expected_rate_;
   Deadline next_probe_;
