@@ -44,7 +44,8 @@ target_link_libraries(print_config_keys PRIVATE lacuna_cli)
 add_custom_command(OUTPUT config_keys.cc COMMAND print_config_keys > config_keys.cc
                    DEPENDS print_config_keys)
 add_executable(lacuna src/cli/client/main.cc config_keys.cc)
-target_link_libraries(lacuna PRIVATE lacuna_cli)
+# The C++ library comes first, or `new` would be the memory cap's, which brings DuckDB with it.
+target_link_libraries(lacuna PRIVATE stdc++ lacuna_cli)
 add_dependencies(lacuna lacuna-core)
 # `lacuna cluster up` runs the etcd that lies beside it.
 file(MAKE_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -3,11 +3,12 @@
 import os
 import re
 import shlex
+import subprocess
 
 import pytest
 from publishing import names, write
 
-from harness.program import run
+from harness.program import LACUNA, run
 
 
 def help_pages(*command):
@@ -130,3 +131,10 @@ def test_a_remove_list_is_read_however_it_was_saved(shared_cluster, tmp_path, en
     listed.write_bytes(end.join(["é 1.parquet", " ", "b.parquet \t", ""]).encode(encoding))
     shared_cluster.publish(table, "--remove-list", listed)
     assert names(shared_cluster, table) == ["c.parquet"]
+
+
+@pytest.mark.release_only
+def test_the_thin_client_loads_neither_the_engine_nor_arrow():
+    libraries = subprocess.check_output(["ldd", LACUNA], text=True)
+    assert "libc.so" in libraries
+    assert not re.search("libduckdb|libarrow", libraries)
