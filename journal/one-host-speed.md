@@ -4,7 +4,7 @@
 others are from a shared one, at load averages of 50 to 500, with the variants run in turn. Today's figures are in
 [performance](../docs/performance.md).
 
-## Cold queries (missed on loopback)
+## Cold queries (missed on loopback, and not always met at 20 ms)
 
 The worst gap: on loopback, Lacuna took nearly twice the time of nginx's slice cache. `perf` put 31% of all samples on
 the one thread that decrypted, hashed and wrote every byte. No other thread had over 11%.
@@ -15,36 +15,81 @@ the one thread that decrypted, hashed and wrote every byte. No other thread had 
 | No rendezvous (`peers = false`), 32 threads | Quiet: 459 ms to 355, and 987 to 614 at 20 ms. Not made the default, since the herd matters more. |
 | Fewer steps for a host that is alone | A little metadata in one lease, and leases that overlap. Quiet, 32 threads: 987 ms to 879 at 20 ms, and no clear change on loopback. Kept. |
 
-Six connections are used only when no peer shares the link, and for at least 16 MiB each. Pieces are dealt out in blocks
+Several connections are used only when no peer shares the link, and for at least 16 MiB each. Pieces are dealt out in blocks
 of 32, so that the scan still gets them roughly in order.
 
-On loopback the disk alone nearly rules the target out. `dd` with a sync needs 260 to 320 ms for these bytes, and twice nginx's speed would
-be 240 to 320 ms. nginx does not sync, and we must. We guessed that the sync began too late, but write-back already starts
-with each chunk. To take the disk away we ran it all on tmpfs, and were slower still (715 ms, against 615 for nginx).
-We did not find out why, so the disk is a floor but is not shown to be the only limit.
+We first guessed that the sync began too late, but write-back already started with each chunk. On tmpfs we were slower
+still (715 ms, against 615 for nginx), and did not find out why. A log of each request's end then gave this, in ms, for a
+host without peers:
 
-At 20 ms, httpfs gains from threads, as each waits for its own request, while we are bound by a chain of round trips. Of
-1.07 s (shared), 0.11 went to the connection and the head, 0.34 to pages and footers and 0.62 to the fill. Without peers
-the last two were 0.14 and 0.35: each level of the tree is announced, and leases grow in three steps.
+| Step | Loopback | 20 ms round trip |
+|---|---|---|
+| Connection and head | 4 | 66 |
+| The tier's members | 0 | 22 |
+| Root and three levels of pages | 4 | 90 |
+| Footers arrive | 8 | 27 |
+| Footers are unpacked, hashed, parsed and stored, on one thread | 38 | 38 |
+| Chunks arrive and are written | 205 | 280 |
+| Syncs and the commit | 26 | 22 |
 
-The kernel had no netem, and the tests' proxy is Python, so `bench_delay` adds the delay.
-
-## One row group (p50 missed)
-
-Quiet, four columns of 65,536 rows take 7.5 ms and two take 5.6. DuckDB alone on the one right file takes 8.2 and 6.4.
-In a typical query 3.8 ms is reading and decoding, 0.6 the freshness check, 1.3 planning and encoding, and about 1 HTTP
-and the Python client. zstd is 28% of the host's samples. With a row group of 4 rows the whole query takes 3.3 to 4.8 ms
-(shared).
+With peers, eight announcements and three leases in a row added 280 ms at 20 ms. [The herd's journal](herd.md) has their
+removal.
 
 | Attempt | Result |
 |---|---|
-| Decode each column on its own thread | Quiet: 7.5 to 6.9 ms for four columns, 5.6 to 5.8 for two. Shared: 25 to 40% more CPU. Reverted. |
-| XXH3 compiled for AVX2 | 16.6 to 37.8 GB/s alone. But the hash is 1.7% of this query and 2.9% of a large one, so it would save about 1%. Not taken. |
-| One engine thread, to avoid handing tasks over | Shared: 7.2 to 4.5 and 8.3 to 5.0 ms under heavy load; 6.0 to 5.4 and 5.2 to 4.7 under less. Large queries need the threads. |
+| Footers on up to 8 threads | 38 ms to 12. Kept. |
+| Ask for the members when the host starts | One round trip less, and two more if the connection is still open (5 minutes). Kept. |
+| 8, 12 or 16 connections in place of 6; blocks of 8 pieces | Medians of 270 to 340 ms on loopback and 495 to 550 at 20 ms, in no order (shared). We took 8, since six windows of 6 MB carry less at 20 ms than the disk takes. |
+| Start write-back for each 2 MB of a file, not each chunk | Shared, 7 runs: 352 to 309 ms, and 514 to 488 at 20 ms; the ranges overlap. Kept, for a file whose chunks come within 10 ms of each other. |
+| `O_DIRECT` | A bare program wrote and synced these bytes in 404 to 453 ms, against 250 to 283. Not taken. |
+| `fallocate` before each write | The same program: 191 to 337 ms, against 206 to 311. Not taken. |
+
+**What is left on loopback is the disk.** In six quiet runs of 243 to 313 ms, the device's own counters showed 508 MB
+written, and busy for 200 to 276 ms. It idles for about 32 ms before the first chunk and 4 after the last sync. Half of
+nginx's time is about 280 ms at 8 threads and 145 at 32, and nginx leaves its bytes in the page cache. So at 32 threads no
+design that syncs before it answers can meet the target on this disk, and at 8 it would need every other step to be free.
+rclone and fsspec are two to ten times slower than nginx, so nginx sets the target.
+
+At 20 ms and 32 threads we take 510 to 550 ms: about ten round trips, and the disk. httpfs took 911 to 1,130 in different
+runs, each of which draws its own columns, so the ratio falls on either side of 2. Two more round trips could go by opening
+the chunks' connections while the footers come. We did not build that: the size of the fill is not known by then, so
+small queries would pay for handshakes too. The kernel had no netem, so `bench_delay` adds the delay, and TCP's slow start
+is not measured.
+
+## One row group
+
+At first four columns of 65,536 rows took 7.5 to 8.7 ms, a little more or less than DuckDB alone on the one right file.
+These attempts came to nothing:
+
+| Attempt | Result |
+|---|---|
+| Decode each column on its own thread, with nothing else changed | Quiet: 7.5 to 6.9 ms for four columns, 5.6 to 5.8 for two. Reverted. |
+| XXH3 compiled for AVX2 | 16.6 to 37.8 GB/s alone, but the hash is 1.7% of this query. Not taken. |
 | The calling thread spins for 5 ms, to take its own tasks first | Shared: 5.6 and 5.6 ms, against 6.0 and 5.2. No gain. |
 
-The third is the lead to follow: a small query should never wake another thread, and DuckDB's scheduler has no way to ask
-for that.
+`strace` showed one query passing through eight threads. No single change was enough, so we made four (shared, in this
+order, 300 queries each):
+
+| Change | p50, ms |
+|---|---|
+| None | 7.95 |
+| A plan over one row group gets a scheduler with no threads | 7.6 |
+| Idle threads decode its columns side by side | 6.0 to 6.8 |
+| Binding and optimizing, 0.75 ms, overlap the freshness check, 0.77 ms; decoded values go in one block of the engine's | 5.1 to 5.3 |
+| A short request's body is read before it changes thread | Not measured alone; the switch took 0.12 ms |
+
+We expected most from the first, which gave least. DuckDB has no setting for one query's threads, so we define
+`TaskScheduler::GetScheduler` ourselves, as with [zstd](warm-speed.md).
+
+The freshness check could overlap the scan too. We stop at the first load of a page, because then nothing is ever fetched
+for a guessed version, and a wrong guess costs one more planning.
+
+Quiet runs then gave 3.5, 4.6, 5.2 and 5.2 ms, while DuckDB on the right file gave 5.2, 6.9, 7.4 and 7.3. The ratio is steady
+and the machine is not, so the 5 ms target is met in some runs only. Of what remains, about 1.3 ms is reading and decoding,
+1 the aggregates, 1.2 planning, and 1 HTTP and the Python client.
+
+The last run of the table also found the CLI 16 ms slower. The [memory cap](memory-cap.md) defines `operator new`, and the
+linker had drawn that, and so DuckDB, into the thin client. A test now checks its libraries.
 
 ## Two million chunks
 
@@ -61,7 +106,7 @@ for every hash, as builds with STAT4 do unless told not to. Together: 40 to 62 s
 Four scans at a time over all 37,500 files took a host with a limit of 512 MB to 1,346 MB. Each scan could keep an eighth
 of the limit in footers, and footers are freed by other threads than those that made them. Scans now get a 32nd each, and
 the host calls `malloc_trim` once it is past half of its limit. We made both changes at once, so their shares are unknown.
-The peak is now 385 MB.
+The peak fell to 385 MB.
 
 Spilling 1.3 GB under a limit of 256 MB:
 
@@ -71,17 +116,56 @@ Spilling 1.3 GB under a limit of 256 MB:
 | Fewer engine threads, a margin for DuckDB's allocator, and earlier flushes of it | 253 | 283 | out of spill space |
 | With `malloc_trim` too, and more spill space | 258 | 292 | 293 |
 
-With 512 MB and twice the rows' width, the sort and the window fit, and the ASOF join is still 10% over.
+With 512 MB and twice the rows' width, the ASOF join was still 10% over, until the [cap](memory-cap.md).
 
-The program's own code is 65 MB, and one sorting thread needs about 128 MB. The price of the second line is that
-a host with 512 MB has one engine thread: it streams a large result at 0.41 to 0.47 GB/s.
+The program's own code is 65 MB, and one sorting thread needs about 128 MB. So a host with 512 MB had one engine thread for
+everything. Now one plan at a time that keeps no rows gets six (shared):
 
-We did not add a watchdog that cancels queries at the limit. It could not tell which query to blame, and would turn
-these answers into refusals.
+| With 512 MB | One thread | Six for all but sorts, joins and windows | Six only if no rows are kept |
+|---|---|---|---|
+| 1.3 GB as Arrow | 2.6 s | 0.7 s | 0.5 s |
+| Totals | 1.0 s | 0.2 s | 0.2 s |
+| `GROUP BY symbol` | 0.8 s | 0.13 s | 0.6 s |
+| Peak after a grouping of millions, and then a median | 371, 479 MB | 502, 687 MB | 380, 497 MB |
 
-## Still open
+The middle column passes the limit, and a plan does not tell how many groups there will be, so we kept the last.
 
-A scan whose footers exceed its share reads them all to check its size, and again to run. A sweep over every file with a
-full 2 GB budget had fetched 11 GB of metadata three quarters of the way through, about three times what those footers
-weigh on the wire. We suspect that a new footer is evicted between its uses. The smaller share may have made this worse:
-the sweep took 342 s before it and 812 s after, though under a far higher load.
+## A sweep of every file
+
+A sweep with a full budget fetched each footer up to three times, and took 812 s (shared). There were two causes. A scan of
+many waves was sized when it was planned and again when it started, so it looked each footer up three times. And each
+lookup counted as a use, while only chunks moved the heat clock. So swept footers stayed hotter for good than those just
+fetched, which were evicted between one pass and the next. A lookup now only makes a footer recent, and fetched footers
+move the clock. Over 5,000 files with a budget of 1 GB, that took the metadata from 282 KB a file to 141, which is one copy.
+
+Storing footers on eight threads then spread them over more of malloc's arenas, and the memory cap refused the sweep. Over
+8,000 files (shared):
+
+| malloc | Peak | Time |
+|---|---|---|
+| Default | 480 MB | 45 s |
+| Four arenas | 346 MB | 48 s |
+| Map every block over 128 KiB | 341 MB | 43 s |
+
+We took one arena for each 128 MB of the limit, which changes nothing on a large host. Mapping would make every host fault
+in each chunk's buffer anew.
+
+## An origin at five times its capacity (missed)
+
+Runs had given 83 to 107% of the peak. But the peak itself moved between 1.3 and 2.3 GB/s within a minute, and setting each
+run against the peaks before and after it still gave 71 to 102%. Two origins on the same core at the same time, one
+overloaded and one not, cancel that drift. They show a real loss: 81 to 85% in the first seconds, and 84 to 91% later. With
+half a core each, the handshakes weigh twice what they would on a whole one.
+
+Profiles of the two, scaled to the same bytes, put two thirds or more of the loss outside the kernel, spread thinly over
+handshakes and some 420 refusals a second. The largest item, the search for the client to refuse, is under 2%.
+
+| Attempt, three runs each | Seconds 1 to 6 | Seconds 8 to 13 |
+|---|---|---|
+| None | 70 to 83% | 88 to 94% |
+| Refuse the newcomer, without a search | 82 to 85% | 86 to 88% |
+| A queue of 16 in place of 128, so fewer connections | 80 to 84% | 82 to 90% |
+| 4 transfers at once in place of 16 | 84 to 88% | 88 to 97% |
+
+None reached 90% in every run, and we kept none: four transfers could all be held by slow hosts. The load here never backs
+off, as real hosts do.

@@ -1,7 +1,7 @@
 """Measures one host beside its rivals, and prints the table of docs/performance.md.
 
 Times are medians, with the worst run in brackets. A wrong answer stops the run. All sections
-together need 25 GB of disk, and nginx.
+together need 30 GB of disk, nginx, and /dev/fuse for rclone.
 """
 
 import argparse
