@@ -81,6 +81,7 @@ Source: `src/vacuum.c`, and the statements of the manual in `test/e_wal.test`. W
 |---|---|
 | WAL needs no shared memory if `locking_mode = EXCLUSIVE` comes first | Yes, and it does come first |
 | `synchronous = FULL` syncs the log at each commit | Yes |
+| `PRAGMA journal_mode` fails if it can't be set | **It only returns the old mode**, as others quote the manual. That row is now checked. |
 | `VACUUM` keeps `user_version` | Yes |
 | `VACUUM` needs little memory | **It copies every live page to a temporary database, and ours are in memory.** It now runs only if those are within 64 MiB. `mirror/presence_test.cc` checks both sides of that bound. |
 
@@ -118,4 +119,4 @@ Source: the manual pages, release 6.03, of `fsync`, `sync_file_range`, `fallocat
 | A punch frees its whole range | Only whole blocks. The rest is zeroed. |
 | SQLite's own locks keep a second process out | Closing any descriptor of a file drops them. Each node takes an `flock` on its folder before it opens a database. |
 | `/proc/self/statm` is exact | No, it lags a little. The memory cap keeps a margin. |
-| `st_size` is how much can be read | **Only of a regular file.** A config or a list of names given as a pipe read as empty. |
+| `st_size` is how much can be read | **Only of a regular file.** A config or a list of names given as a pipe read as empty. They are now read to their end. |

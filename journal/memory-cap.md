@@ -29,9 +29,9 @@ that memory was all that it took.
 | Only a watch that stops queries | A vector that doubles passes the cap between two looks |
 | **Look at resident memory before DuckDB allocates** | Needs hooks in two allocators and in `operator new` |
 
-Only the last was built. Each thread looks once for each megabyte that it asks for. `new` fails only a large request whose
-caller is in DuckDB's library, since our own code is not written to survive that. Growth by small nodes is caught by the
-query's own thread, every 2 ms.
+Only the last was built. Each thread looks once for each megabyte that it asks for. Only a request of a megabyte or more can
+fail, and in `new` only if its caller is in DuckDB's library, since our own code is not written to survive that. Growth by
+small pieces is caught by the query's own thread, every 2 ms.
 
 ## What went wrong
 
@@ -39,7 +39,11 @@ The first version could only return memory or refuse. At 320 MB it refused a win
 the cap, what the pool does not count is now charged to it, so it spills sooner, and that window peaks at 268 MB. A
 `count(DISTINCT)` of 100 million numbers is still refused at 320 MB, and answered at 512.
 
+At first a block of any size could fail. With three greedy clients, a host died within a minute, and would not do so
+again. Failing blocks at random showed a way: DuckDB makes a small vector in the destructor of an aggregate.
+
 We first enforced limits from 256 MB, and an existing test of a sort failed there. The program takes about 75 MB, and one
 thread's sort 134 MB and more, so limits under 320 MB now only shrink the caches.
 
 The query that is refused is the one that asks for memory at the cap, which need not be the one that holds the most.
+Queries are spared for their first 30 ms, unless they ask for a large block.

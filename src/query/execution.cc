@@ -154,7 +154,8 @@ class StatementRun {
  public:
   StatementRun(duck::ClientContext& context, duck::unique_ptr<duck::SQLStatement> statement,
                Parameters& parameters)
-      : query_(QueryState::Of(context)),
+      : context_(context),
+        query_(QueryState::Of(context)),
         queue_(std::make_shared<ResultQueue>(
             std::min(kQueueBytesMax, query_.options().memory_bytes_max / 8))) {
     CollectInto(context, queue_);
@@ -172,7 +173,7 @@ class StatementRun {
     using State = duck::PendingExecutionResult;
     microseconds wait = kIdleWaitMin;
     State state = State::RESULT_NOT_READY;
-    for (MemoryWatch memory;; memory.Check()) {
+    for (MemoryWatch memory;; memory.Check(context_)) {
       query_.ThrowIfStopped();
       if (auto piece = queue_->Pop()) {
         if (sender != nullptr) sender->Send(*std::move(piece));
@@ -195,6 +196,7 @@ class StatementRun {
   }
 
  private:
+  duck::ClientContext& context_;
   QueryState& query_;
   std::shared_ptr<ResultQueue> queue_;
   duck::unique_ptr<duck::PendingQueryResult> pending_;

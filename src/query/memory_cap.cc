@@ -107,7 +107,8 @@ void AddBlock(uint64_t bytes) {
   since_look += bytes;
   if (since_look < kStepBytes) return;
   since_look = 0;
-  if (TheLedger().HasRoom(bytes) || std::uncaught_exceptions() > 0) return;
+  // DuckDB makes small blocks in destructors too, where an exception would end the process.
+  if (TheLedger().HasRoom(bytes) || bytes < kStepBytes) return;
   TheLedger().block_bytes -= bytes;
   ThrowAtCap();
 }
@@ -149,11 +150,12 @@ void CapProcessMemory(uint64_t cap_bytes, duck::DBConfig& config) {
 
 MemoryWatch::~MemoryWatch() { TheLedger().DropBallast(); }
 
-void MemoryWatch::Check() {
-  const auto now = std::chrono::steady_clock::now();
-  if (now - last_look_ < kLookInterval) return;
-  last_look_ = now;
-  if (!TheLedger().HasRoom(0)) ThrowAtCap();
+void MemoryWatch::Check(duck::ClientContext& query) {
+  if (Clock::now() < next_look_) return;
+  next_look_ = After(kLookInterval);
+  if (TheLedger().HasRoom(0)) return;
+  query.Interrupt();  // Otherwise its tasks would run to their end as it is cleaned up.
+  ThrowAtCap();
 }
 
 }  // namespace lacuna::query

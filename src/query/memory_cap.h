@@ -8,13 +8,15 @@
 #include <chrono>
 #include <cstdint>
 
+#include "base/clock.h"
 #include "query/duck.h"
 
 namespace lacuna::query {
 
 // Sets the process's one cap, and makes `config`'s database heed it. Near the cap, an allocation by
-// DuckDB returns all freed memory to the system and makes the pool spill sooner. It throws if there
-// is still no room. Call it once the pool's options are set, while no other thread uses DuckDB.
+// DuckDB returns all freed memory to the system and makes the pool spill sooner. If there is still
+// no room, a large one throws. Call it once the pool's options are set, while no other thread uses
+// DuckDB.
 void CapProcessMemory(uint64_t cap_bytes, duck::DBConfig& config);
 
 // For growth by many small objects, where DuckDB would not survive an exception. For one thread.
@@ -26,12 +28,13 @@ class MemoryWatch {
   // Gives the pool its full size back. A query that is still near the cap takes it again.
   ~MemoryWatch();
 
-  // Throws duck::OutOfMemoryException if the process is at its cap. Cheap: it looks only every few
-  // milliseconds, so never during a short query.
-  void Check();
+  // If the process is at its cap, interrupts the query and throws duck::OutOfMemoryException. It
+  // looks every few milliseconds.
+  void Check(duck::ClientContext& query);
 
  private:
-  std::chrono::steady_clock::time_point last_look_ = std::chrono::steady_clock::now();
+  // A short query can have taken little, so it is spared while a longer one is stopped.
+  Deadline next_look_ = After(std::chrono::milliseconds(30));
 };
 
 }  // namespace lacuna::query

@@ -74,6 +74,22 @@ def test_what_duckdb_does_not_count_is_refused_at_the_cap(make_cluster):
         assert host.rows("SELECT median(i) FROM range(1000001) t(i)") == [[500_000]]
 
 
+@pytest.mark.release_only
+def test_queries_that_end_while_the_host_is_at_its_cap_do_not_stop_it(make_cluster):
+    """Ending an aggregate allocates, in destructors that can't take an exception."""
+    host = make_cluster(memory_limit=CAP_BYTES).host
+    hog = "SELECT cardinality(histogram(i)) FROM range(20000000) t(i)"
+    groups = "SELECT count(m) FROM (SELECT median(i) AS m FROM range(3000) t(i) GROUP BY i)"
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        hogs = [pool.submit(host.query, hog) for _ in range(4)]
+        with contextlib.closing(HostConnection(host.socket)) as connection:
+            while not all(each.done() for each in hogs):
+                reply = connection.query(groups)
+                assert reply.get("rows") == [[3000]] or reply["reason"] == "out_of_memory"
+    assert [each.result()["reason"] for each in hogs] == ["out_of_memory"] * 4
+    assert host.rows(groups) == [[3000]]
+
+
 def test_short_queries_are_answered_while_an_endless_one_has_every_thread(small_host):
     endless = HostConnection(small_host.socket)
     sql = "SELECT sum(hash(a.i, b.k)) FROM wide a, wide b"
