@@ -29,7 +29,7 @@ that memory was all that it took.
 | Only a watch that stops queries | A vector that doubles passes the cap between two looks |
 | **Look at resident memory before DuckDB allocates** | Needs hooks in two allocators and in `operator new` |
 
-Only the last was built. Each thread looks once for each megabyte that it asks for. Only a request of a megabyte or more can
+Only the last was built. Each thread looks once for each megabyte that it asks for. As a rule, only a request of a megabyte or more can
 fail, and in `new` only if its caller is in DuckDB's library, since our own code is not written to survive that. Growth by
 small pieces is caught by the query's own thread, every 2 ms.
 
@@ -41,6 +41,9 @@ the cap, what the pool does not count is now charged to it, so it spills sooner,
 
 At first a block of any size could fail. With three greedy clients, a host died within a minute, and would not do so
 again. Failing blocks at random showed a way: DuckDB makes a small vector in the destructor of an aggregate.
+
+Without that, a histogram that fitted reached 1,098 MB of 700, as DuckDB copied it in one step that can't be interrupted.
+So a small `new` fails too, if the same caller has been seen at four looks in a row.
 
 We first enforced limits from 256 MB, and an existing test of a sort failed there. The program takes about 75 MB, and one
 thread's sort 134 MB and more, so limits under 320 MB now only shrink the caches.

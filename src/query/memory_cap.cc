@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstdlib>
 #include <limits>
@@ -49,10 +50,13 @@ class Ledger {
       return std::max(ResidentBytes() + more_bytes, idle_bytes_ + block_bytes) <=
              cap - (cap / parts);
     };
-    if (cap == 0 || within(kReliefParts)) return true;
+    thread_local bool purging = false;  // A purge calls `new`, which comes back here.
+    if (cap == 0 || purging || within(kReliefParts)) return true;
     const std::lock_guard lock(mutex_);
     if (Clock::now() < next_purge_ && within(kMarginParts)) return true;
+    purging = true;
     Allocator::FlushAll();
+    purging = false;
     if (!within(kMarginParts)) ::malloc_trim(0);  // FlushAll does this only ten times a second.
     next_purge_ = After(kPurgeInterval);
     SqueezePoolLocked(cap - (cap / kReliefParts));
@@ -91,9 +95,11 @@ class Ledger {
   std::atomic<int64_t> ballast_bytes_ = 0;
 };
 
-// Never destroyed, since blocks are still freed while the process exits.
+// Never destroyed, since blocks are still freed while the process exits. Nor is it on the heap,
+// since `new` uses it.
 Ledger& TheLedger() {
-  static auto* const ledger = new Ledger;  // NOLINT(*-owning-memory)
+  alignas(Ledger) static std::array<std::byte, sizeof(Ledger)> place;
+  static auto* const ledger = new (place.data()) Ledger;  // NOLINT(*-owning-memory)
   return *ledger;
 }
 
@@ -160,7 +166,7 @@ void MemoryWatch::Check(duck::ClientContext& query) {
 
 }  // namespace lacuna::query
 
-// A vector that doubles would pass the cap between two looks, so DuckDB's large requests to `new`
+// A vector that doubles would pass the cap between two looks, so DuckDB's requests to `new`
 // are checked beforehand too. Lacuna's own code is not ready for an exception there, and never gets
 // one. The sanitizers need their own `new`.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
@@ -174,11 +180,25 @@ bool IsInDuckDb(const void* code) {
          theirs.dli_fbase == duckdb.dli_fbase;
 }
 
+// A small request fails only in a loop that fills memory, such as one that copies a map. The sign
+// of that is one caller at several looks in a row, which a destructor's stray request never is.
+bool MustRefuse(size_t size, const void* caller) {
+  constexpr int kLooksInARow = 4;
+  thread_local struct {
+    uint64_t since_look = 0;
+    const void* caller = nullptr;
+    int looks = 0;
+  } thread;
+  thread.since_look += size;
+  if (thread.since_look < lacuna::query::kStepBytes) return false;
+  thread = {0, caller, caller == thread.caller ? std::min(thread.looks + 1, kLooksInARow) : 1};
+  if (size < lacuna::query::kStepBytes && thread.looks < kLooksInARow) return false;
+  return !lacuna::query::TheLedger().HasRoom(size) && IsInDuckDb(caller);
+}
+
 // NOLINTBEGIN(*-no-malloc,*-owning-memory,misc-new-delete-overloads): `delete` calls free
 void* New(size_t size, const void* caller) {
-  const bool refused = size >= lacuna::query::kStepBytes &&
-                       !lacuna::query::TheLedger().HasRoom(size) && IsInDuckDb(caller);
-  void* block = refused ? nullptr : std::malloc(size);
+  void* block = MustRefuse(size, caller) ? nullptr : std::malloc(size);
   if (block == nullptr) throw std::bad_alloc();
   return block;
 }

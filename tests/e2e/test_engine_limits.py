@@ -75,6 +75,16 @@ def test_what_duckdb_does_not_count_is_refused_at_the_cap(make_cluster):
 
 
 @pytest.mark.release_only
+def test_a_state_that_fits_once_is_stopped_as_it_is_copied(make_cluster):
+    """With two threads, DuckDB copies the map in one step that it can't interrupt."""
+    cap_bytes = 700 * 10**6
+    host = make_cluster(memory_limit=cap_bytes, threads=2).host
+    reply = host.query("SELECT cardinality(histogram(i)) FROM range(8000000) t(i)")
+    assert reply.get("reason") == "out_of_memory"
+    assert host.peak_memory_bytes() <= cap_bytes
+
+
+@pytest.mark.release_only
 def test_queries_that_end_while_the_host_is_at_its_cap_do_not_stop_it(make_cluster):
     """Ending an aggregate allocates, in destructors that can't take an exception."""
     host = make_cluster(memory_limit=CAP_BYTES).host
