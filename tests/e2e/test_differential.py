@@ -28,7 +28,7 @@ PLANS_PER_SEED = 200
 def in_microseconds(table):
     fields = [
         field.with_type(pa.timestamp("us", field.type.tz))
-        if pa.types.is_timestamp(field.type)
+        if pa.types.is_timestamp(field.type) and field.type.unit == "ns"
         else field
         for field in table.schema
     ]
@@ -36,8 +36,11 @@ def in_microseconds(table):
 
 
 def comparable(table):
-    """Python has no infinite date, so dates become numbers of days."""
-    columns = [c.cast(pa.int32()) if c.type == pa.date32() else c for c in table.columns]
+    """Python has no infinite date, so dates become text that no other value equals."""
+    columns = [
+        [f"day {day}" for day in c.cast(pa.int32()).to_pylist()] if c.type == pa.date32() else c
+        for c in table.columns
+    ]
     return rows_of(in_microseconds(pa.table(columns, table.column_names)))
 
 
@@ -79,6 +82,8 @@ def compare(host, oracle, queries, table, zone, count):
             plain = oracle.execute(queries.plainly.get(sql, sql)).fetch_arrow_table()
         except (duckdb.DataError, duckdb.BinderException, duckdb.InvalidInputException):
             continue  # An overflow, say, which a host may rightly never meet.
+        except duckdb.NotImplementedException:
+            continue  # The oracle has no answer.
         assert comparable(ask(host, sql, time_zone=zone)) == comparable(plain), (
             f"{table}, {zone}: {sql}"
         )
