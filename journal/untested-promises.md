@@ -1,0 +1,35 @@
+# Testing the promises that had no test
+
+## Problem
+
+The manual listed promises that no test covered. Nothing would have noticed a changed stored format either, since every
+test wrote with the build that read.
+
+## What the tests found
+
+| Promise | Found |
+|---|---|
+| An unknown format number is refused, with advice to upgrade | True only of roots, pages, seals, databases and the floor. Messages were "malformed", a certificate had "no role", and a staged list was "not whole". A pending commit was ignored, so its retry took a new id. |
+| `peer_upload_memory` | Broken. An upload counted as 32 KiB until it was read, so 40 requests sent at once loaded 42 MB under a limit of 2 MiB. |
+| A host passes on at most 1.7 times its fills | Broken. Queued requests did not count, and it passed on 1.8 times. |
+| TLS 1.3 only; certificates for metrics; `socket_for_group`; `disk_reserve` | All held. But a bundle's folder is private, so `socket_for_group` did nothing for a host installed as the manual said. The manual now has the steps. |
+
+The first test of the upload memory passed, wrongly. It asked for the very list that the host had fetched, whose sizes
+the host knew. It now asks for the same chunks in another order.
+
+## Old stores
+
+| Option | Trouble |
+|---|---|
+| Build the earlier commit in the test | Minutes for each format, and it needs the repository's history |
+| Golden bytes for each encoder | They miss the layout of folders, the databases and their logs |
+| **An archive of a small origin and host, killed while running** | 17 KB for each. It has no etcd, though a lone origin's catalog has the same keys. |
+
+## Upgrades
+
+An upgrade needs two builds, so it is tried by hand: 5 origins, etcd and 6 hosts of commit `6dfa777`, restarted on the new
+build one at a time, under steady publishes, compactions, expiry and checked queries. At commit `fd69730`, in the
+manual's order, all of 69 publishes, 8 compactions and 1,032 queries succeeded, and no answer was wrong.
+
+Trying the wrong order showed a fault. A new publisher kept an INT96 timestamp's nanoseconds, and an old host answered
+with them cut off, so one token had two answers. Such files now get seal format 2, which old nodes refuse.
