@@ -130,6 +130,15 @@ def test_queries_past_the_limit_are_refused_while_status_still_answers(cluster):
             assert json.load(connection.getresponse())["rows"] == sum_of(numbers(1))
 
 
+def test_as_many_latest_queries_as_the_limit_allows_are_all_answered(cluster):
+    publish(cluster, numbers(1))
+    connections = [HostConnection(cluster.host.socket) for _ in range(256)]
+    for connection in connections:
+        connection.request("POST", "/v1/query", json.dumps({"sql": SUM}).encode())
+    for connection in connections:
+        assert json.load(connection.getresponse()).get("rows") == sum_of(numbers(1))
+
+
 def test_a_sort_beyond_the_memory_limit_spills_and_cleans_up(make_cluster):
     host = make_cluster(memory_limit="256M", threads=2).host
     ranked = "SELECT row_number() OVER (ORDER BY hash(range)) AS n FROM range(30_000_000)"

@@ -210,7 +210,8 @@ def test_one_seed_is_enough_and_reads_spread_over_the_origins(make_tier):
     ticks.append(files=40, rows=100_000)
     cluster.host.configure(origins=[cluster.origin.address])
     ticks.assert_reads_whole()
-    assert all(metric(origin, "sent_bytes_total", role="host") > 0 for origin in cluster.origins)
+    sent = [metric(origin, "sent_bytes_total", role="host") for origin in cluster.origins]
+    assert min(sent) > 0.05 * sum(sent)
     cluster.origin.kill()
     ticks.append()
     ticks.assert_latest()
