@@ -39,7 +39,7 @@ removal.
 |---|---|
 | Footers on up to 8 threads | 38 ms to 12. Kept. |
 | Ask for the members when the host starts | One round trip less, and two more if the connection is still open (5 minutes). Kept. |
-| 8, 12 or 16 connections in place of 6; blocks of 8 pieces | Medians of 270 to 340 ms on loopback and 495 to 550 at 20 ms, in no order (shared). We took 8, since six windows of 6 MB carry less at 20 ms than the disk takes. |
+| 8, 12 or 16 connections in place of 6; blocks of 8 pieces | Medians of 270 to 325 ms on loopback and 495 to 550 at 20 ms, in no order (shared). We took 8, since six windows of 6 MB carry less at 20 ms than the disk takes. |
 | Start write-back for each 2 MB of a file, not each chunk | Shared, 7 runs: 352 to 309 ms, and 514 to 488 at 20 ms; the ranges overlap. Kept, for a file whose chunks come within 10 ms of each other. |
 | `O_DIRECT` | A bare program wrote and synced these bytes in 404 to 453 ms, against 250 to 283. Not taken. |
 | `fallocate` before each write | The same program: 191 to 337 ms, against 206 to 311. Not taken. |
@@ -48,7 +48,7 @@ removal.
 written, and busy for 200 to 276 ms. It idles for about 32 ms before the first chunk and 4 after the last sync. Half of
 nginx's time is about 280 ms at 8 threads and 145 at 32, and nginx leaves its bytes in the page cache. So at 32 threads no
 design that syncs before it answers can meet the target on this disk, and at 8 it would need every other step to be free.
-rclone and fsspec are two to ten times slower than nginx, so nginx sets the target.
+rclone and fsspec are three to ten times slower than nginx, so nginx sets the target.
 
 At 20 ms and 32 threads we take 510 to 550 ms: about ten round trips, and the disk. httpfs took 911 to 1,130 in different
 runs, each of which draws its own columns, so the ratio falls on either side of 2. Two more round trips could go by opening
