@@ -1,9 +1,9 @@
 # The herd: a mesh with leases
 
 From the origins alone the standard herd (128 hosts, 40 Mbit/s, 100 MB) needs 20 times the link
-floor. The target is a p99 of 1.15. Figures here are p99 waits over the floor, from single runs of
-`bench.herd` with the hosts' data on tmpfs, on a 32-core machine that other builds and tests were
-loading. The same code gave 1.13 to 1.16 from run to run, and 1.24 when the machine was swamped, so
+floor. The target is a p99 of 1.15. Figures here are p99 waits over the floor, from `bench.herd` with the
+hosts' data on tmpfs, on 32 cores. Unless several are given they are single runs, mostly beside other builds and
+tests. The same code gave 1.13 to 1.16 from run to run, and 1.24 when the machine was swamped, so
 differences of 0.02 mean little. docs/herd.md has the current figures.
 
 ## Who fetches from the origins
@@ -14,8 +14,8 @@ differences of 0.02 mean little. docs/herd.md has the current figures.
 | The origin holding a file decides as it sends | Not built. It adds no round trip, but every host must ask every origin, which breaks 10 requests a host with 20 origins. |
 | Leases from one rendezvous for each table | Chosen. One request gives both contacts and a lease. |
 
-The first host of a herd can't be told from a host that is alone, hence leases of 1/32, 1/4 and the
-rest. Swarms are keyed by the hash of their list, so a herd sends no lists, to the rendezvous or to
+The first host of a herd can't be told from a host that is alone, hence a first lease of
+1/32. Swarms are keyed by the hash of their list, so a herd sends no lists, to the rendezvous or to
 neighbours; by arithmetic they would have cost 0.2 s at each.
 
 ## Mesh or cells
@@ -71,23 +71,93 @@ which was blamed on hedging. The client was in fact sending a request again when
 before it had to wait, and the rendezvous then granted leases that nobody heard of: one herd stalled
 for 4 s.
 
-## Missed: spread arrivals
+## Spread arrivals
 
-The p50 is 1.11 and the p99 1.19 to 1.3. The slow hosts come in the first floor's time, before anyone
-has finished. They can take only from the few who are ahead of them, and TCP shares those uplinks
-equally with newer hosts that have other sources.
+The p50 was 1.11 and the p99 1.19 to 1.3, and the slow hosts were the first to come. Seven attempts
+changed nothing (1.23 to 1.39): the lag boost only among near peers, the latest arrivals as contacts, 14
+contacts, avoiding neighbours that are far ahead, smaller windows, and a random order. Neither did
+asking for the rarest piece (1.36 with and without, in the test below on a loaded machine).
 
-| Attempt | p99 |
+A trace of each host's rate showed the old hosts at two thirds of link speed with sources to spare. The
+rule that makes a herd end together compared numbers of pieces. So the oldest hosts were "ahead" and
+halved their windows, while newcomers doubled theirs. A window decides how many connections are busy,
+and TCP shares an uplink by connection. That rule was active in nearly all of the earlier attempts. Now it
+compares the ground gained since two hosts met.
+
+The test is the hard part alone: 48 hosts over 1.1 floors, three seeds, three variants side by side
+on a quiet machine. The figure is the slowest host.
+
+| Variant | Slowest |
 |---|---|
-| As now: a host behind its neighbours has a window of 64 chunks | 1.19, 1.22, 1.23 |
-| That boost only among hosts within 10% of each other | 1.27 |
-| Four of the contacts are the latest arrivals, whose uplinks are idle | 1.32, 1.27, 1.26 |
-| 14 contacts, six or seven of them the latest | 1.23, 1.27 |
-| Avoid neighbours that are far ahead, mildly or strongly | 1.30, 1.39 |
-| A window of 9, 14 or 16 chunks | 1.31, 1.29, 1.30 |
-| Three quarters of the pieces in random order | 1.29 |
+| Lag by number of pieces | 1.31, 1.42, 1.27 |
+| Lag since meeting | 1.17, 1.17, 1.16 |
+| That, and a window of 24 that may triple | 1.18, 1.15, 1.16 |
+| That, and a random order | 1.15, 1.20, 1.17 |
+| That, and 14 contacts and a window that may triple | 1.16, 1.15, 1.17 |
+| That, and the four latest arrivals as contacts (chosen) | 1.16, 1.15, 1.15 |
 
-Not tried: an uploader that serves its oldest neighbours first.
+An uploader that serves its oldest neighbours first was tried only in a throwaway flow model, where it
+moved the loss to later hosts (1.14 to 1.21, against 1.15). The model got the herd that comes at once badly
+wrong, so that is weak evidence.
+
+At the standard size the p99 was 1.26, 1.18 and 1.16, beside three other herds on the same cores, so the
+target is still missed.
+
+## A host that is alone
+
+A lone query paid a round trip for each step's announcement, and two for each further lease: 879 ms
+against 620 at a round trip of 20 ms. No rule can tell the first host of a herd from a lone one, so the
+guess is now cheap to undo: read everything, and drop the read if company comes. With other changes to cold
+reads, the two are now level (514 to 544 ms against 521 to 549). Private history takes 10 to 11
+requests, down from 18.
+
+Tests found two faults in it. After a compaction the first host is alone with the new footers, though others
+hold the chunks, so there it waits for the announcement. And an announcement that ran beside a read found the
+connection busy, and went to a paused rendezvous; it now goes to the origin that answered last.
+
+## Requests with uneven interests
+
+They were 12.7 a host, against a target of 10. Each further lease costs an announcement and a read. The
+last column is the slowest host by this workload's own measure, with a target of 1.5.
+
+| Attempt | Requests | Slowest |
+|---|---|---|
+| Pages from the root's neighbours; keys sent at once where lists differ | 10.5 | 1.22 |
+| Wait a third of the own lease's time before starving | 9.8 | 1.44 |
+| An eighth of it (kept; three runs side by side with others, as below) | 10.7, 10.0, 10.1 | 1.70, 1.37, 1.45 |
+| No such wait, and no cap on the second lease of a host with a list of its own | 10.2, 9.9, 10.0 | 1.52, 1.34, 1.56 |
+| An eighth, no cap, and twice the share (chosen) | 9.2, 9.4, 9.2 | 1.45, 1.33, 1.37 |
+
+Lifting the cap for everyone made the first host of a spread herd the only source of most chunks (1.24).
+
+## Small herds
+
+With 16 hosts few chunks have a second lessee, and a dead one's chunks were missed only when nothing else
+was left. Looking for them from half way took the faults from 1.44, 1.24 and 1.38 to 1.23, 1.19 and 1.36.
+
+Missed: 16 hosts on loopback and one disk take 13 to 22% longer than `baseline`. The cause seems to be the disk. On tmpfs they
+take 430 to 470 ms with peers and 870 to 940 without. Peers deliver chunks out of order, but that was not
+shown to be the reason. Ticks of 3 ms for 20, a window of 4 MB, and four writing threads for two each
+stayed within the disk's noise (0.9 to 1.7 s, and worse on a loaded machine).
+
+## Processor time
+
+We expected batching to halve it. With 48 hosts on three saturated cores and chunks of 4.4 kB, a host took
+0.25 to 0.27 s before and after every change tried: disk jobs in batches, slices sized to the link, requests of
+64 or 128 kB, rarer offers and ticks, and six contacts. Busy cores batch by themselves, and the profile is flat.
+
+With cores to spare the cost is wake-ups instead, ten or more for each chunk at the standard size. Batched
+disk jobs and reads saved 7% (1.12 s to 1.04, at 8 Mbit/s). Rarer offers saved another 13% but lengthened the wait. What worked
+is a rest of the loop, for as long as 24 kB take to arrive, while the window is full: 9,800 wake-ups for
+25,400, 2.4 s for 3.8, and a p99 of 1.141 for 1.148. A rest of 64 kB saved little more.
+
+## Missed: footers on slow links
+
+A footer must arrive whole before it can be checked and passed on. With 96 hosts at 4 Mbit/s the footers took
+9.1 s at the median, for 2.8 s of transfer. At the standard size they take 0.9 s, and are the largest loss after framing.
+On a loaded machine, holding an upload's slot for longer gave 9.1 s, one upload at a time 9.5 s, or 8.7 with
+a window of two, and the rarest footer first 8.9 to 9.5 s. Not built: hashes for slices of a footer, and
+starting on the chunks of the footers that are in.
 
 ## Missed: a shared disk
 
@@ -97,6 +167,8 @@ mirror does), 580 with it started every 2 MB, and 510 with only a final sync. Al
 the same number of requests, since a sparse file's pieces are not adjacent on disk either.
 
 ## Missed: flat origin bytes with small chunks
+
+These attempts came before announcements were relayed, after which 1,000 hosts take 3.0 copies.
 
 With 1,000 hosts, 4 Mbit/s and 10 MB (a quarter of it footers), a footer takes half a second a hop.
 
