@@ -26,6 +26,7 @@ None was a wrong answer or a lost publish.
 | `verify` passed over unheld bytes that a running fill then held | One damaged chunk, in the second verify after deliberate damage | `verify` reads them too, and a commit checks what it did not fetch. See [below](#damage-that-outlived-a-verify). | `VerifyChecksWhatARunningFillHasWritten` and four beside it, which all fail without the fix |
 | A file was dropped as damaged between the sync and the transaction that would hold its footer alone | `fill_incomplete`, once in 41,165, in a run with 30 times the verifies and mostly damage | The footer is written again. Reading the code for others of the kind showed that a fill also gave up at its third loss, even of different chunks; only repeated losses now count. A run of the build before that change, with `--refill`, met it 4 times in 35,787. | `FlushOutlastsTheDroppingOfItsFile`, `LossesOfDifferentChunksDoNotAddUpToARefusal` |
 | Damaged chunks were found and fetched again one at a time | An answer after 50 s, once in 34,898 of the same run with `--refill`. The host's log shows single chunks dropped up to 1.6 s apart. | At its second loss, its fourth and so on, a fill checks all its chunks and fetches the damaged ones together | `WideDamageIsRefetchedTogether` |
+| A query on a live version joined the transfer of equal chunks that a query on an expired one had ordered from a freed file, and shared its failure | `not_here`, once in 215,461, in seed 29 for 528 s at `2d8f777` (1,770 faults, no other rule broken) | An error about one blob fails only the fill that placed the order. The others order again from their own files. | `AFileThatIsGoneFailsOnlyTheFillThatOrderedFromIt` |
 
 ## A run that was not clean
 

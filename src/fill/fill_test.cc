@@ -139,6 +139,21 @@ TEST_F(FillTest, AFailedOrderIsRefusedAsMissingAndHoldsNothing) {
   EXPECT_EQ(Held(), 0);
 }
 
+TEST_F(FillTest, AFileThatIsGoneFailsOnlyTheFillThatOrderedFromIt) {
+  const format::TestFile merged = format::MergeTestFiles(
+      std::vector{file_, format::MakeTestFile({.first_row = 1'000'000, .seed = 99})});
+  const auto expired = Start({1, 4});
+  const auto live = *StartFill(*mirror_, transfers_, tally_, {{"ticks", merged.footer, {4}}}, {});
+  ASSERT_EQ(supplier_.waiting(), 1);
+  supplier_.Next()->Fail(Fail(Code::kMissing, "not_here", "no origin has it"));
+  EXPECT_EQ(expired->Finish().error().reason, "not_here");
+  ASSERT_EQ(supplier_.waiting(), 1);
+  const auto again = supplier_.Next();
+  EXPECT_EQ(again->pieces().front().footer, merged.footer);
+  Deliver(*again);
+  EXPECT_OK(live->Finish());
+}
+
 TEST_F(FillTest, WrongBytesAreRejectedAndTheChunkIsStillAwaited) {
   const auto fill = Start({1});
   const auto order = supplier_.Next();

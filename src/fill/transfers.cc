@@ -1,5 +1,6 @@
 #include "fill/transfers.h"
 
+#include <map>
 #include <set>
 #include <utility>
 
@@ -34,11 +35,11 @@ void Transfers::Join(const std::shared_ptr<Waiter>& waiter, const std::string& t
       if (!transfers_.contains(key)) {
         // A piece is stored before its transfer ends, so this catches one that has just ended.
         if (waiter->Recheck(need.slot)) continue;
-        pieces.push_back(std::move(need.piece));
+        pieces.push_back(need.piece);
       }
-      transfers_[key].claims.push_back({waiter, need.slot});
+      transfers_[key].claims.push_back({waiter, need.slot, std::move(need.piece)});
     }
-    order = OrderLocked(table, kind, std::move(pieces));
+    order = OrderLocked(table, kind, std::move(pieces), waiter);
   }
   if (order) supplier_->Supply(std::move(order));
 }
@@ -72,9 +73,11 @@ Transfers::Transfer* Transfers::FindLocked(const Order& order, const Piece& piec
 }
 
 std::shared_ptr<Order> Transfers::OrderLocked(const std::string& table, PieceKind kind,
-                                              std::vector<Piece> pieces) {
+                                              std::vector<Piece> pieces,
+                                              std::weak_ptr<Waiter> orderer) {
   if (pieces.empty()) return nullptr;
   auto order = std::make_shared<Order>(*this, table, kind, std::move(pieces));
+  order->orderer_ = std::move(orderer);
   for (const Piece& piece : order->pieces()) transfers_.at(KeyOf(*order, piece)).order = order;
   return order;
 }
@@ -91,7 +94,7 @@ std::shared_ptr<Order> Transfers::ReorderLocked(const Order& order) {
       needed.push_back(piece);
     }
   }
-  return OrderLocked(order.table(), order.kind(), std::move(needed));
+  return OrderLocked(order.table(), order.kind(), std::move(needed), order.orderer_);
 }
 
 void Transfers::Complete(const Order& order, const Piece& piece, const VerifiedPiece& verified,
@@ -112,18 +115,37 @@ void Transfers::Complete(const Order& order, const Piece& piece, const VerifiedP
 }
 
 void Transfers::Fail(Order& order, const Error& error) {
-  std::set<std::shared_ptr<Waiter>> waiters;
+  const bool about_one_blob = error.code == Code::kMissing || error.code == Code::kCorrupt;
+  std::set<std::shared_ptr<Waiter>> failed;
+  std::vector<std::shared_ptr<Order>> remainders;
   {
     const std::scoped_lock lock(mutex_);
+    const auto fails = [&](const Claim& claim) {
+      // Compared without a lock(), whose result might be the last reference.
+      const bool ordered =
+          !order.orderer_.owner_before(claim.waiter) && !claim.waiter.owner_before(order.orderer_);
+      if (about_one_blob && !ordered) return false;
+      failed.insert(claim.waiter);
+      return true;
+    };
+    std::map<std::shared_ptr<Waiter>, std::vector<Piece>> still_needed;
     for (const Piece& piece : order.pieces()) {
-      const Transfer* transfer = FindLocked(order, piece);
+      Transfer* const transfer = FindLocked(order, piece);
       if (transfer == nullptr) continue;
-      for (const Claim& claim : transfer->claims) waiters.insert(claim.waiter);
-      transfers_.erase(KeyOf(order, piece));
+      std::erase_if(transfer->claims, fails);
+      if (transfer->claims.empty()) {
+        transfers_.erase(KeyOf(order, piece));
+      } else {
+        still_needed[transfer->claims.front().waiter].push_back(transfer->claims.front().piece);
+      }
+    }
+    for (auto& [waiter, pieces] : still_needed) {
+      remainders.push_back(OrderLocked(order.table(), order.kind(), std::move(pieces), waiter));
     }
   }
   order.stop_.request_stop();
-  for (const auto& waiter : waiters) waiter->Failed(error);
+  for (const auto& waiter : failed) waiter->Failed(error);
+  for (auto& remainder : remainders) supplier_->Supply(std::move(remainder));
 }
 
 }  // namespace lacuna::fill

@@ -49,7 +49,9 @@ class Order {
   // Verifies the bytes and has them stored, so it may wait for the disk. Fails, with kCorrupt,
   // only if they are not the piece. A second copy is harmless.
   Status Deliver(size_t piece, std::string bytes, Source source);
-  // Fails whoever waits for a piece that has not been delivered.
+  // Fails whoever waits for a piece that has not been delivered. But kMissing and kCorrupt are
+  // about one blob, which may be in the orderer's version alone: the others order again by their
+  // own.
   void Fail(const Error& error);
 
  private:
@@ -60,6 +62,7 @@ class Order {
   const PieceKind kind_;
   const std::vector<Piece> pieces_;
   std::stop_source stop_;
+  std::weak_ptr<Waiter> orderer_;  // Whose pieces these are. Guarded by the mutex of Transfers.
 };
 
 class Supplier {
@@ -103,6 +106,7 @@ class Transfers {
   struct Claim {
     std::shared_ptr<Waiter> waiter;
     size_t slot;
+    Piece piece;  // Equal chunks have other places in other versions.
   };
   struct Transfer {
     std::shared_ptr<Order> order;  // Null while the piece is being stored.
@@ -113,7 +117,7 @@ class Transfers {
   // Null unless `order` still has to deliver the piece.
   Transfer* FindLocked(const Order& order, const Piece& piece);
   std::shared_ptr<Order> OrderLocked(const std::string& table, PieceKind kind,
-                                     std::vector<Piece> pieces);
+                                     std::vector<Piece> pieces, std::weak_ptr<Waiter> orderer);
   std::shared_ptr<Order> ReorderLocked(const Order& order);
   void Complete(const Order& order, const Piece& piece, const VerifiedPiece& verified,
                 Source source);
