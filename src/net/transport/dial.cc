@@ -28,7 +28,11 @@ std::shared_future<Endpoints> StartLookup(const Address& address) {
   if (!lookup.valid()) {
     std::packaged_task<Endpoints()> resolve([address] { return Resolve(address); });
     lookup = resolve.get_future();
-    std::thread(std::move(resolve)).detach();
+    std::thread([resolve = std::move(resolve)]() mutable {
+      resolve();
+      // The thread must outlive detach(), which otherwise reads its freed stack (glibc bug 19951).
+      const std::scoped_lock detached(mutex);
+    }).detach();
   }
   return lookup;
 }
