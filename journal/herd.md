@@ -100,8 +100,9 @@ An uploader that serves its oldest neighbours first was tried only in a throwawa
 moved the loss to later hosts (1.14 to 1.21, against 1.15). The model got the herd that comes at once badly
 wrong, so that is weak evidence.
 
-At the standard size the p99 was 1.26, 1.18 and 1.16, beside three other herds on the same cores, so the
-target is still missed.
+At the standard size the p99 was 1.135, 1.165 and 1.141, so one run in three still misses. Beside three other
+herds on the same cores it was 1.26, 1.18 and 1.16. The likely cause of the rest is that until the first host has
+finished, the uplinks have nothing to spare.
 
 ## A host that is alone
 
