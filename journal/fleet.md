@@ -28,32 +28,53 @@ invites. So each term hashes the column with the row's time.
 - 247 one-core machines could not be had. We packed 36 hosts onto two cores instead, and 102 of 112 such machines came.
 - The power cut fell in a herd that was spread over a minute, where a query lasts half a second. So it hit only six
   queries, though it crashed 396 hosts. It should have fallen in a herd that comes all at once.
+- Later, 147 one-core machines could be had, in three batches, so the 4,059 hosts ran 33 to a core and not 18. `ss` now
+  counts the bytes within a machine. A power cut meant for the middle of a herd came 40 s late, as its delay counted from
+  when it was ordered, and caught 240 hosts in a query. The second caught 576.
 
-## What the large run showed
+## What the large runs showed
 
-We expected the single rendezvous to be the limit. It was not: it took 10,389 requests in 5.4 s of processor time, and
-destroying it inside a herd refused nobody.
+The first, of 3,672 hosts, sent 13.4 copies from the origins. [rendezvous.md](rendezvous.md) tells how we misread that,
+and what cured it.
 
-The surprise was the origins' bytes: 13.4 copies, against 3.5 at 396 hosts. Chunks were 87 MB of it (10 copies) and
-metadata about 69 MB. Our reading was that a host which hears no offer for half a second takes itself for starved and is
-leased pieces again, and that on saturated processors a large swarm is often that slow without having lost anything.
-Each host also fetched the root from an origin. [herd.md](herd.md) has the changes that followed.
+One host in the last run died with a segmentation fault. The kernel's log gave an address in `pthread_detach`, just after
+it marks the thread detached and where it reads the thread's flags. Those lie on the thread's stack, which a thread that
+has ended meanwhile has freed. Our only short detached thread resolves a name. It now takes a lock that its creator holds
+across `detach()`. It needs a preemption between two instructions: it came once in about 60,000 herd queries on cores
+with 33 hosts each, and never on one machine, where nodes have numeric addresses. We have no test that provokes it.
 
-The wait was eight times that of a plain transfer. With chunks of 4.4 KB it is the cost of each message, not of bytes:
-a machine spent 46% of its time in the kernel and 26% in user code. That did not improve.
+The wait is six to eleven times that of a plain transfer. With chunks of 4.4 KB it is the cost of each message, not of
+bytes. The 33 hosts of a core account for 23 s of a 63 s wait, and the rest is the tunnel, the kernel and time taken by
+the hypervisor.
+
+## Missed: 4,000 hosts within 1.25 times the wait of 400
+
+| Attempt | p99 of the large herd over the small |
+|---|---|
+| At first, with 36 hosts to two cores | 1.35 |
+| One rendezvous; pages asked of the root's neighbours; small pieces in batches | 1.23, 1.23 (77 s against 62) |
+| No early relief, and fewer announcements | 1.30, 1.18, 1.29 (70 s against 54) |
+| Each machine a site | 1.30 (44 s against 34) |
+
+Every attempt shortened both waits, and the third made the ratio worse by helping the small herd more. Two causes remain.
+Footers cross a deeper mesh whole, hop by hop: with 1,000 hosts on one machine that step took 21 s for 5.6 s of transfer.
+And without sites a fifth of the small herd's bytes never enter a tunnel. Sites remove the second and leave the ratio, which
+points to the first. Passing a footer on in slices, before its hash can be checked, would break the rule that bad bytes are
+never passed on; it needs hashes for the slices, and so a new format. It is not built.
 
 ## 40,000 hosts, on paper
 
-Costs are scaled from the 3,672-host run, where processors were slow and shared.
+Costs are scaled from the 4,059-host run, where processors were slow and shared.
 
-| Part | At 3,672 hosts | At 40,000 | Holds? |
+| Part | At 4,059 hosts | At 40,000 | Holds? |
 |---|---|---|---|
-| A table's rendezvous, on one origin | 10,389 requests, 5.4 s of processor | 113,000 requests and 59 s, much of it TLS handshakes; one connection a host | **Breaks first.** On eight cores that is 7 s of a 9 s floor. If it is silent for 2 s, hosts move to the next origin, which leases everything again. 40,000 connections also come near the unit's limit of 65,536 descriptors. |
-| Extra leases | 10 copies of the chunks | Grew faster than the logarithm of the fleet; unknown since the changes | **Second.** Even 100 copies of 1.1 GB take 20 origins only 4.4 s, so it misses the target before it hurts. |
+| A table's rendezvous, on one origin | 24,000 announcements, 3.6 s of processor | 240,000 and 36 s, partly under one lock | **Breaks first.** On eight cores that is at least 4.5 s of a 9 s floor. |
+| Forwarding | 16 at a time from each origin | The same, with 2,000 hosts behind each and a queue of 1,024 | **Second.** The overflow is told to try again after a second. |
+| Extra leases | None to speak of | Relief waits seven rounds, not five | Yes, but a footer whose lessees all die is late by 30 s |
 | Head checks | One a query, spread over 20 origins; waiting ones share a catalog read | 2,000 handshakes and checks an origin for a herd | Yes |
-| Depth of the mesh | About 3.5 hops at 10 contacts | About 4.6 | Yes |
+| Depth of the mesh | About 3.6 hops at 10 contacts | About 4.6 | Yes |
 | A swarm's members at the rendezvous | All | A sample of 8,192 | Yes, but early members then get more than their share of links |
 | A host's links and memory | At most 64 links | The same | Yes |
 
-The cure for the first row is to split a table's rendezvous over several origins by host, with a share of the leases
-each, or by site. It is not built.
+The cure for the first two rows is for each origin to name contacts from its own hosts, and to forward only while there are
+leases to give. It is not built.
