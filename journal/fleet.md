@@ -40,7 +40,7 @@ and what cured it.
 One host in the last run died with a segmentation fault. The kernel's log gave an address in `pthread_detach`, just after
 it marks the thread detached and where it reads the thread's flags. Those lie on the thread's stack, which a thread that
 has ended meanwhile has freed. Our only short detached thread resolves a name. It now takes a lock that its creator holds
-across `detach()`. It needs a preemption between two instructions: it came once in about 60,000 herd queries on cores
+across `detach()`. It needs a preemption between two instructions: it came once in about 45,000 herd queries on cores
 with 33 hosts each, and never on one machine, where nodes have numeric addresses. We have no test that provokes it.
 
 The wait is six to eleven times that of a plain transfer. With chunks of 4.4 KB it is the cost of each message, not of
@@ -56,7 +56,7 @@ the hypervisor.
 | No early relief, and fewer announcements | 1.30, 1.18, 1.29 (70 s against 54) |
 | Each machine a site | 1.30 (44 s against 34) |
 
-Every attempt shortened both waits, and the third made the ratio worse by helping the small herd more. Two causes remain.
+The last two attempts shortened both waits, and helped the small herd more. Two causes remain.
 Footers cross a deeper mesh whole, hop by hop: with 1,000 hosts on one machine that step took 21 s for 5.6 s of transfer.
 And without sites a fifth of the small herd's bytes never enter a tunnel. Sites remove the second and leave the ratio, which
 points to the first. Passing a footer on in slices, before its hash can be checked, would break the rule that bad bytes are
