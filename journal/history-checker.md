@@ -59,6 +59,18 @@ The log names the file, and its footer gives hours 4 and 7 of `quotes`. One quer
 
 Damage to a chunk between its fetch and its commit still gets a bit, just as damage a moment after the commit keeps one. The next read or verify finds it.
 
+## Three long runs, and a second checker
+
+| Seed | Commit | Seconds | Answers | Faults | Outcome |
+|---|---|---|---|---|---|
+| 29 | `2d8f777` | 528 | 215,460 | 1,770 | Failed on the one `not_here` [above](#faults-that-it-found). The host had refused a query on an expired version 2 ms before, for the same hour and columns. |
+| 8317, a new one | `aac9e3d` | 480 | 203,050 | 1,601 | Passed, although that fault was not yet fixed |
+| 29 | `6c65cd7` | 528 | 208,455 | 1,739 | Passed, with the fix |
+
+So a clean run can miss a fault this rare, and a seed does not fix the timing. The evidence for the fix is its regression test, more than the last run.
+
+The checker could share a mistake with the product, as both use DuckDB. So the records of the last two runs were also judged by a throwaway script that imports nothing from `torture/`. It computed every answer in NumPy from the files that were published, taking only the hashes of the 12 symbols from DuckDB, and applied its own rules for promises 1 to 6 and 8. It found no violation. On the records of the run in which [damage outlived a verify](#damage-that-outlived-a-verify), it found that case and no other. It did not judge the causes of refusals.
+
 ## Faults that other tests found
 
 | Seen as | Cause | Fix |
@@ -69,7 +81,9 @@ Damage to a chunk between its fetch and its commit still gets a bit, just as dam
 
 ## On separate machines
 
-The one run on 30 machines found nothing. Few of its power cuts met a counted fill, 4 of them, because faults from outside can't be aimed; the read-back after each cut is the stronger evidence there. `--refill` was added for that: on one machine, at 20 Mbit/s, four hosts that used it were inside a counted fill for 60 to 82% of the time, and one that did not for 8%. Its last minutes ran with an origin and a catalog member on new machines, and the final read of every version with two of the old origins and one of the old members off.
+The run on 30 machines found nothing. Few of its power cuts met a counted fill, 4 of them, because faults from outside can't be aimed; the read-back after each cut is the stronger evidence there. `--refill` was added for that: on one machine, at 20 Mbit/s, four hosts that used it were inside a counted fill for 60 to 82% of the time, and one that did not for 8%. The last minutes on the 30 machines ran with an origin and a catalog member on new machines, and the final read of every version with two of the old origins and one of the old members off.
+
+A later run on 27 machines used `--refill`, and power cuts alone. They met 120 counted fills, and it found nothing either. The report's own tally of faults during a fill says only 18, probably because it needs a record of the query, and a cut kills the client too.
 
 ## Deliberate breaks
 

@@ -15,6 +15,8 @@ The first run failed 23 of 100 seeds on the mirror and 12 of 100 on the origin. 
 | The floor relied on a copy that a failed sync had left only in the page cache | See [version-floor.md](version-floor.md) | `FloorSurvivesACutAfterAFailedSyncOfTheProcessBefore` |
 | A background sync of a new footer fails, and the query's flush then finds nothing to do | The footer stays owed until it is written again | `FlushWritesAgainAFooterThatAFailedSyncLost` |
 
+Seeds 5,001 to 5,400 were run at commit `aac9e3d`. They made 700,849 cuts and found nothing.
+
 ## Where the model was wrong
 
 - It first treated a truncation as independent punches. That let the start of a truncated SQLite log come back without the rest, which a journalling file system does not do. A truncation is now undone whole or not at all, and the four seeds in 100 that still had wrong or missing bytes passed.
