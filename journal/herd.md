@@ -184,3 +184,14 @@ In the third run, leases explain 36 of the origins' 59 MB. The rest, 23 kB a hos
 handshakes and replies are part of it, and do not shrink with the data. Four announcements also went
 to a second origin after 2 s of silence, and a second rendezvous leases everything again. Batching did not lower a host's CPU time
 (0.74 s, then 0.75 s); its profile is flat, with 46% in the kernel.
+
+## Missed: a stall in small, fast herds
+
+Sixteen hosts on loopback take 1.2 s, but took 4.5 to 4.9 s in 3 of 16 runs. In the two that were logged, the first host
+had finished within 0.9 s. The others then waited for the same four chunks, with two or three fewer neighbours than they
+had had, until the rendezvous leased those again in the third round.
+
+The likely cause is that both holders of those chunks had reached the cap on what a host passes on, and closed their
+streams. On capped links no host gets that far ahead. The rendezvous can't tell this from two slow lessees, whom it trusts
+for three rounds. A host that closes a stream could go on offering the pieces that it took from the origins. That is not
+built, and the cause is not proven.
