@@ -10,14 +10,13 @@ dependencies:
   - mold=2.40.4
   - ccache=4.14
   - pkg-config=0.29.2
-  - nodejs=26.10.0 # only to fetch DuckDB's headers
+  - nodejs=26.10.0 # only to fetch DuckDB
   - patchelf=0.19.2
   # Libraries
   - cli11=2.7.2
   - fmt=12.1.0
   - libarrow=25.0.0
   - libboost-devel=1.91.0
-  - libduckdb=1.4.3
   - libparquet=25.0.0
   - libsqlite=3.54.1
   - nlohmann_json=3.12.0

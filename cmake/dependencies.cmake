@@ -21,7 +21,7 @@ find_package(tomlplusplus REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
-# conda-forge's libduckdb has no headers; `make env` unpacks the matching ones.
+# `make env` unpacks DuckDB's library and its source, for the headers.
 set(duckdb_source ${LACUNA_ENV}/opt/duckdb)
 add_library(duckdb SHARED IMPORTED)
 set_target_properties(duckdb PROPERTIES IMPORTED_LOCATION ${LACUNA_ENV}/lib/libduckdb.so)

@@ -38,6 +38,8 @@ def copy_licences(files: set[Path], target: Path) -> None:
             texts = Path(package["link"]["source"], "info/licenses")
             if texts.is_dir():
                 shutil.copytree(texts, target / package["name"])
+    shutil.copy(ENVIRONMENT / "opt/duckdb/LICENSE", target / "duckdb")
+    lines.append("duckdb 1.4.4: MIT\n")
     (target / "README").write_text("The bundled software:\n\n" + "".join(lines))
 
 
