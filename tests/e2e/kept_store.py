@@ -2,6 +2,7 @@
 
 When a format changes, keep one more, written by the last release before the change:
     LACUNA_BIN=that/lacuna PYTHONPATH=.:python python tests/e2e/kept_store.py stores/NAME.tar.xz
+kept_tier.py does the same for a tier.
 """
 
 import json
@@ -24,6 +25,9 @@ VERSIONS = {2: [0, 1, 2], 3: [0, 1, 2], 4: [0, 1, 2, 3], 5: [0, 1, 2, 4]}
 STAGED = 5
 # So that the staged file outlives the test.
 ORIGIN_SETTINGS = {"staging_grace": "36500 days"}
+# A second table, whose INT96 timestamps give its file seal format 2.
+INT96_NS = [1_767_571_200_123_456_789, 1_767_571_201_000_000_001]
+INT96_QUERY = "SELECT epoch_ns(ts) FROM legacy ORDER BY 1"
 
 
 def rows_of(file):
@@ -45,19 +49,30 @@ def write_source(folder, file):
     return [path, "--base", folder]
 
 
-def write_store(cluster, store, sources):
+def publish_history(run, store, sources):
+    """`run` runs a command as the publisher."""
+
     def publish(file, *flags):
-        return cluster.run("publish", "ticks", *write_source(sources, file), *flags).stdout
+        return run("publish", "ticks", *write_source(sources, file), *flags).stdout
 
     write_source(sources, 1)
     publish(0, sources)
     publish(2, "--id=second")
-    cluster.run("compact", "ticks")
+    run("compact", "ticks")
     publish(3)
     publish(4, "--remove=day=2/3.parquet")
     publish(STAGED, "--stage", store / "staged")
-    cluster.run("keep", "ticks", 2)
-    cluster.run("expire", "ticks", "--older-than=0", "--keep-last=3")
+    run("keep", "ticks", 2)
+    run("expire", "ticks", "--older-than=0", "--keep-last=3")
+    legacy = sources.with_name("legacy.parquet")
+    times = pa.table({"ts": pa.array(INT96_NS, pa.timestamp("ns"))})
+    pq.write_table(times, legacy, use_deprecated_int96_timestamps=True)
+    run("publish", "legacy", legacy)
+
+
+def write_store(cluster, store, sources):
+    publish_history(cluster.run, store, sources)
+    assert cluster.host.rows(INT96_QUERY) == [[ns] for ns in INT96_NS]
     for number, files in VERSIONS.items():
         assert cluster.host.rows(QUERY, at=f"ticks@{number}") == answer(files)
     cluster.host.run("fetch", QUERY, "--pin=study")
@@ -65,6 +80,7 @@ def write_store(cluster, store, sources):
     lacuna.connect(cluster.host.config).snapshot().save(store / "snapshot.json")
     log = json.loads(cluster.run("log", "ticks", "--json").stdout)
     seen = {"log": log, "releases": reply["releases"], "status": cluster.host.status()}
+    seen["int96"] = cluster.host.query(INT96_QUERY)["versions"]["legacy"]
     (store / "seen.json").write_text(json.dumps(seen))
     # Killed, so that the databases' logs are part of what must be read.
     for node in (cluster.host, cluster.origin):

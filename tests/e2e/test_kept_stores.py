@@ -6,13 +6,24 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from kept_store import ORIGIN_SETTINGS, QUERY, STAGED, VERSIONS, answer, write_source
+from kept_store import (
+    INT96_NS,
+    INT96_QUERY,
+    ORIGIN_SETTINGS,
+    QUERY,
+    STAGED,
+    VERSIONS,
+    answer,
+    write_source,
+)
+from kept_tier import PlannedTier
 from publishing import heads, listing, write
 
 import lacuna
 
 ARCHIVES = sorted(Path(__file__).parent.glob("stores/*.tar.xz"))
-assert ARCHIVES
+TIER_ARCHIVES = sorted(Path(__file__).parent.glob("stores/tiers/*.tar.xz"))
+assert ARCHIVES and TIER_ARCHIVES
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
@@ -53,6 +64,8 @@ def test_a_mirror_answers_every_version_with_no_origin(cluster, store, seen):
     assert_keeps(status["pins"], seen["status"]["pins"])
     for number, files in VERSIONS.items():
         assert host.rows(QUERY, "--fetch-limit=0", at=f"ticks@{number}") == answer(files)
+    if "int96" in seen:
+        assert host.rows(INT96_QUERY, at=seen["int96"]) == [[ns] for ns in INT96_NS]
     host.run("verify")
     host.run("evict", "--all")
     snapshot = lacuna.connect(host.config).load_snapshot(store / "snapshot.json")
@@ -64,7 +77,7 @@ def test_a_mirror_answers_every_version_with_no_origin(cluster, store, seen):
 def test_a_floor_refuses_another_history_and_goes_on_with_its_own(cluster, store, seen, tmp_path):
     cluster.publish("ticks", write(tmp_path / "other.parquet", id=[1]))
     restore(cluster.host, store)
-    assert cluster.host.status()["tables"][0]["floor"] == seen["log"][0]["token"]
+    assert cluster.host.status()["tables"][-1]["floor"] == seen["log"][0]["token"]
     assert cluster.host.query("FROM ticks")["refused"] == "stale"
     restore(cluster.origin, store)
     reply = cluster.host.query(QUERY, "--fetch-limit=0")
@@ -72,8 +85,9 @@ def test_a_floor_refuses_another_history_and_goes_on_with_its_own(cluster, store
     assert reply["releases"]["ticks"] > seen["releases"]["ticks"]
 
 
-def test_an_origin_serves_every_version_and_takes_more(cluster, store, seen, tmp_path):
-    restore(cluster.origin, store)
+def assert_serves_every_version_and_takes_more(cluster, store, seen, tmp_path):
+    if "int96" in seen:
+        assert cluster.host.rows(INT96_QUERY) == [[ns] for ns in INT96_NS]
     assert_keeps(listing(cluster, "log", "ticks"), seen["log"])
     for number, files in VERSIONS.items():
         assert cluster.host.rows(QUERY, at=f"ticks@{number}") == answer(files)
@@ -86,3 +100,17 @@ def test_an_origin_serves_every_version_and_takes_more(cluster, store, seen, tmp
     cluster.publish("ticks", "--remove=day=1/1.parquet", "--split-compacted")
     cluster.run("compact", "ticks")
     assert cluster.host.rows(QUERY) == answer([0, 2, 4, STAGED])
+
+
+def test_an_origin_serves_every_version_and_takes_more(cluster, store, seen, tmp_path):
+    restore(cluster.origin, store)
+    assert_serves_every_version_and_takes_more(cluster, store, seen, tmp_path)
+
+
+@pytest.mark.parametrize("store", TIER_ARCHIVES, ids=lambda path: path.name, indirect=True)
+@pytest.mark.parametrize("catalog", ["kept", "lost"])
+def test_a_tier_serves_every_version_and_takes_more(store, seen, catalog, tmp_path):
+    if catalog == "lost":
+        shutil.rmtree(store / "catalog")
+    with PlannedTier(tmp_path / "fleet", store) as tier:
+        assert_serves_every_version_and_takes_more(tier, store, seen, tmp_path)
