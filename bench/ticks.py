@@ -70,6 +70,17 @@ def same_rows(got: Sequence[Sequence[Any]], expected: Sequence[Sequence[Any]]) -
     )
 
 
+@functools.cache
+def _plain_engine() -> duckdb.DuckDBPyConnection:
+    return duckdb.connect()
+
+
+def _during(files: Sequence[Path]) -> str:
+    start = min(time_span(file)[0] for file in files)
+    end = max(time_span(file)[1] for file in files)
+    return f"ts >= '{start}' AND ts < '{end}'"
+
+
 @dataclass(frozen=True)
 class Question:
     """Totals of the time and some numeric columns, over files that are adjacent in time."""
@@ -79,18 +90,16 @@ class Question:
 
     def sql(self, source: str = "ticks") -> str:
         totals = ", ".join(f"count({name}), sum({name})" for name in self.columns)
-        start = min(time_span(file)[0] for file in self.files)
-        end = max(time_span(file)[1] for file in self.files)
         return (
             f"SELECT count(*), sum(epoch_us(ts) % 1000000), {totals} FROM {source} "
-            f"WHERE ts >= '{start}' AND ts < '{end}'"
+            f"WHERE {_during(self.files)}"
         )
 
     @functools.cached_property
     def expected(self) -> list[Any]:
-        with duckdb.connect() as plain:
+        with _plain_engine().cursor() as plain:
             files = [str(file) for file in self.files]
-            return plain.execute(self.sql("read_parquet(?)"), [files]).fetchall()
+            return plain.execute(self.sql("read_parquet($1)"), [files]).fetchall()
 
     @functools.cached_property
     def ranges(self) -> list[ByteRange]:
@@ -110,3 +119,26 @@ class Question:
     @property
     def needed_bytes(self) -> int:
         return sum(each.length for each in self.ranges)
+
+
+class TopRows(Question):
+    """The rows with the first column's largest values. It may need less than `ranges`."""
+
+    def sql(self, source: str = "ticks") -> str:
+        names = ", ".join(f"{name}::DOUBLE" for name in self.columns)
+        return (
+            f"SELECT epoch_us(ts), {names} FROM {source} WHERE {_during(self.files)} "
+            f"ORDER BY {' DESC, '.join(self.columns)} DESC, ts LIMIT 100"
+        )
+
+
+class Join(Question):
+    """Totals for the last file's five busiest symbols. It reads `symbol` besides `ranges`."""
+
+    def sql(self, source: str = "ticks") -> str:
+        totals = ", ".join(f"sum({name})" for name in self.columns)
+        return (
+            f"SELECT symbol, {totals} FROM {source} JOIN (SELECT symbol FROM {source} "
+            f"WHERE {_during(self.files[-1:])} GROUP BY symbol ORDER BY count(*) DESC, symbol "
+            f"LIMIT 5) USING (symbol) WHERE {_during(self.files)} GROUP BY symbol ORDER BY symbol"
+        )

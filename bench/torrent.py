@@ -9,8 +9,10 @@ NEIGHBOURS_DIALLED = 15  # So each host has about 30.
 
 
 def make_torrent(torrent: Path, folder: Path) -> None:
-    """Of the file `payload` in `folder`."""
-    subprocess.run([*PEER, "make", torrent, folder], check=True)
+    """Of the file `payload` in `folder`, in about 2,000 pieces of 64 KiB or more."""
+    size = (folder / "payload").stat().st_size
+    piece_bytes = 2 ** max(16, (size // 2000).bit_length() - 1)
+    subprocess.run([*PEER, "make", torrent, folder, str(piece_bytes)], check=True)
 
 
 def neighbours(earlier_hosts: list[str], seeds: list[str]) -> list[str]:

@@ -13,18 +13,28 @@ from typing import Any
 import libtorrent
 
 PORT = 6881
-PIECE_BYTES = 64 * 1024
 
 
-def make(torrent: str, folder: str) -> None:
+def make(torrent: str, folder: str, piece_bytes: str) -> None:
     files = libtorrent.file_storage()
     libtorrent.add_files(files, f"{folder}/payload")
-    creator = libtorrent.create_torrent(files, PIECE_BYTES, libtorrent.create_torrent.v1_only)
+    creator = libtorrent.create_torrent(files, int(piece_bytes), libtorrent.create_torrent.v1_only)
     libtorrent.set_piece_hashes(creator, folder)
     Path(torrent).write_bytes(libtorrent.bencode(creator.generate()))
 
 
-def start_session(address: str) -> Any:
+# With its defaults, libtorrent can't fill a link of 1 Gbit/s.
+LARGE_BUFFERS = {
+    "send_buffer_watermark": 4 << 20,
+    "send_buffer_low_watermark": 1 << 20,
+    "send_buffer_watermark_factor": 150,
+    "max_queued_disk_bytes": 32 << 20,
+    "max_out_request_queue": 1500,
+    "max_allowed_in_request_queue": 4000,
+}
+
+
+def start_session(address: str, piece_bytes: int) -> Any:
     off = ["dht", "lsd", "upnp", "natpmp", "outgoing_utp", "incoming_utp"]
     return libtorrent.session(
         {
@@ -35,6 +45,7 @@ def start_session(address: str) -> Any:
             "connection_speed": 500,
             "aio_threads": 2,
             "alert_mask": libtorrent.alert.category_t.status_notification,
+            **(LARGE_BUFFERS if piece_bytes > 64 * 1024 else {}),
             **{f"enable_{feature}": False for feature in off},
         },
         0,  # No peer exchange.
@@ -50,7 +61,7 @@ def add(session: Any, torrent: str, folder: str, flags: int = 0) -> Any:
 
 
 def serve(role: str, torrent: str, folder: str, address: str) -> None:
-    session = start_session(address)
+    session = start_session(address, libtorrent.torrent_info(torrent).piece_length())
     for line in sys.stdin:
         message = json.loads(line)
         reply: object = True

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from harness.config import read_config
 from harness.node import Node
-from harness.program import run
+from harness.program import LACUNA, run
 
 
 @dataclass(frozen=True)
@@ -15,12 +15,13 @@ class Placement:
     address: str  # "host" or "host:port"
 
 
-def write_bundles(folder: Path, placements: list[Placement]) -> None:
+def write_bundles(folder: Path, placements: list[Placement], program: Path = LACUNA) -> None:
     """Writes `folder`/NAME, with a config and certificates, for each node."""
     folder.mkdir(parents=True, exist_ok=True)
     machines = folder / "machines.txt"
     machines.write_text("".join(f"{p.name} {p.role} {p.address}\n" for p in placements))
-    run("cluster", "plan", machines, "--out", folder, "--authority", folder / "authority")
+    authority = folder / "authority"
+    run("cluster", "plan", machines, "--out", folder, "--authority", authority, program=program)
 
 
 def node_of_bundle(bundle: Path, role: str, program: Path, prefix: list[str]) -> Node:

@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -24,6 +25,22 @@ if TYPE_CHECKING:
 
 def _at_flags(at: str | Iterable[str]) -> list[str]:
     return [f"--at={version}" for version in ([at] if isinstance(at, str) else at)]
+
+
+def cpu_seconds(pids: Iterable[int]) -> list[float]:
+    """Each process's time so far, with that of all the processes that it has started."""
+    ticks: Counter[int] = Counter()
+    children = defaultdict(list)
+    for folder in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            fields = (folder / "stat").read_text().rsplit(")", 1)[1].split()
+            ticks[int(folder.name)] = sum(map(int, fields[11:15]))
+            children[int(fields[1])].append(int(folder.name))
+
+    def total(pid: int) -> int:
+        return ticks[pid] + sum(map(total, children[pid]))
+
+    return [total(pid) / os.sysconf("SC_CLK_TCK") for pid in pids]
 
 
 @dataclass
@@ -130,8 +147,7 @@ class Node:
         return int(status.split("VmHWM:")[1].split()[0]) * 1024
 
     def cpu_seconds(self) -> float:
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rsplit(")", 1)[1].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return cpu_seconds([self.pid])[0]
 
     @property
     def settings(self) -> dict[str, Any]:

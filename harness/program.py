@@ -13,17 +13,25 @@ LACUNA = Path(os.environ.get("LACUNA_BIN", ROOT / "build/bin/lacuna")).absolute(
 Argument = str | int | Path
 
 
-def command_line(*arguments: Argument, config: Path | None = None) -> list[str]:
+def command_line(
+    *arguments: Argument, config: Path | None = None, program: Path = LACUNA
+) -> list[str]:
     flags = ["--config", str(config)] if config else []
-    return [str(LACUNA), *map(str, arguments), *flags]
+    return [str(program), *map(str, arguments), *flags]
 
 
 def run(
-    *arguments: Argument, config: Path | None = None, check: bool = True, **options: Any
+    *arguments: Argument,
+    config: Path | None = None,
+    check: bool = True,
+    program: Path = LACUNA,
+    **options: Any,
 ) -> subprocess.CompletedProcess[Any]:
     """Captures the output as text. `options` go to subprocess.run, such as text=False."""
     options = {"text": True, "timeout": 300, **options}
-    done = subprocess.run(command_line(*arguments, config=config), capture_output=True, **options)
+    done = subprocess.run(
+        command_line(*arguments, config=config, program=program), capture_output=True, **options
+    )
     if check and done.returncode != 0:
         raise RuntimeError(f"{done.args} exited with {done.returncode}: {done.stderr}")
     return done

@@ -1,6 +1,12 @@
-"""Times the herd in network namespaces, so it needs root. Waits are multiples of the link floor."""
+"""Times the herd in network namespaces, so it needs root.
+
+Columns p50, p99 and max are multiples of the link floor. "over no-peers" is the larger of p50 and
+p99 over what they may be: 1.1 times those of the system no-peers, plus 50 ms.
+"""
 
 import argparse
+import contextlib
+import dataclasses
 import functools
 import json
 import os
@@ -8,115 +14,168 @@ import resource
 import secrets
 import shutil
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 from bench.figures import print_table
 from bench.herd.httpfs import Httpfs
 from bench.herd.lacuna import Lacuna
 from bench.herd.run import Run
+from bench.herd.small import measure_small, plan_small
+from bench.herd.steady import SteadyRun, plan_steady
 from bench.herd.system import System, machine_names
 from bench.herd.torrent import Torrent
-from bench.herd.workloads import WORKLOADS, Plan, Planner, Shape
-from bench.releases import build_commit
+from bench.herd.workloads import WORKLOADS, Ask, Plan, Planner, Shape
+from bench.releases import find_program
 from harness.network import Network
 from harness.program import LACUNA
 
-STANDARD_HOSTS = 128
-# libtorrent has one set of bytes for everyone.
-TORRENT_WORKLOADS = {"together", "spread", "resorted", "faults"}
+CORES = os.cpu_count() or 1
+SIZES = {
+    "standard": Shape(min(128, 4 * CORES), 3, 40, 0.05, 250, 7000),
+    # Chunks of 556 KB. So few hosts need origins that can carry more than 5% of their links.
+    "real": Shape(max(2, min(12, CORES * 3 // 8)), 3, 1000, 0.25, 250, 80_000, narrow=True),
+    # Origins of 5 Gbit/s each, which have room to spare.
+    "fast": Shape(max(4, min(16, CORES // 2)), 3, 1000, 0.94, 240, 7000),
+}
+DEFAULT_WORKLOADS = {
+    "standard": list(WORKLOADS),
+    "real": ["together", "spread"],
+    "fast": ["small", "steady"],
+}
+
+Figures = dict[str, Any]
+# The figures of each case, by its name. Most workloads have one case, with no name.
+Measure = Callable[[System], dict[str, Figures]]
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        "bench.herd", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = argparse.ArgumentParser("bench.herd", description=__doc__)
     add = parser.add_argument
-    add("--hosts", type=int, default=min(STANDARD_HOSTS, 4 * (os.cpu_count() or 1)), help=" ")
-    add("--origins", type=int, default=3, help=" ")
-    add("--link", type=float, default=40, help="each host's link, in Mbit/s")
-    add("--origin-share", type=float, default=0.05, help="of the hosts' total link speed")
-    add("--row-groups", type=int, default=250, help=" ")
-    add("--rows", type=int, default=7000, help="in a row group")
-    add("--workloads", nargs="+", default=list(WORKLOADS), choices=WORKLOADS, help=" ")
+    add("--size", choices=SIZES, default="standard", help="sets the next seven options")
+    add("--hosts", type=int)
+    add("--origins", type=int)
+    add("--link", type=float, dest="link_mbit_s", help="each host's link, in Mbit/s")
+    add("--origin-share", type=float, help="of the hosts' total link speed")
+    add("--row-groups", type=int)
+    add("--rows", type=int, help="in a row group")
+    add("--workloads", nargs="+", choices=[*WORKLOADS, "small", "steady"])
+    add("--seconds", type=float, default=20, help="how long the workload steady runs")
+    add("--fetch-only", action="store_true", help="time fetches, and run the SQL afterwards")
     add(
         "--systems",
         nargs="+",
         default=["lacuna", "libtorrent"],
-        help="lacuna, no-peers, libtorrent, httpfs, a commit such as baseline, or a program's path",
+        help="lacuna, no-peers, libtorrent, httpfs, baseline, release, a commit or a program",
     )
     add("--set", action="append", default=[], metavar="KEY=JSON", help="a config key of the hosts")
-    add("--repeats", type=int, default=1, help=" ")
+    add("--repeats", type=int, default=1)
     add("--seed", type=int, help="instead of new data")
     add("--folder", type=Path, help="for the data, instead of a temporary one")
     add("--logs", type=Path, help="a folder that keeps the last run's logs")
     add("--json", type=Path, help="a file to append each run's figures to")
+    add("--columns", nargs="+", help="of the table at the end, instead of all")
     return parser.parse_args()
 
 
-def system_named(name: str, settings: dict[str, object]) -> Callable[..., System]:
+def system_named(name: str, options: argparse.Namespace) -> Callable[..., System]:
     if name in ("libtorrent", "httpfs"):
         return Torrent if name == "libtorrent" else Httpfs
-    if name in ("lacuna", "no-peers"):
-        own = settings | ({"peers": False} if name == "no-peers" else {})
-        return functools.partial(Lacuna, program=LACUNA, host_settings=own)
-    program = Path(name).absolute() if Path(name).is_file() else build_commit(name)
-    return functools.partial(Lacuna, program=program, host_settings={})
+    settings = {}
+    if own := name in ("lacuna", "no-peers"):
+        settings = {key: json.loads(value) for key, value in (s.split("=", 1) for s in options.set)}
+    return functools.partial(
+        Lacuna,
+        program=LACUNA if own else find_program(name),
+        host_settings=settings | ({"peers": False} if name == "no-peers" else {}),
+        fetch_only=options.fetch_only,
+    )
 
 
-def measure(system: System, logs: Path | None) -> dict[str, object]:
+def prepare(
+    workload: str, shape: Shape, folder: Path, seed: int, seconds: float
+) -> tuple[Plan, Measure]:
+    """The plan that a system starts with, and what times it."""
+
+    def work_out(asks: list[Ask]) -> None:
+        for ask in asks:
+            assert ask.question.expected  # Now, so as not to be timed.
+
+    if workload == "small":
+        herds = plan_small(shape, folder, seed)
+        work_out([ask for _, plan in herds for ask in plan.asks])
+        return herds[0][1], lambda system: measure_small(system, herds)
+    if workload == "steady":
+        day = plan_steady(shape, folder, seed, seconds)
+        work_out(day.warm_up + day.start.asks)
+        return (
+            day.start,
+            lambda each: {"": SteadyRun(each, day).measure()} if isinstance(each, Lacuna) else {},
+        )
+    plan = WORKLOADS[workload](Planner(shape, folder, seed))
+    work_out(plan.asks)
+    return plan, lambda system: {"": Run(system).measure()} if system.can_run(plan) else {}
+
+
+@contextlib.contextmanager
+def running(system: System, logs: Path | None) -> Iterator[System]:
     try:
         with system.cleanup:
-            return Run(system).measure()
+            yield system
     finally:
         if logs:
             logs.mkdir(parents=True, exist_ok=True)
             for node in system.origins + system.hosts:
                 shutil.copy(node.log, logs / f"{node.name}.log")
-        shutil.rmtree(system.folder)
+        shutil.rmtree(system.folder, ignore_errors=True)
 
 
-def make_plan(workload: str, shape: Shape, folder: Path, seed: int) -> Plan:
-    plan = WORKLOADS[workload](Planner(shape, folder, seed))
-    for ask in plan.asks:
-        assert ask.question.expected  # Worked out now, so as not to be timed.
-    return plan
+def compare_with_no_peers(rows: list[Figures]) -> None:
+    plain = {row["workload"]: row for row in rows if row["system"] == "no-peers"}
+    for row in rows:
+        if other := plain.get(row["workload"]):
+            shares = (row[key] / (1.1 * other[key] + 50) for key in ("p50 ms", "p99 ms"))
+            row["over no-peers"] = max(shares)
 
 
 def main() -> None:
     options = parse_arguments()
     descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))
-    shape = Shape(
-        options.hosts,
-        options.origins,
-        options.link,
-        options.origin_share,
-        options.row_groups,
-        options.rows,
-    )
-    print(f"{shape}; the standard size is {STANDARD_HOSTS} hosts", flush=True)
-    settings = {key: json.loads(value) for key, value in (s.split("=", 1) for s in options.set)}
-    systems = {name: system_named(name, settings) for name in options.systems}
+    given = {f.name: vars(options).get(f.name) for f in dataclasses.fields(Shape)}
+    shape = dataclasses.replace(SIZES[options.size], **{k: v for k, v in given.items() if v})
+    print(shape, flush=True)
+    systems = {name: system_named(name, options) for name in options.systems}
     names = machine_names("host", shape.hosts) + machine_names("origin", shape.origins)
-    rows = []
-    for workload in options.workloads * options.repeats:
+    tables: dict[str, list[Figures]] = {}
+    for workload in (options.workloads or DEFAULT_WORKLOADS[options.size]) * options.repeats:
         seed = options.seed or secrets.randbelow(10**9)
+        rows = []
         with tempfile.TemporaryDirectory(prefix="lacuna-herd-", dir=options.folder) as scratch:
-            plan = make_plan(workload, shape, Path(scratch), seed)
+            plan, measure = prepare(workload, shape, Path(scratch), seed, options.seconds)
             for name, make_system in systems.items():
-                if name == "libtorrent" and workload not in TORRENT_WORKLOADS:
-                    continue
-                with Network([*names, "catalog", "publisher"]) as network:
-                    system = make_system(shape, plan, network, Path(scratch, "system"))
-                    figures = measure(system, options.logs)
-                rows.append({"workload": workload, "system": name, **figures})
-                record = json.dumps({"hosts": shape.hosts, "seed": seed, **rows[-1]})
-                print(record, flush=True)
-                if options.json:
-                    with options.json.open("a") as output:
-                        print(record, file=output)
-    print_table(rows)
+                with (
+                    Network([*names, "catalog", "publisher"]) as network,
+                    running(
+                        make_system(shape, plan, network, Path(scratch, "system")), options.logs
+                    ) as system,
+                ):
+                    cases = measure(system)
+                for case, figures in cases.items():
+                    label = f"{workload} {case}".strip()
+                    rows.append({"workload": label, "system": name, **figures})
+                    record = json.dumps({"hosts": shape.hosts, "seed": seed, **rows[-1]})
+                    print(record, flush=True)
+                    if options.json:
+                        with options.json.open("a") as output:
+                            print(record, file=output)
+        compare_with_no_peers(rows)
+        kind = "herds" if workload in WORKLOADS else workload
+        tables.setdefault(kind, []).extend(sorted(rows, key=lambda row: row["workload"]))
+    for rows in filter(None, tables.values()):
+        keys = ["workload", "system", *options.columns] if options.columns else rows[0]
+        print_table([{key: row.get(key) for key in keys} for row in rows])
 
 
 if __name__ == "__main__":

@@ -1,8 +1,10 @@
 """A Lacuna cluster, asked through each host's socket."""
 
+import contextlib
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from bench.herd.system import HOST_TIMEOUT_S, System
 from bench.herd.workloads import Plan, Shape
@@ -27,11 +29,15 @@ class Lacuna(System):
         folder: Path,
         program: Path,
         host_settings: dict[str, object],
+        fetch_only: bool,
     ) -> None:
         super().__init__(shape, plan, network, folder)
         self._program = program
         self._host_settings = host_settings
+        self._fetch_only = fetch_only
+        self._fetched: list[tuple[int, Question]] = []
         self._tokens: list[str] = []
+        self.budgets_bytes: list[int] = []  # of each host, if they differ
 
     def start(self) -> None:
         # One catalog member is enough here, where it never fails.
@@ -41,7 +47,7 @@ class Lacuna(System):
             if name != "catalog" or self.shape.origins > 1
         }
         placements = [Placement(n, n.split("-")[0], m.address) for n, m in machines.items()]
-        write_bundles(self.folder, placements)
+        write_bundles(self.folder, placements, self._program)
         self._start_all(placements, "catalog", {})
         self.origins = self._start_all(placements, "origin", {"metrics_listen": METRICS})
         wait_until(lambda: all(self._fetch(o, "health") for o in self.origins), "the origins")
@@ -49,12 +55,12 @@ class Lacuna(System):
         settings = {"threads": 2, "disk_budget": "4G", **self._host_settings}
         self.hosts = self._start_all(placements, "host", settings)
         if earlier := self.plan.earlier_question:
-            self._publish(*self.plan.replaced_files)
+            self.publish(*self.plan.replaced_files)
             with ThreadPoolExecutor(len(self.hosts)) as pool:
                 assert all(pool.map(lambda host: self.ask(host, earlier), range(len(self.hosts))))
         removals = [f"--remove={file.name}" for file in self.plan.replaced_files]
         self._tokens.clear()
-        self._publish(*self.plan.files, *removals)
+        self.publish(*self.plan.files, *removals)
 
     def _start_all(
         self, placements: list[Placement], role: str, settings: dict[str, object]
@@ -64,7 +70,9 @@ class Lacuna(System):
             for p in placements
             if p.role == role
         ]
-        for node in nodes:
+        for index, node in enumerate(nodes):
+            if role == "host" and self.budgets_bytes:
+                settings = settings | {"disk_budget": str(self.budgets_bytes[index])}
             if settings:
                 node.configure(**settings)
             node.start(wait=False)
@@ -77,24 +85,45 @@ class Lacuna(System):
     def _enter(self, name: str) -> list[str]:
         return self.network.machines[name].enter
 
-    def _publish(self, *arguments: Argument) -> None:
+    def publish(self, *arguments: Argument) -> None:
         config = self.folder / "publisher/config.toml"
         command = [self._program, "publish", "ticks", *arguments, "--config", config]
         token = subprocess.check_output([*self._enter("publisher"), *map(str, command)], text=True)
         self._tokens.append(token.strip())
 
     def append(self) -> None:
-        self._publish(*self.plan.appended_files)
+        self.publish(*self.plan.appended_files)
+
+    def move_on_to(self, plan: Plan) -> None:
+        self.plan = plan
+        self.publish(*plan.files, "--replace-all")
+        for host in self.hosts:
+            HostConnection(host.socket).call("/v1/evict", {"all": True})
 
     def ask(self, host: int, question: Question) -> bool:
+        if self._fetch_only:
+            self._fetched.append((host, question))
+        return self._call("fetch" if self._fetch_only else "query", host, question) is not None
+
+    def check(self) -> None:
+        while self._fetched:
+            host, question = self._fetched.pop()
+            if self.hosts[host].running():
+                reply = self._call("query", host, question)
+                assert reply and reply["stats"]["bytes_fetched"] == 0, reply
+
+    def _call(self, call: str, host: int, question: Question) -> dict[str, Any] | None:
+        """None for a refusal."""
         confirmed = self._tokens[-1]
-        reply = HostConnection(self.hosts[host].socket, HOST_TIMEOUT_S).query(question.sql())
+        with contextlib.closing(HostConnection(self.hosts[host].socket, HOST_TIMEOUT_S)) as link:
+            reply = link.call(f"/v1/{call}", {"sql": question.sql()})
         if "refused" in reply:
             print(f"host-{host}: {reply}")
-            return False
-        assert "rows" in reply and same_rows(reply["rows"], question.expected), reply
+            return None
+        assert "versions" in reply, reply
+        assert call == "fetch" or same_rows(reply["rows"], question.expected), reply
         assert number_of(reply["versions"]["ticks"]) >= number_of(confirmed), reply
-        return True
+        return reply
 
     def _fetch(self, origin: Node, page: str) -> str:
         command = [*self._enter(origin.name), "curl", "-sf", "--noproxy", "*", f"{METRICS}/{page}"]

@@ -5,15 +5,50 @@ import math
 import os
 import threading
 import time
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 
 from bench.figures import percentile
 from bench.herd.system import System, machine_names
 from bench.herd.workloads import Ask
+from harness.node import cpu_seconds
 
 
-def _sleep_until(moment: float) -> None:
+def sleep_until(moment: float) -> None:
     time.sleep(max(0, moment - time.monotonic()))
+
+
+def wait_figures(waits_s: Collection[float]) -> dict[str, object]:
+    return {
+        "p50 ms": percentile(waits_s, 50) * 1000,
+        "p99 ms": percentile(waits_s, 99) * 1000,
+        "max ms": max(waits_s) * 1000,
+        "refused": sum(map(math.isinf, waits_s)),
+    }
+
+
+class Traffic:
+    """Keeps a system's links uncapped until `begin`, and counts what they send from then on."""
+
+    def __init__(self, system: System) -> None:
+        self._system = system
+        self._hosts = machine_names("host", system.shape.hosts)
+        self._origins = machine_names("origin", system.shape.origins)
+        system.network.uncap(self._hosts + self._origins)
+
+    def begin(self) -> None:
+        network, shape = self._system.network, self._system.shape
+        network.cap(self._hosts, shape.link_mbit_s)
+        network.cap(self._origins, shape.origin_mbit_s)
+        network.cap((self._hosts[h] for h in self._system.plan.slow_hosts), shape.link_mbit_s / 10)
+        os.sync()
+        self._before = network.sent_bytes(self._origins + self._hosts)
+
+    def sent_bytes(self) -> tuple[list[int], list[int]]:
+        """By each origin, and by each host."""
+        after = self._system.network.sent_bytes(self._origins + self._hosts)
+        sent = [new - old for old, new in zip(self._before, after, strict=True)]
+        return sent[: len(self._origins)], sent[len(self._origins) :]
 
 
 class Run:
@@ -21,27 +56,19 @@ class Run:
         self._system = system
         self._plan = plan = system.plan
         self._shape = system.shape
-        self._hosts = machine_names("host", self._shape.hosts)
-        self._origins = machine_names("origin", self._shape.origins)
         self._victims = {*plan.killed_hosts, *plan.paused_hosts, *plan.slow_hosts}
         self._appended = threading.Event()
         self._start = 0.0
 
     def measure(self) -> dict[str, object]:
-        network = self._system.network
-        network.uncap(self._hosts + self._origins)
+        traffic = Traffic(self._system)
         self._system.start()
-        network.cap(self._hosts, self._shape.link_mbit_s)
-        network.cap(self._origins, self._shape.origin_mbit_s)
-        network.cap((self._hosts[h] for h in self._plan.slow_hosts), self._shape.link_mbit_s / 10)
-        os.sync()
+        traffic.begin()
 
         counts_before = self._system.origin_counts()
-        cpu_before = [host.cpu_seconds() for host in self._system.hosts]
-        sent_before = network.sent_bytes(self._origins + self._hosts)
-        waits = self._ask_all()
-        sent_after = network.sent_bytes(self._origins + self._hosts)
-        sent = [after - before for before, after in zip(sent_before, sent_after, strict=True)]
+        cpu_before = cpu_seconds(host.pid for host in self._system.hosts)
+        waits = self.ask_all()
+        sent = traffic.sent_bytes()
         # A killed origin takes its count with it.
         counts = {} if self._plan.kill_origin else self._system.origin_counts()
         each_host = {
@@ -51,19 +78,26 @@ class Run:
             for name in ("requests", "relays")
         }
         # A host that crashed has counted as refused, and has no costs to read.
-        healthy = [ask.host for ask in waits if self._system.hosts[ask.host].running()]
+        hosts = self._system.hosts
+        cpu_after = cpu_seconds(host.pid for host in hosts)
+        cpu_s = {
+            ask: cpu_after[ask.host] - cpu_before[ask.host]
+            for ask in waits
+            if hosts[ask.host].running()
+        }
         costs = {
-            "host MB": max(self._system.hosts[h].peak_memory_bytes() for h in healthy) / 1e6,
-            "host CPU s": percentile(
-                (self._system.hosts[h].cpu_seconds() - cpu_before[h] for h in healthy), 50
+            "host MB": max(hosts[ask.host].peak_memory_bytes() for ask in cpu_s) / 1e6,
+            "host CPU s": percentile(cpu_s.values(), 50),
+            "host CPU s a GB": percentile(
+                (seconds * 1e9 / ask.question.needed_bytes for ask, seconds in cpu_s.items()), 50
             ),
         }
         self._system.check()
-        return self._summarise(waits, sent) | each_host | costs
+        return self._summarise(waits, *sent) | each_host | costs
 
-    def _ask_all(self) -> dict[Ask, float]:
-        """The waits of the healthy hosts."""
-        self._start = time.monotonic() + 0.5 + len(self._plan.asks) / 1000
+    def ask_all(self, resume: bool = False) -> dict[Ask, float]:
+        """The waits of the healthy hosts. The others are then killed, or else resumed."""
+        self._start = time.monotonic() + 0.2 + len(self._plan.asks) / 1000
         with ThreadPoolExecutor(len(self._plan.asks) + 1) as pool:
             events = pool.submit(self._cause_events)
             waits = {ask: pool.submit(self._ask, ask) for ask in self._plan.asks}
@@ -74,10 +108,11 @@ class Run:
                 }
             finally:
                 for host in self._victims:
-                    self._system.hosts[host].kill()
+                    node = self._system.hosts[host]
+                    node.resume() if resume else node.kill()
 
     def _ask(self, ask: Ask) -> float:
-        _sleep_until(self._start + ask.at_s)
+        sleep_until(self._start + ask.at_s)
         if set(ask.question.files) & set(self._plan.appended_files):
             self._appended.wait()
         sent = time.monotonic()
@@ -87,7 +122,7 @@ class Run:
         return math.inf
 
     def _cause_events(self) -> None:
-        _sleep_until(self._start + self._plan.event_at_s)
+        sleep_until(self._start + self._plan.event_at_s)
         try:
             if self._plan.appended_files:
                 self._system.append()
@@ -100,7 +135,9 @@ class Run:
         if self._plan.kill_origin:
             self._system.origins[0].kill()
 
-    def _summarise(self, waits: dict[Ask, float], sent: list[int]) -> dict[str, object]:
+    def _summarise(
+        self, waits: dict[Ask, float], origins_sent: list[int], hosts_sent: list[int]
+    ) -> dict[str, object]:
         questions = {ask.question for ask in self._plan.asks}
         distinct = sum(piece.length for piece in {r for q in questions for r in q.ranges})
         floors = {question: self._shape.floor_s(question) for question in questions}
@@ -115,9 +152,9 @@ class Run:
             "max, origins counted": max(
                 (wait - 0.5) / max(floors[ask.question], origins_s) for ask, wait in waits.items()
             ),
-            "refused": sum(map(math.isinf, ratios)),
-            "origin copies": sum(sent[: self._shape.origins]) / distinct,
-            "most upload": max(sent[self._shape.origins :])
-            / max(q.needed_bytes for q in questions),
-            "sent over needed": sum(sent) / sum(a.question.needed_bytes for a in self._plan.asks),
+            **wait_figures(waits.values()),
+            "origin copies": sum(origins_sent) / distinct,
+            "most upload": max(hosts_sent) / max(q.needed_bytes for q in questions),
+            "sent over needed": sum(origins_sent + hosts_sent)
+            / sum(a.question.needed_bytes for a in self._plan.asks),
         }

@@ -2,6 +2,7 @@
 
 import abc
 import contextlib
+import shutil
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -35,6 +36,16 @@ class System(abc.ABC):
     @abc.abstractmethod
     def ask(self, host: int, question: Question) -> bool:
         """Whether the host answered. A wrong answer raises."""
+
+    def can_run(self, plan: Plan) -> bool:
+        return True
+
+    def move_on_to(self, plan: Plan) -> None:
+        """Replaces the data of a started system with another plan's."""
+        self.cleanup.close()
+        shutil.rmtree(self.folder)
+        self.plan = plan
+        self.start()
 
     def append(self) -> None:
         """Publishes the plan's appended files."""

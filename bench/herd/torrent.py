@@ -3,12 +3,15 @@
 import hashlib
 
 from bench.herd.system import System
+from bench.herd.workloads import Plan
 from bench.ticks import Question
 from bench.torrent import PEER, make_torrent, neighbours
 
 
 class Torrent(System):
-    """Only for workloads in which all hosts ask the same."""
+    def can_run(self, plan: Plan) -> bool:
+        """It has one set of bytes for everyone."""
+        return len({ask.question for ask in plan.asks}) == 1
 
     def start(self) -> None:
         seed_folder = self.folder / "seed"

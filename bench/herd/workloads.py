@@ -14,6 +14,7 @@ from harness.draws import zipf
 
 FILES = 10
 COLUMNS_ASKED = 7  # and the time
+LARGE_COLUMNS = [f"signal_{number}" for number in (16, 17, 18, 19, 24, 25, 26, 27, 32)]
 
 
 @dataclass(frozen=True)
@@ -24,6 +25,8 @@ class Shape:
     origin_share: float  # of the hosts' total link speed
     row_groups: int
     rows: int  # in a row group
+    # Only the columns in LARGE_COLUMNS vary, so that a table with large chunks fits in memory.
+    narrow: bool = False
 
     @property
     def origin_mbit_s(self) -> float:
@@ -67,6 +70,7 @@ class Planner:
     def _generate(self, files: int = FILES, first_file: int = 0) -> list[Path]:
         return generate(
             self._folder / f"from-{first_file}",
+            *(["--large-columns", ",".join(["ts", *LARGE_COLUMNS])] if self._shape.narrow else []),
             files=files,
             first_file=first_file,
             row_groups=max(1, self._shape.row_groups // FILES),
@@ -76,6 +80,8 @@ class Planner:
 
     def _large_columns(self, file: Path) -> list[str]:
         """The larger half of the numeric columns, in a random order."""
+        if self._shape.narrow:
+            return self._random.sample(LARGE_COLUMNS, len(LARGE_COLUMNS))
         sizes = numeric_columns(file)
         middle = statistics.median(sizes.values())
         names = [name for name, size in sizes.items() if size >= middle]
