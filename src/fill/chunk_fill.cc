@@ -104,14 +104,15 @@ class Chunks final : public Waiter {
     return WaitLocked(lock, stop, [&] { return awaited_ == 0; });
   }
 
-  Result<std::optional<RowGroupRef>> NextComplete(const std::stop_token& stop) {
+  Result<std::vector<RowGroupRef>> TakeComplete(size_t count_max, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     groups_watched_ = true;
     LACUNA_TRY(WaitLocked(lock, stop, [&] { return !complete_.empty() || awaited_ == 0; }));
-    if (complete_.empty()) return std::nullopt;
-    const RowGroupRef next = complete_.front();
-    complete_.pop_front();
-    return next;
+    const auto end =
+        complete_.begin() + static_cast<ptrdiff_t>(std::min(count_max, complete_.size()));
+    std::vector<RowGroupRef> taken(complete_.begin(), end);
+    complete_.erase(complete_.begin(), end);
+    return taken;
   }
 
   FillProgress progress() const {
@@ -228,7 +229,12 @@ class ChunkFill final : public Fill {
   }
 
   Result<std::optional<RowGroupRef>> NextComplete() override {
-    return chunks_->NextComplete(stop_);
+    LACUNA_ASSIGN(const std::vector<RowGroupRef> next, chunks_->TakeComplete(1, stop_));
+    return next.empty() ? std::nullopt : std::optional(next.front());
+  }
+
+  Result<std::vector<RowGroupRef>> TakeComplete() override {
+    return chunks_->TakeComplete(SIZE_MAX, stop_);
   }
 
   FillProgress Progress() const override { return chunks_->progress(); }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/result.h"
 
@@ -50,6 +51,11 @@ class Fill {
   // Waits for a row group whose listed chunks can all be read without waiting. Each is returned
   // once, and then nothing. Chunks arrive roughly in the order listed, so a scan may ignore this.
   virtual Result<std::optional<RowGroupRef>> NextComplete() = 0;
+  // The same, but it returns all that are ready. It is empty only at the end.
+  virtual Result<std::vector<RowGroupRef>> TakeComplete() {
+    LACUNA_ASSIGN(const std::optional<RowGroupRef> next, NextComplete());
+    return next ? std::vector{*next} : std::vector<RowGroupRef>();
+  }
 
   virtual FillProgress Progress() const = 0;
 

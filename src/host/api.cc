@@ -1,7 +1,6 @@
 #include "host/api.h"
 
 #include <prometheus/text_serializer.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -19,33 +18,11 @@ struct Route {
   Status (*run)(const Call&);
 };
 
-// Counts a call that runs SQL, and bounds how many do.
-template <Status (*Run)(const Call&)>
-Status AsQuery(const Call& call) {
-  const Clock::time_point start = Clock::now();
-  Status status = Fail(Code::kMissing, "host_busy",
-                       "this host is already running {} queries; try again when some have ended",
-                       kQueriesRunningMax);
-  if (call.parts.metrics.QueryBegan() <= kQueriesRunningMax) status = Run(call);
-  if (!status.ok()) {
-    // A client that has gone shows up as whichever call noticed first.
-    status = call.stop.stop_requested() || call.reply.broken()
-                 ? Fail(Code::kCancelled, "cancelled", "the query was cancelled")
-                 : AsSeenByClient(status.error());
-  }
-  call.parts.metrics.QueryEnded(status, Clock::now() - start);
-  if (!status.ok() &&
-      (status.error().code == Code::kMissing || status.error().code == Code::kStale)) {
-    spdlog::warn("refused a query ({}): {}", status.error().reason, status.error().message);
-  }
-  return status;
-}
-
 constexpr std::array<Route, 10> kRoutes = {{
-    {"POST", "/v1/query", AsQuery<Query>},
-    {"POST", "/v1/explain", AsQuery<Explain>},
-    {"POST", "/v1/fetch", AsQuery<Fetch>},
-    {"POST", "/v1/resolve", AsQuery<Resolve>},
+    {"POST", "/v1/query", Query},
+    {"POST", "/v1/explain", Explain},
+    {"POST", "/v1/fetch", Fetch},
+    {"POST", "/v1/resolve", Resolve},
     {"GET", "/v1/status", ReportStatus},
     {"POST", "/v1/picture", Picture},
     {"POST", "/v1/verify", Verify},

@@ -8,12 +8,10 @@
 
 #include "base/result.h"
 #include "host/parts.h"
+#include "host/run/queries.h"
 #include "net/http/server.h"
 
 namespace lacuna::host {
-
-// Each running query has a thread. Further ones are refused, which leaves threads for status.
-inline constexpr size_t kQueriesRunningMax = 256;
 
 void Serve(const Parts& parts, net::Exchange& exchange);
 

@@ -36,6 +36,7 @@ class FillLog::LoggedFill final : public fill::Fill {
     return fill_->Read(file, chunk, buffer);
   }
   Result<std::optional<fill::RowGroupRef>> NextComplete() override { return fill_->NextComplete(); }
+  Result<std::vector<fill::RowGroupRef>> TakeComplete() override { return fill_->TakeComplete(); }
   fill::FillProgress Progress() const override { return fill_->Progress(); }
   Status Finish() override {
     LACUNA_TRY(fill_->Finish());

@@ -1,11 +1,15 @@
 #include "host/run/query_run.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <memory>
 #include <thread>
 
 #include "base/text.h"
+#include "host/metrics.h"
 #include "host/spill_account.h"
+#include "host/wire/user_data.h"
 
 namespace lacuna::host {
 namespace {
@@ -23,38 +27,33 @@ class NoSink final : public query::Sink {
   Status Write(ArrowArray* /*batch*/) override { return {}; }
 };
 
-Status ReadUserInputs(Request& request, const std::vector<std::string>& table_names,
-                      const Json& params, QuerySpec& spec) {
-  if (table_names.size() != request.table_streams.size()) {
-    return BadRequest("'tables' has {} names, but the request has {} 'T' frames",
-                      table_names.size(), request.table_streams.size());
-  }
-  for (size_t i = 0; i < table_names.size(); ++i) {
-    auto rows = ReadUserData(std::move(request.table_streams[i]));
-    if (!rows.ok()) return WithContext(std::format("table '{}'", table_names[i]), rows.error());
-    spec.tables.emplace_back(table_names[i], std::move(*rows));
-  }
-  if (request.params_stream) {
-    if (!params.is_null()) return BadRequest("give 'params' or an 'A' frame, but not both");
-    LACUNA_ASSIGN(spec.params, ReadUserData(std::move(*request.params_stream)));
-  } else if (!params.empty()) {
-    LACUNA_ASSIGN(spec.params, ParamsFromJson(params));
-  }
-  return {};
-}
-
-void ReportProgress(const std::stop_token& stop, const FillLog& fills, Reply& reply) {
+void ReportProgress(const std::stop_token& stop, const FillLog& fills, Listener& listener) {
   FillLog::Totals reported;
   while (SleepFor(kProgressInterval, stop)) {
     const FillLog::Totals totals = fills.totals();
     if (reported.bytes_arrived == totals.bytes_missing) continue;
-    reply.Progress(totals.bytes_arrived, totals.bytes_missing);
+    listener.Progress(totals.bytes_arrived, totals.bytes_missing);
     reported = totals;
   }
 }
 
+Error AsSeenByClient(Error error) {
+  switch (error.code) {
+    case Code::kOverloaded:
+    case Code::kUnavailable:
+    case Code::kCorrupt:
+    case Code::kNoSpace:
+    case Code::kIo:
+      error.code = Code::kMissing;
+      break;
+    default:
+      break;
+  }
+  return error;
+}
+
 // Tells the user which versions they could name instead.
-Error OfferLastConfirmed(Error error, const Versions& versions, Reply& reply) {
+Error OfferLastConfirmed(Error error, const Versions& versions, Listener& listener) {
   Json offer = Json::object();
   for (const auto& [table, confirmed] : versions.LastConfirmed()) {
     const std::string token = confirmed.token.ToString();
@@ -62,38 +61,22 @@ Error OfferLastConfirmed(Error error, const Versions& versions, Reply& reply) {
     error.message +=
         std::format("\nLast confirmed {} ago: {}", FormatDuration(confirmed.age), token);
   }
-  reply.SetLastConfirmed(std::move(offer));
+  listener.OfferLastConfirmed(offer);
   return error;
 }
 
 }  // namespace
 
-Result<QuerySpec> ReadQuerySpec(const Call& call) {
-  Request& request = call.request;
-  QuerySpec spec{.sql = request.Text("sql"),
-                 .time_zone = request.Text("time_zone", "UTC"),
-                 .fetch_limit_bytes = request.Size("fetch_limit", call.parts.fetch_limit_bytes),
-                 .progress = request.Flag("progress")};
-  const std::vector<std::string> at = request.Texts("at");
-  const std::vector<std::string> table_names = request.Texts("tables");
-  const Json params = request.Any("params");
-  LACUNA_TRY(request.Check());
-  if (spec.sql.empty()) return BadRequest("there is no SQL; give one statement");
-  LACUNA_ASSIGN(spec.named, ParseNamedVersions(at));
-  LACUNA_TRY(ReadUserInputs(request, table_names, params, spec));
-  return spec;
-}
-
-Attempt::Attempt(const Call& call, const QuerySpec& spec, FillLog& fills, int number,
-                 Clock::time_point start)
-    : call_(call),
-      spec_(spec),
+Attempt::Attempt(const Run& run, FillLog& fills, int number, Clock::time_point start)
+    : run_(run),
       fills_(fills),
       number_(number),
       start_(start),
-      versions_(call.parts.heads, spec.named, call.stop),
-      source_(call.parts, versions_, fills, {spec.fetch_limit_bytes, spec.will_pin, call.stop}),
-      guessing_(call.parts, spec.named, source_) {}
+      versions_(run.parts.heads, run.spec.named, run.asker.stop),
+      source_(run.parts, versions_, fills,
+              {run.spec.fetch_limit_bytes.value_or(run.parts.fetch_limit_bytes), run.will_pin,
+               run.asker.stop}),
+      guessing_(run.parts, run.spec.named, source_) {}
 
 Result<query::Outcome> Attempt::Execute(query::Mode mode, query::Sink* sink) {
   Result<query::Outcome> outcome = RunEngine(mode, sink);
@@ -102,19 +85,26 @@ Result<query::Outcome> Attempt::Execute(query::Mode mode, query::Sink* sink) {
 }
 
 Result<query::Outcome> Attempt::RunEngine(query::Mode mode, query::Sink* sink) {
-  query::Request request{.sql = spec_.sql, .time_zone = spec_.time_zone, .mode = mode};
+  query::Request request{.sql = run_.spec.sql, .time_zone = run_.spec.time_zone, .mode = mode};
   std::vector<std::shared_ptr<ArrowArrayStream>> streams;
-  if (spec_.params != nullptr) {
-    LACUNA_ASSIGN(streams.emplace_back(), OpenStream(spec_.params));
+  const QuerySpec& spec = run_.spec;
+  if (!spec.params_json.empty() || !spec.params_stream.empty()) {
+    LACUNA_ASSIGN(const UserData params, spec.params_json.empty()
+                                             ? ReadUserData(spec.params_stream)
+                                             : ParamsFromJson(Json::parse(spec.params_json)));
+    LACUNA_ASSIGN(streams.emplace_back(), OpenStream(params));
     request.parameters = streams.back().get();
   }
-  for (const auto& [name, rows] : spec_.tables) {
-    LACUNA_ASSIGN(streams.emplace_back(), OpenStream(rows));
+  for (const auto& [name, stream] : spec.tables) {
+    const Result<UserData> rows = ReadUserData(stream);
+    if (!rows.ok()) return WithContext(std::format("table '{}'", name), rows.error());
+    LACUNA_ASSIGN(streams.emplace_back(), OpenStream(*rows));
     request.tables.push_back({name, streams.back().get()});
   }
   NoSink no_sink;
-  const std::shared_ptr<void> watch = call_.parts.spill.Watch();
-  return call_.parts.engine.Run(request, guessing_, sink != nullptr ? *sink : no_sink, call_.stop);
+  const std::shared_ptr<void> watch = run_.parts.spill.Watch();
+  return run_.parts.engine.Run(request, guessing_, sink != nullptr ? *sink : no_sink,
+                               run_.asker.stop);
 }
 
 Result<Json> Attempt::Release() {
@@ -132,33 +122,56 @@ Json Attempt::Stats(uint64_t rows) const {
   return stats;
 }
 
-Status RunAttempts(const Call& call, const QuerySpec& spec,
-                   const std::function<Status(Attempt&)>& run) {
+namespace {
+
+Result<Json> RepeatAttempts(const Run& run, const AttemptTask& task) {
   const Clock::time_point start = Clock::now();
   FillLog fills;
   std::jthread reporter;
-  if (spec.progress) {
-    reporter = std::jthread(ReportProgress, std::cref(fills), std::ref(call.reply));
+  if (run.spec.progress) {
+    reporter = std::jthread(ReportProgress, std::cref(fills), std::ref(run.asker.listener));
   }
   Duration pause = kHolderPauseFirst;
   for (int number = 1, versions_tried = 1;; ++number) {
-    Attempt attempt(call, spec, fills, number, start);
-    const Status status = run(attempt);
-    if (status.ok()) return {};
-    Error error = attempt.versions().Diagnose(status.error());
+    Attempt attempt(run, fills, number, start);
+    Result<Json> reply = task(attempt);
+    if (reply.ok()) return reply;
+    Error error = attempt.versions().Diagnose(reply.error());
     if (attempt.versions().WorthRunningAgain(error) && versions_tried++ < kAttemptsMax) {
-      call.parts.metrics.QueryRanAgain();
+      run.parts.metrics.QueryRanAgain();
       continue;
     }
     if (attempt.versions().WorthWaiting(error) && Clock::now() < start + kHolderPatience &&
-        SleepFor(Jitter(pause), call.stop)) {
+        SleepFor(Jitter(pause), run.asker.stop)) {
       pause = std::min(2 * pause, kHolderPauseMax);
       continue;
     }
     if (error.reason == kHoldersDown) error.reason = kOriginsUnreachable;
     if (error.code != Code::kStale) return error;
-    return OfferLastConfirmed(std::move(error), attempt.versions(), call.reply);
+    return OfferLastConfirmed(std::move(error), attempt.versions(), run.asker.listener);
   }
+}
+
+}  // namespace
+
+Result<Json> RunAttempts(const Run& run, const AttemptTask& task) {
+  const Clock::time_point start = Clock::now();
+  Result<Json> reply =
+      Fail(Code::kMissing, "host_busy",
+           "this host is already running {} queries; try again when some have ended",
+           kQueriesRunningMax);
+  if (run.parts.metrics.QueryBegan() <= kQueriesRunningMax) reply = RepeatAttempts(run, task);
+  if (!reply.ok()) {
+    // A client that has gone shows up as whichever call noticed first.
+    reply = run.asker.stop.stop_requested()
+                ? Fail(Code::kCancelled, "cancelled", "the query was cancelled")
+                : AsSeenByClient(reply.error());
+  }
+  run.parts.metrics.QueryEnded(reply.status(), Clock::now() - start);
+  if (!reply.ok() && (reply.error().code == Code::kMissing || reply.error().code == Code::kStale)) {
+    spdlog::warn("refused a query ({}): {}", reply.error().reason, reply.error().message);
+  }
+  return reply;
 }
 
 }  // namespace lacuna::host

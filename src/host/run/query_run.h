@@ -9,36 +9,27 @@
 
 #include "base/clock.h"
 #include "base/result.h"
-#include "host/calls.h"
 #include "host/freshness/versions.h"
 #include "host/run/fill_log.h"
 #include "host/run/guessing_source.h"
+#include "host/run/queries.h"
 #include "host/run/query_source.h"
-#include "host/wire/user_data.h"
 #include "query/engine.h"
 
 namespace lacuna::host {
 
-// The keys that query, explain and fetch share.
-struct QuerySpec {
-  std::string sql;
-  NamedVersions named;
-  std::string time_zone;
-  UserData params;  // May be null.
-  std::vector<std::pair<std::string, UserData>> tables;
-  uint64_t fetch_limit_bytes = 0;
-  bool progress = false;
+// What all of a query's attempts share.
+struct Run {
+  const Parts& parts;
+  const QuerySpec& spec;
+  const Asker& asker;
   bool will_pin = false;
 };
-
-// Checks the whole request, so take the call's own keys first.
-Result<QuerySpec> ReadQuerySpec(const Call& call);
 
 // One run, on one set of versions.
 class Attempt {
  public:
-  Attempt(const Call& call, const QuerySpec& spec, FillLog& fills, int number,
-          Clock::time_point start);
+  Attempt(const Run& run, FillLog& fills, int number, Clock::time_point start);
 
   // `sink` is needed only for Mode::kRun.
   Result<query::Outcome> Execute(query::Mode mode, query::Sink* sink = nullptr);
@@ -53,8 +44,7 @@ class Attempt {
  private:
   Result<query::Outcome> RunEngine(query::Mode mode, query::Sink* sink);
 
-  const Call& call_;
-  const QuerySpec& spec_;
+  const Run& run_;
   const FillLog& fills_;
   const int number_;
   const Clock::time_point start_;
@@ -63,8 +53,10 @@ class Attempt {
   GuessingSource guessing_;
 };
 
-// Calls `run` until it succeeds, fails for good, or has been overtaken too often.
-Status RunAttempts(const Call& call, const QuerySpec& spec,
-                   const std::function<Status(Attempt&)>& run);
+using AttemptTask = std::function<Result<Json>(Attempt&)>;
+
+// Counts one query, and calls `task` until it succeeds, fails for good, or has been overtaken too
+// often. Whatever keeps the host from having or keeping bytes comes back as a refusal.
+Result<Json> RunAttempts(const Run& run, const AttemptTask& task);
 
 }  // namespace lacuna::host

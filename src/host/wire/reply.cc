@@ -32,6 +32,12 @@ Description Describe(const Error& error) {
   }
 }
 
+// A write fails only if the client has left or has stopped reading.
+Status Sent(const Status& status) {
+  if (status.ok()) return {};
+  return Fail(Code::kCancelled, "cancelled", "the query was cancelled");
+}
+
 }  // namespace
 
 Reply::Reply(net::Exchange& exchange)
@@ -103,11 +109,6 @@ void Reply::EndWithError(const Error& error) {
   static_cast<void>(EndLocked());  // There is nobody left to tell.
 }
 
-Status Reply::Sent(Status status) {
-  if (!status.ok()) broken_ = true;
-  return status;
-}
-
 void Reply::AddFrameLocked(FrameKind kind, const Json& payload) {
   const std::string text = Dump(payload);
   unsent_.body += FrameHead(kind, text.size()) + text;
@@ -126,21 +127,6 @@ Status Reply::EndLocked() {
   if (!head_sent_) return Sent(exchange_.Respond(unsent_));
   LACUNA_TRY(FlushLocked());
   return Sent(exchange_.Finish());
-}
-
-Error AsSeenByClient(Error error) {
-  switch (error.code) {
-    case Code::kOverloaded:
-    case Code::kUnavailable:
-    case Code::kCorrupt:
-    case Code::kNoSpace:
-    case Code::kIo:
-      error.code = Code::kMissing;
-      break;
-    default:
-      break;
-  }
-  return error;
 }
 
 }  // namespace lacuna::host

@@ -1,0 +1,65 @@
+// Running SQL on this host, for any front end. Every function blocks, and is thread-safe.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "host/freshness/versions.h"
+#include "host/json.h"
+#include "host/listener.h"
+#include "host/parts.h"
+
+namespace lacuna::host {
+
+// Further queries are refused as host_busy.
+inline constexpr size_t kQueriesRunningMax = 256;
+
+struct NamedStream {
+  std::string name;
+  std::string stream;  // Arrow IPC, not yet checked
+};
+
+struct QuerySpec {
+  std::string sql;
+  NamedVersions named;
+  std::string time_zone = "UTC";
+  // At most one of these two: the text of a JSON array or object, or one row as Arrow IPC.
+  std::string params_json;
+  std::string params_stream;
+  std::vector<NamedStream> tables;
+  std::optional<uint64_t> fetch_limit_bytes;  // The default is the host's.
+  bool progress = false;
+};
+
+struct AnswerFormat {
+  std::string name = "json";
+  // For the table format. Zero means no limit.
+  uint64_t rows_max = 0;
+  uint64_t width_max = 0;
+};
+
+// Whoever a query runs for.
+struct Asker {
+  Listener& listener;
+  std::stop_token stop;
+};
+
+// Each returns the object that docs/host-api.md gives for its call, or the error as users see it.
+
+// Gives the listener the answer, and returns its stats.
+Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const AnswerFormat& format,
+                         const Asker& asker);
+Result<Json> ExplainQuery(const Parts& parts, const QuerySpec& spec, const Asker& asker);
+// Pins what it fetched, unless `pin` is empty.
+Result<Json> FetchQuery(const Parts& parts, const QuerySpec& spec, const std::string& pin,
+                        const Asker& asker);
+// Of every table, if `tables` is empty.
+Result<Json> ResolveVersions(const Parts& parts, std::vector<std::string> tables,
+                             const NamedVersions& named, const Asker& asker);
+
+}  // namespace lacuna::host
