@@ -21,8 +21,8 @@ void DisguiseNanos(ArrowSchema& schema, std::vector<duck::LogicalType>& nano_typ
   if (format.starts_with(kLocalNanosFormat)) {
     nano_types.push_back(format == kLocalNanosFormat ? LocalNanosType() : ZonedNanosType());
     schema.format = kLocalNanosFormat;
-  } else if (format == "ttn") {
-    nano_types.push_back(TimeNanosType());
+  } else if (format == "ttn" || format == "tDn") {
+    nano_types.push_back(format == "ttn" ? TimeNanosType() : DurationType());
     schema.format = kLocalNanosFormat;
   }
   if (schema.dictionary != nullptr) DisguiseNanos(*schema.dictionary, nano_types);

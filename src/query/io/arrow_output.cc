@@ -21,28 +21,31 @@ using duck::LogicalTypeId;
 constexpr size_t kBatchRowsMax = size_t{64} << 10;
 constexpr size_t kBatchBytesMax = size_t{4} << 20;
 
-bool IsZonedOrTime(const LogicalType& type) {
-  return type == ZonedNanosType() || type.id() == LogicalTypeId::TIMESTAMP_TZ ||
-         type.id() == LogicalTypeId::TIME || type.id() == LogicalTypeId::TIME_NS ||
-         type.id() == LogicalTypeId::TIME_TZ;
-}
-
 // DuckDB can't export these nanoseconds, so they go as microseconds and are then marked.
 LogicalType Disguised(const LogicalType& type) {
-  if (type.id() == LogicalTypeId::TIME_NS) return LogicalType::TIME;
+  if (type.id() == LogicalTypeId::TIME_NS || type == DurationType()) return LogicalType::TIME;
   return type == ZonedNanosType() ? LogicalType::TIMESTAMP_TZ : type;
 }
 
-// `are_nanos` has an entry for each zoned timestamp and time of day in the schema, depth first.
-void MarkNanos(ArrowSchema& schema, std::vector<bool>::const_iterator& are_nanos) {
+bool IsZonedOrTime(const LogicalType& type) {
+  return type.id() == LogicalTypeId::TIMESTAMP_TZ || type.id() == LogicalTypeId::TIME ||
+         type.id() == LogicalTypeId::TIME_TZ;
+}
+
+// `next` has the true type of each zoned timestamp and time of day in the schema, depth first.
+void MarkNanos(ArrowSchema& schema, std::vector<LogicalType>::const_iterator& next) {
   constexpr std::string_view kMicros = "tsu:";
   const std::string_view format = schema.format;
   // The exporter allocates each format that names a zone, so it can be changed in place.
-  if (format.starts_with(kMicros) && format != kMicros && *are_nanos++) {
+  if (format.starts_with(kMicros) && format != kMicros && *next++ == ZonedNanosType()) {
     const_cast<char*>(schema.format)[2] = 'n';
   }
-  if (format == "ttu" && *are_nanos++) schema.format = "ttn";
-  for (int64_t i = 0; i < schema.n_children; ++i) MarkNanos(*schema.children[i], are_nanos);
+  if (format == "ttu") {
+    const LogicalType& type = *next++;
+    if (type.id() == LogicalTypeId::TIME_NS) schema.format = "ttn";
+    if (type == DurationType()) schema.format = "tDn";
+  }
+  for (int64_t i = 0; i < schema.n_children; ++i) MarkNanos(*schema.children[i], next);
 }
 
 // Arrow has no type for these, and DuckDB would export its own bytes, or fail.
@@ -120,14 +123,14 @@ size_t VectorBytes(duck::Vector& values, idx_t count) {
 
 void ExportSchema(duck::ClientContext& context, const duck::vector<LogicalType>& types,
                   const duck::vector<std::string>& names, ArrowSchema& schema) {
-  std::vector<bool> are_nanos;
+  std::vector<LogicalType> true_types;
   const auto exported = Replaced(Replaced(types, Readable), [&](const LogicalType& type) {
-    if (IsZonedOrTime(type)) are_nanos.push_back(Disguised(type) != type);
+    if (IsZonedOrTime(Disguised(type))) true_types.push_back(type);
     return Disguised(type);
   });
   auto properties = context.GetClientProperties();
   duck::ArrowConverter::ToArrowSchema(&schema, exported, names, properties);
-  auto next = are_nanos.cbegin();
+  auto next = true_types.cbegin();
   MarkNanos(schema, next);
 }
 

@@ -24,6 +24,7 @@ LogicalType ResolveName(const LogicalType& type) {
   if (type.id() != LogicalTypeId::USER) return type;
   const std::string& name = duckdb::UserType::GetTypeName(type);
   if (name == "TIMESTAMPTZ_NS") return ZonedNanosType();
+  if (name == "DURATION") return DurationType();
   if (name == "JSON") return LogicalType::JSON();
   if (name == "NULL") return LogicalType::SQLNULL;
   throw duckdb::InvalidInputException("Unknown column type %s", name);
@@ -43,6 +44,11 @@ const LogicalType& ZonedNanosType() {
 
 const LogicalType& TimeNanosType() {
   static const LogicalType type = Aliased("TIME_NS", LogicalTypeId::TIME_NS);
+  return type;
+}
+
+const LogicalType& DurationType() {
+  static const LogicalType type = Aliased("DURATION");
   return type;
 }
 

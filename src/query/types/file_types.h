@@ -13,6 +13,9 @@ const duckdb::LogicalType& LocalNanosType();
 const duckdb::LogicalType& ZonedNanosType();
 // TIME_NS, under an alias for the same reason.
 const duckdb::LogicalType& TimeNanosType();
+// DURATION: a signed count of nanoseconds. It too is TIMESTAMP_NS under an alias, because the
+// binder would take a constant of an aliased BIGINT for an integer.
+const duckdb::LogicalType& DurationType();
 
 // The text in format::Column::type.
 std::string TypeText(const duckdb::LogicalType& type);
