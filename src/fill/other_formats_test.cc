@@ -24,7 +24,8 @@ void ExpectNextFormatRefused(std::string bytes, size_t place, const auto& parse)
 
 TEST(OtherFormats, RootsAndPages) {
   format::TestTable table;
-  const format::Root root = table.Append(format::MakeTestFile());
+  format::Root root = table.Append(format::MakeTestFile());
+  root.dropped_columns = {"old"};  // This takes the newest format.
   ExpectNextFormatRefused(root.Encode(), 4,
                           [](const std::string& bytes) { return format::Root::Parse(bytes); });
   for (const auto& [id, page] : table.pages.pages) {

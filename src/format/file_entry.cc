@@ -5,12 +5,6 @@
 namespace lacuna::format {
 namespace {
 
-bool IsPartitionedBy(const FileEntry& entry, const Column& column) {
-  return std::ranges::any_of(entry.partition, [&](const PartitionValue& value) {
-    return SameColumnName(value.column, column.name);
-  });
-}
-
 std::vector<Bounds> SuppliedBounds(const Footer& footer, uint32_t supplier, const Column& column) {
   std::vector<Bounds> all = footer.bounds(supplier);
   const std::string& type = footer.columns()[supplier].type;
@@ -23,6 +17,13 @@ std::vector<Bounds> SuppliedBounds(const Footer& footer, uint32_t supplier, cons
 
 Bounds FileEntry::BoundsOf(const Column& column) const {
   return written_at < column.added_at ? Bounds::AllNull() : bounds.Get(column.id);
+}
+
+const PartitionValue* FileEntry::PartitionValueOf(const Column& column) const {
+  const auto found = std::ranges::find_if(partition, [&](const PartitionValue& value) {
+    return column.IsStoredAs(value.column, written_at);
+  });
+  return found == partition.end() ? nullptr : &*found;
 }
 
 Bounds Summary::BoundsOf(const Column& column) const {
@@ -44,15 +45,15 @@ FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const C
   std::vector<std::pair<uint32_t, Bounds>> all;
   for (const Column& column : columns) {
     const std::optional<uint32_t> supplier = SupplyingColumn(entry, footer, column);
-    Bounds bounds =
-        supplier || IsPartitionedBy(entry, column) ? Bounds::NoRows() : Bounds::AllNull();
+    const bool partitioned = entry.PartitionValueOf(column) != nullptr;
+    Bounds bounds = supplier || partitioned ? Bounds::NoRows() : Bounds::AllNull();
     if (supplier) {
       for (const Bounds& part : SuppliedBounds(footer, *supplier, column)) {
         bounds = Union(bounds, part);
       }
     }
     for (const TypedPartitionValue& typed : partition) {
-      if (SameColumnName(typed.value.column, column.name)) bounds = Union(bounds, typed.bounds);
+      if (column.IsStoredAs(typed.value.column, written_at)) bounds = Union(bounds, typed.bounds);
     }
     all.emplace_back(column.id, std::move(bounds));
   }
@@ -62,13 +63,16 @@ FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const C
 
 std::optional<uint32_t> SupplyingColumn(const FileEntry& entry, const Footer& footer,
                                         const Column& column) {
-  if (entry.written_at < column.added_at) return std::nullopt;
-  return footer.FindColumn(column.name);
+  const auto found = std::ranges::find_if(footer.columns(), [&](const FileColumn& stored) {
+    return column.IsStoredAs(stored.name, entry.written_at);
+  });
+  if (found == footer.columns().end()) return std::nullopt;
+  return static_cast<uint32_t>(found - footer.columns().begin());
 }
 
 std::vector<Bounds> RowGroupBounds(const FileEntry& entry, const Footer& footer,
                                    const Column& column) {
-  const bool partitioned = IsPartitionedBy(entry, column);
+  const bool partitioned = entry.PartitionValueOf(column) != nullptr;
   const std::optional<uint32_t> supplier = SupplyingColumn(entry, footer, column);
   if (supplier && !partitioned) return SuppliedBounds(footer, *supplier, column);
   std::vector<Bounds> alike(footer.row_group_count(),

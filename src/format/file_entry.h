@@ -35,6 +35,8 @@ struct FileEntry {
 
   // All null if the column was added after the file.
   Bounds BoundsOf(const Column& column) const;
+  // Null unless one of the file's folders supplies the column.
+  const PartitionValue* PartitionValueOf(const Column& column) const;
   bool operator==(const FileEntry&) const = default;
 };
 

@@ -4,15 +4,15 @@
 
 namespace lacuna::format {
 
-void Magic::Write(ByteWriter& out) const {
+void Magic::Write(ByteWriter& out, uint8_t as_version) const {
   out.Raw(letters);
-  out.U8(version);
+  out.U8(as_version);
 }
 
-Status Magic::Read(ByteReader& in) const {
+Result<uint8_t> Magic::Read(ByteReader& in) const {
   if (in.Raw(letters.size()) != letters) return Malformed();
-  const unsigned found = in.U8();
-  if (found == version) return {};
+  const uint8_t found = in.U8();
+  if (found >= 1 && found <= version) return found;
   return UnknownFormat(Code::kCorrupt, std::format("the {}", noun), std::to_string(found),
                        std::to_string(version));
 }

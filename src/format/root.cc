@@ -9,7 +9,7 @@
 namespace lacuna::format {
 namespace {
 
-constexpr Magic kMagic{"LCRT", 1, "root"};
+constexpr Magic kMagic{"LCRT", 2, "root"};
 constexpr size_t kColumnBytesMin = 5;
 
 Column ReadColumn(ByteReader& in) {
@@ -20,6 +20,56 @@ Column ReadColumn(ByteReader& in) {
   column.added_at = in.Varint();
   column.partition = in.U8() != 0;
   return column;
+}
+
+void WriteMap(const std::map<std::string, std::string>& map, ByteWriter& out) {
+  out.Varint(map.size());
+  for (const auto& [key, value] : map) {
+    out.String(key);
+    out.String(value);
+  }
+}
+
+std::map<std::string, std::string> ReadMap(ByteReader& in) {
+  std::map<std::string, std::string> map;
+  for (size_t left = in.Count(2); left > 0; --left) {
+    const std::string_view key = in.String();
+    map.emplace(key, in.String());
+  }
+  return map;
+}
+
+// What format 2 appends to format 1.
+std::string EncodeAdditions(const Root& root) {
+  ByteWriter out;
+  for (const Column& column : root.columns) {
+    out.U8(column.type_chosen ? 1 : 0);
+    out.Varint(column.stored_names.size());
+    for (const StoredColumnName& stored : column.stored_names) {
+      out.String(stored.name);
+      out.Varint(stored.since);
+      out.Varint(stored.until);
+    }
+  }
+  out.Varint(root.dropped_columns.size());
+  for (const std::string& name : root.dropped_columns) out.String(name);
+  WriteMap(root.properties, out);
+  WriteMap(root.remarks, out);
+  return out.Take();
+}
+
+void ReadAdditions(ByteReader& in, Root& root) {
+  for (Column& column : root.columns) {
+    column.type_chosen = in.U8() != 0;
+    column.stored_names.resize(in.Count(3));
+    for (StoredColumnName& stored : column.stored_names) {
+      stored = {std::string(in.String()), in.Varint(), in.Varint()};
+    }
+  }
+  root.dropped_columns.resize(in.Count());
+  for (std::string& name : root.dropped_columns) name = in.String();
+  root.properties = ReadMap(in);
+  root.remarks = ReadMap(in);
 }
 
 bool HasDistinctIds(const std::vector<Column>& columns) {
@@ -34,7 +84,7 @@ bool HasDistinctIds(const std::vector<Column>& columns) {
 Result<Root> Root::Parse(std::string_view bytes) {
   if (bytes.size() > kRootBytesMax) return kMagic.Malformed();
   ByteReader in(bytes);
-  LACUNA_TRY(kMagic.Read(in));
+  LACUNA_ASSIGN(const uint8_t version, kMagic.Read(in));
   Root root;
   root.table = in.String();
   root.uuid = in.String();
@@ -53,6 +103,7 @@ Result<Root> Root::Parse(std::string_view bytes) {
   root.tree.names = ReadOptionalHash(in);
   root.tree.summary = ReadSummary(in);
   root.tree.next_position = in.Varint();
+  if (version > 1) ReadAdditions(in, root);
 
   if (!in.done() || root.Encode() != bytes || !CheckTableName(root.table).ok() ||
       root.number == 0 || root.number > kVersionNumberMax || !HasDistinctIds(root.columns)) {
@@ -72,8 +123,11 @@ Result<Root> Root::Parse(std::string_view bytes, const Token& token) {
 }
 
 std::string Root::Encode() const {
+  // A table that uses none of the additions stays readable by hosts that know only format 1.
+  const std::string additions = EncodeAdditions(*this);
+  const bool plain = additions.find_first_not_of('\0') == std::string::npos;
   ByteWriter out;
-  kMagic.Write(out);
+  kMagic.Write(out, plain ? 1 : 2);
   out.String(table);
   out.String(uuid);
   out.Varint(number);
@@ -97,6 +151,7 @@ std::string Root::Encode() const {
   WriteOptionalHash(tree.names, out);
   WriteSummary(tree.summary, out);
   out.Varint(tree.next_position);
+  if (!plain) out.Raw(additions);
   return out.Take();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -41,6 +42,12 @@ struct Root {
   std::vector<Column> columns;
   uint32_t next_column_id = 0;
   Tree tree;
+
+  // A root needs format 2 only if it has one of these, or a column that is renamed or whose type
+  // was chosen.
+  std::vector<std::string> dropped_columns;       // names that new files can't bring back
+  std::map<std::string, std::string> properties;  // of the table: the next version keeps them
+  std::map<std::string, std::string> remarks;     // on this commit alone, for people to read
 
   // Fails with kCorrupt.
   static Result<Root> Parse(std::string_view bytes);

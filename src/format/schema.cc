@@ -63,6 +63,25 @@ bool SameColumnName(std::string_view a, std::string_view b) {
   return std::ranges::equal(a, b, {}, lower, lower);
 }
 
+bool Column::IsStoredAs(std::string_view stored, uint64_t written_at) const {
+  if (stored_names.empty()) return written_at >= added_at && SameColumnName(stored, name);
+  return std::ranges::any_of(stored_names, [&](const StoredColumnName& known) {
+    return written_at >= known.since && written_at < known.until &&
+           SameColumnName(stored, known.name);
+  });
+}
+
+const Column* FindSameColumn(std::span<const Column> columns, const Column& column) {
+  const auto first_name = [](const Column& of) -> const std::string& {
+    return of.stored_names.empty() ? of.name : of.stored_names.front().name;
+  };
+  const auto found = std::ranges::find_if(columns, [&](const Column& other) {
+    return other.added_at == column.added_at &&
+           SameColumnName(first_name(other), first_name(column));
+  });
+  return found == columns.end() ? nullptr : &*found;
+}
+
 const Column* FindColumn(std::span<const Column> columns, std::string_view name) {
   const auto found = std::ranges::find_if(
       columns, [&](const Column& column) { return SameColumnName(column.name, name); });

@@ -52,8 +52,9 @@ Result<std::vector<FileEntry>> ListFiles(const Tree& tree, PageSource& source,
 
 // What a name stands for in a version.
 struct NamedFile {
-  Digest id;  // of the file that was published under the name
-  // That file, or, if `absorbed`, the compacted file that now has its rows.
+  Digest id;  // of the user's file that was published under the name
+  // That file, which may since have been sorted or lost rows, or, if `absorbed`, the compacted file
+  // that now has its rows.
   FileEntry entry;
   bool absorbed = false;
 };

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "format/token.h"
+#include "format/tree/notes.h"
 #include "format/tree/page_rewrite.h"
 #include "format/tree/page_search.h"
 
@@ -22,6 +23,7 @@ std::vector<std::string> NamesInvolved(const TreeEdit& edit) {
     names.push_back(output.name);
   }
   std::ranges::transform(edit.append, std::back_inserter(names), &FileEntry::name);
+  std::ranges::transform(edit.update, std::back_inserter(names), &FileEntry::name);
   std::ranges::copy(edit.forget, std::back_inserter(names));
   return names;
 }
@@ -59,7 +61,20 @@ class ChangePlanner {
       additions.emplace_back(positions.front(), &output);
     }
     for (const FileEntry& entry : edit.append) additions.emplace_back(next_position_++, &entry);
-    for (const auto& [position, entry] : additions) LACUNA_TRY(Add(position, *entry));
+    for (const auto& [position, entry] : additions) {
+      const auto published = edit.published_ids.find(entry->name);
+      const bool own = published == edit.published_ids.end();
+      LACUNA_TRY(Add(position, *entry, own ? entry->id : published->second));
+    }
+    for (const FileEntry& entry : edit.update) {
+      const auto record = live_.find(entry.name);
+      if (record == live_.end()) return NoSuchFile(entry.name);
+      const uint64_t position = record->second.position;
+      files_[FileKey(position, entry.name)] = Page::File{position, entry};
+    }
+    for (const auto& [key, value] : edit.notes) {
+      names_[NoteName(key)] = Page::Name{.name = NoteName(key), .absorber_name = value};
+    }
     return {};
   }
 
@@ -71,11 +86,7 @@ class ChangePlanner {
   // Returns the file's position.
   Result<uint64_t> TakeOut(const std::string& name, const FileEntry* absorber) {
     auto node = live_.extract(name);
-    if (node.empty()) {
-      return Fail(Code::kNotFound, "no_such_file",
-                  "the table has no file '{}'; `lacuna files` lists those that it has",
-                  Printable(name));
-    }
+    if (node.empty()) return NoSuchFile(name);
     Page::Name& record = node.mapped();
     files_[FileKey(record.position, name)] = std::nullopt;
     names_[name] = std::nullopt;
@@ -100,13 +111,19 @@ class ChangePlanner {
     return positions;
   }
 
-  Status Add(uint64_t position, const FileEntry& entry) {
+  Status Add(uint64_t position, const FileEntry& entry, const Digest& published_id) {
     LACUNA_TRY(CheckFileName(entry.name));
-    const Page::Name record{entry.name, entry.id, position, {}, {}};
+    const Page::Name record{entry.name, published_id, position, {}, {}};
     if (!live_.emplace(entry.name, record).second) return NameInUse(entry.name);
     files_[FileKey(position, entry.name)] = Page::File{position, entry};
     names_[entry.name] = record;
     return {};
+  }
+
+  static Error NoSuchFile(const std::string& name) {
+    return Fail(Code::kNotFound, "no_such_file",
+                "the table has no file '{}'; `lacuna files` lists those that it has",
+                Printable(name));
   }
 
   static Error NameInUse(const std::string& name) {

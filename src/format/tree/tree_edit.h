@@ -1,6 +1,7 @@
 // Making the tree of a new version from that of an old one.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -34,6 +35,13 @@ struct TreeEdit {
   // Absorbed files whose rows this edit takes out. Forgetting one that had itself absorbed others
   // forgets those too.
   std::vector<std::string> forget;
+  // New entries for files of the same names, which keep their places, the ids that they were
+  // published under and what they have absorbed.
+  std::vector<FileEntry> update;
+  // By name, for each added file that was made from the user's: the id of the user's.
+  std::map<std::string, Digest> published_ids;
+  // Values to keep in the name index, none empty: see notes.h.
+  std::map<std::string, std::string> notes;
 };
 
 struct EditedTree {

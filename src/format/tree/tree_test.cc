@@ -245,6 +245,21 @@ TEST(Root, SurvivesEncodingAndIsBoundToItsToken) {
   }
 }
 
+TEST(Root, TakesFormatTwoOnlyForWhatFormatOneLacks) {
+  const Root plain{.table = "ticks", .number = 3, .columns = {{0, "px", "DOUBLE", 1}}};
+  EXPECT_EQ(plain.Encode()[4], 1);
+  std::vector<Root> richer(5, plain);
+  richer[0].columns[0].stored_names = {{"p", 1, 3}, {"px", 2}};
+  richer[1].columns[0].type_chosen = true;
+  richer[2].dropped_columns = {"secret"};
+  richer[3].properties = {{"order", "sym"}, {"", ""}};
+  richer[4].remarks = {{"source", "snapshot 7"}};
+  for (const Root& root : richer) {
+    EXPECT_EQ(root.Encode()[4], 2);
+    EXPECT_EQ(Root::Parse(root.Encode()).value(), root);
+  }
+}
+
 TEST(Root, NumberThatNoTokenCanNameIsRefused) {
   EXPECT_OK(Root::Parse(Root{.table = "ticks", .number = kVersionNumberMax}.Encode()));
   EXPECT_FALSE(Root::Parse(Root{.table = "ticks", .number = kVersionNumberMax + 1}.Encode()).ok());

@@ -60,6 +60,7 @@ Draft DraftAfter(const Table& table, const std::optional<Snapshot>& head) {
   root.publisher = table.publisher();
   root.files_added = 0;
   root.files_removed = 0;
+  root.remarks.clear();
   return {std::move(root), {}};
 }
 

@@ -99,13 +99,9 @@ class ThriftParser {
 // The value in every row of a file that does not store the column.
 duck::Value ImpliedValue(duck::ClientContext& context, const format::FileEntry& file,
                          const Slot& slot) {
-  for (const format::PartitionValue& partition : file.partition) {
-    if (partition.text && file.written_at >= slot.column->added_at &&
-        format::SameColumnName(partition.column, slot.column->name)) {
-      return duck::Value(*partition.text).CastAs(context, slot.type);
-    }
-  }
-  return duck::Value(slot.type);
+  const format::PartitionValue* partition = file.PartitionValueOf(*slot.column);
+  if (partition == nullptr || !partition->text) return duck::Value(slot.type);
+  return duck::Value(*partition->text).CastAs(context, slot.type);
 }
 
 }  // namespace
