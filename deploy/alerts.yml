@@ -97,3 +97,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A certificate expires within 30 days. Run `lacuna cluster plan --renew`.
+      - alert: LacunaPublisherOrCatalogCertificateExpiring
+        expr: max by (name, role) (lacuna_seen_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.role }} {{ $labels.name }} expires within 30 days. Renew it, or revoke it if it is no longer used."

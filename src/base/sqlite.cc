@@ -1,8 +1,10 @@
 #include "base/sqlite.h"
 
 #include <sqlite3.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/format_tag.h"
 
@@ -25,6 +27,19 @@ Status RewriteLog(FileSystem& file_system, const Path& database) {
   return (*log)->Sync();
 }
 
+// SQLite would let all users read a new file, as earlier releases did. Its log takes the same mode.
+Status MakePrivate(FileSystem& file_system, const Path& database) {
+  if (file_system.SqliteVfs() != nullptr) return {};  // Its files have no modes.
+  LACUNA_TRY(file_system.Open(database, OpenMode::kCreate));
+  for (const char* suffix : {"", "-wal"}) {
+    const Path path = Path(database) += suffix;
+    if (::chmod(path.c_str(), S_IRUSR | S_IWUSR) < 0 && errno != ENOENT) {
+      return SystemError(errno, "set the mode of", path);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 int64_t SqlRow::Int(int column) const { return sqlite3_column_int64(statement_, column); }
@@ -36,6 +51,7 @@ std::string_view SqlRow::Bytes(int column) const {
 
 Result<std::unique_ptr<Database>> Database::Open(FileSystem& file_system, const Path& path,
                                                  int format_version, const std::string& schema) {
+  LACUNA_TRY(MakePrivate(file_system, path));
   LACUNA_TRY(RewriteLog(file_system, path));
   sqlite3* connection = nullptr;
   const int code = sqlite3_open_v2(path.c_str(), &connection,

@@ -70,6 +70,12 @@ class Chunks final : public Waiter {
     return needs;
   }
 
+  void CountAsMissing(const mirror::ChunkCount& damaged) {
+    const std::scoped_lock lock(mutex_);
+    progress_.chunks_missing += damaged.chunks;
+    progress_.bytes_missing += damaged.bytes;
+  }
+
   // How many different chunks have had to be ordered since the first order.
   size_t lost_count() const { return lost_count_; }
 
@@ -208,7 +214,7 @@ class ChunkFill final : public Fill {
             std::stop_token stop)
       : transfers_(transfers), tally_(tally), chunks_(std::move(chunks)), stop_(std::move(stop)) {
     ++tally_.active;
-    OrderLacking();
+    Order(chunks_->AwaitLacking());
   }
   ChunkFill(const ChunkFill&) = delete;
   ChunkFill& operator=(const ChunkFill&) = delete;
@@ -239,6 +245,8 @@ class ChunkFill final : public Fill {
 
   FillProgress Progress() const override { return chunks_->progress(); }
 
+  void CheckRefetchesWith(const RefetchCheck& check) override { may_refetch_ = check; }
+
   Status Finish() override {
     finished_ = true;
     return Retry([&]() -> Status {
@@ -248,14 +256,27 @@ class ChunkFill final : public Fill {
   }
 
  private:
-  size_t OrderLacking() {
-    size_t count = 0;
-    for (auto& [table, needs] : chunks_->AwaitLacking()) {
-      count += needs.size();
+  void Order(std::map<std::string, std::vector<Need>> lacking) {
+    for (auto& [table, needs] : lacking) {
       ordered_ = true;
       transfers_.Join(chunks_, table, PieceKind::kChunk, std::move(needs));
     }
-    return count;
+  }
+
+  Status Refetch() {
+    auto lacking = chunks_->AwaitLacking();
+    mirror::ChunkCount damaged;
+    for (const auto& [table, needs] : lacking) {
+      for (const Need& need : needs) damaged.Add(need.piece.length);
+    }
+    if (Status allowed = may_refetch_(damaged.bytes); !allowed.ok()) {
+      chunks_->Failed(allowed.error());
+      return allowed;
+    }
+    chunks_->CountAsMissing(damaged);
+    tally_.chunks_refetched += damaged.chunks;
+    Order(std::move(lacking));
+    return {};
   }
 
   // The mirror drops a chunk that it finds damaged, so fetching what it lacks repairs it.
@@ -276,7 +297,7 @@ class ChunkFill final : public Fill {
           return AsRefusal(dropped.error());
         }
       }
-      tally_.chunks_refetched += OrderLacking();
+      LACUNA_TRY(Refetch());
       // A large fill can meet damage many times, a chunk or a file at a time.
       if (chunks_->lost_count() == lost_before) ++refetches;
     }
@@ -291,6 +312,7 @@ class ChunkFill final : public Fill {
   FillTally& tally_;
   const std::shared_ptr<Chunks> chunks_;
   const std::stop_token stop_;
+  RefetchCheck may_refetch_ = [](uint64_t /*bytes*/) { return Status(); };
   std::atomic<bool> ordered_ = false;
   std::atomic<bool> finished_ = false;
   std::atomic<bool> refetched_ = false;

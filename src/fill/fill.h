@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -13,7 +14,8 @@
 namespace lacuna::fill {
 
 // Counts the chunks given to Filler::Start. Once all have arrived, needed = held + carried +
-// missing, and missing = from origins + from peers.
+// missing, and missing = from origins + from peers. A chunk that is found damaged counts as missing
+// once more.
 struct FillProgress {
   uint64_t chunks_needed = 0;
   uint64_t chunks_missing = 0;  // Neither held nor carried over at the start.
@@ -22,7 +24,7 @@ struct FillProgress {
   uint64_t bytes_held = 0;
   uint64_t bytes_carried = 0;
   uint64_t bytes_missing = 0;
-  // So far. A transfer that two fills share counts in both, and so does the refetch of damage.
+  // So far. A transfer that two fills share counts in both.
   uint64_t bytes_from_origins = 0;
   uint64_t bytes_from_peers = 0;
 };
@@ -58,6 +60,11 @@ class Fill {
   }
 
   virtual FillProgress Progress() const = 0;
+
+  // Before damaged chunks are fetched again, `check` is given their size, and its error ends the
+  // fill. Call this before any other method.
+  using RefetchCheck = std::function<Status(uint64_t bytes)>;
+  virtual void CheckRefetchesWith(const RefetchCheck& /*check*/) {}
 
   // Waits for every chunk, then makes them all durable and held. It may be called again, and
   // Read() still works afterwards.

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "format/loosen.h"
+#include "format/token.h"
 
 namespace lacuna::format {
 namespace {
@@ -171,7 +172,10 @@ FileEntry ReadFileEntry(ByteReader& in) {
        {&entry.size, &entry.footer_size, &entry.rows, &entry.row_groups, &entry.written_at}) {
     *number = in.Varint();
   }
-  if (entry.footer_size > std::min(entry.size, kFooterBytesMax)) in.Reject();
+  if (!CheckFileName(entry.name).ok() ||
+      entry.footer_size > std::min(entry.size, kFooterBytesMax)) {
+    in.Reject();
+  }
   for (size_t left = in.Count(2); left > 0 && in.ok(); --left) {
     PartitionValue& value = entry.partition.emplace_back();
     value.column = in.String();

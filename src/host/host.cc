@@ -14,8 +14,10 @@
 #include "host/metrics.h"
 #include "host/spill_account.h"
 #include "host/wire/request_memory.h"
+#include "mirror/disk_check.h"
 #include "net/http/metrics_server.h"
 #include "net/http/unix_client.h"
+#include "net/revocation_feed.h"
 
 namespace lacuna::host {
 namespace {
@@ -24,6 +26,8 @@ namespace {
 constexpr auto kClientStallTimeout = std::chrono::hours(1);
 constexpr uint64_t kRequestBytesMax = uint64_t{2} << 30;
 constexpr size_t kThreadsBesideQueries = 32;
+constexpr Duration kRevocationInterval = std::chrono::seconds(5);
+constexpr size_t kRevocationsPerOrigin = 12;
 
 uint64_t MachineMemoryBytes() {
   return static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
@@ -60,6 +64,7 @@ class RunningHost final : public Host {
     // First, since it locks the folder.
     LACUNA_TRY(OpenMirror(file_system, options, memory));
     LACUNA_TRY(CheckSocketIsFree(options.socket));
+    FollowRevocations(options);
     tier_.emplace(options.tier);
     LearnOrigins();
     options.filler.tls = options.tier.tls;
@@ -84,7 +89,17 @@ class RunningHost final : public Host {
     mirror::Options settings{.folder = options.data, .budget_bytes = options.disk_budget_bytes};
     settings.cache_bytes = std::min<uint64_t>(memory / 8, uint64_t{1} << 30);
     LACUNA_ASSIGN(mirror_, mirror::Mirror::Open(file_system, settings));
-    return {};
+    return mirror::CheckCanFreeSpace(file_system, options.data);
+  }
+
+  // Even an idle host serves its peers, so it can't wait for a query to bring the news.
+  void FollowRevocations(const HostOptions& options) {
+    options.tier.tls->RememberRevocationsIn(options.data);
+    revocation_feed_ =
+        net::FollowRevocations({.tls = options.tier.tls,
+                                .origins = [seeds = options.tier.seeds] { return seeds; },
+                                .interval = kRevocationInterval,
+                                .questions_per_origin = kRevocationsPerOrigin});
   }
 
   // Spares the first query a round trip. If this fails, that query asks again and says why.
@@ -133,6 +148,7 @@ class RunningHost final : public Host {
 
   // Each may use those above it, and they end from the bottom up.
   std::unique_ptr<mirror::Mirror> mirror_;
+  std::jthread revocation_feed_;
   std::optional<net::Tier> tier_;
   std::jthread learning_origins_;
   std::unique_ptr<fill::Filler> filler_;

@@ -318,19 +318,17 @@ Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes) {
 
 Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> chunks,
                    std::span<const Digest> metadata) {
-  PinInfo pin{.name = name, .pinned = {}, .made_unix_us = WallMicros()};
-  std::vector<Digest> hashes(metadata.begin(), metadata.end());
+  std::map<Digest, uint64_t> lengths;
+  for (const Digest& id : metadata) lengths[id] = 0;
   for (const format::FileChunks& file : chunks) {
-    hashes.push_back(file.footer->id());
+    lengths[file.footer->id()] = 0;
     for (const uint32_t index : file.chunks) {
       const format::Chunk chunk = file.footer->chunk(index);
-      hashes.push_back(chunk.sha256);
-      pin.pinned.Add(chunk.length);
+      lengths[chunk.sha256] = chunk.length;
     }
   }
-  std::ranges::sort(hashes);
   const Budget::Turn no_eviction = parts_->budget.TakeTurn(0, Budget::Dead::kAsKnown);
-  return parts_->ledger.Healing([&] { return parts_->presence.Pin(pin, hashes); });
+  return parts_->ledger.Healing([&] { return parts_->presence.Pin(name, lengths); });
 }
 
 Status Mirror::Unpin(const std::string& name) {

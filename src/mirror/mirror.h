@@ -84,7 +84,7 @@ class Mirror {
   Result<std::shared_ptr<void>> Reserve(uint64_t bytes);
 
   // Keeps every copy of these chunks, and the roots, pages and footers in `metadata`, from
-  // eviction. A pin goes by hash, so it outlasts restarts and compactions. It replaces a pin of the
+  // eviction. A pin goes by hash, so it outlasts restarts and compactions. It adds to a pin of the
   // same name. Make it while an admission holds the chunks.
   Status Pin(const std::string& name, std::span<const format::FileChunks> chunks,
              std::span<const Digest> metadata);

@@ -112,7 +112,8 @@ struct FilePresence {
 struct PinInfo {
   std::string name;
   ChunkCount pinned;
-  int64_t made_unix_us = 0;
+  int64_t made_unix_us = 0;             // When it was last added to.
+  std::vector<format::Token> versions;  // That its fetches read: by table, the newest first.
 };
 
 struct VerifyReport {

@@ -1,5 +1,6 @@
 #include "origin/core.h"
 
+#include "format/file_check.h"
 #include "origin/catalog/sqlite_store.h"
 #include "origin/store/database.h"
 
@@ -70,6 +71,15 @@ Status Core::PutPages(const std::string& table, const std::string& stage,
 Result<std::vector<bool>> Core::Claim(const std::string& table, const std::string& stage,
                                       const std::vector<BlobId>& blobs) {
   LACUNA_TRY(leases_->Add(table, stage, blobs));
+  // A publisher asks about one file in place of uploading it, perhaps to mend it. Lists come from
+  // resumed imports, and would take hours to read.
+  if (blobs.size() == 1 && blobs[0].kind == BlobKind::kFile) {
+    if (const auto open = store_->OpenBlob(table, blobs[0])) {
+      LACUNA_ASSIGN(const auto bytes, format::ByteSource::Of(*(*open)->file));
+      const auto checked = format::CheckFile(bytes, blobs[0].digest);
+      if (!checked) store_->MarkDamaged(table, blobs[0], checked.error());
+    }
+  }
   return store_->Hold(table, blobs);
 }
 

@@ -8,7 +8,9 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "net/http/client.h"
 #include "net/http/metrics_server.h"
+#include "net/revocation_feed.h"
 #include "origin/server/router.h"
 
 namespace lacuna::origin {
@@ -20,6 +22,8 @@ constexpr size_t kDefaultTransfersPerThread = 16;
 constexpr size_t kDefaultQueuePerThread = 128;
 constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 constexpr Duration kChoreInterval = std::chrono::seconds(1);
+constexpr Duration kCatalogVisitInterval = std::chrono::minutes(1);
+constexpr Duration kCatalogVisitTimeout = std::chrono::seconds(5);
 
 Error BadSetting(std::string_view message) {
   return Fail(Code::kInvalid, "bad_setting", "{}", message);
@@ -178,6 +182,7 @@ class RunningOrigin final : public Origin {
       FlushLedger();
     });
     if (!options.lone()) Repeat(kChoreInterval, [this] { core_->peers().Ping(); });
+    if (!options.lone()) WatchCertificates(options);
     return {};
   }
 
@@ -192,6 +197,30 @@ class RunningOrigin final : public Origin {
                                            .health = [this] { return core_->catalog().health(); },
                                            .tls = options.tls}));
     return {};
+  }
+
+  void WatchCertificates(const Options& options) {
+    const auto others = [&peers = core_->peers()] {
+      std::vector<net::Address> addresses;
+      for (const net::Member& member : peers.membership().members) {
+        const Result<net::Address> address = net::Address::Parse(member.address);
+        if (address && member.address != peers.self()) addresses.push_back(*address);
+      }
+      return addresses;
+    };
+    threads_.push_back(net::FollowRevocations({options.tls, others, kChoreInterval}));
+    // The catalog's own link is to one member, and outlasts a renewal. A new handshake with each
+    // shows the certificate that it has now.
+    threads_.emplace_back([tls = options.tls, members = options.catalog](std::stop_token stop) {
+      for (bool all_met = true;; all_met = true) {
+        net::HttpClient client({.tls = tls, .server_role = net::Role::kCatalog});
+        for (const net::Address& member : members) {
+          const net::CallOptions limit{.deadline = After(kCatalogVisitTimeout), .stop = stop};
+          all_met = client.Call(member, {.target = "/version"}, limit).ok() && all_met;
+        }
+        if (!SleepFor(all_met ? kCatalogVisitInterval : kCatalogVisitTimeout, stop)) return;
+      }
+    });
   }
 
   void Repeat(Duration pause, std::function<void()> work) {
@@ -222,6 +251,7 @@ class RunningOrigin final : public Origin {
 Result<std::unique_ptr<Origin>> Origin::Start(FileSystem& file_system, Options options) {
   LACUNA_ASSIGN(options, Complete(std::move(options)));
   LACUNA_ASSIGN(auto core, Core::Open(file_system, options));
+  options.tls->RememberRevocationsIn(options.data);
   auto origin = std::make_unique<RunningOrigin>(std::move(core), options);
   LACUNA_TRY(origin->Start(options));
   return origin;

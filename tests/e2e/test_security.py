@@ -103,7 +103,11 @@ def test_plan_can_be_run_again_but_undoes_no_revocation_or_edit(tmp_path):
     assert "Revoked 2 " in run("cert", "revoke", "desk-1", authority).stdout
     assert "shut out" in plan(tmp_path, MACHINES, "--renew", check=False).stderr
     assert "is revoked" in run("cert", "renew", fleet / "desk-1", authority, check=False).stderr
-    assert run("cert", "list", authority).stdout.count(" revoked\n") == 2
+    revoked = [
+        line for line in run("cert", "list", authority).stdout.split("\n") if "revoked" in line
+    ]
+    # The loader's is the one that could publish every table.
+    assert [line.split()[0] for line in revoked] == ["desk-1", "desk-1", "loader"]
 
 
 def test_one_command_creates_an_authority_and_issues(tmp_path):

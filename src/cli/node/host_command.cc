@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <memory>
 #include <string>
 
@@ -19,6 +21,7 @@ struct HostArguments {
 
 Status RunHost(HostArguments& arguments) {
   const std::stop_token stop = StopOnSignal();
+  ::umask(S_IRWXG | S_IRWXO);  // For the files that libraries make.
   host::HostOptions& options = arguments.options;
   LACUNA_TRY(RequireSetting(!options.data.empty(), "data"));
   LACUNA_TRY(RequireSetting(!options.socket.empty(), "socket"));

@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <memory>
 
@@ -42,6 +43,7 @@ Result<origin::Options> ToOptions(const OriginArguments& arguments) {
 
 Status RunOrigin(const OriginArguments& arguments) {
   const std::stop_token stop = StopOnSignal();
+  ::umask(S_IRWXG | S_IRWXO);  // For the files that libraries make.
   net::RaiseDescriptorLimit();
   LACUNA_ASSIGN(const origin::Options options, ToOptions(arguments));
   LACUNA_ASSIGN(const auto origin, origin::Origin::Start(PosixFileSystem(), options));

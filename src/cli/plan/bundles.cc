@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <atomic>
 #include <boost/algorithm/string/join.hpp>
 #include <map>
@@ -35,9 +36,8 @@ Status WriteIfChanged(const Path& path, const std::string& bytes) {
 class Writer {
  public:
   Writer(const std::vector<Machine>& machines, const net::Authority& authority,
-         const BundleOptions& options, const std::vector<net::IssuedCertificate>& issued,
-         std::string revocations)
-      : authority_(authority), options_(options), revocations_(std::move(revocations)) {
+         const BundleOptions& options, const std::vector<net::IssuedCertificate>& issued)
+      : authority_(authority), options_(options) {
     for (const Machine& machine : machines) {
       if (machine.identity.role == Role::kOrigin) origins_.push_back(machine.address.ToString());
       if (machine.identity.role == Role::kCatalog) {
@@ -78,7 +78,6 @@ class Writer {
       LACUNA_TRY(authority_.Issue(request, folder));
       ++issued_;
     }
-    LACUNA_TRY(WriteIfChanged(folder / net::kRevocationFileName, revocations_));
     if (machine.identity.role == Role::kCatalog) {
       const std::vector<std::string> flags = EtcdFlags(MemberOf(machine), members_, {});
       LACUNA_TRY(WriteIfChanged(folder / "etcd.args", boost::algorithm::join(flags, "\n") + "\n"));
@@ -89,6 +88,16 @@ class Writer {
   }
 
   size_t issued() const { return issued_; }
+
+  std::set<std::string> Unlisted(const std::vector<Machine>& machines) const {
+    std::set<std::string> names;
+    for (const auto& [name, serials] : unrevoked_) {
+      const auto config = PosixFileSystem().ReadFile(options_.out / name / kConfigFile);
+      if (!serials.empty() && config.ok() && config->starts_with(kBanner)) names.insert(name);
+    }
+    for (const Machine& machine : machines) names.erase(machine.identity.name);
+    return names;
+  }
 
  private:
   bool StillFits(const Path& folder, const net::CertificateRequest& request) const {
@@ -123,7 +132,6 @@ class Writer {
 
   const net::Authority& authority_;
   const BundleOptions& options_;
-  const std::string revocations_;
   toml::array origins_;
   toml::array catalog_;
   std::vector<CatalogMember> members_;
@@ -133,16 +141,24 @@ class Writer {
 
 }  // namespace
 
-Result<size_t> WriteBundles(const std::vector<Machine>& machines, const net::Authority& authority,
-                            const BundleOptions& options) {
+Result<BundleReport> WriteBundles(const std::vector<Machine>& machines,
+                                  const net::Authority& authority, const BundleOptions& options) {
   LACUNA_ASSIGN(const auto issued, authority.List());
-  LACUNA_ASSIGN(std::string revocations, PosixFileSystem().ReadFile(authority.revocation_list()));
-  Writer writer(machines, authority, options, issued, std::move(revocations));
+  Writer writer(machines, authority, options, issued);
   for (const Machine& machine : machines) LACUNA_TRY(writer.Check(machine));
   LACUNA_TRY(PosixFileSystem().MakeDirectories(options.out));
   LACUNA_TRY(ParallelFor(machines.size(), kThreads,
                          [&](size_t index) { return writer.Write(machines[index]); }));
-  return writer.issued();
+
+  // After the new ones exist, or a run that is cut short would leave a machine shut out.
+  std::vector<net::Identity> identities(machines.size());
+  std::ranges::transform(machines, identities.begin(), &Machine::identity);
+  LACUNA_ASSIGN(std::set<std::string> narrowed, authority.RevokeWiderThan(identities));
+  LACUNA_ASSIGN(const std::string list, PosixFileSystem().ReadFile(authority.revocation_list()));
+  LACUNA_TRY(ParallelFor(machines.size(), kThreads, [&](size_t index) {
+    return WriteIfChanged(options.out / identities[index].name / net::kRevocationFileName, list);
+  }));
+  return BundleReport{writer.issued(), std::move(narrowed), writer.Unlisted(machines)};
 }
 
 }  // namespace lacuna::cli

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <chrono>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/file.h"
@@ -17,10 +19,15 @@ struct BundleOptions {
   bool renew = false;  // Replace even the certificates that still fit their lines.
 };
 
-// Writes `out`/NAME for each machine, and returns how many certificates it issued. It can be run
-// again on a changed list. It refuses, before writing, a machine that has been shut out and a
-// config that it did not write itself.
-Result<size_t> WriteBundles(const std::vector<Machine>& machines, const net::Authority& authority,
-                            const BundleOptions& options);
+struct BundleReport {
+  size_t issued = 0;
+  std::set<std::string> narrowed;  // Their earlier certificates allowed more, and are revoked.
+  std::set<std::string> unlisted;  // They have a bundle with a valid certificate, but no line.
+};
+
+// Writes `out`/NAME for each machine. It can be run again on a changed list. It refuses, before
+// writing, a machine that has been shut out and a config that it did not write itself.
+Result<BundleReport> WriteBundles(const std::vector<Machine>& machines,
+                                  const net::Authority& authority, const BundleOptions& options);
 
 }  // namespace lacuna::cli

@@ -63,6 +63,15 @@ Status RunIssue(const Arguments& arguments) {
                 bundle.string(), present->identity.name);
   }
   LACUNA_ASSIGN(const net::TlsFiles files, authority.Issue(request, bundle));
+  LACUNA_ASSIGN(const auto narrowed, authority.RevokeWiderThan({&request.identity, 1}));
+  if (!narrowed.empty()) {
+    LACUNA_ASSIGN(const std::string list, PosixFileSystem().ReadFile(authority.revocation_list()));
+    LACUNA_TRY(PosixFileSystem().WriteFile(bundle / net::kRevocationFileName, list));
+    std::cerr << std::format(
+        "Revoked the earlier certificates of {}, which allowed more. Copy out the bundle first, "
+        "and then {} to an origin.\n",
+        request.identity.name, Printable(authority.revocation_list().string()));
+  }
   return Show(files.cert);
 }
 
@@ -94,7 +103,8 @@ Status RunRevoke(const Arguments& arguments) {
   const std::string& name = arguments.request.identity.name;
   LACUNA_ASSIGN(const size_t count, authority.Revoke(name));
   std::cout << std::format(
-      "Revoked {} certificate{} of {}. Now copy {} beside ca.pem on every node, origins first.\n",
+      "Revoked {} certificate{} of {}. Now copy {} beside ca.pem on an origin, which tells all "
+      "other nodes, and on each catalog member.\n",
       count, count == 1 ? "" : "s", name, Printable(authority.revocation_list().string()));
   return {};
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <ranges>
+#include <utility>
 
 #include "base/text.h"
 #include "cli/config_file.h"
@@ -88,35 +90,71 @@ Words TakeGrants(Settings& settings, const std::string& key) {
   return tables;
 }
 
-class Parser {
- public:
-  explicit Parser(const RoleKeys& keys) : keys_(keys) {}
+// A node's line, or one of defaults.
+struct Line {
+  size_t number = 0;
+  Role role = Role::kHost;
+  Words leading;  // The words before the settings.
+  Settings settings;
 
-  Status ParseLine(std::string_view line, size_t number) {
-    LACUNA_ASSIGN(Words words, SplitWords(line));
-    if (words.empty()) return {};
-    const auto is_setting = [](const std::string& word) { return word.find('=') != word.npos; };
-    const auto leading =
-        static_cast<size_t>(std::ranges::find_if(words, is_setting) - words.begin());
-    if (leading == 0 || leading > 3)
-      return Bad("write a node as NAME ROLE HOST[:PORT] KEY=VALUE...");
-    LACUNA_ASSIGN(const Role role,
-                  net::ParseRole(leading > 1 ? Printable(ToLower(words[1])) : "host"));
-    LACUNA_ASSIGN(Settings settings, ParseSettings(std::span(words).subspan(leading), role, keys_));
-    if (words[0] == "*" && leading == 2) {
-      settings.merge(defaults_[role]);
-      defaults_[role] = std::move(settings);
-      return {};
+  bool has_defaults() const { return leading.size() == 2 && leading[0] == "*"; }
+};
+
+Result<Line> ParseLine(Words words, size_t number, const RoleKeys& keys) {
+  const auto is_setting = [](const std::string& word) { return word.find('=') != word.npos; };
+  const auto leading = static_cast<size_t>(std::ranges::find_if(words, is_setting) - words.begin());
+  if (leading == 0 || leading > 3) return Bad("write a node as NAME ROLE HOST[:PORT] KEY=VALUE...");
+  LACUNA_ASSIGN(const Role role,
+                net::ParseRole(leading > 1 ? Printable(ToLower(words[1])) : "host"));
+  LACUNA_ASSIGN(Settings settings, ParseSettings(std::span(words).subspan(leading), role, keys));
+  words.resize(leading);
+  return Line{number, role, std::move(words), std::move(settings)};
+}
+
+// A key's first default holds from the top of the list, wherever it stands. A further one takes
+// over for the lines below it.
+class Planner {
+ public:
+  explicit Planner(std::span<const Line> lines) {
+    for (const Line& line : lines) {
+      if (line.has_defaults()) {
+        defaults_[line.role].insert(line.settings.begin(), line.settings.end());
+      } else {
+        last_lines_[line.role] = line.number;
+      }
     }
-    Machine machine{.line = number, .identity = {role, words[0]}, .settings = std::move(settings)};
+  }
+
+  Status Add(const Line& line) {
+    return line.has_defaults() ? ChangeDefaults(line) : AddNode(line);
+  }
+
+  std::vector<Machine> machines;
+
+ private:
+  Status ChangeDefaults(const Line& line) {
+    for (const auto& [key, value] : line.settings) {
+      const std::string before = std::exchange(defaults_[line.role][key], value);
+      if (before != value && last_lines_[line.role] < line.number) {
+        return Bad("'{}' already has the default '{}', and no {} follows to take this one", key,
+                   Printable(before), net::RoleName(line.role));
+      }
+    }
+    return {};
+  }
+
+  Status AddNode(const Line& line) {
+    const Role role = line.role;
+    const Words& words = line.leading;
+    Machine machine{.line = line.number, .identity = {role, words[0]}, .settings = line.settings};
     machine.settings.insert(defaults_[role].begin(), defaults_[role].end());
     machine.identity.read_tables = TakeGrants(machine.settings, "read");
     machine.identity.publish_tables = TakeGrants(machine.settings, "publish");
     AddDefaultGrants(machine.identity);
     LACUNA_TRY(net::Authority::Validate({machine.identity}));
     // A publisher listens nowhere, so its name need not be a machine's.
-    if (leading == 3 || role != Role::kPublisher) {
-      LACUNA_ASSIGN(machine.address, ParseAddress(words[leading == 3 ? 2 : 0], role));
+    if (words.size() == 3 || role != Role::kPublisher) {
+      LACUNA_ASSIGN(machine.address, ParseAddress(words[words.size() == 3 ? 2 : 0], role));
       LACUNA_TRY(net::Authority::Validate({machine.identity, {machine.address.host}}));
     }
     LACUNA_TRY(ClaimNameAndPorts(machine));
@@ -124,9 +162,6 @@ class Parser {
     return {};
   }
 
-  std::vector<Machine> machines;
-
- private:
   Status Claim(const std::string& what, size_t line) {
     const auto [first, added] = claimed_.emplace(ToLower(what), line);
     return added ? Status() : Bad("{} is already used on line {}", what, first->second);
@@ -144,7 +179,7 @@ class Parser {
     return {};
   }
 
-  const RoleKeys& keys_;
+  std::map<Role, size_t> last_lines_;
   std::map<Role, Settings> defaults_;
   std::map<std::string, size_t> claimed_;
 };
@@ -173,21 +208,36 @@ void AddDefaultGrants(net::Identity& identity) {
 Result<std::vector<Machine>> ParseMachineList(std::string_view bytes, const RoleKeys& keys) {
   std::string text = DecodeTextFile(bytes);
   boost::replace_all(text, "\xc2\xa0", " ");  // No-break spaces come with text from a web page.
-  Words lines;
-  boost::split(lines, text, boost::is_any_of("\n"));
-  Parser parser(keys);
-  std::string problems;
-  size_t count = 0;
-  for (size_t index = 0; index < lines.size(); ++index) {
-    const Status parsed = parser.ParseLine(lines[index], index + 1);
-    if (!parsed.ok() && ++count <= kProblemsShownMax) {
-      problems += std::format("\n  line {}: {:.300}", index + 1, parsed.error().message);
+  Words texts;
+  boost::split(texts, text, boost::is_any_of("\n"));
+  std::map<size_t, std::string> problems;  // By line.
+  std::vector<Line> lines;
+  for (size_t number = 1; number <= texts.size(); ++number) {
+    Result<Words> words = SplitWords(texts[number - 1]);
+    if (words.ok() && words->empty()) continue;
+    Result<Line> line = words.ok() ? ParseLine(*std::move(words), number, keys) : words.error();
+    if (line.ok()) {
+      lines.push_back(*std::move(line));
+    } else {
+      problems[number] = line.error().message;
     }
   }
-  if (count > 0)
-    return Bad("{} bad line{}, so nothing was written:{}", count, count > 1 ? "s" : "", problems);
-  LACUNA_TRY(CheckShape(parser.machines));
-  return std::move(parser.machines);
+  Planner planner(lines);
+  for (const Line& line : lines) {
+    if (const Status added = planner.Add(line); !added.ok()) {
+      problems[line.number] = added.error().message;
+    }
+  }
+  if (!problems.empty()) {
+    std::string shown;
+    for (const auto& [number, problem] : problems | std::views::take(kProblemsShownMax)) {
+      shown += std::format("\n  line {}: {:.300}", number, problem);
+    }
+    return Bad("{} bad line{}, so nothing was written:{}", problems.size(),
+               problems.size() > 1 ? "s" : "", shown);
+  }
+  LACUNA_TRY(CheckShape(planner.machines));
+  return std::move(planner.machines);
 }
 
 }  // namespace lacuna::cli

@@ -1,6 +1,7 @@
 // `lacuna cluster plan`: a bundle for each line of a list of machines.
 #include <iostream>
 #include <memory>
+#include <ranges>
 
 #include "base/text.h"
 #include "cli/command.h"
@@ -33,6 +34,16 @@ RoleKeys KeysOfRoles(CLI::App& app) {
   return keys;
 }
 
+std::string Several(const std::set<std::string>& names) {
+  constexpr size_t kShownMax = 10;
+  std::string text;
+  for (const std::string& name : names | std::views::take(kShownMax)) {
+    text += (text.empty() ? "" : ", ") + name;
+  }
+  if (names.size() > kShownMax) text += std::format(" and {} more", names.size() - kShownMax);
+  return text;
+}
+
 Status RunPlan(const Arguments& arguments, const RoleKeys& keys) {
   LACUNA_ASSIGN(const std::string text, ReadUserFile(arguments.file));
   const Result<std::vector<Machine>> machines = ParseMachineList(text, keys);
@@ -41,10 +52,21 @@ Status RunPlan(const Arguments& arguments, const RoleKeys& keys) {
                 OpenOrCreateAuthority(arguments.authority.empty() ? arguments.out / "authority"
                                                                   : arguments.authority));
   LACUNA_ASSIGN(
-      const size_t issued,
+      const BundleReport report,
       WriteBundles(*machines, authority, {arguments.out, arguments.lifetime, arguments.renew}));
   std::cout << std::format("{} bundles are in {}, {} of them with a new certificate.\n",
-                           machines->size(), Printable(arguments.out.string()), issued);
+                           machines->size(), Printable(arguments.out.string()), report.issued);
+  if (!report.narrowed.empty()) {
+    std::cout << std::format(
+        "Revoked the earlier certificates of {}, which allowed more. Copy out their bundles "
+        "first, and then {} to an origin.\n",
+        Several(report.narrowed), Printable(authority.revocation_list().string()));
+  }
+  if (!report.unlisted.empty()) {
+    std::cerr << std::format(
+        "lacuna: no longer listed, but still let in until `lacuna cert revoke`: {}\n",
+        Several(report.unlisted));
+  }
   return {};
 }
 

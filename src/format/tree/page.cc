@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "format/codec.h"
 #include "format/magic.h"
+#include "format/token.h"
 
 namespace lacuna::format {
 namespace {
@@ -46,7 +47,10 @@ void Read(ByteReader& in, Page::Name& name) {
   name.id = in.Hash();
   name.position = in.Varint();
   name.absorber_name = in.String();
-  if (!name.absorber_name.empty()) name.absorber_id = in.Hash();
+  if (!CheckFileName(name.name).ok()) in.Reject();
+  if (name.absorber_name.empty()) return;
+  name.absorber_id = in.Hash();
+  if (!CheckFileName(name.absorber_name).ok()) in.Reject();
 }
 
 template <typename Item>

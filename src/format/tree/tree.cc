@@ -36,6 +36,23 @@ Result<std::vector<const Page::Name*>> FollowAbsorbers(std::vector<const Page::N
   return BadTree("files have absorbed each other");
 }
 
+// Counts and row numbers are taken from whichever level a query stops at.
+bool AddsUp(const Page& page, const Summary& stated) {
+  Summary sum;
+  for (const Page::Child& child : page.children()) {
+    sum.files += child.summary.files;
+    sum.rows += child.summary.rows;
+    sum.row_groups += child.summary.row_groups;
+  }
+  for (const Page::File& file : page.files()) {
+    ++sum.files;
+    sum.rows += file.entry.rows;
+    sum.row_groups += file.entry.row_groups;
+  }
+  return sum.files == stated.files && sum.rows == stated.rows &&
+         sum.row_groups == stated.row_groups;
+}
+
 }  // namespace
 
 TreeNode::TreeNode(const Tree& tree) {
@@ -84,6 +101,7 @@ Result<std::vector<TreeNode>> OpenNodes(std::span<const TreeNode> nodes, PageSou
     if (page->kind() != Page::Kind::kFiles || page->level() >= node.page_->level()) {
       return BadTree("a page is out of place");
     }
+    if (!AddsUp(*page, node.child().summary)) return BadTree("a page differs from its summary");
     const size_t count = page->children().size() + page->files().size();
     for (size_t index = 0; index < count; ++index) opened.emplace_back(page, index);
   }

@@ -28,6 +28,12 @@ std::set<std::string> TablesOf(std::span<const format::FileChunks> needs) {
   return tables;
 }
 
+std::string Listed(const std::set<std::string>& tables) {
+  std::string text;
+  for (const std::string& table : tables) text += (text.empty() ? "" : " and ") + table;
+  return text;
+}
+
 }  // namespace
 
 QuerySource::QuerySource(const Parts& parts, Versions& versions, FillLog& fills,
@@ -73,6 +79,12 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   }
   LACUNA_ASSIGN(std::shared_ptr<fill::Fill> fill,
                 parts_.filler.Start(std::move(needs), std::move(stop)));
+  // The mirror may find damage as it opens the files, and whenever it reads them.
+  const auto may_fetch = [this, names = Listed(tables)](uint64_t bytes) {
+    return CheckSize({.table = names, .bytes_missing = bytes});
+  };
+  LACUNA_TRY(may_fetch(fill->Progress().bytes_missing));
+  fill->CheckRefetchesWith(may_fetch);
   if (fill->Progress().chunks_missing > 0) {
     for (const std::string& table : tables) {
       LACUNA_TRY(versions_.CheckMayFetch(table));
@@ -86,10 +98,7 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
 }
 
 Status QuerySource::CheckFill(std::span<const format::FileChunks> needs) {
-  query::ScanSize size;
-  for (const std::string& table : TablesOf(needs)) {
-    size.table += (size.table.empty() ? "" : " and ") + table;
-  }
+  query::ScanSize size{.table = Listed(TablesOf(needs))};
   for (const format::FileChunks& file : needs) size.bytes_needed += BytesOf(file);
   // Most fills pass even if nothing is held, which spares looking up each of their chunks.
   size.bytes_missing = size.bytes_needed;

@@ -67,12 +67,6 @@ Status WritePage(Database& database, const PageRow& page) {
                       page.number, page.used, page.bytes);
 }
 
-Status RemovePin(Database& database, const std::string& name) {
-  LACUNA_TRY(
-      database.Run("DELETE FROM pinned WHERE pin = (SELECT key FROM pins WHERE name = ?)", name));
-  return database.Run("DELETE FROM pins WHERE name = ?", name);
-}
-
 }  // namespace
 
 std::optional<FileName> FileName::Parse(std::string_view text) {
@@ -305,23 +299,32 @@ Result<uint64_t> Presence::RemoveDamagedPages() {
   return doomed.size();
 }
 
-Status Presence::Pin(const PinInfo& pin, std::span<const Digest> hashes) {
+Status Presence::Pin(const std::string& name, const std::map<Digest, uint64_t>& lengths) {
   return Transact([&](Database& database) -> Status {
-    LACUNA_TRY(RemovePin(database, pin.name));
-    LACUNA_TRY(database.Run("INSERT INTO pins VALUES (NULL, ?, ?, ?, ?)", pin.name,
-                            pin.pinned.chunks, pin.pinned.bytes, pin.made_unix_us));
-    LACUNA_ASSIGN(const uint64_t key, QueryNumber(database, "SELECT last_insert_rowid()"));
-    for (const Digest& hash : hashes) {
+    LACUNA_TRY(
+        database.Run("INSERT INTO pins SELECT NULL, ?1, 0, 0, 0 "
+                     "WHERE NOT EXISTS (SELECT 1 FROM pins WHERE name = ?1)",
+                     name));
+    int64_t key = 0;
+    LACUNA_TRY(database.Query(
+        "SELECT key FROM pins WHERE name = ?", [&](const SqlRow& row) { key = row.Int(0); }, name));
+    ChunkCount added;
+    for (const auto& [hash, length] : lengths) {
       LACUNA_TRY(database.Run("INSERT OR IGNORE INTO pinned VALUES (?, ?)", hash, key));
+      if (length > 0 && database.Changes() > 0) added.Add(length);
     }
-    return {};
+    return database.Run(
+        "UPDATE pins SET chunks = chunks + ?, bytes = bytes + ?, made_unix_us = ? WHERE key = ?",
+        added.chunks, added.bytes, WallMicros(), key);
   });
 }
 
 Result<bool> Presence::Unpin(const std::string& name) {
   bool existed = false;
   LACUNA_TRY(Transact([&](Database& database) -> Status {
-    LACUNA_TRY(RemovePin(database, name));
+    LACUNA_TRY(
+        database.Run("DELETE FROM pinned WHERE pin = (SELECT key FROM pins WHERE name = ?)", name));
+    LACUNA_TRY(database.Run("DELETE FROM pins WHERE name = ?", name));
     existed = database.Changes() > 0;
     return {};
   }));
@@ -330,11 +333,23 @@ Result<bool> Presence::Unpin(const std::string& name) {
 
 Result<std::vector<PinInfo>> Presence::ListPins() {
   std::vector<PinInfo> pins;
-  LACUNA_TRY(Use([&](Database& database) {
-    return database.Query(
-        "SELECT name, chunks, bytes, made_unix_us FROM pins ORDER BY name", [&](const SqlRow& row) {
-          pins.push_back({std::string(row.Bytes(0)), {row.Uint(1), row.Uint(2)}, row.Int(3)});
-        });
+  if (!totals().has_pins) return pins;
+  LACUNA_TRY(Use([&](Database& database) -> Status {
+    // A pin's versions are the roots that it keeps.
+    std::map<int64_t, std::vector<format::Token>> versions;
+    LACUNA_TRY(database.Query(
+        "SELECT pin, table_name, number, id FROM pages CROSS JOIN pinned ON hash = id "
+        "WHERE number > 0 ORDER BY table_name, number DESC",
+        [&](const SqlRow& row) {
+          versions[row.Int(0)].push_back({std::string(row.Bytes(1)), row.Uint(2), row.Hash(3)});
+        }));
+    return database.Query("SELECT name, chunks, bytes, made_unix_us, key FROM pins ORDER BY name",
+                          [&](const SqlRow& row) {
+                            pins.push_back({std::string(row.Bytes(0)),
+                                            {row.Uint(1), row.Uint(2)},
+                                            row.Int(3),
+                                            std::move(versions[row.Int(4)])});
+                          });
   }));
   return pins;
 }

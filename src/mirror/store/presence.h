@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -137,7 +138,8 @@ class Presence {
   // Returns how many it removed.
   Result<uint64_t> RemoveDamagedPages();
 
-  Status Pin(const PinInfo& pin, std::span<const Digest> hashes);
+  // Adds to the pin. `lengths` has those of chunks, which it counts, and 0 for other hashes.
+  Status Pin(const std::string& name, const std::map<Digest, uint64_t>& lengths);
   Result<bool> Unpin(const std::string& name);
   Result<std::vector<PinInfo>> ListPins();
   Result<std::vector<bool>> ArePinned(std::span<const Digest> hashes);

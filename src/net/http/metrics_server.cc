@@ -24,13 +24,31 @@ prometheus::MetricFamily ExpiryMetric(const TlsContext& tls) {
           .metric = {sample}};
 }
 
+prometheus::MetricFamily SeenExpiryMetric(const TlsContext& tls) {
+  prometheus::MetricFamily family{
+      .name = "lacuna_seen_certificate_expiry_timestamp_seconds",
+      .help = "When the certificate of each publisher and catalog member that it has met expires",
+      .type = prometheus::MetricType::Gauge};
+  for (const SeenCertificate& seen : tls.SeenCertificates()) {
+    prometheus::ClientMetric& sample = family.metric.emplace_back();
+    sample.label = {{"name", seen.name}, {"role", std::string(RoleName(seen.role))}};
+    sample.gauge.value = static_cast<double>(seen.expires.time_since_epoch().count());
+  }
+  return family;
+}
+
 std::string Scrape(const MetricsOptions& options) {
   if (options.refresh) options.refresh();
   std::vector<prometheus::MetricFamily> families;
   for (const auto& source : options.sources) {
     std::ranges::move(source->Collect(), std::back_inserter(families));
   }
-  if (options.tls) families.push_back(ExpiryMetric(*options.tls));
+  if (options.tls) {
+    families.push_back(ExpiryMetric(*options.tls));
+    if (options.tls->identity().role == Role::kOrigin) {
+      families.push_back(SeenExpiryMetric(*options.tls));
+    }
+  }
   return prometheus::TextSerializer().Serialize(families);
 }
 

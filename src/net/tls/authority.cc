@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <map>
 #include <tuple>
 
 #include "base/file.h"
@@ -191,26 +192,50 @@ Result<TlsFiles> Authority::Issue(const CertificateRequest& request, const Path&
   return paths;
 }
 
-Result<size_t> Authority::Revoke(std::string_view name) const {
+Status Authority::AddRevocations(const Revocations& serials) const {
   LACUNA_ASSIGN(const auto lock, LockFolder(state_->folder));
   LACUNA_ASSIGN(Revocations revocations,
                 ReadRevocations(revocation_list(), {&state_->fleet.certificate, 1}));
+  revocations.insert(serials.begin(), serials.end());
+  return PosixFileSystem().WriteFile(revocation_list(), RevocationPem(revocations, state_->fleet));
+}
+
+Result<size_t> Authority::Revoke(std::string_view name) const {
   LACUNA_ASSIGN(const std::vector<IssuedCertificate> issued, List());
-  size_t count = 0;
+  Revocations serials;
   std::vector<std::string> names;
   for (const IssuedCertificate& certificate : issued) {
     names.push_back(certificate.identity.name);
-    if (certificate.identity.name != name) continue;
-    revocations.insert(certificate.serial);
-    ++count;
+    if (certificate.identity.name == name) serials.insert(certificate.serial);
   }
-  if (count == 0) {
+  if (serials.empty()) {
     return Fail(Code::kNotFound, "no_certificate", "no certificate was issued to '{}'{}",
                 Printable(name), DidYouMean(name, names));
   }
-  LACUNA_TRY(
-      PosixFileSystem().WriteFile(revocation_list(), RevocationPem(revocations, state_->fleet)));
-  return count;
+  LACUNA_TRY(AddRevocations(serials));
+  return serials.size();
+}
+
+Result<std::set<std::string>> Authority::RevokeWiderThan(
+    std::span<const Identity> identities) const {
+  std::map<std::string_view, const Identity*> allowed;
+  for (const Identity& identity : identities) allowed[identity.name] = &identity;
+  LACUNA_ASSIGN(const std::vector<IssuedCertificate> issued, List());
+  Revocations serials;
+  std::set<std::string> names;
+  for (const IssuedCertificate& certificate : issued) {
+    const auto now = allowed.find(certificate.identity.name);
+    if (certificate.revoked || now == allowed.end() ||
+        now->second->Includes(certificate.identity)) {
+      continue;
+    }
+    serials.insert(certificate.serial);
+    names.insert(certificate.identity.name);
+  }
+  if (!serials.empty()) {
+    LACUNA_TRY(AddRevocations(serials));
+  }
+  return names;
 }
 
 Result<std::vector<IssuedCertificate>> Authority::List() const {

@@ -5,6 +5,8 @@
 #include <chrono>
 #include <filesystem>
 #include <memory>
+#include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -53,8 +55,11 @@ class Authority {
                          const std::filesystem::path& bundle) const;
 
   // Adds every certificate issued to `name` so far to the revocation list, and returns how many
-  // there are. Nodes obey once revocation_list() is copied beside their ca.pem.
+  // there are. All nodes obey once revocation_list() is copied beside one running node's ca.pem.
   Result<size_t> Revoke(std::string_view name) const;
+  // Revokes each certificate that has the name of one of `identities`, and a role or a grant that
+  // it lacks. Returns the names that lost one.
+  Result<std::set<std::string>> RevokeWiderThan(std::span<const Identity> identities) const;
 
   // Everything issued, by name and then by expiry.
   Result<std::vector<IssuedCertificate>> List() const;
@@ -63,6 +68,7 @@ class Authority {
 
  private:
   struct State;
+  Status AddRevocations(const std::set<std::string>& serials) const;
   explicit Authority(std::shared_ptr<const State> state);
 
   std::shared_ptr<const State> state_;

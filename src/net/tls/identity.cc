@@ -35,4 +35,12 @@ bool Identity::MayPublish(std::string_view table) const {
   return role == Role::kPublisher && Covers(publish_tables, table);
 }
 
+bool Identity::Includes(const Identity& other) const {
+  const auto reads = [&](const std::string& table) { return MayRead(table); };
+  const auto publishes = [&](const std::string& table) { return MayPublish(table); };
+  if (role != other.role) return false;
+  return role == Role::kCatalog || (std::ranges::all_of(other.read_tables, reads) &&
+                                    std::ranges::all_of(other.publish_tables, publishes));
+}
+
 }  // namespace lacuna::net

@@ -4,17 +4,20 @@
 #include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <mutex>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/hash.h"
+#include "net/tls/revocations.h"
 #include "net/tls/x509.h"
 
 namespace lacuna::net {
 namespace {
 
+constexpr std::string_view kRememberedFileName = "revocations.pem";
 constexpr auto kRefreshInterval = std::chrono::seconds(1);
 // Four records a read. Idle connections give the buffer back.
 constexpr size_t kReadAheadBytes = 66 << 10;
@@ -107,7 +110,7 @@ class TlsContext::Impl {
     Result<Credentials> read = ReadCredentials(files_);
     const Status credentials = read.status();
     if (read.ok()) credentials_ = *std::move(read);
-    const Status revocations = LoadRevocations();
+    const Status revocations = LoadRevocations(revocation_file_);
     return credentials.ok() ? revocations : credentials;
   }
 
@@ -115,8 +118,46 @@ class TlsContext::Impl {
   template <typename Read>
   auto With(const Read& read) {
     const std::scoped_lock lock(mutex_);
-    if (Clock::now() >= next_refresh_) RefreshLocked();
+    if (Clock::now() >= next_refresh_) {
+      RefreshLocked();
+      SaveLocked();
+    }
     return read(credentials_, revocations_);
+  }
+
+  void RememberIn(const Path& folder) {
+    const std::scoped_lock lock(mutex_);
+    remembered_file_ = folder / kRememberedFileName;
+    if (const Status loaded = LoadRevocations(remembered_file_); !loaded.ok()) {
+      spdlog::warn("ignoring {}", loaded.error().message);
+    }
+    SaveLocked();
+  }
+
+  Status Learn(std::string_view pem) {
+    const std::scoped_lock lock(mutex_);
+    LACUNA_ASSIGN(const bool news, revocations_.Add(pem, credentials_.authorities, "the list"));
+    if (news) spdlog::info("learned of revocations: now {}", revocations_.serials().size());
+    SaveLocked();
+    return {};
+  }
+
+  void Note(SeenCertificate certificate) {
+    const std::scoped_lock lock(mutex_);
+    SeenCertificate& last = seen_[certificate.name];
+    if (last.expires < certificate.expires || revocations_.serials().contains(last.serial)) {
+      last = std::move(certificate);
+    }
+  }
+
+  std::vector<SeenCertificate> Seen() {
+    return With([&](const Credentials& /*own*/, const KnownRevocations& revoked) {
+      std::vector<SeenCertificate> valid;
+      for (const auto& [name, last] : seen_) {
+        if (!revoked.serials().contains(last.serial)) valid.push_back(last);
+      }
+      return valid;
+    });
   }
 
  private:
@@ -124,19 +165,27 @@ class TlsContext::Impl {
     return Fingerprint({files_.ca, files_.cert, files_.key, revocation_file_});
   }
 
-  Status LoadRevocations() {
-    Result<Revocations> read = ReadRevocations(revocation_file_, credentials_.authorities);
-    if (!read.ok()) return read.error().code == Code::kNotFound ? Status() : read.status();
-    // Revocation is for good, so an old copy of the list lets nobody back in.
-    revocations_.merge(*read);
-    return {};
+  Status LoadRevocations(const Path& file) {
+    const Result<std::string> pem = PosixFileSystem().ReadFile(file);
+    if (!pem.ok()) return pem.error().code == Code::kNotFound ? Status() : pem.status();
+    return revocations_.Add(*pem, credentials_.authorities, file.string()).status();
+  }
+
+  // Under the lock, so that no certificate is refused now and served after a crash.
+  void SaveLocked() {
+    if (remembered_file_.empty() || remembered_digest_ == revocations_.digest()) return;
+    const Status saved = PosixFileSystem().WriteFile(remembered_file_, revocations_.Pem());
+    if (saved.ok()) remembered_digest_ = revocations_.digest();
+    if (!saved.ok() && !save_failing_) spdlog::warn("{}", saved.error().message);
+    save_failing_ = !saved.ok();
   }
 
   void RefreshLocked() {
     next_refresh_ = After(kRefreshInterval);
     if (CurrentFingerprint() == fingerprint_) return;
     if (const Status loaded = Load(); loaded.ok()) {
-      spdlog::info("reloaded {} and {} revocations", files_.cert.string(), revocations_.size());
+      spdlog::info("reloaded {} and {} revocations", files_.cert.string(),
+                   revocations_.serials().size());
     } else {
       spdlog::warn("keeping the credentials in use: {}", loaded.error().message);
     }
@@ -146,7 +195,11 @@ class TlsContext::Impl {
   const Path revocation_file_;
   std::mutex mutex_;
   Credentials credentials_;
-  Revocations revocations_;
+  KnownRevocations revocations_;
+  Path remembered_file_;
+  std::string remembered_digest_;
+  bool save_failing_ = false;
+  std::map<std::string, SeenCertificate> seen_;  // By name.
   std::string fingerprint_;
   Deadline next_refresh_;
 };
@@ -173,8 +226,30 @@ std::shared_ptr<ssl_ctx_st> TlsContext::native() const {
 }
 
 bool TlsContext::IsRevoked(const std::string& serial) const {
+  return impl_->With([&](const Credentials& /*own*/, const auto& revoked) {
+    return revoked.serials().contains(serial);
+  });
+}
+
+void TlsContext::RememberRevocationsIn(const Path& folder) { impl_->RememberIn(folder); }
+
+Status TlsContext::LearnRevocations(std::string_view pem) { return impl_->Learn(pem); }
+
+std::string TlsContext::RevocationLists() const {
+  return impl_->With([](const Credentials& /*own*/, const auto& revoked) { return revoked.Pem(); });
+}
+
+std::string TlsContext::revocations_digest() const {
   return impl_->With(
-      [&](const Credentials& /*own*/, const auto& revoked) { return revoked.contains(serial); });
+      [](const Credentials& /*own*/, const auto& revoked) { return revoked.digest(); });
+}
+
+std::vector<SeenCertificate> TlsContext::SeenCertificates() const { return impl_->Seen(); }
+
+void TlsContext::NotePeer(SeenCertificate certificate) {
+  if (certificate.role == Role::kPublisher || certificate.role == Role::kCatalog) {
+    impl_->Note(std::move(certificate));
+  }
 }
 
 }  // namespace lacuna::net

@@ -27,11 +27,15 @@ std::string_view View(const ASN1_STRING* text) {
           static_cast<size_t>(ASN1_STRING_length(text))};
 }
 
-Result<BioPtr> OpenPem(const Path& file) {
-  LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(file));
+BioPtr InMemory(std::string_view bytes) {
   BioPtr bio(BIO_new(BIO_s_mem()));
   BIO_write(bio.get(), bytes.data(), static_cast<int>(bytes.size()));
   return bio;
+}
+
+Result<BioPtr> OpenPem(const Path& file) {
+  LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(file));
+  return InMemory(bytes);
 }
 
 Error NotPem(const Path& file, std::string_view what) {
@@ -52,6 +56,19 @@ std::vector<std::string> AlternativeNames(const X509& certificate, int wanted) {
     if (type == wanted) values.emplace_back(View(static_cast<const ASN1_STRING*>(name)));
   }
   return values;
+}
+
+RevocationList Describe(X509_CRL* list) {
+  const BioPtr bio(BIO_new(BIO_s_mem()));
+  LACUNA_CHECK(PEM_write_bio_X509_CRL(bio.get(), list) == 1);
+  RevocationList described{.pem = std::string(BIO_ctrl_pending(bio.get()), '\0')};
+  BIO_read(bio.get(), described.pem.data(), static_cast<int>(described.pem.size()));
+  const auto* entries = X509_CRL_get_REVOKED(list);
+  for (int i = 0; i < sk_X509_REVOKED_num(entries); ++i) {
+    described.serials.insert(
+        HexEncode(View(X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, i)))));
+  }
+  return described;
 }
 
 }  // namespace
@@ -135,26 +152,31 @@ std::chrono::sys_seconds ExpiryOf(const X509& certificate) {
   return std::chrono::sys_seconds(std::chrono::seconds(timegm(&parts)));
 }
 
-Result<Revocations> ReadRevocations(const Path& file, std::span<const CertificatePtr> authorities) {
-  LACUNA_ASSIGN(const BioPtr bio, OpenPem(file));
-  const CrlPtr list(PEM_read_bio_X509_CRL(bio.get(), nullptr, nullptr, nullptr));
-  if (!list) return NotPem(file, "a revocation list");
-  const bool genuine = std::ranges::any_of(authorities, [&](const CertificatePtr& authority) {
-    return X509_CRL_verify(list.get(), X509_get0_pubkey(authority.get())) == 1;
-  });
+Result<std::vector<RevocationList>> ParseRevocations(std::string_view pem,
+                                                     std::span<const CertificatePtr> authorities,
+                                                     std::string_view source) {
+  const BioPtr bio = InMemory(pem);
+  std::vector<RevocationList> lists;
+  while (const CrlPtr list{PEM_read_bio_X509_CRL(bio.get(), nullptr, nullptr, nullptr)}) {
+    const bool genuine = std::ranges::any_of(authorities, [&](const CertificatePtr& authority) {
+      return X509_CRL_verify(list.get(), X509_get0_pubkey(authority.get())) == 1;
+    });
+    ERR_clear_error();
+    if (!genuine) {
+      return Fail(Code::kInvalid, "bad_credentials",
+                  "{} is not signed by this cluster's authority; copy it again from there", source);
+    }
+    lists.push_back(Describe(list.get()));
+  }
+  if (lists.empty()) return NotPem(source, "a revocation list");
   ERR_clear_error();
-  if (!genuine) {
-    return Fail(Code::kInvalid, "bad_credentials",
-                "{} is not signed by this cluster's authority; copy it again from there",
-                file.string());
-  }
-  Revocations revocations;
-  const auto* entries = X509_CRL_get_REVOKED(list.get());
-  for (int i = 0; i < sk_X509_REVOKED_num(entries); ++i) {
-    revocations.insert(
-        HexEncode(View(X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, i)))));
-  }
-  return revocations;
+  return lists;
+}
+
+Result<Revocations> ReadRevocations(const Path& file, std::span<const CertificatePtr> authorities) {
+  LACUNA_ASSIGN(const std::string pem, PosixFileSystem().ReadFile(file));
+  LACUNA_ASSIGN(auto lists, ParseRevocations(pem, authorities, file.string()));
+  return std::move(lists.front().serials);
 }
 
 }  // namespace lacuna::net

@@ -10,6 +10,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -46,7 +47,16 @@ std::chrono::sys_seconds ExpiryOf(const X509& certificate);
 
 using Revocations = std::set<std::string>;  // Serial numbers.
 
-// Fails unless one of `authorities` signed the list.
+struct RevocationList {
+  std::string pem;
+  Revocations serials;
+};
+
+// There is at least one list. Fails, naming `source`, unless one of `authorities` signed each.
+Result<std::vector<RevocationList>> ParseRevocations(std::string_view pem,
+                                                     std::span<const CertificatePtr> authorities,
+                                                     std::string_view source);
+// The same, for a file with one list.
 Result<Revocations> ReadRevocations(const std::filesystem::path& file,
                                     std::span<const CertificatePtr> authorities);
 

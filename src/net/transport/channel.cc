@@ -146,6 +146,7 @@ Status Channel::AdoptPeer() {
   LACUNA_ASSIGN(peer_, IdentityOf(*certificate));
   peer_serial_ = SerialOf(*certificate);
   peer_expires_ = ExpiryOf(*certificate);
+  tls_->NotePeer({peer_->role, peer_->name, peer_serial_, peer_expires_});
   if (server_role_ && peer_->role != *server_role_) {
     return Fail(Code::kDenied, "wrong_role",
                 "the server '{}' has the role {}, not {}; check the address", peer_->name,

@@ -12,7 +12,8 @@ constexpr int kRootLevel = 256;
 
 Error Unreadable(const std::string& table, const Digest& page) {
   return Fail(Code::kMissing, net::reason::kBlobsMissing,
-              "no origin that answers has page {} of table {}, so nothing was committed; check "
+              "page {} of table {} is malformed, or no origin that answers has it, so nothing was "
+              "committed; check "
               "`lacuna cluster status`, then publish again",
               page.Hex(), table);
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/revocation_feed.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/server/operations.h"
@@ -65,7 +66,8 @@ class Turn {
 }  // namespace
 
 Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& options)
-    : core_(core),
+    : tls_(options.tls),
+      core_(core),
       steward_(steward),
       scrubber_(scrubber),
       transfers_(core, options.metadata_cache_bytes),
@@ -138,6 +140,15 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   const net::RequestHead& request = exchange.request();
   if (request.Path().starts_with(kTierPrefix)) return DispatchTier(exchange);
   if (request.Path().starts_with(kAdminPrefix)) return DispatchAdmin(exchange);
+  if (request.Path() == net::kCompareRevocationsPath) {
+    return AtOnce(exchange, [this](auto digest) { return net::CompareRevocations(*tls_, digest); });
+  }
+  if (request.Path() == net::kAddRevocationsPath) {
+    return InTurn(exchange, reports_, [this](std::string_view lists) -> Result<std::string> {
+      LACUNA_TRY(tls_->LearnRevocations(lists));
+      return "";
+    });
+  }
   const Result<net::Route> route = net::ParseRoute(request.method, request.Path());
   if (!route) return Refuse(route.error());
   if (const Status granted = CheckGrant(*exchange.peer(), *route); !granted) {

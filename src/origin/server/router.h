@@ -54,6 +54,7 @@ class Router {
   Result<std::string> Commit(const net::AsyncExchange& exchange, const std::string& table,
                              std::string_view body);
 
+  const std::shared_ptr<net::TlsContext> tls_;
   Core& core_;
   Steward& steward_;
   Scrubber& scrubber_;

@@ -1,0 +1,20 @@
+#include "mirror/disk_check.h"
+
+namespace lacuna::mirror {
+
+Status CheckCanFreeSpace(FileSystem& file_system, const Path& folder) {
+  constexpr uint64_t kProbeBytes = 4096;
+  const Path path = folder / "mirror" / "probe";
+  const auto probe = file_system.Open(path, OpenMode::kReplace);
+  // A host must start on a full disk, since only it can make room.
+  if (!probe.ok()) return probe.error().code == Code::kNoSpace ? Status() : probe.status();
+  LACUNA_TRY(file_system.Remove(path));
+  const Status punched = (*probe)->PunchHole(0, kProbeBytes);
+  if (punched.ok() || punched.error().code == Code::kNoSpace) return {};
+  return Fail(Code::kInvalid, "no_hole_punching",
+              "the file system of {} can't punch holes, so nothing could ever be evicted ({}); put "
+              "`data` on a local one such as ext4 or XFS",
+              folder.string(), punched.error().message);
+}
+
+}  // namespace lacuna::mirror
