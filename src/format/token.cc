@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "format/instant.h"
 
 namespace lacuna::format {
 namespace {
@@ -58,6 +59,18 @@ Status CheckFileName(std::string_view name) {
   return {};
 }
 
+Status CheckTagName(std::string_view name) {
+  const auto allowed = [](char c) { return IsNameCharacter(c) || c == '.' || c == '-'; };
+  if (name.empty() || name.size() > kTagBytesMax || name.front() < 'a' || name.front() > 'z' ||
+      !std::ranges::all_of(name, allowed)) {
+    return Fail(Code::kInvalid, "bad_tag",
+                "{} can't be a tag: use 1 to {} letters, digits, '_', '.' and '-', starting with a "
+                "letter",
+                Quoted(name), kTagBytesMax);
+  }
+  return {};
+}
+
 std::string FoldCase(std::string_view name) { return ToLower(name); }
 
 Result<Token> Token::Parse(std::string_view text) {
@@ -75,14 +88,21 @@ Result<VersionName> VersionName::Parse(std::string_view text) {
   };
   const size_t at = text.find('@');
   if (at == std::string_view::npos)
-    return refuse("give TABLE@NUMBER, or a token from `lacuna log`");
+    return refuse("give TABLE@NUMBER, TABLE@TAG, TABLE@TIME, or a token from `lacuna log`");
   std::string table = FoldCase(text.substr(0, at));
   LACUNA_TRY(CheckTableName(table));
 
   const std::string_view rest = text.substr(at + 1);
+  if (LooksLikeInstant(rest)) {
+    LACUNA_ASSIGN(const int64_t time_ms, ParseInstant(rest));
+    return VersionName{.table = std::move(table), .time_ms = time_ms};
+  }
+  if (std::string tag = FoldCase(rest); CheckTagName(tag).ok()) {
+    return VersionName{.table = std::move(table), .tag = std::move(tag)};
+  }
   const size_t dash = rest.find('-');
   const std::optional<uint64_t> number = ParseVersionNumber(rest.substr(0, dash));
-  if (!number) return refuse("after '@' comes a version number, 1 or more");
+  if (!number) return refuse("after '@' comes a version number (1 or more), a tag or a time");
   if (dash == std::string_view::npos) return VersionName{std::move(table), *number, std::nullopt};
 
   const std::optional<Digest> root = Digest::FromHex(rest.substr(dash + 1));
@@ -91,6 +111,7 @@ Result<VersionName> VersionName::Parse(std::string_view text) {
 }
 
 std::string VersionName::ToString() const {
+  if (number == 0) return std::format("{}@{}", table, time_ms ? FormatInstant(*time_ms) : tag);
   return std::format("{}@{}{}", table, number, root ? "-" + root->Hex() : "");
 }
 

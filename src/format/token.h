@@ -14,6 +14,7 @@
 namespace lacuna::format {
 
 inline constexpr size_t kTableNameBytesMax = 128;
+inline constexpr size_t kTagBytesMax = 128;
 inline constexpr size_t kFileNameBytesMax = 1024;
 // Numbers are stored in SQLite, whose integers are signed.
 inline constexpr uint64_t kVersionNumberMax = std::numeric_limits<int64_t>::max();
@@ -25,6 +26,9 @@ Status CheckTableName(std::string_view name);
 // A file's name is a relative path in UTF-8, with no control character and no empty, "." or ".."
 // part.
 Status CheckFileName(std::string_view name);
+
+// A tag is a lower-case ASCII letter, then those, digits, '_', '.' or '-'. Fold its case first.
+Status CheckTagName(std::string_view name);
 
 // Lowers ASCII letters, which is how the engine compares identifiers.
 std::string FoldCase(std::string_view name);
@@ -40,16 +44,19 @@ struct Token {
   bool operator==(const Token&) const = default;
 };
 
-// A version as a user may name it: a token, or "ticks@42".
+// A version as a user may name it: a token, "ticks@42", "ticks@eod-0105" or
+// "ticks@2027-01-05T17:00:00Z". It has a number, a tag or a time.
 struct VersionName {
   std::string table;
   uint64_t number = 0;
   std::optional<Digest> root;
+  std::string tag;
+  std::optional<int64_t> time_ms;  // Since 1970.
 
-  // Folds the table's case.
+  // Folds the case of the table and the tag.
   static Result<VersionName> Parse(std::string_view text);
   std::string ToString() const;
-  // Empty if only the number was given.
+  // Empty unless a token was given.
   std::optional<Token> token() const;
   bool operator==(const VersionName&) const = default;
 };

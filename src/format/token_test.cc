@@ -18,6 +18,21 @@ TEST(Token, NumberAloneNamesAVersionButIsNoToken) {
   EXPECT_FALSE(Token::Parse("ticks@7").ok());
 }
 
+TEST(Token, TagsAndTimesNameVersionsInOneSpelling) {
+  const auto spelt = [](const char* text) { return VersionName::Parse(text).value().ToString(); };
+  EXPECT_EQ(spelt("Ticks@EOD-0105.a"), "ticks@eod-0105.a");
+  for (const char* text : {"t@2027-01-05T17:00:00Z", "t@2027-01-05 17:00z", "t@2027-01-05T12:00-05",
+                           "t@2027-01-05 22:30:00.0009+05:30", "t@2027-01-06T01:00:00 +0800"}) {
+    EXPECT_EQ(spelt(text), "t@2027-01-05T17:00:00Z");
+  }
+  EXPECT_EQ(spelt("t@2027-01-05T17:00:00.25Z"), "t@2027-01-05T17:00:00.250Z");
+  EXPECT_EQ(VersionName::Parse("t@1970-01-01T00:00:01Z").value().time_ms, 1000);
+  for (const char* text : {"t@2027-01-05", "t@2027-01-05T17:00:00", "t@2027-02-30T17:00Z",
+                           "t@2027-01-05T24:00Z", "t@2027-01-05T17:00:00.Z", "t@_a", "t@a b"}) {
+    EXPECT_FALSE(VersionName::Parse(text).ok()) << text;
+  }
+}
+
 TEST(Token, MalformedVersionsAreRefused) {
   for (const char* text :
        {"", "ticks", "ticks@", "@1", "ticks@0", "ticks@01", "ticks@-1", "ticks@+1", "ticks@1x",
