@@ -85,7 +85,8 @@ class Relay:
     def _forward(self, handler: http.server.BaseHTTPRequestHandler) -> None:
         call = handler.path.rsplit("/", 1)[-1]
         request = handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
-        self.calls.append(call)
+        if "/revocations/" not in handler.path:  # A host asks for these all the time.
+            self.calls.append(call)
         self.wait_if_held(call, midway=False)
         connection = http.client.HTTPSConnection(self._origin, context=self._client_tls)
         with contextlib.closing(connection):

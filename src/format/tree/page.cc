@@ -6,6 +6,7 @@
 #include "format/codec.h"
 #include "format/magic.h"
 #include "format/token.h"
+#include "format/tree/notes.h"
 
 namespace lacuna::format {
 namespace {
@@ -47,10 +48,12 @@ void Read(ByteReader& in, Page::Name& name) {
   name.id = in.Hash();
   name.position = in.Varint();
   name.absorber_name = in.String();
-  if (!CheckFileName(name.name).ok()) in.Reject();
-  if (name.absorber_name.empty()) return;
-  name.absorber_id = in.Hash();
-  if (!CheckFileName(name.absorber_name).ok()) in.Reject();
+  const bool absorbed = !name.absorber_name.empty();
+  if (absorbed) name.absorber_id = in.Hash();
+  if (absorbed && IsNoteName(name.name)) return;
+  if (!CheckFileName(name.name).ok() || (absorbed && !CheckFileName(name.absorber_name).ok())) {
+    in.Reject();
+  }
 }
 
 template <typename Item>
