@@ -39,6 +39,38 @@ Status CheckHistory(const HistoryReply& reply, std::string_view table,
   return {};
 }
 
+Status CheckHeads(const HeadsReply& reply, const HeadsRequest& request) {
+  if (reply.tables.size() < request.tables.size()) return BadReply("lacks a table");
+  for (size_t i = 0; i < reply.tables.size(); ++i) {
+    const HeadsReply::Found& found = reply.tables[i];
+    if (i < request.tables.size() && found.table != request.tables[i].table) {
+      return BadReply("is about another table");
+    }
+    if (found.version) LACUNA_TRY(CheckTable(*found.version, found.table));
+  }
+  return {};
+}
+
+// For origins that have yet to be upgraded. Heads only rise, so if two rounds of questions find the
+// same ones, those were all the latest at a moment between the rounds.
+Result<HeadsReply> HeadsOneByOne(Tier& tier, const HeadsRequest& request, const Limit& limit) {
+  for (std::vector<std::string> earlier;;) {
+    HeadsReply reply;
+    std::vector<std::string> round;
+    for (const HeadsRequest::Wanted& wanted : request.tables) {
+      const Result<HeadReply> head = tier.Latest(wanted.table, wanted.floor, limit);
+      if (!head.ok() && head.error().reason != reason::kNoSuchTable) return head.error();
+      reply.tables.push_back({.table = wanted.table});
+      round.push_back(head.ok() ? head->head.token.ToString() : "");
+      if (!head.ok()) continue;
+      reply.tables.back().version = head->head;
+      reply.tables.back().descends = head->descends;
+    }
+    if (round.size() <= 1 || round == earlier) return reply;
+    earlier = std::move(round);
+  }
+}
+
 }  // namespace
 
 struct Tier::State {
@@ -98,11 +130,15 @@ struct Tier::State {
     });
   }
 
-  Request Staged(std::string_view table, Request request) {
+  std::string StageOf(std::string_view table) {
     const std::scoped_lock lock(mutex);
     std::string& stage = stages[std::string(table)];
     if (stage.empty()) stage = HexEncode(RandomBytes(16));
-    request.headers.Add(std::string(kStageHeader), stage);
+    return stage;
+  }
+
+  Request Staged(std::string_view table, Request request) {
+    request.headers.Add(std::string(kStageHeader), StageOf(table));
     return request;
   }
 
@@ -128,6 +164,25 @@ Result<HeadReply> Tier::Latest(std::string_view table, const std::optional<forma
   auto reply = state_->Ask<HeadReply>(RequestFor(Call::kHead, table, body), mode, limit, check);
   if (reply.ok()) state_->directory.NoteRevision(reply->membership);
   return reply;
+}
+
+Result<HeadsReply> Tier::Heads(const HeadsRequest& request, const Limit& limit) {
+  for (const auto& wanted : request.tables) LACUNA_TRY(format::CheckTableName(wanted.table));
+  const std::string body = Encode(request);
+  const Mode mode = limit.deadline == Deadline::max() ? Mode::kRead : Mode::kReadUntilDeadline;
+  const auto check = [&](const HeadsReply& reply) { return CheckHeads(reply, request); };
+  auto reply = state_->Ask<HeadsReply>(RequestFor(Call::kHeads, {}, body), mode, limit, check);
+  if (reply.ok()) {
+    state_->directory.NoteRevision(reply->membership);
+  } else if (reply.error().reason == "no_such_call" && !request.all && !request.time_ms &&
+             !request.tag) {
+    return HeadsOneByOne(*this, request, limit);
+  }
+  return reply;
+}
+
+Result<TagList> Tier::Tags(const Limit& limit) {
+  return state_->Ask<TagList>(RequestFor(Call::kTags), Mode::kRead, limit);
 }
 
 Result<Version> Tier::Resolve(std::string_view table, uint64_t number, const Limit& limit) {
@@ -289,6 +344,36 @@ Result<CommitReply> Tier::Commit(const CommitRequest& request, const Limit& limi
   const std::scoped_lock lock(state_->mutex);
   if (reply.ok()) state_->stages.erase(table);
   return reply;
+}
+
+Result<JointCommitReply> Tier::CommitJointly(JointCommitRequest request, const Limit& limit) {
+  for (auto& part : request.parts) part.stage = state_->StageOf(part.token.table);
+  const std::string body = Encode(request);
+  const auto check = [&](const JointCommitReply& reply) -> Status {
+    if (reply.versions.size() != request.parts.size()) return BadReply("lacks a table");
+    for (size_t i = 0; i < request.parts.size(); ++i) {
+      LACUNA_TRY(CheckTable(reply.versions[i], request.parts[i].token.table));
+    }
+    return {};
+  };
+  LACUNA_ASSIGN(JointCommitReply reply,
+                state_->Ask<JointCommitReply>(RequestFor(Call::kJointCommit, {}, body),
+                                              Mode::kChange, limit, check));
+  const std::scoped_lock lock(state_->mutex);
+  for (const auto& part : request.parts) state_->stages.erase(part.token.table);
+  return reply;
+}
+
+Result<Tag> Tier::SetTag(const TagRequest& request, const Limit& limit) {
+  const std::string body = Encode(request);
+  return state_->Ask<Tag>(RequestFor(Call::kTag, {}, body), Mode::kChange, limit);
+}
+
+Result<DropReply> Tier::Drop(std::string_view table, const DropRequest& request,
+                             const Limit& limit) {
+  LACUNA_TRY(format::CheckTableName(table));
+  const std::string body = Encode(request);
+  return state_->Ask<DropReply>(RequestFor(Call::kDrop, table, body), Mode::kChange, limit);
 }
 
 Result<ExpireReply> Tier::Expire(std::string_view table, const ExpireRequest& request,

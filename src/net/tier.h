@@ -17,6 +17,7 @@
 #include "base/result.h"
 #include "format/token.h"
 #include "net/address.h"
+#include "net/moment_wire.h"
 #include "net/tls/tls.h"
 #include "net/wire.h"
 
@@ -85,6 +86,9 @@ class Tier {
   // origins are down or can't vouch. Without a deadline it tries each origin once.
   Result<HeadReply> Latest(std::string_view table, const std::optional<format::Token>& floor,
                            const Limit& limit = {});
+  // Several tables at one moment, a time or a tag. It waits as Latest() does.
+  Result<HeadsReply> Heads(const HeadsRequest& request, const Limit& limit = {});
+  Result<TagList> Tags(const Limit& limit = {});
   // TABLE@NUMBER. An expired version is returned, with `expired` set.
   Result<Version> Resolve(std::string_view table, uint64_t number, const Limit& limit = {});
   // Newest first. `request.limit` may be more than one page.
@@ -125,6 +129,10 @@ class Tier {
   // Sends the same commit again while its outcome is unknown. If it stays unknown the reason is
   // reason::kOutcomeUnknown; any other error means that nothing was committed.
   Result<CommitReply> Commit(const CommitRequest& request, const Limit& limit = {});
+  Result<JointCommitReply> CommitJointly(JointCommitRequest request, const Limit& limit = {});
+  Result<Tag> SetTag(const TagRequest& request, const Limit& limit = {});
+  Result<DropReply> Drop(std::string_view table, const DropRequest& request,
+                         const Limit& limit = {});
   Result<ExpireReply> Expire(std::string_view table, const ExpireRequest& request,
                              const Limit& limit = {});
   Result<Version> Keep(std::string_view table, const KeepRequest& request, const Limit& limit = {});

@@ -34,6 +34,11 @@ namespace reason {
 // kNotFound: the catalog says so. Ask no other origin.
 inline constexpr std::string_view kNoSuchTable = "no_such_table";
 inline constexpr std::string_view kNoSuchVersion = "no_such_version";
+inline constexpr std::string_view kTableDropped = "table_dropped";
+// kStale: origins hold two histories of the table, and it is stopped until an operator chooses.
+inline constexpr std::string_view kTableConflict = "table_conflict";
+// kNoSpace: etcd has raised its alarm and takes no writes. Nothing was changed.
+inline constexpr std::string_view kCatalogFull = "catalog_full";
 // kMissing: this origin has no copy, which says nothing about the others.
 inline constexpr std::string_view kNotHere = "not_here";
 // kUnavailable: this origin can't vouch for the catalog now. Another may. Nothing was changed.
@@ -58,6 +63,11 @@ enum class Call : uint8_t {
   kExpire,         // POST ExpireRequest: ExpireReply
   kKeep,           // POST KeepRequest: Version
   kSeen,           // POST SeenRequest: SeenReply
+  kHeads,          // POST HeadsRequest: HeadsReply. This and the next four are in moment_wire.h.
+  kJointCommit,    // POST JointCommitRequest: JointCommitReply
+  kTag,            // POST TagRequest: Tag
+  kTags,           // GET: TagList
+  kDrop,           // POST DropRequest: DropReply
   kMembership,     // GET: Membership. Needs no catalog.
   kClusterStatus,  // GET: ClusterStatus. Needs no catalog.
   // Answered from this origin's disk alone.
@@ -73,7 +83,7 @@ enum class Call : uint8_t {
 };
 
 std::string_view MethodOf(Call call);
-// `table` is ignored by kTables, kMembership and kClusterStatus; `file` is for kGetFile, kPutFile.
+// `table` is ignored by calls that are not about one table; `file` is for kGetFile and kPutFile.
 std::string PathOf(Call call, std::string_view table = {}, const Digest& file = {});
 
 struct Route {
@@ -147,12 +157,14 @@ Result<Message> Decode(std::string_view json);
 struct Version {
   format::Token token;
   std::string uuid;       // The table's.
-  int64_t time_ms = 0;    // Since 1970, by the clock of the origin that committed it.
+  int64_t time_ms = 0;    // Since 1970, by the origins' clocks. It rises with the number.
   std::string operation;  // As the root states it.
   std::string publisher;  // The name in the publisher's certificate.
   std::string commit_id;
   bool expired = false;
-  bool kept = false;  // Marked to be kept for good.
+  bool kept = false;     // Marked to be kept for good.
+  bool dropped = false;  // Its table was dropped. It then counts as expired too.
+  std::vector<std::string> tags;
 };
 
 struct TableList {
@@ -264,6 +276,10 @@ struct OriginStatus {
   uint64_t unreadable_blobs = 0;  // Missing, and no origin that answered has them.
   uint64_t membership = 0;        // The Membership::revision that it surveyed for.
   bool surveyed = false;          // The last survey was whole, and saw today's members and heads.
+  int64_t time_ms = 0;            // Its wall clock.
+  bool catalog_full = false;
+  std::vector<std::string> awaited;    // The origins without which it can't vouch for the catalog.
+  std::vector<std::string> conflicts;  // The tables that are stopped, having two histories.
 };
 
 struct ClusterStatus {

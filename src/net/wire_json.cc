@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "net/moment_wire.h"
 #include "net/wire.h"
 
 namespace lacuna::net {
@@ -96,7 +97,9 @@ LACUNA_INSTANTIATE(HeadRequest);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HistoryRequest, newest, limit)
 LACUNA_INSTANTIATE(HistoryRequest);
 
-LACUNA_MESSAGE(Version, token, uuid, time_ms, operation, publisher, commit_id, expired, kept);
+LACUNA_GROWN_JSON(Version, (token, uuid, time_ms, operation, publisher, commit_id, expired, kept),
+                  dropped, tags)
+LACUNA_INSTANTIATE(Version);
 LACUNA_MESSAGE(TableList, heads);
 LACUNA_MESSAGE(HeadReply, head, descends, membership);
 LACUNA_MESSAGE(HistoryReply, versions);
@@ -111,9 +114,27 @@ LACUNA_MESSAGE(SeenRequest, number, mark);
 LACUNA_MESSAGE(SeenReply, seen);
 LACUNA_MESSAGE(Member, address, retiring);
 LACUNA_MESSAGE(Membership, members, revision, lone);
-LACUNA_MESSAGE(OriginStatus, address, retiring, reachable, problem, catalog_ok, blobs, bytes,
-               disk_free_bytes, missing_copies, surplus_copies, unreadable_blobs, membership,
-               surveyed);
+LACUNA_GROWN_JSON(OriginStatus,
+                  (address, retiring, reachable, problem, catalog_ok, blobs, bytes, disk_free_bytes,
+                   missing_copies, surplus_copies, unreadable_blobs, membership, surveyed),
+                  time_ms, catalog_full, awaited, conflicts)
+LACUNA_INSTANTIATE(OriginStatus);
 LACUNA_MESSAGE(ClusterStatus, copies, origins);
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest::Wanted, table, floor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest, tables, all, time_ms, tag)
+LACUNA_INSTANTIATE(HeadsRequest);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeadsReply::Found, table, version, descends, dropped,
+                                   freed_through, partners)
+LACUNA_MESSAGE(HeadsReply, tables, membership);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JointCommitRequest::Part, token, stage)
+LACUNA_MESSAGE(JointCommitRequest, parts, commit_id);
+LACUNA_MESSAGE(JointCommitReply, versions, repeated);
+LACUNA_MESSAGE(Tag, name, versions, time_ms, publisher);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagRequest::Wanted, table, number)
+LACUNA_MESSAGE(TagRequest, name, tables, id);
+LACUNA_MESSAGE(TagList, tags);
+LACUNA_MESSAGE(DropRequest, number, grace_s, force, undo);
+LACUNA_MESSAGE(DropReply, last, ends_ms, followed);
 
 }  // namespace lacuna::net

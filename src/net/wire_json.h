@@ -43,6 +43,27 @@ struct nlohmann::adl_serializer<std::optional<T>> {
 };
 // NOLINTEND(readability-identifier-naming)
 
+// Defines a type's JSON. The fields of `required`, a list in brackets, are always there. The others
+// came in a later release: they are written only where they differ from their defaults, since a
+// compare-and-set compares text, and take those defaults when absent.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define LACUNA_UNBRACKET(...) __VA_ARGS__
+#define LACUNA_EACH(...) NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(__VA_ARGS__))
+#define LACUNA_TO_IF_SET(field) \
+  if (nlohmann_json_t.field != nlohmann_json_default_obj.field) NLOHMANN_JSON_TO(field)
+#define LACUNA_GROWN_JSON(Type, required, ...)                                          \
+  inline void to_json(nlohmann::json& nlohmann_json_j, const Type& nlohmann_json_t) {   \
+    const Type nlohmann_json_default_obj{};                                             \
+    LACUNA_EACH(NLOHMANN_JSON_TO, LACUNA_UNBRACKET required)                            \
+    LACUNA_EACH(LACUNA_TO_IF_SET, __VA_ARGS__)                                          \
+  }                                                                                     \
+  inline void from_json(const nlohmann::json& nlohmann_json_j, Type& nlohmann_json_t) { \
+    const Type nlohmann_json_default_obj{};                                             \
+    LACUNA_EACH(NLOHMANN_JSON_FROM, LACUNA_UNBRACKET required)                          \
+    LACUNA_EACH(NLOHMANN_JSON_FROM_WITH_DEFAULT, __VA_ARGS__)                           \
+  }
+// NOLINTEND(bugprone-macro-parentheses)
+
 namespace lacuna::net {
 
 // Deterministic: equal messages give equal bytes.

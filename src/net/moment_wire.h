@@ -1,0 +1,115 @@
+// The calls that take several tables at one moment of the catalog, and those that end a table.
+// They are JSON, as in wire.h.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "format/token.h"
+#include "net/wire.h"
+
+namespace lacuna::net {
+
+// In one commit or one tag. etcd takes 128 operations in a transaction, and a table needs three.
+inline constexpr size_t kTablesTogetherMax = 40;
+
+namespace reason {
+// kStale: a commit could still be given this time or an earlier one.
+inline constexpr std::string_view kTimeNotSettled = "time_not_settled";
+// kNotFound, both.
+inline constexpr std::string_view kBeforeTableBegan = "before_table_began";
+inline constexpr std::string_view kNoSuchTag = "no_such_tag";
+}  // namespace reason
+
+// With neither a time nor a tag, it asks for the latest versions.
+struct HeadsRequest {
+  struct Wanted {
+    std::string table;
+    std::optional<format::Token> floor;
+  };
+
+  std::vector<Wanted> tables;      // A table may repeat.
+  bool all = false;                // Also every other table that the caller may read.
+  std::optional<int64_t> time_ms;  // Since 1970. The answer for a time never changes.
+  std::optional<std::string> tag;
+};
+
+// From one catalog read that began after the request arrived.
+struct HeadsReply {
+  struct Found {
+    std::string table;
+    // Absent: there is no such table, it is dropped, or the tag does not name it. A version found
+    // by time may have expired.
+    std::optional<Version> version;
+    bool descends = false;  // As in HeadReply.
+    bool dropped = false;
+    // Versions up to this one belonged to a dropped table whose grace is over.
+    uint64_t freed_through = 0;
+    // Only for the latest: of each other table that the caller may read, the newest version that
+    // was committed together with one of this table's.
+    std::vector<Version> partners;
+  };
+
+  std::vector<Found> tables;  // In the order asked. Then, for `all`, the rest that have a version.
+  uint64_t membership = 0;    // As in HeadReply.
+};
+
+// A CommitRequest for each of several tables, of which all take effect or none.
+struct JointCommitRequest {
+  struct Part {
+    format::Token token;
+    std::string stage;  // As in kStageHeader. Tier fills it in.
+  };
+
+  std::vector<Part> parts;  // Of distinct tables.
+  std::string commit_id;
+};
+
+struct JointCommitReply {
+  std::vector<Version> versions;  // In the order of the parts.
+  bool repeated = false;
+};
+
+// A name for versions of several tables, which keeps them from expiry.
+struct Tag {
+  std::string name;
+  std::vector<format::Token> versions;  // By table. Only those that the caller may read.
+  int64_t time_ms = 0;
+  std::string publisher;
+};
+
+// Fails with kConflict if the name is, or ever was, that of other versions.
+struct TagRequest {
+  struct Wanted {
+    std::string table;
+    std::optional<uint64_t> number;  // Absent: the head.
+  };
+
+  std::string name;
+  std::vector<Wanted> tables;  // Empty: remove the tag.
+  std::string id;              // Random. A repeat with this id succeeds though heads have moved.
+};
+
+struct TagList {
+  std::vector<Tag> tags;  // By name.
+};
+
+// Hides the table now, and expires all its versions after the grace. A later commit to the name
+// goes on from the last version's number and root, so that no number names two versions.
+struct DropRequest {
+  uint64_t number = 0;  // Any version of the table that is meant, so that a repeat drops no other.
+  uint64_t grace_s = 0;
+  bool force = false;  // Even if it has versions that are tagged or kept.
+  bool undo = false;   // Take back the last drop, if its grace has not ended.
+};
+
+struct DropReply {
+  Version last;           // The dropped table's last version.
+  int64_t ends_ms = 0;    // When its grace ends.
+  bool followed = false;  // The name has had commits since the drop.
+};
+
+}  // namespace lacuna::net
