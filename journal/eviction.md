@@ -31,6 +31,51 @@ The newest version is the newest that the host has heard of, not its floor. The 
 
 At first a fill evicted for want of disk just as it did for want of budget. The history checker filled a host's disk for a second or two, and answered queries lost their chunks, against the promise that only the budget or the user removes them. Such a fill is now refused. The same run led to two more of the kind: a default budget taken on a full disk would have evicted half of the mirror at startup, and chunks not yet in the hash index could not be found while the index could not be written.
 
-## Left as it is
+## A small query lost to a sweep after all
 
-Eviction runs inside the fill that needs the room. Freeing 1 GB took 0.35 to 1.0 s on a shared machine, which a host with a full budget adds to a herd query.
+A query of 111 KB ran after every fifth query of a sweep, on a budget of 18 MB, and fetched 93 KB again every time. My first guess
+was that its heat was forgotten with its file's row. That can happen, once the file also leaves memory, and a table of the heat of
+evicted files (4 MiB) now prevents it. But it was not the cause here. The sweep read each stretch of time with five queries on
+different columns. All five used the stretch's footers and its time column, so those 8 MB had five uses a lap against the small
+query's three, and by frequency the policy was right to keep them.
+
+| Option | Why not, or the result |
+|---|---|
+| Count a burst of uses as one | The clock is bytes fetched, so any repeat of a warm query is a burst. Nothing would ever become hot. |
+| Weigh a use by how small its query is | A sweep made of many small fills, as a top-N is, would then push out a medium query that was used twice. |
+| **Cap what large queries add up to** | A first use counts one whatever the size, and two uses still outlast three budgets. The small query is held from its fourth run on. |
+
+The table above is the same to within 0.1 of a point with the cap, since its queries are small.
+
+## Keeping room ready
+
+Freeing 1 GB took 0.35 to 1.0 s inside the fill that needed the room. A fixed reserve, such as a tenth of the budget, is either
+too small for a herd or wasted on a host that has none. So the reserve is the size of the largest recent fill. Two traps shaped the
+rest. A working set between the budget less the reserve and the whole budget would be evicted in the background and fetched again for
+ever, so the background takes only what has had a single use, at least two reserves ago. And a host that has never been full
+should lose nothing, so its first eviction is still made inside a fill.
+
+Not built: punching holes while the fill's bytes arrive, with each write waiting for as much to be freed. It needs no reserve, but
+it leaves the survey and the plan in the fill, and those took 370 to 720 ms with two million chunks.
+
+## Waiting for room
+
+A fill used to wait 5 s and then give up, and a footer did not wait at all, so 60 small queries at once on a 12 MB budget were
+refused. Waiting without a limit is easy for a query of one fill. A join holds one fill while it asks for the next, so two joins can
+wait for each other.
+
+| Way out of a cycle | Trouble |
+|---|---|
+| Reserve a query's whole need first | A join's or a top-N's need is not known until it has run |
+| Run the younger query again | Not once its answer has begun to leave |
+| Let the oldest go over the budget | The budget is a promise too |
+| **Take the younger one's claims away** | It may fetch some chunks twice |
+
+The last costs little code because a read that finds a hole already fetches it again, for the sake of damage. It also settles a
+case that none of the others does: a client that stops reading can keep its claims for an hour.
+
+Footers are stored by the threads that deliver transfers, which must not wait for a query that may be waiting for them. A footer
+with no room is therefore not stored, which is the same as being evicted at once.
+
+Still refused: a fill that finds only spill in its way for 5 s, when no running query has a fill. Spill is reserved for the host as a
+whole, so the mirror can't tell whether it is the waiting query's own.

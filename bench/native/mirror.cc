@@ -44,9 +44,13 @@ void Report(std::string_view what, Duration time) {
 }
 
 struct Host {
-  Host() { Restart(); }
-  void Restart() { mirror = Mirror::Open(PosixFileSystem(), {.folder = scratch.path()}).value(); }
+  explicit Host(std::optional<uint64_t> budget = {}) : budget_bytes(budget) { Restart(); }
+  void Restart() {
+    const Options options{.folder = scratch.path(), .budget_bytes = budget_bytes};
+    mirror = Mirror::Open(PosixFileSystem(), options).value();
+  }
 
+  std::optional<uint64_t> budget_bytes;
   ScratchDirectory scratch;
   std::unique_ptr<Mirror> mirror;
 };
@@ -115,8 +119,9 @@ void BenchHerd() {
   Report("warm, one row group: begin and commit",
          MedianTime(1001, [&] { ReadWarm(*host.mirror, one, nullptr); }));
   const TestFile merged = format::MergeTestFiles(std::span(files).first(15));
-  Report("carry-over of 1,200 chunks of 500 KB: begin and commit",
+  Report("after a compaction of 1,200 chunks of 500 KB: begin and commit",
          Time([&] { ReadWarm(*host.mirror, {merged.AllChunks(kTable)}, nullptr); }));
+  Report("  carrying them over, afterwards", Time([&] { Require(host.mirror->Tidy()); }));
   Report("verify, 1 GB", Time([&] { Require(host.mirror->Verify().status()); }));
   Report("evict, 1 GB", Time([&] { Require(host.mirror->Evict({}).status()); }));
 
@@ -127,6 +132,24 @@ void BenchHerd() {
            ++head.token.number;
            release();
          }));
+}
+
+// A host at its budget, whose fills come some time apart.
+void BenchFullMirror() {
+  constexpr size_t kFiles = 10;
+  Host host(1'500'000'000);
+  std::vector<Duration> times;
+  for (size_t round = 0; round < 9; ++round) {
+    const auto files = MakeFiles(
+        kFiles, {.row_groups = 20, .columns = 4, .rows_per_row_group = 62'500}, round * kFiles);
+    std::unique_ptr<Admission> admission;
+    times.push_back(Time([&] { admission = host.mirror->Begin(AllChunks(files)).value(); }));
+    Fill(*host.mirror, files);
+    admission.reset();
+    Require(host.mirror->Tidy());
+  }
+  Report("room for 400 MB in an empty mirror", times.front());
+  Report("  in a full one, the slowest of five", std::ranges::max(std::span(times).last(5)));
 }
 
 void BenchFooters() {
@@ -191,6 +214,7 @@ int main(int argc, char** argv) {
   app.add_flag("--skip-large", skip_large, "Leave out the mirrors of millions of chunks");
   CLI11_PARSE(app, argc, argv);
   lacuna::mirror::BenchHerd();
+  lacuna::mirror::BenchFullMirror();
   lacuna::mirror::BenchFooters();
   if (skip_large) return 0;
   lacuna::mirror::BenchLargeMirror(1050, 16, 120);

@@ -323,8 +323,8 @@ class ChunkFill final : public Fill {
 
 Result<std::unique_ptr<Fill>> StartFill(mirror::Mirror& mirror, Transfers& transfers,
                                         FillTally& tally, std::vector<format::FileChunks> needs,
-                                        std::stop_token stop) {
-  auto admission = mirror.Begin(needs, stop);
+                                        std::stop_token stop, mirror::Tenant tenant) {
+  auto admission = mirror.Begin(needs, stop, tenant);
   if (!admission.ok()) return AsRefusal(admission.error());
   auto chunks = std::make_shared<Chunks>(std::move(needs), *std::move(admission));
   return std::make_unique<ChunkFill>(transfers, tally, std::move(chunks), std::move(stop));

@@ -22,6 +22,6 @@ struct FillTally {
 // As Filler::Start. All three references must outlive the fill.
 Result<std::unique_ptr<Fill>> StartFill(mirror::Mirror& mirror, Transfers& transfers,
                                         FillTally& tally, std::vector<format::FileChunks> needs,
-                                        std::stop_token stop);
+                                        std::stop_token stop, mirror::Tenant tenant = {});
 
 }  // namespace lacuna::fill

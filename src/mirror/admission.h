@@ -11,8 +11,9 @@
 
 namespace lacuna::mirror {
 
-// While it lives, none of its chunks is evicted, so keep it until the query's last read. Ending it
-// without a Commit sets no bit. Thread-safe. Admissions share chunks: what one writes, all that
+// While it lives, none of its chunks is evicted, so keep it until the query's last read. The one
+// exception is in upkeep/tenancy.h: after it, Read and Commit wait for room and find holes. Ending
+// it without a Commit sets no bit. Thread-safe. Admissions share chunks: what one writes, all that
 // need it can read and commit. Naming a chunk that was not given to Begin is kInvalid.
 class Admission {
  public:

@@ -8,8 +8,8 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "mirror/carry.h"
-#include "mirror/open_admission.h"
 #include "mirror/parts.h"
+#include "mirror/seated_admission.h"
 
 namespace lacuna::mirror {
 namespace {
@@ -77,13 +77,18 @@ auto OrNothing(Parts& parts, const Action& action) {
   return Value();
 }
 
+// A query has its metadata in memory, so a budget that other queries have filled is no obstacle.
+Status UnlessOverBudget(const Status& room) {
+  return !room.ok() && room.error().reason == "over_budget" ? Status() : room;
+}
+
 Status AfterPuttingPages(Parts& parts) {
   if (parts.pages.pending_bytes() > kPendingPageBytesMax) {
     LACUNA_TRY(parts.ledger.Commit({}));
   }
   return parts.ledger.Healing([&] {
-    return parts.budget.MakeRoom(parts.budget.TakeTurn(0, Budget::Dead::kAsKnown),
-                                 "the list of a version's files");
+    return UnlessOverBudget(parts.budget.MakeRoom(parts.budget.TakeTurn(0, Budget::Dead::kAsKnown),
+                                                  "the list of a version's files"));
   });
 }
 
@@ -101,7 +106,7 @@ Status StoreFooters(Parts& parts, const std::string& table,
     for (const Claim& claim : claims) claim.file()->Reserve({});
     const Status room = parts.budget.MakeRoom(turn, "footers of " + table);
     if (!room.ok()) claims.clear();
-    LACUNA_TRY(room);
+    LACUNA_TRY(UnlessOverBudget(room));
   }
   for (const Claim& claim : claims) LACUNA_TRY(claim.file()->WriteFooter());
   return {};
@@ -140,7 +145,7 @@ Result<std::optional<std::string>> ReadPlace(Parts& parts, const Place& place,
 class Reservation {
  public:
   Reservation(Parts& parts, uint64_t bytes)
-      : tenant_(parts.budget),
+      : counted_(parts.tenancy.CountReservation()),
         total_(parts.disk.reserved_bytes),
         bytes_(static_cast<int64_t>(bytes)) {
     total_ += bytes_;
@@ -150,7 +155,7 @@ class Reservation {
   ~Reservation() { total_ -= bytes_; }
 
  private:
-  Budget::Tenant tenant_;
+  std::shared_ptr<void> counted_;
   std::atomic<int64_t>& total_;
   const int64_t bytes_;
 };
@@ -172,8 +177,10 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       survey(presence, files, ledger),
       budget(folder.budget_bytes,
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
-             files, pages, ledger, evictor, survey),
-      janitor(options, disk, presence, files, ledger, budget) {}
+             files, pages, ledger, evictor, survey, clock),
+      tenancy(budget, options.room_wait),
+      janitor(options, disk, presence, files, ledger, budget),
+      errands(options.tidy_interval > Duration::zero()) {}
 
 Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
@@ -254,10 +261,9 @@ Status Mirror::ForgetNumbers(const std::string& table) {
   return parts_->ledger.Healing([&] { return parts_->presence.ForgetNumbers(table); });
 }
 
-// NOLINTNEXTLINE(performance-unnecessary-value-param): callers hand over what they built for it.
 Result<std::unique_ptr<Admission>> Mirror::Begin(std::vector<format::FileChunks> needed,
-                                                 const std::stop_token& stop) {
-  return parts_->ledger.Healing([&] { return OpenAdmission(*parts_, needed, stop); });
+                                                 const std::stop_token& stop, Tenant tenant) {
+  return SeatAdmission(*parts_, std::move(needed), stop, tenant);
 }
 
 Status Mirror::Write(const std::string& table, const format::VerifiedChunk& chunk) {
@@ -348,6 +354,7 @@ Result<std::vector<PinInfo>> Mirror::Pins() {
 }
 
 Result<EvictReport> Mirror::Evict(const EvictRequest& request) {
+  parts_->errands.Finish();
   return parts_->ledger.Healing([&]() -> Result<EvictReport> {
     LACUNA_TRY(parts_->janitor.ScanOnce());
     return parts_->budget.Evict(request);
@@ -355,6 +362,7 @@ Result<EvictReport> Mirror::Evict(const EvictRequest& request) {
 }
 
 Result<VerifyReport> Mirror::Verify(const VerifyProgress& progress, const std::stop_token& stop) {
+  parts_->errands.Finish();
   const uint64_t used_before = parts_->budget.used_bytes();
   LACUNA_TRY(floor().Rewrite());
   LACUNA_ASSIGN(VerifyReport report, parts_->janitor.Verify(progress, stop));
@@ -363,7 +371,10 @@ Result<VerifyReport> Mirror::Verify(const VerifyProgress& progress, const std::s
   return report;
 }
 
-Status Mirror::Tidy() { return parts_->janitor.Tidy(); }
+Status Mirror::Tidy() {
+  parts_->errands.Finish();
+  return parts_->janitor.Tidy();
+}
 
 Usage Mirror::usage() {
   const Totals totals = parts_->presence.totals();
@@ -372,6 +383,8 @@ Usage Mirror::usage() {
           .footer_bytes = totals.footer_bytes,
           .budget_bytes = parts_->budget.bytes(),
           .used_bytes = parts_->budget.used_bytes(),
+          .fills_waiting = parts_->tenancy.waiting(),
+          .takeovers = parts_->tenancy.takeovers(),
           .carried = {parts_->carried_chunks, parts_->carried_bytes},
           .evicted = parts_->evictor.evicted(),
           .damaged_chunks = parts_->disk.damaged_chunks,

@@ -42,7 +42,8 @@ class Mirror {
 
   // Metadata. A Get checks what it reads from disk, and returns null for what is absent or
   // damaged. Metadata belongs to each table that it was put under. A Put is readable at once and
-  // syncs nothing: see Flush. It fails with kNoSpace if eviction can't make room.
+  // syncs nothing: see Flush. It never waits for room. A footer that the budget has none for is not
+  // stored until a fill needs its file.
   std::shared_ptr<const format::Root> GetRoot(const std::string& table, const Digest& id);
   format::PagePtr GetPage(const std::string& table, const Digest& id);
   format::FooterPtr GetFooter(const std::string& table, const Digest& id);
@@ -60,10 +61,11 @@ class Mirror {
   Status ForgetNumbers(const std::string& table);
 
   // Starts a fill. Pins what is held, carries over what is held under other offsets, and reserves
-  // space for the rest, evicting if it must. If all is held, it touches no disk. Fails with
-  // kNoSpace (over_budget or disk_full), having evicted nothing, if the fill can't fit.
+  // space for the rest, evicting if it must. If all is held, it touches no disk. While other
+  // queries have the room, it waits its turn. Fails with kNoSpace (over_budget or disk_full),
+  // having evicted nothing, if the fill can't fit beside the pins and its tenant's other fills.
   Result<std::unique_ptr<Admission>> Begin(std::vector<format::FileChunks> needed,
-                                           const std::stop_token& stop = {});
+                                           const std::stop_token& stop = {}, Tenant tenant = {});
   // Admission::Write, for whichever admissions need the chunk. If none does, it is dropped.
   Status Write(const std::string& table, const format::VerifiedChunk& chunk);
   // What is held, without changing anything. Bytes that are only written count as lacking, though
@@ -80,7 +82,7 @@ class Mirror {
   std::vector<bool> HasByHash(const std::string& table, std::span<const Digest> hashes);
 
   // Counts `bytes` against the budget, evicting if it must, until the result is destroyed. For
-  // query spill. Fails as Begin does.
+  // query spill. It never waits, and fails with kNoSpace.
   Result<std::shared_ptr<void>> Reserve(uint64_t bytes);
 
   // Keeps every copy of these chunks, and the roots, pages and footers in `metadata`, from
@@ -98,8 +100,8 @@ class Mirror {
   // damaged, so that it is fetched again, and frees all other bytes.
   Result<VerifyReport> Verify(const VerifyProgress& progress = {},
                               const std::stop_token& stop = {});
-  // Does the work that calls put off: indexing hashes, saving use, reclaiming leftovers, and
-  // evicting down to a budget that was lowered.
+  // Does the work that calls put off: carrying over, indexing hashes, saving use, reclaiming
+  // leftovers, and evicting, down to a budget that was lowered or to keep room ready.
   Status Tidy();
 
   // Takes constant time.

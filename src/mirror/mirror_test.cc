@@ -223,6 +223,21 @@ TEST_F(CarryTest, CompactionCostsNoFetchAndNoSecondCopy) {
   EXPECT_LT(SparseBytes(), before + kChunkBytes);
 }
 
+TEST_F(CarryTest, LargeCarryWaitsUntilTheQueryHasEnded) {
+  options_.carry_first_bytes_max = kChunkBytes;
+  Restart();
+  const std::vector<format::TestFile> inputs = {File(10), File(11)};
+  const format::TestFile output = format::MergeTestFiles(inputs);
+  for (const format::TestFile& input : inputs) Fetches(input);
+  const uint64_t held = HeldChunks();
+  EXPECT_EQ(Fetches(output), 0);
+  EXPECT_EQ(mirror_->usage().carried.chunks, 0);
+  ASSERT_OK(mirror_->Tidy());
+  const format::FileChunks all = output.AllChunks(kTable);
+  EXPECT_EQ(mirror_->Examine({&all, 1}).held.chunks, 2 * kChunks);
+  EXPECT_EQ(HeldChunks(), held);
+}
+
 TEST_F(CarryTest, AnyCopySuppliesAnyVersionWithoutMovingToAndFro) {
   const std::vector<TestFile> inputs = {File(0), File(1)};
   const TestFile merged = format::MergeTestFiles(inputs);

@@ -1,4 +1,15 @@
 // The mirror's parts, each of which uses only those above it.
+//
+// Locks are taken in this order. Those in brackets are held only to change memory, and nothing is
+// taken under them but a later one in brackets.
+//   1. Tenancy::Seat::take_mutex_, Errands::running_mutex_, FillAdmission::commit_mutex_
+//   2. Janitor::scan_mutex_, then Survey::mutex_, which is held over the network
+//   3. Budget::turn_mutex_
+//   4. Ledger::repair_mutex_, Ledger::moves_mutex_
+//   5. Ledger::reclaim_mutex_, Ledger::transaction_mutex_, then FileSet::load_mutexes_
+//   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_
+//   7. Presence::mutex_, which is held over the database's calls
+//   8. [Tenancy::mutex_], [FileSet::mutex_], [SparseFile::mutex_], then all others
 #pragma once
 
 #include <atomic>
@@ -15,9 +26,11 @@
 #include "mirror/store/sparse_file.h"
 #include "mirror/types.h"
 #include "mirror/upkeep/budget.h"
+#include "mirror/upkeep/errands.h"
 #include "mirror/upkeep/evictor.h"
 #include "mirror/upkeep/janitor.h"
 #include "mirror/upkeep/survey.h"
+#include "mirror/upkeep/tenancy.h"
 
 namespace lacuna::mirror {
 
@@ -43,11 +56,14 @@ struct Parts {
   Evictor evictor;
   Survey survey;
   Budget budget;
+  Tenancy tenancy;
   Janitor janitor;
 
   std::atomic<uint64_t> fills_begun = 0;
   std::atomic<uint64_t> carried_chunks = 0;
   std::atomic<uint64_t> carried_bytes = 0;
+
+  Errands errands;  // They use all of the above.
 };
 
 }  // namespace lacuna::mirror

@@ -1,6 +1,7 @@
 // The plain values that the mirror takes and returns.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -31,8 +32,12 @@ struct Options {
   size_t descriptors_max = 64;
   // The most threads that one call uses to sync, copy or verify. None outlives the call.
   size_t io_threads_max = 16;
-  // How long a fill waits for other queries to release the space that it needs.
+  // How long the query that is next in line for room waits for younger or idle ones to release it,
+  // before it takes it over. Also how long a fill waits when the disk is full.
   Duration room_wait = std::chrono::seconds(5);
+  // A query that would copy more than this from other files reads it there, and the copying is left
+  // for after its answer.
+  uint64_t carry_first_bytes_max = uint64_t{2} << 20U;
   // How long the verified bytes of a fill that failed wait for a retry.
   Duration leftover_wait = std::chrono::seconds(30);
   // How often a background thread calls Mirror::Tidy. Zero leaves that to the caller.
@@ -40,6 +45,27 @@ struct Options {
   // A use of a chunk counts half as much once this many budgets of chunks have been admitted
   // since. Near zero, eviction is LRU.
   double half_life_budgets = 4;
+};
+
+enum class Purpose : uint8_t {
+  kQuery,
+  // For a query that is only expected, of the newest version. It never waits for room, gives its
+  // own up to any query, and evicts only what is colder than a chunk that has just had one use.
+  kAhead,
+  // The same for files that no version has yet. It moves no held chunk, and what it fetches is dead
+  // until a version has it, so keep the admission for as long as that is expected.
+  kStaged,
+};
+
+// Whose fill it is. All the fills of one query share one, by copy.
+struct Tenant {
+  Purpose purpose = Purpose::kQuery;
+  uint64_t number = NextNumber();  // The lower has waited longer.
+
+  static uint64_t NextNumber() {
+    static std::atomic<uint64_t> last = 0;
+    return ++last;
+  }
 };
 
 // Tells eviction which chunks no current version has. It is asked only when the budget is full,
@@ -84,8 +110,10 @@ struct Usage {
   uint64_t budget_bytes = 0;
   // What counts against the budget: allocated bytes, and those reserved for fills and spill.
   uint64_t used_bytes = 0;
+  uint64_t fills_waiting = 0;  // for room
 
   // Since the mirror was opened.
+  uint64_t takeovers = 0;  // fills that had to give up their room to another
   ChunkCount carried;
   ChunkCount evicted;
   uint64_t damaged_chunks = 0;

@@ -1,4 +1,5 @@
-// Fills, carry-overs, evictions and floor updates, on the shipped mirror.
+// Fills for queries and ahead of them, carry-overs, evictions and floor updates, on the shipped
+// mirror.
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -65,7 +66,10 @@ class MirrorWorkload final : public Workload {
     during_ = after_;
     fill_.clear();
     if (!mirror_) return {"open", Open(disk, random)};
-    const uint64_t choice = random.Below(100);
+    const uint64_t choice = random.Below(112);
+    if (choice >= 108) return {"end of a spread", EndSpread(random)};
+    if (choice >= 103) return {"spread", Spread(Wishes(random, 0, kSmallFiles + 3))};
+    if (choice >= 100) return {"fetch ahead", FetchAhead(Wishes(random, 0, kSmallFiles + 3))};
     if (choice < 32) return {"fill", Fill(Wishes(random, 0, kSmallFiles), random)};
     if (choice < 48) return {"carry-over", Fill(Wishes(random, kSmallFiles, 3), random)};
     if (choice < 54) return {"abandoned fill", Abandon(Wishes(random, 0, kSmallFiles))};
@@ -75,7 +79,7 @@ class MirrorWorkload final : public Workload {
     if (choice < 93)
       return {"tidy", UnlessOverBudget(WithinBudget([&] { return mirror_->Tidy(); }))};
     if (choice < 97) return {"verify", Verify()};
-    mirror_.reset();
+    Close();
     return {"close", {}};
   }
 
@@ -96,12 +100,17 @@ class MirrorWorkload final : public Workload {
   }
 
   void Die(Moment moment) override {
-    mirror_.reset();
+    Close();
     if (moment == Moment::kDuringStep) after_ = during_;
     settled_ = false;
   }
 
  private:
+  void Close() {
+    staged_.clear();
+    mirror_.reset();
+  }
+
   static mirror::Options OptionsFor(uint64_t budget_bytes) {
     mirror::Options options;
     options.folder = kFolder;
@@ -136,6 +145,7 @@ class MirrorWorkload final : public Workload {
     mirror::Options options = OptionsFor(tight_ ? kTightBudgetBytes : 10 * kTightBudgetBytes);
     if (random.Percent(40)) options.descriptors_max = 1;
     if (random.Percent(30)) options.cache_bytes = 0;
+    if (random.Percent(50)) options.carry_first_bytes_max = 0;
     LACUNA_ASSIGN(mirror_, Mirror::Open(disk, options));
     settled_ = false;
     return {};
@@ -196,12 +206,17 @@ class MirrorWorkload final : public Workload {
     return !status.ok() && status.error().reason == "over_budget" ? Status() : status;
   }
 
-  Status Fill(const std::vector<Wish>& wishes, Random& random) {
+  static std::set<Digest> Hashes(std::span<const Wish> wishes) {
     std::set<Digest> hashes;
     for (const Wish& wish : wishes) {
       for (const uint32_t index : wish.chunks)
         hashes.insert(wish.file->footer->chunk(index).sha256);
     }
+    return hashes;
+  }
+
+  Status Fill(const std::vector<Wish>& wishes, Random& random) {
+    std::set<Digest> hashes = Hashes(wishes);
     // After a commit that failed, a cut may bring back chunks that the mirror does not claim.
     if (settled_) std::ranges::set_difference(hashes, Claimed(), std::back_inserter(fill_));
     const Status status =
@@ -224,6 +239,37 @@ class MirrorWorkload final : public Workload {
       LACUNA_ASSIGN(const auto admission, mirror_->Begin(Needed(wishes)));
       return mirror::Supply(*admission, wishes).status();
     }));
+  }
+
+  // Like a query's fill it is held whole or not at all, but it promises nothing.
+  Result<std::unique_ptr<mirror::Admission>> FillAhead(const std::vector<Wish>& wishes,
+                                                       mirror::Purpose purpose) {
+    if (settled_) std::ranges::set_difference(Hashes(wishes), Claimed(), std::back_inserter(fill_));
+    std::unique_ptr<mirror::Admission> admission;
+    const Status status = WithinBudget([&]() -> Status {
+      LACUNA_ASSIGN(admission, mirror_->Begin(Needed(wishes), {}, {purpose}));
+      LACUNA_TRY(mirror::Supply(*admission, wishes));
+      return admission->Commit();
+    });
+    settled_ = status.ok();
+    LACUNA_TRY(status);
+    return admission;
+  }
+
+  Status FetchAhead(const std::vector<Wish>& wishes) {
+    return UnlessOverBudget(FillAhead(wishes, mirror::Purpose::kAhead).status());
+  }
+
+  Status Spread(const std::vector<Wish>& wishes) {
+    auto admission = FillAhead(wishes, mirror::Purpose::kStaged);
+    if (admission.ok()) staged_.emplace_back(wishes, *std::move(admission));
+    return UnlessOverBudget(admission.status());
+  }
+
+  // The publish is committed, or else abandoned.
+  Status EndSpread(Random& random) {
+    const auto staged = std::exchange(staged_, {});
+    return staged.empty() || random.Percent(50) ? Status() : FetchAhead(staged.back().first);
   }
 
   Status Evict(Random& random) {
@@ -269,6 +315,7 @@ class MirrorWorkload final : public Workload {
   }
 
   std::unique_ptr<Mirror> mirror_;
+  std::vector<std::pair<std::vector<Wish>, std::unique_ptr<mirror::Admission>>> staged_;
   bool tight_ = false;
   bool settled_ = false;  // the disk can hold no chunk that the mirror does not claim
   Promises during_;

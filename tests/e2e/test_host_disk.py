@@ -138,6 +138,24 @@ def test_the_budget_holds_through_a_sweep_and_keeps_the_hot_set(make_cluster):
     assert cluster.host.chunk_bytes_fetched() == fetched
 
 
+def test_queries_that_each_fit_the_budget_are_all_answered(make_cluster):
+    """A join makes two fills, and the budget has room for those of a few joins."""
+    cluster = make_cluster(disk_budget="4M", threads=2)
+    parts = publish_parts(cluster, 12)
+
+    def ask(index):
+        first = index % 12 * 1_000_000
+        sql = (
+            "SELECT sum(x.a), count(*) FROM t x JOIN (SELECT id FROM t WHERE b > 0 AND id BETWEEN "
+            f"{first} AND {first + 999_999}) y USING (id)"
+        )
+        return cluster.host.rows(sql) == sum_of(parts[index % 12])
+
+    with ThreadPoolExecutor(24) as pool:
+        assert all(pool.map(ask, range(48)))
+    assert allocated_bytes(cluster.host) <= 4_000_000
+
+
 def test_a_pin_outlasts_sweeps_evict_and_restarts(make_cluster):
     cluster = make_cluster(disk_budget="6M")
     host = cluster.host

@@ -71,6 +71,8 @@ std::vector<Figure> Figures(const Parts& parts) {
       {"database_rebuilds", kCounter, usage.database_rebuilds, "Presence databases replaced"},
       {"floor_damaged", kGauge, parts.mirror.floor().damaged() ? 1U : 0U, "1 if the floor is lost"},
       {"fills_active", kGauge, fills.fills_active, "Fills running now"},
+      {"fills_waiting", kGauge, usage.fills_waiting, "Fills waiting for room in the budget"},
+      {"room_takeovers", kCounter, usage.takeovers, "Fills that gave up their room to another"},
       {"peers_connected", kGauge, fills.peers_connected, "Links to other hosts"},
       {"engine_memory_bytes", kGauge, engine.memory_bytes, "Memory that queries use"},
       {"spill_bytes", kGauge, engine.spill_bytes, "Disk space that queries have spilled to"},

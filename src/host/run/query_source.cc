@@ -185,7 +185,10 @@ Status QuerySource::FlushMetadata() {
 
 Status QuerySource::Pin(const std::string& name) {
   const std::scoped_lock lock(mutex_);
-  return parts_.mirror.Pin(name, chunks_to_pin_, metadata_);
+  LACUNA_TRY(parts_.mirror.Pin(name, chunks_to_pin_, metadata_));
+  // Before the pin, another query may have taken over the room of an early fill.
+  for (const auto& fill : fills_to_pin_) LACUNA_TRY(fill->Finish());
+  return {};
 }
 
 }  // namespace lacuna::host

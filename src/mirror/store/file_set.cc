@@ -9,12 +9,19 @@
 #include "format/token.h"
 
 namespace lacuna::mirror {
+namespace {
+
+constexpr uint64_t kEvictedHeatBytesMax = uint64_t{4} << 20U;
+constexpr uint64_t kEvictedFileBytes = 256;  // besides its heat
+
+}  // namespace
 
 FileSet::FileSet(Disk& disk, Presence& presence, uint64_t cache_bytes)
     : disk_(disk),
       presence_(presence),
       cache_bytes_(cache_bytes),
-      last_key_(presence.totals().file_key_max) {}
+      last_key_(presence.totals().file_key_max),
+      evicted_heat_(kEvictedHeatBytesMax) {}
 
 std::mutex& FileSet::LoadMutex(const FileName& name) {
   return load_mutexes_[name.id.Prefix() % load_mutexes_.size()];
@@ -100,7 +107,12 @@ Result<SparseFilePtr> FileSet::Obtain(const std::string& table, const format::Fo
   if (row) return Insert(std::make_shared<SparseFile>(disk_, name, row->key, footer, &*row));
   // The new file will replace any old one, whose row must not come back.
   LACUNA_TRY(presence_.Settle());
-  return Insert(std::make_shared<SparseFile>(disk_, name, ++last_key_, footer, nullptr));
+  auto file = std::make_shared<SparseFile>(disk_, name, ++last_key_, footer, nullptr);
+  {
+    const std::scoped_lock lock(mutex_);
+    if (const std::string* heat = evicted_heat_.Find(name)) file->RestoreHeat(*heat);
+  }
+  return Insert(std::move(file));
 }
 
 Status FileSet::RemoveIfStray(const std::string& entry) {
@@ -151,6 +163,10 @@ void FileSet::Unload(std::vector<SparseFilePtr> files) {
     const auto [first, end] = by_id_.equal_range(file->name().id);
     const auto entry =
         std::find_if(first, end, [&](const auto& other) { return *other.second == file; });
+    if (!file->Held(file->footer_slot())) {
+      const std::string heat = file->SaveHeat();
+      evicted_heat_.Put(file->name(), heat, kEvictedFileBytes + heat.size());
+    }
     memory_bytes_ -= file->memory_bytes();
     files_.erase(entry->second);
     by_id_.erase(entry);

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/lru_map.h"
 #include "base/result.h"
 #include "format/footer.h"
 #include "mirror/store/presence.h"
@@ -60,6 +61,8 @@ class FileSet {
   std::list<SparseFilePtr> files_;  // least recently used first
   std::unordered_multimap<Digest, std::list<SparseFilePtr>::iterator> by_id_;
   std::atomic<uint64_t> memory_bytes_ = 0;
+  // The heat of files that were evicted whole, so that a query which recurs adds to it.
+  LruMap<FileName, std::string> evicted_heat_;
 };
 
 }  // namespace lacuna::mirror

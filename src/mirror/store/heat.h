@@ -8,6 +8,15 @@
 
 namespace lacuna::mirror {
 
+// The order of eviction, lowest first. Every dead chunk is below zero, and every other is not.
+using Rank = int64_t;
+
+inline Rank RankOf(float heat, bool dead) {
+  constexpr double kStepsPerHalfLife = 1 << 17;
+  constexpr Rank kDeadOffset = Rank{1} << 60U;
+  return static_cast<Rank>(heat * kStepsPerHalfLife) - (dead ? kDeadOffset : 0);
+}
+
 // Heat is kept as log2 of the sum of 2^(time of each use), with time in half-lives. All heats then
 // decay alike, so a stored one never needs updating and the lowest is always the coldest. Time is
 // measured in bytes admitted, so an idle host forgets nothing. Thread-safe.
@@ -26,26 +35,39 @@ class HeatClock {
     now_ += kTick + (static_cast<double>(bytes_admitted) / half_life_bytes_);
   }
 
-  static float AfterUse(float heat, double now) {
-    return static_cast<float>(now + std::min(kLeadMax, std::log2(1 + std::exp2(heat - now))));
+  // The rank of a chunk whose only use was when `bytes_ago` fewer bytes had been admitted.
+  Rank RankOfOneUse(int64_t bytes_ago = 0) const {
+    return RankOf(static_cast<float>(now_ - (static_cast<double>(bytes_ago) / half_life_bytes_)),
+                  false);
   }
+
+  // One query's use of its chunks.
+  class Use {
+   public:
+    // The queries of a sweep share a few columns and all footers, so for a while those seem to be
+    // much in use. So the larger a query's share of the budget, the fewer uses it can add up to:
+    // from 16 for a 32nd down to 2 for a quarter. A small query that recurs then outranks them.
+    Use(double now, double budget_share)
+        : now_(now), lead_max_(std::clamp(-std::log2(budget_share) - 1, kLeadMin, kLeadMax)) {}
+
+    float After(float heat) const {
+      const double lead = std::min(lead_max_, std::log2(1 + std::exp2(heat - now_)));
+      return std::max(heat, static_cast<float>(now_ + lead));
+    }
+
+   private:
+    double now_;
+    double lead_max_;
+  };
 
  private:
   static constexpr double kTick = 1e-5;
   // No chunk counts for more than 2^kLeadMax uses, so a new hot set soon displaces an old one.
   static constexpr double kLeadMax = 4;
+  static constexpr double kLeadMin = 1;
 
   std::atomic<double> now_;
   const double half_life_bytes_;
 };
-
-// The order of eviction, lowest first. Every dead chunk is below zero, and every other is not.
-using Rank = int64_t;
-
-inline Rank RankOf(float heat, bool dead) {
-  constexpr double kStepsPerHalfLife = 1 << 17;
-  constexpr Rank kDeadOffset = Rank{1} << 60U;
-  return static_cast<Rank>(heat * kStepsPerHalfLife) - (dead ? kDeadOffset : 0);
-}
 
 }  // namespace lacuna::mirror

@@ -107,10 +107,13 @@ class SparseFile {
   // A cheaper test, which finds deletion and truncation.
   bool SizeIntact() const;
 
-  void Use(std::span<const uint32_t> indexes, double now);
+  void Use(std::span<const uint32_t> indexes, const HeatClock::Use& use);
   // Raises a slot's heat to at least `heat`.
   void Warm(uint32_t index, float heat);
   float heat(uint32_t index) const;
+  // As FileRow::heat, to outlast a file that has no row.
+  std::string SaveHeat() const;
+  void RestoreHeat(std::string_view saved);
   // Marks it as in no current version, with those of its chunks that are in none either.
   void Retire(std::span<const uint32_t> dead);
   void Revive();
@@ -160,6 +163,7 @@ class SparseFile {
   void MoveLocked(uint32_t index, State to, Update& update);
   void EvictLocked(std::span<const uint32_t> indexes, Update& update);
   FileRow RowLocked() const;
+  std::string HeatLocked() const;
   void MeasureLocked();
   void ChargeLocked();
 

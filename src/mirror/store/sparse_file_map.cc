@@ -10,13 +10,9 @@
 
 namespace lacuna::mirror {
 
-void SparseFile::Load(const FileRow& row) {
+void SparseFile::RestoreHeat(std::string_view saved) {
   const std::scoped_lock lock(mutex_);
-  for (uint32_t index = 0; index < footer_slot(); ++index) {
-    if (row.Holds(index)) slots_[index].state = State::kHeld;
-  }
-  slots_.back().state = State::kHeld;
-  ByteReader reader(row.heat);
+  ByteReader reader(saved);
   for (uint64_t index = 0; !reader.rest().empty();) {
     const uint64_t step = reader.Varint();
     const auto heat = std::bit_cast<float>(reader.U32());
@@ -26,6 +22,35 @@ void SparseFile::Load(const FileRow& row) {
     slots_[index].heat = heat;
     slots_[index].dead = step % 2 == 1;
   }
+  retired_ = slots_.back().dead;
+}
+
+std::string SparseFile::HeatLocked() const {
+  ByteWriter heats;
+  uint32_t last = 0;
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    const Slot& slot = slots_[index];
+    // The heat of an evicted chunk is kept, so that it counts if the chunk comes back.
+    if (slot.heat > 0 || slot.dead) {
+      heats.Varint((uint64_t{index - std::exchange(last, index)} * 2) + (slot.dead ? 1 : 0));
+      heats.U32(std::bit_cast<uint32_t>(slot.heat));
+    }
+  }
+  return heats.Take();
+}
+
+std::string SparseFile::SaveHeat() const {
+  const std::scoped_lock lock(mutex_);
+  return HeatLocked();
+}
+
+void SparseFile::Load(const FileRow& row) {
+  RestoreHeat(row.heat);
+  const std::scoped_lock lock(mutex_);
+  for (uint32_t index = 0; index < footer_slot(); ++index) {
+    if (row.Holds(index)) slots_[index].state = State::kHeld;
+  }
+  slots_.back().state = State::kHeld;
   retired_ = row.retired;
   recorded_bytes_ = allocated_bytes_ = row.allocated_bytes;
   MeasureLocked();
@@ -46,15 +71,8 @@ FileRow SparseFile::RowLocked() const {
   row.retired = retired_;
   row.coldest = std::numeric_limits<Rank>::max();
   row.map.resize((footer_slot() + 7) / 8);
-  ByteWriter heats;
-  uint32_t last = 0;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     const Slot& slot = slots_[index];
-    // The heat of an evicted chunk is kept, so that it counts if the chunk comes back.
-    if (slot.heat > 0 || slot.dead) {
-      heats.Varint((uint64_t{index - std::exchange(last, index)} * 2) + (slot.dead ? 1 : 0));
-      heats.U32(std::bit_cast<uint32_t>(slot.heat));
-    }
     if (!slot.recorded()) {
       row.loose = row.loose || slot.state != State::kHole || slot.claims > 0;
       continue;
@@ -67,7 +85,7 @@ FileRow SparseFile::RowLocked() const {
       row.coldest = std::min(row.coldest, RankOf(slot.heat, slot.dead));
     }
   }
-  row.heat = heats.Take();
+  row.heat = HeatLocked();
   return row;
 }
 
@@ -227,13 +245,13 @@ SparseFile::Chores SparseFile::chores() const {
   return chores;
 }
 
-void SparseFile::Use(std::span<const uint32_t> indexes, double now) {
+void SparseFile::Use(std::span<const uint32_t> indexes, const HeatClock::Use& use) {
   const std::scoped_lock lock(mutex_);
   // Chunks that are read together have equal heats, so the logarithm is seldom needed.
   std::pair<float, float> last(-1, 0);
   for (const uint32_t index : indexes) {
     float& heat = slots_[index].heat;
-    if (heat != last.first) last = {heat, HeatClock::AfterUse(heat, now)};
+    if (heat != last.first) last = {heat, use.After(heat)};
     heat = last.second;
     slots_.back().heat = std::max(slots_.back().heat, heat);
   }
@@ -260,6 +278,7 @@ void SparseFile::Retire(std::span<const uint32_t> dead) {
 
 void SparseFile::Revive() {
   const std::scoped_lock lock(mutex_);
+  if (!retired_) return;
   for (Slot& slot : slots_) slot.dead = false;
   retired_ = false;
   row_stale_ = true;

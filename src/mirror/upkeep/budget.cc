@@ -1,6 +1,7 @@
 #include "mirror/upkeep/budget.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "base/text.h"
@@ -16,13 +17,16 @@ constexpr uint64_t kDiskMarginShare = 50;
 constexpr uint64_t kDiskMarginBytesMax = uint64_t{1} << 30U;
 // An eviction frees this share of the budget more than it must, so that few fills wait for one.
 constexpr uint64_t kSlackShare = 64;
+// The room that is kept ready is at most this share of the budget.
+constexpr uint64_t kReadyShareMax = 3;
 // Roots and pages are small and every query needs them, so they are evicted only past this share.
 constexpr uint64_t kPageShare = 8;
 
 }  // namespace
 
 Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
-               PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey)
+               PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey,
+               const HeatClock& clock)
     : is_default_(kind == Kind::kDefault),
       bytes_(bytes),
       disk_(disk),
@@ -31,7 +35,8 @@ Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSe
       pages_(pages),
       ledger_(ledger),
       evictor_(evictor),
-      survey_(survey) {
+      survey_(survey),
+      clock_(clock) {
   // Starting on a full disk is no reason to evict.
   if (is_default_) bytes_ = std::max(bytes, used_bytes() + (used_bytes() / kSlackShare));
 }
@@ -77,32 +82,33 @@ Status Budget::FreeUnheld() {
   return {};
 }
 
-Status Budget::MakeRoom(const Turn& turn, std::string_view purpose) {
+Status Budget::MakeRoom(const Turn& turn, std::string_view purpose, const Evictor::Scope& scope) {
   LACUNA_CHECK(turn.owns_lock());
   if (SpareBytes() >= 0) return {};
   LACUNA_TRY(FreeUnheld());
   // Only the budget may evict. A disk that others have filled may have room again in a moment.
   const int64_t disk_spare = DiskSpareBytes();
   const int64_t freed = std::max<int64_t>(ExcessBytes(), 0);
-  if (disk_spare >= -freed) return EvictExcess(purpose);
+  if (disk_spare >= -freed) return EvictExcess(purpose, scope);
   return Fail(Code::kNoSpace, "disk_full",
               "no room for {}: the disk of {} is {} short; free some of it, run `lacuna evict`, or "
               "set a disk_budget that the disk can hold",
               purpose, disk_.folder.string(), FormatSize(-disk_spare - freed));
 }
 
-Status Budget::EvictExcess(std::string_view purpose) {
+Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope) {
   if (is_default_) GrowDefault();
   // Neighbours share blocks, so an eviction may free less than it planned to.
   for (int64_t excess = ExcessBytes(); excess > 0; excess = ExcessBytes()) {
     const auto needed = static_cast<uint64_t>(excess);
-    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(needed + (bytes_ / kSlackShare), {}));
+    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(needed + (bytes_ / kSlackShare), scope));
     if (plan.bytes < needed) {
       // The log of a large transaction may be all that is in the way.
       LACUNA_TRY(presence_.Shrink());
       if (ExcessBytes() < excess) continue;
       return OverBudget(purpose, needed - plan.bytes);
     }
+    been_full_ = true;
     EvictReport report;
     LACUNA_TRY(evictor_.Apply(std::move(plan), report));
     if (report.evicted.chunks + report.files_removed == 0) return OverBudget(purpose, needed);
@@ -116,7 +122,7 @@ Status Budget::Enforce() {
   if (used <= bytes_ || used == stuck_at_bytes_) return {};
   const Turn turn = TakeTurn(0, Dead::kFindFirst);
   LACUNA_TRY(FreeUnheld());
-  Status status = EvictExcess("what is held");
+  Status status = EvictExcess("what is held", {});
   if (!status.ok()) stuck_at_bytes_ = used_bytes();
   return status;
 }
@@ -135,6 +141,7 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
     survey_.Run();
   }
   const Turn turn(turn_mutex_);
+  been_full_ = false;
   const uint64_t used_before = used_bytes();
   LACUNA_TRY(ledger_.Reclaim(files_.Loaded()));
   Evictor::Scope scope{.table = request.table};
@@ -156,27 +163,34 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
   return report;
 }
 
-Budget::Tenant::Tenant(Budget& budget) : budget_(budget) {
-  const std::scoped_lock lock(budget_.mutex_);
-  ++budget_.tenants_;
+void Budget::NoteFill(uint64_t bytes) {
+  // The memory of a large fill fades by half with each budget that is fetched.
+  const double fading = std::exp2(-static_cast<double>(bytes) / static_cast<double>(bytes_));
+  const auto remembered = static_cast<uint64_t>(static_cast<double>(ready_bytes_) * fading);
+  ready_bytes_ = std::min(std::max(bytes, remembered), bytes_ / kReadyShareMax);
 }
 
-Budget::Tenant::~Tenant() {
-  const std::scoped_lock lock(budget_.mutex_);
-  --budget_.tenants_;
-  ++budget_.departures_;
-  budget_.departed_.notify_all();
-}
-
-uint64_t Budget::departures() const {
-  const std::scoped_lock lock(mutex_);
-  return departures_;
-}
-
-bool Budget::AwaitDeparture(uint64_t seen, Deadline deadline, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  if (Clock::now() >= deadline || (tenants_ == 0 && departures_ == seen)) return false;
-  return departed_.wait_until(lock, stop, deadline, [&] { return departures_ > seen; });
+Status Budget::KeepRoomReady() {
+  const auto ready = static_cast<int64_t>(ready_bytes_);
+  // Freeing would compete for the disk with a large fill that is running.
+  const bool busy = disk_.reserved_bytes > ready / 4;
+  if (!been_full_ || busy || -ExcessBytes() >= ready || used_bytes() == readied_at_bytes_) {
+    return {};
+  }
+  {
+    const Turn turn = TakeTurn(ready, Dead::kFindFirst);
+    const int64_t short_bytes = ready + ExcessBytes();
+    if (short_bytes <= 0) return {};
+    const Evictor::Scope scope{.rank_below = clock_.RankOfOneUse(2 * ready)};
+    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(short_bytes + (bytes_ / kSlackShare), scope));
+    EvictReport report;
+    LACUNA_TRY(evictor_.Apply(std::move(plan), report, Evictor::Punch::kLater));
+  }
+  // The slow part, for which no fill has to wait.
+  LACUNA_TRY(ledger_.Reclaim(files_.Loaded(), Deadline()));
+  LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
+  readied_at_bytes_ = used_bytes();
+  return {};
 }
 
 }  // namespace lacuna::mirror

@@ -2,12 +2,9 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <cstdint>
 #include <mutex>
-#include <stop_token>
 
-#include "base/clock.h"
 #include "base/result.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/ledger.h"
@@ -32,7 +29,8 @@ class Budget {
   enum class Kind : uint8_t { kGiven, kDefault };
 
   Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
-         PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey);
+         PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey,
+         const HeatClock& clock);
 
   uint64_t bytes() const { return bytes_; }
   // Allocated and reserved.
@@ -44,32 +42,23 @@ class Budget {
   Turn TakeTurn(uint64_t bytes, Dead dead);
   // Evicts until what is reserved fits the budget, unless it would still not fit the disk.
   // `purpose` completes "no room for".
-  Status MakeRoom(const Turn& turn, std::string_view purpose);
+  Status MakeRoom(const Turn& turn, std::string_view purpose, const Evictor::Scope& scope = {});
   Result<EvictReport> Evict(const EvictRequest& request);
   // Evicts if the mirror is over its budget with no fill to blame, as when the budget was lowered.
   Status Enforce();
 
-  // Counts a query that claims chunks or reserves space, for the sake of those that wait for it.
-  class Tenant {
-   public:
-    explicit Tenant(Budget& budget);
-    Tenant(const Tenant&) = delete;
-    Tenant& operator=(const Tenant&) = delete;
-    ~Tenant();
-
-   private:
-    Budget& budget_;
-  };
-  uint64_t departures() const;
-  // Waits until departures() is past `seen`. False if the time is up, or no tenant is left to go.
-  bool AwaitDeparture(uint64_t seen, Deadline deadline, const std::stop_token& stop);
+  // Notes what a fill fetches, for KeepRoomReady.
+  void NoteFill(uint64_t bytes);
+  // Once the mirror has been full, evicts ahead of need, so that a fill as large as the recent ones
+  // does not wait for that. It takes only chunks that have had one use, a while ago.
+  Status KeepRoomReady();
 
  private:
   int64_t DiskSpareBytes() const;
   Status FreeUnheld();
   int64_t ExcessBytes() const { return static_cast<int64_t>(used_bytes() - bytes_); }
   void GrowDefault();
-  Status EvictExcess(std::string_view purpose);
+  Status EvictExcess(std::string_view purpose, const Evictor::Scope& scope);
   Error OverBudget(std::string_view purpose, uint64_t short_bytes) const;
 
   const bool is_default_;
@@ -81,13 +70,12 @@ class Budget {
   Ledger& ledger_;
   Evictor& evictor_;
   Survey& survey_;
+  const HeatClock& clock_;
   std::mutex turn_mutex_;
   std::atomic<uint64_t> stuck_at_bytes_ = 0;  // what was used when Enforce last gave up
-
-  mutable std::mutex mutex_;
-  std::condition_variable_any departed_;
-  uint64_t tenants_ = 0;
-  uint64_t departures_ = 0;
+  std::atomic<bool> been_full_ = false;
+  std::atomic<uint64_t> ready_bytes_ = 0;
+  std::atomic<uint64_t> readied_at_bytes_ = 0;  // what was used when KeepRoomReady last ended
 };
 
 }  // namespace lacuna::mirror

@@ -43,6 +43,37 @@ TEST_F(EvictionTest, HotSetSurvivesASweepOfThreeBudgetsAndARestart) {
   EXPECT_GT(FolderBytes(), kBudget / 4 * 3);
 }
 
+TEST_F(EvictionTest, SmallQueryThatRecursOutlastsLargeOnesThatShareChunks) {
+  options_.cache_bytes = 0;  // So that an evicted file leaves memory.
+  Restart();
+  const TestFile small = File(0);
+  for (int round = 0; round < 8; ++round) {
+    const uint64_t fetched = Fetches(small, {0});
+    EXPECT_TRUE(round < 4 || fetched == 0) << round;
+    std::vector<TestFile> files;
+    for (int i = 0; i < 7; ++i) files.push_back(File(next_file_++));
+    std::vector<Wish> wishes;
+    for (const TestFile& file : files) wishes.push_back({&file, {}});
+    for (int use = 0; use < 5; ++use) ASSERT_OK(RunQuery(*mirror_, kTable, wishes));
+  }
+}
+
+TEST_F(EvictionTest, FullMirrorKeepsRoomReadyFromWhatWasUsedOnce) {
+  const TestFile hot = File(0);
+  for (int use = 0; use < 3; ++use) Fetches(hot);
+  Sweep(kBudgetFiles - 3);
+  ASSERT_OK(mirror_->Tidy());
+  EXPECT_EQ(mirror_->usage().evicted.chunks, 0);
+  Sweep(3);
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_OK(mirror_->Tidy());
+    EXPECT_EQ(Lacking(hot) + Lacking(File(next_file_ - 1)), 0);
+    const uint64_t evicted = mirror_->usage().evicted.chunks;
+    Sweep(1);
+    EXPECT_EQ(mirror_->usage().evicted.chunks, evicted);
+  }
+}
+
 TEST_F(EvictionTest, FootersThatAScanLookedUpDoNotOutlastNewerOnes) {
   const TestFile old = File(0);
   ASSERT_OK(mirror_->PutFooters(kTable, {&old.footer, 1}));

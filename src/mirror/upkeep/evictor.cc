@@ -78,7 +78,7 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
   return plan;
 }
 
-Status Evictor::Apply(EvictionPlan plan, EvictReport& report) {
+Status Evictor::Apply(EvictionPlan plan, EvictReport& report, Punch punch) {
   std::ranges::sort(plan.victims, {}, [](const EvictionPlan::Victim& victim) {
     return std::pair(victim.file, victim.index);
   });
@@ -95,14 +95,14 @@ Status Evictor::Apply(EvictionPlan plan, EvictReport& report) {
     batch[file].evict = std::move(indexes);
     memory_bytes += file->memory_bytes();
     if (memory_bytes < kBatchMemoryBytesMax) continue;
-    LACUNA_TRY(EvictBatch(std::exchange(batch, {}), report));
+    LACUNA_TRY(EvictBatch(std::exchange(batch, {}), report, punch));
     memory_bytes = 0;
     ledger_.TrimCache();
   }
-  return EvictBatch(batch, report);
+  return EvictBatch(batch, report, punch);
 }
 
-Status Evictor::EvictBatch(const Batch& batch, EvictReport& report) {
+Status Evictor::EvictBatch(const Batch& batch, EvictReport& report, Punch punch) {
   // The bits go first, durably. A crash before the punch leaves rows that are marked loose.
   LACUNA_TRY(ledger_.Commit(batch));
   std::vector<SparseFilePtr> files;
@@ -119,7 +119,7 @@ Status Evictor::EvictBatch(const Batch& batch, EvictReport& report) {
       evicted_.Add(length);
     }
   }
-  return ledger_.Reclaim(files);
+  return punch == Punch::kNow ? ledger_.Reclaim(files) : Status();
 }
 
 ChunkCount Evictor::evicted() const {

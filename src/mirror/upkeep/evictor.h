@@ -39,19 +39,22 @@ class Evictor {
     Rank rank_below = std::numeric_limits<Rank>::max();
   };
 
+  // kLater leaves the evicted bytes for a Ledger::Reclaim.
+  enum class Punch : uint8_t { kNow, kLater };
+
   Evictor(Presence& presence, FileSet& files, Ledger& ledger, const HeatClock& clock)
       : presence_(presence), files_(files), ledger_(ledger), clock_(clock) {}
 
   // The coldest slots that are neither pinned nor in use, up to about `bytes`.
   Result<EvictionPlan> Plan(uint64_t bytes, const Scope& scope);
   // Passes over what a query has claimed since. Adds to `report`.
-  Status Apply(EvictionPlan plan, EvictReport& report);
+  Status Apply(EvictionPlan plan, EvictReport& report, Punch punch = Punch::kNow);
 
   ChunkCount evicted() const;
 
  private:
   Result<std::vector<HeldSlot>> Candidates(SparseFile& file);
-  Status EvictBatch(const Batch& batch, EvictReport& report);
+  Status EvictBatch(const Batch& batch, EvictReport& report, Punch punch);
 
   Presence& presence_;
   FileSet& files_;

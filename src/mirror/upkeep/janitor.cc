@@ -76,7 +76,8 @@ Status Janitor::Tidy(const std::stop_token& stop) {
       // The database's lock is not fair, so queries would wait for the whole backlog.
       return !stop.stop_possible() || SleepFor(last_transaction, stop);
     }));
-    return budget_.Enforce();
+    LACUNA_TRY(budget_.Enforce());
+    return budget_.KeepRoomReady();
   });
 }
 

@@ -1,4 +1,4 @@
-#include "mirror/open_admission.h"
+#include "mirror/open_fill.h"
 
 #include <algorithm>
 #include <map>
@@ -21,7 +21,7 @@ namespace {
 struct Need {
   Claim claim;
   uint64_t asked_before = 0;
-  // Chunks that are read from another file's copy. Fixed once the admission is open.
+  // Chunks that are read from another file's copy. Fixed while a query has the admission.
   std::map<uint32_t, Source> borrowed;
 
   const SparseFilePtr& file() const { return claim.file(); }
@@ -40,9 +40,8 @@ struct Need {
 // A held chunk on its way to a new offset.
 struct Carry {
   Need* to = nullptr;
-  Source from;
-  bool move = false;  // the old copy goes when the new one is held
-  bool copied = false;
+  uint32_t index = 0;  // a key of to->borrowed
+  bool move = false;   // the old copy goes when the new one is held
 };
 
 uint64_t Length(const SparseFilePtr& file, uint32_t index) {
@@ -51,7 +50,8 @@ uint64_t Length(const SparseFilePtr& file, uint32_t index) {
 
 class FillAdmission final : public Admission {
  public:
-  explicit FillAdmission(Parts& parts) : parts_(parts), number_(++parts.fills_begun) {}
+  FillAdmission(Parts& parts, Purpose purpose)
+      : parts_(parts), purpose_(purpose), number_(++parts.fills_begun) {}
   FillAdmission(const FillAdmission&) = delete;
   FillAdmission& operator=(const FillAdmission&) = delete;
   ~FillAdmission() override {
@@ -64,16 +64,24 @@ class FillAdmission final : public Admission {
     LACUNA_TRY(ClaimAll(needed));
     if (std::ranges::any_of(needs_, LacksAnything)) {
       LACUNA_TRY(FindHeldCopies());
-      LACUNA_ASSIGN(std::vector<Carry> carries, Reserve());
-      CarryOver(std::move(carries));
+      LACUNA_TRY(Reserve());
+      PlanCarries();
     }
-    tenant_.emplace(parts_.budget);
+    for (const Need& need : needs_) {
+      if (purpose_ == Purpose::kAhead) need.file()->Revive();
+      if (purpose_ != Purpose::kStaged) continue;
+      if (const auto lacking = need.Lacking(); !lacking.empty()) need.file()->Retire(lacking);
+    }
     return {};
   }
 
-  // Whether it could fit once other queries have ended.
-  bool WorthWaiting() const {
-    return coverage_.held.bytes + coverage_.lacking.bytes < parts_.budget.bytes();
+  bool carries_wait() const { return committed_ && !carries_.empty(); }
+
+  // Nobody else may be using the admission.
+  void FinishCarries() {
+    CarryOver();
+    // If it fails, the chunks stay held where they are.
+    static_cast<void>(Commit());
   }
 
   std::vector<format::FileChunks> Wanted() const override {
@@ -126,6 +134,13 @@ class FillAdmission final : public Admission {
 
   Status Commit() override {
     const std::scoped_lock lock(commit_mutex_);
+    LACUNA_TRY(CommitLocked());
+    committed_ = true;
+    return {};
+  }
+
+ private:
+  Status CommitLocked() {
     // If the database is replaced on the way, more is unheld than the batch says.
     for (uint64_t rebuilds = parts_.presence.rebuilds();;) {
       LACUNA_ASSIGN(const Batch batch, CheckedChanges());
@@ -141,7 +156,10 @@ class FillAdmission final : public Admission {
     }
   }
 
- private:
+  uint64_t needed_bytes() const {
+    return coverage_.held.bytes + coverage_.elsewhere.bytes + coverage_.lacking.bytes;
+  }
+
   static bool LacksAnything(const Need& need) {
     return !need.file()->Readable(need.file()->footer_slot()) ||
            !need.file()->Holes(need.claim.indexes()).empty();
@@ -218,23 +236,25 @@ class FillAdmission final : public Admission {
     return {};
   }
 
-  // Reserves for what must be fetched, and returns the carries that there is room for as well.
-  Result<std::vector<Carry>> Reserve() {
+  // Reserves for what must be fetched.
+  Status Reserve() {
     const auto has_footer = [](const Need& need) {
       return need.file()->Readable(need.file()->footer_slot());
     };
-    const bool must_grow = coverage_.lacking.chunks > 0 || !std::ranges::all_of(needs_, has_footer);
-    if (!must_grow) return ChooseCarries(parts_.budget.TakeTurn(0, Budget::Dead::kAsKnown));
+    if (coverage_.lacking.chunks == 0 && std::ranges::all_of(needs_, has_footer)) return {};
     LACUNA_TRY(parts_.janitor.ScanOnce());
     const uint64_t bytes = coverage_.lacking.bytes + (coverage_.lacking.chunks * 2 * kBlockBytes);
-    const Budget::Turn turn = parts_.budget.TakeTurn(
-        bytes, WorthWaiting() ? Budget::Dead::kFindFirst : Budget::Dead::kAsKnown);
+    const bool may_fit = needed_bytes() < parts_.budget.bytes();
+    const Budget::Turn turn =
+        parts_.budget.TakeTurn(bytes, may_fit ? Budget::Dead::kFindFirst : Budget::Dead::kAsKnown);
     for (const Need& need : needs_) need.file()->Reserve(need.Lacking());
-    const Status room = parts_.budget.MakeRoom(turn, Describe());
-    if (room.ok()) return ChooseCarries(turn);
+    Evictor::Scope scope;
+    if (purpose_ != Purpose::kQuery) scope.rank_below = parts_.clock.RankOfOneUse();
+    Status room = parts_.budget.MakeRoom(turn, Describe(), scope);
+    if (room.ok()) parts_.budget.NoteFill(bytes);
     // Before the next fill's turn, so that it does not count what this one had reserved.
-    needs_.clear();
-    return room.error();
+    if (!room.ok()) needs_.clear();
+    return room;
   }
 
   std::string Describe() const {
@@ -247,36 +267,46 @@ class FillAdmission final : public Admission {
     return std::format("{} of {}", FormatSize(coverage_.lacking.bytes), tables);
   }
 
-  // Nothing is evicted to make room for a copy: the chunk is read where it is instead.
-  std::vector<Carry> ChooseCarries(const Budget::Turn& /*turn*/) {
-    std::vector<Carry> carries;
-    if (coverage_.elsewhere.chunks == 0) return carries;
-    int64_t spare = parts_.budget.SpareBytes();
+  // Chooses the borrowed chunks that should get a copy of their own, and copies them if a query
+  // would hardly notice.
+  void PlanCarries() {
+    if (purpose_ == Purpose::kStaged) return;
+    uint64_t bytes = 0;
     for (Need& need : needs_) {
-      std::vector<uint32_t> chosen;
-      for (auto entry = need.borrowed.begin(); entry != need.borrowed.end();) {
-        const auto place = entry++;
-        Source& source = place->second;
+      for (const auto& [index, source] : need.borrowed) {
         const bool move = source.same_rows && source.file()->asked() != number_;
         // Chunks move to the newer file. They move back only once the older has been asked for
         // twice running, so that queries on two versions do not push them to and fro.
         const bool stay = move && source.file()->key() > need.file()->key() &&
                           source.file()->asked() >= need.asked_before;
-        const auto cost =
-            static_cast<int64_t>(Length(need.file(), place->first) + (2 * kBlockBytes));
-        if (stay || cost > spare) continue;
-        spare -= cost;
-        chosen.push_back(place->first);
-        carries.push_back({&need, std::move(source), move});
-        need.borrowed.erase(place);
+        if (stay) continue;
+        carries_.push_back({&need, index, move});
+        bytes += Length(need.file(), index);
       }
-      if (!chosen.empty()) need.file()->Reserve(chosen);
     }
-    return carries;
+    if (purpose_ == Purpose::kAhead || bytes <= parts_.options.carry_first_bytes_max) CarryOver();
+  }
+
+  // Nothing is evicted to make room for a copy: the chunk goes on being read where it is.
+  std::vector<Carry> ReserveCarries() {
+    std::vector<Carry> chosen;
+    std::map<Need*, std::vector<uint32_t>> indexes;
+    const Budget::Turn turn = parts_.budget.TakeTurn(0, Budget::Dead::kAsKnown);
+    int64_t spare = parts_.budget.SpareBytes();
+    for (const Carry& carry : std::exchange(carries_, {})) {
+      const SparseFilePtr& file = carry.to->file();
+      const auto cost = static_cast<int64_t>(Length(file, carry.index) + (2 * kBlockBytes));
+      if (cost > spare || file->Readable(carry.index)) continue;
+      spare -= cost;
+      chosen.push_back(carry);
+      indexes[carry.to].push_back(carry.index);
+    }
+    for (const auto& [need, reserved] : indexes) need->file()->Reserve(reserved);
+    return chosen;
   }
 
   Status Copy(const Carry& carry) {
-    const Source& from = carry.from;
+    const Source& from = carry.to->borrowed.at(carry.index);
     const SparseFilePtr& to = carry.to->file();
     std::string bytes(Length(from.file(), from.index()), '\0');
     LACUNA_TRY(parts_.ledger.ReadChecked(from.file(), from.index(), bytes));
@@ -287,26 +317,32 @@ class FillAdmission final : public Admission {
     return {};
   }
 
-  void CarryOver(std::vector<Carry> carries) {
-    LACUNA_CHECK(ParallelFor(carries.size(), CopyThreads(), [&](size_t i) {
-                   carries[i].copied = Copy(carries[i]).ok();
+  void CarryOver() {
+    if (carries_.empty()) return;
+    const std::vector<Carry> carries = ReserveCarries();
+    std::vector<Status> copied(carries.size());
+    // After the answer there is no hurry, and other queries want the cores.
+    LACUNA_CHECK(ParallelFor(carries.size(), committed_ ? 1 : CopyThreads(), [&](size_t i) {
+                   copied[i] = Copy(carries[i]);
                    return Status();
                  }).ok());
-    for (Carry& carry : carries) {
-      const uint32_t index = carry.from.wanted;
-      const uint64_t length = Length(carry.to->file(), index);
-      if (carry.copied) {
+    for (size_t i = 0; i < carries.size(); ++i) {
+      Need& need = *carries[i].to;
+      const auto source = need.borrowed.find(carries[i].index);
+      const uint64_t length = Length(need.file(), source->first);
+      if (copied[i].ok()) {
         ++parts_.carried_chunks;
         parts_.carried_bytes += length;
-        if (carry.move) moves_.push_back(std::move(carry.from));
-      } else if (carry.from.file()->Readable(carry.from.index())) {
-        carry.to->borrowed.emplace(index, std::move(carry.from));
+        if (carries[i].move) moves_.push_back(std::move(source->second));
+      } else if (source->second.file()->Readable(source->second.index())) {
+        continue;
       } else {
         // The old copy was damaged.
         --coverage_.elsewhere.chunks;
         coverage_.elsewhere.bytes -= length;
         coverage_.lacking.Add(length);
       }
+      need.borrowed.erase(source);
     }
   }
 
@@ -381,20 +417,31 @@ class FillAdmission final : public Admission {
   void CountUse() {
     parts_.clock.Advance(coverage_.lacking.bytes);
     const double now = parts_.clock.now();
-    for (const Need& need : needs_) {
-      need.file()->Use(need.claim.indexes(), now);
-      for (const auto& [index, source] : need.borrowed) {
-        source.file()->Use(source.claim.indexes(), now);
+    const HeatClock::Use use(
+        now, static_cast<double>(needed_bytes() + 1) / static_cast<double>(parts_.budget.bytes()));
+    const auto count = [&](const Claim& claim) {
+      if (purpose_ == Purpose::kQuery) {
+        claim.file()->Use(claim.indexes(), use);
+        return;
       }
+      // An expectation is worth one use at most, however often it is repeated.
+      for (const uint32_t index : claim.indexes())
+        claim.file()->Warm(index, static_cast<float>(now));
+    };
+    for (const Need& need : needs_) {
+      count(need.claim);
+      for (const auto& [index, source] : need.borrowed) count(source.claim);
     }
   }
 
   Parts& parts_;
+  const Purpose purpose_;
   const uint64_t number_;
-  std::optional<Budget::Tenant> tenant_;
   std::vector<Need> needs_;
   std::unordered_multimap<Digest, size_t> by_id_;
   Coverage coverage_;
+  std::vector<Carry> carries_;  // not yet made
+  std::atomic<bool> committed_ = false;
 
   std::mutex fetched_mutex_;
   std::set<std::pair<int64_t, uint32_t>> fetched_;  // by file key and chunk index
@@ -406,21 +453,17 @@ class FillAdmission final : public Admission {
 
 }  // namespace
 
-Result<std::unique_ptr<Admission>> OpenAdmission(Parts& parts,
-                                                 std::span<const format::FileChunks> needed,
-                                                 const std::stop_token& stop) {
-  const Deadline deadline = After(parts.options.room_wait);
-  while (true) {
-    const uint64_t departures = parts.budget.departures();
-    auto admission = std::make_unique<FillAdmission>(parts);
-    const Status opened = admission->Open(needed);
-    if (opened.ok()) return admission;
-    if (opened.error().code != Code::kNoSpace || !admission->WorthWaiting()) return opened.error();
-    admission.reset();
-    if (parts.budget.AwaitDeparture(departures, deadline, stop)) continue;
-    if (stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "the fill was cancelled");
-    return opened.error();
-  }
+Result<std::unique_ptr<Admission>> OpenFill(Parts& parts,
+                                            std::span<const format::FileChunks> needed,
+                                            Purpose purpose) {
+  auto fill = std::make_unique<FillAdmission>(parts, purpose);
+  LACUNA_TRY(fill->Open(needed));
+  return fill;
+}
+
+void LeaveFill(Parts& parts, std::shared_ptr<Admission> fill) {
+  auto opened = std::static_pointer_cast<FillAdmission>(std::move(fill));
+  if (opened->carries_wait()) parts.errands.Add([opened] { opened->FinishCarries(); });
 }
 
 }  // namespace lacuna::mirror

@@ -1,0 +1,104 @@
+#include "mirror/seated_admission.h"
+
+#include <utility>
+
+#include "mirror/open_fill.h"
+
+namespace lacuna::mirror {
+namespace {
+
+uint64_t BytesOf(std::span<const format::FileChunks> needed) {
+  uint64_t bytes = 0;
+  for (const format::FileChunks& file : needed) {
+    for (const uint32_t index : file.chunks) bytes += file.footer->chunk_range(index).length;
+  }
+  return bytes;
+}
+
+class SeatedAdmission final : public Admission {
+ public:
+  SeatedAdmission(Parts& parts, std::vector<format::FileChunks> needed, const std::stop_token& stop,
+                  Tenant tenant)
+      : parts_(parts),
+        needed_(std::move(needed)),
+        purpose_(tenant.purpose),
+        seat_(parts.tenancy, tenant, BytesOf(needed_), [this] { return OpenAgain(); }, stop) {}
+  SeatedAdmission(const SeatedAdmission&) = delete;
+  SeatedAdmission& operator=(const SeatedAdmission&) = delete;
+  ~SeatedAdmission() override {
+    if (auto fill = seat_.Peek()) LeaveFill(parts_, std::move(fill));
+  }
+
+  Status Open() {
+    LACUNA_ASSIGN(const auto fill, seat_.Take());
+    coverage_ = fill->coverage();
+    opened_ = true;
+    return {};
+  }
+
+  std::vector<format::FileChunks> Wanted() const override {
+    const auto fill = seat_.Peek();
+    return fill ? fill->Wanted() : std::vector<format::FileChunks>();
+  }
+
+  bool Has(const format::Footer& footer, uint32_t index) const override {
+    const auto fill = seat_.Peek();
+    return fill && fill->Has(footer, index);
+  }
+
+  const Coverage& coverage() const override { return coverage_; }
+
+  // Transfers call this, and must not wait. The read that misses the chunk has it fetched again.
+  Status Write(const format::VerifiedChunk& chunk) override {
+    if (const auto fill = seat_.Peek()) return fill->Write(chunk);
+    return purpose_ == Purpose::kQuery ? Status() : GaveWay();
+  }
+
+  Status Read(const format::Footer& footer, uint32_t index, std::span<char> buffer) override {
+    LACUNA_ASSIGN(const auto fill, seat_.Take());
+    return fill->Read(footer, index, buffer);
+  }
+
+  Status DropDamaged() override {
+    LACUNA_ASSIGN(const auto fill, seat_.Take());
+    return fill->DropDamaged();
+  }
+
+  Status Commit() override {
+    LACUNA_ASSIGN(const auto fill, seat_.Take());
+    return fill->Commit();
+  }
+
+ private:
+  static Error GaveWay() {
+    return Fail(Code::kNoSpace, "over_budget", "a query needed the room of this fetch");
+  }
+
+  Result<std::unique_ptr<Admission>> OpenAgain() {
+    if (opened_ && purpose_ != Purpose::kQuery) return GaveWay();
+    const auto open = [&] { return OpenFill(parts_, needed_, purpose_); };
+    auto fill = parts_.ledger.Healing(open);
+    // Errands have the claims of queries that have ended.
+    const bool no_room = !fill.ok() && fill.error().code == Code::kNoSpace;
+    return no_room && parts_.errands.Finish() ? parts_.ledger.Healing(open) : std::move(fill);
+  }
+
+  Parts& parts_;
+  const std::vector<format::FileChunks> needed_;
+  const Purpose purpose_;
+  Coverage coverage_;
+  bool opened_ = false;
+  mutable Tenancy::Seat seat_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Admission>> SeatAdmission(Parts& parts,
+                                                 std::vector<format::FileChunks> needed,
+                                                 const std::stop_token& stop, Tenant tenant) {
+  auto admission = std::make_unique<SeatedAdmission>(parts, std::move(needed), stop, tenant);
+  LACUNA_TRY(admission->Open());
+  return admission;
+}
+
+}  // namespace lacuna::mirror
