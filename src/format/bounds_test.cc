@@ -113,7 +113,7 @@ TEST(ConvertBounds, FollowsWideningOrGivesUp) {
             Between(Int128{-300}, Int128{7000}));
   EXPECT_EQ(ConvertBounds(bounds, "DATE", "TIMESTAMP"), (Bounds{{}, {}, false, false, true}));
   EXPECT_FALSE(HoldBoundsAlike("DECIMAL(9,2)[]", "DECIMAL(9,2)"));
-  EXPECT_FALSE(HoldBoundsAlike("TIMESTAMP", "TIMESTAMPTZ_NS"));
+  EXPECT_TRUE(HoldBoundsAlike("TIMESTAMP", "TIMESTAMPTZ_NS"));
 }
 
 }  // namespace

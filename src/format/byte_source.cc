@@ -29,6 +29,12 @@ Status ByteSource::Stream(uint64_t length,
   return {};
 }
 
+ByteSource ByteSource::Slice(uint64_t offset, uint64_t length) const {
+  return {length, [this, offset](uint64_t at, std::span<char> buffer) {
+            return read(offset + at, buffer);
+          }};
+}
+
 ByteSource ByteSource::Of(std::string_view bytes) {
   return {bytes.size(), [bytes](uint64_t offset, std::span<char> buffer) -> Status {
             LACUNA_CHECK(bytes.copy(buffer.data(), buffer.size(), offset) == buffer.size());

@@ -20,6 +20,8 @@ struct ByteSource {
   Result<std::string> ReadString(uint64_t offset, size_t length) const;
   // Passes the first `length` bytes to `consume`, in order and in pieces of bounded size.
   Status Stream(uint64_t length, const std::function<Status(std::string_view)>& consume) const;
+  // A part of this source, which must outlive it.
+  ByteSource Slice(uint64_t offset, uint64_t length) const;
 
   // What these are given must outlive the source.
   static ByteSource Of(std::string_view bytes);

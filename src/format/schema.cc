@@ -15,10 +15,11 @@ constexpr auto kIntegerTypes =
                                      "UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT"});
 constexpr auto kFloatTypes = std::to_array<std::string_view>({"FLOAT", "DOUBLE"});
 constexpr auto kTimeTypes = std::to_array<std::string_view>({"TIME", "TIME_NS"});
-constexpr auto kLocalTimestampTypes =
-    std::to_array<std::string_view>({"TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"});
-constexpr auto kZonedTimestampTypes =
-    std::to_array<std::string_view>({"TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ", "TIMESTAMPTZ_NS"});
+// A file's local timestamps are in a zoned column only if they are INT96 instants, in UTC.
+constexpr auto kTimestampTypes =
+    std::to_array<std::string_view>({"TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS",
+                                     "TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ", "TIMESTAMPTZ_NS"});
+constexpr auto kTextTypes = std::to_array<std::string_view>({"VARCHAR", "JSON"});
 
 bool IsOneOf(std::string_view type, std::span<const std::string_view> family) {
   return std::ranges::find(family, type) != family.end();
@@ -35,8 +36,17 @@ std::optional<int> ScaleOf(std::string_view type) {
   return scale;
 }
 
+// Only whole numbers are ever read as integers, and those between two ends are between their
+// whole parts too.
+std::optional<Value> WholePart(const std::optional<Value>& end) {
+  const double* number = end ? std::get_if<double>(&*end) : nullptr;
+  if (number == nullptr || std::abs(*number) > 0x1p63) return std::nullopt;
+  return static_cast<Int128>(*number);
+}
+
 std::optional<Value> ConvertEnd(const std::optional<Value>& end, std::string_view from,
                                 std::string_view to) {
+  if (IsOneOf(from, kFloatTypes)) return ConvertEnd(WholePart(end), "BIGINT", to);
   const std::optional<int> from_scale = ScaleOf(from);
   if (!end || !std::holds_alternative<Int128>(*end) || !from_scale) return std::nullopt;
   Int128 value = std::get<Int128>(*end);
@@ -94,8 +104,8 @@ bool HoldBoundsAlike(std::string_view type_a, std::string_view type_b) {
   const auto both_in = [&](std::span<const std::string_view> family) {
     return IsOneOf(type_a, family) && IsOneOf(type_b, family);
   };
-  return both_in(kFloatTypes) || both_in(kTimeTypes) || both_in(kLocalTimestampTypes) ||
-         both_in(kZonedTimestampTypes);
+  return both_in(kFloatTypes) || both_in(kTimeTypes) || both_in(kTimestampTypes) ||
+         both_in(kTextTypes);
 }
 
 Bounds ConvertBounds(Bounds bounds, std::string_view from, std::string_view to) {

@@ -24,6 +24,8 @@ struct FileFacts {
   std::vector<std::vector<Bounds>> bounds;
   // Some INT96 timestamp or zoned time of day has a type of nanoseconds.
   bool has_optional_nanoseconds = false;
+  // The FLOAT and DOUBLE columns that hold only whole numbers within BIGINT's range. Not sealed.
+  std::vector<size_t> whole_columns;
 };
 
 // Reads only the footer, and returns the number of rows in each row group. Fails with kInvalid

@@ -1,5 +1,6 @@
 """Parquet files that are legal, or at least common, but that no writer here makes on request."""
 
+import contextlib
 import io
 import struct
 
@@ -10,6 +11,7 @@ ROWS = pa.table({"x": range(300), "name": [f"n{i % 7}" for i in range(300)]})
 
 # Thrift's compact types, and Parquet's field ids.
 TRUE, FALSE, BYTE, I16, I32, I64, DOUBLE, BINARY, LIST, STRUCT = 1, 2, 3, 4, 5, 6, 7, 8, 9, 12
+SCHEMA = 2
 ROW_GROUPS, CHUNKS, CHUNK_METADATA = 4, 1, 3
 COMPRESSED_SIZE, DATA_OFFSET, DICTIONARY_OFFSET, STATISTICS = 7, 9, 11, 12
 COLUMN_INDEX_OFFSET, COLUMN_INDEX_LENGTH, OFFSET_INDEX_OFFSET, OFFSET_INDEX_LENGTH = 6, 7, 4, 5
@@ -67,7 +69,10 @@ def _split(**options):
     """The bytes before the footer, the footer, and the footer's column chunks."""
     sink = io.BytesIO()
     pq.write_table(ROWS, sink, row_group_size=100, **options)
-    whole = sink.getvalue()
+    return _parse(sink.getvalue())
+
+
+def _parse(whole):
     start = len(whole) - 8 - struct.unpack("<I", whole[-8:-4])[0]
     footer = _read(io.BytesIO(whole[start:]), STRUCT)
     chunks = [chunk for group in footer[ROW_GROUPS][1][1] for chunk in group[CHUNKS][1][1]]
@@ -77,6 +82,14 @@ def _split(**options):
 def _join(path, data, footer):
     encoded = _encode(STRUCT, footer)
     path.write_bytes(data + encoded + struct.pack("<I", len(encoded)) + b"PAR1")
+
+
+@contextlib.contextmanager
+def edited_schema(path):
+    """Gives the file's SchemaElements, and writes back what is done to them."""
+    data, footer, _ = _parse(path.read_bytes())
+    yield footer[SCHEMA][1][1]
+    _join(path, data, footer)
 
 
 def no_row_groups(path):

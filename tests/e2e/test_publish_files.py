@@ -5,7 +5,6 @@ import decimal
 import os
 import shutil
 
-import duckdb
 import odd_files
 import polars as pl
 import pyarrow as pa
@@ -22,6 +21,7 @@ from publishing import (
     values,
     write,
 )
+from sql_support import rows_of
 
 from harness.program import ROOT
 
@@ -65,7 +65,6 @@ WRITERS = {
 def check_round_trip(cluster, table, path, tmp_path):
     """Published twice, the file also has to survive a compaction and an export."""
     first = cluster.publish(table, path)
-    assert_same_rows(cluster, table, path)
     cluster.publish(table, shutil.copy(path, tmp_path / "again.parquet"))
     before = cluster.host.arrow(as_text(table))
     cluster.run("compact", table)
@@ -73,26 +72,40 @@ def check_round_trip(cluster, table, path, tmp_path):
     assert cluster.host.arrow(as_text(table)).equals(before)
     cluster.run("export", table, tmp_path / "out", "--at", first)
     assert_same_rows(cluster, table, tmp_path / "out" / path.name, at=first)
+    return tmp_path / "out" / path.name
 
 
 @pytest.mark.parametrize("name", SAMPLES)
-def test_a_sample_is_refused_only_if_plain_duckdb_cannot_read_it(
+def test_a_sample_gives_the_values_that_pyarrow_reads(
     shared_cluster, parquet_testing, tmp_path, name
 ):
     path = parquet_testing / name
     table = f"sample_{SAMPLES.index(name)}"
-    try:
-        plain_duckdb().execute("CREATE TABLE whole AS FROM read_parquet(?)", [str(path)])
-    except duckdb.Error:
+    if name.endswith(".encrypted"):
         assert name in refusal(shared_cluster, "publish", table, path)
-    else:
-        check_round_trip(shared_cluster, table, path, tmp_path)
+        return
+    exported = check_round_trip(shared_cluster, table, path, tmp_path)
+    if name == "int96_from_spark.parquet":  # pyarrow overflows too: see test_mending.py.
+        return
+    expected = pq.read_table(path)
+    for found in (
+        shared_cluster.host.arrow(f"FROM {table}", at=f"{table}@1"),
+        pq.read_table(exported),
+    ):
+        assert found.column_names == expected.column_names
+        if found.schema.types != expected.schema.types and name != "repeated_no_annotation.parquet":
+            found = found.cast(expected.schema)
+        assert repr(rows_of(found)) == repr(rows_of(expected))
 
 
 @pytest.mark.parametrize("writer", WRITERS)
 def test_written_files_give_the_same_rows(shared_cluster, tmp_path, writer):
     WRITERS[writer](tmp_path / "file.parquet")
-    check_round_trip(shared_cluster, f"by_{writer}", tmp_path / "file.parquet", tmp_path)
+    table, path = f"by_{writer}", tmp_path / "file.parquet"
+    check_round_trip(shared_cluster, table, path, tmp_path)
+    if writer == "pyarrow_int96":  # DuckDB would miss the zone.
+        WRITERS["pyarrow"](path)
+    assert_same_rows(shared_cluster, table, path, at=f"{table}@1")
 
 
 def test_statistics_are_not_trusted(shared_cluster, tmp_path):
@@ -152,7 +165,7 @@ def bad_files(folder):
         "text.parquet": (b"ts,price\n1,2\n" * 9, "not_parquet"),
         "cut.parquet": (good[: len(good) // 2], "truncated"),
         "secret.parquet": (b"PARE" + good[4:-4] + b"PARE", "encrypted"),
-        "damaged.parquet": (good[:4] + b"\xff" * 200 + good[204:], "unreadable"),
+        "damaged.parquet": (good[:4] + b"\xff" * 200 + good[204:], "bad_chunk"),
     }
     for name, (content, _) in cases.items():
         (folder / name).write_bytes(content)
@@ -187,13 +200,3 @@ def test_a_dry_run_lists_every_bad_file_and_stores_nothing(cluster, tmp_path):
     assert listing(cluster, "files", "t")["token"] == token
     cluster.publish("t", lake / "good.parquet")
     assert estimate["bytes"] == listing(cluster, "files", "t")["files"][-1]["bytes"]
-
-
-def test_a_decimal_of_over_38_digits_is_a_double_or_is_refused(shared_cluster, tmp_path):
-    """DuckDB decodes only those that fill whole words, such as BigQuery's of 76 digits."""
-    for digits in (39, 76):
-        column = pa.array([decimal.Decimal("-12.5")], pa.decimal256(digits, 1))
-        pq.write_table(pa.table({"x": column}), tmp_path / f"{digits}.parquet")
-    assert "39 digits" in refusal(shared_cluster, "publish", "vast", tmp_path / "39.parquet")
-    shared_cluster.publish("vast", tmp_path / "76.parquet")
-    assert shared_cluster.host.rows("FROM vast") == [[-12.5]]

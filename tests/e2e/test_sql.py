@@ -15,6 +15,8 @@ from sql_support import QueryFailed, ask, plain_duckdb, publish_rows, rows_of
 def test_every_file_that_duckdb_reads_gives_the_same_rows(shared_cluster, parquet_testing):
     compared = 0
     for number, path in enumerate(sorted(parquet_testing.glob("*.parquet"))):
+        if path.name == "int96_from_spark.parquet":  # DuckDB misreads it: see test_mending.py.
+            continue
         try:
             expected = plain_duckdb().execute(f"FROM '{path}'").fetch_arrow_table()
         except duckdb.Error:

@@ -81,6 +81,8 @@ Error BadChunk(const Layout& layout, size_t index, std::string_view reason,
 struct PageSize {
   uint64_t bytes = 0;  // with the header
   int64_t values = 0;
+  uint64_t body_bytes = 0;
+  std::optional<uint32_t> checksum;  // of the body
 };
 
 int64_t ReadValueCount(std::string_view data_page_header) {
@@ -94,10 +96,13 @@ int64_t ReadValueCount(std::string_view data_page_header) {
 std::optional<PageSize> ParsePageHeader(std::string_view bytes) {
   int64_t body = -1;
   int64_t values = 0;
+  std::optional<uint32_t> checksum;
   thrift::Reader reader(bytes);
   for (Field field; reader.NextWholeField(field);) {
     if (field.id == page_header::kCompressedSize && field.type == thrift::Type::kI32) {
       body = thrift::Integer(field);
+    } else if (field.id == page_header::kChecksum && field.type == thrift::Type::kI32) {
+      checksum = static_cast<uint32_t>(thrift::Integer(field));
     } else if (field.id == page_header::kDataPage || field.id == page_header::kDataPageV2) {
       values = ReadValueCount(field.value);
     }
@@ -105,7 +110,8 @@ std::optional<PageSize> ParsePageHeader(std::string_view bytes) {
   if (!reader.ok() || std::min(body, values) < 0 || std::max(body, values) > kPageNumberMax) {
     return std::nullopt;
   }
-  return PageSize{static_cast<uint64_t>(reader.position() - bytes.data() + body), values};
+  return PageSize{static_cast<uint64_t>(reader.position() - bytes.data() + body), values,
+                  static_cast<uint64_t>(body), checksum};
 }
 
 // Reads page headers through a window, so that a run of small pages costs one read.
@@ -115,9 +121,10 @@ class PageWalker {
     uint64_t end = 0;      // of the last whole page
     bool overran = false;  // the next page would have crossed the limit
     int64_t values_left = 0;
+    bool damaged = false;  // a page differs from its checksum
   };
 
-  explicit PageWalker(const ByteSource& file) : file_(file) {}
+  PageWalker(const ByteSource& file, const Crc32& crc32) : file_(file), crc32_(crc32) {}
 
   // Goes on until it has both seen the values and reached the claimed end, or can go no further.
   Result<Walk> Follow(const ByteRange& claimed, int64_t values, uint64_t limit) {
@@ -129,11 +136,23 @@ class PageWalker {
       if (walk.overran) break;
       walk.end += page->bytes;
       walk.values_left -= page->values;
+      if (!crc32_ || !page->checksum) continue;
+      LACUNA_ASSIGN(const uint32_t found, Checksum(walk.end - page->body_bytes, page->body_bytes));
+      walk.damaged |= found != page->checksum;
     }
     return walk;
   }
 
  private:
+  Result<uint32_t> Checksum(uint64_t offset, uint64_t length) const {
+    uint32_t crc = 0;
+    LACUNA_TRY(file_.Slice(offset, length).Stream(length, [&](std::string_view piece) {
+      crc = crc32_(crc, piece);
+      return Status();
+    }));
+    return crc;
+  }
+
   Result<std::optional<PageSize>> PageAt(uint64_t offset) {
     if (offset >= window_offset_ && offset - window_offset_ < window_.size()) {
       const auto page = ParsePageHeader(std::string_view(window_).substr(offset - window_offset_));
@@ -149,6 +168,7 @@ class PageWalker {
   }
 
   const ByteSource& file_;
+  const Crc32& crc32_;
   std::string window_;
   uint64_t window_offset_ = 0;
 };
@@ -174,10 +194,11 @@ Result<ChunkClaims> ReadChunkClaims(const Layout& layout, uint64_t footer_offset
 }
 
 Result<std::vector<ByteRange>> FindTrueRanges(const ByteSource& file, uint64_t footer_offset,
-                                              const Layout& layout, const ChunkClaims& claims) {
+                                              const Layout& layout, const ChunkClaims& claims,
+                                              const Crc32& crc32) {
   std::vector<ByteRange> ranges = claims.ranges;
   const std::vector<uint32_t> order = InFileOrder(ranges);
-  PageWalker walker(file);
+  PageWalker walker(file, crc32);
   for (size_t place = 0; place < order.size(); ++place) {
     const uint32_t index = order[place];
     const ByteRange claimed = claims.ranges[index];
@@ -185,6 +206,9 @@ Result<std::vector<ByteRange>> FindTrueRanges(const ByteSource& file, uint64_t f
     const uint64_t limit = is_last ? footer_offset : claims.ranges[order[place + 1]].offset;
     LACUNA_ASSIGN(const PageWalker::Walk walk, walker.Follow(claimed, claims.values[index], limit));
 
+    if (walk.damaged) {
+      return BadChunk(layout, index, "bad_checksum", "has a page that differs from its checksum");
+    }
     if (walk.values_left > 0 && walk.end < claimed.end()) {
       if (!walk.overran && walk.end < limit) {
         return BadChunk(layout, index, "bad_chunk", "has a damaged page header");

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -19,8 +21,14 @@ struct ChunkClaims {
 // Reads no data. `footer_offset` is where the data ends.
 Result<ChunkClaims> ReadChunkClaims(const Layout& layout, uint64_t footer_offset);
 
-// Follows each chunk's page headers. The ranges do not overlap, and end by `footer_offset`.
+// Extends a CRC-32, which starts at 0.
+using Crc32 = std::function<uint32_t(uint32_t crc, std::string_view piece)>;
+
+// Follows each chunk's page headers. The ranges do not overlap, and end by `footer_offset`. Given
+// `crc32`, it also reads each page that has a checksum, and fails with bad_checksum if that
+// differs.
 Result<std::vector<ByteRange>> FindTrueRanges(const ByteSource& file, uint64_t footer_offset,
-                                              const Layout& layout, const ChunkClaims& claims);
+                                              const Layout& layout, const ChunkClaims& claims,
+                                              const Crc32& crc32 = {});
 
 }  // namespace lacuna::format

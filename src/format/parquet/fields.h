@@ -69,6 +69,7 @@ namespace page_header {
 inline constexpr int16_t kType = 1;
 inline constexpr int16_t kUncompressedSize = 2;
 inline constexpr int16_t kCompressedSize = 3;
+inline constexpr int16_t kChecksum = 4;
 inline constexpr int16_t kDataPage = 5;
 inline constexpr int16_t kDictionaryPage = 7;
 inline constexpr int16_t kDataPageV2 = 8;

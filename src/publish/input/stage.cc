@@ -2,19 +2,25 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "base/parallel.h"
 #include "format/seal.h"
 #include "format/token.h"
+#include "mend/mend.h"
 #include "publish/columns/partition.h"
+#include "publish/columns/second_reading.h"
+#include "publish/temporary.h"
 
 namespace lacuna::publish {
 namespace {
 
 // A file is read to decode it, to hash it and to send it.
 constexpr uint64_t kPasses = 3;
+constexpr size_t kNotesMax = 20;
 
 // An hourly job names `lake/date=2027-01-05/9.parquet`, and its rows must not get a null date.
 // Other folders above the name are not the table's business.
@@ -67,6 +73,11 @@ class Stager {
       if (staged_[i] || (!options_.keep_going && !problems_.empty())) return {};
       return StageOne(inputs_[i], staged_[i]);
     }));
+    if (rewritten_ > 0) {
+      workspace_.note(
+          std::format("{} written again for that; the originals are untouched",
+                      rewritten_ == 1 ? "1 file was" : std::format("{} files were", rewritten_)));
+    }
     std::vector<StagedFile> files;
     for (std::optional<StagedFile>& file : staged_) {
       if (file) files.push_back(*std::move(file));
@@ -107,12 +118,22 @@ class Stager {
     };
     const auto file = PosixFileSystem().Open(input.path, OpenMode::kRead);
     if (!accepted(file.status())) return {};
-    const format::ByteSource data = Counted(**file, input.stamp.size);
-    const Result<format::FooterPtr> footer = InspectAndSeal(input, data);
+    format::ByteSource data = Counted(**file, input.stamp.size);
+    const Result<mend::Mended> mended = Mend(input, data);
+    if (!accepted(mended.status()) || mended->is_blank) return {};
+    if (mended->file) {
+      LACUNA_ASSIGN(const FileInfo info, mended->file->Stat());
+      data.size = info.size;
+      data.read = std::bind_front(&File::Read, mended->file.get());
+    }
+    const Result<format::FileFacts> facts = workspace_.inspect(data, ThreadsFor(input), {});
+    if (!accepted(facts.status())) return {};
+    const Result<format::FooterPtr> footer = format::Seal(data, *facts);
     if (!accepted(footer.status())) return {};
 
     StagedFile staged{DescribeByPlace(**footer), SchemaOf(**footer), input.absolute_path,
                       input.stamp};
+    AddSecondReadings(**footer, *facts, staged);
     if (!accepted(Name(input, staged))) return {};
     const Result<bool> upload = options_.should_upload(staged);
     if (!accepted(upload.status())) return {};
@@ -126,14 +147,29 @@ class Stager {
     return {};
   }
 
-  Result<format::FooterPtr> InspectAndSeal(const InputFile& input, const format::ByteSource& data) {
+  // Threads go to files in proportion to their size, so that one huge file uses them all.
+  size_t ThreadsFor(const InputFile& input) const {
+    const double share = static_cast<double>(input.stamp.size) / static_cast<double>(total_bytes_);
+    return std::max<size_t>(static_cast<size_t>(share * static_cast<double>(workspace_.jobs)), 1);
+  }
+
+  Result<mend::Mended> Mend(const InputFile& input, const format::ByteSource& data) {
     LACUNA_TRY(format::CheckFileName(input.name));
     LACUNA_TRY(format::CheckSealable(data));
-    // Threads go to files in proportion to their size, so that one huge file uses them all.
-    const double share = static_cast<double>(data.size) / static_cast<double>(total_bytes_);
-    const auto threads = static_cast<size_t>(share * static_cast<double>(workspace_.jobs));
-    LACUNA_ASSIGN(const auto facts, workspace_.inspect(data, std::max<size_t>(threads, 1), {}));
-    return format::Seal(data, facts);
+    LACUNA_ASSIGN(mend::Mended mended, mend::Mend(data, ThreadsFor(input), [this] {
+                    return OpenTemporary(workspace_.temp_dir);
+                  }));
+    if (mended.is_blank)
+      mended.notes.emplace_back("it has no columns and no rows, and is left out");
+    // A lake has thousands of files of each kind, and the first speaks for the rest.
+    const std::scoped_lock lock(notes_mutex_);
+    rewritten_ += static_cast<size_t>(mended.file != nullptr);
+    for (const std::string& note : mended.notes) {
+      if (noted_.size() < kNotesMax && noted_.insert(note).second) {
+        workspace_.note(std::format("{}: {}", input.path.string(), note));
+      }
+    }
+    return mended;
   }
 
   std::shared_ptr<const FileSchema> SchemaOf(const format::Footer& footer) {
@@ -173,6 +209,9 @@ class Stager {
   SchemaPool schemas_;
   uint64_t total_bytes_ = 0;
   std::atomic<uint64_t> read_bytes_ = 0;
+  std::mutex notes_mutex_;
+  std::set<std::string> noted_;
+  size_t rewritten_ = 0;
 };
 
 }  // namespace

@@ -7,19 +7,12 @@
 #include "base/bytes.h"
 #include "format/seal.h"
 #include "publish/input/stage.h"
+#include "publish/temporary.h"
 
 namespace lacuna::publish {
 namespace {
 
 using format::FileEntry;
-
-// It has no name, so a killed compaction leaves nothing behind.
-Result<std::unique_ptr<File>> OpenTemporary(const Path& folder) {
-  const Path path = folder / ("lacuna-compact-" + HexEncode(RandomBytes(16)));
-  LACUNA_ASSIGN(auto file, PosixFileSystem().Open(path, OpenMode::kReplace));
-  LACUNA_TRY(PosixFileSystem().Remove(path));
-  return file;
-}
 
 // For each input, the row group of the output that each of its own becomes, if any.
 using Places = std::vector<std::vector<std::optional<uint32_t>>>;

@@ -1,9 +1,12 @@
 #include "query/inspect/inspect.h"
 
 #include <algorithm>
+#include <atomic>
+#include <cmath>
 #include <vector>
 
 #include "base/parallel.h"
+#include "mend/durations.h"
 #include "query/inspect/bounds.h"
 #include "query/inspect/optional_nanoseconds.h"
 #include "query/inspect/reader.h"
@@ -44,13 +47,32 @@ std::vector<ScanArea> SplitIntoPieces(const duckdb_parquet::FileMetaData& metada
   return pieces;
 }
 
+template <typename T>
+bool AreWhole(duckdb::Vector& values, size_t count) {
+  values.Flatten(count);
+  const T* numbers = duckdb::FlatVector::GetData<T>(values);
+  for (size_t row = 0; row < count; ++row) {
+    if (duckdb::FlatVector::IsNull(values, row)) continue;
+    if (std::trunc(numbers[row]) != numbers[row] || std::abs(numbers[row]) >= 0x1p63) return false;
+  }
+  return true;
+}
+
+bool AreWholeFloats(duckdb::Vector& values, size_t count) {
+  if (values.GetType() == duckdb::LogicalType::FLOAT) return AreWhole<float>(values, count);
+  return values.GetType() == duckdb::LogicalType::DOUBLE && AreWhole<double>(values, count);
+}
+
 // Writes only the piece's own cells of `facts.bounds`.
-void Decode(const InputParquet& file, const ScanArea& piece, format::FileFacts& facts) {
+void Decode(const InputParquet& file, const ScanArea& piece, format::FileFacts& facts,
+            std::span<std::atomic<bool>> not_whole) {
   for (InputScan scan(file, piece); scan.Next();) {
     duckdb::DataChunk& batch = scan.batch();
     for (size_t i = 0; i < batch.ColumnCount(); ++i) {
       format::Bounds& bounds = facts.bounds[scan.row_group()][piece.first_column + i];
       bounds = format::Union(bounds, BoundsOfVector(batch.data[i], batch.size()));
+      std::atomic<bool>& ruled_out = not_whole[piece.first_column + i];
+      if (!ruled_out && !AreWholeFloats(batch.data[i], batch.size())) ruled_out = true;
     }
   }
 }
@@ -70,12 +92,30 @@ format::FileFacts FactsOfNoRows(const InputParquet& file) {
 Status DecodeAll(const InputParquet& file, size_t threads_max, format::FileFacts& facts) {
   facts = FactsOfNoRows(file);
   const std::vector<ScanArea> pieces = SplitIntoPieces(file.metadata(), facts.columns.size());
-  return ParallelFor(pieces.size(), threads_max, [&](size_t i) {
+  std::vector<std::atomic<bool>> not_whole(facts.columns.size());
+  LACUNA_TRY(ParallelFor(pieces.size(), threads_max, [&](size_t i) {
     return CatchUnreadable([&] {
-      Decode(file, pieces[i], facts);
+      Decode(file, pieces[i], facts, not_whole);
       return Status();
     });
-  });
+  }));
+  for (size_t column = 0; !pieces.empty() && column < not_whole.size(); ++column) {
+    if (!not_whole[column]) facts.whole_columns.push_back(column);
+  }
+  return {};
+}
+
+void ReadDeclaredDurations(InputParquet& file) {
+  for (const duckdb_parquet::KeyValue& pair : file.metadata().key_value_metadata) {
+    const auto durations = mend::DeclaredDurations(pair.key, pair.value);
+    if (durations.empty()) continue;
+    const auto reader = file.NewReader();
+    for (size_t column = 0; column < file.column_count(); ++column) {
+      const auto leaves = durations.find(reader->columns[column].name);
+      if (leaves != durations.end())
+        file.ReadAs(column, WithDurations(*reader, column, leaves->second));
+    }
+  }
 }
 
 }  // namespace
@@ -88,7 +128,10 @@ Result<format::FileFacts> InspectFile(const format::ByteSource& file, size_t thr
     for (size_t i = 0; i < std::min(sealed.size(), parquet.column_count()); ++i) {
       parquet.ReadAs(i, ParseType(sealed[i].type));
     }
-    if (sealed.empty()) LACUNA_TRY(ChooseOptionalNanoseconds(parquet, threads_max));
+    if (sealed.empty()) {
+      ReadDeclaredDurations(parquet);
+      LACUNA_TRY(ChooseOptionalNanoseconds(parquet, threads_max));
+    }
     return DecodeAll(parquet, threads_max, facts);
   }));
   return facts;

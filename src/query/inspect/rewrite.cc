@@ -10,8 +10,11 @@
 #include "duckdb/main/extension/extension_loader.hpp"
 #include "duckdb/parser/keyword_helper.hpp"
 #include "format/parquet/thrift.h"
+#include "mend/durations.h"
 #include "query/inspect/reader.h"
 #include "query/types/file_types.h"
+#include "query/types/parquet_columns.h"
+#include "query/types/stored_values.h"
 
 namespace lacuna::query {
 namespace {
@@ -22,25 +25,12 @@ namespace thrift = format::thrift;
 
 constexpr const char* kRowsFunction = "lacuna_rewritten_rows";
 
-// The engine has no cast to nanoseconds from a time with a zone, so that goes by way of UTC.
-void Widen(duckdb::Vector& in, duckdb::Vector& out, size_t count) {
-  if (in.GetType() == out.GetType()) {
-    out.Reference(in);
-    return;
-  }
-  duckdb::Vector in_utc(
-      duckdb::TypeVisitor::VisitReplace(in.GetType(), [](const LogicalType& type) {
-        if (type.id() == LogicalTypeId::TIME_TZ) return LogicalType(LogicalType::TIME);
-        return type.id() == LogicalTypeId::TIMESTAMP_TZ ? LogicalType(LogicalType::TIMESTAMP)
-                                                        : type;
-      }));
-  duckdb::VectorOperations::DefaultCast(in, in_utc, count);
-  duckdb::VectorOperations::Cast(InputParquet::Context(), in_utc, out, count);
-}
-
 // The engine writes nanoseconds only as local timestamps. MarkNanoseconds then mends the footer.
 LogicalType Disguised(const LogicalType& type) {
-  return type.id() == LogicalTypeId::TIME_NS ? LogicalType::TIMESTAMP_NS : type;
+  if (type == DurationType()) return LogicalType::BIGINT;
+  const bool nanos =
+      type.id() == LogicalTypeId::TIME_NS || type.id() == LogicalTypeId::TIMESTAMP_NS;
+  return nanos ? LogicalType::TIMESTAMP_NS : type;
 }
 
 // The rows of the input, as the output's columns.
@@ -48,9 +38,15 @@ class Rows {
  public:
   Rows(const format::ByteSource* input, std::span<const publish::ExportColumn> columns)
       : columns_(columns) {
+    int leaves = 0;
     for (const publish::ExportColumn& column : columns) {
-      types_.push_back(duckdb::TypeVisitor::VisitReplace(
-          ParseType(column.type), [this](const LogicalType& type) { return Writable(type); }));
+      const LogicalType type = ParseType(column.type);
+      types_.push_back(duckdb::TypeVisitor::VisitReplace(type, Writable));
+      for (const LogicalType& leaf : LeavesOf(type)) {
+        if (leaf == DurationType()) duration_leaves_.push_back(leaves);
+        if (Disguised(leaf).id() == LogicalTypeId::TIMESTAMP_NS) nano_types_.push_back(leaf);
+        ++leaves;
+      }
     }
     if (input == nullptr) return;
     InputParquet file(*input);
@@ -75,7 +71,7 @@ class Rows {
       const publish::ExportColumn& column = columns_[i];
       duckdb::Vector values(types_[i]);
       if (column.source) {
-        Widen(in.data[*column.source], values, in.size());
+        ConvertStored(InputParquet::Context(), in.data[*column.source], values, in.size());
       } else {
         const duckdb::Value text = column.constant ? *column.constant : duckdb::Value();
         values.Reference(text.DefaultCastAs(types_[i]));
@@ -87,18 +83,17 @@ class Rows {
 
   // The true type of each leaf of nanoseconds, in the file's order.
   const std::vector<LogicalType>& nano_types() const { return nano_types_; }
+  const std::vector<int>& duration_leaves() const { return duration_leaves_; }
 
  private:
-  LogicalType Writable(const LogicalType& type) {
-    if (type.id() == LogicalTypeId::SQLNULL) return LogicalType::INTEGER;
-    if (Disguised(type).id() != LogicalTypeId::TIMESTAMP_NS) return type;
-    nano_types_.push_back(type);
-    return type.id();
+  static LogicalType Writable(const LogicalType& type) {
+    return type.id() == LogicalTypeId::SQLNULL ? LogicalType::INTEGER : type;
   }
 
   const std::span<const publish::ExportColumn> columns_;
   duckdb::vector<LogicalType> types_;
   std::vector<LogicalType> nano_types_;
+  std::vector<int> duration_leaves_;
   std::optional<InputScan> scan_;
 };
 
@@ -185,6 +180,9 @@ Status RewriteFile(const format::ByteSource* input, std::span<const publish::Exp
     Copy(rows, output);
     LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(output, OpenMode::kWrite));
     LACUNA_TRY(MarkNanoseconds(*file, rows.nano_types()));
+    if (!rows.duration_leaves().empty()) {
+      LACUNA_TRY(mend::DeclareDurations(*file, rows.duration_leaves()));
+    }
     return file->Sync();
   } catch (const std::exception& exception) {
     return Fail(Code::kIo, "rewrite_failed", "can't write it with the version's columns ({})",

@@ -23,6 +23,7 @@ LogicalType TypeOf(const duckdb::ParquetColumnSchema& column,
                    const duckdb::vector<SchemaElement>& schema) {
   switch (column.type.id()) {
     case LogicalTypeId::TIMESTAMP_NS:
+      if (column.type == DurationType()) return column.type;
       return schema[column.schema_index].scale == kZonedMark ? ZonedNanosType() : LocalNanosType();
     case LogicalTypeId::LIST:
       return LogicalType::LIST(TypeOf(column.children[0], schema));
@@ -51,6 +52,7 @@ bool Retype(duckdb::ParquetColumnSchema& column, const duckdb::vector<SchemaElem
   if (!column.type.IsNested()) {
     const auto type = retype(column);
     if (type) column.type = *type;
+    if (type == DurationType()) column.type_info = duckdb::ParquetExtraTypeInfo::UNIT_NS;
     return type.has_value();
   }
   bool any = false;
@@ -85,6 +87,8 @@ bool HasOptionalNanoseconds(const duckdb::ParquetColumnSchema& column,
       column.children, [&](const auto& child) { return HasOptionalNanoseconds(child, schema); });
 }
 
+}  // namespace
+
 std::vector<LogicalType> LeavesOf(const LogicalType& type) {
   std::vector<LogicalType> leaves;
   duckdb::TypeVisitor::Contains(type, [&](const LogicalType& part) {
@@ -93,8 +97,6 @@ std::vector<LogicalType> LeavesOf(const LogicalType& type) {
   });
   return leaves;
 }
-
-}  // namespace
 
 void RefuseMisreadColumns(const duckdb::vector<SchemaElement>& schema) {
   for (const SchemaElement& element : schema) {
@@ -136,7 +138,7 @@ void KeepOptionalNanoseconds(duckdb::ParquetReader& reader, size_t column,
   size_t next = 0;
   Retype(reader, column, [&](const duckdb::ParquetColumnSchema& leaf) {
     const size_t place = next++;
-    const auto type = OptionalNanosType(leaf);
+    const auto type = leaf.type == LogicalType::BIGINT ? DurationType() : OptionalNanosType(leaf);
     return place < sealed.size() && sealed[place] == type ? type : std::nullopt;
   });
 }
@@ -154,6 +156,19 @@ LogicalType WithOptionalNanoseconds(const duckdb::ParquetReader& reader, size_t 
     const size_t place = next++;
     const auto type = OptionalNanosType(leaf);
     return type && wanted(place) ? type : std::nullopt;
+  });
+  return TypeOf(copy, schema);
+}
+
+LogicalType WithDurations(const duckdb::ParquetReader& reader, size_t column,
+                          std::span<const size_t> leaves) {
+  const auto& schema = reader.GetFileMetadata()->schema;
+  duckdb::ParquetColumnSchema copy = reader.root_schema->children[column];
+  size_t next = 0;
+  Retype(copy, schema, [&](const duckdb::ParquetColumnSchema& leaf) {
+    const bool listed = std::ranges::find(leaves, next++) != leaves.end();
+    return listed && leaf.type == LogicalType::BIGINT ? std::optional(DurationType())
+                                                      : std::nullopt;
   });
   return TypeOf(copy, schema);
 }

@@ -1,0 +1,87 @@
+// A leaf column as a stream of levels and raw values. At this depth every Parquet type, however it
+// is nested, is handled alike. All of it throws what Arrow throws.
+#pragma once
+
+#include <parquet/api/reader.h>
+#include <parquet/column_writer.h>
+
+#include <cstring>
+#include <functional>
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/result.h"
+#include "format/byte_source.h"
+
+namespace lacuna::mend {
+
+// Carries one of our errors through Arrow's code, which reports by exception.
+struct Failure : std::runtime_error {
+  explicit Failure(Error cause) : std::runtime_error(cause.message), error(std::move(cause)) {}
+  Error error;
+};
+
+template <typename T>
+T Load(std::string_view bytes) {
+  T value{};
+  std::memcpy(&value, bytes.data(), std::min(sizeof value, bytes.size()));
+  return value;
+}
+
+template <typename T>
+std::string BytesOf(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+struct Cell {
+  int16_t definition = 0;
+  int16_t repetition = 0;  // 0 starts a row
+  bool has_value = false;
+  std::string_view value;  // in the plain encoding, without a length; a boolean takes one byte
+};
+
+class Cells {
+ public:
+  virtual ~Cells() = default;
+  // Null at the end. The cell is valid until the next call.
+  virtual const Cell* Peek() = 0;
+  // Passes the cell that Peek gave.
+  virtual void Pop() = 0;
+};
+
+using Conversion = std::function<std::string(std::string_view value)>;
+
+std::unique_ptr<Cells> Converted(std::unique_ptr<Cells> cells, Conversion conversion);
+// Endless top-level 64-bit integers that may be null, but are not.
+std::unique_ptr<Cells> Sequence(int64_t start, int64_t step);
+
+// Moves that many rows, and throws if there are fewer.
+void WriteRows(Cells& cells, int64_t rows, parquet::ColumnWriter& writer);
+
+// Thread-safe. A reader holds about a page at a time.
+class Input {
+ public:
+  // `bytes` must outlive this and its readers.
+  explicit Input(const format::ByteSource& bytes);
+
+  const format::ByteSource& bytes() const { return bytes_; }
+  const parquet::FileMetaData& metadata() const { return *metadata_; }
+  const parquet::ColumnDescriptor& leaf(int leaf) const {
+    return *metadata_->schema()->Column(leaf);
+  }
+  // The value of a key in the footer.
+  std::optional<std::string> Find(std::string_view key) const;
+
+  std::unique_ptr<Cells> Read(int row_group, int leaf) const;
+  void ForEachValue(int leaf, const std::function<void(std::string_view)>& visit) const;
+
+ private:
+  const format::ByteSource& bytes_;
+  std::unique_ptr<parquet::ParquetFileReader> reader_;
+  std::shared_ptr<parquet::FileMetaData> metadata_;
+};
+
+}  // namespace lacuna::mend

@@ -1,0 +1,95 @@
+#include "mend/durations.h"
+
+#include <arrow/buffer.h>
+#include <arrow/ipc/writer.h>
+#include <arrow/type.h>
+#include <parquet/arrow/schema.h>
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/relocate.h"
+#include "format/parquet/seal_record.h"
+#include "format/parquet/thrift.h"
+#include "mend/cells.h"
+#include "mend/meaning.h"
+
+namespace lacuna::mend {
+namespace {
+
+namespace thrift = format::thrift;
+
+std::shared_ptr<arrow::Field> WithDurations(const std::shared_ptr<arrow::Field>& field,
+                                            const std::vector<int>& leaves, int& next_leaf) {
+  arrow::FieldVector children = field->type()->fields();
+  for (auto& child : children) child = WithDurations(child, leaves, next_leaf);
+  switch (field->type()->id()) {
+    case arrow::Type::STRUCT:
+      return field->WithType(arrow::struct_(children));
+    case arrow::Type::LIST:
+      return field->WithType(arrow::list(children.front()));
+    case arrow::Type::MAP:
+      return field->WithType(std::make_shared<arrow::MapType>(children.front()));
+    default:
+      if (std::ranges::find(leaves, next_leaf++) == leaves.end()) return field;
+      return field->WithType(arrow::duration(arrow::TimeUnit::NANO));
+  }
+}
+
+// The footer's Thrift with one more pair. Fields need not come in the order of their ids.
+std::string WithKeyValue(std::string_view tail, const format::Layout& layout,
+                         const std::string& pair) {
+  std::string footer;
+  thrift::Writer writer(footer);
+  for (const thrift::Field& field : thrift::Fields(tail)) {
+    if (field.id != format::file_metadata::kKeyValues) writer.Copy(field);
+  }
+  writer.StructList(format::file_metadata::kKeyValues, layout.key_values.size() + 1);
+  for (const auto& kept : layout.key_values) footer += kept.thrift;
+  footer += pair;
+  writer.End();
+  format::AppendFooterEnd(footer);
+  return footer;
+}
+
+}  // namespace
+
+std::string DurationsKeyValue(const parquet::SchemaDescriptor& schema,
+                              const std::vector<int>& leaves) {
+  parquet::ArrowReaderProperties properties;
+  properties.set_arrow_extensions_enabled(false);
+  std::shared_ptr<arrow::Schema> plain;
+  PARQUET_THROW_NOT_OK(parquet::arrow::FromParquetSchema(&schema, properties, &plain));
+  arrow::FieldVector fields = plain->fields();
+  int next_leaf = 0;
+  for (auto& field : fields) field = WithDurations(field, leaves, next_leaf);
+  PARQUET_ASSIGN_OR_THROW(const auto message, arrow::ipc::SerializeSchema(arrow::Schema(fields)));
+  return Base64Encode(std::string_view(*message));
+}
+
+Status DeclareDurations(File& file, const std::vector<int>& leaves) {
+  LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(file));
+  LACUNA_ASSIGN(const std::string tail, format::ReadTail(bytes));
+  LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(tail));
+  const std::string value = DurationsKeyValue(*Input(bytes).metadata().schema(), leaves);
+  return file.Write(bytes.size - tail.size(),
+                    WithKeyValue(tail, layout, format::EncodeKeyValue(kArrowKey, value)));
+}
+
+std::map<std::string, std::vector<size_t>> DeclaredDurations(std::string_view key,
+                                                             std::string_view value) {
+  std::map<std::string, std::vector<size_t>> columns;
+  if (key != kArrowKey) return columns;
+  for (const auto& [name, leaves] : ArrowMeanings(value)) {
+    for (size_t i = 0; i < leaves.size(); ++i) {
+      if (leaves[i].kind == Meaning::Kind::kDuration && leaves[i].unit_nanos == 1) {
+        columns[name].push_back(i);
+      }
+    }
+  }
+  return columns;
+}
+
+}  // namespace lacuna::mend

@@ -1,0 +1,341 @@
+#include "mend/leaf_change.h"
+
+#include <arrow/util/decimal.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/text.h"
+#include "format/bounds.h"
+#include "mend/calendar.h"
+
+namespace lacuna::mend {
+namespace {
+
+using parquet::LogicalType;
+using Kind = Meaning::Kind;
+using Physical = parquet::Type;
+using Unit = LogicalType::TimeUnit;
+
+constexpr int kDigitsMax = 38;
+constexpr int64_t kDayNanos = kDayMicros * 1000;
+
+struct Int96 {
+  int64_t micros = 0;
+  int64_t nanos = 0;  // past the microsecond
+  bool regular = true;
+};
+
+// Spark overflows as it writes years past 287,000, and back again as it reads them. It also gives
+// days before 4713 BC a sign, which the engine ignores.
+Int96 ReadInt96(std::string_view bytes) {
+  constexpr int64_t kJulianDayOf1970 = 2'440'588;
+  const auto nanos = Load<int64_t>(bytes);
+  const auto day = Load<int32_t>(bytes.substr(8));
+  const uint64_t micros = (static_cast<uint64_t>(day - kJulianDayOf1970) * kDayMicros) +
+                          static_cast<uint64_t>(FloorDivide(nanos, 1000));
+  return {static_cast<int64_t>(micros), ((nanos % 1000) + 1000) % 1000,
+          day >= 0 && nanos >= 0 && nanos < kDayNanos};
+}
+
+int64_t NanosOf(Unit::unit unit) {
+  if (unit == Unit::MILLIS) return 1'000'000;
+  return unit == Unit::MICROS ? 1000 : 1;
+}
+
+Unit::unit UnitOf(int64_t nanos) {
+  if (nanos >= 1'000'000) return Unit::MILLIS;
+  return nanos == 1000 ? Unit::MICROS : Unit::NANOS;
+}
+
+std::string BigEndian(const arrow::Decimal128& number) {
+  std::string bytes = BytesOf(number.ToBytes());
+  std::ranges::reverse(bytes);
+  return bytes;
+}
+
+// Copied into the conversions that it makes, which outlive it.
+class Judge {
+ public:
+  Judge(const Input& input, int leaf, Meaning meaning)
+      : input_(input),
+        index_(leaf),
+        leaf_(input.leaf(leaf)),
+        logical_(*leaf_.logical_type()),
+        meaning_(std::move(meaning)) {}
+
+  std::optional<LeafChange> Run() const {
+    if (Is(Physical::INT96)) return OfInt96();
+    if (logical_.is_timestamp()) return OfTimestamp();
+    if (logical_.is_date()) return OfDate();
+    if (logical_.is_decimal() && leaf_.type_precision() > kDigitsMax) return OfWideDecimal();
+    if (logical_.is_BSON()) return LeafChange{"BSON, now a BLOB", {}, Physical::BYTE_ARRAY};
+    // fastparquet stores a duration as a time of day.
+    if (meaning_.kind == Kind::kDuration && logical_.is_time() && Is(Physical::INT64)) {
+      return OfDuration(NanosOf(As<parquet::TimeLogicalType>().time_unit()));
+    }
+    if (!logical_.is_none() && !logical_.is_int()) return std::nullopt;
+    if (Is(Physical::INT64)) return OfInt64();
+    if (Is(Physical::INT32)) return OfInt32();
+    const bool is_int128 = meaning_.kind == Kind::kInt128 || meaning_.kind == Kind::kUnsignedInt128;
+    if (is_int128) return OfInt128();
+    return std::nullopt;
+  }
+
+ private:
+  bool Is(Physical::type type) const { return leaf_.physical_type() == type; }
+
+  template <typename Logical>
+  const Logical& As() const {
+    return static_cast<const Logical&>(logical_);
+  }
+
+  [[noreturn]] void Refuse(std::string_view what, std::string_view advice,
+                           std::string_view reason = "unsupported_value") const {
+    throw Failure(Fail(Code::kInvalid, reason, "its column '{}' has {}; {}",
+                       Printable(leaf_.path()->ToDotString()), what, advice));
+  }
+
+  bool BySpark() const {
+    return !input_.Find(kArrowKey) && (SparkKey("version") || SparkKey("sql.parquet.row.metadata"));
+  }
+
+  std::optional<std::string> SparkKey(std::string_view name) const {
+    return input_.Find(std::string(kSparkKeyPrefix) += name);
+  }
+
+  // Spark 3.0 left the legacy calendar, and 3.1 did so for INT96. Later ones say if they use it.
+  bool HasLegacyCalendar() const {
+    const bool int96 = Is(Physical::INT96);
+    if (SparkKey(int96 ? "legacyINT96" : "legacyDateTime")) return true;
+    const std::optional<std::string> version = SparkKey("version");
+    if (!version) return BySpark();
+    return version->starts_with("1.") || version->starts_with("2.") ||
+           (int96 && version->starts_with("3.0."));
+  }
+
+  // Before 1900 the old and new libraries also disagree on the offsets of zones.
+  int64_t FromLegacyInstant(int64_t value, int64_t per_day, bool in_utc) const {
+    constexpr int64_t kFirstDayOf1900 = -25'567;
+    const int64_t day = FloorDivide(value, per_day);
+    if (day >= kFirstDayOf1900) return value;
+    if (!in_utc ||
+        __builtin_add_overflow(value, (FromLegacyCalendar(day) - day) * per_day, &value)) {
+      Refuse("times before 1900 in Spark's legacy calendar, and a session zone that is not UTC",
+             "write it again with Spark's rebase modes set to CORRECTED");
+    }
+    return value;
+  }
+
+  bool WrittenInUtc() const {
+    const std::string zone = SparkKey("timeZone").value_or("");
+    return zone == "UTC" || zone == "Etc/UTC" || zone == "GMT" || zone == "Z" || zone == "+00:00";
+  }
+
+  template <typename T, typename Convert>
+  bool ChangesAnyValue(const Convert& convert) const {
+    bool changes = false;
+    input_.ForEachValue(index_, [&](std::string_view bytes) {
+      changes |= convert(Load<T>(bytes)) != Load<T>(bytes);
+    });
+    return changes;
+  }
+
+  std::optional<LeafChange> OfInt96() const {
+    const auto read = [*this, legacy = HasLegacyCalendar(), utc = WrittenInUtc()](auto bytes) {
+      Int96 value = ReadInt96(bytes);
+      if (legacy) value.micros = FromLegacyInstant(value.micros, kDayMicros, utc);
+      return value;
+    };
+    constexpr int64_t kMicrosMax = (std::numeric_limits<int64_t>::max() / 1000) - 1;
+    bool irregular = false;
+    bool has_nanos = false;
+    bool far = false;
+    input_.ForEachValue(index_, [&](std::string_view bytes) {
+      const Int96 value = read(bytes);
+      irregular |= !value.regular || value.micros != ReadInt96(bytes).micros;
+      has_nanos |= value.nanos != 0;
+      far |= value.micros > kMicrosMax || value.micros < -kMicrosMax;
+    });
+    const bool instant = meaning_.kind == Kind::kInstant || BySpark();
+    if (!instant && !irregular) return std::nullopt;
+    if (has_nanos && far) {
+      Refuse("both nanoseconds and times outside the years 1678 to 2261",
+             "write it again in microseconds, or with null for those times",
+             "timestamp_out_of_range");
+    }
+    return LeafChange{
+        instant ? "INT96 instants, now with a time zone" : "INT96 times of far years",
+        LogicalType::Timestamp(instant, has_nanos ? Unit::NANOS : Unit::MICROS), Physical::INT64,
+        -1, [read, has_nanos](std::string_view bytes) {
+          const Int96 value = read(bytes);
+          return BytesOf(has_nanos ? (value.micros * 1000) + value.nanos : value.micros);
+        }};
+  }
+
+  std::optional<LeafChange> OfTimestamp() const {
+    const auto& type = As<parquet::TimestampLogicalType>();
+    // The engine takes a timestamp that has only the older annotation for a local one.
+    const bool zone_lost =
+        type.is_from_converted_type() && (meaning_.kind == Kind::kInstant || BySpark());
+    LeafChange change{"instants, now with a time zone",
+                      LogicalType::Timestamp(true, type.time_unit())};
+    const auto rebase = [*this, per_day = kDayNanos / NanosOf(type.time_unit()),
+                         utc = WrittenInUtc()](int64_t value) {
+      return FromLegacyInstant(value, per_day, utc);
+    };
+    if (type.is_adjusted_to_utc() && HasLegacyCalendar() && ChangesAnyValue<int64_t>(rebase)) {
+      change.what = "times in Spark's legacy calendar, now in the Gregorian one";
+      change.conversion = [rebase](auto bytes) { return BytesOf(rebase(Load<int64_t>(bytes))); };
+    }
+    return zone_lost || change.conversion ? std::optional(change) : std::nullopt;
+  }
+
+  std::optional<LeafChange> OfDate() const {
+    if (!HasLegacyCalendar() || !ChangesAnyValue<int32_t>(FromLegacyCalendar)) return std::nullopt;
+    return LeafChange{
+        "dates in Spark's legacy calendar, now in the Gregorian one", LogicalType::Date(),
+        Physical::INT32, -1, [](std::string_view bytes) {
+          return BytesOf(static_cast<int32_t>(FromLegacyCalendar(Load<int32_t>(bytes))));
+        }};
+  }
+
+  Conversion Times(int64_t factor, std::string_view too_large) const {
+    if (factor == 1) return {};
+    return [*this, factor, too_large](std::string_view bytes) {
+      int64_t product = 0;
+      if (__builtin_mul_overflow(Load<int64_t>(bytes), factor, &product)) {
+        Refuse(too_large, "write it as a plain number, or with null for those values");
+      }
+      return BytesOf(product);
+    };
+  }
+
+  LeafChange OfDuration(int64_t unit_nanos) const {
+    return {"durations, now in nanoseconds",
+            {},
+            Physical::INT64,
+            -1,
+            Times(unit_nanos, "a duration of over 292 years"),
+            true};
+  }
+
+  LeafChange OfPeriod() const {
+    const auto text = [*this](std::string_view bytes) {
+      std::optional<std::string> period = PeriodText(meaning_.frequency, Load<int64_t>(bytes));
+      if (period) return *std::move(period);
+      Refuse(std::format("pandas periods of the frequency '{}'", Printable(meaning_.frequency)),
+             "write it as timestamps, with to_timestamp(), or as text");
+    };
+    return {"pandas periods, now text", LogicalType::String(), Physical::BYTE_ARRAY, -1, text};
+  }
+
+  // Rust's writer stores the Arrow types that Parquet lacks as bare integers.
+  std::optional<LeafChange> OfInt64() const {
+    const Unit::unit unit = UnitOf(meaning_.unit_nanos);
+    switch (meaning_.kind) {
+      case Kind::kDuration:
+        return OfDuration(meaning_.unit_nanos);
+      case Kind::kPeriod:
+        return OfPeriod();
+      case Kind::kInstant:
+      case Kind::kLocalTimestamp:
+        return LeafChange{"timestamps that were stored as integers",
+                          LogicalType::Timestamp(meaning_.kind == Kind::kInstant, unit),
+                          Physical::INT64, -1,
+                          Times(meaning_.unit_nanos / NanosOf(unit), "a time out of range")};
+      case Kind::kDate:
+        return LeafChange{"dates that were stored as milliseconds", LogicalType::Date(),
+                          Physical::INT32, -1, [*this](std::string_view bytes) {
+                            const auto millis = Load<int64_t>(bytes);
+                            const auto day = static_cast<int32_t>(millis / (kDayMicros / 1000));
+                            if (day * (kDayMicros / 1000) == millis) return BytesOf(day);
+                            Refuse("dates that are not whole days", "write it as timestamps");
+                          }};
+      default:
+        return std::nullopt;
+    }
+  }
+
+  std::optional<LeafChange> OfInt32() const {
+    switch (meaning_.kind) {
+      case Kind::kMonths:
+        return LeafChange{"intervals of months", LogicalType::Interval(),
+                          Physical::FIXED_LEN_BYTE_ARRAY, 12,
+                          [](auto bytes) { return std::string(bytes).append(8, '\0'); }};
+      case Kind::kBoolean:
+        return LeafChange{
+            "booleans that were stored as integers", {}, Physical::BOOLEAN, -1, [](auto bytes) {
+              return BytesOf(Load<int32_t>(bytes) != 0);
+            }};
+      case Kind::kTimeOfDay:
+        return LeafChange{"times of day that were stored as integers",
+                          LogicalType::Time(false, Unit::MICROS), Physical::INT64, -1,
+                          [micros = meaning_.unit_nanos / 1000](auto bytes) {
+                            return BytesOf(Load<int32_t>(bytes) * micros);
+                          }};
+      default:
+        return std::nullopt;
+    }
+  }
+
+  [[noreturn]] void RefuseDigits() const {
+    Refuse("numbers of over 38 digits", "write it as text, or as a DOUBLE if rounding is harmless");
+  }
+
+  LeafChange OfInt128() const {
+    return {"128-bit integers, now DECIMAL(38,0)", LogicalType::Decimal(kDigitsMax, 0),
+            Physical::FIXED_LEN_BYTE_ARRAY, 16, [*this](std::string_view bytes) {
+              const auto number = Load<format::Int128>(bytes);
+              const arrow::Decimal128 decimal(static_cast<int64_t>(number >> 64),
+                                              static_cast<uint64_t>(number));
+              const arrow::Decimal128 limit = arrow::Decimal128::GetMaxValue(kDigitsMax);
+              const bool wrapped = number < 0 && meaning_.kind == Kind::kUnsignedInt128;
+              if (wrapped || decimal > limit || decimal < -limit) RefuseDigits();
+              return BigEndian(decimal);
+            }};
+  }
+
+  // Empty if that would lose a digit.
+  std::optional<arrow::Decimal256> AtScale(std::string_view bytes, int scale) const {
+    const auto number = arrow::Decimal256::FromBigEndian(
+        reinterpret_cast<const uint8_t*>(bytes.data()), static_cast<int32_t>(bytes.size()));
+    if (!number.ok() || leaf_.type_scale() > arrow::Decimal256::kMaxScale) RefuseDigits();
+    if (scale == leaf_.type_scale()) return *number;
+    const auto rescaled = number->Rescale(leaf_.type_scale(), scale);
+    return rescaled.ok() ? std::optional(*rescaled) : std::nullopt;
+  }
+
+  // A modest scale is kept, so that all hours agree. Otherwise, as with BigQuery's 38 places, the
+  // trailing zeros must go to leave room before the point.
+  LeafChange OfWideDecimal() const {
+    constexpr int kModestScale = 18;
+    int scale = std::min(leaf_.type_scale(), kModestScale);
+    input_.ForEachValue(index_, [&](std::string_view bytes) {
+      while (!AtScale(bytes, scale)) ++scale;
+    });
+    if (scale > kDigitsMax) RefuseDigits();
+    return {std::format("decimals of {} digits, now DECIMAL(38,{})", leaf_.type_precision(), scale),
+            LogicalType::Decimal(kDigitsMax, scale), Physical::FIXED_LEN_BYTE_ARRAY, 16,
+            [*this, scale](std::string_view bytes) {
+              const std::optional<arrow::Decimal256> number = AtScale(bytes, scale);
+              if (!number || !number->FitsInPrecision(kDigitsMax)) RefuseDigits();
+              const auto words = number->little_endian_array();
+              return BigEndian({static_cast<int64_t>(words[1]), words[0]});
+            }};
+  }
+
+  const Input& input_;
+  int index_;
+  const parquet::ColumnDescriptor& leaf_;
+  const LogicalType& logical_;
+  Meaning meaning_;
+};
+
+}  // namespace
+
+std::optional<LeafChange> ChangeOfLeaf(const Input& input, int leaf, const Meaning& meaning) {
+  return Judge(input, leaf, meaning).Run();
+}
+
+}  // namespace lacuna::mend

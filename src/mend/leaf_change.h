@@ -1,0 +1,28 @@
+// How one leaf's type and values must change for the engine to read what the writer meant.
+#pragma once
+
+#include <parquet/types.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "mend/cells.h"
+#include "mend/meaning.h"
+
+namespace lacuna::mend {
+
+struct LeafChange {
+  std::string what;  // the leaf is...: "a duration, now in nanoseconds"
+  std::shared_ptr<const parquet::LogicalType> logical;
+  parquet::Type::type physical = parquet::Type::INT64;
+  int length = -1;
+  Conversion conversion;  // empty if the bytes stay; may throw Failure
+  bool is_duration = false;
+};
+
+// Empty if the leaf is right as it is, which may take reading it. Throws Failure if no type of ours
+// holds its values.
+std::optional<LeafChange> ChangeOfLeaf(const Input& input, int leaf, const Meaning& meaning);
+
+}  // namespace lacuna::mend

@@ -1,0 +1,281 @@
+#include "mend/plan.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/text.h"
+#include "mend/leaf_change.h"
+#include "mend/meaning.h"
+#include "mend/variant.h"
+
+namespace lacuna::mend {
+namespace {
+
+using parquet::ConvertedType;
+using parquet::Encoding;
+using parquet::LogicalType;
+using parquet::Repetition;
+using parquet::schema::GroupNode;
+using parquet::schema::Node;
+using parquet::schema::NodePtr;
+using parquet::schema::NodeVector;
+using parquet::schema::PrimitiveNode;
+using Kind = Finding::Kind;
+
+// A host holds every chunk that a query reads of a row group, on each of its threads. Row groups
+// over these limits are cut to a quarter of them. Those of common writers' defaults stay whole.
+constexpr int64_t kChunkBytesMax = int64_t{128} << 20;
+constexpr int64_t kRowGroupBytesMax = int64_t{256} << 20;
+constexpr int64_t kPiecesAtTheLimit = 4;
+
+int LeafCount(const Node& node) {
+  if (!node.is_group()) return 1;
+  const auto& group = static_cast<const GroupNode&>(node);
+  int count = 0;
+  for (int i = 0; i < group.field_count(); ++i) count += LeafCount(*group.field(i));
+  return count;
+}
+
+// A newer writer's annotation can't be written again, and the engine ignores it too.
+std::shared_ptr<const LogicalType> KnownType(const Node& node) {
+  const auto& type = node.logical_type();
+  return type->is_valid() && !type->is_none() ? type : nullptr;
+}
+
+NodePtr ListOf(const std::string& name, Repetition::type repetition, const NodePtr& element) {
+  return GroupNode::Make(name, repetition,
+                         {GroupNode::Make("list", Repetition::REPEATED, {element})},
+                         LogicalType::List());
+}
+
+bool EngineDecodes(const parquet::ColumnDescriptor& leaf, Encoding::type encoding) {
+  const parquet::Type::type type = leaf.physical_type();
+  if (encoding == Encoding::BYTE_STREAM_SPLIT) {
+    return type == parquet::Type::FLOAT || type == parquet::Type::DOUBLE;
+  }
+  if (encoding == Encoding::DELTA_BYTE_ARRAY || encoding == Encoding::DELTA_LENGTH_BYTE_ARRAY) {
+    return type == parquet::Type::BYTE_ARRAY && !leaf.logical_type()->is_decimal();
+  }
+  return true;
+}
+
+ColumnMeanings MeaningsOf(const Input& input) {
+  // Arrow writes its key afresh for each file, and passes on whatever others it was given.
+  if (const auto value = input.Find(kArrowKey)) return ArrowMeanings(*value);
+  if (const auto value = input.Find(std::string(kSparkKeyPrefix) + "sql.parquet.row.metadata")) {
+    return SparkMeanings(*value);
+  }
+  const auto value = input.Find(kPandasKey);
+  return value ? PandasMeanings(*value) : ColumnMeanings();
+}
+
+// Builds the new schema. No change of shape moves a leaf's levels, since only required groups come
+// or go, so such a leaf's chunks can still be copied.
+class Planner {
+ public:
+  explicit Planner(const Input& input)
+      : input_(input), metadata_(input.metadata()), undecodable_(metadata_.num_columns()) {}
+
+  Plan Run() && {
+    for (int i = 0; i < metadata_.num_row_groups(); ++i) Measure(*metadata_.RowGroup(i));
+    if (std::ranges::any_of(plan_.pieces, [](int64_t pieces) { return pieces > 1; })) {
+      plan_.findings.push_back(
+          {Kind::kUnreadable, "it has row groups too large for a host, now split"});
+    }
+    for (const std::string& cause : std::set(undecodable_.begin(), undecodable_.end())) {
+      if (!cause.empty()) plan_.findings.push_back({Kind::kUnreadable, "it uses " + cause});
+    }
+    const GroupNode& root = *metadata_.schema()->group_node();
+    const ColumnMeanings meanings = MeaningsOf(input_);
+    NodeVector columns;
+    for (column_ = 0; column_ < root.field_count(); ++column_) {
+      const Node& column = *root.field(column_);
+      TakeMeanings(meanings, column);
+      columns.push_back(Rebuild(column, column.name()));
+    }
+    if (const auto pandas = input_.Find(kPandasKey)) {
+      for (const RangeIndex& index : PandasRangeIndexes(*pandas)) AddIndex(index, columns);
+    }
+    plan_.root = GroupNode::Make("schema", Repetition::REQUIRED, columns);
+    return std::move(plan_);
+  }
+
+ private:
+  void Measure(const parquet::RowGroupMetaData& row_group) {
+    double load = 0;
+    double bytes = 0;
+    for (int leaf = 0; leaf < metadata_.num_columns(); ++leaf) {
+      const auto chunk = row_group.ColumnChunk(leaf);
+      bytes += static_cast<double>(chunk->total_compressed_size());
+      load = std::max(load, static_cast<double>(chunk->total_compressed_size()) / kChunkBytesMax);
+      if (chunk->compression() == arrow::Compression::LZ4_HADOOP) undecodable_[leaf] = "legacy LZ4";
+      for (const Encoding::type encoding : chunk->encodings()) {
+        if (EngineDecodes(input_.leaf(leaf), encoding)) continue;
+        undecodable_[leaf] = "the encoding " + parquet::EncodingToString(encoding);
+      }
+    }
+    load = std::max(load, bytes / kRowGroupBytesMax);
+    const int64_t pieces = load <= 1 ? 1 : static_cast<int64_t>(load * kPiecesAtTheLimit) + 1;
+    plan_.pieces.push_back(std::min(pieces, row_group.num_rows()));
+  }
+
+  void TakeMeanings(const ColumnMeanings& meanings, const Node& column) {
+    const auto found = meanings.find(column.name());
+    const auto count = static_cast<size_t>(LeafCount(column));
+    if (found != meanings.end() && found->second.size() == count) {
+      meanings_.insert(meanings_.end(), found->second.begin(), found->second.end());
+      return;
+    }
+    meanings_.resize(meanings_.size() + count);
+    const auto plain = [](const Meaning& leaf) { return leaf.kind == Meaning::Kind::kNone; };
+    if (found == meanings.end() || std::ranges::all_of(found->second, plain)) return;
+    // Columns of one name, or a variant beside an interval.
+    throw Failure(
+        Fail(Code::kInvalid, "unsupported_value",
+             "its metadata gives the column '{}' types that don't match its fields; write "
+             "the file again with those fields as columns of distinct names",
+             Printable(column.name())));
+  }
+
+  void Found(Kind kind, std::string_view what, bool duration = false) {
+    const std::string text = std::format(
+        "'{}' has {}", Printable(metadata_.schema()->group_node()->field(column_)->name()), what);
+    if (!plan_.findings.empty() && plan_.findings.back().text == text) return;
+    plan_.findings.push_back({kind, text, duration ? std::optional(column_) : std::nullopt});
+  }
+
+  NodePtr Rebuild(const Node& node, const std::string& name) {
+    if (!node.is_group()) return RebuildLeaf(node, name);
+    const auto& group = static_cast<const GroupNode&>(node);
+    if (group.logical_type()->is_variant()) return RebuildVariant(group, name);
+    const bool wraps_one = group.field_count() == 1 && group.field(0)->is_repeated();
+    if (wraps_one && group.field(0)->is_group()) {
+      const auto& repeated = static_cast<const GroupNode&>(*group.field(0));
+      if (group.logical_type()->is_list()) return RebuildList(group, repeated, name);
+      if (group.logical_type()->is_map()) return RebuildMap(group, repeated, name);
+    }
+    if (group.is_repeated() && group.field_count() == 1 && !group.logical_type()->is_list()) {
+      return ListOfLegacyStructs(name, Repetition::REQUIRED, group);
+    }
+    return GroupNode::Make(name, group.repetition(), Fields(group), KnownType(group));
+  }
+
+  NodeVector Fields(const GroupNode& group) {
+    std::set<std::string> names;
+    for (int i = 0; i < group.field_count(); ++i) names.insert(ToLower(group.field(i)->name()));
+    NodeVector fields;
+    for (int i = 0; i < group.field_count(); ++i) {
+      std::string name = group.field(i)->name();
+      if (name.empty()) {
+        Found(Kind::kMisread, "fields without names, now named by place: v1, v2 and so on");
+        name = std::format("v{}", i + 1);
+        while (names.contains(name)) name += '_';
+      }
+      fields.push_back(Rebuild(*group.field(i), name));
+    }
+    return fields;
+  }
+
+  // The engine takes any repeated group of one field for a list of that field's values.
+  NodePtr ListOfLegacyStructs(const std::string& name, Repetition::type repetition,
+                              const GroupNode& repeated) {
+    Found(Kind::kMisread, "a legacy list of structs of one field");
+    return ListOf(name, repetition,
+                  GroupNode::Make("element", Repetition::REQUIRED, Fields(repeated)));
+  }
+
+  // These are the rules for older writers in Parquet's LogicalTypes.md.
+  NodePtr RebuildList(const GroupNode& list, const GroupNode& repeated, const std::string& name) {
+    NodePtr inner;
+    if (repeated.field_count() != 1 || repeated.logical_type()->is_list()) {
+      inner = Rebuild(repeated, repeated.name());
+    } else if (repeated.name() == "array" || repeated.name() == list.name() + "_tuple" ||
+               repeated.field(0)->is_repeated()) {
+      if (!list.is_repeated()) return ListOfLegacyStructs(name, list.repetition(), repeated);
+      const NodePtr inner_list = ListOfLegacyStructs("element", Repetition::REQUIRED, repeated);
+      return GroupNode::Make("list", Repetition::REPEATED, {inner_list});
+    } else {
+      inner =
+          GroupNode::Make("list", Repetition::REPEATED, {Rebuild(*repeated.field(0), "element")});
+    }
+    return GroupNode::Make(name, list.repetition(), {inner}, LogicalType::List());
+  }
+
+  NodePtr RebuildMap(const GroupNode& map, const GroupNode& entries, const std::string& name) {
+    if (entries.field_count() == 1) {
+      Found(Kind::kUnreadable, "a map without values, now a list of its keys");
+      return ListOf(name, map.repetition(), Rebuild(*entries.field(0), "element"));
+    }
+    if (map.converted_type() == ConvertedType::MAP_KEY_VALUE) {
+      Found(Kind::kUnreadable, "a legacy map");
+    }
+    return GroupNode::Make(name, map.repetition(),
+                           {GroupNode::Make("key_value", Repetition::REPEATED, Fields(entries))},
+                           LogicalType::Map());
+  }
+
+  NodePtr RebuildVariant(const GroupNode& group, const std::string& name) {
+    Found(Kind::kMisread, "variants, now JSON with their numbers as numbers");
+    plan_.leaves.push_back({[&input = input_, &group, first = next_leaf_](int row_group) {
+      return ReadVariant(input, row_group, group, first);
+    }});
+    next_leaf_ += LeafCount(group);
+    return PrimitiveNode::Make(name, group.repetition(), LogicalType::JSON(),
+                               parquet::Type::BYTE_ARRAY);
+  }
+
+  NodePtr RebuildLeaf(const Node& node, const std::string& name) {
+    const int leaf = next_leaf_++;
+    const parquet::ColumnDescriptor& stored = input_.leaf(leaf);
+    const std::optional<LeafChange> found = ChangeOfLeaf(input_, leaf, meanings_[leaf]);
+    if (found) Found(Kind::kMisread, found->what, found->is_duration);
+    const LeafChange change = found.value_or(
+        LeafChange{"", KnownType(node), stored.physical_type(), stored.type_length()});
+    const bool copied = !change.conversion && undecodable_[leaf].empty();
+    const auto read = [&input = input_, leaf, conversion = change.conversion](int row_group) {
+      std::unique_ptr<Cells> cells = input.Read(row_group, leaf);
+      return conversion ? Converted(std::move(cells), conversion) : std::move(cells);
+    };
+    plan_.leaves.push_back({read, copied ? std::optional(leaf) : std::nullopt, change.is_duration});
+    return PrimitiveNode::Make(name, node.repetition(),
+                               change.logical ? change.logical : LogicalType::None(),
+                               change.physical, change.length);
+  }
+
+  void AddIndex(const RangeIndex& index, NodeVector& columns) {
+    const auto same = [&](const NodePtr& column) { return column->name() == index.name; };
+    if (std::ranges::any_of(columns, same)) return;
+    if (index.rows != metadata_.num_rows()) {
+      plan_.findings.push_back(
+          {Kind::kRemark, std::format("the pandas index '{}' is left out, as pandas leaves it out: "
+                                      "it describes another number of rows",
+                                      Printable(index.name))});
+      return;
+    }
+    plan_.findings.push_back(
+        {Kind::kMisread,
+         std::format("'{}' is a pandas index that only the footer has, now a column",
+                     Printable(index.name))});
+    columns.push_back(PrimitiveNode::Make(index.name, Repetition::OPTIONAL, parquet::Type::INT64));
+    plan_.leaves.push_back({[&metadata = metadata_, index](int row_group) {
+      uint64_t before = 0;
+      for (int i = 0; i < row_group; ++i) before += metadata.RowGroup(i)->num_rows();
+      return Sequence(static_cast<int64_t>(index.start + (before * index.step)), index.step);
+    }});
+  }
+
+  const Input& input_;
+  const parquet::FileMetaData& metadata_;
+  std::vector<std::string> undecodable_;  // by leaf: why, or empty
+  std::vector<Meaning> meanings_;         // by leaf, up to the end of the present column
+  int column_ = 0;
+  int next_leaf_ = 0;
+  Plan plan_;
+};
+
+}  // namespace
+
+Plan PlanMending(const Input& input) { return Planner(input).Run(); }
+
+}  // namespace lacuna::mend

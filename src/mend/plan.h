@@ -1,0 +1,44 @@
+// What is wrong with a file, and the file that should take its place.
+#pragma once
+
+#include <parquet/schema.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "mend/cells.h"
+
+namespace lacuna::mend {
+
+struct Finding {
+  enum class Kind : uint8_t {
+    kMisread,     // The engine would give other values or types.
+    kUnreadable,  // It would fail, or need too much memory.
+    kRemark,      // Nothing can be done.
+  };
+  Kind kind = Kind::kMisread;
+  std::string text;
+  std::optional<int> duration_column;  // a top-level one, if its durations are what was found
+};
+
+struct Plan {
+  struct Leaf {
+    std::function<std::unique_ptr<Cells>(int row_group)> read;
+    std::optional<int> copy_of;  // the input's leaf, if its chunks will do as they are
+    bool is_duration = false;
+  };
+
+  std::vector<Finding> findings;
+  parquet::schema::NodePtr root;
+  std::vector<Leaf> leaves;
+  std::vector<int64_t> pieces;  // for each row group of the input, how many it becomes
+};
+
+// `input` must outlive the plan. Throws Failure, and what Arrow throws.
+Plan PlanMending(const Input& input);
+
+}  // namespace lacuna::mend

@@ -1,0 +1,62 @@
+#include "publish/columns/second_reading.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "format/parquet/fields.h"
+#include "format/parquet/thrift.h"
+#include "format/tree/tree.h"
+
+namespace lacuna::publish {
+namespace {
+
+constexpr size_t kFootersAtOnce = 64;
+
+bool HasInt96(const format::Footer& footer, uint32_t column) {
+  constexpr int64_t kInt96 = 3;
+  return std::ranges::any_of(footer.column_schema_thrift(column), [](std::string_view element) {
+    return std::ranges::any_of(format::thrift::Fields(element), [](const auto& field) {
+      return field.id == format::schema_element::kType && format::thrift::Integer(field) == kInt96;
+    });
+  });
+}
+
+}  // namespace
+
+void AddSecondReadings(const format::Footer& footer, const format::FileFacts& facts,
+                       StagedFile& file) {
+  const auto count = static_cast<uint32_t>(footer.columns().size());
+  std::vector<std::pair<uint32_t, format::Bounds>> all = file.entry.bounds.All();
+  for (uint32_t column = 0; column < count; ++column) {
+    const std::string& type = footer.columns()[column].type;
+    const bool whole = std::ranges::binary_search(facts.whole_columns, column);
+    if (!whole && !HasInt96(footer, column)) continue;
+    format::Bounds bounds = format::Bounds::NoRows();
+    for (const auto& row_group : facts.bounds) bounds = format::Union(bounds, row_group[column]);
+    all.emplace_back(count + column,
+                     whole ? format::ConvertBounds(bounds, type, "BIGINT") : bounds);
+  }
+  file.entry.bounds = format::BoundsSet(std::move(all));
+}
+
+Result<bool> IsAllInt96(Table& table, const format::Tree& tree, const format::Column& column) {
+  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(tree, table));
+  std::erase_if(files, [&](const auto& file) { return !file.BoundsOf(column).may_have_value; });
+  // Newest first, since that is where a writer's change shows.
+  std::ranges::reverse(files);
+  for (std::span<const format::FileEntry> rest = files; !rest.empty();) {
+    const auto batch = rest.first(std::min(rest.size(), kFootersAtOnce));
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(batch));
+    for (size_t i = 0; i < batch.size(); ++i) {
+      const std::optional<uint32_t> place = format::SupplyingColumn(batch[i], *footers[i], column);
+      if (place ? !HasInt96(*footers[i], *place) : batch[i].PartitionValueOf(column) != nullptr) {
+        return false;
+      }
+    }
+    rest = rest.subspan(batch.size());
+  }
+  return true;
+}
+
+}  // namespace lacuna::publish

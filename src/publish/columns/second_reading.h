@@ -1,0 +1,26 @@
+// Some columns can be read, exactly, as another kind of type than their own: floats that are all
+// whole as integers, and INT96 timestamps, which don't say what they are, as instants in UTC. A
+// staged file of N columns gives the bounds of column i under that reading as those of column N +
+// i.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/result.h"
+#include "format/footer.h"
+#include "format/root.h"
+#include "format/seal.h"
+#include "publish/head/table.h"
+#include "publish/input/staged_file.h"
+
+namespace lacuna::publish {
+
+void AddSecondReadings(const format::Footer& footer, const format::FileFacts& facts,
+                       StagedFile& file);
+
+// Whether every value that a version has in the column is stored as INT96. It reads footers until
+// it finds one that says otherwise.
+Result<bool> IsAllInt96(Table& table, const format::Tree& tree, const format::Column& column);
+
+}  // namespace lacuna::publish
