@@ -26,5 +26,5 @@ void CheckEach(std::string_view input) {
 void lacuna::Fuzz(std::string_view input) {
   using namespace origin;
   CheckEach<LedgerReply, RecordsRequest, RecordsReply, Mark, WitnessReply, HoldRequest, HoldReply,
-            Record, TableState, Roster>(input);
+            Record, TableState, Roster, LedgerRequest, Tag, Verdict>(input);
 }

@@ -3,30 +3,24 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <chrono>
+#include <set>
 
+#include "format/new_table.h"
+#include "origin/catalog/messages.h"
+#include "origin/catalog/recovery.h"
 #include "origin/catalog/versions.h"
 
 namespace lacuna::origin {
 namespace {
 
-// A compare-and-set that loses to a sweep, an expiry or a new session is tried again.
-constexpr int kAttemptsMax = 32;
-
-Error Contended(const std::string& table) {
-  return Fail(Code::kOverloaded, "catalog_busy", "table {} keeps changing; try again", table);
-}
-
-Error OutcomeUnknown(const std::string& table, const Error& cause) {
-  return Fail(Code::kUnavailable, net::reason::kOutcomeUnknown,
-              "the change to table {} may have been made, but can't be confirmed: {}", table,
-              cause.message);
-}
+// Each attempt aims this much further past the settled time, or readers who keep settling the
+// present through a faster clock could starve a commit.
+constexpr int64_t kLeadPerAttemptMs = 50;
 
 Error HeadMoved(const format::Token& token, const TableState& state) {
   return Fail(Code::kConflict, net::reason::kHeadMoved,
-              "the new version {0}@{1} was not built on the head, which is now {0}@{2}",
-              token.table, token.number, state.head);
+              "the new version {0}@{1} was not built on the head, which is now {0}@{2}{3}",
+              token.table, token.number, state.head, state.dropped() ? " and is dropped" : "");
 }
 
 Status CheckCommitId(const std::string& id) {
@@ -35,199 +29,172 @@ Status CheckCommitId(const std::string& id) {
               net::kCommitIdBytesMax, id.size());
 }
 
-net::ExpireReply ApplyRule(const net::ExpireRequest& rule, const History& history,
-                           Retention& retention) {
-  const int64_t now_ms = WallMicros() / 1000;
-  const auto due = [&](uint64_t number) {
-    if (history.state.head - number < rule.keep_last || retention.kept.contains(number)) {
-      return false;
-    }
-    const int64_t replaced_ms = history.records[number].time_ms;  // The next version's time.
-    return static_cast<uint64_t>(std::max<int64_t>(now_ms - replaced_ms, 0) / 1000) >=
-           rule.older_than_s;
-  };
-  net::ExpireReply reply;
-  std::set<uint64_t> remaining;
-  for (uint64_t number = 1; number <= history.state.head; ++number) {
-    if (retention.Expired(number)) continue;
-    if (due(number)) {
-      reply.expired.push_back(number);
-    } else {
-      remaining.insert(number);
-    }
-  }
-  reply.remaining = remaining.size();
-  if (rule.dry_run || reply.expired.empty()) return reply;
-  retention.expired_below = std::max(retention.expired_below, reply.expired.back() + 1);
-  retention.spared = {remaining.begin(), remaining.lower_bound(retention.expired_below)};
-  return reply;
-}
-
-bool AwaitsUser(const Record& record) {
-  constexpr std::chrono::milliseconds kRetryPeriod = std::chrono::days(30);
-  return record.commit_id.starts_with(net::kSeriesIdPrefix) &&
-         (WallMicros() / 1000) - record.time_ms < kRetryPeriod.count();
-}
-
-void MarkSeen(const History& history, uint64_t number, Retention& retention) {
-  while (retention.seen_through < number) retention.unseen.insert(++retention.seen_through);
-  std::erase_if(retention.unseen, [&](uint64_t each) {
-    return each == number || !AwaitsUser(history.records.at(each - 1));
-  });
-}
-
 }  // namespace
 
-std::optional<net::Version> Committer::Find(const std::string& table,
-                                            const std::string& commit_id) const {
-  return ledger_.Read(table, [&](const History& history) -> std::optional<net::Version> {
-    const auto found = history.by_commit_id.find(commit_id);
-    if (found == history.by_commit_id.end()) return std::nullopt;
-    return Describe(table, history, found->second);
-  });
+Error Contended(const std::string& what) {
+  return Fail(Code::kOverloaded, "catalog_busy", "{} keeps changing; try again", what);
 }
 
-Status Committer::Confirm(const net::Version& version) {
-  const format::Token& token = version.token;
-  const Status confirmed = catalog_.Confirm(token.table, {token.number, token.root});
-  return confirmed ? Status() : OutcomeUnknown(token.table, confirmed.error());
+Error OutcomeUnknown(const std::string& what, const Error& cause) {
+  return Fail(Code::kUnavailable, net::reason::kOutcomeUnknown,
+              "the change to {} may have been made, but can't be confirmed: {}", what,
+              cause.message);
 }
 
-Result<Record> Committer::Prepare(const net::CommitRequest& request, const TableState& state,
-                                  const std::string& stage) {
-  const format::Token& token = request.token;
+Status CheckTablesTogether(const std::vector<std::string>& tables) {
+  for (const std::string& table : tables) LACUNA_TRY(format::CheckTableName(table));
+  if (!tables.empty() && tables.size() <= net::kTablesTogetherMax &&
+      std::set(tables.begin(), tables.end()).size() == tables.size()) {
+    return {};
+  }
+  return Fail(Code::kInvalid, "bad_tables", "name 1 to {} tables, each of them once",
+              net::kTablesTogetherMax);
+}
+
+Result<std::vector<net::Version>> Committer::FindAndConfirm(const std::vector<History>& histories,
+                                                            const std::string& commit_id) {
+  std::vector<net::Version> versions;
+  for (const History& history : histories) {
+    LACUNA_TRY(CheckOneHistory(history));
+    LACUNA_ASSIGN(const std::optional<Record> record, history.Find(commit_id));
+    if (record) versions.push_back(Describe(history, *record));
+  }
+  if (versions.empty()) return versions;
+  const format::Token& token = versions.front().token;
+  if (versions.size() < histories.size()) {
+    return Fail(
+        Code::kConflict, "commit_id_in_use",
+        "the id '{}' belongs to {}, which was a commit to other tables; choose another --id",
+        commit_id, token.ToString());
+  }
+  // A ledger takes a commit whole, so one table's part stands for all.
+  const Status confirmed = catalog_.Confirm({token.table, token.number, token.root});
+  if (!confirmed) return OutcomeUnknown("table " + token.table, confirmed.error());
+  return versions;
+}
+
+Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part,
+                                  const History& history) {
+  const format::Token& token = part.token;
+  const TableState& state = history.state();
   if (token.number != state.head + 1) return HeadMoved(token, state);
   LACUNA_ASSIGN(const format::Root root, graph_.ReadRoot(token));
-  if (root.parent.value_or(Digest{}) != state.root) return HeadMoved(token, state);
-  for (const Record& first : ledger_.Records(token.table, 1, 1)) {
-    if (first.uuid == root.uuid) continue;
-    // A rival has created the table since `state` was read.
-    if (state.head == 0) return HeadMoved(token, ledger_.StateOf(token.table));
-    return Fail(Code::kInvalid, "other_table", "table {} has UUID {}, and the new version has {}",
-                token.table, first.uuid, root.uuid);
+  if (root.parent.value_or(Digest{}) != state.root ||
+      format::FollowsADrop(root) != state.dropped()) {
+    return HeadMoved(token, state);
   }
-  LACUNA_ASSIGN(const auto added, graph_.Added(token.table, token.root, root.parent));
-  LACUNA_TRY(copies_.Ensure(token.table, added, stage));
-  return Record{.number = token.number,
+  Record record{.number = token.number,
                 .root = token.root,
                 .parent = state.root,
                 .uuid = root.uuid,
-                .time_ms = WallMicros() / 1000,
                 .operation = root.operation,
-                .commit_id = request.commit_id,
-                .stage = stage};
+                .stage = part.stage};
+  if (state.head > 0) {
+    LACUNA_ASSIGN(const Record head, history.At(state.head));
+    if (head.uuid != root.uuid) {
+      return Fail(Code::kInvalid, "other_table", "table {} has UUID {}, and the new version has {}",
+                  token.table, head.uuid, root.uuid);
+    }
+    record.time_ms = head.since_ms() + 1;
+  }
+  // A dropped table's blobs may be gone already, so they can't be counted on.
+  LACUNA_ASSIGN(const auto added, graph_.Added(token.table, token.root,
+                                               state.dropped() ? std::nullopt : root.parent));
+  LACUNA_TRY(copies_.Ensure(token.table, added, part.stage));
+  return record;
+}
+
+Result<Change> Committer::Prepare(const net::JointCommitRequest& request,
+                                  const std::string& publisher,
+                                  const std::vector<History>& histories, int attempt) {
+  std::vector<Record> records;
+  for (size_t i = 0; i < histories.size(); ++i) {
+    LACUNA_ASSIGN(records.emplace_back(), Prepare(request.parts[i], histories[i]));
+  }
+  // One time for all the tables, later than their heads' and than any that a reader has settled.
+  const int64_t settled_ms = ledger_.settled_ms();
+  int64_t time_ms = std::max(peers_.NowMs(), settled_ms + 1 + (attempt * kLeadPerAttemptMs));
+  for (const Record& record : records) time_ms = std::max(time_ms, record.time_ms);
+
+  Change change;
+  change.ExpectUnsettled(settled_ms, time_ms);
+  const bool trim = MayTrim(ledger_.roster());
+  for (size_t i = 0; i < histories.size(); ++i) {
+    const std::string& table = histories[i].table();
+    Record& record = records[i];
+    record.time_ms = time_ms;
+    record.publisher = publisher;
+    record.commit_id = request.commit_id;
+    TableState to = histories[i].state();
+    to.head = record.number;
+    to.root = record.root;
+    for (const auto& part : request.parts) {
+      if (part.token.table != table) to.partners[part.token.table] = part.token.number;
+    }
+    change.Set(table, histories[i].state(), to).Add(table, record);
+    if (trim) change.Trim(table, to.head);
+  }
+  return change;
 }
 
 Result<net::CommitReply> Committer::Commit(const net::CommitRequest& request,
                                            const std::string& publisher, const std::string& stage) {
+  LACUNA_ASSIGN(const net::JointCommitReply reply,
+                CommitJointly({{{request.token, stage}}, request.commit_id}, publisher));
+  return net::CommitReply{reply.versions.front(), reply.repeated};
+}
+
+Result<net::JointCommitReply> Committer::CommitJointly(const net::JointCommitRequest& request,
+                                                       const std::string& publisher) {
   LACUNA_TRY(CheckCommitId(request.commit_id));
-  const std::string& table = request.token.table;
-  bool moved_head = false;
-  bool in_doubt = false;  // A compare-and-set may yet take effect, unless the head has moved on.
+  std::vector<std::string> tables;
+  for (const auto& part : request.parts) tables.push_back(part.token.table);
+  LACUNA_TRY(CheckTablesTogether(tables));
+  const std::string what = "table " + tables.front();
+  bool moved_heads = false;
+  bool in_doubt = false;  // A compare-and-set may yet take effect, unless a head has moved on.
+  std::optional<Error> no_space;  // etcd may say so of a write that it has made.
   const auto failure = [&](const Error& error) {
-    const bool unknown = (moved_head || in_doubt) && error.reason != net::reason::kHeadMoved;
-    return unknown ? OutcomeUnknown(table, error) : error;
+    const bool unknown = (moved_heads || in_doubt || no_space) &&
+                         error.reason != net::reason::kHeadMoved &&
+                         error.reason != net::reason::kOutcomeUnknown;
+    return unknown ? OutcomeUnknown(what, error) : error;
   };
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
-    // 1. Read the head and the collection epoch. The ledger then has every id up to that head.
-    const auto from = catalog_.Read(table);
-    if (!from) return failure(from.error());
-    if (const auto version = Find(table, request.commit_id)) {
-      // 4. Store the commit record. Until then, losing the catalog may lose the version.
-      LACUNA_TRY(Confirm(*version));
-      return net::CommitReply{*version, !moved_head && !in_doubt};
+    // 1. Read the heads and collection epochs. The ledger then has every id up to those heads.
+    const Result<Session> session = catalog_.Begin();
+    if (!session) return failure(session.error());
+    const std::vector<History> histories = ledger_.Of(tables);
+    // 4. Store the commit record. Until then, losing the catalog may lose the versions.
+    const auto versions = FindAndConfirm(histories, request.commit_id);
+    if (!versions) return failure(versions.error());
+    if (!versions->empty()) return net::JointCommitReply{*versions, !moved_heads && !in_doubt};
+    if (no_space) return failure(*std::exchange(no_space, std::nullopt));
+    // 2. Make sure of every copy. A crash here leaves the old versions, and blobs for the sweep.
+    const Result<Change> change = Prepare(request, publisher, histories, attempt);
+    if (!change) return failure(change.error());
+    // 3. Move the heads. This fails if a sweep has begun since step 1 and may not spare the copies.
+    const Result<bool> swapped = catalog_.Swap(*session, *change);
+    if (swapped) {
+      moved_heads = *swapped;
+    } else if (swapped.error().code == Code::kNoSpace) {
+      no_space = swapped.error();
+    } else if (swapped.error().code == Code::kInvalid || std::exchange(in_doubt, true)) {
+      return failure(swapped.error());
     }
-    // 2. Make sure of every copy. A crash here leaves the old version, and blobs for the sweep.
-    auto record = Prepare(request, from->state, stage);
-    if (!record) return failure(record.error());
-    record->publisher = publisher;
-    // 3. Move the head. This fails if a sweep has begun since step 1 and may not spare the copies.
-    TableState to = from->state;
-    to.head = record->number;
-    to.root = record->root;
-    const Result<bool> swapped = catalog_.Swap(table, *from, to, {*record});
-    if (!swapped && swapped.error().code == Code::kNoSpace) return failure(swapped.error());
-    if (!swapped && in_doubt) return failure(swapped.error());
-    in_doubt = in_doubt || !swapped;
-    moved_head = swapped && *swapped;
-    if (moved_head) spdlog::info("{} committed {}", publisher, request.token.ToString());
+    for (const auto& part : request.parts) {
+      if (moved_heads) spdlog::info("{} committed {}", publisher, part.token.ToString());
+    }
   }
-  return failure(Contended(table));
+  return failure(Contended(what));
 }
 
 Result<net::FindCommitReply> Committer::FindCommit(const std::string& table,
                                                    const std::string& commit_id) {
   LACUNA_TRY(CheckCommitId(commit_id));
   LACUNA_TRY(catalog_.Refresh());
-  const std::optional<net::Version> version = Find(table, commit_id);
-  if (version) LACUNA_TRY(Confirm(*version));
-  return net::FindCommitReply{version};
-}
-
-Status Committer::ChangeRetention(const std::string& table, const Edit& edit) {
-  for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
-    LACUNA_ASSIGN(Catalog::Snapshot from, catalog_.Read(table));
-    TableState to;
-    LACUNA_TRY(ledger_.Read(table, [&](const History& history) -> Status {
-      LACUNA_TRY(CheckExists(table, history));
-      from.state = to = history.state;
-      return edit(history, to.retention);
-    }));
-    if (to != from.state) {
-      ++to.retention.revision;
-      const Result<bool> swapped = catalog_.Swap(table, from, to);
-      if (!swapped) return OutcomeUnknown(table, swapped.error());
-      if (!*swapped) continue;
-    }
-    // Even with no change: this may be the retry of a call that got no further.
-    const Status confirmed = catalog_.Confirm(table, to);
-    return confirmed ? Status() : OutcomeUnknown(table, confirmed.error());
-  }
-  return Contended(table);
-}
-
-Result<net::ExpireReply> Committer::Expire(const std::string& table,
-                                           const net::ExpireRequest& request) {
-  if (request.keep_last == 0) {
-    return Fail(Code::kInvalid, "bad_rule", "the latest version can't expire; keep at least 1");
-  }
-  net::ExpireReply reply;
-  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) {
-    reply = ApplyRule(request, history, retention);
-    return Status();
-  }));
-  return reply;
-}
-
-Result<net::Version> Committer::Keep(const std::string& table, const net::KeepRequest& request) {
-  net::Version version;
-  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
-    LACUNA_TRY(CheckExists(table, history, request.number));
-    version = Describe(table, history, request.number);
-    if (version.expired) {
-      return Fail(Code::kStale, "version_expired",
-                  "{0}@{1} has already expired; `lacuna log {0}` shows the versions that remain",
-                  table, request.number);
-    }
-    version.kept = request.keep;
-    retention.kept.erase(request.number);
-    if (request.keep) retention.kept.insert(request.number);
-    return {};
-  }));
-  return version;
-}
-
-Result<net::SeenReply> Committer::Seen(const std::string& table, const net::SeenRequest& request) {
-  net::SeenReply reply;
-  const uint64_t number = request.number;
-  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
-    LACUNA_TRY(CheckExists(table, history, number));
-    if (request.mark) MarkSeen(history, number, retention);
-    reply.seen = !AwaitsUser(history.records[number - 1]) ||
-                 (number <= retention.seen_through && !retention.unseen.contains(number));
-    return {};
-  }));
-  return reply;
+  LACUNA_ASSIGN(const auto versions, FindAndConfirm({ledger_.Of(table)}, commit_id));
+  return versions.empty() ? net::FindCommitReply() : net::FindCommitReply{versions.front()};
 }
 
 }  // namespace lacuna::origin

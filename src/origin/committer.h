@@ -1,10 +1,11 @@
-// Every change to a table: commits, expiry and marks.
+// Commits, to one table or to several as one.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "net/moment_wire.h"
 #include "net/wire.h"
 #include "origin/catalog/catalog.h"
 #include "origin/replication/copies.h"
@@ -12,32 +13,38 @@
 
 namespace lacuna::origin {
 
+// A compare-and-set that loses to a sweep, an expiry or a new session is tried this often.
+inline constexpr int kAttemptsMax = 32;
+Error Contended(const std::string& what);
+Error OutcomeUnknown(const std::string& what, const Error& cause);
+// Fails unless there are 1 to kTablesTogetherMax of them, all different.
+Status CheckTablesTogether(const std::vector<std::string>& tables);
+
 // Thread-safe, and any number of origins may work on one table at once. Calls block, and succeed
 // only once the change would survive the loss of the catalog. net/wire.h gives their meanings.
 class Committer {
  public:
-  Committer(Catalog& catalog, const Ledger& ledger, Graph& graph, Copies& copies)
-      : catalog_(catalog), ledger_(ledger), graph_(graph), copies_(copies) {}
+  Committer(Catalog& catalog, const Ledger& ledger, const Peers& peers, Graph& graph,
+            Copies& copies)
+      : catalog_(catalog), ledger_(ledger), peers_(peers), graph_(graph), copies_(copies) {}
 
   Result<net::CommitReply> Commit(const net::CommitRequest& request, const std::string& publisher,
                                   const std::string& stage);
+  Result<net::JointCommitReply> CommitJointly(const net::JointCommitRequest& request,
+                                              const std::string& publisher);
   Result<net::FindCommitReply> FindCommit(const std::string& table, const std::string& commit_id);
-  Result<net::ExpireReply> Expire(const std::string& table, const net::ExpireRequest& request);
-  Result<net::Version> Keep(const std::string& table, const net::KeepRequest& request);
-  Result<net::SeenReply> Seen(const std::string& table, const net::SeenRequest& request);
 
  private:
-  // Edits `retention`, which starts as the history's.
-  using Edit = std::function<Status(const History& history, Retention& retention)>;
-
-  Result<Record> Prepare(const net::CommitRequest& request, const TableState& state,
-                         const std::string& stage);
-  std::optional<net::Version> Find(const std::string& table, const std::string& commit_id) const;
-  Status Confirm(const net::Version& version);
-  Status ChangeRetention(const std::string& table, const Edit& edit);
+  Result<Record> Prepare(const net::JointCommitRequest::Part& part, const History& history);
+  Result<Change> Prepare(const net::JointCommitRequest& request, const std::string& publisher,
+                         const std::vector<History>& histories, int attempt);
+  // Empty if the id is unused.
+  Result<std::vector<net::Version>> FindAndConfirm(const std::vector<History>& histories,
+                                                   const std::string& commit_id);
 
   Catalog& catalog_;
   const Ledger& ledger_;
+  const Peers& peers_;
   Graph& graph_;
   Copies& copies_;
 };

@@ -9,6 +9,7 @@
 #include "origin/catalog/ledger.h"
 #include "origin/catalog/peers.h"
 #include "origin/committer.h"
+#include "origin/curator.h"
 #include "origin/options.h"
 #include "origin/replication/copies.h"
 #include "origin/replication/fetcher.h"
@@ -43,6 +44,7 @@ class Core {
   Graph& graph() { return graph_; }
   Copies& copies() { return copies_; }
   Committer& committer() { return committer_; }
+  Curator& curator() { return curator_; }
 
  private:
   Core(const Options& options, std::unique_ptr<BlobStore> store, std::unique_ptr<Leases> leases,
@@ -56,7 +58,8 @@ class Core {
   Fetcher fetcher_{*store_, peers_};
   Graph graph_{fetcher_};
   Copies copies_{*store_, *leases_, peers_, fetcher_};
-  Committer committer_{catalog_, *ledger_, graph_, copies_};
+  Committer committer_{catalog_, *ledger_, peers_, graph_, copies_};
+  Curator curator_{catalog_, *ledger_, peers_};
 };
 
 }  // namespace lacuna::origin

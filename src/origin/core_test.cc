@@ -73,7 +73,7 @@ class CoreTest : public ::testing::Test {
   }
 
   std::vector<uint64_t> Expire(const net::ExpireRequest& rule = {}) {
-    return core_->committer().Expire("ticks", rule)->expired;
+    return core_->curator().Expire("ticks", rule)->expired;
   }
 
   Result<uint64_t> SweepNow() {
@@ -169,15 +169,15 @@ TEST_F(CoreTest, AHeadDescendsOnlyFromItsOwnAncestors) {
 
 TEST_F(CoreTest, ExpirySparesTheHeadTheRecentAndTheMarked) {
   for (int i = 0; i < 5; ++i) Replace();
-  ASSERT_OK(core_->committer().Keep("ticks", {2, true}));
+  ASSERT_OK(core_->curator().Keep("ticks", {2, true}));
   EXPECT_TRUE(Expire({.older_than_s = 3600}).empty());
   EXPECT_EQ(Expire({.dry_run = true}), (std::vector<uint64_t>{1, 3, 4}));
   EXPECT_EQ(Expire({.keep_last = 2}), (std::vector<uint64_t>{1, 3}));
   ASSERT_OK(SweepNow());
   EXPECT_EQ((std::vector{Stored(1), Stored(2), Stored(3), Stored(4), Stored(5)}),
             (std::vector{false, true, false, true, true}));
-  EXPECT_EQ(core_->committer().Keep("ticks", {1, true}).error().code, Code::kStale);
-  ASSERT_OK(core_->committer().Keep("ticks", {2, false}));
+  EXPECT_EQ(core_->curator().Keep("ticks", {1, true}).error().code, Code::kStale);
+  ASSERT_OK(core_->curator().Keep("ticks", {2, false}));
   EXPECT_EQ(Expire(), (std::vector<uint64_t>{2, 4}));
 }
 
@@ -250,7 +250,7 @@ TEST_F(CoreTest, AnOldLostOrDamagedCatalogIsRolledForward) {
   Start();
   Replace();
   Replace();
-  ASSERT_OK(core_->committer().Keep("ticks", {1, true}));
+  ASSERT_OK(core_->curator().Keep("ticks", {1, true}));
   const std::vector<std::function<void()>> faults = {
       [&] { Copy("backup", "catalog.db"); }, [&] { Lose("catalog.db"); },
       [&] { std::ofstream(scratch_.path() / "catalog.db") << std::string(8192, 'x'); },

@@ -170,7 +170,7 @@ class OriginWorkload final : public Workload {
 
   Status Expire() {
     if (after_ == 0) return {};
-    return core_->committer().Expire(kTable, {.keep_last = kVersionsKept}).status();
+    return core_->curator().Expire(kTable, {.keep_last = kVersionsKept}).status();
   }
 
   Status Sweep() {

@@ -188,7 +188,7 @@ def test_origins_that_missed_a_commit_do_not_vouch_for_a_restored_catalog(cluste
     # All that these two can see agrees that version 1 is the latest.
     assert [ask_head(cluster, origin) for origin in unaware] == ["catalog_unavailable"] * 2
     assert cluster.host.query(SQL)["refused"] == "stale"
-    witnesses[0].start()
+    start_all(witnesses)
     wait_for_head(cluster, ticks.head)
     ticks.assert_reads_whole()
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iostream>
+#include <map>
 #include <memory>
 
 #include "base/text.h"
@@ -18,6 +19,8 @@ constexpr Duration kTimeout = std::chrono::seconds(30);
 struct TierArguments {
   ConnectionSettings connection;
   std::string address;
+  std::vector<std::string> without;
+  std::string token;
   bool json = false;
   bool undo = false;
 };
@@ -25,6 +28,8 @@ struct TierArguments {
 std::string_view StateOf(const net::OriginStatus& origin) {
   if (!origin.reachable) return "down";
   if (!origin.catalog_ok) return "no catalog";
+  if (origin.catalog_full) return "etcd full";
+  if (!origin.conflicts.empty()) return "conflict";
   if (!origin.problem.empty() || origin.unreadable_blobs > 0) return "trouble";
   if (origin.retiring)
     return origin.surveyed && origin.surplus_copies == 0 ? "retired" : "retiring";
@@ -50,9 +55,17 @@ void PrintStatus(const net::ClusterStatus& cluster) {
   std::cout << std::format("\n{} of {} origins up. Copies wanted of each blob: {}.\n",
                            std::ranges::count(cluster.origins, true, &net::OriginStatus::reachable),
                            cluster.origins.size(), cluster.copies);
+  std::map<std::string, std::string> sufferers;  // By problem, since all may have the same one.
+  for (const net::OriginStatus& origin : cluster.origins) {
+    if (origin.problem.empty()) continue;
+    std::string& addresses = sufferers[origin.problem];
+    addresses += (addresses.empty() ? "" : ", ") + origin.address;
+  }
+  for (const auto& [problem, addresses] : sufferers) {
+    std::cout << Printable(addresses) << ": " << Printable(problem) << '\n';
+  }
   for (const net::OriginStatus& origin : cluster.origins) {
     const std::string address = Printable(origin.address);
-    if (!origin.problem.empty()) std::cout << address << ": " << Printable(origin.problem) << '\n';
     if (origin.unreadable_blobs == 0) continue;
     std::cout << std::format(
         "{}: no origin that answers has a good copy of {} of its blobs; start the origins that "
@@ -72,12 +85,12 @@ Status RunStatus(net::Tier& tier, const TierArguments& arguments) {
 }
 
 Status SetStanding(net::Tier& tier, const std::string& address, origin::Standing standing,
-                   std::string_view outcome) {
+                   std::string_view outcome, std::ostream& out = std::cout) {
   const std::string request = net::ToJson(origin::StandingRequest{address, standing});
   LACUNA_ASSIGN(const std::string reply,
                 tier.Post({}, origin::kStandingPath, request, {After(kTimeout)}));
   LACUNA_ASSIGN(const net::Membership membership, net::Decode<net::Membership>(reply));
-  std::cout << Printable(address) << ' ' << outcome << '\n';
+  out << Printable(address) << ' ' << outcome << '\n';
   if (const size_t copies = net::Placement(membership.members).copies(); copies < net::kCopies) {
     std::cerr << std::format("warning: the origins that remain can keep only {} of {} copies\n",
                              copies, net::kCopies);
@@ -99,10 +112,26 @@ Status RunForget(net::Tier& tier, const TierArguments& arguments) {
                      "is no longer in the tier.");
 }
 
-Status RunRecover(net::Tier& tier, const TierArguments& /*arguments*/) {
+Status RunResolve(net::Tier& tier, const TierArguments& arguments) {
+  LACUNA_ASSIGN(const format::Token keep, format::Token::Parse(arguments.token));
+  LACUNA_ASSIGN(const std::string reply,
+                tier.Post({}, origin::kVerdictPath, net::ToJson(origin::Verdict{keep})));
+  LACUNA_ASSIGN(const auto verdict, net::FromJson<origin::Verdict>(reply));
+  std::cerr << std::format("Table {} has one history. Its head:\n", keep.table);
+  std::cout << verdict.keep.ToString() << '\n';
+  return {};
+}
+
+Status RunRecover(net::Tier& tier, const TierArguments& arguments) {
+  for (const std::string& address : arguments.without) {
+    LACUNA_TRY(SetStanding(tier, address, origin::Standing::kForgotten,
+                           "is no longer in the tier. If it comes back, `lacuna cluster retire "
+                           "--undo` takes it in again.",
+                           std::cerr));
+  }
   LACUNA_ASSIGN(const std::string reply, tier.Post({}, origin::kRecoverPath, "{}"));
   LACUNA_ASSIGN(const net::TableList tables, net::Decode<net::TableList>(reply));
-  std::cerr << "The catalog has every confirmed commit. Its heads:\n";
+  std::cerr << "The catalog has every commit that the origins have. Its heads:\n";
   for (const net::Version& head : tables.heads) std::cout << head.token.ToString() << '\n';
   return {};
 }
@@ -135,7 +164,16 @@ void AddTierCommands(CLI::App& app) {
     command->add_option("ADDRESS", arguments->address, "As `cluster status` shows it")->required();
   }
   add("recover", "Roll a lost or restored catalog forward from the origins' commit records",
-      "lacuna cluster recover", RunRecover);
+      "lacuna cluster recover\nlacuna cluster recover --without 10.0.0.7:7700,10.0.0.8:7700",
+      RunRecover)
+      .add_option("--without", arguments->without,
+                  "Go on without these origins, giving up any commit that only they have")
+      ->type_name("ADDRESS,...")
+      ->delimiter(',');
+  add("resolve", "Choose between a table's conflicting histories, and let it go on",
+      "lacuna cluster resolve ticks@42-9f2c...", RunResolve)
+      .add_option("TOKEN", arguments->token, "The history to keep, as `cluster status` lists it")
+      ->required();
 }
 
 }  // namespace lacuna::cli

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <future>
 
+#include "origin/catalog/merge.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/recovery.h"
 
@@ -19,6 +20,10 @@ constexpr Duration kRetryPause = std::chrono::milliseconds(100);
 constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
 constexpr Duration kWitnessTimeout = std::chrono::seconds(10);
 constexpr int kRosterAttempts = 20;
+// A check that waits for origins reads the whole catalog and every ledger each time.
+constexpr Duration kWaitingPause = std::chrono::milliseconds(400);
+constexpr Duration kSurveyInterval = std::chrono::seconds(1);
+constexpr size_t kProcessesMax = 32;
 
 Error Unavailable(std::string_view cause) {
   return Fail(Code::kUnavailable, net::reason::kCatalogUnavailable,
@@ -33,7 +38,8 @@ Catalog::Catalog(std::unique_ptr<CatalogStore> store, Ledger& ledger, Peers& pee
       peers_(peers),
       health_(Unavailable("this origin is starting")),
       reader_([this](const std::stop_token& stop) { Serve(stop); }),
-      watchdog_([this](const std::stop_token& stop) { Watch(stop); }) {}
+      watchdog_([this](const std::stop_token& stop) { Watch(stop); }),
+      surveyor_([this](const std::stop_token& stop) { Survey(stop); }) {}
 
 Catalog::~Catalog() = default;
 
@@ -66,6 +72,8 @@ void Catalog::Serve(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Deadline began = Clock::now();
     const uint64_t read = ++reads_;
+    // Whoever asks during the read waits for the next: this one may miss a commit before them.
+    const auto asked_before = [&](const Waiter& waiter) { return waiter.reads_before < read; };
     const Status status = ReadOnce();
     {
       const std::scoped_lock lock(mutex_);
@@ -74,14 +82,13 @@ void Catalog::Serve(const std::stop_token& stop) {
     if (!status) {
       patience_ends = patience_ends.value_or(began + kPatience);
       if (Clock::now() >= *patience_ends) {
-        Answer(Unavailable(status.error().message), [](const Waiter&) { return true; });
+        Answer(Unavailable(status.error().message), asked_before);
       }
-      SleepFor(kRetryPause, stop);
+      SleepFor(awaited().empty() ? kRetryPause : kWaitingPause, stop);
       continue;
     }
     patience_ends.reset();
-    // Whoever asked during the read waits for the next: this one may miss a commit before them.
-    Answer({}, [&](const Waiter& waiter) { return waiter.reads_before < read; });
+    Answer({}, asked_before);
     std::unique_lock lock(mutex_);
     asked_.wait_for(lock, stop, kPollInterval, [&] { return !waiters_.empty(); });
   }
@@ -117,101 +124,172 @@ Status Catalog::health() const {
   return health_;
 }
 
+std::vector<std::string> Catalog::awaited() const {
+  const std::scoped_lock lock(mutex_);
+  return awaited_;
+}
+
+void Catalog::Survey(const std::stop_token& stop) {
+  for (bool noted = true; !peers_.lone(); SleepFor(noted ? kSurveyInterval : kRetryPause, stop)) {
+    const CatalogStore::Condition condition = store_->Survey(stop);
+    if (stop.stop_requested()) return;
+    full_ = condition.full;
+    noted = full_ || NoteProcesses(condition.processes).ok();
+  }
+}
+
+// They were running before a read that this origin trusts, so they serve the same catalog.
+Status Catalog::NoteProcesses(const std::vector<std::string>& processes) {
+  const auto with_them = [&] {
+    const std::scoped_lock lock(mutex_);
+    std::pair change(vouched_, vouched_);
+    std::vector<std::string>& all = change.second.processes;
+    for (const std::string& process : processes) {
+      if (std::ranges::count(all, process) == 0) all.push_back(process);
+    }
+    all.erase(all.begin(), all.end() - std::min(all.size(), kProcessesMax));
+    return change;
+  };
+  if (const auto [from, to] = with_them(); from == to) return {};
+  LACUNA_ASSIGN(const Session session, Begin());
+  const auto [from, to] = with_them();
+  return from == to ? Status() : Swap(session, Change().Set(from, to)).status();
+}
+
 Status Catalog::ReadOnce() {
+  const std::scoped_lock changing(changing_);
   if (recovery_wanted_.exchange(false)) followed_ = {};
+  std::unique_lock reading(reading_);
   LACUNA_ASSIGN(const CatalogStore::Position position, store_->Probe());
-  if (position == followed_) return {};
-  bool current = false;
   if (position.session == followed_.session) {
-    LACUNA_ASSIGN(current, Follow(position.session, /*overwrite=*/false));
+    LACUNA_ASSIGN(const bool agrees, Follow(position));
+    if (agrees) return {};
   }
-  if (!current) {
-    followed_ = {};
-    LACUNA_TRY(Reconcile(position.session));
+  reading.unlock();
+  followed_ = {};
+  return Check(position.session);
+}
+
+// Copies the catalog's changes into the ledger, and says whether the catalog has all of that.
+Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
+  if (position.revision <= followed_.revision) return true;
+  const Session session = position.session;
+  LACUNA_ASSIGN(const auto writes, store_->Changes(session, followed_.revision, position.revision));
+  LACUNA_ASSIGN(Contents catalog, writes ? Decode(*writes) : ReadContents(*store_, session));
+  LACUNA_TRY(MergeCatalog(ledger_, peers_, *store_, session, catalog));
+  catalog.revision = std::max(catalog.revision, position.revision);
+  NoteRead(catalog);
+  if (!writes) return catalog.summary.Covers(ledger_.Summarize());
+  return std::ranges::all_of(catalog.summary.tables, [&](const auto& table) {
+    return Covers(table.second, ledger_.Of(table.first).state());
+  });
+}
+
+void Catalog::NoteRead(const Contents& catalog) {
+  followed_.revision = catalog.revision;
+  const std::scoped_lock lock(mutex_);
+  if (catalog.vouched) vouched_ = *catalog.vouched;
+}
+
+Recovery Catalog::NewRecovery(Session session) {
+  return {{*store_, ledger_, peers_, reading_}, session, /*warm=*/trusted_ != Session::kNone};
+}
+
+Status Catalog::Check(Session session) {
+  Recovery recovery = NewRecovery(session);
+  const Status checked = recovery.Run();
+  versions_restored_ += recovery.versions_restored();
+  {
+    const std::scoped_lock lock(mutex_);
+    awaited_ = recovery.awaited();
   }
-  followed_ = position;
-  trusted_ = position.session;
+  // Another member may have run without a break.
+  if (!recovery.awaited().empty()) store_->MoveOn();
+  LACUNA_TRY(checked);
+  ledger_.MarkWhole();
+  if (!peers_.lone() && !ledger_.roster().seats.contains(peers_.self())) {
+    LACUNA_TRY(Join(session));
+  }
+  NoteRead(recovery.catalog());
+  followed_.session = session;
+  trusted_ = session;
   return {};
 }
 
-Status Catalog::Reconcile(Session session) {
-  LACUNA_ASSIGN(const uint64_t restored, RollForward(*store_, session, ledger_, peers_));
-  versions_restored_ += restored;
-  LACUNA_TRY(Follow(session, /*overwrite=*/true));
-  ledger_.MarkWhole();
-  if (peers_.lone() || ledger_.roster().seats.contains(peers_.self())) return {};
-  return Join(session);
-}
-
+// Tries once. Majorities of two rosters in a row always meet, so the roster changes one seat at a
+// time, and only once a majority has it as it is.
 Status Catalog::Join(Session session) {
   // A member counts as a witness, so its ledger must be whole on disk first.
   LACUNA_TRY(ledger_.Flush());
-  while (!ledger_.roster().seats.contains(peers_.self())) {
-    const Roster from = ledger_.roster();
-    Roster to = from;
-    to.seats[peers_.self()] = {};
-    LACUNA_TRY(SwapRoster(*store_, session, from, to));
-    LACUNA_TRY(Follow(session, /*overwrite=*/true));
+  const Roster from = ledger_.roster();
+  if (const Status known = GatherWitnesses({.roster = from}, {}); !known) {
+    return Fail(Code::kUnavailable, known.error().reason,
+                "this origin can't join yet: {}; start them, or `lacuna cluster forget` those that "
+                "are gone for good",
+                known.error().message);
   }
+  Roster to = from;
+  to.seats[peers_.self()] = {};
+  LACUNA_ASSIGN(const bool joined, Swap(session, Change().Set(from, to)));
+  if (!joined) return Fail(Code::kUnavailable, "catalog_busy", "the list of origins is changing");
+  ledger_.Apply({{.roster = to}});
+  peers_.SetRoster(to);
   spdlog::info("joined the tier as {}", peers_.self());
   return {};
 }
 
-// Copies the catalog into the ledger. Where it does not continue what the ledger has, returns
-// false or, after a roll-forward, overwrites the ledger.
-Result<bool> Catalog::Follow(Session session, bool overwrite) {
-  LACUNA_ASSIGN(Summary catalog, ReadSummary(*store_, session));
-  const Summary ours = ledger_.Summarize();
-  for (const auto& [table, state] : ours.tables) catalog.tables.try_emplace(table);
-  for (const auto& [table, state] : catalog.tables) {
-    LACUNA_ASSIGN(const bool followed, FollowTable(session, table, state));
-    if (followed) continue;
-    if (!overwrite) return false;
-    spdlog::error(
-        "table {} has another history in the catalog (head {}) than in this origin's commit "
-        "records (head {}); the catalog's stands",
-        table, state.head, ours.StateOf(table).head);
-    LACUNA_ASSIGN(auto records, ReadRecords(*store_, session, table, 1, state.head));
-    ledger_.Update(table, state, std::move(records));
-  }
-  Roster merged = catalog.roster;
-  merged.Merge(ours.roster);
-  if (merged != catalog.roster && !overwrite) return false;
-  ledger_.Update(catalog.roster);
-  peers_.SetRoster(catalog.roster);
-  return true;
+Result<format::Token> Catalog::Resolve(const format::Token& keep) {
+  LACUNA_ASSIGN(const Session session, Begin());
+  std::unique_lock changing(changing_);
+  followed_ = {};
+  LACUNA_ASSIGN(const format::Token head, NewRecovery(session).Resolve(keep));
+  changing.unlock();
+  LACUNA_TRY(Confirm({head.table, head.number, head.root}));
+  return head;
 }
 
-Result<bool> Catalog::FollowTable(Session session, const std::string& table,
-                                  const TableState& state) {
-  const TableState ours = ledger_.StateOf(table);
-  if (state == ours) return true;
-  if (state.head < ours.head || state.retention.revision < ours.retention.revision) return false;
-  LACUNA_ASSIGN(auto newest, ReadRecords(*store_, session, table, ours.head + 1, state.head));
-  if ((newest.empty() ? state.root : newest.front().parent) != ours.root) return false;
-  ledger_.Update(table, state, std::move(newest));
-  return true;
+Result<Session> Catalog::Begin() {
+  LACUNA_TRY(Refresh());
+  return trusted_.load();
 }
 
 Result<Catalog::Snapshot> Catalog::Read(const std::string& table) {
-  LACUNA_TRY(Refresh());
-  const Session session = trusted_;
-  return Snapshot{session, ledger_.StateOf(table)};
+  LACUNA_ASSIGN(const Session session, Begin());
+  return Snapshot{session, ledger_.Of(table).state()};
 }
 
-Result<bool> Catalog::Swap(const std::string& table, const Snapshot& from, const TableState& to,
-                           const std::vector<Record>& added) {
-  return SwapTable(*store_, from.session, table, from.state, to, added);
+Result<bool> Catalog::Swap(Session session, const Change& change) {
+  Result<bool> swapped = store_->Swap(session, change.transaction());
+  if (!swapped && swapped.error().reason == net::reason::kCatalogFull) full_ = true;
+  return swapped;
+}
+
+LedgerReply Catalog::Testify(const LedgerRequest& request) {
+  // A reply from the catalog that was lost may still be on its way into the ledger.
+  std::unique_lock reading(reading_, std::defer_lock);
+  if (request.settle) reading.lock();
+  // Read first: the summary then has all that made them so.
+  LedgerReply reply{
+      .instance = peers_.instance(), .whole = ledger_.whole(), .cold = trusted_ == Session::kNone};
+  if (request.fingerprint == ledger_.fingerprint()) {
+    reply.summary = {.roster = ledger_.roster(), .settled_ms = ledger_.settled_ms()};
+  } else {
+    reply.summary = ledger_.Summarize();
+  }
+  return reply;
 }
 
 Status Catalog::Reached(const Mark& mark) {
   LACUNA_TRY(Refresh());
-  const bool reached = ledger_.Read(mark.table, [&](const History& history) {
-    return history.Contains(mark.number, mark.root) &&
-           history.state.retention.revision >= mark.retention_revision;
-  });
-  if (reached) return {};
-  return Unavailable(std::format("it lost a change to table {} as it was made", mark.table));
+  const History history = ledger_.Of(mark.table);
+  LACUNA_ASSIGN(const bool contained, history.Contains({mark.number, mark.root}));
+  if (contained && history.state().rivals.empty() &&
+      history.state().retention.revision >= mark.retention_revision &&
+      ledger_.roster().Covers(mark.roster) && ledger_.settled_ms() >= mark.settled_ms &&
+      ledger_.TagOf(mark.tag).revision >= mark.tag_revision) {
+    return {};
+  }
+  return Unavailable("it lost a change as that was made");
 }
 
 Status Catalog::Witness(const Mark& mark) {
@@ -219,13 +297,10 @@ Status Catalog::Witness(const Mark& mark) {
   return ledger_.Flush();
 }
 
-Status Catalog::Confirm(const std::string& table, const TableState& state) {
-  const Mark mark{table, state.head, state.root, state.retention.revision};
-  Status own = Witness(mark);
-  if (peers_.lone()) return own;
-
+Status Catalog::GatherWitnesses(const Mark& mark, const Status& own) {
   const std::set<std::string> voters = ledger_.roster().With(Standing::kActive);
-  const size_t needed = WitnessesNeeded(voters.size());
+  const size_t needed =
+      mark.table.empty() ? Majority(voters.size()) : WitnessesNeeded(voters.size());
   std::set<std::string> witnesses;
   std::string cause = own ? "" : own.error().message;
   if (own && voters.contains(peers_.self())) witnesses.insert(peers_.instance());
@@ -238,22 +313,41 @@ Status Catalog::Confirm(const std::string& table, const TableState& state) {
                 }
                 return witnesses.size() >= needed;
               }});
-  if (witnesses.size() < needed) {
-    return Fail(Code::kUnavailable, "too_few_ledgers",
-                "only {} of the {} origins needed stored the commit record ({})", witnesses.size(),
-                needed, cause);
-  }
+  if (witnesses.size() >= needed) return {};
+  return Fail(Code::kUnavailable, "too_few_ledgers",
+              "only {} of the {} origins needed stored the {} ({})", witnesses.size(), needed,
+              mark.table.empty() ? "catalog's latest change" : "commit record", cause);
+}
+
+Status Catalog::Confirm(const Mark& mark) {
+  Status own = Witness(mark);
+  if (peers_.lone()) return own;
+  LACUNA_TRY(GatherWitnesses(mark, own));
   // A catalog that was restored before the witnesses had the record was rolled forward without it.
   return Reached(mark);
 }
 
 Status Catalog::SetStanding(const std::string& address, Standing standing) {
   for (int attempt = 0; attempt < kRosterAttempts; ++attempt) {
+    // As in Join(). But without a majority, the operator's word that an origin is gone must do.
+    Status known = health();
+    if (known) known = Refresh();
+    const Roster confirmed = ledger_.roster();
+    if (known) known = Confirm({.roster = confirmed});
+    if (!known && standing != Standing::kForgotten) return Unavailable(known.error().message);
+
+    const std::scoped_lock changing(changing_);  // Or a check could end the session meanwhile.
     const auto position = store_->Probe();
     if (!position) return Unavailable(position.error().message);
-    LACUNA_ASSIGN(const Summary catalog, ReadSummary(*store_, position->session));
-    Roster to = catalog.roster;
+    LACUNA_ASSIGN(const Contents catalog, ReadContents(*store_, position->session));
+    Roster to = catalog.summary.roster;
     to.Merge(ledger_.roster());
+    if (known && to != confirmed) continue;
+    const bool first = to.seats.empty();
+    for (const std::string& seed : peers_.seeds()) {
+      if (first || (seed == address && standing == Standing::kForgotten))
+        to.seats.try_emplace(seed);
+    }
     const auto seat = to.seats.find(address);
     if (seat == to.seats.end()) {
       return Fail(Code::kNotFound, "no_such_origin",
@@ -264,7 +358,8 @@ Status Catalog::SetStanding(const std::string& address, Standing standing) {
       return Fail(Code::kInvalid, "last_origin", "{} is the last active origin; add another first",
                   address);
     }
-    LACUNA_ASSIGN(const bool swapped, SwapRoster(*store_, position->session, catalog.roster, to));
+    LACUNA_ASSIGN(const bool swapped,
+                  Swap(position->session, Change().Set(catalog.summary.roster, to)));
     if (swapped) return {};
   }
   return Unavailable("the list of origins keeps changing; try again");

@@ -11,19 +11,24 @@
 #include <thread>
 #include <vector>
 
+#include "format/token.h"
 #include "origin/catalog/catalog_store.h"
+#include "origin/catalog/keys.h"
 #include "origin/catalog/ledger.h"
 #include "origin/catalog/peers.h"
 
 namespace lacuna::origin {
 
+struct LedgerReply;
+struct LedgerRequest;
 struct Mark;
+class Recovery;
 
 // Thread-safe. One thread of its own does the reading, so a head check needs no thread that bulk
 // work could be using.
 class Catalog {
  public:
-  // The basis of a compare-and-set.
+  // The basis of a compare-and-set of one table.
   struct Snapshot {
     Session session = Session::kNone;
     TableState state;
@@ -43,24 +48,32 @@ class Catalog {
   // Refresh(), with a check against the ledgers even if nothing suggests a loss. It waits for as
   // long as a roll-forward takes.
   Status Recover();
+  // See Recovery::Resolve().
+  Result<format::Token> Resolve(const format::Token& keep);
 
-  // Refresh(), then the table's state.
+  // Refresh(), then the session in which to change what the ledger says from now on.
+  Result<Session> Begin();
+  // Begin(), then the table's state.
   Result<Snapshot> Read(const std::string& table);
-  // Returns false, having changed nothing, if the state or the session is no longer `from`. After
-  // an error the change may have been made.
-  Result<bool> Swap(const std::string& table, const Snapshot& from, const TableState& to,
-                    const std::vector<Record>& added = {});
+  // Returns false, having changed nothing, if a condition fails or the session has ended. After an
+  // error the change may have been made.
+  Result<bool> Swap(Session session, const Change& change);
 
-  // Succeeds once `state`, which the catalog has reached, would survive the catalog's loss.
-  Status Confirm(const std::string& table, const TableState& state);
+  // Succeeds once `mark`, which the catalog has reached, would survive the catalog's loss.
+  Status Confirm(const Mark& mark);
   // This origin's part in any Confirm().
   Status Witness(const Mark& mark);
+  // This origin's part in another's check.
+  LedgerReply Testify(const LedgerRequest& request);
 
-  // Needs no check against the ledgers, since forgetting an origin is how to get past that check.
+  // Forgetting needs no check against the ledgers, since it is how to get past that check.
   Status SetStanding(const std::string& address, Standing standing);
 
   // The outcome of the last read.
   Status health() const;
+  // The origins for which the last check waited in vain.
+  std::vector<std::string> awaited() const;
+  bool full() const { return full_; }
   uint64_t reads() const { return reads_; }
   uint64_t versions_restored() const { return versions_restored_; }
 
@@ -73,34 +86,45 @@ class Catalog {
 
   void Serve(const std::stop_token& stop);
   void Watch(const std::stop_token& stop);
+  void Survey(const std::stop_token& stop);
+  Status NoteProcesses(const std::vector<std::string>& processes);
   void Enqueue(Callback done, Deadline gives_up);
   Status Await(Deadline gives_up);
   void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
   Status ReadOnce();
-  Status Reconcile(Session session);
-  Result<bool> Follow(Session session, bool overwrite);
-  Result<bool> FollowTable(Session session, const std::string& table, const TableState& state);
+  Result<bool> Follow(const CatalogStore::Position& position);
+  Status Check(Session session);
+  Recovery NewRecovery(Session session);
+  void NoteRead(const Contents& catalog);
   Status Join(Session session);
   Status Reached(const Mark& mark);
+  Status GatherWitnesses(const Mark& mark, const Status& own);
 
   const std::unique_ptr<CatalogStore> store_;
   Ledger& ledger_;
   Peers& peers_;
 
-  std::atomic<Session> trusted_ = Session::kNone;
+  std::atomic<Session> trusted_ = Session::kNone;  // kNone until the first check has passed.
   std::atomic<bool> recovery_wanted_ = false;
+  std::atomic<bool> full_ = false;
   std::atomic<uint64_t> reads_ = 0;
   std::atomic<uint64_t> versions_restored_ = 0;
-  CatalogStore::Position followed_;  // Only for the catalog's thread.
 
+  // These three are taken in this order.
+  std::mutex changing_;              // Held by whoever changes the ledger.
+  CatalogStore::Position followed_;  // Under changing_.
+  std::mutex reading_;               // See Recovery::Parts.
   mutable std::mutex mutex_;
   std::condition_variable_any asked_;
   std::vector<Waiter> waiters_;
   Status health_;
   std::string failure_;  // Of the last read, if it failed.
+  std::vector<std::string> awaited_;
+  Vouched vouched_;
 
   std::jthread reader_;
   std::jthread watchdog_;  // Answers those who have waited too long for a read that hangs.
+  std::jthread surveyor_;
 };
 
 }  // namespace lacuna::origin

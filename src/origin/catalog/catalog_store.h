@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,31 +23,67 @@ struct Entry {
 // Names a stretch of time in which the store can't have been replaced or restored from a backup.
 enum class Session : uint64_t { kNone = 0 };
 
+// Takes effect whole, and only if all its conditions hold.
+struct Transaction {
+  // Of conditions, and of writes and erasures together. etcd takes 128.
+  static constexpr size_t kOperationsMax = 124;
+
+  struct Range {
+    std::string from;
+    std::string to;
+  };
+
+  std::vector<Entry> expected;  // Each key holds that value. Empty: it holds nothing.
+  std::vector<Entry> exceeded;  // Each key holds a value that sorts before that one.
+  std::vector<Entry> writes;
+  std::vector<Range> erasures;  // None may cover a key that is written.
+};
+
 // Thread-safe.
 class CatalogStore {
  public:
-  // etcd takes 128 operations in a transaction.
-  static constexpr size_t kSwapEntriesMax = 100;
+  // Changes() need not reach further back than this.
+  static constexpr int64_t kChangesMax = 100;
 
   struct Position {
     Session session = Session::kNone;
-    int64_t revision = 0;  // Differs after any write.
+    int64_t revision = 0;  // Rises with every write.
+  };
 
-    bool operator==(const Position&) const = default;
+  struct Scanned {
+    std::vector<Entry> entries;  // In order.
+    int64_t revision = 0;        // They are all as of this one.
+  };
+
+  struct Condition {
+    std::vector<std::string> processes;  // Of the members that answer. See Process().
+    bool full = false;                   // It takes no writes until an operator has made room.
   };
 
   virtual ~CatalogStore() = default;
 
   // Sees every write that finished before the call. The only call that may start a new session.
   virtual Result<Position> Probe() = 0;
-  // The entries from `from` up to `to`, in order. Fails if `session` has ended.
-  virtual Result<std::vector<Entry>> Scan(Session session, std::string_view from,
-                                          std::string_view to) = 0;
-  // Writes all the entries, durably, if `session` has not ended and the first entry's key holds
-  // `expected` (empty: nothing). Otherwise returns false. After an error it may have happened.
-  virtual Result<bool> Swap(Session session, std::string_view expected,
-                            const std::vector<Entry>& entries) = 0;
+  // The entries from `from` up to `to`. Fails if `session` has ended.
+  virtual Result<Scanned> Scan(Session session, std::string_view from, std::string_view to) = 0;
+  // What was written after revision `after` and up to `through`, in the order of writing. Absent if
+  // that is not known, as when something other than Swap() has changed the store.
+  virtual Result<std::optional<std::vector<Entry>>> Changes(Session session, int64_t after,
+                                                            int64_t through) = 0;
+  // Applies it durably, if `session` has not ended and its conditions hold. Otherwise returns
+  // false. After an error it may have happened, and after kNoSpace the next read tells.
+  virtual Result<bool> Swap(Session session, const Transaction& transaction) = 0;
+
+  // Tells the process that serves the session from any other, earlier or later. Empty if unknown.
+  virtual Result<std::string> Process(Session /*session*/) { return std::string(); }
+  // Ends the session, so that the next is with another member.
+  virtual void MoveOn() {}
+  // Asks every member, and holds up no other call. For one thread.
+  virtual Condition Survey(const std::stop_token& /*stop*/) { return {}; }
 };
+
+// What is wrong when Condition::full is set, and the way out.
+Error CatalogFull();
 
 // Talks to etcd's JSON gateway. Nothing is dialled until the first Probe(), which tries
 // members[first_member]; after a failure, or beside a call that is silent, the next is tried.

@@ -24,13 +24,15 @@ class SlowStore final : public CatalogStore {
     }
     return position;
   }
-  Result<std::vector<Entry>> Scan(Session session, std::string_view from,
-                                  std::string_view to) override {
+  Result<Scanned> Scan(Session session, std::string_view from, std::string_view to) override {
     return inner_.Scan(session, from, to);
   }
-  Result<bool> Swap(Session session, std::string_view expected,
-                    const std::vector<Entry>& entries) override {
-    return inner_.Swap(session, expected, entries);
+  Result<std::optional<std::vector<Entry>>> Changes(Session session, int64_t after,
+                                                    int64_t through) override {
+    return inner_.Changes(session, after, through);
+  }
+  Result<bool> Swap(Session session, const Transaction& transaction) override {
+    return inner_.Swap(session, transaction);
   }
 
   std::atomic<bool> hold_next = false;
@@ -64,12 +66,14 @@ class CatalogTest : public ::testing::Test {
 
 TEST_F(CatalogTest, QuestionsAreNotAnsweredByAReadThatBeganBeforeThemAndShareTheNext) {
   const Record record{.number = 1, .root = Sha256("root"), .commit_id = "elsewhere"};
-  ASSERT_TRUE(*SwapTable(*store_, SqliteStore::kSession, "ticks", {}, {1, record.root}, {record}));
+  Change commit;
+  commit.Set("ticks", TableState{}, {1, record.root}).Add("ticks", record);
+  ASSERT_TRUE(*store_->Swap(SqliteStore::kSession, commit.transaction()));
   const uint64_t reads_before = catalog_->reads();
   std::vector<std::promise<std::pair<uint64_t, uint64_t>>> answers(100);
   for (auto& answer : answers) {
     catalog_->WhenFresh([&](const Status&) {
-      answer.set_value({ledger_->StateOf("ticks").head, catalog_->reads() - reads_before});
+      answer.set_value({ledger_->Of("ticks").state().head, catalog_->reads() - reads_before});
     });
   }
   slow_->let_go.release();

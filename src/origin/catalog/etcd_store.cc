@@ -1,22 +1,28 @@
 // A session is one connection to one member under one leader. etcd's own identifiers can't serve:
 // a restore keeps the cluster id, and can repeat a term and overtake a revision. But it has to
 // restart the members, and that breaks every connection.
+//
+// Each transaction also copies its writes into one key. The probe reads that key, so following a
+// commit takes no second call, however many tables there are. A revision at which the key was not
+// written was somebody else's doing.
 
 #include <algorithm>
 #include <functional>
 #include <mutex>
-#include <nlohmann/json.hpp>
 #include <optional>
+#include <sstream>
 
-#include "base/bytes.h"
 #include "base/clock.h"
-#include "net/http/client.h"
-#include "origin/catalog/catalog_store.h"
+#include "net/wire.h"
+#include "origin/catalog/etcd_link.h"
 
 namespace lacuna::origin {
 namespace {
 
-using Json = nlohmann::json;
+using etcd::Call;
+using etcd::Link;
+using etcd::Reply;
+using LinkPtr = std::shared_ptr<Link>;
 
 // How long a call may be silent before other members are tried as well. Short, so that a paused
 // member and the election after it fit in a host's five seconds.
@@ -24,73 +30,35 @@ constexpr Duration kProbeSilence = std::chrono::seconds(1);
 constexpr Duration kCallSilence = std::chrono::seconds(2);
 constexpr Duration kSilenceMax = std::chrono::seconds(4);
 constexpr Duration kTimeout = std::chrono::seconds(5);
+constexpr size_t kPageEntriesMax = 2'000;  // Fewer, if they pass the gateway's 4 MiB.
 constexpr std::string_view kProbeKey = "lacuna/1/probe";  // Never written.
+constexpr std::string_view kChangeKey = "lacuna/1/change";
+constexpr size_t kChangeBytesMax = 256 << 10;
 
-std::string Unpack(const Json& encoded) { return Base64Decode(encoded.get<std::string>()).value(); }
-
-Json SwapRequest(std::string_view expected, const std::vector<Entry>& entries) {
-  Json compare = {{"key", Base64Encode(entries.front().key)}, {"result", "EQUAL"}};
-  if (expected.empty()) {
-    compare.update({{"target", "VERSION"}, {"version", "0"}});
-  } else {
-    compare.update({{"target", "VALUE"}, {"value", Base64Encode(expected)}});
-  }
-  Json puts = Json::array();
-  for (const Entry& entry : entries) {
-    puts.emplace_back()["request_put"] = {{"key", Base64Encode(entry.key)},
-                                          {"value", Base64Encode(entry.value)}};
-  }
-  return {{"compare", Json::array({compare})}, {"success", puts}};
+// A line for each key and each value, none of which has a line break. Empty if they are too large
+// to be worth a copy.
+std::string EncodeChange(const std::vector<Entry>& writes) {
+  std::string change;
+  for (const Entry& entry : writes) change += std::format("{}\n{}\n", entry.key, entry.value);
+  return change.size() > kChangeBytesMax ? "" : change;
 }
 
-struct Reply {
-  std::string reign;  // The cluster and its leader's term.
-  int64_t revision = 0;
-  bool succeeded = false;
-  std::vector<Entry> entries;
-};
-
-Result<Reply> Parse(const net::Response& response) {
-  if (response.status != 200) {
-    return Fail(Code::kUnavailable, "etcd_error", "status {}: {:.200}", response.status,
-                response.body);
+bool DecodeChange(const std::string& change, std::vector<Entry>& writes) {
+  std::istringstream lines(change);
+  for (Entry entry; std::getline(lines, entry.key); writes.push_back(entry)) {
+    if (!std::getline(lines, entry.value)) return false;
   }
-  try {
-    const Json json = Json::parse(response.body);
-    const Json& header = json.at("header");
-    Reply reply{header.at("cluster_id").dump() + header.at("raft_term").dump(),
-                std::stoll(header.at("revision").get<std::string>()),
-                json.value("succeeded", false),
-                {}};
-    for (const Json& entry : json.value("kvs", Json::array())) {
-      reply.entries.push_back({Unpack(entry.at("key")), Unpack(entry.at("value"))});
-    }
-    return reply;
-  } catch (const std::exception& error) {
-    return Fail(Code::kUnavailable, "etcd_error", "unreadable reply: {:.200}", error.what());
-  }
+  return !change.empty();
 }
 
-struct Call {
-  std::string target;
-  std::string body;
-};
-
-Call Range(const Json& request) { return {"/v3/kv/range", request.dump()}; }
-Call ProbeCall() { return Range({{"key", Base64Encode(kProbeKey)}}); }
-
-// One connection to one member, made by its first call.
-struct Link {
-  Link(std::shared_ptr<net::TlsContext> tls, net::Address to)
-      : member(std::move(to)),
-        client({.tls = std::move(tls),
-                .server_role = net::Role::kCatalog,
-                .single_connection = true}) {}
-
-  const net::Address member;
-  net::HttpClient client;
-};
-using LinkPtr = std::shared_ptr<Link>;
+Error Refused(Reply::Refusal refusal) {
+  if (refusal == Reply::Refusal::kFull) return CatalogFull();
+  if (refusal == Reply::Refusal::kCompacted) {
+    return Fail(Code::kUnavailable, "etcd_error", "etcd compacted its history during a read");
+  }
+  return Fail(Code::kInvalid, "catalog_entry_too_large",
+              "a table's entry is too large for etcd; release some of its kept or tagged versions");
+}
 
 struct Answer {
   LinkPtr link;
@@ -114,7 +82,7 @@ class Race {
       } else if (Clock::now() < hedge) {
         co_await changed_.Wait(hedge);
       } else {
-        Start(next_link_(), ProbeCall());
+        Start(next_link_(), etcd::KeyCall(kProbeKey, 0));
         hedge = After(kProbeSilence);
       }
     }
@@ -130,15 +98,13 @@ class Race {
 
   net::Task<> Ask(LinkPtr link, Call call) {
     const Deadline began = Clock::now();
-    const net::Request request{.method = "POST", .target = call.target, .body = call.body};
     const net::CallOptions options{.deadline = deadline_, .stop = won_.get_token()};
-    const auto response = co_await link->client.AsyncCall(link->member, request, options);
-    Result<Reply> reply = response ? Parse(*response) : response.error();
+    Result<Reply> reply = co_await link->Ask(std::move(call), options);
     if (reply && !winner_) {
       winner_ = {link, *std::move(reply), Clock::now() - began};
       won_.request_stop();
     } else if (!reply && first_failure_.ok()) {
-      first_failure_ = WithContext("etcd at " + link->member.ToString(), reply.error());
+      first_failure_ = WithContext("etcd at " + link->member().ToString(), reply.error());
     }
     --running_;
     changed_.Notify();
@@ -157,33 +123,86 @@ class Race {
 class EtcdStore final : public CatalogStore {
  public:
   EtcdStore(std::shared_ptr<net::TlsContext> tls, std::vector<net::Address> members, size_t member)
-      : tls_(std::move(tls)), members_(std::move(members)), next_member_(member) {}
+      : tls_(std::move(tls)),
+        members_(std::move(members)),
+        surveyed_(members_.size()),
+        next_member_(member) {}
 
   Result<Position> Probe() override {
     const std::scoped_lock lock(mutex_);
-    LACUNA_TRY(CallLocked(ProbeCall(), kProbeSilence));
+    LACUNA_ASSIGN(newest_change_, CallLocked(etcd::KeyCall(kChangeKey, probed_), kProbeSilence));
+    if (newest_change_.refusal != Reply::Refusal::kNone) return Refused(newest_change_.refusal);
+    probed_ = revision_;
     return Position{Session{session_}, revision_};
   }
 
-  Result<std::vector<Entry>> Scan(Session session, std::string_view from,
-                                  std::string_view to) override {
-    const std::scoped_lock lock(mutex_);
-    if (!OpenLocked(session)) return Ended();
-    const Json request = {{"key", Base64Encode(from)}, {"range_end", Base64Encode(to)}};
-    LACUNA_ASSIGN(Reply reply, CallLocked(Range(request), kCallSilence));
-    if (!OpenLocked(session)) return Ended();
-    return std::move(reply.entries);
+  Result<Scanned> Scan(Session session, std::string_view from, std::string_view to) override {
+    Scanned scanned;
+    std::string next(from);
+    for (size_t limit = kPageEntriesMax;;) {
+      LACUNA_ASSIGN(Reply page, Read(session, etcd::RangeCall(next, to, limit, scanned.revision)));
+      if (page.refusal == Reply::Refusal::kTooLarge && limit > 1) {
+        limit = (limit + 3) / 4;
+        continue;
+      }
+      if (page.refusal != Reply::Refusal::kNone) return Refused(page.refusal);
+      if (scanned.revision == 0) scanned.revision = page.revision;
+      std::ranges::move(page.entries, std::back_inserter(scanned.entries));
+      if (!page.more || page.entries.empty()) return scanned;
+      next = scanned.entries.back().key + '\0';
+    }
   }
 
-  Result<bool> Swap(Session session, std::string_view expected,
-                    const std::vector<Entry>& entries) override {
+  Result<std::optional<std::vector<Entry>>> Changes(Session session, int64_t after,
+                                                    int64_t through) override {
+    if (through - after > kChangesMax) return std::nullopt;
+    Reply changes = TakeNewestChange();
+    if (through != after + 1 || changes.written_at != std::vector{through}) {
+      LACUNA_ASSIGN(changes, Read(session, etcd::KeyHistoryCall(kChangeKey, after, through)));
+    }
+    std::vector<Entry> writes;
+    for (size_t i = 0; i < changes.entries.size(); ++i) {
+      if (changes.written_at[i] != ++after || !DecodeChange(changes.entries[i].value, writes)) {
+        return std::nullopt;
+      }
+    }
+    if (after != through) return std::nullopt;
+    return writes;
+  }
+
+  Result<bool> Swap(Session session, const Transaction& transaction) override {
+    Transaction copied = transaction;
+    copied.writes.push_back({std::string(kChangeKey), EncodeChange(transaction.writes)});
+    const Call call = etcd::TransactionCall(copied);
     const std::scoped_lock lock(mutex_);
     if (!OpenLocked(session)) return false;
     const LinkPtr link = link_;
-    const Call call{"/v3/kv/txn", SwapRequest(expected, entries).dump()};
     LACUNA_ASSIGN(const Reply reply, CallLocked(call, kCallSilence));
     if (link_ != link) return Ended();
+    if (reply.refusal != Reply::Refusal::kNone) return Refused(reply.refusal);
     return reply.succeeded;
+  }
+
+  Result<std::string> Process(Session session) override {
+    const std::scoped_lock lock(mutex_);
+    if (OpenLocked(session) && !link_->process()) {
+      LACUNA_TRY(CallLocked(etcd::ProcessCall(), kCallSilence));
+    }
+    if (!OpenLocked(session)) return Ended();
+    return link_->process().value_or("");
+  }
+
+  void MoveOn() override {
+    const std::scoped_lock lock(mutex_);
+    link_.reset();
+  }
+
+  Condition Survey(const std::stop_token& stop) override {
+    Condition condition;
+    std::vector<net::Task<>> tasks;
+    tasks.reserve(members_.size());
+    for (size_t i = 0; i < members_.size(); ++i) tasks.push_back(SurveyOne(i, stop, condition));
+    return net::RunHere(net::All(std::move(tasks))).ok() ? condition : Condition();
   }
 
  private:
@@ -192,6 +211,35 @@ class EtcdStore final : public CatalogStore {
   }
 
   bool OpenLocked(Session session) const { return link_ && session == Session{session_}; }
+
+  Result<Reply> Read(Session session, Call call) {
+    const std::scoped_lock lock(mutex_);
+    if (!OpenLocked(session)) return Ended();
+    LACUNA_ASSIGN(Reply reply, CallLocked(std::move(call), kCallSilence));
+    if (!OpenLocked(session)) return Ended();
+    return reply;
+  }
+
+  Reply TakeNewestChange() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(newest_change_, {});
+  }
+
+  net::Task<> SurveyOne(size_t member, std::stop_token stop, Condition& condition) {
+    LinkPtr& link = surveyed_[member];
+    if (!link) link = std::make_shared<Link>(tls_, members_[member]);
+    const net::CallOptions options{.deadline = After(kTimeout), .stop = std::move(stop)};
+    Result<Reply> reply = Reply();
+    if (!link->process()) reply = co_await link->Ask(etcd::ProcessCall(), options);
+    if (reply) reply = co_await link->Ask(etcd::StatusCall(), options);
+    if (!reply) {
+      link.reset();
+      co_return;
+    }
+    condition.full = condition.full || reply->full;
+    const std::string process = link->process().value_or("");
+    if (!process.empty()) condition.processes.push_back(process);
+  }
 
   LinkPtr NextLinkLocked() {
     return std::make_shared<Link>(tls_, members_[next_member_++ % members_.size()]);
@@ -213,9 +261,10 @@ class EtcdStore final : public CatalogStore {
       return answer.error();
     }
     const Reply& reply = answer->reply;
+    if (reply.reign.empty()) return std::move(answer->reply);  // No probe is answered so.
     if (answer->link != link_ || reply.reign != reign_ || reply.revision < revision_) ++session_;
     link_ = answer->link;
-    next_member_ = std::ranges::find(members_, link_->member) - members_.begin() + 1;
+    next_member_ = std::ranges::find(members_, link_->member()) - members_.begin() + 1;
     reign_ = reply.reign;
     revision_ = reply.revision;
     return std::move(answer->reply);
@@ -223,6 +272,7 @@ class EtcdStore final : public CatalogStore {
 
   const std::shared_ptr<net::TlsContext> tls_;
   const std::vector<net::Address> members_;
+  std::vector<LinkPtr> surveyed_;  // By member. Only for Survey().
 
   std::mutex mutex_;
   size_t next_member_;
@@ -230,10 +280,19 @@ class EtcdStore final : public CatalogStore {
   uint64_t session_ = 0;
   std::string reign_;
   int64_t revision_ = 0;
+  int64_t probed_ = 0;   // The revision at the last probe.
+  Reply newest_change_;  // What that probe brought.
   Duration last_latency_{};
 };
 
 }  // namespace
+
+Error CatalogFull() {
+  return Fail(Code::kNoSpace, net::reason::kCatalogFull,
+              "etcd is full and has raised its NOSPACE alarm, so no table can be changed; compact "
+              "and defragment it, then run `etcdctl alarm disarm` (docs/catalog.md, \"A full "
+              "etcd\")");
+}
 
 std::unique_ptr<CatalogStore> MakeEtcdStore(std::shared_ptr<net::TlsContext> tls,
                                             std::vector<net::Address> members,

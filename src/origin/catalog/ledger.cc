@@ -1,59 +1,192 @@
 #include "origin/catalog/ledger.h"
 
 #include <algorithm>
+#include <cstdlib>
+#include <ranges>
 
+#include "origin/catalog/keys.h"
 #include "origin/store/database.h"
 
 namespace lacuna::origin {
 namespace {
 
+constexpr Session kSession = SqliteStore::kSession;
 constexpr std::string_view kWholeKey = "whole";
+// Enough for the floors of hosts that keep up, which then cost a head check no read of the disk.
+constexpr size_t kRecentRecords = 16;
+
+std::string IdKey(const std::string& table, const std::string& commit_id) {
+  return std::format("id/{}/{}", table, commit_id);
+}
+
+void AddEntries(const std::string& table, const Record& record, std::vector<Entry>& entries) {
+  entries.push_back(EntryOf(table, record));
+  entries.push_back({IdKey(table, record.commit_id), std::to_string(record.number)});
+}
+
+uint64_t HashOf(const Entry& entry) { return FastHash(entry.value, FastHash(entry.key)); }
 
 }  // namespace
+
+Result<Record> History::At(uint64_t number) const {
+  LACUNA_ASSIGN(std::vector<Record> records, Range(number, number));
+  return std::move(records.front());
+}
+
+Result<std::vector<Record>> History::Range(uint64_t first, uint64_t last) const {
+  LACUNA_CHECK(first > 0 && last <= state_->head);
+  std::vector<Record> recent;
+  {
+    const std::scoped_lock lock(ledger_->mutex_);
+    const Ledger::Table& table = ledger_->TableLocked(table_);
+    if (table.state->verdicts != state_->verdicts || table.state->head < last) {
+      return Fail(Code::kUnavailable, "catalog_busy", "table {} is changing its history", table_);
+    }
+    for (const Record& record : table.recent) {
+      if (record.number >= first && record.number <= last) recent.push_back(record);
+    }
+  }
+  LACUNA_ASSIGN(std::vector<Record> records,
+                ledger_->ReadDisk(table_, first, last - recent.size()));
+  std::ranges::move(recent, std::back_inserter(records));
+  return records;
+}
+
+Status History::ForEachUnexpired(const std::function<void(const Record&)>& visit) const {
+  const Retention& retention = state_->retention;
+  for (const uint64_t number : retention.spared) {
+    if (number > state_->head) break;
+    LACUNA_ASSIGN(const Record record, At(number));
+    visit(record);
+  }
+  for (uint64_t first = std::max<uint64_t>(retention.expired_below, 1); first <= state_->head;
+       first += Ledger::kPageRecords) {
+    LACUNA_ASSIGN(const auto records,
+                  Range(first, std::min(state_->head, first + Ledger::kPageRecords - 1)));
+    std::ranges::for_each(records, visit);
+  }
+  return {};
+}
+
+Result<bool> History::Contains(const Tip& tip) const {
+  if (tip.number == 0) return true;
+  if (tip.number >= state_->head) return tip == state_->tip();
+  LACUNA_ASSIGN(const Record record, At(tip.number));
+  return record.root == tip.root;
+}
+
+Result<std::optional<Record>> History::Find(const std::string& commit_id) const {
+  uint64_t number = 0;
+  {
+    const std::scoped_lock lock(ledger_->mutex_);
+    for (const Record& record : ledger_->TableLocked(table_).recent) {
+      if (record.commit_id == commit_id) number = record.number;
+    }
+  }
+  if (number == 0) {
+    LACUNA_ASSIGN(const std::string text, ledger_->store_->Get(IdKey(table_, commit_id)));
+    number = std::strtoull(text.c_str(), nullptr, 10);
+  }
+  if (number <= state_->retention.dropped_through() || number > state_->head) return std::nullopt;
+  LACUNA_ASSIGN(Record record, At(number));
+  if (record.commit_id != commit_id) return std::nullopt;  // It was set aside.
+  return record;
+}
+
+std::vector<std::string> History::TagsOf(uint64_t number) const {
+  const std::scoped_lock lock(ledger_->mutex_);
+  const auto [first, last] = ledger_->TableLocked(table_).tags.equal_range(number);
+  std::vector<std::string> names;
+  for (auto tag = first; tag != last; ++tag) names.push_back(tag->second);
+  std::ranges::sort(names);
+  return names;
+}
 
 Result<std::unique_ptr<Ledger>> Ledger::Open(FileSystem& file_system, const Path& path) {
   auto ledger = Load(file_system, path);
   if (ledger || ledger.error().code != Code::kCorrupt) return ledger;
-  LACUNA_TRY(SetAside(file_system, path, ledger.error()));
+  LACUNA_TRY(origin::SetAside(file_system, path, ledger.error()));
   return Load(file_system, path);
 }
 
 Result<std::unique_ptr<Ledger>> Ledger::Load(FileSystem& file_system, const Path& path) {
-  constexpr Session kSession = SqliteStore::kSession;
   LACUNA_ASSIGN(auto opened, SqliteStore::Open(file_system, path));
   std::unique_ptr<Ledger> ledger(new Ledger(std::move(opened)));
-  SqliteStore& store = *ledger->store_;
-  LACUNA_ASSIGN(const Summary summary, ReadSummary(store, kSession));
-  ledger->roster_ = summary.roster;
-  for (const auto& [name, state] : summary.tables) {
-    LACUNA_ASSIGN(auto records, ReadRecords(store, kSession, name, 1, state.head));
-    ledger->Update(name, state, std::move(records));
-    ledger->tables_[name].flushed_records = state.head;
-    ledger->tables_[name].flushed = true;
+  LACUNA_ASSIGN(Contents contents, ReadContents(*ledger->store_, kSession));
+  Update update{std::move(contents.summary)};
+  for (const auto& [table, state] : update.summary.tables) {
+    if (state.head == 0) continue;
+    LACUNA_ASSIGN(update.newest[table].emplace_back(), ledger->ReadIndexedHead(table, state.head));
   }
-  LACUNA_ASSIGN(const auto whole, store.Scan(kSession, kWholeKey, std::string(kWholeKey) + '\0'));
+  ledger->Apply(std::move(update));
+  for (auto& [name, table] : ledger->tables_) table.flushed_through = table.state->head;
+  ledger->unflushed_tables_.clear();
+  ledger->unflushed_entries_.clear();
+  LACUNA_ASSIGN(const std::string whole, ledger->store_->Get(std::string(kWholeKey)));
   ledger->whole_ = ledger->whole_flushed_ = !whole.empty();
   return ledger;
 }
 
-TableState Ledger::StateOf(const std::string& table) const {
-  return Read(table, [](const History& history) { return history.state; });
+// Earlier releases stored no ids, and did not put times in order. The head is done last.
+Result<Record> Ledger::ReadIndexedHead(const std::string& table, uint64_t head) {
+  LACUNA_ASSIGN(std::vector<Record> records, ReadDisk(table, head, head));
+  LACUNA_ASSIGN(const std::string indexed, store_->Get(IdKey(table, records.back().commit_id)));
+  int64_t since_ms = 0;
+  for (uint64_t first = 1; indexed.empty() && first <= head; first += kPageRecords) {
+    LACUNA_ASSIGN(records, ReadDisk(table, first, std::min(head, first + kPageRecords - 1)));
+    for (Record& record : records) {
+      record.ComesAfter(since_ms);
+      since_ms = record.since_ms();
+    }
+    LACUNA_TRY(Stage(table, records));
+  }
+  return records.back();
 }
 
-std::vector<Record> Ledger::Records(const std::string& table, uint64_t first,
-                                    uint64_t count) const {
-  return Read(table, [&](const History& history) {
-    const uint64_t begin = std::min<uint64_t>(first - 1, history.records.size());
-    const uint64_t end = begin + std::min(count, history.records.size() - begin);
-    return std::vector(history.records.begin() + begin, history.records.begin() + end);
-  });
+Result<std::vector<Record>> Ledger::ReadDisk(const std::string& table, uint64_t first,
+                                             uint64_t last) const {
+  if (first > last) return std::vector<Record>();
+  LACUNA_ASSIGN(std::vector<Record> records, ReadRecords(*store_, kSession, table, first, last));
+  if (records.size() == last - first + 1) return records;
+  return Fail(Code::kCorrupt, "damaged_database",
+              "this origin's ledger lacks some of versions {} to {} of table {}", first, last,
+              table);
 }
 
-Summary Ledger::Summarize() const {
+const Ledger::Table& Ledger::TableLocked(const std::string& table) const {
+  const auto found = tables_.find(table);
+  return found == tables_.end() ? empty_ : found->second;
+}
+
+History Ledger::Of(const std::string& table) const {
   const std::scoped_lock lock(mutex_);
-  Summary summary{roster_, {}};
-  for (const auto& [name, table] : tables_) summary.tables[name] = table.history.state;
-  return summary;
+  return {*this, table, TableLocked(table).state};
+}
+
+std::vector<History> Ledger::Of(const std::vector<std::string>& tables, bool all) const {
+  std::vector<History> histories;
+  histories.reserve(tables.size());
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& table : tables) {
+    histories.emplace_back(*this, table, TableLocked(table).state);
+  }
+  if (!all) return histories;
+  const std::set<std::string> named(tables.begin(), tables.end());
+  for (const auto& [name, table] : tables_) {
+    if (!named.contains(name)) histories.emplace_back(*this, name, table.state);
+  }
+  return histories;
+}
+
+Tag Ledger::TagOf(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = tags_.find(name);
+  return found == tags_.end() ? Tag() : found->second;
+}
+
+std::map<std::string, Tag> Ledger::tags() const {
+  const std::scoped_lock lock(mutex_);
+  return tags_;
 }
 
 Roster Ledger::roster() const {
@@ -61,57 +194,149 @@ Roster Ledger::roster() const {
   return roster_;
 }
 
-void Ledger::Update(const std::string& table, const TableState& state, std::vector<Record> newest) {
+int64_t Ledger::settled_ms() const {
   const std::scoped_lock lock(mutex_);
-  Table& ours = tables_[table];
-  History& history = ours.history;
-  const uint64_t unchanged = state.head - newest.size();
-  LACUNA_CHECK(unchanged <= history.records.size());
-  for (; history.records.size() > unchanged; history.records.pop_back()) {
-    history.by_commit_id.erase(history.records.back().commit_id);
-  }
-  for (Record& record : newest) {
-    history.by_commit_id[record.commit_id] = record.number;
-    history.records.push_back(std::move(record));
-  }
-  if (state.root != history.state.root || state.retention != history.state.retention) ++changes_;
-  history.state = state;
-  ours.flushed_records = std::min(ours.flushed_records, unchanged);
-  ours.flushed = false;
+  return settled_ms_;
 }
 
-void Ledger::Update(const Roster& roster) {
+std::set<std::string> Ledger::conflicts() const {
   const std::scoped_lock lock(mutex_);
-  if (roster == roster_) return;
-  roster_ = roster;
-  roster_flushed_ = false;
-  ++changes_;
+  return conflicts_;
 }
 
-void Ledger::TakeChanges() {
-  const auto take = [&](Entry entry) { unwritten_[entry.key] = std::move(entry.value); };
-  // Read first: the changes taken below then include all that made the ledger whole.
-  if (whole_ && !std::exchange(whole_flushed_, true)) take({std::string(kWholeKey), "1"});
+uint64_t Ledger::fingerprint() const {
   const std::scoped_lock lock(mutex_);
-  if (!std::exchange(roster_flushed_, true)) take(EntryOf(roster_));
-  for (auto& [name, table] : tables_) {
-    if (std::exchange(table.flushed, true)) continue;
-    take(EntryOf(name, table.history.state));
-    for (; table.flushed_records < table.history.records.size(); ++table.flushed_records) {
-      take(EntryOf(name, table.history.records[table.flushed_records]));
+  return fingerprint_;
+}
+
+Summary Ledger::Summarize() const {
+  const std::scoped_lock lock(mutex_);
+  Summary summary{roster_, {}, tags_, settled_ms_};
+  for (const auto& [name, table] : tables_) summary.tables[name] = *table.state;
+  return summary;
+}
+
+Status Ledger::Stage(const std::string& table, const std::vector<Record>& records) {
+  std::vector<Entry> entries;
+  for (const Record& record : records) AddEntries(table, record, entries);
+  return store_->Put(entries);
+}
+
+void Ledger::SetStateLocked(const std::string& name, TableState state) {
+  Table& table = tables_[name];
+  const TableState& old = *table.state;
+  if (state.root != old.root || state.retention != old.retention || state.rivals != old.rivals) {
+    ++changes_;
+  }
+  conflicts_.erase(name);
+  if (!state.rivals.empty()) conflicts_.insert(name);
+  const uint64_t hash = HashOf(EntryOf(name, state));
+  fingerprint_ ^= std::exchange(table.hash, hash) ^ hash;
+  table.state = std::make_shared<const TableState>(std::move(state));
+  unflushed_tables_.insert(name);
+}
+
+void Ledger::SetTagLocked(const std::string& name, Tag tag) {
+  if (const auto old = tags_.find(name); old != tags_.end()) {
+    fingerprint_ ^= HashOf(EntryOf(name, old->second));
+    for (const auto& [table, tip] : old->second.versions) {
+      std::erase_if(tables_[table].tags, [&](const auto& each) { return each.second == name; });
     }
   }
+  for (const auto& [table, tip] : tag.versions) {
+    if (!tag.removed) tables_[table].tags.emplace(tip.number, name);
+  }
+  Entry entry = EntryOf(name, tag);
+  fingerprint_ ^= HashOf(entry);
+  unflushed_entries_[entry.key] = std::move(entry.value);
+  tags_[name] = std::move(tag);
+}
+
+void Ledger::Apply(Update update) {
+  Summary& summary = update.summary;
+  const auto note = [&](Entry entry) { unflushed_entries_[entry.key] = std::move(entry.value); };
+  const std::scoped_lock lock(mutex_);
+  for (auto& [name, newest] : update.newest) {
+    Table& table = tables_[name];
+    // What was staged lies between. Its writer flushed the ledger first.
+    if (newest.front().number != table.state->head + 1) table.recent.clear();
+    std::ranges::move(newest, std::back_inserter(table.recent));
+  }
+  for (auto& [name, state] : summary.tables) SetStateLocked(name, std::move(state));
+  for (auto& [name, tag] : summary.tags) SetTagLocked(name, std::move(tag));
+  if (!roster_.Covers(summary.roster)) {
+    roster_.Merge(summary.roster);
+    note(EntryOf(roster_));
+    ++changes_;
+  }
+  if (summary.settled_ms > settled_ms_) {
+    settled_ms_ = summary.settled_ms;
+    note(SettledEntry(settled_ms_));
+  }
+}
+
+Status Ledger::SetAside(const std::string& table, const TableState& state) {
+  const std::scoped_lock flushing(flush_mutex_);
+  LACUNA_TRY(FlushLocked());
+  const History history = Of(table);
+  const uint64_t head = history.state().head;
+  for (uint64_t first = state.head + 1; first <= head; first += kPageRecords) {
+    LACUNA_ASSIGN(const auto records,
+                  history.Range(first, std::min(head, first + kPageRecords - 1)));
+    std::vector<Entry> entries;
+    for (const Record& record : records) {
+      entries.push_back({std::format("aside/{}/{:020}/{}", table, record.number, record.root.Hex()),
+                         EntryOf(table, record).value});
+    }
+    LACUNA_TRY(store_->Put(entries));
+  }
+  LACUNA_TRY(store_->Put({EntryOf(table, state)}));
+  const std::scoped_lock lock(mutex_);
+  tables_[table].recent.clear();
+  tables_[table].flushed_through = state.head;
+  SetStateLocked(table, state);
+  return {};
 }
 
 Status Ledger::Flush() {
-  const std::scoped_lock lock(flush_mutex_);
-  TakeChanges();
-  if (unwritten_.empty()) return {};
+  const std::scoped_lock flushing(flush_mutex_);
+  return FlushLocked();
+}
+
+Status Ledger::FlushLocked() {
   std::vector<Entry> entries;
-  entries.reserve(unwritten_.size());
-  for (const auto& [key, value] : unwritten_) entries.push_back({key, value});
-  LACUNA_TRY(store_->Put(entries));
-  unwritten_.clear();
+  // Read first: the changes taken below then include all that made the ledger whole.
+  const bool whole = whole_;
+  if (whole && !whole_flushed_) entries.push_back({std::string(kWholeKey), "1"});
+  std::map<std::string, uint64_t> heads;
+  std::unique_lock lock(mutex_);
+  auto others = std::exchange(unflushed_entries_, {});
+  for (const auto& [key, value] : others) entries.push_back({key, value});
+  for (const std::string& name : std::exchange(unflushed_tables_, {})) {
+    const Table& table = tables_[name];
+    heads[name] = table.state->head;
+    entries.push_back(EntryOf(name, *table.state));
+    for (const Record& record : table.recent) {
+      if (record.number > table.flushed_through) AddEntries(name, record, entries);
+    }
+  }
+  if (entries.empty()) return {};
+  lock.unlock();
+  Status written = store_->Put(entries);
+  lock.lock();
+  if (!written) {
+    unflushed_entries_.merge(others);  // Keeps any that have changed again.
+    for (const auto& [name, head] : heads) unflushed_tables_.insert(name);
+    return written;
+  }
+  whole_flushed_ = whole;
+  for (const auto& [name, head] : heads) {
+    Table& table = tables_[name];
+    table.flushed_through = head;
+    while (table.recent.size() > kRecentRecords && table.recent.front().number <= head) {
+      table.recent.pop_front();
+    }
+  }
   return {};
 }
 

@@ -1,12 +1,15 @@
-// This origin's copy of the catalog: the commit records from which a lost catalog is rebuilt.
+// This origin's copy of the catalog, with every commit record: what it answers from, and what a
+// lost catalog is rebuilt from.
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "origin/catalog/records.h"
@@ -14,70 +17,116 @@
 
 namespace lacuna::origin {
 
-struct History {
-  TableState state;
-  std::vector<Record> records;  // Version n is records[n - 1], up to the head.
-  std::unordered_map<std::string, uint64_t> by_commit_id;
+class Ledger;
 
-  bool Contains(uint64_t number, const Digest& root) const {
-    return number == 0 || (number <= records.size() && records[number - 1].root == root);
-  }
+// One table as the ledger had it at one moment. All but its last few records are read from disk.
+class History {
+ public:
+  History(const Ledger& ledger, std::string table, std::shared_ptr<const TableState> state)
+      : ledger_(&ledger), table_(std::move(table)), state_(std::move(state)) {}
+
+  const std::string& table() const { return table_; }
+  const TableState& state() const { return *state_; }
+
+  // Numbers must be from 1 to the head.
+  Result<Record> At(uint64_t number) const;
+  Result<std::vector<Record>> Range(uint64_t first, uint64_t last) const;
+  // Visits those that have not expired, in order.
+  Status ForEachUnexpired(const std::function<void(const Record&)>& visit) const;
+  Result<bool> Contains(const Tip& tip) const;
+  // Ids of dropped tables count as unused.
+  Result<std::optional<Record>> Find(const std::string& commit_id) const;
+  // As they are now, which may be later than the state.
+  std::vector<std::string> TagsOf(uint64_t number) const;
+
+ private:
+  const Ledger* ledger_;
+  std::string table_;
+  std::shared_ptr<const TableState> state_;
 };
 
-// Thread-safe. It is read and changed in memory, and only Flush() waits for the disk. It is only
-// as fresh as the last Catalog::Refresh().
+// Thread-safe, but only one thread may change it. States change in memory, and only Flush() makes
+// them durable. It is only as fresh as the last Catalog::Refresh().
 class Ledger {
  public:
+  // The most records that callers should ask for at once.
+  static constexpr uint64_t kPageRecords = 1'000;
+
+  // What Apply() changes in one step, so that no reader and no crash sees half of a commit.
+  struct Update {
+    Summary summary;  // Its tables and tags replace the ledger's, and the rest is merged.
+    // By table. They end at the new head, and begin after the old one or after those staged.
+    std::map<std::string, std::vector<Record>> newest;
+  };
+
   // A damaged ledger is set aside, and starts empty.
   static Result<std::unique_ptr<Ledger>> Open(FileSystem& file_system, const Path& path);
 
-  // Calls `reader`, which must be brief, with the table's history; an empty one if it has none.
-  template <typename Reader>
-  auto Read(const std::string& table, const Reader& reader) const {
-    const std::scoped_lock lock(mutex_);
-    const auto found = tables_.find(table);
-    return reader(found == tables_.end() ? empty_ : found->second.history);
-  }
-  TableState StateOf(const std::string& table) const;
-  std::vector<Record> Records(const std::string& table, uint64_t first, uint64_t count) const;
-  Summary Summarize() const;
+  // An empty one if there is no such table.
+  History Of(const std::string& table) const;
+  // At one moment: these tables in the order given, and with `all` every other one after them.
+  std::vector<History> Of(const std::vector<std::string>& tables, bool all = false) const;
+  std::vector<History> All() const { return Of({}, /*all=*/true); }
+  Tag TagOf(const std::string& name) const;
+  std::map<std::string, Tag> tags() const;
   Roster roster() const;
+  int64_t settled_ms() const;
+  std::set<std::string> conflicts() const;  // The tables that have rivals.
+  Summary Summarize() const;
+  // A hash of all tables and tags, by which two ledgers can tell that they agree.
+  uint64_t fingerprint() const;
   // Whether it has ever copied the whole catalog. An empty ledger that has not proves nothing.
   bool whole() const { return whole_; }
   // Rises with each change to a head, a retention or the roster.
   uint64_t changes() const { return changes_; }
 
-  // `newest` end at the new head, and replace whatever had their numbers or later ones.
-  void Update(const std::string& table, const TableState& state, std::vector<Record> newest);
-  void Update(const Roster& roster);
+  // Writes records beyond the head to disk, where they mean nothing until a head reaches them.
+  Status Stage(const std::string& table, const std::vector<Record>& records);
+  void Apply(Update update);
+  // Moves the records after `state`'s head to keys that nothing reads, durably, and takes `state`.
+  Status SetAside(const std::string& table, const TableState& state);
   void MarkWhole() { whole_ = true; }
 
   // Makes every change so far durable.
   Status Flush();
 
  private:
+  friend class History;
+
   struct Table {
-    History history;
-    uint64_t flushed_records = 0;
-    bool flushed = true;
+    std::shared_ptr<const TableState> state = std::make_shared<const TableState>();
+    std::deque<Record> recent;  // They end at the head. All earlier ones are on disk.
+    uint64_t flushed_through = 0;
+    uint64_t hash = 0;
+    std::multimap<uint64_t, std::string> tags;  // By number.
   };
 
   static Result<std::unique_ptr<Ledger>> Load(FileSystem& file_system, const Path& path);
   explicit Ledger(std::unique_ptr<SqliteStore> store) : store_(std::move(store)) {}
 
-  void TakeChanges();
+  Result<std::vector<Record>> ReadDisk(const std::string& table, uint64_t first,
+                                       uint64_t last) const;
+  Result<Record> ReadIndexedHead(const std::string& table, uint64_t head);
+  const Table& TableLocked(const std::string& table) const;
+  void SetStateLocked(const std::string& name, TableState state);
+  void SetTagLocked(const std::string& name, Tag tag);
+  Status FlushLocked();
 
   mutable std::mutex mutex_;
-  const History empty_;
+  const Table empty_;
   std::map<std::string, Table> tables_;
+  std::map<std::string, Tag> tags_;
   Roster roster_;
-  bool roster_flushed_ = true;
+  int64_t settled_ms_ = 0;
+  std::set<std::string> conflicts_;
+  uint64_t fingerprint_ = 0;
+  std::set<std::string> unflushed_tables_;
+  std::map<std::string, std::string> unflushed_entries_;  // All that is not about a table.
   std::atomic<bool> whole_ = false;
   std::atomic<uint64_t> changes_ = 0;
 
-  std::mutex flush_mutex_;
+  std::mutex flush_mutex_;  // Taken before mutex_.
   const std::unique_ptr<SqliteStore> store_;
-  std::map<std::string, std::string> unwritten_;  // Outlives a failed Flush().
   bool whole_flushed_ = false;
 };
 

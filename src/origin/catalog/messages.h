@@ -21,7 +21,7 @@ namespace lacuna::origin {
 // For origins only.
 inline constexpr std::string_view kTierPrefix = "/v1/tier/";
 inline constexpr std::string_view kStatusPath = "/v1/tier/status";    // net::OriginStatus
-inline constexpr std::string_view kLedgerPath = "/v1/tier/ledger";    // LedgerReply
+inline constexpr std::string_view kLedgerPath = "/v1/tier/ledger";    // LedgerRequest, Reply
 inline constexpr std::string_view kRecordsPath = "/v1/tier/records";  // RecordsRequest, Reply
 inline constexpr std::string_view kWitnessPath = "/v1/tier/witness";  // Mark, WitnessReply
 inline constexpr std::string_view kHoldPath = "/v1/tier/hold";        // HoldRequest, Reply
@@ -30,31 +30,47 @@ inline constexpr std::string_view kHoldPath = "/v1/tier/hold";        // HoldReq
 inline constexpr std::string_view kAdminPrefix = "/v1/admin/";
 inline constexpr std::string_view kStandingPath = "/v1/admin/standing";  // StandingRequest
 inline constexpr std::string_view kRecoverPath = "/v1/admin/recover";    // net::TableList
+inline constexpr std::string_view kVerdictPath = "/v1/admin/verdict";    // Verdict, Verdict
 
 // Each reply names the process that sent it, so that an origin with two addresses counts once.
 
+struct LedgerRequest {
+  uint64_t fingerprint = 0;  // Of the asker's ledger. If they agree, tables and tags are left out.
+  bool settle = false;       // First finish any read of the catalog that is under way.
+};
+
 struct LedgerReply {
   std::string instance;
-  bool whole = false;  // See Ledger::whole().
+  bool whole = false;
   Summary summary;
+  bool cold = false;  // Not Testimony::warm.
 };
 
 struct RecordsRequest {
   std::string table;
   uint64_t first = 0;
   uint64_t count = 0;
+  Tip through;  // It fails with kNotFound unless the ledger's history has this version.
 };
 
 struct RecordsReply {
   std::vector<Record> records;
 };
 
-// A point in a table's history, which a ledger has reached or not.
+// Changes that a ledger has or has not.
 struct Mark {
   std::string table;
   uint64_t number = 0;
   Digest root;
   uint64_t retention_revision = 0;
+  Roster roster;
+  int64_t settled_ms = 0;
+  std::string tag;
+  uint64_t tag_revision = 0;
+
+  static Mark Of(const std::string& table, const TableState& state) {
+    return {table, state.head, state.root, state.retention.revision};
+  }
 };
 
 struct WitnessReply {
@@ -78,18 +94,28 @@ struct StandingRequest {
   Standing standing = Standing::kActive;
 };
 
+// Ends a table's conflict.
+struct Verdict {
+  format::Token keep;  // Asked: one of the rivals. Answered: the head that follows from it.
+};
+
 NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::kActive, "active"},
                                         {Standing::kRetiring, "retiring"},
                                         {Standing::kForgotten, "forgotten"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, number, root, parent, uuid, time_ms, operation,
-                                   publisher, commit_id, stage)
+LACUNA_GROWN_JSON(Record,
+                  (number, root, parent, uuid, time_ms, operation, publisher, commit_id, stage),
+                  overtaken_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, number, root)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Drop, through, ends_ms)
 
-// A compare-and-set compares text, so a state stored without the last two fields must keep its own.
+// A compare-and-set compares text, so a state stored without the later fields must keep its own.
 inline void to_json(nlohmann::json& out, const Retention& retention) {
   out = {{"revision", retention.revision},
          {"expired_below", retention.expired_below},
          {"spared", retention.spared},
          {"kept", retention.kept}};
+  if (!retention.drops.empty()) out["drops"] = retention.drops;
+  if (retention.freed_through > 0) out["freed_through"] = retention.freed_through;
   if (retention.seen_through == 0) return;
   out["seen_through"] = retention.seen_through;
   out["unseen"] = retention.unseen;
@@ -100,19 +126,24 @@ inline void from_json(const nlohmann::json& in, Retention& retention) {
   in.at("expired_below").get_to(retention.expired_below);
   in.at("spared").get_to(retention.spared);
   in.at("kept").get_to(retention.kept);
-  if (!in.contains("seen_through")) return;
-  in.at("seen_through").get_to(retention.seen_through);
-  in.at("unseen").get_to(retention.unseen);
+  retention.drops = in.value("drops", std::vector<Drop>());
+  retention.freed_through = in.value("freed_through", uint64_t{0});
+  retention.seen_through = in.value("seen_through", uint64_t{0});
+  if (retention.seen_through > 0) in.at("unseen").get_to(retention.unseen);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableState, head, root, retention, epoch)
+LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tag, versions, time_ms, publisher, id, revision, removed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, standing, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, seats)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, roster, tables)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerReply, instance, whole, summary)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordsRequest, table, first, count)
+LACUNA_GROWN_JSON(Summary, (roster, tables), tags, settled_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerRequest, fingerprint, settle)
+LACUNA_GROWN_JSON(LedgerReply, (instance, whole, summary), cold)
+LACUNA_GROWN_JSON(RecordsRequest, (table, first, count), through)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordsReply, records)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Mark, table, number, root, retention_revision)
+LACUNA_GROWN_JSON(Mark, (table, number, root, retention_revision), roster, settled_ms, tag,
+                  tag_revision)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdict, keep)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldRequest, table, blobs, fetch_for_stage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldReply, instance, present)

@@ -15,6 +15,12 @@ constexpr Duration kPingTimeout = std::chrono::seconds(2);
 constexpr Duration kLinger = std::chrono::milliseconds(100);
 constexpr auto kLongestSilence = std::chrono::hours(1);  // Of an origin that answers pings.
 constexpr uint64_t kErrorBytesMax = 64 << 10;
+constexpr int64_t kClockToleranceMs = 2'000;
+constexpr Duration kClockReplyMax = std::chrono::seconds(1);  // A later one tells too little.
+
+int64_t MonotonicMs() {
+  return std::chrono::floor<std::chrono::milliseconds>(Clock::now().time_since_epoch()).count();
+}
 
 // Stops when any of three tokens does.
 class AnyStop {
@@ -83,10 +89,6 @@ class Peers::Round {
   std::stop_source give_up_;
 };
 
-size_t WitnessesNeeded(size_t origins) {
-  return std::max(std::min(net::kCopies, origins), (origins / 2) + 1);
-}
-
 Peers::Peers(const Options& options, const Roster& roster)
     : self_(options.advertise),
       instance_(HexEncode(RandomBytes(8))),
@@ -136,10 +138,35 @@ void Peers::Ping() {
   std::set<std::string> members;
   for (const net::Member& member : membership().members) members.insert(member.address);
   const std::vector<Question> questions = ToOthers(members, kStatusPath);
+  const Deadline prompt = After(kClockReplyMax);
   Ask(questions, {kPingTimeout, [&](size_t index, const Result<std::string>& answer) {
                     SetUp(questions[index].address, answer.ok());
+                    if (answer && Clock::now() < prompt)
+                      NoteClock(questions[index].address, *answer);
                     return false;
                   }});
+}
+
+void Peers::NoteClock(const std::string& address, std::string_view status) {
+  const auto decoded = net::Decode<net::OriginStatus>(status);
+  if (!decoded || decoded->time_ms == 0) return;
+  const std::scoped_lock lock(mutex_);
+  liveness_[address].clock_ms = decoded->time_ms - MonotonicMs();
+}
+
+int64_t Peers::NowMs() const {
+  const int64_t own_ms = WallMicros() / 1000;
+  std::vector<int64_t> clocks = {own_ms};
+  const std::scoped_lock lock(mutex_);
+  for (const net::Member& member : placement_->members()) {
+    const auto found = liveness_.find(member.address);
+    if (found == liveness_.end() || found->second.down_since) continue;
+    if (const auto& clock_ms = found->second.clock_ms) clocks.push_back(*clock_ms + MonotonicMs());
+  }
+  std::ranges::sort(clocks);
+  const int64_t median_ms =
+      std::clamp(own_ms, clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]);
+  return std::abs(median_ms - own_ms) > kClockToleranceMs ? median_ms : own_ms;
 }
 
 void Peers::SetUp(const std::string& address, bool up) {

@@ -59,6 +59,8 @@ class Peers {
   void Ping();
   bool IsUp(const std::string& address) const;
   std::set<std::string> DownFor(Duration least) const;
+  // Milliseconds since 1970: this origin's clock, unless it is far from those of most others.
+  int64_t NowMs() const;
 
   // POSTs it, without blocking. `question` must outlive the call. `timeout` is as in Patience.
   net::Task<Result<std::string>> Call(const Question& question,
@@ -81,10 +83,12 @@ class Peers {
   class Round;
   struct Liveness {
     std::optional<Deadline> down_since;
-    std::stop_source up;  // Stopped while it is down.
+    std::stop_source up;              // Stopped while it is down.
+    std::optional<int64_t> clock_ms;  // Its wall clock, less this origin's monotonic one.
   };
 
   void SetUp(const std::string& address, bool up);
+  void NoteClock(const std::string& address, std::string_view status);
   std::stop_token WhileUp(const std::string& address);
 
   const std::string self_;
@@ -99,9 +103,5 @@ class Peers {
   uint64_t revision_ = 0;
   std::map<std::string, Liveness> liveness_;
 };
-
-// How many ledgers must hold a commit before it is confirmed: a majority, and at least as many
-// as hold a blob.
-size_t WitnessesNeeded(size_t origins);
 
 }  // namespace lacuna::origin

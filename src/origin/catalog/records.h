@@ -1,20 +1,18 @@
-// What the catalog holds, and under which keys. Each origin's ledger holds the same.
+// What the catalog holds. Each origin's ledger holds the same, and every older record too.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <set>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/hash.h"
-#include "base/result.h"
-#include "origin/catalog/catalog_store.h"
 
 namespace lacuna::origin {
 
-// One commit. Kept for good, so that origins can vouch for descent and recognise a retry.
+// One commit to one table. Ledgers keep it for good, to vouch for descent and recognise a retry.
 struct Record {
   uint64_t number = 0;
   Digest root;
@@ -25,8 +23,29 @@ struct Record {
   std::string publisher;
   std::string commit_id;
   std::string stage;  // Whose leases this commit ends.
+  // Earlier releases let times go back. Where one did, this is the latest time before it.
+  int64_t overtaken_ms = 0;
 
+  // From when it counts as the latest. It never falls as the number rises.
+  int64_t since_ms() const { return std::max(time_ms, overtaken_ms); }
+  void ComesAfter(int64_t since_ms) { overtaken_ms = since_ms > time_ms ? since_ms : 0; }
   bool operator==(const Record&) const = default;
+};
+
+// The end of a history.
+struct Tip {
+  uint64_t number = 0;
+  Digest root;
+
+  auto operator<=>(const Tip&) const = default;
+};
+
+// A drop that can still be taken back.
+struct Drop {
+  uint64_t through = 0;  // The dropped table's last version.
+  int64_t ends_ms = 0;
+
+  bool operator==(const Drop&) const = default;
 };
 
 struct Retention {
@@ -37,8 +56,13 @@ struct Retention {
   // Whose publishers have shown their tokens: all up to this, except those in `unseen`.
   uint64_t seen_through = 0;
   std::set<uint64_t> unseen;
+  std::vector<Drop> drops;     // Oldest first.
+  uint64_t freed_through = 0;  // The `through` of the last drop whose grace has ended.
 
+  // Whether its blobs may be freed.
   bool Expired(uint64_t number) const { return number < expired_below && !spared.contains(number); }
+  // Versions up to this one are of dropped tables, and hidden whether or not they have expired.
+  uint64_t dropped_through() const { return drops.empty() ? freed_through : drops.back().through; }
   bool operator==(const Retention&) const = default;
 };
 
@@ -48,8 +72,27 @@ struct TableState {
   Digest root;
   Retention retention;
   uint64_t epoch = 0;  // Raised before anything is freed, to fail the commits in progress.
+  // Of each table that it has shared a commit with, the version that the last such commit made.
+  std::map<std::string, uint64_t> partners;
+  // Histories that conflict, by who has them. The table is stopped while there are any.
+  std::map<std::string, Tip> rivals;
+  uint64_t verdicts = 0;  // How often an operator has chosen between histories.
 
+  Tip tip() const { return {head, root}; }
+  bool dropped() const { return head > 0 && head <= retention.dropped_through(); }
   bool operator==(const TableState&) const = default;
+};
+
+// A name for versions. It is never given to others, so one that is removed stays on record.
+struct Tag {
+  std::map<std::string, Tip> versions;  // By table. Empty if there is no such tag.
+  int64_t time_ms = 0;
+  std::string publisher;
+  std::string id;         // Of the request that made it.
+  uint64_t revision = 0;  // Rises with every change.
+  bool removed = false;
+
+  bool operator==(const Tag&) const = default;
 };
 
 enum class Standing : uint8_t { kActive, kRetiring, kForgotten };
@@ -67,30 +110,27 @@ struct Roster {
 
   // Takes the later seat of each address.
   void Merge(const Roster& other);
+  // Whether a Merge() would change nothing.
+  bool Covers(const Roster& other) const;
   std::set<std::string> With(Standing standing) const;
   bool operator==(const Roster&) const = default;
 };
 
+// All but the records, or some of it.
 struct Summary {
   Roster roster;
   std::map<std::string, TableState> tables;
+  std::map<std::string, Tag> tags;
+  int64_t settled_ms = 0;  // No later commit is given this time or an earlier one.
 
-  TableState StateOf(const std::string& table) const;
+  const TableState& StateOf(const std::string& table) const;
+  const Tag& TagOf(const std::string& name) const;
+  // Whether it has all that `other` has, as far as can be told without the records.
+  bool Covers(const Summary& other) const;
+  bool operator==(const Summary&) const = default;
 };
 
-Entry EntryOf(const Roster& roster);
-Entry EntryOf(const std::string& table, const TableState& state);
-Entry EntryOf(const std::string& table, const Record& record);
-
-// These fail with kCorrupt if an entry can't be read or is absent from a run.
-Result<Summary> ReadSummary(CatalogStore& store, Session session);
-Result<std::vector<Record>> ReadRecords(CatalogStore& store, Session session,
-                                        const std::string& table, uint64_t first, uint64_t last);
-
-// Compare-and-set, with the result of CatalogStore::Swap. `added` go in with the new state.
-Result<bool> SwapRoster(CatalogStore& store, Session session, const Roster& from, const Roster& to);
-Result<bool> SwapTable(CatalogStore& store, Session session, const std::string& table,
-                       const TableState& from, const TableState& to,
-                       const std::vector<Record>& added = {});
+// As Summary::Covers().
+bool Covers(const TableState& state, const TableState& other);
 
 }  // namespace lacuna::origin

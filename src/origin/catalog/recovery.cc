@@ -4,200 +4,268 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
 
-#include "format/token.h"
+#include "origin/catalog/merge.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
 namespace {
 
 constexpr Duration kLedgerTimeout = std::chrono::seconds(2);
-constexpr uint64_t kRecordsPerStep = CatalogStore::kSwapEntriesMax - 1;
-
-// The next record after `parent` that most ledgers have. Two differ only if a catalog was lost
-// between a commit and its confirmation, and then the confirmed one is the later.
-const Record* Elect(const std::vector<std::vector<Record>>& runs, size_t index,
-                    const Digest& parent) {
-  std::vector<const Record*> candidates;
-  for (const std::vector<Record>& run : runs) {
-    if (index < run.size() && run[index].parent == parent) candidates.push_back(&run[index]);
-  }
-  if (candidates.empty()) return nullptr;
-  return std::ranges::max(candidates, {}, [&](const Record* record) {
-    return std::tuple(std::ranges::count(candidates, record->root, &Record::root), record->time_ms);
-  });
-}
-
-class Recovery {
- public:
-  Recovery(CatalogStore& store, Session session, const Ledger& ledger, Peers& peers)
-      : store_(store), session_(session), ledger_(ledger), peers_(peers) {}
-
-  Result<uint64_t> Run() {
-    LACUNA_ASSIGN(catalog_, ReadSummary(store_, session_));
-    roster_ = catalog_.roster;
-    LACUNA_TRY(HearLedgers());
-    if (!peers_.lone()) LACUNA_TRY(RestoreRoster());
-    std::set<std::string> tables;
-    for (const auto& [address, heard] : heard_) {
-      for (const auto& [table, state] : heard.summary.tables) tables.insert(table);
-    }
-    for (const std::string& table : tables) {
-      LACUNA_TRY(format::CheckTableName(table));
-      LACUNA_TRY(RestoreVersions(table));
-      LACUNA_TRY(RestoreRetention(table));
-    }
-    return restored_;
-  }
-
- private:
-  std::set<std::string> Voters() const {
-    return roster_.seats.empty() ? peers_.seeds() : roster_.With(Standing::kActive);
-  }
-
-  void Hear(const std::string& address, LedgerReply reply) {
-    roster_.Merge(reply.summary.roster);
-    heard_[address] = std::move(reply);
-  }
-
-  // The voters whose ledgers could be hiding a confirmed commit. Empty if they are too few to.
-  std::vector<std::string> Doubts() const {
-    const std::set<std::string> voters = Voters();
-    std::vector<std::string> doubts;
-    std::set<std::string> instances;
-    bool all_answered = true;
-    for (const std::string& voter : voters) {
-      const auto found = heard_.find(voter);
-      if (found == heard_.end()) {
-        all_answered = false;
-        doubts.push_back(voter + " does not answer");
-      } else if (!found->second.whole || !instances.insert(found->second.instance).second) {
-        doubts.push_back(voter + " has no commit records yet");
-      }
-    }
-    // With every answer in, waiting would bring nothing more. This is how a new tier starts.
-    if (all_answered || doubts.size() < WitnessesNeeded(voters.size())) return {};
-    return doubts;
-  }
-
-  Status HearLedgers() {
-    Hear(peers_.self(), {peers_.instance(), ledger_.whole(), ledger_.Summarize()});
-    // A ledger may name members that this origin has not heard of.
-    for (std::set<std::string> asked;;) {
-      std::set<std::string> unasked = roster_.With(Standing::kRetiring);
-      unasked.merge(Voters());
-      std::erase_if(unasked, [&](const std::string& address) { return asked.contains(address); });
-      if (unasked.empty()) break;
-      asked.insert(unasked.begin(), unasked.end());
-      const auto questions = peers_.ToOthers(unasked, kLedgerPath);
-      peers_.Ask(questions, {kLedgerTimeout, [&](size_t i, const Result<std::string>& answer) {
-                               auto reply = ParseReply<LedgerReply>(answer);
-                               if (reply) Hear(questions[i].address, *std::move(reply));
-                               return Doubts().empty();
-                             }});
-    }
-    const std::vector<std::string> doubts = Doubts();
-    if (doubts.empty()) return {};
-    return Fail(Code::kUnavailable, "too_few_ledgers",
-                "too few origins can confirm that it is up to date ({}); start them, or if one is "
-                "gone for good run `lacuna cluster forget ADDRESS`",
-                fmt::format("{}", fmt::join(doubts, ", ")));
-  }
-
-  Status RestoreRoster() {
-    if (roster_.seats.empty()) {
-      for (const std::string& address : peers_.seeds()) roster_.seats[address] = {};
-    }
-    for (;;) {
-      Roster merged = catalog_.roster;
-      merged.Merge(roster_);
-      if (merged == catalog_.roster) return {};
-      LACUNA_TRY(SwapRoster(store_, session_, catalog_.roster, merged));
-      LACUNA_ASSIGN(catalog_, ReadSummary(store_, session_));
-    }
-  }
-
-  // What each ledger that is ahead of `head` has next.
-  Result<std::vector<std::vector<Record>>> RunsAfter(const std::string& table, uint64_t head) {
-    std::set<std::string> ahead;
-    for (const auto& [address, heard] : heard_) {
-      if (heard.summary.StateOf(table).head > head) ahead.insert(address);
-    }
-    std::vector<std::vector<Record>> runs;
-    if (ahead.contains(peers_.self())) {
-      runs.push_back(ledger_.Records(table, head + 1, kRecordsPerStep));
-    }
-    const std::string request = net::ToJson(RecordsRequest{table, head + 1, kRecordsPerStep});
-    for (const auto& answer :
-         peers_.Ask(peers_.ToOthers(ahead, kRecordsPath, request), {kLedgerTimeout})) {
-      LACUNA_ASSIGN(RecordsReply reply, ParseReply<RecordsReply>(answer));
-      runs.push_back(std::move(reply.records));
-    }
-    return runs;
-  }
-
-  Status RestoreVersions(const std::string& table) {
-    for (;;) {
-      const TableState from = catalog_.StateOf(table);
-      LACUNA_ASSIGN(const auto runs, RunsAfter(table, from.head));
-      TableState to = from;
-      std::vector<Record> added;
-      while (const Record* const next = Elect(runs, added.size(), to.root)) {
-        added.push_back(*next);
-        to.head = next->number;
-        to.root = next->root;
-      }
-      if (added.empty()) return {};
-      LACUNA_ASSIGN(const bool swapped, SwapTable(store_, session_, table, from, to, added));
-      if (swapped) {
-        restored_ += added.size();
-        spdlog::warn("the catalog had lost versions {} to {} of table {}; restored them",
-                     from.head + 1, to.head, table);
-      }
-      LACUNA_ASSIGN(catalog_, ReadSummary(store_, session_));
-    }
-  }
-
-  // Retention speaks of numbers, so it means nothing if it comes from another history.
-  Result<bool> SharesHistory(const std::string& table, const TableState& theirs) {
-    if (theirs.head == 0 || theirs.head > catalog_.StateOf(table).head) return false;
-    LACUNA_ASSIGN(const auto ours, ReadRecords(store_, session_, table, theirs.head, theirs.head));
-    return ours.front().root == theirs.root;
-  }
-
-  Status RestoreRetention(const std::string& table) {
-    for (;;) {
-      const TableState from = catalog_.StateOf(table);
-      TableState to = from;
-      for (const auto& [address, heard] : heard_) {
-        const TableState theirs = heard.summary.StateOf(table);
-        if (theirs.retention.revision <= to.retention.revision) continue;
-        LACUNA_ASSIGN(const bool shared, SharesHistory(table, theirs));
-        if (shared) to.retention = theirs.retention;
-      }
-      if (to == from) return {};
-      LACUNA_TRY(SwapTable(store_, session_, table, from, to));
-      LACUNA_ASSIGN(catalog_, ReadSummary(store_, session_));
-    }
-  }
-
-  CatalogStore& store_;
-  const Session session_;
-  const Ledger& ledger_;
-  Peers& peers_;
-
-  Summary catalog_;
-  Roster roster_;  // The latest that anyone knows of each seat.
-  std::map<std::string, LedgerReply> heard_;
-  uint64_t restored_ = 0;
-};
+constexpr size_t kTablesPerSecond = 2'000;  // That a ledger's reply is expected to list.
 
 }  // namespace
 
-Result<uint64_t> RollForward(CatalogStore& store, Session session, const Ledger& ledger,
-                             Peers& peers) {
-  return Recovery(store, session, ledger, peers).Run();
+bool MayTrim(const Roster& roster) { return roster.With(Standing::kActive).size() >= net::kCopies; }
+
+Recovery::Recovery(const Parts& parts, Session session, bool warm)
+    : store_(parts.store),
+      ledger_(parts.ledger),
+      peers_(parts.peers),
+      reading_(parts.reading),
+      session_(session),
+      warm_(warm),
+      evidence_{.seeds = peers_.seeds()} {}
+
+Status Recovery::Run() {
+  LACUNA_TRY(ReadCatalog());
+  LACUNA_ASSIGN(const std::string process, store_.Process(session_));
+  evidence_.catalog_unbroken =
+      catalog_.vouched && std::ranges::count(catalog_.vouched->processes, process) > 0;
+  for (bool heard_enough = false;;) {
+    LACUNA_TRY(FileRivals());
+    // A hearing that ended before the loss was known, or among fewer members, does not count.
+    const Summary ours = ledger_.Summarize();
+    if (!evidence_.catalog_behind && !catalog_.summary.Covers(ours)) {
+      evidence_.catalog_behind = true;
+      heard_enough = false;
+    }
+    if (heard_enough && evidence_.roster.Covers(ours.roster)) break;
+    Hear();
+    LACUNA_TRY(MergeHeard());
+    heard_enough = true;
+  }
+  LACUNA_TRY(Judge());
+  if (!peers_.lone() && ledger_.roster().seats.empty()) {
+    Roster first;
+    for (const std::string& address : peers_.seeds()) first.seats[address] = {};
+    ledger_.Apply({{.roster = first}});
+  }
+  return RollForward();
+}
+
+Status Recovery::ReadCatalog() {
+  const std::scoped_lock lock(reading_);
+  LACUNA_ASSIGN(catalog_, ReadContents(store_, session_));
+  return MergeCatalog(ledger_, peers_, store_, session_, catalog_);
+}
+
+void Recovery::Hear() {
+  summaries_.clear();
+  evidence_.roster = ledger_.roster();
+  evidence_.heard = {{peers_.self(), {peers_.instance(), ledger_.whole(), warm_}}};
+  const std::string request =
+      net::ToJson(LedgerRequest{ledger_.fingerprint(), evidence_.catalog_behind});
+  const Duration timeout =
+      kLedgerTimeout + std::chrono::seconds(ledger_.All().size() / kTablesPerSecond);
+  // A ledger may name members that this origin has not heard of.
+  for (std::set<std::string> asked;;) {
+    std::set<std::string> unasked = Members(evidence_.roster, evidence_.seeds);
+    std::erase_if(unasked,
+                  [&](const std::string& address) { return !asked.insert(address).second; });
+    if (unasked.empty()) return;
+    const auto questions = peers_.ToOthers(unasked, kLedgerPath, request);
+    const auto note = [&](size_t i, const Result<std::string>& answer) {
+      if (auto reply = ParseReply<LedgerReply>(answer)) {
+        evidence_.roster.Merge(reply->summary.roster);
+        evidence_.heard[questions[i].address] = {reply->instance, reply->whole, !reply->cold};
+        summaries_[questions[i].address] = std::move(reply->summary);
+      }
+      return Awaited(evidence_).empty();
+    };
+    peers_.Ask(questions, {timeout, note});
+  }
+}
+
+Status Recovery::MergeHeard() {
+  // What they have may just have been committed, so only a later read can show it to be lost.
+  const Summary ours = ledger_.Summarize();
+  if (!std::ranges::all_of(summaries_, [&](const auto& of) { return ours.Covers(of.second); })) {
+    LACUNA_TRY(ReadCatalog());
+  }
+  for (const auto& [address, summary] : summaries_) {
+    LACUNA_TRY(MergeLedger(ledger_, peers_, address, summary));
+  }
+  return {};
+}
+
+// Stopping a table is always safe, so it waits for nobody.
+Status Recovery::FileRivals() {
+  for (const std::string& table : ledger_.conflicts()) {
+    for (;;) {
+      const TableState ours = ledger_.Of(table).state();
+      const TableState from = catalog_.summary.StateOf(table);
+      if (from.verdicts != ours.verdicts || Covers(from, ours)) break;
+      spdlog::error("origins hold two histories of table {}; stopping it", table);
+      TableState to = from;
+      to.rivals.insert(ours.rivals.begin(), ours.rivals.end());
+      LACUNA_TRY(store_.Swap(session_, Change().Set(table, from, to).transaction()));
+      LACUNA_TRY(ReadCatalog());
+    }
+  }
+  return {};
+}
+
+Status Recovery::Judge() {
+  awaited_ = Awaited(evidence_);
+  if (awaited_.empty()) return {};
+  std::string_view cause =
+      "it may have been restored from a backup, for all that the origins that answer can tell";
+  if (evidence_.catalog_behind) cause = "it has lost changes";
+  if (evidence_.roster.seats.empty()) cause = "it is empty";
+  return Fail(Code::kUnavailable, "too_few_ledgers",
+              "{}, so the tier waits for {}, which may have later commits. Start them. If they are "
+              "gone for good, `lacuna cluster recover --without {}` drops them as `lacuna cluster "
+              "forget` does, and gives up any commit that only they have",
+              cause, fmt::format("{}", fmt::join(awaited_, ", ")),
+              fmt::format("{}", fmt::join(awaited_, ",")));
+}
+
+Status Recovery::RollForward() {
+  for (;;) {
+    LACUNA_TRY(FileRivals());
+    const Summary ours = ledger_.Summarize();
+    if (catalog_.summary.Covers(ours)) return {};
+    LACUNA_TRY(Restore(ours));  // If another origin gets there first, this one takes what is left.
+    LACUNA_TRY(ReadCatalog());
+  }
+}
+
+Result<bool> Recovery::Send(Change& change) {
+  const Change sent = std::exchange(change, {});
+  if (sent.transaction().writes.empty()) return true;
+  return store_.Swap(session_, sent.transaction());
+}
+
+Result<bool> Recovery::Restore(const Summary& ours) {
+  const Summary& catalog = catalog_.summary;
+  std::vector<std::string> tables;
+  for (const auto& [table, state] : ours.tables) {
+    if (!Covers(catalog.StateOf(table), state)) tables.push_back(table);
+  }
+  // Tables that have shared commits come first, so that their heads move in one transaction.
+  std::ranges::stable_partition(
+      tables, [&](const std::string& table) { return !ours.StateOf(table).partners.empty(); });
+
+  Change change;
+  uint64_t versions = 0;
+  const auto send = [&](bool always) -> Result<bool> {
+    if (!always && !change.Full()) return true;
+    LACUNA_ASSIGN(const bool sent, Send(change));
+    if (sent && versions > 0)
+      spdlog::warn("put back {} versions that the catalog had lost", versions);
+    restored_ += sent ? std::exchange(versions, 0) : 0;
+    return sent;
+  };
+  if (!catalog.roster.Covers(ours.roster)) change.Set(catalog.roster, ours.roster);
+  for (const std::string& table : tables) {
+    const TableState& state = ours.StateOf(table);
+    if (auto sent = send(false); !sent || !*sent) return sent;
+    if (auto staged = RestoreTable(table, state, change); !staged || !*staged) return staged;
+    versions += state.head - std::min(state.head, catalog.StateOf(table).head);
+  }
+  for (const auto& [name, tag] : ours.tags) {
+    if (auto sent = send(false); !sent || !*sent) return sent;
+    if (tag.revision > catalog.TagOf(name).revision) change.Set(name, catalog.TagOf(name), tag);
+  }
+  if (ours.settled_ms > catalog.settled_ms) change.SetSettled(catalog.settled_ms, ours.settled_ms);
+  return send(true);
+}
+
+// Records beyond the head mean nothing, so all but the last go ahead in transactions of their own.
+Result<bool> Recovery::RestoreTable(const std::string& table, const TableState& ours,
+                                    Change& change) {
+  const TableState& from = catalog_.summary.StateOf(table);
+  const History history = ledger_.Of(table);
+  const bool trim = MayTrim(ledger_.roster());
+  uint64_t first = from.verdicts == ours.verdicts ? from.head + 1 : 1;
+  if (trim) first = std::max(first, ours.head - std::min(ours.head, kRecordsInCatalog) + 1);
+  while (first < ours.head) {
+    const uint64_t last = std::min(ours.head - 1, first + Transaction::kOperationsMax - 1);
+    LACUNA_ASSIGN(const auto records, history.Range(first, last));
+    Change ahead;
+    ahead.Expect(table, from);
+    for (const Record& record : records) ahead.Add(table, record);
+    if (auto sent = Send(ahead); !sent || !*sent) return sent;
+    first = last + 1;
+  }
+  change.Set(table, from, ours);
+  if (first == ours.head) {
+    LACUNA_ASSIGN(const Record record, history.At(first));
+    change.Add(table, record);
+  }
+  if (trim) change.Trim(table, ours.head);
+  return true;
+}
+
+Result<format::Token> Recovery::Resolve(const format::Token& keep) {
+  evidence_.catalog_behind = true;
+  LACUNA_TRY(ReadCatalog());
+  Hear();
+  if (awaited_ = Awaited(evidence_); !awaited_.empty()) {
+    return Fail(Code::kConflict, "too_few_ledgers",
+                "{} may have more of table {}; start them, or `lacuna cluster forget` them, first",
+                fmt::format("{}", fmt::join(awaited_, ", ")), keep.table);
+  }
+  LACUNA_TRY(MergeHeard());
+  const History ours = ledger_.Of(keep.table);
+  if (ours.state().rivals.empty()) {
+    // Perhaps this is the repeat of a request whose answer was lost.
+    LACUNA_ASSIGN(const bool kept, ours.Contains({keep.number, keep.root}));
+    if (kept) return format::Token{keep.table, ours.state().head, ours.state().root};
+    return Fail(Code::kConflict, "no_conflict", "table {} has one history, and {} is not in it",
+                keep.table, keep.ToString());
+  }
+  Contents chosen;
+  LACUNA_ASSIGN(TableState state, LongestWith(keep));
+  state.rivals.clear();
+  state.verdicts = ours.state().verdicts + 1;
+  chosen.summary.tables[keep.table] = state;
+  LACUNA_TRY(MergeCatalog(ledger_, peers_, store_, session_, chosen));
+  LACUNA_TRY(RollForward());
+  return format::Token{keep.table, state.head, state.root};
+}
+
+Result<TableState> Recovery::LongestWith(const format::Token& keep) {
+  const Tip tip{keep.number, keep.root};
+  std::vector<TableState> with;
+  const auto consider = [&](const TableState& state, const Result<std::vector<Record>>& records) {
+    if (!records && records.error().code != Code::kNotFound) return records.status();
+    const bool has = state.head >= tip.number && records && !records->empty() &&
+                     records->front().root == tip.root;
+    if (has) with.push_back(state);
+    return Status();
+  };
+  const History ours = ledger_.Of(keep.table);
+  const uint64_t last = std::min(tip.number, ours.state().head);
+  LACUNA_TRY(consider(ours.state(), ours.Range(tip.number, last)));
+  LACUNA_TRY(consider(catalog_.summary.StateOf(keep.table),
+                      ReadRecords(store_, session_, keep.table, tip.number, tip.number)));
+  for (const auto& [address, summary] : summaries_) {
+    if (!summary.tables.contains(keep.table)) continue;
+    LACUNA_TRY(consider(summary.StateOf(keep.table),
+                        FetchRecords(peers_, address, keep.table, tip, tip.number, tip.number)));
+  }
+  const bool is_a_rival = std::ranges::any_of(
+      ours.state().rivals, [&](const auto& rival) { return rival.second == tip; });
+  if (with.empty() || !is_a_rival) {
+    return Fail(Code::kInvalid, "no_such_history",
+                "{} does not end a history that a member has; `lacuna cluster status` lists them",
+                keep.ToString());
+  }
+  return std::ranges::max(with, {}, [](const TableState& state) {
+    return std::pair(state.head, state.retention.revision);
+  });
 }
 
 }  // namespace lacuna::origin

@@ -1,20 +1,73 @@
-// Brings a catalog that may have been lost or restored up to date from the origins' ledgers.
+// Checks a catalog that may have been lost or restored against the origins' ledgers, and puts back
+// what it lacks.
 #pragma once
 
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
 #include "base/result.h"
-#include "origin/catalog/catalog_store.h"
+#include "format/token.h"
+#include "origin/catalog/keys.h"
 #include "origin/catalog/ledger.h"
 #include "origin/catalog/peers.h"
+#include "origin/catalog/rule.h"
 
 namespace lacuna::origin {
 
-// On success the catalog has every commit, expiry and mark that was ever confirmed: each is in
-// WitnessesNeeded() ledgers, and fewer than that were silent or had lost their disks. Otherwise
-// it fails with kUnavailable, naming those origins.
-//
-// It only appends, by compare-and-set, so any number of origins may run it at once and beside
-// commits. Records that conflict with the catalog are left out. Returns the versions restored.
-Result<uint64_t> RollForward(CatalogStore& store, Session session, const Ledger& ledger,
-                             Peers& peers);
+// One check, in one session. It only adds, by compare-and-set, so any number of origins may run it
+// at once and beside commits. The caller must be the only one who changes this origin's ledger.
+class Recovery {
+ public:
+  struct Parts {
+    CatalogStore& store;
+    Ledger& ledger;
+    Peers& peers;
+    std::mutex& reading;  // Held from the start of a read of the catalog until the ledger has it.
+  };
+
+  Recovery(const Parts& parts, Session session, bool warm);
+
+  // On success the catalog and the ledger agree, and have every confirmed change that any member
+  // still has. A table with two histories is stopped in both. If rule.h says to wait, it fails with
+  // kUnavailable, and awaited() says for whom.
+  Status Run();
+  // Ends a table's conflict in favour of the history that has `keep`, and returns its head. It
+  // needs every member, since one that is silent may have more of that history.
+  Result<format::Token> Resolve(const format::Token& keep);
+
+  const Contents& catalog() const { return catalog_; }  // As last read.
+  const std::vector<std::string>& awaited() const { return awaited_; }
+  uint64_t versions_restored() const { return restored_; }
+
+ private:
+  Status ReadCatalog();
+  void Hear();
+  Status MergeHeard();
+  Status FileRivals();
+  Status Judge();
+  Status RollForward();
+  Result<bool> Restore(const Summary& ours);
+  Result<bool> RestoreTable(const std::string& table, const TableState& ours, Change& change);
+  Result<bool> Send(Change& change);
+  Result<TableState> LongestWith(const format::Token& keep);
+
+  CatalogStore& store_;
+  Ledger& ledger_;
+  Peers& peers_;
+  std::mutex& reading_;
+  const Session session_;
+  const bool warm_;
+
+  Contents catalog_;
+  Evidence evidence_;
+  std::map<std::string, Summary> summaries_;  // Of the other origins that were heard.
+  std::vector<std::string> awaited_;
+  uint64_t restored_ = 0;
+};
+
+// Whether the catalog may let go of old records: only if the ledgers hold them three times.
+bool MayTrim(const Roster& roster);
 
 }  // namespace lacuna::origin

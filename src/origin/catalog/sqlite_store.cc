@@ -1,5 +1,8 @@
 #include "origin/catalog/sqlite_store.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "origin/store/database.h"
 
 namespace lacuna::origin {
@@ -15,51 +18,92 @@ uint64_t Checksum(const Entry& entry) { return FastHash(entry.value, FastHash(en
 Result<std::unique_ptr<SqliteStore>> SqliteStore::Open(FileSystem& file_system, const Path& path) {
   LACUNA_ASSIGN(auto database, OpenChecked(file_system, path, kSchema));
   std::unique_ptr<SqliteStore> store(new SqliteStore(std::move(database), path));
-  LACUNA_TRY(store->Scan(kSession, "", "\xff\xff"));
+  LACUNA_TRY(store->VisitLocked("", "\xff\xff", [](const Entry&) {}));
   return store;
 }
 
-Result<std::vector<Entry>> SqliteStore::Scan(Session /*session*/, std::string_view from,
-                                             std::string_view to) {
+Result<CatalogStore::Scanned> SqliteStore::Scan(Session /*session*/, std::string_view from,
+                                                std::string_view to) {
   const std::scoped_lock lock(mutex_);
-  return ScanLocked(from, to);
+  Scanned scanned{.revision = revision_};
+  LACUNA_TRY(
+      VisitLocked(from, to, [&](Entry entry) { scanned.entries.push_back(std::move(entry)); }));
+  return scanned;
 }
 
-Result<std::vector<Entry>> SqliteStore::ScanLocked(std::string_view from, std::string_view to) {
-  std::vector<Entry> entries;
+Status SqliteStore::VisitLocked(std::string_view from, std::string_view to,
+                                const std::function<void(Entry)>& visit) {
   bool intact = true;
   LACUNA_TRY(database_->Query(
       "SELECT key, value, checksum FROM entries WHERE key >= ? AND key < ? ORDER BY key",
       [&](const SqlRow& row) {
-        entries.push_back({std::string(row.Bytes(0)), std::string(row.Bytes(1))});
-        intact = intact && Checksum(entries.back()) == row.Uint(2);
+        Entry entry{std::string(row.Bytes(0)), std::string(row.Bytes(1))};
+        intact = intact && Checksum(entry) == row.Uint(2);
+        visit(std::move(entry));
       },
       from, to));
-  if (intact) return entries;
+  if (intact) return {};
   return Fail(Code::kCorrupt, "damaged_database", "database {}: an entry fails its checksum",
               path_.string());
 }
 
-Result<bool> SqliteStore::Swap(Session /*session*/, std::string_view expected,
-                               const std::vector<Entry>& entries) {
+Result<std::string> SqliteStore::Get(const std::string& key) {
   const std::scoped_lock lock(mutex_);
-  const std::string& key = entries.front().key;
-  LACUNA_ASSIGN(const auto found, ScanLocked(key, key + '\0'));
-  if ((found.empty() ? "" : found.front().value) != expected) return false;
-  LACUNA_TRY(PutLocked(entries));
+  return GetLocked(key);
+}
+
+Result<std::string> SqliteStore::GetLocked(const std::string& key) {
+  std::string value;
+  LACUNA_TRY(VisitLocked(key, key + '\0', [&](Entry entry) { value = std::move(entry.value); }));
+  return value;
+}
+
+Result<std::optional<std::vector<Entry>>> SqliteStore::Changes(Session /*session*/, int64_t after,
+                                                               int64_t through) {
+  const std::scoped_lock lock(mutex_);
+  const int64_t forgotten = revision_ - std::ssize(changes_);
+  if (after < forgotten) return std::nullopt;
+  std::vector<Entry> writes;
+  for (; after < through; ++after) {
+    std::ranges::copy(changes_.at(after - forgotten), std::back_inserter(writes));
+  }
+  return writes;
+}
+
+Result<bool> SqliteStore::Swap(Session /*session*/, const Transaction& transaction) {
+  const std::scoped_lock lock(mutex_);
+  for (const Entry& entry : transaction.expected) {
+    LACUNA_ASSIGN(const std::string value, GetLocked(entry.key));
+    if (value != entry.value) return false;
+  }
+  for (const Entry& entry : transaction.exceeded) {
+    LACUNA_ASSIGN(const std::string value, GetLocked(entry.key));
+    if (value.empty() || value >= entry.value) return false;
+  }
+  auto changes = std::exchange(changes_, {});  // A write that fails may yet have happened.
+  LACUNA_TRY(WriteLocked(transaction.writes, transaction.erasures));
+  changes_ = std::move(changes);
+  changes_.push_back(transaction.writes);
+  if (std::ssize(changes_) > kChangesMax) changes_.pop_front();
   return true;
 }
 
 Status SqliteStore::Put(const std::vector<Entry>& entries) {
   const std::scoped_lock lock(mutex_);
-  return PutLocked(entries);
+  changes_.clear();
+  return WriteLocked(entries, {});
 }
 
-Status SqliteStore::PutLocked(const std::vector<Entry>& entries) {
+Status SqliteStore::WriteLocked(const std::vector<Entry>& entries,
+                                const std::vector<Transaction::Range>& erasures) {
   Status status = database_->Transaction([&]() -> Status {
     for (const Entry& entry : entries) {
       LACUNA_TRY(database_->Run("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", entry.key,
                                 entry.value, Checksum(entry)));
+    }
+    for (const Transaction::Range& range : erasures) {
+      LACUNA_TRY(
+          database_->Run("DELETE FROM entries WHERE key >= ? AND key < ?", range.from, range.to));
     }
     return {};
   });

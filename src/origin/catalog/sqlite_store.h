@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 
@@ -19,10 +20,12 @@ class SqliteStore final : public CatalogStore {
   static Result<std::unique_ptr<SqliteStore>> Open(FileSystem& file_system, const Path& path);
 
   Result<Position> Probe() override { return Position{kSession, revision_}; }
-  Result<std::vector<Entry>> Scan(Session session, std::string_view from,
-                                  std::string_view to) override;
-  Result<bool> Swap(Session session, std::string_view expected,
-                    const std::vector<Entry>& entries) override;
+  Result<Scanned> Scan(Session session, std::string_view from, std::string_view to) override;
+  Result<std::optional<std::vector<Entry>>> Changes(Session session, int64_t after,
+                                                    int64_t through) override;
+  Result<bool> Swap(Session session, const Transaction& transaction) override;
+  // Empty if the key holds nothing.
+  Result<std::string> Get(const std::string& key);
   // Writes any number of entries in one durable step, whatever was there.
   Status Put(const std::vector<Entry>& entries);
 
@@ -30,13 +33,17 @@ class SqliteStore final : public CatalogStore {
   SqliteStore(std::unique_ptr<Database> database, Path path)
       : database_(std::move(database)), path_(std::move(path)) {}
 
-  Result<std::vector<Entry>> ScanLocked(std::string_view from, std::string_view to);
-  Status PutLocked(const std::vector<Entry>& entries);
+  Status VisitLocked(std::string_view from, std::string_view to,
+                     const std::function<void(Entry)>& visit);
+  Result<std::string> GetLocked(const std::string& key);
+  Status WriteLocked(const std::vector<Entry>& entries,
+                     const std::vector<Transaction::Range>& erasures);
 
   std::mutex mutex_;
   const std::unique_ptr<Database> database_;
   const Path path_;
-  std::atomic<int64_t> revision_ = 0;  // So that a probe never waits for a sync.
+  std::atomic<int64_t> revision_ = 0;       // So that a probe never waits for a sync.
+  std::deque<std::vector<Entry>> changes_;  // Of the last revisions, if Swap() made them.
 };
 
 }  // namespace lacuna::origin

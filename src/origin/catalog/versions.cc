@@ -1,25 +1,20 @@
 #include "origin/catalog/versions.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "base/clock.h"
+#include "base/text.h"
 
 namespace lacuna::origin {
+namespace {
 
-net::Version Describe(const std::string& table, const History& history, uint64_t number) {
-  const Record& record = history.records.at(number - 1);
-  const Retention& retention = history.state.retention;
-  return {.token = {table, number, record.root},
-          .uuid = record.uuid,
-          .time_ms = record.time_ms,
-          .operation = record.operation,
-          .publisher = record.publisher,
-          .commit_id = record.commit_id,
-          .expired = retention.Expired(number),
-          .kept = retention.kept.contains(number)};
-}
+using Found = net::HeadsReply::Found;
 
-Status CheckExists(const std::string& table, const History& history,
-                   std::optional<uint64_t> number) {
-  const uint64_t head = history.state.head;
+Status CheckVersion(const History& history, std::optional<uint64_t> number) {
+  LACUNA_TRY(CheckOneHistory(history));
+  const std::string& table = history.table();
+  const uint64_t head = history.state().head;
   if (head == 0) {
     return Fail(Code::kNotFound, net::reason::kNoSuchTable,
                 "there is no table {}; `lacuna tables` lists them", table);
@@ -31,37 +26,229 @@ Status CheckExists(const std::string& table, const History& history,
   return {};
 }
 
-net::TableList ListTables(const Ledger& ledger, const net::Identity& reader) {
+bool IsListed(const History& history, const net::Identity& reader) {
+  const TableState& state = history.state();
+  return state.head > 0 && !state.dropped() && state.rivals.empty() &&
+         reader.MayRead(history.table());
+}
+
+Result<bool> Descends(const History& history, const std::optional<format::Token>& floor) {
+  if (!floor) return true;
+  return history.Contains({floor->number, floor->root});
+}
+
+// The last version that had been committed by then, or 0.
+Result<uint64_t> NumberAt(const History& history, int64_t time_ms) {
+  uint64_t low = 0;
+  // The first step tries the head, which is in memory.
+  for (uint64_t high = history.state().head, middle = high; low < high;
+       middle = low + ((high - low + 1) / 2)) {
+    LACUNA_ASSIGN(const Record record, history.At(middle));
+    if (record.since_ms() <= time_ms) {
+      low = middle;
+    } else {
+      high = middle - 1;
+    }
+  }
+  return low;
+}
+
+Error BeforeItBegan(const History& history, int64_t time_ms) {
+  const Result<Record> first = history.At(1);
+  if (!first) return first.error();
+  return Fail(Code::kNotFound, net::reason::kBeforeTableBegan,
+              "table {} did not exist at {}; its first version is from {}", history.table(),
+              FormatWallMicros(std::max<int64_t>(time_ms, 0) * 1000),
+              FormatWallMicros(first->time_ms * 1000));
+}
+
+class HeadsReader {
+ public:
+  HeadsReader(const Ledger& ledger, const net::HeadsRequest& request, const net::Identity& reader)
+      : ledger_(ledger), request_(request), reader_(reader) {}
+
+  Result<net::HeadsReply> Read() {
+    if (request_.tag) LACUNA_TRY(FindTag(*request_.tag));
+    std::vector<std::string> named;
+    for (const auto& wanted : request_.tables) named.push_back(wanted.table);
+    net::HeadsReply reply;
+    for (const History& history : ledger_.Of(named, request_.all)) {
+      const size_t index = reply.tables.size();
+      const bool asked_for = index < named.size();
+      if (!asked_for && !IsListed(history, reader_)) continue;
+      LACUNA_ASSIGN(Found found, Find(history, asked_for));
+      if (asked_for) {
+        LACUNA_ASSIGN(found.descends, Descends(history, request_.tables[index].floor));
+      }
+      if (asked_for || found.version) reply.tables.push_back(std::move(found));
+    }
+    return reply;
+  }
+
+ private:
+  Status FindTag(const std::string& name) {
+    tag_ = ledger_.TagOf(name);
+    const bool visible = !Describe(name, tag_, reader_).versions.empty();
+    if (visible && !tag_.removed) return {};
+    return Fail(Code::kNotFound, net::reason::kNoSuchTag, "{} '{:.200}'; `lacuna tags` lists them",
+                visible ? "there is no longer a tag" : "there is no tag", Printable(name));
+  }
+
+  Result<Found> Find(const History& history, bool asked_for) const {
+    LACUNA_TRY(CheckOneHistory(history));
+    const TableState& state = history.state();
+    Found found{.table = history.table(),
+                .descends = true,
+                .dropped = state.dropped(),
+                .freed_through = state.retention.freed_through};
+    if (state.head == 0 || state.dropped()) return found;
+    uint64_t number = state.head;
+    if (request_.tag) {
+      const auto tagged = tag_.versions.find(history.table());
+      if (tagged == tag_.versions.end()) return found;
+      LACUNA_ASSIGN(const bool in_history, history.Contains(tagged->second));
+      number = in_history ? tagged->second.number : 0;
+    } else if (request_.time_ms) {
+      LACUNA_ASSIGN(number, NumberAt(history, *request_.time_ms));
+      if (number == 0 && asked_for) return BeforeItBegan(history, *request_.time_ms);
+    } else {
+      LACUNA_ASSIGN(found.partners, PartnersOf(state));
+    }
+    if (number == 0) return found;
+    LACUNA_ASSIGN(found.version, Describe(history, number));
+    return found;
+  }
+
+  Result<std::vector<net::Version>> PartnersOf(const TableState& state) const {
+    std::vector<net::Version> partners;
+    for (const auto& [table, number] : state.partners) {
+      const History partner = ledger_.Of(table);
+      if (!IsListed(partner, reader_) || number > partner.state().head ||
+          number <= partner.state().retention.dropped_through()) {
+        continue;
+      }
+      LACUNA_ASSIGN(partners.emplace_back(), Describe(partner, number));
+    }
+    return partners;
+  }
+
+  const Ledger& ledger_;
+  const net::HeadsRequest& request_;
+  const net::Identity& reader_;
+  Tag tag_;
+};
+
+}  // namespace
+
+net::Version Describe(const History& history, const Record& record) {
+  const Retention& retention = history.state().retention;
+  const bool dropped = record.number <= retention.dropped_through();
+  return {.token = {history.table(), record.number, record.root},
+          .uuid = record.uuid,
+          .time_ms = record.time_ms,
+          .operation = record.operation,
+          .publisher = record.publisher,
+          .commit_id = record.commit_id,
+          .expired = dropped || retention.Expired(record.number),
+          .kept = retention.kept.contains(record.number),
+          .dropped = dropped,
+          .tags = history.TagsOf(record.number)};
+}
+
+Result<net::Version> Describe(const History& history, uint64_t number) {
+  LACUNA_ASSIGN(const Record record, history.At(number));
+  return Describe(history, record);
+}
+
+net::Tag Describe(const std::string& name, const Tag& tag, const net::Identity& reader) {
+  net::Tag described{.name = name, .time_ms = tag.time_ms, .publisher = tag.publisher};
+  for (const auto& [table, tip] : tag.versions) {
+    if (reader.MayRead(table)) described.versions.push_back({table, tip.number, tip.root});
+  }
+  return described;
+}
+
+Status CheckOneHistory(const History& history) {
+  const auto& rivals = history.state().rivals;
+  if (rivals.empty()) return {};
+  std::map<Tip, std::string> holders;
+  for (const auto& [holder, tip] : rivals) {
+    std::string& names = holders[tip];
+    names += (names.empty() ? "" : ", ") + holder;
+  }
+  std::string list;
+  for (const auto& [tip, names] : holders) {
+    list += std::format("{}{} (on {})", list.empty() ? "" : " and ",
+                        format::Token{history.table(), tip.number, tip.root}.ToString(), names);
+  }
+  return Fail(Code::kStale, net::reason::kTableConflict,
+              "table {} is stopped, since it has histories that conflict: {}. An operator must "
+              "choose one with `lacuna cluster resolve TOKEN`",
+              history.table(), list);
+}
+
+Status CheckExists(const History& history, std::optional<uint64_t> number) {
+  LACUNA_TRY(CheckVersion(history, number));
+  if (!history.state().dropped()) return {};
+  const auto& drops = history.state().retention.drops;
+  if (drops.empty()) {
+    return Fail(Code::kNotFound, net::reason::kTableDropped, "table {} has been dropped",
+                history.table());
+  }
+  return Fail(Code::kNotFound, net::reason::kTableDropped,
+              "table {0} has been dropped; until {1}, `lacuna drop {0} --undo` brings it back",
+              history.table(), FormatWallMicros(drops.back().ends_ms * 1000));
+}
+
+Result<net::TableList> ListTables(const Ledger& ledger, const net::Identity& reader) {
   net::TableList list;
-  for (const auto& [table, state] : ledger.Summarize().tables) {
-    if (!reader.MayRead(table)) continue;
-    if (const auto reply = ReadHead(ledger, table, {})) list.heads.push_back(reply->head);
+  for (const History& history : ledger.All()) {
+    if (!IsListed(history, reader)) continue;
+    LACUNA_ASSIGN(list.heads.emplace_back(), Describe(history, history.state().head));
+  }
+  return list;
+}
+
+net::TagList ListTags(const Ledger& ledger, const net::Identity& reader) {
+  net::TagList list;
+  for (const auto& [name, tag] : ledger.tags()) {
+    net::Tag described = Describe(name, tag, reader);
+    if (!tag.removed && !described.versions.empty()) list.tags.push_back(std::move(described));
   }
   return list;
 }
 
 Result<net::HeadReply> ReadHead(const Ledger& ledger, const std::string& table,
                                 const net::HeadRequest& request) {
-  return ledger.Read(table, [&](const History& history) -> Result<net::HeadReply> {
-    LACUNA_TRY(CheckExists(table, history));
-    const auto& floor = request.floor;
-    return net::HeadReply{.head = Describe(table, history, history.state.head),
-                          .descends = !floor || history.Contains(floor->number, floor->root)};
-  });
+  const History history = ledger.Of(table);
+  LACUNA_TRY(CheckExists(history));
+  net::HeadReply reply;
+  LACUNA_ASSIGN(reply.head, Describe(history, history.state().head));
+  LACUNA_ASSIGN(reply.descends, Descends(history, request.floor));
+  return reply;
 }
 
+Result<net::HeadsReply> ReadHeads(const Ledger& ledger, const net::HeadsRequest& request,
+                                  const net::Identity& reader) {
+  if (request.tag && request.time_ms) {
+    return Fail(Code::kInvalid, "bad_message", "give a time or a tag, not both");
+  }
+  return HeadsReader(ledger, request, reader).Read();
+}
+
+// A dropped table still answers, with versions that say so.
 Result<net::HistoryReply> ReadHistory(const Ledger& ledger, const std::string& table,
                                       const net::HistoryRequest& request) {
-  return ledger.Read(table, [&](const History& history) -> Result<net::HistoryReply> {
-    LACUNA_TRY(CheckExists(table, history, request.newest));
-    const uint64_t newest = request.newest.value_or(history.state.head);
-    const uint64_t count = std::min({request.limit, uint64_t{net::kHistoryPageMax}, newest});
-    net::HistoryReply reply;
-    for (uint64_t i = 0; i < count; ++i) {
-      reply.versions.push_back(Describe(table, history, newest - i));
-    }
-    return reply;
-  });
+  const History history = ledger.Of(table);
+  LACUNA_TRY(CheckVersion(history, request.newest));
+  const uint64_t newest = request.newest.value_or(history.state().head);
+  const uint64_t count = std::min({request.limit, uint64_t{net::kHistoryPageMax}, newest});
+  LACUNA_ASSIGN(const auto records, history.Range(newest - count + 1, newest));
+  net::HistoryReply reply;
+  for (const Record& record : records | std::views::reverse) {
+    reply.versions.push_back(Describe(history, record));
+  }
+  return reply;
 }
 
 }  // namespace lacuna::origin

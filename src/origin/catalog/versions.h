@@ -3,22 +3,33 @@
 
 #include <string>
 
+#include "net/moment_wire.h"
 #include "net/tls/identity.h"
 #include "net/wire.h"
 #include "origin/catalog/ledger.h"
 
 namespace lacuna::origin {
 
+net::Version Describe(const History& history, const Record& record);
 // `number` must be in the history.
-net::Version Describe(const std::string& table, const History& history, uint64_t number);
+Result<net::Version> Describe(const History& history, uint64_t number);
+// With only the tables that `reader` may read.
+net::Tag Describe(const std::string& name, const Tag& tag, const net::Identity& reader);
 
-// Fails with kNoSuchTable, or kNoSuchVersion if there is a number and no version has it.
-Status CheckExists(const std::string& table, const History& history,
-                   std::optional<uint64_t> number = {});
+// Fails with kTableConflict, which lists the histories and says how to choose one.
+Status CheckOneHistory(const History& history);
+// Also fails with kNoSuchTable or kTableDropped, or with kNoSuchVersion if there is a number and no
+// version has it.
+Status CheckExists(const History& history, std::optional<uint64_t> number = {});
 
-net::TableList ListTables(const Ledger& ledger, const net::Identity& reader);
+// Without those that are dropped or stopped.
+Result<net::TableList> ListTables(const Ledger& ledger, const net::Identity& reader);
+net::TagList ListTags(const Ledger& ledger, const net::Identity& reader);
 Result<net::HeadReply> ReadHead(const Ledger& ledger, const std::string& table,
                                 const net::HeadRequest& request);
+// The caller has checked the grants for the tables that are named, and that any time is settled.
+Result<net::HeadsReply> ReadHeads(const Ledger& ledger, const net::HeadsRequest& request,
+                                  const net::Identity& reader);
 Result<net::HistoryReply> ReadHistory(const Ledger& ledger, const std::string& table,
                                       const net::HistoryRequest& request);
 

@@ -5,6 +5,8 @@
 #include "net/revocation_feed.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
+#include "origin/grants.h"
+#include "origin/server/catalog_calls.h"
 #include "origin/server/operations.h"
 #include "origin/server/replies.h"
 
@@ -14,12 +16,14 @@ namespace {
 using net::Call;
 using net::Task;
 
-constexpr size_t kTurns = 32;       // For each kind of work but reads.
-constexpr size_t kRelayTurns = 16;  // Each is a connection to the rendezvous.
+constexpr size_t kTurns = 32;         // For each kind of work but reads.
+constexpr size_t kRelayTurns = 16;    // Each is a connection to the rendezvous.
+constexpr size_t kSettlingTurns = 4;  // One turn settles the time for all who wait.
 constexpr size_t kQueueMax = 1024;
 constexpr Duration kQueueWaitMax = std::chrono::seconds(2);
 constexpr auto kStallTimeout = std::chrono::seconds(10);
 constexpr uint64_t kQuestionBytesMax = 64 << 10;  // Read without a turn.
+constexpr uint64_t kHeadsBytesMax = 256 << 10;    // Likewise. A thousand tables, with floors.
 constexpr uint64_t kControlBytesMax = 4 << 20;
 
 Task<Status> Refuse(Error error) { co_return error; }
@@ -33,17 +37,13 @@ Result<std::string> Encoded(const Result<Reply>& reply) {
 bool IsWrite(Call call) {
   return call == Call::kFindCommit || call == Call::kCommit || call == Call::kExpire ||
          call == Call::kKeep || call == Call::kSeen || call == Call::kPutFile ||
-         call == Call::kPutMetadata || call == Call::kClaim;
+         call == Call::kPutMetadata || call == Call::kClaim || call == Call::kDrop;
 }
 
 Status CheckGrant(const net::Identity& client, const net::Route& route) {
   if (route.table.empty()) return {};
-  const bool write = IsWrite(route.call);
-  if (write ? client.MayPublish(route.table) : client.MayRead(route.table)) return {};
-  return Fail(Code::kDenied, "no_grant",
-              "the certificate of {} {} does not allow {} table {}; ask for one that does",
-              net::RoleName(client.role), client.name, write ? "publishing to" : "reading",
-              route.table);
+  if (IsWrite(route.call)) return CheckMayPublish(client, route.table);
+  return CheckMayRead(client, route.table);
 }
 
 // Holds a turn from a successful Wait() until it is destroyed.
@@ -78,13 +78,14 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       commits_(kTurns, kQueueMax),
       holds_(kTurns, kQueueMax),
       witnessing_(kTurns, kQueueMax),
+      settling_(kSettlingTurns, kQueueMax),
       reports_(kTurns, kQueueMax),
       relays_(kRelayTurns, kQueueMax) {}
 
 size_t Router::blocking_threads_needed() const {
   size_t threads = 0;
-  for (const Admission* turns :
-       {&reads_, &tier_reads_, &uploads_, &commits_, &holds_, &witnessing_, &reports_}) {
+  for (const Admission* turns : {&reads_, &tier_reads_, &uploads_, &commits_, &holds_, &witnessing_,
+                                 &settling_, &reports_}) {
     threads += turns->turns();
   }
   return threads;
@@ -108,8 +109,7 @@ Task<Status> Router::AtOnce(net::AsyncExchange& exchange, Answer answer) {
   co_return co_await Send(exchange, answer(body));
 }
 
-Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
-  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kQuestionBytesMax));
+Task<Status> Router::Refresh() {
   const net::Signal done(co_await boost::asio::this_coro::executor);
   Status fresh;
   core_.catalog().WhenFresh([&](const Status& status) {
@@ -117,8 +117,26 @@ Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
     done.Notify();
   });
   co_await done.Wait();
-  if (!fresh.ok()) co_return fresh.error();
+  co_return fresh;
+}
+
+Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kQuestionBytesMax));
+  LACUNA_CO_TRY(co_await Refresh());
   co_return co_await Send(exchange, answer(body));
+}
+
+Task<Status> Router::Heads(net::AsyncExchange& exchange) {
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kHeadsBytesMax));
+  LACUNA_CO_ASSIGN(const net::HeadsRequest request, AdmitHeads(*exchange.peer(), body));
+  Curator& curator = core_.curator();
+  if (request.time_ms && !curator.IsSettled(*request.time_ms)) {
+    Turn turn;
+    LACUNA_CO_TRY(co_await turn.Wait(exchange, settling_));
+    LACUNA_CO_TRY(co_await Blocking(exchange, [&] { return curator.Settle(*request.time_ms); }));
+  }
+  LACUNA_CO_TRY(co_await Refresh());
+  co_return co_await Send(exchange, AnswerHeads(core_, *exchange.peer(), request));
 }
 
 Task<Status> Router::InTurn(net::AsyncExchange& exchange, Admission& turns, Answer answer) {
@@ -161,53 +179,34 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
   using Reply = Result<std::string>;
   const std::string& table = route.table;
   Admission& reads = exchange.peer()->role == net::Role::kOrigin ? tier_reads_ : reads_;
+  const CatalogCall call{route, *exchange.peer(), exchange.request()};
   switch (route.call) {
     case Call::kMembership:
       return AtOnce(exchange, [this](auto) { return net::Encode(core_.peers().membership()); });
     case Call::kClusterStatus:
       return InTurn(exchange, reports_,
                     [this](auto) { return net::Encode(GatherStatus(core_, steward_)); });
-    case Call::kTables:
-      return WhenFresh(exchange, [this, &exchange](auto) {
-        return net::Encode(ListTables(core_.ledger(), *exchange.peer()));
-      });
+    case Call::kHeads:
+      ++head_checks_;
+      return Heads(exchange);
     case Call::kHead:
       ++head_checks_;
-      return WhenFresh(exchange, [this, table](std::string_view body) -> Reply {
-        LACUNA_ASSIGN(const auto request, net::Decode<net::HeadRequest>(body));
-        LACUNA_ASSIGN(net::HeadReply reply, ReadHead(core_.ledger(), table, request));
-        reply.membership = core_.peers().membership_revision();
-        return net::Encode(reply);
-      });
+      [[fallthrough]];
+    case Call::kTables:
+    case Call::kTags:
     case Call::kHistory:
-      return WhenFresh(exchange, [this, table](std::string_view body) -> Reply {
-        LACUNA_ASSIGN(const auto request, net::Decode<net::HistoryRequest>(body));
-        return Encoded(ReadHistory(core_.ledger(), table, request));
-      });
+      return WhenFresh(exchange,
+                       [this, call](auto body) { return AnswerFromLedger(core_, call, body); });
     case Call::kFindCommit:
-      return InTurn(exchange, commits_, [this, table](std::string_view body) -> Reply {
-        LACUNA_ASSIGN(const auto request, net::Decode<net::FindCommitRequest>(body));
-        return Encoded(core_.committer().FindCommit(table, request.commit_id));
-      });
     case Call::kCommit:
-      return InTurn(exchange, commits_, [this, &exchange, table](std::string_view body) {
-        return Commit(exchange, table, body);
-      });
+    case Call::kJointCommit:
     case Call::kExpire:
-      return InTurn(exchange, commits_, [this, table](std::string_view body) -> Reply {
-        LACUNA_ASSIGN(const auto request, net::Decode<net::ExpireRequest>(body));
-        return Encoded(core_.committer().Expire(table, request));
-      });
     case Call::kKeep:
-      return InTurn(exchange, commits_, [this, table](std::string_view body) -> Reply {
-        LACUNA_ASSIGN(const auto request, net::Decode<net::KeepRequest>(body));
-        return Encoded(core_.committer().Keep(table, request));
-      });
     case Call::kSeen:
-      return InTurn(exchange, commits_, [this, table](std::string_view body) -> Reply {
-        LACUNA_ASSIGN(const auto request, net::Decode<net::SeenRequest>(body));
-        return Encoded(core_.committer().Seen(table, request));
-      });
+    case Call::kTag:
+    case Call::kDrop:
+      return InTurn(exchange, commits_,
+                    [this, call](auto body) { return AnswerChange(core_, call, body); });
     case Call::kSuspect:
       return AtOnce(exchange, [this, table](std::string_view body) -> Reply {
         LACUNA_ASSIGN(const auto blobs, net::DecodeBlobs(body));
@@ -245,18 +244,6 @@ Task<Status> Router::Introduce(net::AsyncExchange& exchange, std::string table) 
   co_return co_await Send(exchange, std::move(reply));
 }
 
-Result<std::string> Router::Commit(const net::AsyncExchange& exchange, const std::string& table,
-                                   std::string_view body) {
-  LACUNA_ASSIGN(const auto request, net::Decode<net::CommitRequest>(body));
-  LACUNA_ASSIGN(const std::string stage, StageOf(exchange.request()));
-  // The grant was checked for the table in the path.
-  if (request.token.table != table) {
-    return Fail(Code::kInvalid, "other_table", "the token is for table {}, and the path for {}",
-                request.token.table, table);
-  }
-  return Encoded(core_.committer().Commit(request, exchange.peer()->name, stage));
-}
-
 Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
   using Reply = Result<std::string>;
   if (exchange.peer()->role != net::Role::kOrigin) {
@@ -267,17 +254,14 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
     return AtOnce(exchange, [this](auto) { return net::Encode(steward_.status()); });
   }
   if (path == kLedgerPath) {
-    return AtOnce(exchange, [this](auto) {
-      const Ledger& ledger = core_.ledger();
-      return net::ToJson(LedgerReply{core_.peers().instance(), ledger.whole(), ledger.Summarize()});
+    return InTurn(exchange, reports_, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto request, net::FromJson<LedgerRequest>(body));
+      return net::ToJson(core_.catalog().Testify(request));
     });
   }
   if (path == kRecordsPath) {
-    return AtOnce(exchange, [this](std::string_view body) -> Reply {
-      LACUNA_ASSIGN(const auto request, net::FromJson<RecordsRequest>(body));
-      const uint64_t count = std::min<uint64_t>(request.count, net::kHistoryPageMax);
-      return net::ToJson(RecordsReply{core_.ledger().Records(request.table, request.first, count)});
-    });
+    return InTurn(exchange, reports_,
+                  [this](auto body) { return AnswerRecords(core_.ledger(), body); });
   }
   if (path == kWitnessPath) {
     return InTurn(exchange, witnessing_, [this](std::string_view body) -> Reply {
@@ -315,7 +299,14 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   if (path == kRecoverPath) {
     return InTurn(exchange, commits_, [this, &client](auto) -> Reply {
       LACUNA_TRY(core_.catalog().Recover());
-      return net::Encode(ListTables(core_.ledger(), client));
+      return Encoded(ListTables(core_.ledger(), client));
+    });
+  }
+  if (path == kVerdictPath) {
+    return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto verdict, net::FromJson<Verdict>(body));
+      LACUNA_ASSIGN(const format::Token head, core_.catalog().Resolve(verdict.keep));
+      return net::ToJson(Verdict{head});
     });
   }
   return Refuse(net::ParseRoute(exchange.request().method, path).error());

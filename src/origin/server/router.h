@@ -51,8 +51,8 @@ class Router {
                            net::Route route);
 
   net::Task<Status> Introduce(net::AsyncExchange& exchange, std::string table);
-  Result<std::string> Commit(const net::AsyncExchange& exchange, const std::string& table,
-                             std::string_view body);
+  net::Task<Status> Heads(net::AsyncExchange& exchange);
+  net::Task<Status> Refresh();
 
   const std::shared_ptr<net::TlsContext> tls_;
   Core& core_;
@@ -67,6 +67,7 @@ class Router {
   Admission commits_;
   Admission holds_;
   Admission witnessing_;
+  Admission settling_;
   Admission reports_;
   Admission relays_;  // These wait without a thread.
 

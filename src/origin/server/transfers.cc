@@ -53,9 +53,14 @@ Result<std::string> StageOf(const net::RequestHead& request) {
   const auto stage = request.headers.Find(net::kStageHeader);
   // No client can name this one, so no commit of one publisher ends it for the others.
   if (!stage) return "day-" + FormatWallMicros(WallMicros()).substr(0, sizeof "2027-01-05" - 1);
-  if (!stage->empty() && stage->size() <= kStageBytesMax &&
-      stage->find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz") == std::string_view::npos) {
-    return std::string(*stage);
+  LACUNA_TRY(CheckStage(*stage));
+  return std::string(*stage);
+}
+
+Status CheckStage(std::string_view stage) {
+  if (!stage.empty() && stage.size() <= kStageBytesMax &&
+      stage.find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz") == std::string_view::npos) {
+    return {};
   }
   return Fail(Code::kInvalid, "bad_stage", "{} must be 1 to {} digits and lower-case letters",
               net::kStageHeader, kStageBytesMax);

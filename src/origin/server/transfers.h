@@ -14,6 +14,7 @@ namespace lacuna::origin {
 
 // The request's stage, or one that ends with the day if it names none.
 Result<std::string> StageOf(const net::RequestHead& request);
+Status CheckStage(std::string_view stage);
 
 // Thread-safe. Each call answers the exchange, or returns an error for the caller to send. A
 // reply that fails after it has begun is cut short. No call waits for the disk on an I/O thread.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "origin/catalog/versions.h"
 
 namespace lacuna::origin {
 namespace {
@@ -85,6 +86,7 @@ void Steward::Tick() {
   not_before_ = began + (kRestPerBlob * survey.needed);
   const Duration retry = std::max(kRetryInterval, (began - last_change_) / 8);
   due_ = began + (settled ? survey_interval_ : std::min(retry, survey_interval_));
+  due_ = std::min(due_, survey.grace_ends);
   const std::scoped_lock lock(mutex_);
   last_.problem = survey.problem;
   unreadable_ = unreadable;
@@ -94,7 +96,17 @@ Result<std::vector<Steward::Chores>> Steward::SurveyDisk(Survey& survey) {
   std::set<std::string> tables = core_.leases().Tables();
   LACUNA_ASSIGN(const auto stored, core_.store().Tables());
   tables.insert(stored.begin(), stored.end());
-  for (const auto& [table, state] : core_.ledger().Summarize().tables) tables.insert(table);
+  for (const History& history : core_.ledger().All()) {
+    tables.insert(history.table());
+    for (const Drop& drop : history.state().retention.drops) {
+      const std::chrono::milliseconds left(drop.ends_ms - core_.peers().NowMs());
+      if (left.count() > 0) {
+        survey.grace_ends = std::min(survey.grace_ends, After(left));
+      } else if (const Status ended = core_.curator().EndGraces(history.table()); !ended) {
+        survey.problem = WithContext("can't free a dropped table", ended.error()).message;
+      }
+    }
+  }
   std::vector<Chores> all_chores;
   for (const std::string& table : tables) {
     LACUNA_ASSIGN(all_chores.emplace_back(), SurveyTable(table, survey));
@@ -179,9 +191,17 @@ void Steward::CheckDisk() {
 
 net::OriginStatus Steward::status() const {
   const Status catalog = core_.catalog().health();
+  const bool full = core_.catalog().full();
+  const std::set<std::string> conflicts = core_.ledger().conflicts();
   const Circumstances now = Now();
+  Status trouble = catalog;
+  if (trouble && full) trouble = CatalogFull();
+  if (trouble && !conflicts.empty()) {
+    trouble = CheckOneHistory(core_.ledger().Of(*conflicts.begin()));
+  }
+  const std::vector<std::string> awaited = core_.catalog().awaited();
   const std::scoped_lock lock(mutex_);
-  const Status& trouble = catalog ? disk_ : catalog;
+  if (trouble) trouble = disk_;
   return {.address = core_.peers().self(),
           .reachable = true,
           .problem = trouble ? last_.problem : trouble.error().message,
@@ -193,7 +213,11 @@ net::OriginStatus Steward::status() const {
           .surplus_copies = last_.surplus,
           .unreadable_blobs = std::min(unreadable_, last_.missing),
           .membership = last_.circumstances.membership,
-          .surveyed = last_.complete && last_.circumstances == now};
+          .surveyed = last_.complete && last_.circumstances == now,
+          .time_ms = WallMicros() / 1000,
+          .catalog_full = full,
+          .awaited = awaited,
+          .conflicts = {conflicts.begin(), conflicts.end()}};
 }
 
 }  // namespace lacuna::origin

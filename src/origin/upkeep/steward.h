@@ -60,6 +60,7 @@ class Steward {
     uint64_t missing = 0;
     uint64_t surplus = 0;
     std::string problem;
+    Deadline grace_ends = Deadline::max();  // The first of any dropped table.
   };
 
   Circumstances Now() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/root.h"
+#include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
 namespace {
@@ -11,6 +12,11 @@ constexpr int kEpochAttemptsMax = 16;
 
 bool HasEnded(const Leases::Stage& stage, const Inventory& inventory) {
   return stage.lapsed || inventory.committed_stages.contains(stage.name);
+}
+
+// Of a table with two histories, the other one's blobs would look like garbage.
+bool MayFree(const Inventory& inventory) {
+  return inventory.needed.complete && inventory.state.rivals.empty();
 }
 
 struct Garbage {
@@ -62,7 +68,7 @@ Status ChangeEpoch(Catalog& catalog, const std::string& table) {
   for (int attempt = 0; attempt < kEpochAttemptsMax; ++attempt) {
     TableState to = now.state;
     ++to.epoch;
-    LACUNA_TRY(catalog.Swap(table, now, to));
+    LACUNA_TRY(catalog.Swap(now.session, Change().Set(table, now.state, to)));
     LACUNA_ASSIGN(now, catalog.Read(table));
     if (now.state.epoch > epoch) return {};
   }
@@ -84,13 +90,21 @@ Result<Inventory> TakeInventory(Core& core, const std::string& table) {
   std::set<std::string> stages;
   for (const Leases::Stage& stage : inventory.stages) stages.insert(stage.name);
   std::vector<Digest> roots;
-  core.ledger().Read(table, [&](const History& history) {
-    inventory.state = history.state;
-    for (const Record& record : history.records) {
-      if (!history.state.retention.Expired(record.number)) roots.push_back(record.root);
-      if (stages.contains(record.stage)) inventory.committed_stages.insert(record.stage);
-    }
-  });
+  const History history = core.ledger().Of(table);
+  inventory.state = history.state();
+  const auto note_stage = [&](const Record& record) {
+    if (stages.erase(record.stage) > 0) inventory.committed_stages.insert(record.stage);
+  };
+  LACUNA_TRY(history.ForEachUnexpired([&](const Record& record) {
+    roots.push_back(record.root);
+    note_stage(record);
+  }));
+  // A stage whose version expired before that is left to lapse.
+  if (const uint64_t line = inventory.state.retention.expired_below; line > 1 && !stages.empty()) {
+    LACUNA_ASSIGN(const auto expired,
+                  history.Range(line - std::min(line - 1, Ledger::kPageRecords), line - 1));
+    std::ranges::for_each(expired, note_stage);
+  }
   inventory.needed = core.graph().Reach(table, roots);
   LACUNA_ASSIGN(inventory.stored, core.store().List(table));
   return inventory;
@@ -100,7 +114,7 @@ Result<Inventory> TakeInventory(Core& core, const std::string& table) {
 // that read it before step 2 is in the inventory of step 3, or fails and starts again. One that
 // read it later holds its copies after step 1, so each is spared or found to be gone.
 Result<uint64_t> Sweep(Core& core, const std::string& table, const Inventory& inventory) {
-  if (!inventory.needed.complete) return 0;
+  if (!MayFree(inventory)) return 0;
   const Garbage candidates = FindGarbage(inventory);
   if (candidates.blobs.empty()) {
     LACUNA_TRY(DropEndedStages(core, table, inventory));
@@ -111,9 +125,9 @@ Result<uint64_t> Sweep(Core& core, const std::string& table, const Inventory& in
   BlobStore::Collector collector(core.store());                      // 1
   LACUNA_TRY(ChangeEpoch(core.catalog(), table));                    // 2
   LACUNA_ASSIGN(const Inventory fresh, TakeInventory(core, table));  // 3
-  if (!fresh.needed.complete) return 0;
+  if (!MayFree(fresh)) return 0;
   // An expiry that a lost catalog could take back must not be acted on.
-  LACUNA_TRY(core.catalog().Confirm(table, fresh.state));
+  LACUNA_TRY(core.catalog().Confirm(Mark::Of(table, fresh.state)));
   uint64_t freed_bytes = 0;
   bool spared_any = false;
   for (const BlobStore::Stored& stored : FindGarbage(fresh).blobs) {

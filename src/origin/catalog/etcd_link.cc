@@ -1,0 +1,152 @@
+#include "origin/catalog/etcd_link.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/bytes.h"
+
+namespace lacuna::origin::etcd {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::string_view kMetricsPath = "/metrics";
+constexpr std::string_view kRangePath = "/v3/kv/range";
+constexpr std::string_view kTransactionPath = "/v3/kv/txn";
+
+Call Post(std::string_view path, const Json& request) {
+  return {std::string(path), request.dump()};
+}
+
+std::string Unpack(const Json& encoded) { return Base64Decode(encoded.get<std::string>()).value(); }
+int64_t Number(const Json& text) { return std::stoll(text.get<std::string>()); }
+
+// etcd's API says nothing that a restore would not bring back too. Its metrics do.
+std::string StartTime(std::string_view metrics) {
+  constexpr std::string_view kName = "\nprocess_start_time_seconds ";
+  const size_t found = metrics.find(kName);
+  if (found == std::string_view::npos) return "";
+  metrics.remove_prefix(found + kName.size());
+  return std::string(metrics.substr(0, metrics.find('\n')));
+}
+
+// gRPC's codes are too coarse: the first two share one with "too many requests".
+Reply::Refusal RefusalIn(std::string_view body) {
+  const auto says = [&](std::string_view text) { return body.find(text) != std::string::npos; };
+  if (says("database space exceeded")) return Reply::Refusal::kFull;
+  if (says("message larger than max") || says("request is too large")) {
+    return Reply::Refusal::kTooLarge;
+  }
+  return says("has been compacted") ? Reply::Refusal::kCompacted : Reply::Refusal::kNone;
+}
+
+void ReadEntries(const Json& range, Reply& reply) {
+  if (!range.contains("kvs")) return;
+  for (const Json& entry : range.at("kvs")) {
+    reply.entries.push_back({Unpack(entry.at("key")), Unpack(entry.value("value", Json("")))});
+    reply.written_at.push_back(Number(entry.at("mod_revision")));
+  }
+}
+
+Result<Reply> Parse(const net::Response& response) {
+  if (response.status != 200) {
+    const Reply refused{.refusal = RefusalIn(response.body)};
+    if (refused.refusal != Reply::Refusal::kNone) return refused;
+    return Fail(Code::kUnavailable, "etcd_error", "status {}: {:.200}", response.status,
+                response.body);
+  }
+  try {
+    const Json json = Json::parse(response.body);
+    const Json& header = json.at("header");
+    Reply reply{.reign = header.at("cluster_id").dump() + header.at("raft_term").dump(),
+                .member = header.at("member_id").get<std::string>(),
+                .revision = Number(header.at("revision")),
+                .succeeded = json.value("succeeded", false),
+                .more = json.value("more", false),
+                .full = json.value("errors", Json()).dump().find("NOSPACE") != std::string::npos};
+    ReadEntries(json, reply);
+    for (const Json& part : json.value("responses", Json::array())) {
+      if (part.contains("response_range")) ReadEntries(part.at("response_range"), reply);
+    }
+    return reply;
+  } catch (const std::exception& error) {
+    return Fail(Code::kUnavailable, "etcd_error", "unreadable reply: {:.200}", error.what());
+  }
+}
+
+Json Comparison(const Entry& entry, std::string_view result) {
+  Json compare = {{"key", Base64Encode(entry.key)}, {"result", result}};
+  if (entry.value.empty()) {
+    compare.update({{"target", "VERSION"}, {"version", "0"}});
+  } else {
+    compare.update({{"target", "VALUE"}, {"value", Base64Encode(entry.value)}});
+  }
+  return compare;
+}
+
+}  // namespace
+
+Call ProcessCall() { return {std::string(kMetricsPath), ""}; }
+
+Call StatusCall() { return Post("/v3/maintenance/status", Json::object()); }
+
+Call RangeCall(std::string_view from, std::string_view to, size_t limit, int64_t revision) {
+  return Post(kRangePath, {{"key", Base64Encode(from)},
+                           {"range_end", Base64Encode(to)},
+                           {"limit", limit},
+                           {"revision", revision}});
+}
+
+Call KeyCall(std::string_view key, int64_t after) {
+  return Post(kRangePath, {{"key", Base64Encode(key)}, {"min_mod_revision", after + 1}});
+}
+
+Call KeyHistoryCall(std::string_view key, int64_t after, int64_t through) {
+  Json reads = Json::array();
+  for (int64_t revision = after + 1; revision <= through; ++revision) {
+    reads.emplace_back()["request_range"] = {{"key", Base64Encode(key)}, {"revision", revision}};
+  }
+  return Post(kTransactionPath, {{"success", reads}});
+}
+
+Call TransactionCall(const Transaction& transaction) {
+  Json conditions = Json::array();
+  for (const Entry& entry : transaction.expected) conditions.push_back(Comparison(entry, "EQUAL"));
+  for (const Entry& entry : transaction.exceeded) conditions.push_back(Comparison(entry, "LESS"));
+  Json steps = Json::array();
+  for (const Entry& entry : transaction.writes) {
+    steps.emplace_back()["request_put"] = {{"key", Base64Encode(entry.key)},
+                                           {"value", Base64Encode(entry.value)}};
+  }
+  for (const Transaction::Range& range : transaction.erasures) {
+    steps.emplace_back()["request_delete_range"] = {{"key", Base64Encode(range.from)},
+                                                    {"range_end", Base64Encode(range.to)}};
+  }
+  return Post(kTransactionPath, {{"compare", conditions}, {"success", steps}});
+}
+
+Link::Link(std::shared_ptr<net::TlsContext> tls, net::Address member)
+    : member_(std::move(member)),
+      client_(
+          {.tls = std::move(tls), .server_role = net::Role::kCatalog, .single_connection = true}) {}
+
+net::Task<Result<Reply>> Link::Ask(Call call, net::CallOptions options) {
+  const bool metrics = call.target == kMetricsPath;
+  net::Request request{.method = "POST", .target = call.target, .body = call.body};
+  if (metrics) request.method = "GET";
+  const auto response = co_await client_.AsyncCall(member_, request, options);
+  if (!response) co_return response.error();
+  if (metrics) {
+    started_ = StartTime(response->body);
+    co_return Reply();
+  }
+  Result<Reply> reply = Parse(*response);
+  if (reply && !reply->member.empty()) member_id_ = reply->member;
+  co_return reply;
+}
+
+std::optional<std::string> Link::process() const {
+  if (!started_ || member_id_.empty()) return std::nullopt;
+  return started_->empty() ? "" : member_id_ + " " + *started_;
+}
+
+}  // namespace lacuna::origin::etcd

@@ -1,0 +1,63 @@
+// Calls to one member of etcd, over one connection that is never reopened.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/http/client.h"
+#include "origin/catalog/catalog_store.h"
+
+namespace lacuna::origin::etcd {
+
+struct Call {
+  std::string target;
+  std::string body;
+};
+
+// Asks which process the member is. It is the one call that is not JSON.
+Call ProcessCall();
+Call StatusCall();
+// A limit or a revision of 0 is none.
+Call RangeCall(std::string_view from, std::string_view to, size_t limit, int64_t revision);
+// Gives the key only if it was written after revision `after`.
+Call KeyCall(std::string_view key, int64_t after);
+// Gives the key as it was at each revision after `after` and up to `through`.
+Call KeyHistoryCall(std::string_view key, int64_t after, int64_t through);
+Call TransactionCall(const Transaction& transaction);
+
+struct Reply {
+  // A sound member's answer that it will not do this. Nothing else is then set.
+  enum class Refusal : uint8_t { kNone, kFull, kTooLarge, kCompacted };
+
+  Refusal refusal = Refusal::kNone;
+  std::string reign;  // The cluster and its leader's term. Empty for ProcessCall().
+  std::string member;
+  int64_t revision = 0;
+  bool succeeded = false;
+  bool more = false;
+  bool full = false;  // For StatusCall().
+  std::vector<Entry> entries;
+  std::vector<int64_t> written_at;  // The revision of each entry.
+};
+
+// Not thread-safe. Its first call connects.
+class Link {
+ public:
+  Link(std::shared_ptr<net::TlsContext> tls, net::Address member);
+
+  const net::Address& member() const { return member_; }
+  net::Task<Result<Reply>> Ask(Call call, net::CallOptions options);
+  // As CatalogStore::Process(). Absent until ProcessCall() and one other call have been answered.
+  std::optional<std::string> process() const;
+
+ private:
+  const net::Address member_;
+  net::HttpClient client_;
+  std::string member_id_;
+  std::optional<std::string> started_;
+};
+
+}  // namespace lacuna::origin::etcd

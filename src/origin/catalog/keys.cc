@@ -1,0 +1,178 @@
+#include "origin/catalog/keys.h"
+
+#include <charconv>
+
+#include "format/token.h"
+#include "origin/catalog/messages.h"
+
+namespace lacuna::origin {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vouched, processes)
+
+namespace {
+
+// The 1 is the version of the keys and their values.
+constexpr std::string_view kStateFrom = "lacuna/1/state/";
+constexpr std::string_view kStateTo = "lacuna/1/state0";
+constexpr std::string_view kRosterKey = "lacuna/1/state/roster";
+constexpr std::string_view kSettledKey = "lacuna/1/state/settled";
+constexpr std::string_view kVouchedKey = "lacuna/1/state/vouched";
+constexpr std::string_view kTablePrefix = "lacuna/1/state/table/";
+constexpr std::string_view kTagPrefix = "lacuna/1/state/tag/";
+constexpr std::string_view kRecordPrefix = "lacuna/1/version/";
+
+std::string RecordKey(const std::string& table, uint64_t number) {
+  return std::format("{}{}/{:020}", kRecordPrefix, table, number);
+}
+
+Error Damaged(const Entry& entry, std::string_view cause) {
+  return Fail(Code::kCorrupt, "damaged_catalog", "catalog key {}: {}", entry.key, cause);
+}
+
+template <typename Value>
+Result<Value> ValueOf(const Entry& entry) {
+  Result<Value> value = net::FromJson<Value>(entry.value);
+  if (value) return value;
+  return Damaged(entry, value.error().message);
+}
+
+Status Decode(const Entry& entry, Contents& contents) {
+  Summary& summary = contents.summary;
+  const std::string& key = entry.key;
+  if (key == kRosterKey) {
+    LACUNA_ASSIGN(summary.roster, ValueOf<Roster>(entry));
+  } else if (key == kSettledKey) {
+    const std::string_view text = entry.value;
+    if (std::from_chars(text.begin(), text.end(), summary.settled_ms).ptr != text.end()) {
+      return Damaged(entry, "it is not a number");
+    }
+  } else if (key == kVouchedKey) {
+    LACUNA_ASSIGN(contents.vouched, ValueOf<Vouched>(entry));
+  } else if (key.starts_with(kTablePrefix)) {
+    const std::string table = key.substr(kTablePrefix.size());
+    LACUNA_TRY(format::CheckTableName(table));
+    LACUNA_ASSIGN(summary.tables[table], ValueOf<TableState>(entry));
+  } else if (key.starts_with(kTagPrefix)) {
+    LACUNA_ASSIGN(summary.tags[key.substr(kTagPrefix.size())], ValueOf<Tag>(entry));
+  } else if (key.starts_with(kRecordPrefix)) {
+    LACUNA_ASSIGN(const Record record, ValueOf<Record>(entry));
+    const std::string table = key.substr(0, key.rfind('/') + 1).substr(kRecordPrefix.size());
+    contents.records[table.substr(0, table.size() - 1)][record.number] = record;
+  }
+  return {};
+}
+
+Entry EntryOf(const Vouched& vouched) { return {std::string(kVouchedKey), net::ToJson(vouched)}; }
+
+}  // namespace
+
+Result<Contents> Decode(const std::vector<Entry>& entries) {
+  Contents contents;
+  for (const Entry& entry : entries) LACUNA_TRY(Decode(entry, contents));
+  return contents;
+}
+
+Result<Contents> ReadContents(CatalogStore& store, Session session) {
+  LACUNA_ASSIGN(const auto scanned, store.Scan(session, kStateFrom, kStateTo));
+  LACUNA_ASSIGN(Contents contents, Decode(scanned.entries));
+  contents.revision = scanned.revision;
+  contents.whole = true;
+  if (!contents.vouched) contents.vouched.emplace();
+  return contents;
+}
+
+Result<std::vector<Record>> ReadRecords(CatalogStore& store, Session session,
+                                        const std::string& table, uint64_t first, uint64_t last) {
+  LACUNA_ASSIGN(const auto scanned,
+                store.Scan(session, RecordKey(table, first), RecordKey(table, last + 1)));
+  std::vector<Record> records;
+  for (const Entry& entry : scanned.entries) {
+    LACUNA_ASSIGN(records.emplace_back(), ValueOf<Record>(entry));
+  }
+  return records;
+}
+
+Entry EntryOf(const Roster& roster) { return {std::string(kRosterKey), net::ToJson(roster)}; }
+
+Entry EntryOf(const std::string& table, const TableState& state) {
+  return {std::string(kTablePrefix) + table, net::ToJson(state)};
+}
+
+Entry EntryOf(const std::string& table, const Record& record) {
+  return {RecordKey(table, record.number), net::ToJson(record)};
+}
+
+Entry EntryOf(const std::string& name, const Tag& tag) {
+  return {std::string(kTagPrefix) + name, net::ToJson(tag)};
+}
+
+// Padded, so that the store can compare times as text.
+Entry SettledEntry(int64_t settled_ms) {
+  return {std::string(kSettledKey), std::format("{:020}", settled_ms)};
+}
+
+bool Change::Full() const {
+  constexpr size_t kOperationsOfATable = 3;
+  constexpr size_t kBytesMax = 128 << 10;  // etcd takes 1.5 MiB, with the conditions and the copy.
+  size_t bytes = 0;
+  for (const Entry& entry : transaction_.writes) bytes += entry.value.size();
+  const size_t operations = transaction_.writes.size() + transaction_.erasures.size();
+  return bytes > kBytesMax || operations + kOperationsOfATable > Transaction::kOperationsMax;
+}
+
+Change& Change::Replace(const Entry& from, bool absent, Entry to) {
+  transaction_.expected.push_back({from.key, absent ? "" : from.value});
+  transaction_.writes.push_back(std::move(to));
+  return *this;
+}
+
+Change& Change::Set(const Roster& from, const Roster& to) {
+  return Replace(EntryOf(from), from == Roster{}, EntryOf(to));
+}
+
+Change& Change::Set(const std::string& table, const TableState& from, const TableState& to) {
+  transaction_.writes.push_back(EntryOf(table, to));
+  return Expect(table, from);
+}
+
+Change& Change::Set(const std::string& name, const Tag& from, const Tag& to) {
+  return Replace(EntryOf(name, from), from == Tag{}, EntryOf(name, to));
+}
+
+Change& Change::Set(const Vouched& from, const Vouched& to) {
+  return Replace(EntryOf(from), from == Vouched{}, EntryOf(to));
+}
+
+Change& Change::SetSettled(int64_t from_ms, int64_t to_ms) {
+  return Replace(SettledEntry(from_ms), from_ms == 0, SettledEntry(to_ms));
+}
+
+Change& Change::Add(const std::string& table, const Record& record) {
+  transaction_.writes.push_back(EntryOf(table, record));
+  return *this;
+}
+
+Change& Change::Trim(const std::string& table, uint64_t head) {
+  if (head <= kRecordsInCatalog) return *this;
+  transaction_.erasures.push_back(
+      {RecordKey(table, 0), RecordKey(table, head - kRecordsInCatalog + 1)});
+  return *this;
+}
+
+Change& Change::Expect(const std::string& table, const TableState& state) {
+  Entry entry = EntryOf(table, state);
+  if (state == TableState{}) entry.value.clear();
+  transaction_.expected.push_back(std::move(entry));
+  return *this;
+}
+
+Change& Change::ExpectUnsettled(int64_t settled_ms, int64_t time_ms) {
+  if (settled_ms == 0) {
+    transaction_.expected.push_back({std::string(kSettledKey), ""});
+  } else {
+    transaction_.exceeded.push_back(SettledEntry(time_ms));
+  }
+  return *this;
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,75 @@
+// The keys under which a store holds what records.h describes: reading them, and changing them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "origin/catalog/catalog_store.h"
+#include "origin/catalog/records.h"
+
+namespace lacuna::origin {
+
+// Of each table, a tier's catalog keeps this many records. The ledgers have the rest.
+inline constexpr uint64_t kRecordsInCatalog = 64;
+
+// The members' processes (CatalogStore::Process()) that were running when an origin vouched for the
+// catalog, oldest first. Ledgers do not copy it, since it must be lost with the catalog.
+struct Vouched {
+  std::vector<std::string> processes;
+
+  bool operator==(const Vouched&) const = default;
+};
+
+// What some entries say. Of two with one key, the later counts.
+struct Contents {
+  Summary summary;
+  std::map<std::string, std::map<uint64_t, Record>> records;  // By table and number.
+  std::optional<Vouched> vouched;
+  int64_t revision = 0;
+  bool whole = false;  // What the summary lacks, the store lacks.
+};
+
+// These fail with kCorrupt if an entry can't be read.
+Result<Contents> Decode(const std::vector<Entry>& entries);
+// All but the records.
+Result<Contents> ReadContents(CatalogStore& store, Session session);
+// Those of the records `first` to `last` that the store has.
+Result<std::vector<Record>> ReadRecords(CatalogStore& store, Session session,
+                                        const std::string& table, uint64_t first, uint64_t last);
+
+Entry EntryOf(const Roster& roster);
+Entry EntryOf(const std::string& table, const TableState& state);
+Entry EntryOf(const std::string& table, const Record& record);
+Entry EntryOf(const std::string& name, const Tag& tag);
+Entry SettledEntry(int64_t settled_ms);
+
+// Builds a transaction. Each Set is on the condition that the store still holds `from`.
+class Change {
+ public:
+  Change& Set(const Roster& from, const Roster& to);
+  Change& Set(const std::string& table, const TableState& from, const TableState& to);
+  Change& Set(const std::string& name, const Tag& from, const Tag& to);
+  Change& Set(const Vouched& from, const Vouched& to);
+  Change& SetSettled(int64_t from_ms, int64_t to_ms);
+  Change& Add(const std::string& table, const Record& record);
+  // Erases all but the last kRecordsInCatalog records.
+  Change& Trim(const std::string& table, uint64_t head);
+  Change& Expect(const std::string& table, const TableState& state);
+  // On the condition that `time_ms` is still not settled. `settled_ms` is as last read.
+  Change& ExpectUnsettled(int64_t settled_ms, int64_t time_ms);
+
+  const Transaction& transaction() const { return transaction_; }
+  // Whether it should be applied before another table or record is put in.
+  bool Full() const;
+
+ private:
+  Change& Replace(const Entry& from, bool absent, Entry to);
+
+  Transaction transaction_;
+};
+
+}  // namespace lacuna::origin

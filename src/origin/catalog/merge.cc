@@ -1,0 +1,261 @@
+#include "origin/catalog/merge.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "format/token.h"
+#include "origin/catalog/messages.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr Duration kRecordsTimeout = std::chrono::seconds(5);
+
+// Gives the records `first` to `last` of the history being merged, as far as it has them.
+using Source = std::function<Result<std::vector<Record>>(uint64_t first, uint64_t last)>;
+
+Result<std::vector<Record>> Page(const Source& source, uint64_t first, uint64_t last) {
+  LACUNA_ASSIGN(std::vector<Record> records, source(first, last));
+  if (records.size() == last - first + 1) return records;
+  return Fail(Code::kNotFound, "no_records", "it lacks some of versions {} to {}", first, last);
+}
+
+Error Broken() {
+  return Fail(Code::kCorrupt, "no_records", "its records do not lead to that version");
+}
+
+class Merger {
+ public:
+  using Sources = std::function<std::vector<Source>(const std::string& table, const Tip& tip)>;
+
+  Merger(Ledger& ledger, Peers& peers, std::string from, Sources sources)
+      : ledger_(ledger), peers_(peers), from_(std::move(from)), sources_(std::move(sources)) {}
+
+  Status Run(const Summary& theirs) {
+    update_.summary = {.roster = theirs.roster, .settled_ms = theirs.settled_ms};
+    for (const auto& [table, state] : theirs.tables) LACUNA_TRY(MergeTable(table, state));
+    for (const auto& [name, tag] : theirs.tags) {
+      for (const auto& [table, tip] : tag.versions) LACUNA_TRY(format::CheckTableName(table));
+      const Tag ours = ledger_.TagOf(name);
+      if (tag == ours || !Replaces(tag.revision, ours.revision)) continue;
+      if (!ours.versions.empty() && ours.versions != tag.versions) {
+        spdlog::error("tag {} was given out again while this origin was left out: it was {}", name,
+                      net::ToJson(ours));
+      }
+      update_.summary.tags[name] = tag;
+    }
+    const bool roster_changes = !ledger_.roster().Covers(theirs.roster);
+    ledger_.Apply(std::move(update_));
+    if (roster_changes) peers_.SetRoster(ledger_.roster());
+    return {};
+  }
+
+ private:
+  // A compare-and-set starts from the ledger, so on a tie that must take the catalog's very text.
+  bool Replaces(uint64_t theirs, uint64_t ours) const {
+    return theirs > ours || (theirs == ours && from_ == kCatalogsName);
+  }
+
+  Status MergeTable(const std::string& table, const TableState& theirs) {
+    const History history = ledger_.Of(table);
+    const TableState& ours = history.state();
+    if (theirs == ours || theirs.verdicts < ours.verdicts) return {};
+    LACUNA_TRY(format::CheckTableName(table));
+    const bool overrules = theirs.verdicts > ours.verdicts;
+    LACUNA_ASSIGN(bool one_history, history.Contains(theirs.tip()));
+    if (one_history && overrules) LACUNA_TRY(Rewind(table, theirs.tip()));
+    if (!one_history && (overrules || theirs.head > ours.head)) {
+      LACUNA_ASSIGN(one_history, Extend(table, theirs.tip(), overrules));
+    }
+    TableState merged = overrules ? theirs : Combine(ours, theirs, one_history);
+    if (merged != ours) update_.summary.tables[table] = std::move(merged);
+    return {};
+  }
+
+  TableState Combine(const TableState& ours, const TableState& theirs, bool one_history) const {
+    TableState merged = ours;
+    merged.rivals.insert(theirs.rivals.begin(), theirs.rivals.end());
+    if (!one_history) {
+      merged.rivals.emplace(peers_.self(), ours.tip());
+      merged.rivals.emplace(from_, theirs.tip());
+      return merged;
+    }
+    if (Replaces(theirs.head, ours.head)) {
+      merged.head = theirs.head;
+      merged.root = theirs.root;
+      merged.partners = theirs.partners;
+    }
+    if (Replaces(theirs.retention.revision, ours.retention.revision)) {
+      merged.retention = theirs.retention;
+    }
+    if (from_ == kCatalogsName) merged.epoch = theirs.epoch;
+    return merged;
+  }
+
+  // Whether the history that ends at `tip` continues the ledger's.
+  Result<bool> Extend(const std::string& table, const Tip& tip, bool overrules) {
+    std::string cause = "none answers";
+    for (const Source& source : sources_(table, tip)) {
+      const Status cut = overrules ? RewindToFork(table, tip, source) : Status();
+      const Result<bool> continues = cut ? Walk(table, tip, source) : cut.error();
+      if (continues && (*continues || !overrules)) return continues;
+      if (continues) continue;
+      // This origin's own disk is no reason to try elsewhere.
+      const Error& error = continues.error();
+      if (error.code == Code::kIo || error.code == Code::kNoSpace) return error;
+      cause = error.message;
+    }
+    return Fail(
+        Code::kUnavailable, "no_records",
+        "{} has version {} of table {}, and no origin supplies the records before it ({}); "
+        "start those that are down. If none has them, replace the catalog with an empty one",
+        from_, tip.number, table, cause);
+  }
+
+  // Reads on to the tip even if the first record does not fit, since only a run that is sound
+  // proves a conflict.
+  Result<bool> Walk(const std::string& table, const Tip& tip, const Source& source) {
+    const History history = ledger_.Of(table);
+    Tip at = history.state().tip();
+    int64_t since_ms = 0;
+    if (at.number > 0) {
+      LACUNA_ASSIGN(const Record head, history.At(at.number));
+      since_ms = head.since_ms();
+    }
+    bool continues = true;
+    std::vector<Record> page;
+    while (at.number < tip.number) {
+      if (continues && !page.empty()) LACUNA_TRY(Stage(table, page));
+      const uint64_t last = std::min(tip.number, at.number + Ledger::kPageRecords);
+      LACUNA_ASSIGN(page, Page(source, at.number + 1, last));
+      for (Record& record : page) {
+        if (at.number == history.state().head) {
+          continues = record.parent == at.root;
+        } else if (record.parent != at.root) {
+          return Broken();
+        }
+        if (record.number != at.number + 1) return Broken();
+        record.ComesAfter(since_ms);
+        since_ms = record.since_ms();
+        at = {record.number, record.root};
+      }
+    }
+    if (at != tip) return Broken();
+    if (!continues || page.empty()) return continues;
+    if (page.size() > kRecordsInCatalog) {
+      LACUNA_TRY(Stage(table, page));
+      page = {page.back()};
+    }
+    update_.newest[table] = std::move(page);
+    return true;
+  }
+
+  Status Stage(const std::string& table, const std::vector<Record>& records) {
+    LACUNA_TRY(ledger_.Flush());
+    return ledger_.Stage(table, records);
+  }
+
+  Status RewindToFork(const std::string& table, const Tip& tip, const Source& source) {
+    const History history = ledger_.Of(table);
+    for (uint64_t last = std::min(tip.number, history.state().head); last > 0;) {
+      const uint64_t first = last - std::min(last, kRecordsInCatalog) + 1;
+      LACUNA_ASSIGN(const auto theirs, Page(source, first, last));
+      LACUNA_ASSIGN(const auto ours, history.Range(first, last));
+      for (; last >= first; --last) {
+        const Digest& root = ours[last - first].root;
+        if (theirs[last - first].root == root) return Rewind(table, {last, root});
+      }
+    }
+    return Rewind(table, {});
+  }
+
+  // The table stays stopped until the update is applied.
+  Status Rewind(const std::string& table, const Tip& fork) {
+    const History history = ledger_.Of(table);
+    const TableState& ours = history.state();
+    if (fork.number == ours.head) return {};
+    spdlog::warn("an operator chose another history of table {}; setting versions {} to {} aside",
+                 table, fork.number + 1, ours.head);
+    return ledger_.SetAside(table, {.head = fork.number,
+                                    .root = fork.root,
+                                    .rivals = {{peers_.self(), ours.tip()}},
+                                    .verdicts = ours.verdicts});
+  }
+
+  Ledger& ledger_;
+  Peers& peers_;
+  const std::string from_;
+  const Sources sources_;
+  Ledger::Update update_;
+};
+
+Source SourceAt(Peers& peers, const std::string& address, const std::string& table,
+                const Tip& tip) {
+  return [=, &peers](uint64_t first, uint64_t last) {
+    return FetchRecords(peers, address, table, tip, first, last);
+  };
+}
+
+std::vector<Record> Among(const Contents& contents, const std::string& table, uint64_t first,
+                          uint64_t last) {
+  std::vector<Record> records;
+  const auto found = contents.records.find(table);
+  if (found == contents.records.end()) return records;
+  for (const auto& [number, record] : found->second) {
+    if (number >= first && number <= last) records.push_back(record);
+  }
+  return records;
+}
+
+}  // namespace
+
+Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, Session session,
+                    const Contents& catalog) {
+  if (!ledger.roster().Covers(catalog.summary.roster)) {
+    // The origins that have the records may be known only from it.
+    ledger.Apply({{.roster = catalog.summary.roster}});
+    peers.SetRoster(ledger.roster());
+  }
+  const auto sources = [&](const std::string& table, const Tip& tip) {
+    std::vector<Source> all = {
+        [&, table](uint64_t first, uint64_t last) { return Among(catalog, table, first, last); },
+        [&, table](uint64_t first, uint64_t last) {
+          return ReadRecords(store, session, table, first, last);
+        }};
+    for (const bool up : {true, false}) {
+      for (const net::Member& member : peers.membership().members) {
+        if (member.address == peers.self() || peers.IsUp(member.address) != up) continue;
+        all.push_back(SourceAt(peers, member.address, table, tip));
+      }
+    }
+    return all;
+  };
+  Summary summary = catalog.summary;
+  // A table that had an epoch and no version is not put back, so the ledger must let go of that.
+  for (const History& history : catalog.whole ? ledger.All() : std::vector<History>()) {
+    summary.tables.try_emplace(history.table());
+  }
+  return Merger(ledger, peers, std::string(kCatalogsName), sources).Run(summary);
+}
+
+Status MergeLedger(Ledger& ledger, Peers& peers, const std::string& address,
+                   const Summary& summary) {
+  const auto sources = [&](const std::string& table, const Tip& tip) {
+    return std::vector{SourceAt(peers, address, table, tip)};
+  };
+  return Merger(ledger, peers, address, sources).Run(summary);
+}
+
+Result<std::vector<Record>> FetchRecords(Peers& peers, const std::string& address,
+                                         const std::string& table, const Tip& through,
+                                         uint64_t first, uint64_t last) {
+  const std::string request = net::ToJson(RecordsRequest{table, first, last - first + 1, through});
+  const auto answers =
+      peers.Ask({{address, std::string(kRecordsPath), request}}, {kRecordsTimeout});
+  LACUNA_ASSIGN(RecordsReply reply, ParseReply<RecordsReply>(answers.front()));
+  return std::move(reply.records);
+}
+
+}  // namespace lacuna::origin

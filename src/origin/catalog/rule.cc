@@ -1,0 +1,46 @@
+#include "origin/catalog/rule.h"
+
+#include <algorithm>
+
+#include "net/placement.h"
+
+namespace lacuna::origin {
+
+size_t WitnessesNeeded(size_t origins) {
+  return std::max(std::min(net::kCopies, origins), Majority(origins));
+}
+
+std::set<std::string> Members(const Roster& roster, const std::set<std::string>& seeds) {
+  std::set<std::string> members = seeds;
+  for (const auto& [address, seat] : roster.seats) {
+    members.insert(address);
+    if (seat.standing == Standing::kForgotten) members.erase(address);
+  }
+  return members;
+}
+
+std::vector<std::string> Awaited(const Evidence& evidence) {
+  std::vector<std::string> silent;
+  for (const std::string& member : Members(evidence.roster, evidence.seeds)) {
+    if (!evidence.heard.contains(member)) silent.push_back(member);
+  }
+  // Once the catalog is known to have lost something, any one disk may be the last to have more.
+  const std::set<std::string> voters = evidence.roster.With(Standing::kActive);
+  if (evidence.catalog_behind || voters.empty()) return silent;
+
+  std::set<std::string> whole;
+  std::set<std::string> warm;
+  for (const auto& [address, testimony] : evidence.heard) {
+    if (!voters.contains(address) || !testimony.whole) continue;
+    whole.insert(testimony.instance);
+    if (testimony.warm) warm.insert(testimony.instance);
+  }
+  // One of any majority stored each confirmed commit, and each roster that another has replaced.
+  if (warm.size() >= Majority(voters.size())) return {};
+  // A restore has to restart etcd. The count is for members that went back while this one ran on.
+  const bool meets_every_witnessing = voters.size() - whole.size() < WitnessesNeeded(voters.size());
+  if (evidence.catalog_unbroken && meets_every_witnessing) return {};
+  return silent;
+}
+
+}  // namespace lacuna::origin

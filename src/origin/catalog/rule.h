@@ -1,0 +1,46 @@
+// When an origin may vouch for the catalog. journal/recovery.md gives the reasons, and
+// rule_test.cc searches every order of faults for a flaw in them.
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "origin/catalog/records.h"
+
+namespace lacuna::origin {
+
+// What an origin says of its ledger.
+struct Testimony {
+  std::string instance;  // Its process, so that an origin with two addresses counts once.
+  bool whole = false;    // See Ledger::whole().
+  // This process has vouched for the catalog before. A disk can be an old one and look whole, but
+  // memory can't, so the ledger has every confirmed change that this origin ever stored.
+  bool warm = false;
+};
+
+struct Evidence {
+  Roster roster;  // The latest that the catalog or anyone who was heard knows of each seat.
+  std::set<std::string> seeds;             // The origins in this one's settings.
+  std::map<std::string, Testimony> heard;  // By address, with this origin's own.
+  bool catalog_behind = false;             // It lacks something that one of those ledgers has.
+  // The member of etcd that answers has been running since an origin vouched for its contents.
+  bool catalog_unbroken = false;
+};
+
+// Whose ledgers count: members that are not forgotten, and seeds that the roster has never named.
+std::set<std::string> Members(const Roster& roster, const std::set<std::string>& seeds);
+
+// The origins that must answer first. If there are none, every confirmed change that any member
+// still has is in the catalog or in a ledger that was heard.
+std::vector<std::string> Awaited(const Evidence& evidence);
+
+// How many active origins must store a commit before it is confirmed: a majority, and at least as
+// many as hold a blob.
+size_t WitnessesNeeded(size_t origins);
+// How many must store the roster before it changes again, and a time before it counts as settled.
+inline size_t Majority(size_t origins) { return (origins / 2) + 1; }
+
+}  // namespace lacuna::origin

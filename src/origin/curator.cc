@@ -1,0 +1,347 @@
+#include "origin/curator.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "origin/catalog/messages.h"
+#include "origin/catalog/versions.h"
+#include "origin/committer.h"
+#include "origin/grants.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr std::chrono::milliseconds kRetryPeriod = std::chrono::days(30);
+constexpr std::chrono::seconds kGraceMax = std::chrono::years(100);
+// A reader's "now" may be a little ahead of the origins'. That much is waited out.
+constexpr int64_t kSettleWaitMaxMs = 250;
+
+Result<net::ExpireReply> ApplyRule(const net::ExpireRequest& rule, const History& history,
+                                   int64_t now_ms, Retention& retention) {
+  std::vector<std::pair<uint64_t, int64_t>> unexpired;  // With their times.
+  LACUNA_TRY(history.ForEachUnexpired(
+      [&](const Record& record) { unexpired.emplace_back(record.number, record.time_ms); }));
+  net::ExpireReply reply;
+  std::set<uint64_t> remaining;
+  for (size_t i = 0; i < unexpired.size(); ++i) {
+    const uint64_t number = unexpired[i].first;
+    const bool hidden = number <= retention.dropped_through();  // Those wait for their grace.
+    bool due = !hidden && history.state().head - number >= rule.keep_last &&
+               !retention.kept.contains(number) && history.TagsOf(number).empty();
+    if (due) {
+      // The head is not due, so there is a next one.
+      int64_t replaced_ms = unexpired[i + 1].second;
+      if (unexpired[i + 1].first != number + 1) {
+        LACUNA_ASSIGN(const Record next, history.At(number + 1));
+        replaced_ms = next.time_ms;
+      }
+      due = static_cast<uint64_t>(std::max<int64_t>(now_ms - replaced_ms, 0) / 1000) >=
+            rule.older_than_s;
+    }
+    if (due) {
+      reply.expired.push_back(number);
+    } else {
+      remaining.insert(number);
+      reply.remaining += hidden ? 0 : 1;
+    }
+  }
+  if (rule.dry_run || reply.expired.empty()) return reply;
+  retention.expired_below = std::max(retention.expired_below, reply.expired.back() + 1);
+  retention.spared = {remaining.begin(), remaining.lower_bound(retention.expired_below)};
+  return reply;
+}
+
+bool AwaitsUser(const Record& record, int64_t now_ms) {
+  return record.commit_id.starts_with(net::kSeriesIdPrefix) &&
+         now_ms - record.time_ms < kRetryPeriod.count();
+}
+
+Status MarkSeen(const History& history, uint64_t number, int64_t now_ms, Retention& retention) {
+  std::set<uint64_t> unseen;
+  const auto note = [&](const Record& record) {
+    if (record.number != number && AwaitsUser(record, now_ms)) unseen.insert(record.number);
+  };
+  for (const uint64_t each : retention.unseen) {
+    LACUNA_ASSIGN(const Record record, history.At(each));
+    note(record);
+  }
+  while (retention.seen_through < number) {
+    const uint64_t last = std::min(number, retention.seen_through + Ledger::kPageRecords);
+    LACUNA_ASSIGN(const auto records, history.Range(retention.seen_through + 1, last));
+    std::ranges::for_each(records, note);
+    retention.seen_through = last;
+  }
+  retention.unseen = std::move(unseen);
+  return {};
+}
+
+Result<net::Version> Unexpired(const History& history, uint64_t number) {
+  LACUNA_TRY(CheckExists(history, number));
+  LACUNA_ASSIGN(net::Version version, Describe(history, number));
+  if (!version.expired) return version;
+  return Fail(Code::kStale, "version_expired",
+              "{0}@{1} has already expired; `lacuna log {0}` shows the versions that remain",
+              history.table(), number);
+}
+
+void EndGracesBy(int64_t now_ms, Retention& retention) {
+  // Expiry is a line with exceptions below it, so a drop takes all earlier ones with it.
+  for (const Drop& drop : retention.drops) {
+    if (drop.ends_ms <= now_ms) retention.freed_through = drop.through;
+  }
+  const auto freed = [&](uint64_t number) { return number <= retention.freed_through; };
+  if (std::erase_if(retention.drops, [&](const Drop& drop) { return freed(drop.through); }) == 0) {
+    return;
+  }
+  retention.expired_below = std::max(retention.expired_below, retention.freed_through + 1);
+  std::erase_if(retention.spared, freed);
+  std::erase_if(retention.kept, freed);
+}
+
+Status CheckNothingIsKept(const History& history) {
+  std::string cause;
+  const Retention& retention = history.state().retention;
+  LACUNA_TRY(history.ForEachUnexpired([&](const Record& record) {
+    if (record.number <= retention.dropped_through()) return;
+    if (const auto tags = history.TagsOf(record.number); !tags.empty()) {
+      cause = std::format("version {} has the tag {}", record.number, tags.front());
+    } else if (retention.kept.contains(record.number)) {
+      cause = std::format("version {} is marked to be kept", record.number);
+    }
+  }));
+  if (cause.empty()) return {};
+  return Fail(Code::kConflict, "table_is_kept",
+              "table {} was not dropped, since {}; add --force to drop that too", history.table(),
+              cause);
+}
+
+Error TagInUse(const std::string& name, const Tag& tag, const net::Identity& publisher) {
+  std::string versions;
+  for (const format::Token& token : Describe(name, tag, publisher).versions) {
+    versions += std::format("{}{}@{}", versions.empty() ? "" : ", ", token.table, token.number);
+  }
+  return Fail(Code::kConflict, "tag_in_use",
+              "the tag {} {} {}, and a tag is never moved; choose another name", name,
+              tag.removed ? "once named" : "already names",
+              versions.empty() ? "versions of other tables" : versions);
+}
+
+}  // namespace
+
+Result<bool> Curator::Make(Session session, const Change& change, const Mark& mark,
+                           const std::string& what) {
+  if (!change.transaction().writes.empty()) {
+    const Result<bool> swapped = catalog_.Swap(session, change);
+    if (!swapped && swapped.error().code == Code::kUnavailable) {
+      return OutcomeUnknown(what, swapped.error());
+    }
+    if (!swapped || !*swapped) return swapped;
+  }
+  // Even with no change: this may be the retry of a call that got no further.
+  const Status confirmed = catalog_.Confirm(mark);
+  if (!confirmed) return OutcomeUnknown(what, confirmed.error());
+  return true;
+}
+
+Status Curator::ChangeRetention(const std::string& table, const Edit& edit) {
+  for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
+    LACUNA_ASSIGN(const Session session, catalog_.Begin());
+    const History history = ledger_.Of(table);
+    LACUNA_TRY(CheckOneHistory(history));
+    if (history.state().head == 0) return CheckExists(history);
+    TableState to = history.state();
+    LACUNA_TRY(edit(history, to.retention));
+    Change change;
+    if (to != history.state()) {
+      ++to.retention.revision;
+      change.Set(table, history.state(), to);
+    }
+    LACUNA_ASSIGN(const bool made, Make(session, change, Mark::Of(table, to), "table " + table));
+    if (made) return {};
+  }
+  return Contended("table " + table);
+}
+
+Result<net::ExpireReply> Curator::Expire(const std::string& table,
+                                         const net::ExpireRequest& request) {
+  if (request.keep_last == 0) {
+    return Fail(Code::kInvalid, "bad_rule", "the latest version can't expire; keep at least 1");
+  }
+  net::ExpireReply reply;
+  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
+    LACUNA_TRY(CheckExists(history));
+    LACUNA_ASSIGN(reply, ApplyRule(request, history, peers_.NowMs(), retention));
+    return {};
+  }));
+  return reply;
+}
+
+Result<net::Version> Curator::Keep(const std::string& table, const net::KeepRequest& request) {
+  net::Version version;
+  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
+    LACUNA_ASSIGN(version, Unexpired(history, request.number));
+    version.kept = request.keep;
+    retention.kept.erase(request.number);
+    if (request.keep) retention.kept.insert(request.number);
+    return {};
+  }));
+  return version;
+}
+
+Result<net::SeenReply> Curator::Seen(const std::string& table, const net::SeenRequest& request) {
+  net::SeenReply reply;
+  const uint64_t number = request.number;
+  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
+    LACUNA_TRY(CheckExists(history, number));
+    const int64_t now_ms = peers_.NowMs();
+    if (request.mark) LACUNA_TRY(MarkSeen(history, number, now_ms, retention));
+    LACUNA_ASSIGN(const Record record, history.At(number));
+    reply.seen = !AwaitsUser(record, now_ms) ||
+                 (number <= retention.seen_through && !retention.unseen.contains(number));
+    return {};
+  }));
+  return reply;
+}
+
+Result<Tag> Curator::DraftTag(const net::TagRequest& request, const Tag& from,
+                              Change& change) const {
+  Tag to = from;
+  to.removed = request.tables.empty();
+  if (to.removed || (from.id == request.id && from.revision > 0)) return to.removed ? to : from;
+  std::vector<std::string> tables;
+  for (const auto& wanted : request.tables) tables.push_back(wanted.table);
+  LACUNA_TRY(CheckTablesTogether(tables));
+  to.versions.clear();
+  const std::vector<History> histories = ledger_.Of(tables);
+  for (size_t i = 0; i < histories.size(); ++i) {
+    const TableState& state = histories[i].state();
+    LACUNA_TRY(CheckExists(histories[i]));
+    LACUNA_ASSIGN(const net::Version version,
+                  Unexpired(histories[i], request.tables[i].number.value_or(state.head)));
+    to.versions[tables[i]] = {version.token.number, version.token.root};
+    // This fails any expiry or drop that has not seen the tag.
+    TableState touched = state;
+    ++touched.retention.revision;
+    change.Set(tables[i], state, touched);
+  }
+  return to;
+}
+
+Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Identity& publisher) {
+  const std::string& name = request.name;
+  LACUNA_TRY(format::CheckTagName(name));
+  if (request.id.size() > net::kCommitIdBytesMax) {
+    return Fail(Code::kInvalid, "bad_message", "a tag's id has at most {} bytes",
+                net::kCommitIdBytesMax);
+  }
+  for (const auto& wanted : request.tables) LACUNA_TRY(CheckMayPublish(publisher, wanted.table));
+  for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
+    LACUNA_ASSIGN(const Session session, catalog_.Begin());
+    const Tag from = ledger_.TagOf(name);
+    if (request.tables.empty() && Describe(name, from, publisher).versions.empty()) {
+      return Fail(Code::kNotFound, net::reason::kNoSuchTag,
+                  "there is no tag '{}'; `lacuna tags` lists them", name);
+    }
+    Change change;
+    LACUNA_ASSIGN(Tag to, DraftTag(request, from, change));
+    if (from.revision > 0 && to.versions != from.versions) return TagInUse(name, from, publisher);
+    if (!std::ranges::all_of(to.versions,
+                             [&](auto& of) { return publisher.MayPublish(of.first); })) {
+      return Fail(Code::kDenied, "no_grant",
+                  "{} may not publish to every table that the tag {} names", publisher.name, name);
+    }
+    if (from.revision == 0) to = {to.versions, peers_.NowMs(), publisher.name, request.id};
+    if (to == from) {
+      change = {};
+    } else {
+      ++to.revision;
+      change.Set(name, from, to);
+    }
+    const Mark mark{.table = to.versions.begin()->first, .tag = name, .tag_revision = to.revision};
+    LACUNA_ASSIGN(const bool made, Make(session, change, mark, "tag " + name));
+    if (made) return Describe(name, to, publisher);
+  }
+  return Contended("a table of tag " + name);
+}
+
+Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRequest& request) {
+  net::DropReply reply;
+  uint64_t last = 0;
+  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
+    const uint64_t head = history.state().head;
+    const int64_t now_ms = peers_.NowMs();
+    std::vector<origin::Drop>& drops = retention.drops;
+    if (request.number == 0 || request.number > head) return CheckExists(history, request.number);
+    const bool is_dropped = request.number <= retention.dropped_through();
+    const auto drop = std::ranges::find_if(
+        drops, [&](const origin::Drop& each) { return each.through >= request.number; });
+    if (request.number <= retention.freed_through) {
+      if (request.undo) {
+        return Fail(Code::kStale, "grace_ended",
+                    "table {} can't be brought back, since its grace has ended", table);
+      }
+      last = retention.freed_through;
+      reply.ends_ms = now_ms;
+    } else if (request.undo) {
+      last = is_dropped ? drop->through : request.number;
+      // A later drop would hide it still.
+      drops.erase(drop, drops.end());
+    } else {
+      const uint64_t grace_s = std::min<uint64_t>(request.grace_s, kGraceMax.count());
+      reply.ends_ms = now_ms + static_cast<int64_t>(grace_s * 1000);
+      last = is_dropped ? drop->through : head;
+      if (is_dropped) {
+        reply.ends_ms = drop->ends_ms = std::min(drop->ends_ms, reply.ends_ms);
+      } else {
+        if (!request.force) LACUNA_TRY(CheckNothingIsKept(history));
+        drops.push_back({head, reply.ends_ms});
+      }
+      EndGracesBy(now_ms, retention);
+    }
+    reply.followed = last < head;
+    return {};
+  }));
+  LACUNA_ASSIGN(reply.last, Describe(ledger_.Of(table), last));
+  return reply;
+}
+
+Status Curator::EndGraces(const std::string& table) {
+  return ChangeRetention(table, [&](const History& /*history*/, Retention& retention) {
+    EndGracesBy(peers_.NowMs(), retention);
+    return Status();
+  });
+}
+
+Status Curator::Settle(int64_t time_ms) {
+  for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
+    if (IsSettled(time_ms)) return {};
+    LACUNA_ASSIGN(const Session session, catalog_.Begin());
+    const int64_t from_ms = ledger_.settled_ms();
+    int64_t to_ms = from_ms;
+    Change change;
+    if (from_ms < time_ms) {
+      // All the past at once, so that other times need no write.
+      to_ms = peers_.NowMs() - 1;
+      if (time_ms > to_ms + kSettleWaitMaxMs) {
+        return Fail(Code::kStale, net::reason::kTimeNotSettled,
+                    "that time has not come yet, so a commit could still change the answer; by the "
+                    "origins' clocks it is now {}",
+                    FormatWallMicros(to_ms * 1000));
+      }
+      SleepFor(std::chrono::milliseconds(time_ms - to_ms), {});
+      to_ms = std::max(to_ms, time_ms);
+      change.SetSettled(from_ms, to_ms);
+    }
+    const Result<bool> made = Make(session, change, {.settled_ms = to_ms}, "the settled time");
+    if (!made) {
+      return Fail(Code::kUnavailable, net::reason::kCatalogUnavailable,
+                  "can't settle which versions that time names: {}", made.error().message);
+    }
+    for (int64_t known = settled_ms_; *made && known < to_ms;) {
+      if (settled_ms_.compare_exchange_weak(known, to_ms)) break;
+    }
+  }
+  return Contended("the settled time");
+}
+
+}  // namespace lacuna::origin

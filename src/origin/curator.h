@@ -1,0 +1,55 @@
+// Every change to which versions are kept and how they are found: expiry, marks, tags, drops and
+// the settling of times.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <string>
+
+#include "net/moment_wire.h"
+#include "net/tls/identity.h"
+#include "net/wire.h"
+#include "origin/catalog/catalog.h"
+
+namespace lacuna::origin {
+
+// Thread-safe, and any number of origins may work on one table at once. Calls block, and succeed
+// only once the change would survive the loss of the catalog. net/wire.h and net/moment_wire.h give
+// their meanings.
+class Curator {
+ public:
+  Curator(Catalog& catalog, const Ledger& ledger, const Peers& peers)
+      : catalog_(catalog), ledger_(ledger), peers_(peers) {}
+
+  Result<net::ExpireReply> Expire(const std::string& table, const net::ExpireRequest& request);
+  Result<net::Version> Keep(const std::string& table, const net::KeepRequest& request);
+  Result<net::SeenReply> Seen(const std::string& table, const net::SeenRequest& request);
+  // Fails with kDenied unless `publisher` may publish to each of the tag's tables.
+  Result<net::Tag> SetTag(const net::TagRequest& request, const net::Identity& publisher);
+  Result<net::DropReply> Drop(const std::string& table, const net::DropRequest& request);
+  // Expires the versions of any drop whose grace has ended.
+  Status EndGraces(const std::string& table);
+
+  // Makes sure that no later commit is given this time or an earlier one. Fails with
+  // kTimeNotSettled if it has not come yet.
+  Status Settle(int64_t time_ms);
+  // Whether Settle() would succeed without doing anything. Never blocks.
+  bool IsSettled(int64_t time_ms) const { return time_ms <= settled_ms_; }
+
+ private:
+  // Edits `retention`, which starts as the history's.
+  using Edit = std::function<Status(const History& history, Retention& retention)>;
+
+  Status ChangeRetention(const std::string& table, const Edit& edit);
+  Result<Tag> DraftTag(const net::TagRequest& request, const Tag& from, Change& change) const;
+  // Whether the change, if there is one, was made and `mark` confirmed. Otherwise try again.
+  Result<bool> Make(Session session, const Change& change, const Mark& mark,
+                    const std::string& what);
+
+  Catalog& catalog_;
+  const Ledger& ledger_;
+  const Peers& peers_;
+  std::atomic<int64_t> settled_ms_ = 0;  // Confirmed.
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,25 @@
+// Refusals for want of a grant.
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "net/tls/identity.h"
+
+namespace lacuna::origin {
+
+inline Error NoGrant(const net::Identity& client, std::string_view doing, std::string_view table) {
+  return Fail(Code::kDenied, "no_grant",
+              "the certificate of {} {} does not allow {} table {:.200}; ask for one that does",
+              net::RoleName(client.role), client.name, doing, table);
+}
+
+inline Status CheckMayRead(const net::Identity& client, std::string_view table) {
+  return client.MayRead(table) ? Status() : NoGrant(client, "reading", table);
+}
+
+inline Status CheckMayPublish(const net::Identity& client, std::string_view table) {
+  return client.MayPublish(table) ? Status() : NoGrant(client, "publishing to", table);
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,137 @@
+#include "origin/server/catalog_calls.h"
+
+#include <algorithm>
+
+#include "origin/catalog/messages.h"
+#include "origin/catalog/versions.h"
+#include "origin/grants.h"
+#include "origin/server/transfers.h"
+
+namespace lacuna::origin {
+namespace {
+
+using net::Call;
+
+// Decodes the body, and encodes what `handle` makes of it.
+template <typename Request, typename Handler>
+Result<std::string> Handle(std::string_view body, const Handler& handle) {
+  LACUNA_ASSIGN(const Request request, net::Decode<Request>(body));
+  LACUNA_ASSIGN(const auto reply, handle(request));
+  return net::Encode(reply);
+}
+
+Result<net::CommitReply> Commit(Core& core, const CatalogCall& call,
+                                const net::CommitRequest& request) {
+  LACUNA_ASSIGN(const std::string stage, StageOf(call.request));
+  // The grant was checked for the table in the path.
+  if (request.token.table != call.route.table) {
+    return Fail(Code::kInvalid, "other_table", "the token is for table {}, and the path for {}",
+                request.token.table, call.route.table);
+  }
+  return core.committer().Commit(request, call.client.name, stage);
+}
+
+Result<net::JointCommitReply> CommitJointly(Core& core, const net::Identity& client,
+                                            const net::JointCommitRequest& request) {
+  for (const auto& part : request.parts) {
+    LACUNA_TRY(CheckMayPublish(client, part.token.table));
+    LACUNA_TRY(CheckStage(part.stage));
+  }
+  return core.committer().CommitJointly(request, client.name);
+}
+
+}  // namespace
+
+Result<std::string> AnswerFromLedger(Core& core, const CatalogCall& call, std::string_view body) {
+  const Ledger& ledger = core.ledger();
+  const std::string& table = call.route.table;
+  switch (call.route.call) {
+    case Call::kTables: {
+      LACUNA_ASSIGN(const net::TableList tables, ListTables(ledger, call.client));
+      return net::Encode(tables);
+    }
+    case Call::kTags:
+      return net::Encode(ListTags(ledger, call.client));
+    case Call::kHead:
+      return Handle<net::HeadRequest>(body, [&](const auto& request) {
+        Result<net::HeadReply> reply = ReadHead(ledger, table, request);
+        if (reply) reply->membership = core.peers().membership_revision();
+        return reply;
+      });
+    case Call::kHistory:
+      return Handle<net::HistoryRequest>(
+          body, [&](const auto& request) { return ReadHistory(ledger, table, request); });
+    default:
+      Abort("the ledger can't answer this call");
+  }
+}
+
+Result<net::HeadsRequest> AdmitHeads(const net::Identity& client, std::string_view body) {
+  LACUNA_ASSIGN(net::HeadsRequest request, net::Decode<net::HeadsRequest>(body));
+  for (const auto& wanted : request.tables) {
+    LACUNA_TRY(format::CheckTableName(wanted.table));
+    LACUNA_TRY(CheckMayRead(client, wanted.table));
+  }
+  return request;
+}
+
+Result<std::string> AnswerHeads(Core& core, const net::Identity& client,
+                                const net::HeadsRequest& request) {
+  LACUNA_ASSIGN(net::HeadsReply reply, ReadHeads(core.ledger(), request, client));
+  reply.membership = core.peers().membership_revision();
+  return net::Encode(reply);
+}
+
+Result<std::string> AnswerChange(Core& core, const CatalogCall& call, std::string_view body) {
+  const std::string& table = call.route.table;
+  Curator& curator = core.curator();
+  switch (call.route.call) {
+    case Call::kFindCommit:
+      return Handle<net::FindCommitRequest>(body, [&](const auto& request) {
+        return core.committer().FindCommit(table, request.commit_id);
+      });
+    case Call::kCommit:
+      return Handle<net::CommitRequest>(
+          body, [&](const auto& request) { return Commit(core, call, request); });
+    case Call::kJointCommit:
+      return Handle<net::JointCommitRequest>(
+          body, [&](const auto& request) { return CommitJointly(core, call.client, request); });
+    case Call::kExpire:
+      return Handle<net::ExpireRequest>(
+          body, [&](const auto& request) { return curator.Expire(table, request); });
+    case Call::kKeep:
+      return Handle<net::KeepRequest>(
+          body, [&](const auto& request) { return curator.Keep(table, request); });
+    case Call::kSeen:
+      return Handle<net::SeenRequest>(
+          body, [&](const auto& request) { return curator.Seen(table, request); });
+    case Call::kTag:
+      return Handle<net::TagRequest>(
+          body, [&](const auto& request) { return curator.SetTag(request, call.client); });
+    case Call::kDrop:
+      return Handle<net::DropRequest>(
+          body, [&](const auto& request) { return curator.Drop(table, request); });
+    default:
+      Abort("this call changes nothing");
+  }
+}
+
+Result<std::string> AnswerRecords(const Ledger& ledger, std::string_view body) {
+  LACUNA_ASSIGN(const auto request, net::FromJson<RecordsRequest>(body));
+  const History history = ledger.Of(request.table);
+  LACUNA_ASSIGN(const bool contained, history.Contains(request.through));
+  if (!contained) {
+    return Fail(Code::kNotFound, "no_records", "it does not have that version {}",
+                request.through.number);
+  }
+  RecordsReply reply;
+  const uint64_t head = history.state().head;
+  if (request.first > 0 && request.first <= head) {
+    const uint64_t count =
+        std::min({request.count, Ledger::kPageRecords, head - request.first + 1});
+    LACUNA_ASSIGN(reply.records, history.Range(request.first, request.first + count - 1));
+  }
+  return net::ToJson(reply);
+}
+
+}  // namespace lacuna::origin
