@@ -46,7 +46,7 @@ def _comparable(value):
 
 def _without_times(kind):
     """Python's datetime has neither nanoseconds nor the range, so times become integers."""
-    if pa.types.is_timestamp(kind):
+    if pa.types.is_timestamp(kind) or pa.types.is_duration(kind):
         return pa.int64()
     if pa.types.is_struct(kind):
         return pa.struct([field.with_type(_without_times(field.type)) for field in kind])
