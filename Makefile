@@ -7,7 +7,7 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 # Each end-to-end test runs a cluster of its own.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
-CXX_FILES = $(shell find src bench fuzz -name '*.cc' -o -name '*.h')
+CXX_FILES = $(shell find src bench fuzz engine -name '*.cc' -o -name '*.h')
 
 .PHONY: build program env demo test build-asan build-tsan test-asan test-tsan lint format package \
         install torture build-fuzz fuzz bench bench-herd bench-origin bench-query power-cuts clean
@@ -17,7 +17,11 @@ build program: env
 	cmake --preset release --log-level=WARNING
 	cmake --build build --parallel $(JOBS) --target $(if $(filter program,$@),lacuna,all)
 
-env: $(ENV)/.ready
+env: $(ENV)/.engine
+
+$(ENV)/.engine: $(ENV)/.ready scripts/build-engine $(shell find engine)
+	@scripts/build-engine "$(ENV)" $(JOBS)
+	@touch "$@"
 
 $(ENV)/.ready: environment.yml scripts/create-environment
 	@scripts/create-environment "$(ENV)"

@@ -10,11 +10,14 @@ dependencies:
   - mold=2.40.4
   - ccache=4.14
   - pkg-config=0.29.2
-  - nodejs=26.10.0 # only to fetch DuckDB
+  - nodejs=26.10.0 # only to fetch DuckDB's source
+  - patch=2.8
   - patchelf=0.19.2
   # Libraries
+  - aws-sdk-cpp=1.11.833
   - cli11=2.7.2
   - fmt=12.1.0
+  - jemalloc-local=5.3.0
   - libarrow=25.0.0
   - libboost-devel=1.91.0
   - libparquet=25.0.0
@@ -25,6 +28,7 @@ dependencies:
   - spdlog=1.17.0
   - tomlplusplus=3.3.0
   - xxhash=0.8.3
+  - zlib=1.3.2
   - zstd=1.5.7
   # The catalog of several origins
   - etcd=3.4.16

@@ -21,16 +21,20 @@ find_package(tomlplusplus REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
-# `make env` unpacks DuckDB's library and its source, for the headers.
+# `make env` builds DuckDB with the patches in engine/, and leaves its source for the headers.
 set(duckdb_source ${LACUNA_ENV}/opt/duckdb)
 add_library(duckdb SHARED IMPORTED)
 set_target_properties(duckdb PROPERTIES IMPORTED_LOCATION ${LACUNA_ENV}/lib/libduckdb.so)
 target_include_directories(duckdb INTERFACE
   ${duckdb_source}/src/include
+  ${duckdb_source}/extension/icu/include
   ${duckdb_source}/extension/parquet/include
   ${duckdb_source}/third_party/concurrentqueue
   ${duckdb_source}/third_party/fastpforlib
   ${duckdb_source}/third_party/parquet
   ${duckdb_source}/third_party/utf8proc/include)
-# Not as a system folder: Clang would search the environment first, and find Arrow's newer Thrift.
-target_compile_options(duckdb INTERFACE -I${duckdb_source}/third_party/thrift)
+# Not as a system folder: Clang would search the environment first, and find Arrow's newer Thrift
+# and ICU.
+target_compile_options(duckdb INTERFACE -I${duckdb_source}/third_party/thrift
+  -I${duckdb_source}/extension/icu/third_party/icu/common
+  -I${duckdb_source}/extension/icu/third_party/icu/i18n)

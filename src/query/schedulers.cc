@@ -6,7 +6,7 @@
 
 #include "duckdb/execution/operator/aggregate/physical_ungrouped_aggregate.hpp"
 #include "duckdb/execution/operator/scan/physical_table_scan.hpp"
-#include "duckdb/main/client_context_state.hpp"
+#include "duckdb/parallel/chosen_scheduler.hpp"
 #include "duckdb/parallel/task_scheduler.hpp"
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "duckdb/storage/object_cache.hpp"
@@ -15,7 +15,7 @@
 namespace lacuna::query {
 namespace {
 
-constexpr const char* kKey = "lacuna_scheduler";
+constexpr const char* kKey = duck::ChosenScheduler::KEY;
 // A sort or a grouping of more rows than this gains from other threads.
 constexpr uint64_t kRowsMax = 150'000;
 // For a row group's chunks and a batch of the result.
@@ -32,8 +32,7 @@ struct LightScheduler : duck::ObjectCacheEntry {
 };
 
 // A context's scheduler, if that is not the database's own.
-struct Choice : duck::ClientContextState {
-  std::shared_ptr<duck::TaskScheduler> scheduler;
+struct Choice : duck::ChosenScheduler {
   bool solo = false;
 };
 
@@ -122,10 +121,3 @@ bool RunsSolo(duck::ClientContext& context) {
 }
 
 }  // namespace lacuna::query
-
-// DuckDB has no setting for one query's threads. But every query finds its scheduler through this
-// function, and the dynamic linker prefers our definition to libduckdb's.
-duckdb::TaskScheduler& duckdb::TaskScheduler::GetScheduler(ClientContext& context) {
-  const auto choice = context.registered_state->Get<lacuna::query::Choice>(lacuna::query::kKey);
-  return choice ? *choice->scheduler : context.db->GetScheduler();
-}

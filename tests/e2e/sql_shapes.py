@@ -238,3 +238,14 @@ class Shapes(Queries):
     def query(self, table):
         makers = [self.subqueries, self.join_above_groups, self.asof, self.other, super().query]
         return self.rng.choice(makers)(table)
+
+
+def with_one_sign(sql):
+    """Plain DuckDB miscompares an interval whose fields differ in sign, so it gets an equal one."""
+    for mixed, equal in [
+        ("1 day -1 hour", "23 hours"),
+        ("1 month -29 days", "1 day"),
+        ("-1 month 29 days", "-1 day"),
+    ]:
+        sql = sql.replace(f"INTERVAL '{mixed}'", f"INTERVAL '{equal}'")
+    return sql

@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 from sql_generator import ZONES, Queries, write_table
 from sql_plans import Plans, small_rows
-from sql_shapes import Shapes, write_odd_table
+from sql_shapes import Shapes, with_one_sign, write_odd_table
 from sql_support import QueryFailed, ask, plain_duckdb, publish_rows, rows_of
 
 from harness.host_client import HostConnection
@@ -79,7 +79,7 @@ def compare(host, oracle, queries, table, zone, count):
     for _ in range(count):
         try:
             sql = queries.query(table)
-            plain = oracle.execute(queries.plainly.get(sql, sql)).fetch_arrow_table()
+            plain = oracle.execute(with_one_sign(queries.plainly.get(sql, sql))).fetch_arrow_table()
         except (duckdb.DataError, duckdb.BinderException, duckdb.InvalidInputException):
             continue  # An overflow, say, which a host may rightly never meet.
         except duckdb.NotImplementedException:

@@ -46,7 +46,7 @@ bool WatchLeftSide(duck::ClientContext& context, duck::LogicalComparisonJoin& jo
   KeyComparison time;
   duck::vector<ExpressionPtr> left_values;
   ExpressionPtr left_time;
-  bool finds_starts = right.exact && !right.grouped && !join.predicate;
+  bool finds_starts = right.exact && !right.grouped;
   for (const duck::JoinCondition& condition : join.conditions) {
     const ExpressionType comparison = duck::FlipComparisonExpression(condition.comparison);
     if (condition.left->IsVolatile() || comparison == ExpressionType::COMPARE_NOTEQUAL ||

@@ -8,6 +8,7 @@
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/operator/logical_empty_result.hpp"
 #include "duckdb/planner/operator/logical_explain.hpp"
+#include "query/plan/asof_tolerance.h"
 #include "query/plan/engine_faults.h"
 #include "query/plan/exists_join.h"
 #include "query/plan/plain_ctes.h"
@@ -124,6 +125,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
     KeepOnlySoundRules(input.optimizer.rewriter);
     ExpandNanosecondCalls(input.context, *plan);
+    ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
   };
   extension.optimize_function = PlanFills;

@@ -1,7 +1,5 @@
 #include "query/scan/row_group_reader.h"
 
-#include <zstd.h>
-
 #include <algorithm>
 #include <array>
 #include <deque>
@@ -12,22 +10,9 @@
 #include "query/scan/side_tasks.h"
 #include "query/types/file_types.h"
 #include "query/types/parquet_columns.h"
+#include "query/types/stored_values.h"
 #include "reader/struct_column_reader.hpp"
 #include "thrift_tools.hpp"
-
-namespace duckdb_zstd {
-
-// libduckdb calls this for each zstd page, and the dynamic linker prefers our definition to its
-// own, which builds a new context every time and lacks zstd's assembly Huffman decoder. It is in
-// this file so that it is always linked. Both report errors as the same range of values.
-size_t ZSTD_decompress(void* out, size_t out_size, const void* in, size_t in_size) {
-  thread_local const std::unique_ptr<::ZSTD_DCtx, decltype(&::ZSTD_freeDCtx)> context(
-      ::ZSTD_createDCtx(), ::ZSTD_freeDCtx);
-  LACUNA_CHECK(context != nullptr);
-  return ::ZSTD_decompressDCtx(context.get(), out, out_size, in, in_size);
-}
-
-}  // namespace duckdb_zstd
 
 namespace lacuna::query {
 namespace {
@@ -435,7 +420,7 @@ class RowGroupReader::Impl {
     } else if (column.narrow) {
       column.narrow->Reset();
       ReadAll(slot, count, levels_, column.narrow->data[0]);
-      duck::VectorOperations::Cast(context_, column.narrow->data[0], values, count);
+      ConvertStored(context_, column.narrow->data[0], values, count);
     } else if (passed_count == count) {
       ReadAll(slot, count, levels_, values);
     } else {

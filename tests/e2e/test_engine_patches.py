@@ -1,0 +1,150 @@
+"""Each patch in engine/patches that changes an answer, with the right value or its refusal."""
+
+import pytest
+from sql_support import QueryFailed, ask
+
+from harness.program import ROOT
+
+NAN = "(VALUES (1.0), ('nan'::DOUBLE), ('nan'::DOUBLE), (1.0), ('nan'::DOUBLE)) t(v)"
+TIES = "(VALUES (1, 5), (2, 5), (3, 7)) t(id, k)"
+HUGE = f"(SELECT {10**38}::HUGEINT AS x UNION ALL SELECT {10**38}::HUGEINT)"
+PAIRS = "(SELECT * FROM (VALUES (2, 6), (3, NULL)))"
+
+
+class Refused(str):
+    """Words of the error."""
+
+
+# Patch: [(SQL, its first column as text)]
+CASES = {
+    "aggregates-of-nan": [
+        (f"SELECT histogram(v) FROM {NAN}", ["{1.0=2, nan=3}"]),
+        (f"SELECT histogram(v, [2.0]::DOUBLE[]) FROM {NAN}", ["{2.0=2, inf=3}"]),
+        (f"SELECT mode(v) FROM {NAN}", ["nan"]),
+        (f"SELECT round(entropy(v), 3) FROM {NAN}", ["0.971"]),
+        (f"SELECT list_unique(list(v)) + len(list_distinct(list(v::FLOAT))) FROM {NAN}", ["4"]),
+    ],
+    "asof-conditions": [
+        ("SELECT 1 FROM range(3) a(t) ASOF FULL JOIN range(3) b(t) ON a.t >= b.t AND b.t > 1", Refused("RIGHT or FULL")),
+    ],
+    "bit-order": [("SELECT v::BIT AS b FROM unnest(['1', '00', '0', '10101010']) t(v) ORDER BY b", ["0", "00", "1", "10101010"])],
+    "cast-decimal-to-float": [
+        ("SELECT count(*) FROM range(1, 3000) WHERE (range / 7)::TEXT::DECIMAL(38, 20)::DOUBLE <> range / 7", ["0"]),
+    ],
+    "cast-float-to-integer": [
+        ("SELECT TRY_CAST(v::DOUBLE AS TINYINT) FROM unnest([127.6, -128.4, 127.4]) t(v)", [None, "-128", "127"]),
+    ],
+    "cast-map-keys": [("SELECT MAP {'1': 1, '01': 2}::MAP(INT, INT)", Refused("unique"))],
+    "cast-text-to-date": [
+        (
+            "SELECT TRY_CAST(v AS DATE) FROM unnest(['2020-01-01 to 2020-02-01', '2020-01-01 ', '2020-01-01T10:00:00Z', '2020-01-01 10:00', '2020-01-01 10:00:00 Asia/Tokyo']) t(v)",
+            [None, *["2020-01-01"] * 4],
+        ),
+    ],
+    "cast-text-to-decimal": [("SELECT v::DECIMAL(18, 4) FROM unnest(['5.5e-11', '5.5e-5', '5.5e-6']) t(v)", ["0.0000", "0.0001", "0.0000"])],
+    "collations-refused": [
+        ("SELECT 'a' COLLATE NOCASE EXCEPT SELECT 'A' COLLATE NOCASE", Refused("collation")),
+        ("SELECT list_contains(['a'], 'A' COLLATE NOCASE)", Refused("collation")),
+    ],
+    "comprehension-index-refused": [("SELECT [i FOR x, i IN [4, 5, 6] IF x > 5]", Refused("index and IF"))],
+    "correlated-cte": [
+        (
+            "SELECT (WITH c AS (SELECT length(s) AS n) SELECT (SELECT n FROM (FROM c) WHERE s[n] = 'x')) FROM unnest(['x', 'xy']) t(s) ORDER BY s",
+            ["1", None],
+        ),
+    ],
+    "equal-or-both-null": [("SELECT a = b OR (a IS NULL AND b IS NULL) FROM (VALUES (1, NULL), (1, 1)) t(a, b)", [None, "true"])],
+    "histogram-repeated-bins": [("SELECT map_values(histogram(range, [2, 2])) FROM range(10)", ["[3, 7]"])],
+    "interval-mixed-signs": [
+        ("SELECT INTERVAL 1 DAY - INTERVAL 1 HOUR = INTERVAL 23 HOUR", ["true"]),
+        ("SELECT v FROM unnest([INTERVAL '1 day -2 hours', INTERVAL 23 HOUR, INTERVAL '-1 hour']) t(v) ORDER BY t.v", ["-01:00:00", "1 day -02:00:00", "23:00:00"]),
+    ],
+    "json-paths": [("""SELECT '{"a.b": 1}' -> fullkey FROM json_each('{"a.b": 1}')""", ["1"])],
+    "like-with-nul": [("SELECT v ILIKE v FROM unnest(['é' || chr(0) || 'b']) t(v)", ["true"])],
+    "printf-negative": [("SELECT printf('%,.0f', -5)", ["-5"])],
+    "quantiles": [
+        ("SELECT percentile_cont([0, 0.5]) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["[4.0, 2.0]"]),
+        ("SELECT percentile_disc(0) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["4"]),
+        ("SELECT median(v) FROM unnest([INTERVAL 1 SECOND, INTERVAL 2 SECOND]) t(v)", ["00:00:01.5"]),
+    ],
+    "range-of-times": [
+        ("SELECT count(*) FROM unnest([1, -1, 1, 1]) t(n), range(TIMESTAMP '2020-01-02', TIMESTAMP '2020-01-02' + to_days(n), INTERVAL 1 DAY)", ["3"]),
+    ],
+    "recursive-union": [("WITH RECURSIVE r AS (SELECT 1 UNION SELECT 1) FROM r", ["1"])],
+    "regexp-replacement": [(r"SELECT regexp_replace('ab', '(b)', '\3')", Refused("replacement"))],
+    "round-integers": [
+        ("SELECT round(v, -1) FROM unnest([-15, -14, 14, 15]) t(v)", ["-20", "-10", "10", "20"]),
+        ("SELECT round(9223372036854775807, -1)", Refused("Overflow")),
+    ],
+    "rows-in-subquery": [
+        (
+            f"SELECT (a, b) IN {PAIRS} FROM (VALUES (1, 1, 5), (2, 2, 6), (3, 3, 9), (4, NULL, 6), (5, 2, NULL), (6, 9, NULL)) t(n, a, b) ORDER BY n",
+            ["false", "true", None, None, None, "false"],
+        ),
+        ("SELECT (a, 1) NOT IN (SELECT 2, NULL::INT) FROM range(1, 3) t(a)", ["true", None]),
+        ("SELECT count(*) FROM range(9000) t(a) WHERE (a, a) NOT IN (SELECT range, nullif(range, 7) FROM range(5000))", ["4000"]),
+        ("SELECT (0, 0) < ANY (SELECT 1, 0)", Refused("only by IN")),
+    ],
+    "silent-overflows": [
+        (f"SELECT sum(x) FROM {HUGE}", Refused("Overflow")),
+        (f"SELECT avg(x) FROM {HUGE}", Refused("Overflow")),
+        ("SELECT -(5::UINTEGER)", Refused("Overflow")),
+        ("SELECT date_diff('week', DATE '-5000000-01-01', DATE '5000000-01-01')", ["521775000"]),
+        ("SELECT date_diff('microsecond', DATE '-290000-01-01', DATE '290000-01-01')", Refused("Overflow")),
+        ("SELECT repeat([1, 2, 3], 6148914691236517206)", Refused("too long")),
+        ("SELECT round(5000::DECIMAL(4, 0), -4)", Refused("Overflow")),
+        ("SELECT round(5000.25, -4)", ["10000"]),
+    ],
+    "skewness-of-a-constant": [("SELECT skewness(10) FROM range(5)", [None])],
+    "star-replace": [("SELECT len([*COLUMNS(* REPLACE a + 1 AS a)]) FROM range(1) l(a) JOIN range(1) r(a) USING (a)", ["1"])],
+    "try-keeps-its-input": [
+        ("SELECT a FROM (VALUES (NULL, 1), (-2000000000, 2000000000)) t(a, b) WHERE TRY(a - b) IS NULL ORDER BY b", [None, "-2000000000"]),
+    ],
+    "variant-refused": [("SELECT 1::VARIANT", Refused("use JSON"))],
+    "window-copies": [
+        ("SELECT count(*) OVER w FROM range(2) WINDOW w AS (later), later AS (ORDER BY range)", Refused("does not exist")),
+    ],
+    "window-frame-offsets": [
+        (f"SELECT count(*) OVER (ORDER BY k RANGE BETWEEN 0 FOLLOWING AND 0 FOLLOWING) FROM {TIES} ORDER BY id", ["2", "2", "1"]),
+        (f"SELECT count(*) OVER (ORDER BY k RANGE BETWEEN 0 PRECEDING AND 0 PRECEDING) FROM {TIES} ORDER BY id", ["2", "2", "1"]),
+        (f"SELECT count(*) OVER (ORDER BY k ROWS nullif(id, 2) PRECEDING) FROM {TIES}", Refused("NULL")),
+    ],
+    "window-own-order": [
+        (f"SELECT rank(ORDER BY k) OVER (ORDER BY k, id) FROM {TIES} ORDER BY id", ["1", "1", "3"]),
+        (f"SELECT cume_dist(ORDER BY id) OVER (ORDER BY id ROWS BETWEEN 2 FOLLOWING AND 2 FOLLOWING) FROM {TIES}", ["0.0"] * 3),
+        (f"SELECT nth_value(id, 1 ORDER BY k) OVER (ORDER BY id ROWS CURRENT ROW) FROM {TIES} ORDER BY id", ["1", "2", "3"]),
+        (f"SELECT first_value(nullif(k, 5) ORDER BY id IGNORE NULLS) OVER (PARTITION BY id) FROM {TIES} ORDER BY id", [None, None, "7"]),
+        ("SELECT DISTINCT list(DISTINCT c ORDER BY c) OVER (ORDER BY c ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) FROM (SELECT range % 2 AS c FROM range(33))", ["[0, 1]"]),
+    ],
+    "window-repeated-partition": [
+        (f"SELECT count(*) OVER (PARTITION BY k, k) - count(*) OVER (PARTITION BY k, id) FROM {TIES} ORDER BY id", ["1", "1", "0"]),
+    ],
+    "window-streaming": [
+        ("SELECT first_value(range) OVER (ROWS 1 PRECEDING) FROM range(3)", ["0", "0", "1"]),
+        ("SELECT lead(range) OVER () FROM (FROM range(2) UNION ALL FROM range(5, 7))", ["1", "5", "6", None]),
+        ("SELECT sum(range) OVER (ROWS UNBOUNDED PRECEDING) FROM (FROM range(1, 3) UNION ALL FROM range(5, 7))", ["1", "3", "8", "14"]),
+    ],
+}  # fmt: skip
+TESTED_ELSEWHERE = {
+    "arrow-unions": "test_user_inputs.py",
+    "cast-time-statistics": "test_nanoseconds.py",
+    "zone-names": "test_nanoseconds.py",
+    "parquet-zstd-speed": "test_publish_files.py",
+    "scheduler-per-query": "test_small_queries.py",
+}
+
+
+@pytest.mark.parametrize("patch", CASES)
+def test_the_patch_gives_the_right_answer(shared_cluster, patch):
+    for sql, right in CASES[patch]:
+        as_text = f"SELECT #1::VARCHAR FROM ({sql})"
+        if isinstance(right, Refused):
+            with pytest.raises(QueryFailed, match=f'"message".*{right}'):
+                ask(shared_cluster.host, as_text)
+        else:
+            assert ask(shared_cluster.host, as_text)[0].to_pylist() == right, sql
+
+
+def test_every_patch_has_a_test():
+    patches = {path.stem for path in (ROOT / "engine/patches").glob("*.patch")}
+    assert patches == {*CASES, *TESTED_ELSEWHERE}
