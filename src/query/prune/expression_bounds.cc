@@ -127,7 +127,14 @@ BoundsFunction CompileCast(duck::ClientContext& context, const duck::BoundCastEx
   if (!rule) return {};
   ExpressionPtr copy = cast.Copy();
   ExpressionPtr& argument = copy->Cast<duck::BoundCastExpression>().child;
-  return CompileStep(context, std::move(copy), argument, *std::move(rule));
+  BoundsFunction step = CompileStep(context, std::move(copy), argument, *std::move(rule));
+  if (!step || !cast.try_cast) return step;
+  // It can fail between two ends that it converts, such as 0 and infinity.
+  return [step = std::move(step)](SlotBounds slots) {
+    Bounds bounds = step(slots);
+    bounds.may_have_null = true;
+    return bounds;
+  };
 }
 
 // Microseconds, to which up to 999 nanoseconds are then added.
