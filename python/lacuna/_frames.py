@@ -1,9 +1,40 @@
 """Arrow as pandas and Polars like it."""
 
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any
+
 import pyarrow as pa
 import pyarrow.compute as pc
 
+if TYPE_CHECKING:
+    import pandas
+
 _DAY_MICROS = 86_400 * 10**6
+# How the engine's 128-bit integers, such as `sum(size)`, arrive.
+_HUGE_INTEGER = pa.decimal128(38, 0)
+
+
+def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
+    """Arrow alone would make floats of integers that have nulls among them, and so round them."""
+    import pandas  # noqa: PLC0415 (only those who call this need it)
+
+    table = with_durations(table)
+    holed = {}
+    for index, field in enumerate(table.schema):
+        if field.type == _HUGE_INTEGER:
+            with suppress(pa.ArrowInvalid):
+                table = table.set_column(index, field.name, table[index].cast(pa.int64()))
+        column = table[index]
+        if pa.types.is_integer(column.type) and column.null_count and "types_mapper" not in options:
+            missing = column.is_null().to_numpy()
+            holed[index] = pandas.arrays.IntegerArray(
+                column.fill_null(0).to_numpy().copy(), missing
+            )
+            table = table.set_column(index, field.name, column.fill_null(0))
+    frame: pandas.DataFrame = table.to_pandas(**{"integer_object_nulls": True, **options})
+    for index, values in holed.items():
+        frame.isetitem(index, values)
+    return frame
 
 
 def with_durations(table: pa.Table) -> pa.Table:

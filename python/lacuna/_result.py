@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Self
 import pyarrow as pa
 
 from lacuna._errors import Error
-from lacuna._frames import with_durations
+from lacuna._frames import to_pandas, with_durations
 from lacuna._transport import Json, Reply
 
 if TYPE_CHECKING:
@@ -78,7 +78,7 @@ class Result:
 
     def to_pandas(self, **options: Any) -> "pandas.DataFrame":
         """Takes the options of `pyarrow.Table.to_pandas`. `attrs` keeps the versions."""
-        frame: pandas.DataFrame = with_durations(self.to_arrow()).to_pandas(**options)
+        frame = to_pandas(self.to_arrow(), options)
         frame.attrs["lacuna.versions"] = dict(self.versions)
         return frame
 

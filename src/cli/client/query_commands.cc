@@ -43,8 +43,9 @@ struct SqlArguments {
     if (sql == "-") request["sql"] = std::string(std::istreambuf_iterator<char>(std::cin), {});
     if (fetch_limit_bytes) request["fetch_limit"] = *fetch_limit_bytes;
     if (params.empty()) return request;
-    request["params"] = Json::parse(params, nullptr, false);
-    if (request["params"].is_structured()) return request;
+    const Json parsed = Json::parse(params, nullptr, false);
+    if (!parsed.empty()) request["params"] = params;  // As text, since parsing rounds fractions.
+    if (parsed.is_structured()) return request;
     return Fail(Code::kInvalid, "bad_parameters",
                 R"(--params takes JSON such as '[100, "AAPL"]', not {})", params);
   }
@@ -54,6 +55,7 @@ struct QueryArguments {
   HostLink link;
   SqlArguments sql;
   std::string format = "table";
+  bool keep_formulas = false;
   std::optional<uint64_t> max_rows;
   std::optional<uint64_t> max_width;
 };
@@ -78,19 +80,28 @@ Status RunQuery(const QueryArguments& arguments) {
                 format);
   }
   LACUNA_ASSIGN(Json request, arguments.sql.Request());
-  request["format"] = format;
+  const bool for_spreadsheet = format == "csv" && WritesToFile() && !arguments.keep_formulas;
+  request["format"] = for_spreadsheet ? "spreadsheet" : format;
   request["max_rows"] = arguments.max_rows.value_or(terminal_width > 0 ? kTerminalRowsDefault : 0);
   request["max_width"] = arguments.max_width.value_or(terminal_width);
 
   ResultOutput output(format);
+  bool marked = false;
   ReplyHandlers handlers{.progress_label = "Fetching"};
-  handlers.on_data = [&output](std::string_view piece) { return output.Write(piece); };
+  handlers.on_data = [&](std::string_view piece) {
+    marked = marked || (for_spreadsheet && HasMarkedText(piece));
+    return output.Write(piece);
+  };
   if (format == "csv") handlers.on_head = [](const Json& head) { std::cerr << TokenLines(head); };
   handlers.on_failure = [&](const Json& failure) {
     if (format == "json" && !output.begun()) std::cout << host::Dump(failure) << '\n';
   };
   const Result<Json> stats = arguments.link.Call("query", std::move(request), handlers);
   if (!stats.ok()) output.MarkCutShort();
+  if (marked) {
+    std::cerr << "lacuna: note: text that a spreadsheet would run as a formula has a ' before it; "
+                 "use --keep-formulas or a pipe to get it unchanged\n";
+  }
   return stats.status();
 }
 
@@ -133,6 +144,8 @@ void AddQuery(CLI::App& app) {
   arguments->sql.AddOptions(command);
   command.add_option("--format", arguments->format, "How to write the result (default: table)")
       ->check(CLI::IsMember({"table", "csv", "json", "arrow", "parquet"}));
+  command.add_flag("--keep-formulas", arguments->keep_formulas,
+                   "In a CSV file, put no ' before text that a spreadsheet would run");
   command.add_option("--max-rows", arguments->max_rows,
                      "Rows that a table shows; 0 for all (default: 40 on a terminal, else all)");
   command.add_option("--max-width", arguments->max_width,

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -61,6 +62,19 @@ uint64_t TerminalWidth() {
   winsize size{};
   if (::ioctl(STDOUT_FILENO, TIOCGWINSZ, &size) != 0) return 0;
   return size.ws_col > 0 ? size.ws_col : kWidthIfUnknown;
+}
+
+bool WritesToFile() {
+  struct stat output{};
+  return ::fstat(STDOUT_FILENO, &output) == 0 && S_ISREG(output.st_mode);
+}
+
+bool HasMarkedText(std::string_view rows) {
+  constexpr std::string_view kMark = "\"'";
+  for (size_t at = rows.find(kMark); at != rows.npos; at = rows.find(kMark, at + 1)) {
+    if (at == 0 || rows[at - 1] == ',' || rows[at - 1] == '\n') return true;
+  }
+  return false;
 }
 
 ResultOutput::ResultOutput(const std::string& format)

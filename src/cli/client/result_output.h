@@ -12,6 +12,11 @@ namespace lacuna::cli {
 // 0 unless standard output is a terminal.
 uint64_t TerminalWidth();
 
+// Whether standard output is a file, which someone may open in a spreadsheet.
+bool WritesToFile();
+// Whether some rows in the format "spreadsheet" have text that is marked as no formula.
+bool HasMarkedText(std::string_view rows);
+
 // At most one may exist at a time, as it handles signals.
 class ResultOutput {
  public:

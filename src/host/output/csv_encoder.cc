@@ -1,11 +1,14 @@
-// RFC 4180 with a header line. Null is an empty field, and the empty string is "".
+// RFC 4180 with a header line. Null is an empty field, and the empty string is "". Alone on its
+// line null is "" too, because readers drop a blank line.
 
 #include <arrow/array.h>
 #include <arrow/record_batch.h>
 #include <arrow/type.h>
+#include <arrow/type_traits.h>
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "host/output/cell.h"
 #include "host/output/formats.h"
@@ -13,28 +16,49 @@
 namespace lacuna::host {
 namespace {
 
+enum class Formulas : uint8_t { kKept, kMarked };
+
+bool IsFormula(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  if (text.starts_with('=') || text.starts_with('@')) return true;
+  // A sign alone, or before a number, runs nothing.
+  return (text.starts_with('+') || text.starts_with('-')) &&
+         text.find_first_not_of("0123456789.", 1) != std::string_view::npos;
+}
+
+// Whether the values can be any text, unlike numbers and times.
+bool HoldsText(const arrow::DataType& type) {
+  return !arrow::is_primitive(type.id()) && !arrow::is_decimal(type.id());
+}
+
 // Quotes the field that runs from `start` to the end of `line`, if it needs that.
-void QuoteField(std::string& line, size_t start) {
+void QuoteField(std::string& line, size_t start, Formulas formulas) {
   const auto special = [](char c) { return c == ',' || c == '"' || c == '\n' || c == '\r'; };
   const std::string_view bare = std::string_view(line).substr(start);
-  if (!bare.empty() && std::ranges::none_of(bare, special)) return;
+  const bool marked = formulas == Formulas::kMarked && IsFormula(bare);
+  const bool blank = bare.find_first_not_of(" \t") == std::string_view::npos;
+  if (!marked && !blank && std::ranges::none_of(bare, special)) return;
   const std::string field(bare);
   line.resize(start);
-  line += '"';
+  line += marked ? "\"'" : "\"";
   for (const char c : field) line.append(c == '"' ? 2 : 1, c);
   line += '"';
 }
 
-Status PrintRows(const arrow::RecordBatch& batch, std::string& out) {
+Status PrintRows(const arrow::RecordBatch& batch, Formulas formulas, std::string& out) {
   LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kBare));
   const arrow::ArrayVector& columns = batch.columns();
+  std::vector<Formulas> in_column;
+  for (const auto& column : columns) {
+    in_column.push_back(HoldsText(*column->type()) ? formulas : Formulas::kKept);
+  }
   for (int64_t row = 0; row < batch.num_rows(); ++row) {
     for (size_t column = 0; column < columns.size(); ++column) {
       if (column > 0) out += ',';
-      if (columns[column]->IsNull(row)) continue;
+      if (columns[column]->IsNull(row) && columns.size() > 1) continue;
       const size_t start = out.size();
       printers[column](row, out);
-      QuoteField(out, start);
+      QuoteField(out, start, in_column[column]);
     }
     out += '\n';
   }
@@ -43,25 +67,29 @@ Status PrintRows(const arrow::RecordBatch& batch, std::string& out) {
 
 class CsvEncoder final : public Encoder {
  public:
-  CsvEncoder(const arrow::Schema& schema, size_t threads, Output output)
-      : threads_(threads), buffer_(std::move(output)) {
+  CsvEncoder(const arrow::Schema& schema, Formulas formulas, size_t threads, Output output)
+      : formulas_(formulas), threads_(threads), buffer_(std::move(output)) {
     std::string& out = buffer_.bytes();
     for (const auto& field : schema.fields()) {
       if (!out.empty()) out += ',';
       const size_t start = out.size();
       out += field->name();
-      QuoteField(out, start);
+      QuoteField(out, start, formulas);
     }
     out += '\n';
   }
 
   Status Write(const arrow::RecordBatch& batch) override {
-    return PrintInSlices(batch, threads_, PrintRows, buffer_);
+    const auto print = [this](const arrow::RecordBatch& slice, std::string& out) {
+      return PrintRows(slice, formulas_, out);
+    };
+    return PrintInSlices(batch, threads_, print, buffer_);
   }
 
   Status Finish(const Json& /*stats*/) override { return buffer_.Send(); }
 
  private:
+  const Formulas formulas_;
   const size_t threads_;
   PieceBuffer buffer_;
 };
@@ -70,7 +98,14 @@ class CsvEncoder final : public Encoder {
 
 Result<std::unique_ptr<Encoder>> OpenCsv(const Answer& answer, const EncoderOptions& options,
                                          Output output) {
-  return std::make_unique<CsvEncoder>(*answer.schema, options.threads, std::move(output));
+  return std::make_unique<CsvEncoder>(*answer.schema, Formulas::kKept, options.threads,
+                                      std::move(output));
+}
+
+Result<std::unique_ptr<Encoder>> OpenSpreadsheetCsv(const Answer& answer,
+                                                    const EncoderOptions& options, Output output) {
+  return std::make_unique<CsvEncoder>(*answer.schema, Formulas::kMarked, options.threads,
+                                      std::move(output));
 }
 
 }  // namespace lacuna::host

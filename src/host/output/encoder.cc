@@ -18,9 +18,10 @@ namespace {
 constexpr int64_t kCellsPerSlice = 16'384;
 constexpr size_t kPrintThreadsMax = 16;
 
-constexpr std::array<Format, 5> kFormats = {{
+constexpr std::array<Format, 6> kFormats = {{
     {"table", "text/plain; charset=utf-8", OpenTable},
     {"csv", "text/csv; charset=utf-8", OpenCsv},
+    {"spreadsheet", "text/csv; charset=utf-8", OpenSpreadsheetCsv},
     {"json", "application/json", OpenJson},
     {"arrow", "application/vnd.apache.arrow.stream", OpenArrow},
     {"parquet", "application/vnd.apache.parquet", OpenParquet},
@@ -33,7 +34,8 @@ Result<const Format*> FindFormat(std::string_view name) {
     if (format.name == name) return &format;
   }
   return Fail(Code::kInvalid, "bad_request",
-              "there is no format '{}'; choose table, csv, json, arrow or parquet", name);
+              "there is no format '{}'; choose table, csv, spreadsheet, json, arrow or parquet",
+              name);
 }
 
 std::shared_ptr<arrow::Schema> SchemaWithVersions(const Answer& answer) {

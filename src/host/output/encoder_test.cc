@@ -106,9 +106,9 @@ TEST(Cell, IntervalsKeepTheirThreeParts) {
             "14 months -2 days -25:00:00.000000001");
 }
 
-TEST(Csv, TellsNullFromEmptyAndQuotesWhatNeedsIt) {
+TEST(Csv, WritesNoBlankLineAndQuotesWhatNeedsIt) {
   EXPECT_EQ(Join(Encode("csv", ArrayOf(arrow::utf8(), R"([null, "", "a,\"b\"\n", "c"])"))),
-            "x\n\n\"\"\n\"a,\"\"b\"\"\n\"\nc\n");
+            "x\n\"\"\n\"\"\n\"a,\"\"b\"\"\n\"\nc\n");
 }
 
 TEST(Arrow, AStreamCutAfterAnyPieceIsAnError) {

@@ -16,6 +16,9 @@ Result<std::unique_ptr<Encoder>> OpenParquet(const Answer& answer, const Encoder
                                              Output output);
 Result<std::unique_ptr<Encoder>> OpenCsv(const Answer& answer, const EncoderOptions&,
                                          Output output);
+// CSV with a ' before any text that a spreadsheet would take for a formula.
+Result<std::unique_ptr<Encoder>> OpenSpreadsheetCsv(const Answer& answer, const EncoderOptions&,
+                                                    Output output);
 Result<std::unique_ptr<Encoder>> OpenJson(const Answer& answer, const EncoderOptions&,
                                           Output output);
 Result<std::unique_ptr<Encoder>> OpenTable(const Answer& answer, const EncoderOptions& options,

@@ -5,12 +5,11 @@
 
 #include "base/text.h"
 #include "host/wire/frames.h"
+#include "host/wire/request_json.h"
 
 namespace lacuna::host {
 namespace {
 
-// Copying and printing JSON recurse, so depth must be bounded where it comes in.
-constexpr int kJsonDepthMax = 16;
 // Ordinary queries are never kept out by large ones. The server's threads bound their number.
 constexpr uint64_t kUncountedBytesMax = uint64_t{64} << 10;
 
@@ -40,17 +39,7 @@ Result<Request> Request::Read(net::Exchange& exchange, RequestMemory& memory) {
 
 Result<Request> Request::FromJson(std::string_view text) {
   Request request;
-  bool too_deep = false;
-  try {
-    request.object_ = Json::parse(text, [&too_deep](int depth, Json::parse_event_t, Json&) {
-      too_deep = too_deep || depth > kJsonDepthMax;
-      return !too_deep;
-    });
-  } catch (const Json::exception& error) {
-    return BadRequest("the request is not JSON: {:.300}", error.what());
-  }
-  if (too_deep) return BadRequest("the request nests deeper than {} levels", kJsonDepthMax);
-  if (!request.object_.is_object()) return BadRequest("the request must be a JSON object");
+  LACUNA_ASSIGN(request.object_, ParseRequestJson(text));
   return request;
 }
 

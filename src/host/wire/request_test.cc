@@ -46,11 +46,13 @@ TEST(Request, FramesCutInsideOneAreRefused) {
 }
 
 TEST(Params, TakeTheirTypesFromTheirValues) {
-  const auto params =
-      ParamsFromJson(Json::parse(R"([1, 18446744073709551615, [1, 2.5], "a", null])"));
+  const auto params = ParamsFromJson(
+      Request::FromJson(R"({"params": [1, 18446744073709551615, [10, 2.5], "a", null, [1, 2e0]]})")
+          ->Any("params"));
   ASSERT_OK(params);
   EXPECT_EQ((*params)->schema()->ToString(),
-            "1: int64\n2: uint64\n3: list<item: double>\n4: string\n5: null");
+            "1: int64\n2: uint64\n3: list<item: decimal128(3, 1)>\n4: string\n5: null\n"
+            "6: list<item: double>");
 }
 
 TEST(Params, AMixedListIsRefusedByName) {
