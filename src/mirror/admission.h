@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,6 +24,8 @@ class Admission {
   // shrinks with each Write, and grows again after damage or a failed sync.
   virtual std::vector<format::FileChunks> Wanted() const = 0;
   virtual bool Has(const format::Footer& footer, uint32_t index) const = 0;
+  // Set if the chunk is read from another file's copy, as after a compaction.
+  virtual std::optional<Location> Borrowed(const format::Footer& footer, uint32_t index) const = 0;
   // What Begin found. `lacking` counts the first Wanted(), so here `held` includes what another
   // fill has only written.
   virtual const Coverage& coverage() const = 0;

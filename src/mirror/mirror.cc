@@ -313,6 +313,18 @@ std::vector<bool> Mirror::HasByHash(const std::string& table, std::span<const Di
   return held;
 }
 
+FileUses Mirror::Uses(const std::string& table, const Digest& id) {
+  const SparseFilePtr file = OrNothing(*parts_, [&] { return parts_->files.Find({table, id}); });
+  parts_->ledger.TrimCache();
+  return file ? FileUses{file->footer(), file->Uses(parts_->clock.now())} : FileUses();
+}
+
+void Mirror::Revive(const std::string& table, const Digest& id) {
+  const SparseFilePtr file = OrNothing(*parts_, [&] { return parts_->files.Find({table, id}); });
+  if (file) file->Revive();
+  parts_->ledger.TrimCache();
+}
+
 Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes) {
   return parts_->ledger.Healing([&]() -> Result<std::shared_ptr<void>> {
     const Budget::Turn turn = parts_->budget.TakeTurn(bytes, Budget::Dead::kFindFirst);

@@ -81,6 +81,11 @@ class Mirror {
   // occasions ReadByHash then finds nothing.
   std::vector<bool> HasByHash(const std::string& table, std::span<const Digest> hashes);
 
+  // Empty if the file is not held.
+  FileUses Uses(const std::string& table, const Digest& id);
+  // The newest version has this file, so none of it is dead. Eviction would find that out later.
+  void Revive(const std::string& table, const Digest& id);
+
   // Counts `bytes` against the budget, evicting if it must, until the result is destroyed. For
   // query spill. It never waits, and fails with kNoSpace.
   Result<std::shared_ptr<void>> Reserve(uint64_t bytes);

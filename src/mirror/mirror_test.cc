@@ -232,6 +232,11 @@ TEST_F(CarryTest, LargeCarryWaitsUntilTheQueryHasEnded) {
   const uint64_t held = HeldChunks();
   EXPECT_EQ(Fetches(output), 0);
   EXPECT_EQ(mirror_->usage().carried.chunks, 0);
+  const std::optional<Location> place =
+      Begin(output).value()->Borrowed(*output.footer, kChunks + 1);
+  ASSERT_TRUE(place);
+  EXPECT_EQ(place->file_name, PathOf(inputs[1]).filename());
+  EXPECT_EQ(place->offset, inputs[1].footer->chunk_range(1).offset);
   ASSERT_OK(mirror_->Tidy());
   const format::FileChunks all = output.AllChunks(kTable);
   EXPECT_EQ(mirror_->Examine({&all, 1}).held.chunks, 2 * kChunks);

@@ -50,8 +50,11 @@ uint64_t Length(const SparseFilePtr& file, uint32_t index) {
 
 class FillAdmission final : public Admission {
  public:
-  FillAdmission(Parts& parts, Purpose purpose)
-      : parts_(parts), purpose_(purpose), number_(++parts.fills_begun) {}
+  FillAdmission(Parts& parts, const Tenant& tenant)
+      : parts_(parts),
+        purpose_(tenant.purpose),
+        number_(++parts.fills_begun),
+        use_counted_(tenant.passing) {}
   FillAdmission(const FillAdmission&) = delete;
   FillAdmission& operator=(const FillAdmission&) = delete;
   ~FillAdmission() override {
@@ -68,7 +71,6 @@ class FillAdmission final : public Admission {
       PlanCarries();
     }
     for (const Need& need : needs_) {
-      if (purpose_ == Purpose::kAhead) need.file()->Revive();
       if (purpose_ != Purpose::kStaged) continue;
       if (const auto lacking = need.Lacking(); !lacking.empty()) need.file()->Retire(lacking);
     }
@@ -97,6 +99,14 @@ class FillAdmission final : public Admission {
   bool Has(const format::Footer& footer, uint32_t index) const override {
     const Result<const Need*> need = FindNeed(footer, index);
     return need.ok() && ((*need)->file()->Readable(index) || (*need)->Lender(index) != nullptr);
+  }
+
+  std::optional<Location> Borrowed(const format::Footer& footer, uint32_t index) const override {
+    const Result<const Need*> need = FindNeed(footer, index);
+    const Source* const lender = need.ok() ? (*need)->Lender(index) : nullptr;
+    if (lender == nullptr) return std::nullopt;
+    const SparseFile& file = *lender->file();
+    return Location{file.name().ToString(), file.footer()->chunk_range(lender->index()).offset};
   }
 
   const Coverage& coverage() const override { return coverage_; }
@@ -422,11 +432,9 @@ class FillAdmission final : public Admission {
     const auto count = [&](const Claim& claim) {
       if (purpose_ == Purpose::kQuery) {
         claim.file()->Use(claim.indexes(), use);
-        return;
+      } else {
+        claim.file()->Expect(claim.indexes(), now);
       }
-      // An expectation is worth one use at most, however often it is repeated.
-      for (const uint32_t index : claim.indexes())
-        claim.file()->Warm(index, static_cast<float>(now));
     };
     for (const Need& need : needs_) {
       count(need.claim);
@@ -448,15 +456,15 @@ class FillAdmission final : public Admission {
 
   std::mutex commit_mutex_;
   std::vector<Source> moves_;  // old copies, to be released by the commit
-  bool use_counted_ = false;
+  bool use_counted_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Admission>> OpenFill(Parts& parts,
                                             std::span<const format::FileChunks> needed,
-                                            Purpose purpose) {
-  auto fill = std::make_unique<FillAdmission>(parts, purpose);
+                                            const Tenant& tenant) {
+  auto fill = std::make_unique<FillAdmission>(parts, tenant);
   LACUNA_TRY(fill->Open(needed));
   return fill;
 }

@@ -14,7 +14,7 @@ namespace lacuna::mirror {
 // Makes one attempt, which evicts if it must and never waits for another fill.
 Result<std::unique_ptr<Admission>> OpenFill(Parts& parts,
                                             std::span<const format::FileChunks> needed,
-                                            Purpose purpose);
+                                            const Tenant& tenant);
 
 // Call it when the query is done with a result of OpenFill. The chunks that it read from other
 // files are then carried over in the background, if the fill was committed.

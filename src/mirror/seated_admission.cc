@@ -21,7 +21,7 @@ class SeatedAdmission final : public Admission {
                   Tenant tenant)
       : parts_(parts),
         needed_(std::move(needed)),
-        purpose_(tenant.purpose),
+        tenant_(tenant),
         seat_(parts.tenancy, tenant, BytesOf(needed_), [this] { return OpenAgain(); }, stop) {}
   SeatedAdmission(const SeatedAdmission&) = delete;
   SeatedAdmission& operator=(const SeatedAdmission&) = delete;
@@ -46,12 +46,17 @@ class SeatedAdmission final : public Admission {
     return fill && fill->Has(footer, index);
   }
 
+  std::optional<Location> Borrowed(const format::Footer& footer, uint32_t index) const override {
+    const auto fill = seat_.Peek();
+    return fill ? fill->Borrowed(footer, index) : std::nullopt;
+  }
+
   const Coverage& coverage() const override { return coverage_; }
 
   // Transfers call this, and must not wait. The read that misses the chunk has it fetched again.
   Status Write(const format::VerifiedChunk& chunk) override {
     if (const auto fill = seat_.Peek()) return fill->Write(chunk);
-    return purpose_ == Purpose::kQuery ? Status() : GaveWay();
+    return tenant_.purpose == Purpose::kQuery ? Status() : GaveWay();
   }
 
   Status Read(const format::Footer& footer, uint32_t index, std::span<char> buffer) override {
@@ -75,8 +80,8 @@ class SeatedAdmission final : public Admission {
   }
 
   Result<std::unique_ptr<Admission>> OpenAgain() {
-    if (opened_ && purpose_ != Purpose::kQuery) return GaveWay();
-    const auto open = [&] { return OpenFill(parts_, needed_, purpose_); };
+    if (opened_ && tenant_.purpose != Purpose::kQuery) return GaveWay();
+    const auto open = [&] { return OpenFill(parts_, needed_, tenant_); };
     auto fill = parts_.ledger.Healing(open);
     // Errands have the claims of queries that have ended.
     const bool no_room = !fill.ok() && fill.error().code == Code::kNoSpace;
@@ -85,7 +90,7 @@ class SeatedAdmission final : public Admission {
 
   Parts& parts_;
   const std::vector<format::FileChunks> needed_;
-  const Purpose purpose_;
+  const Tenant tenant_;
   Coverage coverage_;
   bool opened_ = false;
   mutable Tenancy::Seat seat_;

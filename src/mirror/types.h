@@ -9,6 +9,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
@@ -49,11 +50,11 @@ struct Options {
 
 enum class Purpose : uint8_t {
   kQuery,
-  // For a query that is only expected, of the newest version. It never waits for room, gives its
-  // own up to any query, and evicts only what is colder than a chunk that has just had one use.
+  // For a query that is only expected. It never waits for room, gives its own up to any query, and
+  // evicts only what is colder than a chunk that has just had one use.
   kAhead,
   // The same for files that no version has yet. It moves no held chunk, and what it fetches is dead
-  // until a version has it, so keep the admission for as long as that is expected.
+  // until Mirror::Revive, so keep the admission for as long as a commit is expected.
   kStaged,
 };
 
@@ -61,6 +62,9 @@ enum class Purpose : uint8_t {
 struct Tenant {
   Purpose purpose = Purpose::kQuery;
   uint64_t number = NextNumber();  // The lower has waited longer.
+  // For a scan that is larger than the budget. It counts no use, so what it fetches is the first to
+  // be evicted, by its own next fill.
+  bool passing = false;
 
   static uint64_t NextNumber() {
     static std::atomic<uint64_t> last = 0;
@@ -135,6 +139,19 @@ struct FilePresence {
   uint32_t leaves = 0;
   ChunkCount held;
   std::vector<bool> map;  // by chunk index
+};
+
+// How much the held chunks of one file have been used.
+struct FileUses {
+  format::FooterPtr footer;
+  // By index, for those that a query has used. Older uses count for less than 1.
+  std::vector<std::pair<uint32_t, double>> chunks;
+};
+
+// Where a chunk's bytes lie in the mirror's folder.
+struct Location {
+  std::string file_name;
+  uint64_t offset = 0;
 };
 
 struct PinInfo {

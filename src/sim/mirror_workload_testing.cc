@@ -269,7 +269,9 @@ class MirrorWorkload final : public Workload {
   // The publish is committed, or else abandoned.
   Status EndSpread(Random& random) {
     const auto staged = std::exchange(staged_, {});
-    return staged.empty() || random.Percent(50) ? Status() : FetchAhead(staged.back().first);
+    if (staged.empty() || random.Percent(50)) return {};
+    for (const Wish& wish : staged.back().first) mirror_->Revive(kTable, wish.file->footer->id());
+    return FetchAhead(staged.back().first);
   }
 
   Status Evict(Random& random) {

@@ -108,6 +108,10 @@ class SparseFile {
   bool SizeIntact() const;
 
   void Use(std::span<const uint32_t> indexes, const HeatClock::Use& use);
+  // Gives them the heat of one use, which their first real use does not add to.
+  void Expect(std::span<const uint32_t> indexes, double now);
+  // As FileUses::chunks.
+  std::vector<std::pair<uint32_t, double>> Uses(double now) const;
   // Raises a slot's heat to at least `heat`.
   void Warm(uint32_t index, float heat);
   float heat(uint32_t index) const;
@@ -150,6 +154,7 @@ class SparseFile {
     State state = State::kHole;
     bool reserved = false;
     bool dead = false;
+    bool only_expected = false;
 
     bool recorded() const { return state == State::kHeld || state == State::kEntering; }
   };

@@ -251,11 +251,33 @@ void SparseFile::Use(std::span<const uint32_t> indexes, const HeatClock::Use& us
   std::pair<float, float> last(-1, 0);
   for (const uint32_t index : indexes) {
     float& heat = slots_[index].heat;
+    if (std::exchange(slots_[index].only_expected, false)) heat = 0;
     if (heat != last.first) last = {heat, use.After(heat)};
     heat = last.second;
     slots_.back().heat = std::max(slots_.back().heat, heat);
   }
   heat_stale_ = true;
+}
+
+void SparseFile::Expect(std::span<const uint32_t> indexes, double now) {
+  const std::scoped_lock lock(mutex_);
+  for (const uint32_t index : indexes) {
+    Slot& slot = slots_[index];
+    slot.only_expected = slot.only_expected || slot.heat == 0;
+    slot.heat = std::max(slot.heat, static_cast<float>(now));
+  }
+  heat_stale_ = true;
+}
+
+std::vector<std::pair<uint32_t, double>> SparseFile::Uses(double now) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::pair<uint32_t, double>> uses;
+  for (uint32_t index = 0; index < footer_slot(); ++index) {
+    const Slot& slot = slots_[index];
+    if (slot.state != State::kHeld || slot.only_expected) continue;
+    uses.emplace_back(index, std::exp2(slot.heat - now));
+  }
+  return uses;
 }
 
 void SparseFile::Warm(uint32_t index, float heat) {

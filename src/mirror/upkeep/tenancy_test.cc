@@ -147,6 +147,13 @@ TEST_F(TenancyTest, FetchingAheadYieldsAtOnceAndEvictsNothingWarmer) {
   for (const TestFile& file : running.files) EXPECT_EQ(Lacking(file), 0);
 }
 
+TEST_F(TenancyTest, PassingScanEvictsOnlyItsOwnChunks) {
+  ASSERT_OK(Fill(0).Begin(*mirror_));
+  const Tenant scan{.passing = true};
+  for (int number = 1; number < 6; ++number) ASSERT_OK(Fill(number).Begin(*mirror_, scan));
+  for (const TestFile& kept : Fill(0).files) EXPECT_EQ(Lacking(kept), 0);
+}
+
 TEST_F(TenancyTest, StagedChunksGoFirstUnlessAVersionTakesThem) {
   for (const bool committed : {false, true}) {
     ASSERT_OK(mirror_->Evict({}));
@@ -154,7 +161,7 @@ TEST_F(TenancyTest, StagedChunksGoFirstUnlessAVersionTakesThem) {
     ASSERT_OK(Fill(first).Begin(*mirror_));
     ASSERT_OK(Fill(first + 1).Begin(*mirror_, {Purpose::kStaged}));
     if (committed) {
-      ASSERT_OK(Fill(first + 1).Begin(*mirror_, {Purpose::kAhead}));
+      for (const TestFile& file : Fill(first + 1).files) mirror_->Revive(kTable, file.footer->id());
     }
     ASSERT_OK(Fill(first + 2).Begin(*mirror_));
     for (const TestFile& kept : Fill(first + (committed ? 1 : 0)).files) {
