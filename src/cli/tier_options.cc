@@ -1,5 +1,9 @@
 #include "cli/tier_options.h"
 
+#include <iostream>
+#include <mutex>
+
+#include "base/text.h"
 #include "cli/command.h"
 
 namespace lacuna::cli {
@@ -15,6 +19,16 @@ Result<net::TierOptions> LoadTierOptions(const ConnectionSettings& settings) {
   }
   LACUNA_ASSIGN(options.tls, net::TlsContext::Load({settings.ca, settings.cert, settings.key}));
   return options;
+}
+
+void WaitOutRestarts(net::TierOptions& options, Duration patience) {
+  options.restart_patience = patience;
+  options.on_wait = [patience, told = std::make_shared<std::once_flag>()](const Error& cause) {
+    std::call_once(*told, [&] {
+      std::cerr << std::format("lacuna: waiting up to {} for origins: {}\n",
+                               FormatDuration(patience), Printable(cause.message));
+    });
+  };
 }
 
 }  // namespace lacuna::cli

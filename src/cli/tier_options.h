@@ -9,4 +9,7 @@ namespace lacuna::cli {
 // Loads the certificates and parses the origins' addresses. All four settings are required.
 Result<net::TierOptions> LoadTierOptions(const ConnectionSettings& settings);
 
+// For a command that a person or a job runs. It says on standard error when it first has to wait.
+void WaitOutRestarts(net::TierOptions& options, Duration patience);
+
 }  // namespace lacuna::cli

@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "host/api.h"
+#include "host/freshness/drop_watch.h"
 #include "host/memory_trimmer.h"
 #include "host/metrics.h"
 #include "host/spill_account.h"
@@ -70,6 +71,7 @@ class RunningHost final : public Host {
     options.filler.tls = options.tier.tls;
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
     heads_.emplace(*mirror_, *tier_, *filler_);
+    drop_watch_.emplace(*mirror_, *tier_, *heads_, options.tier.tls);
     LACUNA_TRY(StartEngine(options, memory));
     spill_.emplace(*mirror_, *engine_);
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
@@ -153,6 +155,7 @@ class RunningHost final : public Host {
   std::jthread learning_origins_;
   std::unique_ptr<fill::Filler> filler_;
   std::optional<Heads> heads_;
+  std::optional<DropWatch> drop_watch_;
   ThreadPool head_checks_{kQueriesRunningMax};
   std::optional<query::Engine> engine_;
   std::optional<SpillAccount> spill_;

@@ -14,7 +14,8 @@ namespace lacuna::mirror {
 namespace {
 
 constexpr std::string_view kMagic = "LCNFLOOR";
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kVersionWithoutLeast = 1;
 // Sequence numbers are leased in blocks, so that a release which moves no floor needs no sync.
 constexpr uint64_t kSequenceLease = 1'000'000;
 
@@ -50,7 +51,22 @@ Status CheckAgainst(const Head& floor, const Head& head) {
   return {};
 }
 
+void WriteToken(const format::Token& token, ByteWriter& out) {
+  out.String(token.table);
+  out.U64(token.number);
+  out.Hash(token.root);
+}
+
+format::Token ReadToken(ByteReader& in) { return {std::string(in.String()), in.U64(), in.Hash()}; }
+
 }  // namespace
+
+bool Floor::State::AllowsOlderThan(const format::Token& token) const {
+  const auto floor = heads.find(token.table);
+  const auto bound = least.find(token.table);
+  return (floor == heads.end() || floor->second.token.number < token.number) &&
+         (bound == least.end() || bound->second.number < token.number);
+}
 
 Floor::Floor(FileSystem& file_system, const Path& folder)
     : file_system_(file_system), folder_(folder), copies_{folder / "floor.a", folder / "floor.b"} {}
@@ -68,12 +84,12 @@ std::string Floor::Encode(const State& state) {
   body.U64(state.sequence_end);
   body.Varint(state.heads.size());
   for (const auto& [table, head] : state.heads) {
-    body.String(table);
-    body.U64(head.token.number);
-    body.Hash(head.token.root);
+    WriteToken(head.token, body);
     body.String(head.uuid);
     body.U64(static_cast<uint64_t>(head.released_unix_us));
   }
+  body.Varint(state.least.size());
+  for (const auto& [table, token] : state.least) WriteToken(token, body);
   ByteWriter file;
   file.Raw(kMagic);
   file.U32(kFormatVersion);
@@ -90,7 +106,7 @@ Result<Floor::State> Floor::Decode(std::string_view bytes) {
   ByteReader body(file.String());
   const Digest checksum = Sha256(bytes.substr(0, bytes.size() - file.rest().size()));
   if (file.Hash() != checksum || magic != kMagic) return damaged;
-  if (version != kFormatVersion) {
+  if (version != kFormatVersion && version != kVersionWithoutLeast) {
     return UnknownFormat(Code::kInvalid, "it", std::to_string(version),
                          std::to_string(kFormatVersion));
   }
@@ -98,13 +114,14 @@ Result<Floor::State> Floor::Decode(std::string_view bytes) {
   state.generation = body.U64();
   state.sequence_end = body.U64();
   for (size_t left = body.Count(); left > 0; --left) {
-    Head head;
-    head.token.table = body.String();
-    head.token.number = body.U64();
-    head.token.root = body.Hash();
+    Head head{ReadToken(body)};
     head.uuid = body.String();
     head.released_unix_us = static_cast<int64_t>(body.U64());
     state.heads.emplace(head.token.table, head);
+  }
+  for (size_t left = version == kVersionWithoutLeast ? 0 : body.Count(); left > 0; --left) {
+    const format::Token token = ReadToken(body);
+    state.least.emplace(token.table, token);
   }
   if (!body.done()) return damaged;
   return state;
@@ -188,16 +205,32 @@ std::vector<Head> Floor::List() const {
   return heads;
 }
 
+std::optional<format::Token> Floor::Least(std::string_view table) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = state_.least.find(table);
+  if (found == state_.least.end()) return std::nullopt;
+  return found->second;
+}
+
 bool Floor::damaged() const {
   const std::scoped_lock lock(mutex_);
   return damaged_;
 }
 
-Result<uint64_t> Floor::Release(std::span<const Head> heads) {
+Result<uint64_t> Floor::Release(std::span<const Head> heads,
+                                std::span<const format::Token> partners) {
   const std::scoped_lock lock(mutex_);
   if (damaged_) return DamagedError(folder_);
   bool must_save = next_sequence_ >= state_.sequence_end;
+  for (const format::Token& partner : partners) must_save |= state_.AllowsOlderThan(partner);
   for (const Head& head : heads) {
+    const auto least = state_.least.find(head.token.table);
+    if (least != state_.least.end() && head.token.number < least->second.number) {
+      return Fail(Code::kStale, "overtaken",
+                  "{} is older than {}, which was committed together with a version that this host "
+                  "has answered from; run the query again",
+                  head.token.ToString(), least->second.ToString());
+    }
     const auto floor = state_.heads.find(head.token.table);
     if (floor != state_.heads.end() && floor->second.token == head.token &&
         floor->second.uuid == head.uuid) {
@@ -211,6 +244,10 @@ Result<uint64_t> Floor::Release(std::span<const Head> heads) {
   const auto raise = [&, now = WallMicros()](State& state) {
     for (const Head& head : heads) {
       state.heads.insert_or_assign(head.token.table, head).first->second.released_unix_us = now;
+      state.least.erase(head.token.table);
+    }
+    for (const format::Token& partner : partners) {
+      if (state.AllowsOlderThan(partner)) state.least.insert_or_assign(partner.table, partner);
     }
   };
   if (must_save) {
@@ -228,6 +265,7 @@ Status Floor::Forget(std::string_view table) {
   if (damaged_) return DamagedError(folder_);
   State lowered = state_;
   lowered.heads.erase(std::string(table));
+  lowered.least.erase(std::string(table));
   return SaveLocked(std::move(lowered));
 }
 

@@ -40,6 +40,9 @@ class Floor {
   // Empty if the table has no floor yet.
   Result<std::optional<Head>> Get(std::string_view table) const;
   std::vector<Head> List() const;
+  // A version above the table's floor that was committed together with one that has been released.
+  // No older one may be released any more.
+  std::optional<format::Token> Least(std::string_view table) const;
   bool damaged() const;
 
   // Compares each head with its table's floor and raises them all, or none, durably. Returns the
@@ -47,7 +50,9 @@ class Floor {
   // touches the disk only if a floor moves. The caller has checked that each head descends from
   // the floor. Refuses with kStale: `overtaken` if a head is below its floor, `history_diverged`
   // if it has the floor's number and another root, `table_replaced` if it has another UUID.
-  Result<uint64_t> Release(std::span<const Head> heads);
+  // `partners` are versions of other tables that were committed together with these: see Least.
+  Result<uint64_t> Release(std::span<const Head> heads,
+                           std::span<const format::Token> partners = {});
 
   // These lower the floor, so only a user's explicit command may lead to them.
   // Drops one table's floor, so that its next release may be of any history.
@@ -63,6 +68,10 @@ class Floor {
     uint64_t generation = 0;
     uint64_t sequence_end = 1;  // No number from here on has been given out.
     std::map<std::string, Head, std::less<>> heads;
+    std::map<std::string, format::Token, std::less<>> least;
+
+    // Whether it lets a version of the token's table that is older than the token be released.
+    bool AllowsOlderThan(const format::Token& token) const;
   };
 
   Floor(FileSystem& file_system, const Path& folder);

@@ -1,6 +1,7 @@
 #include "net/tier.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -15,6 +16,12 @@ namespace {
 
 constexpr size_t kUploadPieceBytes = 448 << 10;
 constexpr uint64_t kPagesBytesPerRequest = kRequestBytesMax / 4;
+constexpr Duration kRestartPause = std::chrono::milliseconds(500);
+
+bool LacksOrigins(const Error& error) {
+  return error.reason == "origins_unreachable" || error.reason == reason::kTooFewOrigins ||
+         error.reason == reason::kOutcomeUnknown;
+}
 
 enum class Mode : uint8_t { kRead, kReadUntilDeadline, kChange };
 
@@ -87,14 +94,43 @@ struct Tier::State {
                       },
                       .persistent = mode == Mode::kReadUntilDeadline};
     const auto ask = mode == Mode::kChange ? AskInTurn : AskAny;
-    LACUNA_TRY(RunHere(ask(origins, directory.AnyOrder(), std::move(question), limit)));
+    LACUNA_TRY(Patiently(
+        limit, [&] { return RunHere(ask(origins, directory.AnyOrder(), question, limit)); }));
     return reply;
+  }
+
+  // Every call is safe to repeat, so it can wait for origins that are restarting.
+  Status Patiently(const Limit& limit, const std::function<Status()>& attempt) {
+    const TierOptions& options = origins.options();
+    std::optional<Deadline> gives_up;
+    Status doubt;
+    while (true) {
+      const Status status = attempt();
+      if (status.ok() || status.error().code != Code::kUnavailable) reached = true;
+      // A conflict settles it: an origin looks for the earlier try before it reports one.
+      if (status.ok() || status.error().code == Code::kConflict) return status;
+      if (status.error().reason == reason::kOutcomeUnknown) doubt = status;
+      const bool may_wait = reached && limit.deadline == Deadline::max() &&
+                            options.restart_patience > Duration() && LacksOrigins(status.error());
+      if (may_wait && !gives_up) {
+        gives_up = After(options.restart_patience);
+        if (options.on_wait) options.on_wait(status.error());
+      }
+      if (!may_wait || Clock::now() >= *gives_up || !SleepFor(Jitter(kRestartPause), limit.stop)) {
+        return doubt.ok() ? status : doubt;
+      }
+    }
+  }
+
+  Status WithRoster(std::string_view table, const Limit& limit,
+                    const std::function<Status(const Roster&)>& attempt) {
+    return Patiently(limit, [&] { return WithFreshRoster(table, limit, attempt); });
   }
 
   // Runs `attempt`, and once more if it fails and the tier has changed since, or may have moved a
   // blob up the ranking while the attempt walked down it.
-  Status WithRoster(std::string_view table, const Limit& limit,
-                    const std::function<Status(const Roster&)>& attempt) {
+  Status WithFreshRoster(std::string_view table, const Limit& limit,
+                         const std::function<Status(const Roster&)>& attempt) {
     LACUNA_TRY(format::CheckTableName(table));
     LACUNA_ASSIGN(const auto roster, directory.Current(limit));
     Status status = attempt(*roster);
@@ -144,6 +180,7 @@ struct Tier::State {
 
   Origins origins;
   Directory directory{origins};
+  std::atomic<bool> reached = false;
   std::mutex mutex;
   std::map<std::string, std::string> stages;  // By table.
 };

@@ -50,7 +50,7 @@ void QueryState::PinTables(std::vector<std::string> names) {
   ThrowIfStopped();
   auto roots = Take(source_.Resolve(names));
   for (size_t i = 0; i < names.size(); ++i) {
-    auto table = std::make_shared<Table>(Table{.root = std::move(roots[i])});
+    auto table = std::make_shared<Table>(Table{.name = names[i], .root = std::move(roots[i])});
     table->types.reserve(table->root->columns.size());
     for (const format::Column& column : table->root->columns) {
       table->types.push_back(ParseType(column.type));

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "duckdb/main/client_context_state.hpp"
+#include "duckdb/parser/tableref.hpp"
 #include "query/duck.h"
 #include "query/engine.h"
 #include "query/io/arrow_input.h"
@@ -21,6 +22,7 @@ namespace lacuna::query {
 
 // The version of a published table that this query has pinned.
 struct Table {
+  std::string name;  // as given to Source::Resolve
   std::shared_ptr<const format::Root> root;
   duck::vector<duck::LogicalType> types;  // of root->columns
 };
@@ -72,6 +74,7 @@ class QueryState : public duck::ClientContextState {
   bool answering = false;  // the sink has been called
   Foresight foresight = Foresight::kExact;
   duck::case_insensitive_map_t<InputTable> user_tables;
+  std::map<std::string, duck::unique_ptr<duck::TableRef>> scans_at_versions;  // version_syntax.h
 
  private:
   const EngineOptions& options_;

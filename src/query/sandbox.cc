@@ -9,6 +9,7 @@
 #include "duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
 #include "query/scan/table_scan.h"
+#include "query/scan/version_syntax.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -23,11 +24,24 @@ namespace {
 // Turning off file access is not enough: table functions can also start logging, run other
 // statements, or show other queries' spill files. So only those known to compute rows are kept.
 void ForbidTableFunctions(duck::DatabaseInstance& database) {
-  static const std::set<std::string> kAllowed = {
-      kScanFunction,   "range",        "generate_series",   "unnest",           "repeat",
-      "repeat_row",    "summary",      "json_each",         "json_tree",        "query",
-      "query_table",   "duckdb_types", "pg_timezone_names", "duckdb_functions", "duckdb_keywords",
-      "pragma_version"};
+  static const std::set<std::string> kAllowed = {kScanFunction,
+                                                 "range",
+                                                 "generate_series",
+                                                 "unnest",
+                                                 "repeat",
+                                                 "repeat_row",
+                                                 "summary",
+                                                 "json_each",
+                                                 "json_tree",
+                                                 "query",
+                                                 "query_table",
+                                                 "duckdb_types",
+                                                 "pg_timezone_names",
+                                                 "duckdb_functions",
+                                                 "duckdb_keywords",
+                                                 "pragma_version",
+                                                 kVersionFunction,
+                                                 kRowsSinceFunction};
   auto& schema = duck::Catalog::GetSystemCatalog(database).GetSchema(
       duck::CatalogTransaction::GetSystemTransaction(database), DEFAULT_SCHEMA);
   schema.Scan(duck::CatalogType::TABLE_FUNCTION_ENTRY, [](duck::CatalogEntry& entry) {

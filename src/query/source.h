@@ -25,6 +25,9 @@ struct ScanSize {
   uint64_t bytes_missing = 0;  // those of them that would be fetched
 };
 
+// Before a VersionName given to Resolve: only the rows that were added since that version.
+inline constexpr char kAddedSince = '+';
+
 // One for each call of Engine::Run, which calls it from several threads at once and returns its
 // errors unchanged. Whatever it returns must have been checked against the hash that names it.
 class Source {
@@ -36,7 +39,8 @@ class Source {
 
   // Pins the version of each table for this query, and returns their roots in order. Names are in
   // lower case, and none is asked for twice. Most statements make one call, with all their tables.
-  // Fails with kNotFound if one is not a table.
+  // A name may also be a VersionName, alone or after kAddedSince. Fails with kNotFound if one is
+  // not a table.
   virtual Result<std::vector<std::shared_ptr<const format::Root>>> Resolve(
       std::span<const std::string> tables) = 0;
 

@@ -6,7 +6,7 @@
 
 #include "base/text.h"
 #include "duckdb/parser/expression/subquery_expression.hpp"
-#include "duckdb/parser/parsed_data/create_info.hpp"
+#include "duckdb/parser/parsed_data/create_type_info.hpp"
 #include "duckdb/parser/parsed_expression_iterator.hpp"
 #include "duckdb/parser/parser.hpp"
 #include "duckdb/parser/query_node/list.hpp"
@@ -16,6 +16,7 @@
 #include "duckdb/parser/tableref/list.hpp"
 #include "format/token.h"
 #include "query/query_state.h"
+#include "query/scan/version_syntax.h"
 
 namespace lacuna::query {
 namespace {
@@ -175,6 +176,12 @@ Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
                      "Tables are changed with `lacuna publish`",
                      duck::StatementTypeToString(read->type)));
   }
+  for (const auto& step : statement.preparations) {
+    const auto& values =
+        step->Cast<duck::CreateStatement>().info->Cast<duck::CreateTypeInfo>().query;
+    if (values) TakeOutAtClauses(context, *values->Cast<duck::SelectStatement>().node);
+  }
+  TakeOutAtClauses(context, *read->Cast<duck::SelectStatement>().node);
   NameFinder finder(query);
   finder.Visit(*read->Cast<duck::SelectStatement>().node);
   query.PinTables(finder.Names());

@@ -166,11 +166,11 @@ def test_releases_stay_in_order_while_publishes_race_with_queries(cluster):
 def test_a_reply_after_four_seconds_is_used_for_all_tables_together(cluster):
     tokens = {table: publish(cluster, numbers(1), table=table) for table in "tuv"}
     with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
-        relay.hold("head")
+        relay.hold("heads")
         slow = pool.submit(cluster.host.query, "SELECT count(*) FROM t, u, v WHERE t.id < 0")
         assert relay.holding.wait(30)
         time.sleep(4)
-        assert relay.calls.count("head") >= 3
+        assert relay.calls.count("heads") == 1
         relay.resume()
         assert slow.result()["versions"] == tokens
 

@@ -5,6 +5,8 @@ import subprocess
 
 import pytest
 from host_support import CHUNK_BYTES, SUM, numbers, publish, refusal, sparse_files, sum_of, write
+from publishing import refusal as refusal_of
+from publishing import start
 
 from harness.tier import blob_paths
 
@@ -79,3 +81,16 @@ def test_a_host_does_not_start_where_it_could_never_evict(cluster):
         pytest.skip("can't mount a file system here")
     done = subprocess.run([*on_ramfs, *host.argv], capture_output=True, text=True, timeout=30)
     assert done.returncode == 1 and "can't punch holes" in done.stderr
+
+
+def test_a_publish_waits_out_the_restart_of_one_of_three_origins(make_cluster, tmp_path):
+    cluster, data = make_cluster(origins=3), numbers(1)
+    source = write(tmp_path / "a.parquet", data)
+    cluster.publish("t", write(tmp_path / "first.parquet", data.slice(1)))
+    cluster.origins[1].stop()
+    assert "3 copies" in refusal_of(cluster, "publish", "t", source, "--origin-wait=1s")
+    with start(cluster, "publish", "t", source, "--origin-wait=5m") as waiting:
+        assert "waiting up to" in waiting.stderr.readline()
+        cluster.origins[1].start()
+        assert waiting.communicate(timeout=120)[0].startswith("t@2-")
+    assert cluster.host.rows(SUM) == sum_of(data, data.slice(1))

@@ -36,10 +36,12 @@ uint64_t Percent(uint64_t part, uint64_t whole) {
 }
 
 std::string Title(const Json& picture) {
-  return std::format("{}@{}: {} row groups x {} columns, {} held of {}", TextAt(picture, "table"),
+  const uint64_t held = CountAt(picture, "held_bytes");
+  const uint64_t others = std::max(held, picture.value("table_held_bytes", held)) - held;
+  return std::format("{}@{}: {} row groups x {} columns, {} held of {}{}", TextAt(picture, "table"),
                      CountAt(picture, "number"), CountAt(picture, "row_groups"),
-                     picture.at("columns").size(), SizeAt(picture, "held_bytes"),
-                     SizeAt(picture, "bytes"));
+                     picture.at("columns").size(), FormatSize(held), SizeAt(picture, "bytes"),
+                     others > 0 ? std::format("; {} of other versions", FormatSize(others)) : "");
 }
 
 Line Average(std::span<const Line> band) {

@@ -27,7 +27,10 @@ struct SqlArguments {
   void AddOptions(CLI::App& command) {
     command.add_option("SQL", sql, "One read-only statement, or - to read it from standard input")
         ->required();
-    command.add_option("--at", at, "Read a table at a token or TABLE@NUMBER, not at its latest")
+    command
+        .add_option(
+            "--at", at,
+            "A token, or TABLE@ and a number, tag or time; or a tag, time or pin for all tables")
         ->type_name("VERSION")
         ->allow_extra_args(false);
     command.add_option("--params", params, "An array for ? and $1, or an object for $name")
@@ -108,12 +111,15 @@ Status RunQuery(const QueryArguments& arguments) {
 std::string DescribeExplanation(const Json& reply) {
   std::string text;
   for (const auto& [table, need] : reply.at("tables").items()) {
+    for (const std::string token : reply.at("versions")) {
+      if (token.starts_with(table + '@')) text += token + '\n';
+    }
     text += std::format(
-        "{}\n  needs     {} in {} chunks, of {} row groups in {} files\n"
+        "  needs     {} in {} chunks, of {} row groups in {} files\n"
         "  held      {} in {} chunks\n  to fetch  {}\n",
-        reply.at("versions").at(table).get<std::string>(), SizeAt(need, "bytes_needed"),
-        CountAt(need, "chunks_needed"), CountAt(need, "row_groups"), CountAt(need, "files"),
-        SizeAt(need, "bytes_held"), CountAt(need, "chunks_held"), SizeAt(need, "bytes_to_fetch"));
+        SizeAt(need, "bytes_needed"), CountAt(need, "chunks_needed"), CountAt(need, "row_groups"),
+        CountAt(need, "files"), SizeAt(need, "bytes_held"), CountAt(need, "chunks_held"),
+        SizeAt(need, "bytes_to_fetch"));
   }
   if (text.empty()) return "The query reads no table.\n";
   if (reply.at("estimate") == "at_most") text += "Values found as it runs may rule more out.\n";
@@ -128,7 +134,8 @@ std::string DescribeFetch(const Json& reply) {
                                  SizeAt(stats, "bytes_fetched"), SecondsAt(stats, "seconds"));
   if (!reply.at("pin").is_null()) {
     text +=
-        std::format("Pinned as '{}'. To query it offline, add --at with:\n", TextAt(reply, "pin"));
+        std::format("Pinned as '{}'. To query it offline, give --at that name, which stands for:\n",
+                    TextAt(reply, "pin"));
   }
   return text + TokenLines(reply);
 }

@@ -38,6 +38,9 @@ std::string DescribeStatus(const Json& status) {
   for (const Json& pin : status.at("pins")) {
     text += std::format("Pin      {}: {} in {} chunks, since {}\n", TextAt(pin, "name"),
                         SizeAt(pin, "bytes"), CountAt(pin, "chunks"), TextAt(pin, "made"));
+    for (const Json& token : pin.value("versions", Json::array())) {
+      text += std::format("         {}\n", Printable(token.get<std::string>()));
+    }
   }
   for (const Json& table : status.at("tables")) {
     text += std::format("Table    {}: {} held", TextAt(table, "name"), SizeAt(table, "held_bytes"));

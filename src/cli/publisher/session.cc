@@ -81,6 +81,7 @@ CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::str
         arguments.table = format::FoldCase(arguments.table);
         LACUNA_TRY(format::CheckTableName(arguments.table));
         LACUNA_ASSIGN(net::TierOptions options, LoadTierOptions(arguments.connection));
+        WaitOutRestarts(options, arguments.origin_wait);
         options.idle_connections_max = std::max(options.idle_connections_max, arguments.jobs);
         LACUNA_ASSIGN(arguments.state_dir, StateDirOf(arguments));
         Session session(arguments, options, name);
@@ -89,6 +90,8 @@ CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::str
   command.add_option("TABLE", arguments.table, "The table's name")->required();
   command.add_flag("--json", arguments.json, "Print the result as JSON");
   AddConnectionSettings(command, arguments.connection);
+  Setting(command, "origin-wait", arguments.origin_wait,
+          "How long to wait for origins that are restarting (default: 30s)");
   return command;
 }
 

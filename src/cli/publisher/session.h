@@ -19,6 +19,7 @@ struct TableArguments {
   std::string table;
   ConnectionSettings connection;
   bool json = false;
+  Duration origin_wait = std::chrono::seconds(30);
   size_t jobs = CoreCount();
   Path state_dir;
   Path temp_dir;

@@ -16,21 +16,25 @@ namespace {
 
 constexpr uint64_t kWidthDefault = 100;
 constexpr uint64_t kWidthMax = 2000;
+// How far back it looks for the version of which most is held.
+constexpr uint64_t kNumbersTriedMax = 10'000;
+constexpr size_t kVersionsTriedMax = 32;
 
 class Painter {
  public:
-  Painter(mirror::Mirror& mirror, const format::Root& root, uint64_t width)
+  Painter(mirror::Mirror& mirror, const format::Root& root,
+          std::span<const mirror::FilePresence> files, uint64_t width)
       : mirror_(mirror),
         root_(root),
         row_groups_(root.tree.summary.row_groups),
         width_(std::min(width, row_groups_)),
-        held_(root.columns.size(), std::vector<uint64_t>(width_)) {}
+        held_(root.columns.size(), std::vector<uint64_t>(width_)) {
+    for (const mirror::FilePresence& file : files) files_.emplace(file.id, &file);
+    if (root_.tree.files && width_ > 0) FindFiles(*root_.tree.files, 0);
+  }
 
   // Only a footer says which chunks are which column's, so it reads that of each file with a chunk.
   Status Paint(size_t threads, const std::stop_token& stop) {
-    LACUNA_ASSIGN(const std::vector<mirror::FilePresence> files, mirror_.Presence(root_.table));
-    for (const mirror::FilePresence& file : files) files_.emplace(file.id, &file);
-    if (root_.tree.files && width_ > 0) FindFiles(*root_.tree.files, 0);
     return ParallelFor(placed_.size(), threads, [&](size_t index) -> Status {
       if (stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "the client has gone");
       PaintFile(placed_[index]);
@@ -81,6 +85,7 @@ class Painter {
         placed_.push_back({{.id = file.entry.id, .written_at = file.entry.written_at},
                            found->second,
                            first_row_group});
+        held_bytes_ += found->second->held.bytes;
       }
       first_row_group += file.entry.row_groups;
     }
@@ -99,7 +104,6 @@ class Painter {
       suppliers.push_back(format::SupplyingColumn(placed.entry, *footer, column));
     }
     const std::scoped_lock lock(mutex_);
-    held_bytes_ += file.held.bytes;
     for (size_t column = 0; column < suppliers.size(); ++column) {
       const std::optional<uint32_t>& supplier = suppliers[column];
       if (!supplier) continue;
@@ -117,7 +121,7 @@ class Painter {
   const format::Root& root_;
   const uint64_t row_groups_;
   const uint64_t width_;
-  std::unordered_map<Digest, const mirror::FilePresence*> files_;  // During Paint.
+  std::unordered_map<Digest, const mirror::FilePresence*> files_;
   std::vector<PlacedFile> placed_;
   std::mutex mutex_;
   std::vector<std::vector<uint64_t>> held_;  // Row groups, by column and cell.
@@ -145,14 +149,42 @@ Result<std::shared_ptr<const format::Root>> FindRoot(const Parts& parts, const s
               hint.empty() ? "; query it first, or name a version that was read" : hint);
 }
 
+// After a publish or a re-sort, what is held may belong only to earlier versions.
+std::shared_ptr<const format::Root> BestHeld(mirror::Mirror& mirror,
+                                             std::shared_ptr<const format::Root> newest,
+                                             std::span<const mirror::FilePresence> files,
+                                             uint64_t table_bytes) {
+  std::shared_ptr<const format::Root> best = newest;
+  uint64_t best_bytes = Painter(mirror, *best, files, 1).held_bytes();
+  const uint64_t oldest = newest->number - std::min(newest->number, kNumbersTriedMax);
+  size_t tried = 0;
+  for (uint64_t number = newest->number - 1;
+       number > oldest && tried < kVersionsTriedMax && best_bytes * 2 < table_bytes; --number) {
+    const std::optional<format::Token> token = mirror.Recall(newest->table, number);
+    auto root = token ? mirror.GetRoot(token->table, token->root) : nullptr;
+    if (!root) continue;
+    ++tried;
+    if (const uint64_t bytes = Painter(mirror, *root, files, 1).held_bytes(); bytes > best_bytes) {
+      best = std::move(root);
+      best_bytes = bytes;
+    }
+  }
+  return best;
+}
+
 }  // namespace
 
 Status Picture(const Call& call) {
   const std::string table = call.request.Text("table");
   const uint64_t width = std::min(call.request.Count("width", kWidthDefault), kWidthMax);
   LACUNA_TRY(call.request.Check());
-  LACUNA_ASSIGN(const auto root, FindRoot(call.parts, table));
-  Painter painter(call.parts.mirror, *root, width);
+  mirror::Mirror& mirror = call.parts.mirror;
+  LACUNA_ASSIGN(auto root, FindRoot(call.parts, table));
+  LACUNA_ASSIGN(const std::vector<mirror::FilePresence> files, mirror.Presence(root->table));
+  uint64_t table_bytes = 0;
+  for (const mirror::FilePresence& file : files) table_bytes += file.held.bytes;
+  if (table.find('@') == std::string::npos) root = BestHeld(mirror, root, files, table_bytes);
+  Painter painter(mirror, *root, files, width);
   LACUNA_TRY(painter.Paint(call.parts.threads, call.stop));
   const format::Summary& summary = root->tree.summary;
   return call.reply.EndWith({{"table", root->table},
@@ -162,6 +194,7 @@ Status Picture(const Call& call) {
                              {"row_groups", summary.row_groups},
                              {"bytes", summary.bytes},
                              {"held_bytes", painter.held_bytes()},
+                             {"table_held_bytes", table_bytes},
                              {"columns", painter.Columns()}});
 }
 

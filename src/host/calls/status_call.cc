@@ -35,7 +35,10 @@ Result<Json> DescribePins(mirror::Mirror& mirror) {
   LACUNA_ASSIGN(const std::vector<mirror::PinInfo> pins, mirror.Pins());
   Json described = Json::array();
   for (const mirror::PinInfo& pin : pins) {
+    Json versions = Json::array();
+    for (const format::Token& token : pin.versions) versions.push_back(token.ToString());
     described.push_back({{"name", pin.name},
+                         {"versions", versions},
                          {"chunks", pin.pinned.chunks},
                          {"bytes", pin.pinned.bytes},
                          {"made", FormatWallMicros(pin.made_unix_us)}});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/parallel.h"
 #include "base/text.h"
 
 namespace lacuna::host {
@@ -12,13 +13,15 @@ namespace {
 constexpr Duration kBestEffortTimeout = std::chrono::seconds(1);
 // Past this many versions, running the query again is cheaper than following parents.
 constexpr uint64_t kParentsFollowedMax = 64;
+constexpr size_t kRootsLoadedAtOnceMax = 64;
+constexpr size_t kResolvedNamesMax = 10'000;
 
 // Whether an origin gave this error as its answer, as opposed to giving none.
 bool IsAnswer(const Error& error) {
   // A server that can't prove that it is an origin has said nothing.
   if (error.reason == "wrong_role" || error.reason == "bad_certificate") return false;
   return error.code == Code::kNotFound || error.code == Code::kDenied ||
-         error.code == Code::kCancelled;
+         error.code == Code::kStale || error.code == Code::kCancelled;
 }
 
 Error Unconfirmed(std::string_view what, const Error& cause) {
@@ -28,31 +31,44 @@ Error Unconfirmed(std::string_view what, const Error& cause) {
 }
 
 Error OffTheFloor(std::string_view reason, const format::Token& floor, std::string_view finding) {
-  return Fail(Code::kStale, reason,
-              "this host has answered from {}, but {}; if the origins were meant to go back, run "
-              "`lacuna accept-history {}`",
-              floor.ToString(), finding, floor.table);
+  return Fail(
+      Code::kStale, reason,
+      "this host has seen {} as the latest, but {}; if the origins were meant to go back, run "
+      "`lacuna accept-history {}`",
+      floor.ToString(), finding, floor.table);
 }
 
-Status CheckAgainstFloor(const net::HeadReply& reply, const mirror::Head& floor) {
-  const format::Token& head = reply.head.token;
-  if (head == floor.token) return {};
-  if (reply.head.uuid != floor.uuid) {
-    return OffTheFloor("table_replaced", floor.token,
-                       "the origins now have another table of that name");
-  }
-  if (head.number < floor.token.number) {
-    return OffTheFloor("head_behind", floor.token,
+Status CheckAgainstFloor(const net::HeadsReply::Found& found, const format::Token& floor) {
+  const format::Token& head = found.version->token;
+  if (head == floor) return {};
+  if (head.number < floor.number) {
+    return OffTheFloor("head_behind", floor,
                        std::format("the origins' latest is only version {}", head.number));
   }
-  if (head.number == floor.token.number || !reply.descends) {
-    return OffTheFloor("history_diverged", floor.token,
+  if (head.number == floor.number || !found.descends) {
+    return OffTheFloor("history_diverged", floor,
                        std::format("the origins' version {} does not come from it", head.number));
   }
   return {};
 }
 
-Error Expired(const format::Token& token) {
+std::vector<mirror::PinInfo> PinsOrNone(mirror::Mirror& mirror) {
+  Result<std::vector<mirror::PinInfo>> pins = mirror.Pins();
+  return pins.ok() ? *std::move(pins) : std::vector<mirror::PinInfo>();
+}
+
+net::HeadsRequest RequestAt(const format::VersionName& name) {
+  return {.time_ms = name.time_ms, .tag = name.time_ms ? std::nullopt : std::optional(name.tag)};
+}
+
+Error Expired(const net::Version& version) {
+  const format::Token& token = version.token;
+  if (version.dropped) {
+    return Fail(Code::kStale, kVersionExpired,
+                "{} is of a table that was dropped, and this host does not hold all that the query "
+                "needs",
+                token.ToString());
+  }
   return Fail(Code::kStale, kVersionExpired,
               "{} has expired, and this host does not hold all that the query needs; choose a "
               "version from `lacuna log {}`",
@@ -65,7 +81,7 @@ Status CheckServed(const format::Token& token, const net::Version& version) {
                 "the origins have no {}; their version {} is {}", token.ToString(), token.number,
                 version.token.ToString());
   }
-  if (version.expired) return Expired(token);
+  if (version.expired) return Expired(version);
   return {};
 }
 
@@ -81,24 +97,55 @@ Heads::~Heads() {
   mirror_.SetVersionSource(nullptr);
 }
 
-Result<Pinned> Heads::PinLatest(const std::string& table, const net::Limit& limit) {
-  if (!format::CheckTableName(table).ok()) return NoSuchTable(table, limit.stop);
-  // The floor is read before the question is sent, so a true head can't be below it.
-  LACUNA_ASSIGN(const std::optional<mirror::Head> floor, mirror_.floor().Get(table));
-  LACUNA_ASSIGN(const net::Version head, AskHead(table, floor, limit));
+Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables,
+                                             const net::Limit& limit) {
+  // The floors are read before the question is sent, so a true head can't be below them.
+  net::HeadsRequest request;
+  std::vector<std::string> uuids;
+  for (const std::string& table : tables) {
+    if (!format::CheckTableName(table).ok()) return NoSuchTable(table, limit.stop);
+    LACUNA_ASSIGN(const std::optional<mirror::Head> floor, mirror_.floor().Get(table));
+    request.tables.push_back({table, floor ? std::optional(floor->token) : std::nullopt});
+    uuids.push_back(floor ? floor->uuid : "");
+  }
+  for (const std::string& table : tables) {
+    if (auto least = mirror_.floor().Least(table)) request.tables.push_back({table, least});
+  }
+  LACUNA_ASSIGN(const net::HeadsReply reply, AskHeads(request, limit));
   const Clock::time_point confirmed_at = Clock::now();
+  for (size_t i = 0; i < request.tables.size(); ++i) {
+    const auto& [table, floor] = request.tables[i];
+    const std::optional<net::Version>& head = reply.tables[i].version;
+    if (i < tables.size() && floor && head && head->uuid != uuids[i]) {
+      return OffTheFloor("table_replaced", *floor,
+                         "the origins now have another table of that name");
+    }
+    LACUNA_TRY(CheckHead(reply.tables[i], floor, limit.stop));
+  }
 
-  Pinned pinned{.token = head.token, .latest = true};
-  if (floor) pinned.floor = floor->token;
-  LACUNA_ASSIGN(pinned.root, LoadRoot(head.token, limit.stop));
+  std::vector<Pinned> heads(tables.size());
+  std::vector<Pinned*> rootless;
+  for (size_t i = 0; i < tables.size(); ++i) {
+    const format::Token& token = reply.tables[i].version->token;
+    heads[i] = {token, mirror_.GetRoot(token.table, token.root), true, request.tables[i].floor};
+    for (const net::Version& partner : reply.tables[i].partners) {
+      heads[i].partners.push_back(partner.token);
+    }
+    if (!heads[i].root) rootless.push_back(&heads[i]);
+  }
+  LACUNA_TRY(ParallelFor(rootless.size(), kRootsLoadedAtOnceMax, [&](size_t i) -> Status {
+    LACUNA_ASSIGN(rootless[i]->root, LoadRoot(rootless[i]->token, limit.stop));
+    return {};
+  }));
 
   const std::scoped_lock lock(heard_mutex_);
-  Heard& heard = heard_[table];
-  if (!heard.latest || heard.latest->number <= head.token.number) {
+  for (const Pinned& head : heads) {
+    Heard& heard = heard_[head.token.table];
+    if (heard.latest && heard.latest->number > head.token.number) continue;
     heard.latest = head.token;
     heard.confirmed_at = confirmed_at;
   }
-  return pinned;
+  return heads;
 }
 
 std::shared_ptr<const format::Root> Heads::FloorRoot(const std::string& table) const {
@@ -106,35 +153,67 @@ std::shared_ptr<const format::Root> Heads::FloorRoot(const std::string& table) c
   return floor.ok() && *floor ? mirror_.GetRoot(table, (*floor)->root) : nullptr;
 }
 
-Result<net::Version> Heads::AskHead(const std::string& table,
-                                    const std::optional<mirror::Head>& floor,
-                                    const net::Limit& limit) {
-  const auto reply = tier_.Latest(table, floor ? std::optional(floor->token) : std::nullopt, limit);
+Result<net::HeadsReply> Heads::AskHeads(const net::HeadsRequest& request, const net::Limit& limit) {
+  Result<net::HeadsReply> reply = tier_.Heads(request, limit);
+  if (reply.ok() || IsAnswer(reply.error())) return reply;
+  const std::string& first = request.tables.front().table;
+  const bool several = std::ranges::any_of(
+      request.tables, [&](const auto& wanted) { return wanted.table != first; });
+  return Unconfirmed(several ? std::format("the latest versions of {} and other tables", first)
+                             : std::format("the latest version of {}", first),
+                     reply.error());
+}
+
+Status Heads::CheckHead(const net::HeadsReply::Found& found,
+                        const std::optional<format::Token>& floor, const std::stop_token& stop) {
+  if (found.dropped) {
+    return Fail(Code::kNotFound, net::reason::kTableDropped,
+                "the table '{}' has been dropped; ask its publisher", found.table);
+  }
+  if (!floor) return found.version ? Status() : NoSuchTable(found.table, stop);
+  if (found.version) return CheckAgainstFloor(found, *floor);
+  return OffTheFloor("head_behind", *floor, "the origins no longer have that table");
+}
+
+Result<format::Token> Heads::AskTagOrTime(const format::VersionName& name,
+                                          const net::Limit& limit) {
+  const std::string text = name.ToString();
+  std::unique_lock lock(heard_mutex_);
+  const std::optional<format::Token> known =
+      resolved_.contains(text) ? std::optional(resolved_.at(text)) : std::nullopt;
+  lock.unlock();
+  net::HeadsRequest request = RequestAt(name);
+  request.tables.push_back({name.table});
+  // It can't have come to mean another version, but it may have been removed, or have expired.
+  const Result<net::HeadsReply> reply =
+      tier_.Heads(request, {known ? After(kBestEffortTimeout) : limit.deadline, limit.stop});
   if (!reply.ok()) {
-    if (!IsAnswer(reply.error())) {
-      return Unconfirmed(std::format("the latest version of {}", table), reply.error());
-    }
-    if (reply.error().code != Code::kNotFound) return reply.error();
-    if (!floor) return NoSuchTable(table, limit.stop);
-    return OffTheFloor("head_behind", floor->token, "the origins no longer have that table");
+    if (IsAnswer(reply.error())) return reply.error();
+    if (known) return *known;
+    return Fail(Code::kMissing, kOriginsUnreachable,
+                "no origin said which version {} is ({}); try again when one can be reached", text,
+                reply.error().message);
   }
-  if (reply->head.token.table != table) {
-    return Fail(Code::kStale, "latest_unconfirmed",
-                "asked for the latest version of {}, an origin named {}; check its log", table,
-                reply->head.token.ToString());
+  const std::optional<net::Version>& version = reply->tables.front().version;
+  if (!version) {
+    if (name.time_ms) return NoSuchTable(name.table, limit.stop);
+    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+                "the tag '{}' names no version of '{}'; name one for that table too", name.tag,
+                name.table);
   }
-  if (floor) {
-    LACUNA_TRY(CheckAgainstFloor(*reply, *floor));
-  }
-  return reply->head;
+  if (version->expired) return Expired(*version);
+  lock.lock();
+  if (resolved_.size() == kResolvedNamesMax) resolved_.clear();
+  return resolved_[text] = version->token;
 }
 
 Result<Pinned> Heads::PinNamed(const format::VersionName& name, const net::Limit& limit) {
+  if (!format::CheckTableName(name.table).ok()) return NoSuchTable(name.table, limit.stop);
   std::optional<format::Token> token = name.token();
-  if (!token) token = mirror_.Recall(name.table, name.number);
-  const bool number_is_new = !token;
-  if (number_is_new) {
-    LACUNA_ASSIGN(token, AskNumber(name, limit));
+  if (!token && name.number > 0) token = mirror_.Recall(name.table, name.number);
+  const bool number_is_new = !token && name.number > 0;
+  if (!token) {
+    LACUNA_ASSIGN(token, number_is_new ? AskNumber(name, limit) : AskTagOrTime(name, limit));
   } else if (mirror_.GetRoot(name.table, token->root) == nullptr) {
     // Origins also store the roots of commits that never happened.
     LACUNA_TRY(CheckStillServed(*token, limit.stop));
@@ -154,7 +233,7 @@ Result<Pinned> Heads::PinNamed(const format::VersionName& name, const net::Limit
 Result<format::Token> Heads::AskNumber(const format::VersionName& name, const net::Limit& limit) {
   const Result<net::Version> version = tier_.Resolve(name.table, name.number, limit);
   if (version.ok()) {
-    if (version->expired) return Expired(version->token);
+    if (version->expired) return Expired(*version);
     return version->token;
   }
   const Error& error = version.error();
@@ -182,14 +261,40 @@ Result<std::shared_ptr<const format::Root>> Heads::LoadRoot(const format::Token&
   return root;
 }
 
-Result<std::vector<std::string>> Heads::ListTables(const net::Limit& limit) {
-  const Result<net::TableList> list = tier_.Tables(limit);
-  if (!list.ok()) {
-    return IsAnswer(list.error()) ? list.error() : Unconfirmed("the list of tables", list.error());
-  }
+Result<std::vector<std::string>> Heads::ListTables(const net::Limit& limit,
+                                                   const std::optional<format::VersionName>& at) {
+  const auto failure = [](const Error& error) {
+    return IsAnswer(error) ? error : Unconfirmed("the list of tables", error);
+  };
   std::vector<std::string> names;
-  for (const net::Version& head : list->heads) names.push_back(head.token.table);
+  if (at) {
+    net::HeadsRequest request = RequestAt(*at);
+    request.all = true;
+    const Result<net::HeadsReply> reply = tier_.Heads(request, limit);
+    if (!reply.ok()) return failure(reply.error());
+    for (const net::HeadsReply::Found& found : reply->tables) names.push_back(found.table);
+  } else {
+    const Result<net::TableList> list = tier_.Tables(limit);
+    if (!list.ok()) return failure(list.error());
+    for (const net::Version& head : list->heads) names.push_back(head.token.table);
+  }
   return names;
+}
+
+std::vector<format::Token> Heads::VersionsOfPin(const std::string& name) const {
+  for (mirror::PinInfo& pin : PinsOrNone(mirror_)) {
+    if (format::FoldCase(pin.name) == name) return std::move(pin.versions);
+  }
+  return {};
+}
+
+std::map<std::string, format::Token> Heads::PinsOf(const std::string& table) const {
+  std::map<std::string, format::Token> pins;
+  for (const mirror::PinInfo& pin : PinsOrNone(mirror_)) {
+    const auto newest = std::ranges::find(pin.versions, table, &format::Token::table);
+    if (newest != pin.versions.end()) pins.emplace(pin.name, *newest);
+  }
+  return pins;
 }
 
 Error Heads::NoSuchTable(const std::string& table, const std::stop_token& stop) {
@@ -230,7 +335,11 @@ Error Heads::Diagnose(const format::Token& token, Error error, const std::stop_t
 Result<uint64_t> Heads::Release(std::vector<Pinned> heads, const std::stop_token& stop) {
   std::vector<mirror::Head> floors;
   floors.reserve(heads.size());
-  for (const Pinned& head : heads) floors.push_back({head.token, head.root->uuid, WallMicros()});
+  std::vector<format::Token> partners;
+  for (const Pinned& head : heads) {
+    floors.push_back({head.token, head.root->uuid, WallMicros()});
+    partners.insert(partners.end(), head.partners.begin(), head.partners.end());
+  }
 
   // An origin vouched for each head against the floor as it was. Other queries may have moved
   // that since, and the head must descend from where it is now.
@@ -253,7 +362,7 @@ Result<uint64_t> Heads::Release(std::vector<Pinned> heads, const std::stop_token
     lock.lock();
     i = 0;
   }
-  return mirror_.floor().Release(floors);
+  return mirror_.floor().Release(floors, partners);
 }
 
 Result<std::optional<format::Token>> Heads::FloorOf(const std::string& table) const {
@@ -277,22 +386,28 @@ bool Heads::Descends(const Pinned& head, const format::Token& ancestor,
 Result<std::optional<format::Token>> Heads::AcceptHistory(const std::string& table,
                                                           const std::stop_token& stop) {
   LACUNA_TRY(format::CheckTableName(table));
-  const Result<net::Version> head = AskHead(table, std::nullopt, {After(kConfirmTimeout), stop});
+  LACUNA_ASSIGN(const net::HeadsReply reply,
+                AskHeads({.tables = {{table}}}, {After(kConfirmTimeout), stop}));
+  const std::optional<net::Version>& head = reply.tables.front().version;
+  const auto before = FloorOf(table);
+  if (!head && !(before.ok() && *before) && !mirror_.floor().Least(table)) {
+    return NoSuchTable(table, stop);
+  }
 
   const std::scoped_lock lock(release_mutex_, heard_mutex_);
-  if (!head.ok()) {
-    const auto floor = FloorOf(table);
-    const bool table_is_gone = head.error().code == Code::kNotFound && floor.ok() && *floor;
-    if (!table_is_gone) return head.error();
-  }
+  resolved_.clear();
   // Numbers go first: a crash after that leaves the old floor, and the command can be repeated.
   LACUNA_TRY(mirror_.ForgetNumbers(table));
   LACUNA_TRY(mirror_.floor().AcceptLoss());
   LACUNA_TRY(mirror_.floor().Forget(table));
   heard_.erase(table);
-  if (!head.ok()) return std::nullopt;
+  if (!head) return std::nullopt;
   const mirror::Head floor{head->token, head->uuid, WallMicros()};
-  LACUNA_TRY(mirror_.floor().Release({&floor, 1}));
+  std::vector<format::Token> partners;
+  for (const net::Version& partner : reply.tables.front().partners) {
+    partners.push_back(partner.token);
+  }
+  LACUNA_TRY(mirror_.floor().Release({&floor, 1}, partners));
   return head->token;
 }
 
@@ -308,6 +423,13 @@ std::optional<Heads::Confirmed> Heads::LastConfirmed(const std::string& table) c
   if (!floor.ok() || !*floor) return std::nullopt;
   const int64_t age_us = std::max<int64_t>(0, WallMicros() - (*floor)->released_unix_us);
   return Confirmed{(*floor)->token, std::chrono::microseconds(age_us)};
+}
+
+std::optional<Heads::Confirmed> Heads::Fallback(const std::string& table) const {
+  std::optional<Confirmed> confirmed = LastConfirmed(table);
+  const std::optional<format::Token> least = mirror_.floor().Least(table);
+  if (confirmed && least && least->number > confirmed->token.number) confirmed->token = *least;
+  return confirmed;
 }
 
 std::optional<format::Token> Heads::NewestKnown(const std::string& table) const {

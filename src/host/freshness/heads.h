@@ -19,6 +19,7 @@
 #include "format/root.h"
 #include "format/token.h"
 #include "mirror/mirror.h"
+#include "net/moment_wire.h"
 #include "net/tier.h"
 
 namespace lacuna::host {
@@ -42,6 +43,8 @@ struct Pinned {
   bool latest = false;
   // If `latest`: the floor that an origin vouched it descends from.
   std::optional<format::Token> floor;
+  // If `latest`: the newest versions of other tables that were committed together with this one's.
+  std::vector<format::Token> partners;
 };
 
 // Thread-safe. It is also the mirror's source of current versions.
@@ -52,14 +55,21 @@ class Heads final : public mirror::VersionSource {
   Heads& operator=(const Heads&) = delete;
   ~Heads() override;
 
-  // Asks an origin, every time. Refuses as stale without a reply by the deadline, or if the head is
-  // not the floor or one of its descendants. The deadline does not cover fetching the root.
-  Result<Pinned> PinLatest(const std::string& table, const net::Limit& limit);
+  // Asks an origin, every time, for the heads of one moment. Refuses as stale without a reply by
+  // the deadline, or if a head is not the floor or one of its descendants. The deadline does not
+  // cover fetching the roots.
+  Result<std::vector<Pinned>> PinLatest(std::span<const std::string> tables,
+                                        const net::Limit& limit);
   // The likeliest result of PinLatest, without asking anyone. Null if this host has none.
   std::shared_ptr<const format::Root> FloorRoot(const std::string& table) const;
-  // Needs no network if this host has the version's root.
+  // Needs no network if this host has the version's root, and, for a tag or a time, has resolved it
+  // since it started. It knows nothing of pins.
   Result<Pinned> PinNamed(const format::VersionName& name, const net::Limit& limit);
-  Result<std::vector<std::string>> ListTables(const net::Limit& limit);
+  // The tables that there are now, or those that the tag or time `at` has.
+  Result<std::vector<std::string>> ListTables(const net::Limit& limit,
+                                              const std::optional<format::VersionName>& at = {});
+  // The versions of the pin whose name folds to `name`: by table, the newest first.
+  std::vector<format::Token> VersionsOfPin(const std::string& name) const;
 
   // Fails if the catalog says that the version has expired or never existed. Named versions must
   // work without a catalog, so after a short silence it succeeds.
@@ -84,6 +94,11 @@ class Heads final : public mirror::VersionSource {
     Duration age;
   };
   std::optional<Confirmed> LastConfirmed(const std::string& table) const;
+  // The same, to offer in place of the latest: never from before a commit of which this host has
+  // given another table's part.
+  std::optional<Confirmed> Fallback(const std::string& table) const;
+  // By the name of each pin that has a version of the table, the newest.
+  std::map<std::string, format::Token> PinsOf(const std::string& table) const;
   // The newest version that was confirmed or named, without asking anyone.
   std::optional<format::Token> NewestKnown(const std::string& table) const;
 
@@ -102,8 +117,10 @@ class Heads final : public mirror::VersionSource {
     std::optional<format::Token> named;  // The one with the highest number.
   };
 
-  Result<net::Version> AskHead(const std::string& table, const std::optional<mirror::Head>& floor,
-                               const net::Limit& limit);
+  Result<net::HeadsReply> AskHeads(const net::HeadsRequest& request, const net::Limit& limit);
+  Status CheckHead(const net::HeadsReply::Found& found, const std::optional<format::Token>& floor,
+                   const std::stop_token& stop);
+  Result<format::Token> AskTagOrTime(const format::VersionName& name, const net::Limit& limit);
   Result<format::Token> AskNumber(const format::VersionName& name, const net::Limit& limit);
   Result<std::shared_ptr<const format::Root>> LoadRoot(const format::Token& token,
                                                        const std::stop_token& stop);
@@ -119,6 +136,7 @@ class Heads final : public mirror::VersionSource {
   std::mutex release_mutex_;
   mutable std::mutex heard_mutex_;
   std::map<std::string, Heard> heard_;
+  std::map<std::string, format::Token> resolved_;  // By TABLE@TAG or TABLE@TIME.
 };
 
 }  // namespace lacuna::host

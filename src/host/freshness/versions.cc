@@ -4,89 +4,168 @@
 #include <utility>
 
 #include "base/parallel.h"
-#include "host/wire/request.h"
+#include "base/text.h"
+#include "format/instant.h"
 
 namespace lacuna::host {
 namespace {
 
-constexpr size_t kTablesAskedAtOnceMax = 64;
+constexpr size_t kVersionsAskedAtOnceMax = 64;
+constexpr int kTimesOvertakenMax = 4;
 
 // Which failure is the query's. "Missing" says that the versions are acceptable, so it yields to
 // any other.
-size_t DecidingFailure(const std::vector<Result<Pinned>>& results) {
-  const auto rank = [](const Result<Pinned>& result) {
-    if (result.ok()) return 0;
-    return result.error().code == Code::kMissing ? 1 : 2;
+Status DecidingFailure(const std::vector<Status>& outcomes) {
+  const auto rank = [](const Status& outcome) {
+    if (outcome.ok()) return 0;
+    return outcome.error().code == Code::kMissing ? 1 : 2;
   };
-  return std::ranges::max_element(results, {}, rank) - results.begin();
+  return *std::ranges::max_element(outcomes, {}, rank);
+}
+
+std::vector<format::Token> OfTable(std::vector<format::Token> tokens, const std::string& table) {
+  std::erase_if(tokens, [&](const format::Token& token) { return token.table != table; });
+  return tokens;
+}
+
+Status CheckCanBeTag(const std::string& name) {
+  if (format::CheckTagName(name).ok()) return {};
+  if (format::LooksLikeInstant(name)) return format::ParseInstant(name).status();
+  return Fail(Code::kInvalid, "bad_version",
+              "'{}' is not a version: give TABLE@NUMBER, a token, a tag, a time or a pin's name",
+              Printable(name));
 }
 
 }  // namespace
 
-Result<NamedVersions> ParseNamedVersions(std::span<const std::string> names) {
-  NamedVersions named;
-  for (const std::string& text : names) {
-    LACUNA_ASSIGN(const format::VersionName name, format::VersionName::Parse(text));
-    const auto [place, is_new] = named.emplace(name.table, name);
-    if (!is_new && place->second != name) {
-      return BadRequest("both {} and {} are named, but a query reads one version of a table",
-                        place->second.ToString(), name.ToString());
-    }
-  }
-  return named;
-}
-
-Versions::Versions(Heads& heads, const NamedVersions& named, std::stop_token stop)
-    : heads_(heads), named_(named), stop_(std::move(stop)) {}
+Versions::Versions(Heads& heads, const NamedVersions& named, Hindsight& hindsight,
+                   std::stop_token stop)
+    : heads_(heads),
+      named_(named),
+      stop_(std::move(stop)),
+      hindsight_(hindsight),
+      latest_foreseen_(hindsight.latest.size()) {}
 
 Result<std::vector<std::string>> Versions::ListTables() {
+  const std::optional<format::VersionName>& at = named_.for_others;
+  if (at && !at->time_ms) {
+    std::set<std::string> tables;
+    for (const format::Token& token : heads_.VersionsOfPin(at->tag)) tables.insert(token.table);
+    if (!tables.empty()) return std::vector(tables.begin(), tables.end());
+    LACUNA_TRY(CheckCanBeTag(at->tag));
+  }
   const std::scoped_lock lock(mutex_);
   const Clock::time_point start = Clock::now();
-  auto names = heads_.ListTables({start + kConfirmTimeout - waited_, stop_});
+  auto names = heads_.ListTables({start + kConfirmTimeout - waited_, stop_}, at);
   waited_ += Clock::now() - start;
   return names;
 }
 
-Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> tables) {
+Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> names) {
   const std::scoped_lock lock(mutex_);
   LACUNA_CHECK(!released_);
-  for (const std::string& table : tables) {
-    if (!named_.contains(table)) wanted_latest_.insert(table);
+  std::vector<Wanted> named;
+  bool ask_latest = false;
+  for (const std::string& key : names) {
+    if (pinned_.contains(key)) continue;
+    if (key.find('@') != std::string::npos) {
+      LACUNA_ASSIGN(format::VersionName name, format::VersionName::Parse(key));
+      named.push_back({key, std::move(name)});
+    } else if (std::optional<format::VersionName> name = named_.For(key)) {
+      named.push_back({key, *std::move(name)});
+    } else {
+      hindsight_.latest.insert(key);
+      ask_latest = ask_latest || !moment_.contains(key);
+    }
   }
 
   const Clock::time_point start = Clock::now();
-  const net::Limit limit{start + kConfirmTimeout - waited_, stop_};
-  std::vector<Result<Pinned>> results(tables.size(), Pinned());
-  const Status status = ParallelFor(tables.size(), kTablesAskedAtOnceMax, [&](size_t i) {
-    results[i] = PinOne(tables[i], limit);
-    return results[i].status();
-  });
+  const Status status = PinAllLocked(named, ask_latest, {start + kConfirmTimeout - waited_, stop_});
   waited_ += Clock::now() - start;
-
-  if (!status.ok()) {
-    const size_t i = DecidingFailure(results);
-    latest_expired_ = results[i].error().reason == kVersionExpired && !named_.contains(tables[i]);
-    return results[i].error();
-  }
+  LACUNA_TRY(status);
   std::vector<Pinned> versions;
-  versions.reserve(tables.size());
-  for (size_t i = 0; i < tables.size(); ++i) {
-    versions.push_back(pinned_.emplace(tables[i], *results[i]).first->second);
+  versions.reserve(names.size());
+  for (const std::string& key : names) {
+    if (moment_.contains(key)) pinned_.emplace(key, moment_.at(key));
+    versions.push_back(pinned_.at(key));
   }
   return versions;
 }
 
-Result<Pinned> Versions::PinOne(const std::string& table, const net::Limit& limit) {
-  const auto name = named_.find(table);
-  if (name == named_.end()) return heads_.PinLatest(table, limit);
-  return heads_.PinNamed(name->second, limit);
+Status Versions::PinAllLocked(std::span<const Wanted> named, bool ask_latest,
+                              const net::Limit& limit) {
+  std::vector<Pinned> found(named.size());
+  std::vector<Status> outcomes(named.size() + (ask_latest ? 1 : 0));
+  const auto pin = [&](size_t i) -> Status {
+    if (i == named.size()) return PinLatestLocked(limit);
+    LACUNA_ASSIGN(found[i], PinNamed(named[i].name, limit));
+    return {};
+  };
+  const auto task = [&](size_t i) { return outcomes[i] = pin(i); };
+  if (!ParallelFor(outcomes.size(), kVersionsAskedAtOnceMax, task).ok()) {
+    return DecidingFailure(outcomes);
+  }
+  for (size_t i = 0; i < named.size(); ++i) pinned_.emplace(named[i].key, std::move(found[i]));
+  return {};
+}
+
+// A table that is met late is asked for together with the earlier ones. If those are still the
+// latest, all are from this second moment.
+Status Versions::PinLatestLocked(const net::Limit& limit) {
+  const std::vector<std::string> tables(hindsight_.latest.begin(), hindsight_.latest.end());
+  Result<std::vector<Pinned>> heads = heads_.PinLatest(tables, limit);
+  if (!heads.ok()) {
+    latest_expired_ = heads.error().reason == kVersionExpired;
+    return heads.error();
+  }
+  for (Pinned& head : *heads) {
+    const std::string table = head.token.table;
+    if (pinned_.contains(table) && pinned_.at(table).token != head.token) {
+      return Fail(Code::kStale, kOvertaken, "{} changed while the query was planned; run it again",
+                  table);
+    }
+    moment_[table] = std::move(head);
+  }
+  return {};
+}
+
+Result<Pinned> Versions::PinNamed(const format::VersionName& name, const net::Limit& limit) const {
+  if (name.tag.empty()) return heads_.PinNamed(name, limit);
+  const std::vector<format::Token> in_pin = heads_.VersionsOfPin(name.tag);
+  if (const auto own = OfTable(in_pin, name.table); !own.empty()) {
+    const format::Token& token = own[std::min(hindsight_.pinned_versions_tried, own.size() - 1)];
+    return heads_.PinNamed({token.table, token.number, token.root}, limit);
+  }
+  const Status is_tag = CheckCanBeTag(name.tag);
+  Result<Pinned> tagged = is_tag.ok() ? heads_.PinNamed(name, limit) : is_tag.error();
+  if (tagged.ok() || in_pin.empty()) return tagged;
+  return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+              "the pin '{}' has no version of '{}'; add one with `lacuna fetch --pin`, or name one",
+              Printable(name.tag), name.table);
+}
+
+// A pin that was added to at several versions may hold a query's chunks only at an older one. If
+// its tables have different numbers of versions, it can't be told which belong together.
+bool Versions::PinHasOlderVersionsLocked() const {
+  std::set<size_t> counts;
+  for (const auto& [key, pinned] : pinned_) {
+    const std::string& table = pinned.token.table;
+    const auto name = key == table ? named_.For(table) : *format::VersionName::Parse(key);
+    if (!name || name->tag.empty()) continue;
+    counts.insert(OfTable(heads_.VersionsOfPin(name->tag), table).size());
+  }
+  return counts.size() == 1 && *counts.begin() > hindsight_.pinned_versions_tried + 1;
 }
 
 Status Versions::CheckMayFetch(const std::string& table) {
   const std::scoped_lock lock(mutex_);
-  const Pinned& pinned = pinned_.at(table);
-  if (pinned.latest || !checked_for_expiry_.insert(table).second) return {};
-  return heads_.CheckStillServed(pinned.token, stop_);
+  for (const auto& [key, pinned] : pinned_) {
+    if (pinned.token.table != table || pinned.latest) continue;
+    if (checked_for_expiry_.insert(key).second) {
+      LACUNA_TRY(heads_.CheckStillServed(pinned.token, stop_));
+    }
+  }
+  return {};
 }
 
 Error Versions::Diagnose(Error error) {
@@ -121,18 +200,30 @@ Result<Json> Versions::Release() {
 // A version may be named for a table that the query does not read. But with a mistyped table, as
 // in "tick@3", the user would be given the latest without noticing. Tokens are never typed.
 Status Versions::CheckUnusedNamesLocked() {
-  for (const auto& [table, name] : named_) {
+  for (const auto& [table, name] : named_.by_table) {
     if (pinned_.contains(table) || name.root) continue;
-    const Result<Pinned> unused = heads_.PinNamed(name, {After(kConfirmTimeout), stop_});
-    if (!unused.ok() && unused.error().reason == net::reason::kNoSuchTable) return unused.error();
+    const Result<Pinned> unused = PinNamed(name, {After(kConfirmTimeout), stop_});
+    if (unused.ok() || unused.error().code != Code::kNotFound) continue;
+    if (unused.error().reason == net::reason::kNoSuchTable || !name.tag.empty()) {
+      return unused.error();
+    }
   }
   return {};
 }
 
-bool Versions::WorthRunningAgain(const Error& error) const {
+bool Versions::PrepareToRunAgain(const Error& error) {
   const std::scoped_lock lock(mutex_);
-  return !released_ && error.code == Code::kStale &&
-         (error.reason == kOvertaken || latest_expired_);
+  if (released_) return false;
+  if (error.code == Code::kStale && (error.reason == kOvertaken || latest_expired_)) {
+    // Each run that meets further tables is nearer to asking for them all at once.
+    const bool met_more = latest_foreseen_ > 0 && hindsight_.latest.size() > latest_foreseen_;
+    return met_more || hindsight_.times_overtaken++ < kTimesOvertakenMax;
+  }
+  const bool lacking = error.code == Code::kMissing || error.code == Code::kUnavailable ||
+                       error.reason == kVersionExpired;
+  if (!lacking || !PinHasOlderVersionsLocked()) return false;
+  ++hindsight_.pinned_versions_tried;
+  return true;
 }
 
 bool Versions::WorthWaiting(const Error& error) const {
@@ -143,7 +234,17 @@ bool Versions::WorthWaiting(const Error& error) const {
 Json Versions::Tokens() const {
   const std::scoped_lock lock(mutex_);
   Json tokens = Json::object();
-  for (const auto& [table, pinned] : pinned_) tokens[table] = pinned.token.ToString();
+  for (const auto& [key, pinned] : pinned_) {
+    const format::Token& token = pinned.token;
+    const auto rivals = [&](const auto& other) {
+      return other.second.token.table == token.table && other.second.token != token;
+    };
+    const auto plain = pinned_.find(token.table);
+    const bool is_plain = plain != pinned_.end() && plain->second.token == token;
+    const bool by_table = is_plain || std::ranges::none_of(pinned_, rivals);
+    tokens[by_table ? token.table : std::format("{}@{}", token.table, token.number)] =
+        token.ToString();
+  }
   return tokens;
 }
 
@@ -155,8 +256,8 @@ Duration Versions::time_waited() const {
 std::map<std::string, Heads::Confirmed> Versions::LastConfirmed() const {
   const std::scoped_lock lock(mutex_);
   std::map<std::string, Heads::Confirmed> confirmed;
-  for (const std::string& table : wanted_latest_) {
-    if (const auto last = heads_.LastConfirmed(table)) confirmed.emplace(table, *last);
+  for (const std::string& table : hindsight_.latest) {
+    if (const auto last = heads_.Fallback(table)) confirmed.emplace(table, *last);
   }
   return confirmed;
 }

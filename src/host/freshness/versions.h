@@ -12,26 +12,34 @@
 #include "base/result.h"
 #include "format/token.h"
 #include "host/freshness/heads.h"
+#include "host/freshness/named_versions.h"
 #include "host/json.h"
 
 namespace lacuna::host {
 
-// The versions that a user named, by table.
-using NamedVersions = std::map<std::string, format::VersionName>;
+// What a run that is given up leaves for the next run of the same query.
+struct Hindsight {
+  // The tables that were wanted at their latest. The next run asks for them all at once.
+  std::set<std::string> latest;
+  // How many of a pin's versions, from the newest, have lacked what the query needs.
+  size_t pinned_versions_tried = 0;
+  int times_overtaken = 0;
+};
 
-// Fails if a name is malformed, or a table is given two versions.
-Result<NamedVersions> ParseNamedVersions(std::span<const std::string> names);
-
-// Thread-safe. Its arguments must outlive it.
+// All latest versions come from one moment of the catalog. Thread-safe. Its arguments must outlive
+// it, and nothing else may use `hindsight` meanwhile.
 class Versions {
  public:
-  Versions(Heads& heads, const NamedVersions& named, std::stop_token stop);
+  Versions(Heads& heads, const NamedVersions& named, Hindsight& hindsight, std::stop_token stop);
 
+  // Those that the tag, time or pin for all tables has, if one was named.
   Result<std::vector<std::string>> ListTables();
-  // Pins each table at its named version, or else at its latest, asking for all at the same time.
-  Result<std::vector<Pinned>> Pin(std::span<const std::string> tables);
+  // Each name is a VersionName, or else a table, which is read at the version that the user named
+  // or at its latest. Refuses with kOvertaken if a latest version that was pinned earlier is not
+  // from the same moment as these.
+  Result<std::vector<Pinned>> Pin(std::span<const std::string> names);
 
-  // Call when a fill has to fetch for this table. Fails if its named version has expired.
+  // Call when a fill has to fetch for this table. Fails if a named version of it has expired.
   Status CheckMayFetch(const std::string& table);
   // The error, or the expiry of a version if that is what lies behind it.
   Error Diagnose(Error error);
@@ -39,26 +47,38 @@ class Versions {
   // The last step before an answer leaves. Returns the sequence number of each table that is read
   // at its latest. Nothing can be pinned afterwards.
   Result<Json> Release();
-  // Whether a run that ended in this error could succeed on newer versions.
-  bool WorthRunningAgain(const Error& error) const;
+  // Whether a run that ended in this error is worth repeating on other versions. It counts the try.
+  bool PrepareToRunAgain(const Error& error);
   // Whether it could succeed after a wait.
   bool WorthWaiting(const Error& error) const;
 
+  // By table. Where a table is read at several versions, those that the SQL names are under
+  // TABLE@NUMBER.
   Json Tokens() const;
   Duration time_waited() const;
   // Of each table that was wanted at its latest.
   std::map<std::string, Heads::Confirmed> LastConfirmed() const;
 
  private:
-  Result<Pinned> PinOne(const std::string& table, const net::Limit& limit);
+  struct Wanted {
+    std::string key;  // As given to Pin().
+    format::VersionName name;
+  };
+
+  Status PinAllLocked(std::span<const Wanted> named, bool ask_latest, const net::Limit& limit);
+  Status PinLatestLocked(const net::Limit& limit);
+  Result<Pinned> PinNamed(const format::VersionName& name, const net::Limit& limit) const;
+  bool PinHasOlderVersionsLocked() const;
   Status CheckUnusedNamesLocked();
 
   Heads& heads_;
   const NamedVersions& named_;
   const std::stop_token stop_;
   mutable std::mutex mutex_;
-  std::map<std::string, Pinned> pinned_;
-  std::set<std::string> wanted_latest_;
+  Hindsight& hindsight_;
+  const size_t latest_foreseen_;          // The size of hindsight_.latest at the start.
+  std::map<std::string, Pinned> moment_;  // Of each table in hindsight_.latest, once asked for.
+  std::map<std::string, Pinned> pinned_;  // What the query reads, by key.
   std::set<std::string> checked_for_expiry_;
   Duration waited_{};
   bool latest_expired_ = false;

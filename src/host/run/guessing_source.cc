@@ -23,7 +23,7 @@ Result<GuessingSource::Roots> GuessingSource::Resolve(std::span<const std::strin
 bool GuessingSource::StartGuessLocked(std::span<const std::string> tables) {
   decltype(roots_) guesses;
   for (const std::string& table : tables) {
-    if (named_.contains(table)) return false;
+    if (named_.For(table)) return false;
     if (guesses[table] = parts_.heads.FloorRoot(table); !guesses[table]) return false;
   }
   roots_ = std::move(guesses);

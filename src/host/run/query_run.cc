@@ -14,7 +14,6 @@
 namespace lacuna::host {
 namespace {
 
-constexpr int kAttemptsMax = 5;
 // From a query's start. It covers an origin's restart.
 constexpr Duration kHolderPatience = std::chrono::seconds(15);
 constexpr Duration kHolderPauseFirst = std::chrono::milliseconds(250);
@@ -53,26 +52,32 @@ Error AsSeenByClient(Error error) {
 }
 
 // Tells the user which versions they could name instead.
-Error OfferLastConfirmed(Error error, const Versions& versions, Listener& listener) {
+Error OfferLastConfirmed(Error error, const Versions& versions, const Run& run) {
   Json offer = Json::object();
   for (const auto& [table, confirmed] : versions.LastConfirmed()) {
     const std::string token = confirmed.token.ToString();
     offer[table] = {{"token", token}, {"age_seconds", Seconds(confirmed.age)}};
     error.message +=
         std::format("\nLast confirmed {} ago: {}", FormatDuration(confirmed.age), token);
+    for (const auto& [pin, version] : run.parts.heads.PinsOf(table)) {
+      offer[table]["pins"][pin] = version.ToString();
+      error.message += std::format("\nPinned for offline use: {}@{}, with --at {}", table,
+                                   version.number, Printable(pin));
+    }
   }
-  listener.OfferLastConfirmed(offer);
+  run.asker.listener.OfferLastConfirmed(offer);
   return error;
 }
 
 }  // namespace
 
-Attempt::Attempt(const Run& run, FillLog& fills, int number, Clock::time_point start)
+Attempt::Attempt(const Run& run, FillLog& fills, Hindsight& hindsight, int number,
+                 Clock::time_point start)
     : run_(run),
       fills_(fills),
       number_(number),
       start_(start),
-      versions_(run.parts.heads, run.spec.named, run.asker.stop),
+      versions_(run.parts.heads, run.spec.named, hindsight, run.asker.stop),
       source_(run.parts, versions_, fills,
               {run.spec.fetch_limit_bytes.value_or(run.parts.fetch_limit_bytes), run.will_pin,
                run.asker.stop}),
@@ -132,12 +137,13 @@ Result<Json> RepeatAttempts(const Run& run, const AttemptTask& task) {
     reporter = std::jthread(ReportProgress, std::cref(fills), std::ref(run.asker.listener));
   }
   Duration pause = kHolderPauseFirst;
-  for (int number = 1, versions_tried = 1;; ++number) {
-    Attempt attempt(run, fills, number, start);
+  Hindsight hindsight;
+  for (int number = 1;; ++number) {
+    Attempt attempt(run, fills, hindsight, number, start);
     Result<Json> reply = task(attempt);
     if (reply.ok()) return reply;
     Error error = attempt.versions().Diagnose(reply.error());
-    if (attempt.versions().WorthRunningAgain(error) && versions_tried++ < kAttemptsMax) {
+    if (attempt.versions().PrepareToRunAgain(error)) {
       run.parts.metrics.QueryRanAgain();
       continue;
     }
@@ -148,7 +154,7 @@ Result<Json> RepeatAttempts(const Run& run, const AttemptTask& task) {
     }
     if (error.reason == kHoldersDown) error.reason = kOriginsUnreachable;
     if (error.code != Code::kStale) return error;
-    return OfferLastConfirmed(std::move(error), attempt.versions(), run.asker.listener);
+    return OfferLastConfirmed(std::move(error), attempt.versions(), run);
   }
 }
 

@@ -29,7 +29,8 @@ struct Run {
 // One run, on one set of versions.
 class Attempt {
  public:
-  Attempt(const Run& run, FillLog& fills, int number, Clock::time_point start);
+  Attempt(const Run& run, FillLog& fills, Hindsight& hindsight, int number,
+          Clock::time_point start);
 
   // `sink` is needed only for Mode::kRun.
   Result<query::Outcome> Execute(query::Mode mode, query::Sink* sink = nullptr);

@@ -44,6 +44,11 @@ Result<std::vector<std::string>> QuerySource::ListTables() { return versions_.Li
 
 Result<std::vector<std::shared_ptr<const format::Root>>> QuerySource::Resolve(
     std::span<const std::string> tables) {
+  // The engine asks for such a name on its own.
+  if (tables.size() == 1 && tables[0].starts_with(query::kAddedSince)) {
+    LACUNA_ASSIGN(auto root, RowsAddedSince(tables[0].substr(1)));
+    return std::vector{std::move(root)};
+  }
   LACUNA_ASSIGN(const std::vector<Pinned> pinned, versions_.Pin(tables));
   std::vector<std::shared_ptr<const format::Root>> roots;
   for (const Pinned& version : pinned) {
@@ -53,11 +58,27 @@ Result<std::vector<std::shared_ptr<const format::Root>>> QuerySource::Resolve(
   return roots;
 }
 
+Result<std::shared_ptr<const format::Root>> QuerySource::RowsAddedSince(
+    const std::string& version) {
+  const std::string table = version.substr(0, version.find('@'));
+  LACUNA_ASSIGN(const std::vector<Pinned> ends, versions_.Pin(std::vector{version, table}));
+  std::vector<Digest> roots = {ends[0].token.root, ends[1].token.root};
+  LACUNA_ASSIGN(auto root, added_rows_.Between(ends[0], ends[1], LoaderOf(table), roots));
+  NoteMetadata(roots);
+  return root;
+}
+
+AddedRows::PageLoader QuerySource::LoaderOf(const std::string& table) {
+  return [this, &table](std::span<const Digest> ids) -> Result<std::vector<format::PagePtr>> {
+    LACUNA_ASSIGN(auto pages, parts_.filler.Pages(table, ids, options_.stop));
+    NoteMetadata(ids);
+    return pages;
+  };
+}
+
 Result<std::vector<format::PagePtr>> QuerySource::Pages(const std::string& table,
                                                         std::span<const Digest> ids) {
-  LACUNA_ASSIGN(auto pages, parts_.filler.Pages(table, ids, options_.stop));
-  NoteMetadata(ids);
-  return pages;
+  return added_rows_.Pages(ids, LoaderOf(table));
 }
 
 Result<std::vector<format::FooterPtr>> QuerySource::Footers(
@@ -157,7 +178,8 @@ Json QuerySource::Explanation() const {
   const Json tokens = versions_.Tokens();
   const std::scoped_lock lock(mutex_);
   Json tables = Json::object();
-  for (const auto& [table, token] : tokens.items()) {
+  for (const auto& [version, token] : tokens.items()) {
+    const std::string table = version.substr(0, version.find('@'));
     const Need need = needs_.contains(table) ? needs_.at(table) : Need();
     tables[table] = {{"files", need.files},
                      {"row_groups", need.row_groups},

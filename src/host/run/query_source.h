@@ -13,6 +13,7 @@
 #include "host/freshness/versions.h"
 #include "host/json.h"
 #include "host/parts.h"
+#include "host/run/added_rows.h"
 #include "host/run/fill_log.h"
 #include "query/source.h"
 
@@ -60,6 +61,8 @@ class QuerySource final : public query::Source {
     mirror::ChunkCount lacking;
   };
 
+  Result<std::shared_ptr<const format::Root>> RowsAddedSince(const std::string& version);
+  AddedRows::PageLoader LoaderOf(const std::string& table);
   void NoteMetadata(std::span<const Digest> ids);
   Status CheckFill(std::span<const format::FileChunks> needs);
 
@@ -67,6 +70,7 @@ class QuerySource final : public query::Source {
   Versions& versions_;
   FillLog& fills_;
   const SourceOptions options_;
+  AddedRows added_rows_{parts_.heads, options_.stop};
 
   mutable std::mutex mutex_;
   std::vector<Digest> metadata_;

@@ -16,6 +16,7 @@
 #include "duckdb/parser/tableref/table_function_ref.hpp"
 #include "format/token.h"
 #include "query/scan/row_group_reader.h"
+#include "query/scan/version_syntax.h"
 #include "query/schedulers.h"
 
 namespace lacuna::query {
@@ -93,6 +94,10 @@ struct ScanThread : duck::LocalTableFunctionState {
 
 std::shared_ptr<const Table> FindTable(ClientContext& context, const std::string& typed) {
   QueryState& query = QueryState::Of(context);
+  const bool added = typed.starts_with(kAddedSince);
+  if (const auto version = format::VersionName::Parse(typed.substr(added ? 1 : 0)); version.ok()) {
+    return query.FindTable(typed.substr(0, added ? 1 : 0) + version->ToString());
+  }
   const std::string name = format::FoldCase(typed);
   if (!format::CheckTableName(name).ok()) {
     query.Check(Fail(Code::kInvalid, "forbidden",
@@ -178,13 +183,13 @@ void AddPlanning(duck::TableFunction& function) {
   };
   function.to_string = [](duck::TableFunctionToStringInput& input) {
     duck::InsertionOrderPreservingMap<std::string> lines;
-    lines["Table"] = input.bind_data->Cast<BoundScan>().table->root->table;
+    lines["Table"] = input.bind_data->Cast<BoundScan>().table->name;
     return lines;
   };
   // The optimizer copies a plan, to inline a CTE, by serializing it.
   function.serialize = [](duck::Serializer& out, const duck::optional_ptr<FunctionData> bound,
                           const duck::TableFunction&) {
-    out.WriteProperty(kTableField, "table", bound->Cast<BoundScan>().table->root->table);
+    out.WriteProperty(kTableField, "table", bound->Cast<BoundScan>().table->name);
   };
   function.deserialize = [](duck::Deserializer& in, duck::TableFunction&) {
     return duck::make_uniq_base<FunctionData, BoundScan>(
@@ -208,6 +213,7 @@ unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementS
   if (!input.schema_name.empty() && !duck::StringUtil::CIEquals(input.schema_name, "main")) {
     return nullptr;
   }
+  if (auto scan = ScanAtVersion(context, input.table_name)) return scan;
   auto& user_tables = QueryState::Of(context).user_tables;
   if (const auto own = user_tables.find(input.table_name); own != user_tables.end()) {
     return SelectAll(input.table_name, own->second);
@@ -230,6 +236,7 @@ void RegisterTableScan(duck::DatabaseInstance& database) {
   auto& lookups = duck::DBConfig::GetConfig(database).replacement_scans;
   lookups.clear();
   lookups.emplace_back(LookUpName);
+  RegisterVersionSyntax(database);
 }
 
 ScanPlan* PlanOf(duck::LogicalOperator& scan) {

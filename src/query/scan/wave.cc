@@ -52,7 +52,7 @@ class SizeCheck {
 
 std::vector<format::FileChunks> ListNeeds(std::span<const ScanPart> parts) {
   std::vector<format::FileChunks> needs;
-  std::map<std::pair<const Table*, Digest>, size_t> places;
+  std::map<std::pair<std::string_view, Digest>, size_t> places;
   std::vector<uint32_t> chunks;
   for (const auto& [shape, row_groups] : parts) {
     for (RowGroup& row_group : row_groups) {
@@ -61,7 +61,7 @@ std::vector<format::FileChunks> ListNeeds(std::span<const ScanPart> parts) {
       if (chunks.empty()) continue;
       const format::FooterPtr& footer = row_group.file->footer;
       const auto [place, added] =
-          places.try_emplace({shape->table.get(), footer->id()}, needs.size());
+          places.try_emplace({shape->table->root->table, footer->id()}, needs.size());
       if (added) needs.push_back({shape->table->root->table, footer, {}});
       row_group.fill_file = place->second;
       auto& listed = needs[place->second].chunks;
