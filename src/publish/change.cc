@@ -7,7 +7,7 @@
 
 #include "format/tree/tree_edit.h"
 #include "publish/merge/merge_files.h"
-#include "publish/schema_change.h"
+#include "publish/sift.h"
 
 namespace lacuna::publish {
 namespace {
@@ -15,17 +15,10 @@ namespace {
 using format::NamedFile;
 using Lookups = std::vector<std::optional<NamedFile>>;
 
-Result<Lookups> FindAdded(Table& table, const format::Tree& tree, const Change& change) {
+std::vector<std::string> NamesOf(std::span<const Removal> removals) {
   std::vector<std::string> names;
-  names.reserve(change.files.size());
-  for (const StagedFile& file : change.files) names.push_back(file.entry.name);
-  return format::FindFiles(tree, table, names);
-}
-
-std::vector<std::string> RemovedNames(const Change& change) {
-  std::vector<std::string> names;
-  names.reserve(change.removals.size());
-  for (const Removal& removal : change.removals) names.push_back(removal.name);
+  names.reserve(removals.size());
+  for (const Removal& removal : removals) names.push_back(removal.name);
   return names;
 }
 
@@ -35,28 +28,31 @@ std::unordered_set<std::string> AddedNames(const Change& change) {
   return names;
 }
 
-bool SameFile(const StagedFile& file, const NamedFile& named) {
-  const auto contradicted = [&](const format::PartitionValue& ours) {
-    return std::ranges::any_of(named.entry.partition, [&](const format::PartitionValue& theirs) {
-      return format::SameColumnName(ours.column, theirs.column) &&
-             ours.text.value_or("") != theirs.text.value_or("");
-    });
-  };
-  return named.id == file.entry.id && std::ranges::none_of(file.entry.partition, contradicted);
+// Whether a version has the rows of all the change's files, and none of the files that it removes.
+Result<bool> HasFiles(Table& table, const format::Root& root, const Change& change) {
+  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, root.tree, change, {}));
+  if (!arrivals.files.empty() || !arrivals.refused.empty()) return false;
+  const std::vector<std::string> names = NamesOf(change.removals);
+  LACUNA_ASSIGN(const Lookups removed, format::FindFiles(root.tree, table, names));
+  for (size_t i = 0; i < removed.size(); ++i) {
+    if (removed[i] && !arrivals.present.contains(names[i])) return false;
+  }
+  return !change.replace_all || root.tree.summary.files == arrivals.present.size();
 }
 
-// Whether the change is a retry, with no id to go by: the head reflects it, and what it takes away
-// was there just before its files came. Without the second test a mistyped name would pass.
+// Whether the change is a retry, with no id to go by: the head has its files, and what it removes
+// was there just before they came. Without the second test a mistyped name would pass.
 Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change) {
-  if (change.files.empty() || change.replace_all) return false;
-  LACUNA_ASSIGN(const bool reflected, Reflects(table, head, change));
-  if (!reflected) return false;
+  if (change.files.empty() || change.removals.empty()) return false;
+  LACUNA_ASSIGN(const bool has_files, HasFiles(table, head, change));
+  if (!has_files) return false;
   const std::unordered_set<std::string> added = AddedNames(change);
-  std::vector<std::string> gone = RemovedNames(change);
+  std::vector<std::string> gone = NamesOf(change.removals);
   std::erase_if(gone, [&](const std::string& name) { return added.contains(name); });
-  if (gone.empty() && change.drop_columns.empty()) return true;
+  if (gone.empty()) return true;
 
-  LACUNA_ASSIGN(const Lookups ours, FindAdded(table, head.tree, change));
+  LACUNA_ASSIGN(const Lookups ours,
+                format::FindFiles(head.tree, table, std::vector(added.begin(), added.end())));
   uint64_t came_at = 0;
   for (const auto& named : ours) came_at = std::max(came_at, named ? named->entry.written_at : 0);
   if (came_at <= 1) return false;
@@ -64,10 +60,7 @@ Result<bool> WasApplied(Table& table, const format::Root& head, const Change& ch
   if (!before.ok())
     return before.error().code == Code::kStale ? Result<bool>(false) : before.error();
   LACUNA_ASSIGN(const Lookups theirs, format::FindFiles(before->root.tree, table, gone));
-  return std::ranges::all_of(theirs, &Lookups::value_type::has_value) &&
-         std::ranges::all_of(change.drop_columns, [&](const std::string& name) {
-           return format::FindColumn(before->root.columns, name) != nullptr;
-         });
+  return std::ranges::all_of(theirs, &Lookups::value_type::has_value);
 }
 
 // Files made from an old version would bring back what has been taken away since.
@@ -78,11 +71,11 @@ Status CheckBasis(const format::Root& basis, const format::Root& head, bool repl
                 "again from the latest version");
   }
   for (const format::Column& column : basis.columns) {
-    const format::Column* now = format::FindColumn(head.columns, column.name);
-    if (now != nullptr && now->added_at == column.added_at) continue;
+    const format::Column* now = format::FindSameColumn(head.columns, column);
+    if (now != nullptr && now->IsStoredAs(column.name, head.number)) continue;
     return Fail(Code::kConflict, "table_changed",
-                "the column '{}' has been dropped since; start again from the latest version",
-                column.name);
+                "the column '{}' has been {} since; start again from the latest version",
+                column.name, now == nullptr ? "dropped" : "renamed");
   }
   return {};
 }
@@ -109,14 +102,14 @@ Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& na
 }
 
 Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change& change,
-                            Problems& problems) {
-  const std::vector<std::string> names = RemovedNames(change);
+                            std::span<const Removal> removals, Problems& problems) {
+  const std::vector<std::string> names = NamesOf(removals);
   LACUNA_ASSIGN(const Lookups found, format::FindFiles(tree, table, names));
   Removed removed;
   for (size_t i = 0; i < names.size(); ++i) {
     const auto& named = found[i];
     const std::string subject = "--remove " + names[i];
-    if (!problems.Check(subject, CheckRemovable(change.removals[i], named)) || !named) continue;
+    if (!problems.Check(subject, CheckRemovable(removals[i], named)) || !named) continue;
     if (named->absorbed) {
       removed.splits[named->entry.name].merged = named->entry;
       removed.splits[named->entry.name].parts.push_back({names[i], named->id});
@@ -136,39 +129,52 @@ Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change
   return removed;
 }
 
-// The files that the tree lacks once the removals are applied.
-Result<std::vector<const StagedFile*>> NewFiles(Table& table, const format::Tree& tree,
-                                                const Change& change, Problems& problems) {
-  const std::vector<std::string> names = RemovedNames(change);
-  const std::set<std::string> leaving(names.begin(), names.end());
-  LACUNA_ASSIGN(const Lookups existing, FindAdded(table, tree, change));
-  std::vector<const StagedFile*> files;
-  for (size_t i = 0; i < existing.size(); ++i) {
-    const StagedFile& file = change.files[i];
-    const auto& named = existing[i];
-    const bool freed =
-        leaving.contains(file.entry.name) || (named && leaving.contains(named->entry.name));
-    const Result<bool> published = freed ? false : IsPublished(file, named);
-    if (problems.Check(file.source.native(), published.status()) && !*published) {
-      files.push_back(&file);
+// The entries of the files that a change leaves alone, listed only if they are asked for.
+class Staying {
+ public:
+  Staying(Table& table, const format::Tree& tree, const Removed& removed)
+      : table_(table), tree_(tree), removed_(removed) {}
+
+  Result<std::span<format::FileEntry>> List() {
+    if (!files_) {
+      LACUNA_ASSIGN(files_, format::ListFiles(tree_, table_));
+      const std::set<std::string> gone(removed_.whole.begin(), removed_.whole.end());
+      std::erase_if(*files_, [&](const auto& file) { return gone.contains(file.name); });
+    }
+    return std::span(*files_);
+  }
+
+  // Hands the entries to the edit if a column's id has changed, and so their bounds have.
+  void Update(const format::Root& root, uint32_t first_new_id, Removed& removed,
+              format::TreeEdit& edit) {
+    if (!files_ || root.next_column_id == first_new_id) return;
+    for (format::FileEntry& file : *files_) {
+      const auto split = removed.splits.find(file.name);
+      (split == removed.splits.end() ? edit.update.emplace_back() : split->second.merged) =
+          std::move(file);
     }
   }
-  return files;
-}
 
-std::vector<format::FileEntry> ChangeSchema(format::Root& root, const Change& change,
-                                            std::vector<const StagedFile*> files,
-                                            Problems& problems) {
-  SchemaChange schema(root);
-  for (const std::string& name : change.drop_columns) {
-    problems.Check("--drop-column " + name, schema.Drop(name));
-  }
+ private:
+  Table& table_;
+  const format::Tree& tree_;
+  const Removed& removed_;
+  std::optional<std::vector<format::FileEntry>> files_;
+};
+
+std::vector<format::FileEntry> AdmitFiles(SchemaChange& schema, const Change& change,
+                                          std::vector<const StagedFile*> files, Staying& staying,
+                                          Problems& problems) {
+  schema.Edit(change.columns, change.files, problems);
   if (change.replace_all && !files.empty()) schema.Clear();
   std::erase_if(files, [&](const StagedFile* file) {
     return !problems.Check(file->source.native(), schema.Admit(*file));
   });
-  schema.AddPartitionColumns(files, change.partition_types);
+  Problems folders;
+  schema.FitPartitionColumns(
+      files, change.partition_types, [&] { return staying.List(); }, folders);
   std::vector<format::FileEntry> entries;
+  if (problems.Take(folders)) return entries;
   for (const StagedFile* file : files) {
     Result<format::FileEntry> entry = schema.Describe(*file);
     if (problems.Check(file->source.native(), entry.status())) entries.push_back(*std::move(entry));
@@ -211,61 +217,92 @@ Status AddSplits(const Change& change, const Removed& removed, const format::Roo
 std::string OperationOf(const Change& change, bool adds) {
   if (change.replace_all) return "replace-all";
   if (!change.removals.empty()) return adds ? "replace" : "remove";
-  return adds ? "append" : "drop-column";
+  if (adds) return "append";
+  if (!change.columns.drop.empty()) return "drop-column";
+  return change.columns.rename.empty() ? "alter" : "rename-column";
 }
 
-}  // namespace
-
-Result<bool> IsPublished(const StagedFile& file, const std::optional<NamedFile>& named) {
-  if (!named) return false;
-  if (SameFile(file, *named)) return true;
-  return Fail(Code::kConflict, "name_in_use",
-              "the table already has a different file named '{0}'{1}; add `--remove {0}` to "
-              "replace it, or give this one another name",
-              file.entry.name, named->absorbed ? ", merged into " + named->entry.name : "");
+void SetProperties(const Change& change, format::Root& root) {
+  for (const auto& [key, value] : change.properties) {
+    root.properties[key] = value;
+    if (value.empty()) root.properties.erase(key);
+  }
+  root.remarks = change.remarks;
 }
 
-Result<bool> Reflects(Table& table, const format::Root& root, const Change& change) {
-  LACUNA_ASSIGN(const Lookups added, FindAdded(table, root.tree, change));
-  for (size_t i = 0; i < added.size(); ++i) {
-    const auto& named = added[i];
-    if (!named || !SameFile(change.files[i], *named)) return false;
-  }
-  const std::unordered_set<std::string> added_names = AddedNames(change);
-  const std::vector<std::string> names = RemovedNames(change);
-  LACUNA_ASSIGN(const Lookups removed, format::FindFiles(root.tree, table, names));
-  for (size_t i = 0; i < removed.size(); ++i) {
-    if (removed[i] && !added_names.contains(names[i])) return false;
-  }
-  if (change.replace_all && root.tree.summary.files != change.files.size()) return false;
-  return std::ranges::none_of(change.drop_columns, [&](const std::string& name) {
-    return format::FindColumn(root.columns, name) != nullptr;
-  });
+bool SameSettings(const format::Root& a, const format::Root& b) {
+  return a.columns == b.columns && a.dropped_columns == b.dropped_columns &&
+         a.properties == b.properties;
 }
 
-Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
-                                         const Change& change, Problems& problems) {
-  Draft draft = DraftAfter(table, head);
-  format::Root& root = draft.root;
-  LACUNA_ASSIGN(const bool applied, WasApplied(table, root, change));
-  if (applied && problems.empty()) return std::nullopt;
-  if (change.based_on) {
-    problems.Check(std::format("--based-on {}", change.based_on->number),
-                   CheckBasis(*change.based_on, root, change.replace_all));
-  }
-  root.files_removed = change.replace_all ? root.tree.summary.files : change.removals.size();
-  if (change.replace_all) root.tree = {};
-  LACUNA_ASSIGN(const Removed removed, FindRemoved(table, root.tree, change, problems));
-  LACUNA_ASSIGN(std::vector<const StagedFile*> files, NewFiles(table, root.tree, change, problems));
-  std::vector<format::FileEntry> entries = ChangeSchema(root, change, std::move(files), problems);
-  LACUNA_TRY(problems.ToStatus());
+Status CheckColumns(const format::Root& root, const std::optional<Snapshot>& head,
+                    const Workspace& workspace) {
   if (root.columns.empty()) {
     return Fail(Code::kInvalid, "no_columns",
                 "that would leave '{}' with no column; publish a file, or drop fewer", root.table);
   }
+  return head && head->root.columns == root.columns ? Status() : workspace.bind(root.columns);
+}
+
+}  // namespace
+
+Result<bool> Reflects(Table& table, const format::Root& root, const Change& change) {
+  const auto has = [&](const std::string& name) {
+    return format::FindColumn(root.columns, name) != nullptr;
+  };
+  const ColumnEdits& edits = change.columns;
+  if (edits.rename.empty() ? std::ranges::any_of(edits.drop, has)
+                           : !has(edits.rename.back().second)) {
+    return false;
+  }
+  return HasFiles(table, root, change);
+}
+
+Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
+                                         const Change& change, const Workspace& workspace,
+                                         Problems& problems) {
+  Draft draft = DraftAfter(table, head);
+  format::Root& root = draft.root;
+  LACUNA_ASSIGN(const bool applied, WasApplied(table, root, change));
+  if (change.replace_all) {
+    root.files_removed = root.tree.summary.files;
+  } else if (!applied) {
+    root.files_removed = change.removals.size();
+  }
+  const Status basis = change.based_on && !applied
+                           ? CheckBasis(*change.based_on, root, change.replace_all)
+                           : Status();
+  if (change.replace_all) root.tree = {};
+  const std::span<const Removal> removals =
+      applied ? std::span<const Removal>() : std::span(change.removals);
+  LACUNA_ASSIGN(Removed removed, FindRemoved(table, root.tree, change, removals, problems));
+  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table, root.tree, change, removals));
+  for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
+  const bool same_files = arrivals.files.empty() && removals.empty() && !change.replace_all;
+  if (change.based_on && (!same_files || change.files.empty())) {
+    problems.Check(std::format("--based-on {}", change.based_on->number), basis);
+  }
+
+  // Types are judged by the values that stay, so that replacing files can also mend a type.
+  LACUNA_ASSIGN(auto rest,
+                format::EditTree(root.tree, root.columns, {.remove = removed.whole}, table));
+  root.tree.summary = std::move(rest.tree.summary);
+  SchemaChange schema(root);
+  Staying staying(table, root.tree, removed);
+  const uint32_t first_new_id = root.next_column_id;
+  auto entries = AdmitFiles(schema, change, arrivals.files, staying, problems);
+  SetProperties(change, root);
+  LACUNA_TRY(problems.ToStatus());
+  LACUNA_TRY(CheckColumns(root, head, workspace));
+  for (const std::string& note : arrivals.notes) workspace.note(note);
+  for (const std::string& note : schema.Notes()) workspace.note(note);
+  if (head && same_files && SameSettings(root, head->root)) return std::nullopt;
+
   root.files_added = entries.size();
   root.operation = OperationOf(change, !entries.empty());
   format::TreeEdit edit = EditOf(change, removed.whole, std::move(entries));
+  edit.notes = std::move(arrivals.index_notes);
+  staying.Update(root, first_new_id, removed, edit);
   LACUNA_TRY(AddSplits(change, removed, root, edit));
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));
   root.tree = std::move(edited.tree);

@@ -14,6 +14,8 @@
 #include "publish/input/staged_file.h"
 #include "publish/merge/parts.h"
 #include "publish/problems.h"
+#include "publish/schema_change.h"
+#include "publish/workspace.h"
 
 namespace lacuna::publish {
 
@@ -33,20 +35,20 @@ struct Change {
   std::vector<Removal> removals;  // likewise
   Splitter split;                 // if empty, a file that was merged can't be removed
   bool replace_all = false;
-  std::vector<std::string> drop_columns;
+  bool allow_duplicates = false;  // add a file even if the table has its bytes under another name
+  ColumnEdits columns;
   std::map<std::string, std::string> partition_types;  // by folded name
   // The version from which the new files were made. What they replace must not have changed since.
   std::optional<format::Root> based_on;
+  std::map<std::string, std::string> properties;  // to set in the root; an empty value unsets one
+  std::map<std::string, std::string> remarks;
 };
 
 // A Drafter for `change`. Whatever stands in its way is added to `problems`, which then make up
-// the error. Files that the head already has are left out.
+// the error. Files that the head already has are left out. The workspace gets the notes.
 Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
-                                         const Change& change, Problems& problems);
-
-// Whether the file's rows are in a version, given what its name stands for there. Fails with
-// kConflict (name_in_use) if another file has the name, even one that has been merged.
-Result<bool> IsPublished(const StagedFile& file, const std::optional<format::NamedFile>& named);
+                                         const Change& change, const Workspace& workspace,
+                                         Problems& problems);
 
 // Whether a version has all that the change adds, and nothing that it takes away.
 Result<bool> Reflects(Table& table, const format::Root& root, const Change& change);

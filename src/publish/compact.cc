@@ -74,8 +74,7 @@ Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& mer
 // A rollback can bring back a dropped column, which the inputs might not have agreed on.
 bool OldColumnReturned(const format::Root& read, const format::Root& head) {
   return std::ranges::any_of(head.columns, [&](const format::Column& column) {
-    const format::Column* then = format::FindColumn(read.columns, column.name);
-    return column.added_at <= read.number && (then == nullptr || then->added_at != column.added_at);
+    return column.added_at <= read.number && format::FindSameColumn(read.columns, column) == nullptr;
   });
 }
 

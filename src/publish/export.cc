@@ -54,7 +54,7 @@ Status Download(Table& table, const format::FooterPtr& footer, File& out) {
 
 // Whether readers that understand `column=value` folders would get just the version's values from
 // the files' names. That takes the same folders for every file, and types that they would infer.
-// Readers disagree on how a null or a timestamp is spelt.
+// Readers disagree on how a null or a timestamp is spelt, and on whether 97.5 is a number.
 bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) {
   if (files.empty()) return false;
   const std::vector<format::PartitionValue>& first = files.front().partition;
@@ -70,12 +70,13 @@ bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) 
     const Column* column = format::FindColumn(root.columns, first[i].column);
     std::vector<std::string_view> texts;
     for (const FileEntry& file : files) {
-      if (column == nullptr || file.written_at < column->added_at) return false;
+      if (column == nullptr || file.PartitionValueOf(*column) != &file.partition[i]) return false;
       const std::optional<std::string>& text = file.partition[i].text;
       if (!text || text->empty() || ToLower(*text) == "null") return false;
       texts.emplace_back(*text);
     }
-    if (column->type == "TIMESTAMP" || InferPartitionType(texts) != column->type) return false;
+    const bool agreed = column->type == "BIGINT" || column->type == "DATE" || column->type == "VARCHAR";
+    if (!agreed || InferPartitionType(texts) != column->type) return false;
   }
   return true;
 }
@@ -127,10 +128,8 @@ class Exporter {
   std::vector<ExportColumn> ColumnsOf(const FileEntry& file, const format::Footer* footer) const {
     std::vector<ExportColumn> columns;
     for (const Column& column : root_.columns) {
-      const auto value = std::ranges::find_if(file.partition, [&](const auto& given) {
-        return format::SameColumnName(given.column, column.name);
-      });
-      const bool from_folder = value != file.partition.end() && file.written_at >= column.added_at;
+      const format::PartitionValue* value = file.PartitionValueOf(column);
+      const bool from_folder = value != nullptr;
       if (from_folder && keep_folders_) continue;
       columns.push_back({column.name, column.type});
       if (from_folder) columns.back().constant = value->text;

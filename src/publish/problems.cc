@@ -17,6 +17,12 @@ bool Problems::Check(std::string_view subject, const Status& status) {
   return false;
 }
 
+bool Problems::Take(const Problems& other) {
+  const std::scoped_lock lock(mutex_, other.mutex_);
+  errors_.insert(errors_.end(), other.errors_.begin(), other.errors_.end());
+  return !other.errors_.empty();
+}
+
 bool Problems::empty() const {
   const std::scoped_lock lock(mutex_);
   return errors_.empty();

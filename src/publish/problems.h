@@ -14,6 +14,8 @@ class Problems {
  public:
   // Does nothing for a success. Returns whether it was one.
   bool Check(std::string_view subject, const Status& status);
+  // Adds all of another's problems. Returns whether it had any.
+  bool Take(const Problems& other);
   bool empty() const;
   // One error with a line for each problem, or success if there is none.
   Status ToStatus() const;

@@ -1,6 +1,8 @@
 #include "publish/publish.h"
 
 #include <algorithm>
+#include <memory>
+#include <mutex>
 #include <set>
 #include <unordered_map>
 #include <utility>
@@ -11,33 +13,46 @@
 #include "net/placement.h"
 #include "publish/change.h"
 #include "publish/input/stage.h"
+#include "publish/input/table_formats.h"
 #include "publish/merge/merge_files.h"
-#include "publish/schema_change.h"
+#include "publish/sift.h"
 
 namespace lacuna::publish {
 namespace {
+
+// A commit may be drafted many times.
+Workspace WithoutRepeatedNotes(Workspace workspace) {
+  struct Told {
+    std::mutex mutex;
+    std::set<std::string> notes;
+  };
+  workspace.note = [tell = workspace.note,
+                    told = std::make_shared<Told>()](const std::string& note) {
+    const std::scoped_lock lock(told->mutex);
+    if (told->notes.insert(note).second) tell(note);
+  };
+  return workspace;
+}
 
 // The state of one command, from finding its files to drafting its version.
 class Publication {
  public:
   Publication(Table& table, const PublishRequest& request, const Workspace& workspace)
-      : table_(table), request_(request), workspace_(workspace) {}
+      : table_(table), request_(request), workspace_(WithoutRepeatedNotes(workspace)) {}
 
   // Finds the files, and reads the version that removals refer to.
   Status Prepare() {
-    LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base));
-    inputs_ = std::move(found.files);
-    if (!found.ignored.empty()) {
-      workspace_.note(std::format("ignoring {} files that are not named as Parquet, such as {}",
-                                  found.ignored.size(), found.ignored.front().string()));
-    }
+    LACUNA_TRY(FindInputs());
     for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
     LACUNA_ASSIGN(head_, table_.Head());
     if (!head_ && inputs_.empty() && change_.files.empty()) return table_.Resolve("").status();
     start_ = DraftAfter(table_, head_).root;
     if (request_.split_compacted) change_.split = std::bind_front(&Publication::Split, this);
     change_.replace_all = request_.replace_all;
-    change_.drop_columns = request_.drop_columns;
+    change_.allow_duplicates = request_.allow_duplicates;
+    change_.columns = request_.columns;
+    change_.properties = request_.properties;
+    change_.remarks = request_.remarks;
     change_.partition_types = request_.partition_types;
     if (!request_.if_latest.empty()) {
       LACUNA_ASSIGN(required_head_, table_.Resolve(request_.if_latest));
@@ -58,26 +73,43 @@ class Publication {
     LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
     if (std::ranges::all_of(found, [](const auto& named) { return named.has_value(); })) return {};
     LACUNA_TRY(CheckHead(head_));
-    if (change_.removals.empty() && change_.drop_columns.empty()) return {};
+    if (change_.removals.empty()) return {};
+    // Edits of columns may name those of files that have not been read yet.
+    const Change removals{
+        .removals = change_.removals, .split = change_.split, .based_on = change_.based_on};
     Problems problems;
-    std::ignore = DraftChange(table_, head_, change_, problems);
+    std::ignore = DraftChange(table_, head_, removals, workspace_, problems);
     return problems.ToStatus();
   }
 
-  // Whether the table lacks the file. Fails if the table can't take it.
-  Result<bool> IsNew(const StagedFile& file) const {
-    if (change_.replace_all) return true;
+  // Fails if the table can't take the file, whatever the command's other files are.
+  Status CheckEarly(const StagedFile& file) const {
+    if (change_.replace_all) return {};
     if (!removed_.contains(file.entry.name)) {
       LACUNA_ASSIGN(const auto found,
                     format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
-      LACUNA_ASSIGN(const bool published, IsPublished(file, found.front()));
-      if (published) return false;
+      if (found.front()) {
+        const Change alone{.files = {file}, .allow_duplicates = change_.allow_duplicates};
+        LACUNA_ASSIGN(const Arrivals arrivals,
+                      SiftFiles(table_, start_.tree, alone, change_.removals));
+        if (!arrivals.refused.empty()) return arrivals.refused.front().second;
+        if (arrivals.files.empty()) return {};
+      }
     }
+    if (!removed_.empty()) return {};  // The values that stand in its way may be leaving.
     format::Root root = start_;
     SchemaChange schema(root);
-    for (const std::string& name : change_.drop_columns) std::ignore = schema.Drop(name);
-    LACUNA_TRY(schema.Admit(file));
-    return true;
+    Problems judged_later;
+    schema.Edit(change_.columns, {&file, 1}, judged_later);
+    return schema.Admit(file);
+  }
+
+  // The files that a commit on the head would add.
+  Result<std::vector<const StagedFile*>> NewFiles() const {
+    const format::Tree tree = change_.replace_all ? format::Tree() : start_.tree;
+    LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table_, tree, change_, change_.removals));
+    std::erase_if(arrivals.files, [&](const StagedFile* file) { return !CheckEarly(*file).ok(); });
+    return std::move(arrivals.files);
   }
 
   Status StageInputs(StageOptions options, Problems& problems) {
@@ -92,7 +124,8 @@ class Publication {
 
   Result<std::optional<Draft>> DraftOn(const std::optional<Snapshot>& head,
                                        Problems& problems) const {
-    LACUNA_ASSIGN(std::optional<Draft> draft, DraftChange(table_, head, change_, problems));
+    LACUNA_ASSIGN(std::optional<Draft> draft,
+                  DraftChange(table_, head, change_, workspace_, problems));
     if (draft) {
       LACUNA_TRY(CheckHead(head));
     }
@@ -120,7 +153,16 @@ class Publication {
     for (const InputFile& input : inputs_) out.String(input.name);
     for (const Path& list : request_.staged_lists) out.String(list.filename().native());
     for (const std::string& name : request_.remove) out.String("--remove=" + name);
-    for (const std::string& name : request_.drop_columns) out.String("--drop-column=" + name);
+    for (const std::string& name : request_.columns.drop) out.String("--drop-column=" + name);
+    for (const std::string& name : request_.columns.add) out.String("--add-column=" + name);
+    for (const auto& [from, to] : request_.columns.rename) {
+      out.String(std::format("--rename-column={}={}", from, to));
+    }
+    // With no files, these are all that tells one command from another.
+    if (inputs_.empty() && request_.staged_lists.empty()) {
+      for (const auto& [name, type] : request_.partition_types) out.String(name + "=" + type);
+      for (const auto& [key, value] : request_.properties) out.String(key + "=" + value);
+    }
     out.U8(request_.replace_all ? 1 : 0);
     return Sha256(out.view());
   }
@@ -150,6 +192,30 @@ class Publication {
   const std::vector<StagedFile>& files() const { return change_.files; }
 
  private:
+  Status FindInputs() {
+    LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base));
+    inputs_ = std::move(found.files);
+    if (!request_.plain_files) {
+      TableFormatGuard guard;
+      for (const InputFile& input : inputs_) LACUNA_TRY(guard.Check(input.absolute_path));
+    }
+    if (!found.ignored.empty()) {
+      workspace_.note(std::format("ignoring {} files that are not named as Parquet, such as {}",
+                                  found.ignored.size(), found.ignored.front().string()));
+    }
+    std::set<Path> taken;
+    for (const InputFile& input : inputs_) taken.insert(input.absolute_path);
+    std::erase_if(found.hidden,
+                  [&](const Path& path) { return taken.contains(AbsolutePath(path)); });
+    if (!found.hidden.empty()) {
+      workspace_.note(std::format(
+          "leaving out {} Parquet files under names that start with '.' or '_', such as {}; name a "
+          "file itself to publish it",
+          found.hidden.size(), found.hidden.front().string()));
+    }
+    return {};
+  }
+
   Status ReadList(const Path& path) {
     LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(path));
     LACUNA_TRY(CheckStagedListFormat(path, bytes));
@@ -232,7 +298,7 @@ class Publication {
 
   Table& table_;
   const PublishRequest& request_;
-  const Workspace& workspace_;
+  const Workspace workspace_;
   std::vector<InputFile> inputs_;
   std::optional<Snapshot> head_;  // when the command began
   format::Root start_;            // a draft on top of that
@@ -265,7 +331,7 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
   ResumeLog log(workspace, table.name(), publication.PathsDigest());
   const auto should_upload = [&](const StagedFile& file) -> Result<bool> {
     if (retry) return !earlier;
-    LACUNA_TRY(publication.IsNew(file));
+    LACUNA_TRY(publication.CheckEarly(file));
     // Even if the table has it: it may be removed and freed before the commit.
     return true;
   };
@@ -301,12 +367,12 @@ Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request,
   LACUNA_TRY(publication.StageInputs({.should_upload = never, .keep_going = true}, problems));
   Rehearsal rehearsal;
   rehearsal.verdict = publication.DraftOn(publication.head(), problems).status();
-  for (const StagedFile& file : publication.files()) {
-    ++rehearsal.files_read;
-    if (const Result<bool> is_new = publication.IsNew(file); !is_new.ok() || !*is_new) continue;
+  rehearsal.files_read = publication.files().size();
+  LACUNA_ASSIGN(const std::vector<const StagedFile*> added, publication.NewFiles());
+  for (const StagedFile* file : added) {
     ++rehearsal.files_new;
-    rehearsal.rows += file.entry.rows;
-    rehearsal.bytes += file.entry.size;
+    rehearsal.rows += file->entry.rows;
+    rehearsal.bytes += file->entry.size;
   }
   LACUNA_ASSIGN(const net::Membership tier, table.tier().GetMembership());
   rehearsal.bytes_with_copies = rehearsal.bytes * net::Placement(tier.members).copies();

@@ -12,6 +12,7 @@
 #include "publish/head/commit.h"
 #include "publish/head/table.h"
 #include "publish/input/local_state.h"
+#include "publish/schema_change.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {
@@ -23,11 +24,15 @@ struct PublishRequest {
   std::vector<std::string> remove;  // a name that ends in '/' stands for every file below it
   bool split_compacted = false;     // remove a merged file's rows by copying the rest
   bool replace_all = false;
-  std::vector<std::string> drop_columns;
+  bool allow_duplicates = false;  // see Change
+  bool plain_files = false;       // take files even from a table format's folder
+  ColumnEdits columns;
   std::map<std::string, std::string> partition_types;  // by folded name
   std::string commit_id;                               // empty: one is chosen and remembered
   std::string based_on;                                // a version; see Change
   std::string if_latest;                               // a version that must still be the head
+  std::map<std::string, std::string> properties;       // see Change
+  std::map<std::string, std::string> remarks;
 };
 
 struct Receipt {

@@ -1,6 +1,7 @@
 #include "publish/schema_change.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -19,6 +20,24 @@ using format::FoldCase;
 
 bool IsTimestamp(const std::string& type) { return type.starts_with("TIMESTAMP"); }
 
+// The names under which new files may store the column.
+std::vector<std::string> OpenNames(const Column& column) {
+  if (column.stored_names.empty()) return {column.name};
+  std::vector<std::string> names;
+  for (const format::StoredColumnName& stored : column.stored_names) {
+    if (stored.until == format::StoredColumnName::kOpen) names.push_back(stored.name);
+  }
+  return names;
+}
+
+bool SomeFileHas(std::span<const StagedFile> files, const std::string& name) {
+  const auto same = std::bind_front(format::SameColumnName, name);
+  return std::ranges::any_of(files, [&](const StagedFile& file) {
+    return std::ranges::any_of(file.schema->columns, same, &format::FileFacts::Column::name) ||
+           std::ranges::any_of(file.entry.partition, same, &format::PartitionValue::column);
+  });
+}
+
 }  // namespace
 
 Result<Column> RequireColumn(std::span<const Column> columns, const std::string& name) {
@@ -36,9 +55,11 @@ SchemaChange::SchemaChange(format::Root& root) : root_(root) { Index(); }
 void SchemaChange::Index() {
   places_.clear();
   timestamps_.clear();
+  dropped_.clear();
+  for (const std::string& name : root_.dropped_columns) dropped_.insert(FoldCase(name));
   for (size_t place = 0; place < root_.columns.size(); ++place) {
     const Column& column = root_.columns[place];
-    places_[FoldCase(column.name)] = place;
+    for (const std::string& name : OpenNames(column)) places_[FoldCase(name)] = place;
     if (IsTimestamp(column.type)) timestamps_[place] = root_.tree.summary.BoundsOf(column);
   }
 }
@@ -54,24 +75,128 @@ void SchemaChange::Add(std::string name, std::string type, bool partition) {
       {root_.next_column_id++, std::move(name), std::move(type), root_.number, partition});
 }
 
-Status SchemaChange::Drop(const std::string& name) {
+void SchemaChange::Edit(const ColumnEdits& edits, std::span<const StagedFile> incoming,
+                        Problems& problems) {
+  for (const std::string& name : edits.drop) {
+    problems.Check("--drop-column " + name, Drop(name, incoming));
+  }
+  for (const auto& [from, to] : edits.rename) {
+    problems.Check(std::format("--rename-column {}={}", from, to), Rename(from, to));
+  }
+  for (const std::string& name : edits.add) {
+    problems.Check("--add-column " + name, Revive(name, incoming));
+  }
+}
+
+Status SchemaChange::Drop(const std::string& name, std::span<const StagedFile> incoming) {
+  asked_to_drop_.insert(FoldCase(name));
   if (dropped_.contains(FoldCase(name))) return {};
-  LACUNA_ASSIGN(const Column column, RequireColumn(root_.columns, name));
-  std::erase(root_.columns, column);
-  dropped_.insert(FoldCase(name));
+  const Result<Column> column = RequireColumn(root_.columns, name);
+  if (column.ok()) {
+    std::ranges::copy(OpenNames(*column), std::back_inserter(root_.dropped_columns));
+    std::erase(root_.columns, *column);
+  } else if (const Column* renamed = Find(name)) {
+    return Fail(Code::kNotFound, "no_such_column", "that column is now named '{}'", renamed->name);
+  } else {
+    if (!SomeFileHas(incoming, name)) return column.error();
+    root_.dropped_columns.push_back(name);
+  }
   Index();
   return {};
 }
+
+// Frees a name that was dropped, or that a column had before it was renamed.
+bool SchemaChange::Release(const std::string& name) {
+  bool released = std::erase_if(root_.dropped_columns, std::bind_front(format::SameColumnName, name)) > 0;
+  for (Column& column : root_.columns) {
+    if (format::SameColumnName(column.name, name)) continue;
+    for (format::StoredColumnName& stored : column.stored_names) {
+      if (stored.until <= root_.number || !format::SameColumnName(stored.name, name)) continue;
+      stored.until = root_.number;
+      released = true;
+    }
+  }
+  Index();
+  return released;
+}
+
+Status SchemaChange::Rename(const std::string& from, const std::string& to) {
+  const Column* known = Find(from);
+  if (known != nullptr && known->name == to) return {};
+  LACUNA_TRY(RequireColumn(root_.columns, from));
+  Column& column = root_.columns[places_.at(FoldCase(from))];
+  if (const Column* other = format::FindColumn(root_.columns, to); other != nullptr && other != &column) {
+    return Fail(Code::kConflict, "column_exists",
+                "the table already has a column '{}'; rename or drop that one first", other->name);
+  }
+  if (Find(to) != &column) {
+    Release(to);
+    if (column.stored_names.empty()) column.stored_names.push_back({column.name, column.added_at});
+    column.stored_names.push_back({to, root_.number});
+  }
+  column.name = to;
+  Index();
+  return {};
+}
+
+Status SchemaChange::Revive(const std::string& name, std::span<const StagedFile> incoming) {
+  if (asked_to_drop_.contains(FoldCase(name))) {
+    return Fail(Code::kInvalid, "drop_and_add",
+                "a command that drops a column can't also add it, since running it twice would "
+                "lose values; use two commands");
+  }
+  const bool released = Release(name);
+  if (SomeFileHas(incoming, name)) return {};
+  if (!released) return RequireColumn(root_.columns, name).status();
+  notes_.insert(std::format("the next file that has a column '{}' will add it", name));
+  return {};
+}
+
+bool SchemaChange::IsLeftOut(const std::string& name) {
+  if (dropped_.empty() || !dropped_.contains(FoldCase(name))) return false;
+  if (!asked_to_drop_.contains(FoldCase(name))) {
+    notes_.insert(std::format(
+        "leaving out the column '{0}', which was dropped; `--add-column {0}` starts it again", name));
+  }
+  return true;
+}
+
+std::vector<std::string> SchemaChange::Notes() const { return {notes_.begin(), notes_.end()}; }
 
 void SchemaChange::Clear() {
   root_.columns.clear();
   Index();
 }
 
+// A file, with its folders, must give a renamed column under one name only.
+Status SchemaChange::CheckNames(const StagedFile& file) {
+  std::unordered_map<const Column*, std::string> used;
+  const auto check = [&](const std::string& name) -> Status {
+    const Column* column = Find(name);
+    if (column == nullptr || column->stored_names.empty()) return {};
+    const auto [other, first] = used.emplace(column, name);
+    if (!first) {
+      const bool current = format::SameColumnName(name, column->name);
+      return Fail(Code::kInvalid, "column_twice",
+                  "it has both '{}' and '{}', which are names of one column; add `--add-column {}` "
+                  "to make that a column of its own",
+                  other->second, name, current ? other->second : name);
+    }
+    if (!format::SameColumnName(name, column->name)) {
+      notes_.insert(std::format("reading the column '{}' as '{}', its new name", name, column->name));
+    }
+    return {};
+  };
+  for (const auto& column : file.schema->columns) LACUNA_TRY(check(column.name));
+  for (const format::PartitionValue& value : file.entry.partition) LACUNA_TRY(check(value.column));
+  return {};
+}
+
 Status SchemaChange::Admit(const StagedFile& file) {
+  LACUNA_TRY(CheckNames(file));
   const auto& columns = file.schema->columns;
   for (uint32_t i = 0; i < columns.size(); ++i) {
-    if (!dropped_.empty() && dropped_.contains(FoldCase(columns[i].name))) continue;
+    if (IsLeftOut(columns[i].name)) continue;
     const bool timestamp = IsTimestamp(columns[i].type);
     LACUNA_TRY(AdmitColumn(columns[i], timestamp ? file.entry.bounds.Get(i) : Bounds::NoRows()));
   }
@@ -98,22 +223,35 @@ Status SchemaChange::AdmitColumn(const format::FileFacts::Column& given, const B
   return {};
 }
 
-void SchemaChange::AddPartitionColumns(std::span<const StagedFile* const> files,
-                                       const std::map<std::string, std::string>& types) {
-  std::vector<std::string> names;
-  std::unordered_map<std::string, std::vector<std::string_view>> texts;
+void SchemaChange::FitPartitionColumns(std::span<const StagedFile* const> files,
+                                       const std::map<std::string, std::string>& types,
+                                       const StayingFiles& staying, Problems& problems) {
+  const size_t old_columns = root_.columns.size();
+  std::map<size_t, FolderValues> values;  // by place
   for (const StagedFile* file : files) {
     for (const format::PartitionValue& value : file->entry.partition) {
-      const std::string folded = FoldCase(value.column);
-      if (places_.contains(folded) || dropped_.contains(folded)) continue;
-      if (!texts.contains(folded)) names.push_back(value.column);
-      texts[folded].push_back(value.text ? std::string_view(*value.text) : "");
+      if (IsLeftOut(value.column)) continue;
+      if (Find(value.column) == nullptr) Add(value.column, "", true);
+      values[places_.at(FoldCase(value.column))].texts.push_back(value.text.value_or(""));
     }
   }
-  for (const std::string& name : names) {
-    const auto chosen = types.find(FoldCase(name));
-    Add(name, chosen == types.end() ? InferPartitionType(texts[FoldCase(name)]) : chosen->second,
-        true);
+  for (const auto& [name, type] : types) {
+    if (places_.contains(name)) {
+      values[places_.at(name)].chosen_type = type;
+    } else if (files.empty()) {
+      problems.Check("--partition-type " + name, RequireColumn(root_.columns, name).status());
+    }
+  }
+  for (const auto& [place, given] : values) {
+    Column& column = root_.columns[place];
+    if (place >= old_columns) {
+      const std::vector<std::string_view> texts(given.texts.begin(), given.texts.end());
+      column.type_chosen = !given.chosen_type.empty();
+      column.type = column.type_chosen ? given.chosen_type : InferPartitionType(texts);
+      continue;
+    }
+    const Result<std::string> note = FitFolderType(root_, column, given, staying);
+    if (problems.Check(column.name + "=", note.status()) && !note->empty()) notes_.insert(*note);
   }
 }
 

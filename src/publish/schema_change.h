@@ -2,16 +2,30 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <unordered_map>
 #include <unordered_set>
+#include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "format/root.h"
+#include "publish/columns/folder_types.h"
 #include "publish/input/staged_file.h"
+#include "publish/problems.h"
 
 namespace lacuna::publish {
+
+// What the user asks for by name, in the order in which it is applied.
+struct ColumnEdits {
+  std::vector<std::string> drop;  // for good, even if later files have it
+  std::vector<std::pair<std::string, std::string>> rename;  // old files and new may use either name
+  std::vector<std::string> add;  // a name that was dropped or renamed away starts a new column
+
+  bool empty() const { return drop.empty() && rename.empty() && add.empty(); }
+};
 
 // Changes the columns of a draft. Call the methods in the order in which they are declared, each
 // for all files before the next.
@@ -20,27 +34,41 @@ class SchemaChange {
   // `root` has the new version's number, and its parent's tree and columns.
   explicit SchemaChange(format::Root& root);
 
-  // The new version lacks this column, even if its new files have it.
-  Status Drop(const std::string& name);
-  // Starts afresh, for a version that keeps none of the old files.
+  // Applies all three kinds. Each edit does nothing if it has been applied before. `incoming` are
+  // the command's files, whose columns may be named too.
+  void Edit(const ColumnEdits& edits, std::span<const StagedFile> incoming, Problems& problems);
+  // Starts afresh, for a version that keeps none of the old files. What was dropped stays so.
   void Clear();
   // Adds and widens columns to suit the file's own. Fails with kInvalid (type_mismatch).
   Status Admit(const StagedFile& file);
-  // Adds the columns that only folders give. `types` overrides inference, by folded name.
-  void AddPartitionColumns(std::span<const StagedFile* const> files,
-                           const std::map<std::string, std::string>& types);
+  // Adds the columns that only folders give, and fits the types of those that there are. `types`
+  // overrides inference, by folded name.
+  void FitPartitionColumns(std::span<const StagedFile* const> files,
+                           const std::map<std::string, std::string>& types,
+                           const StayingFiles& staying, Problems& problems);
   // The file's entry in the new version. Fails if a folder's value does not suit its column.
   Result<format::FileEntry> Describe(const StagedFile& file) const;
 
+  // What the user should know of all that.
+  std::vector<std::string> Notes() const;
+
  private:
+  Status Drop(const std::string& name, std::span<const StagedFile> incoming);
+  Status Rename(const std::string& from, const std::string& to);
+  Status Revive(const std::string& name, std::span<const StagedFile> incoming);
+  bool Release(const std::string& name);
+  Status CheckNames(const StagedFile& file);
+  bool IsLeftOut(const std::string& name);
   void Index();
   const format::Column* Find(const std::string& name) const;
   void Add(std::string name, std::string type, bool partition);
   Status AdmitColumn(const format::FileFacts::Column& given, const format::Bounds& values);
 
   format::Root& root_;
-  std::unordered_map<std::string, size_t> places_;  // by folded name
+  std::unordered_map<std::string, size_t> places_;  // by each folded name that new files may use
   std::unordered_set<std::string> dropped_;         // folded
+  std::unordered_set<std::string> asked_to_drop_;   // folded
+  std::set<std::string> notes_;
   // By place: every timestamp that the column has, to tell whether nanoseconds can hold them.
   std::unordered_map<size_t, format::Bounds> timestamps_;
 };

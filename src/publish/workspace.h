@@ -19,6 +19,8 @@ struct Workspace {
   std::function<Result<format::FileFacts>(const format::ByteSource&, size_t threads_max,
                                           std::span<const format::FileColumn> sealed)>
       inspect;
+  // Fails unless hosts can query a table with these columns: see query/inspect/bind.h.
+  std::function<Status(std::span<const format::Column>)> bind;
   std::function<void(uint64_t done_bytes, uint64_t total_bytes)> progress = [](uint64_t, uint64_t) {
   };
   // Something that the user should know, though nothing has failed.

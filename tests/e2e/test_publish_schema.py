@@ -56,7 +56,9 @@ def test_a_dropped_column_never_comes_back(cluster, table, tmp_path):
     resort = (write(tmp_path / "z.parquet", x=[1], secret=["hunter2"]), "--remove", "a.parquet")
     assert "dropped since" in refusal(cluster, "publish", table, *resort, "--based-on", first)
 
-    cluster.publish(table, write(tmp_path / "b.parquet", x=[2], secret=["new"]))
+    cluster.publish(
+        table, write(tmp_path / "b.parquet", x=[2], secret=["new"]), "--add-column=secret"
+    )
     cluster.publish(table, write(tmp_path / "c.parquet", x=[3], secret=["newer"]))
     cluster.run("compact", table)
     assert len(names(cluster, table)) == 2

@@ -39,7 +39,8 @@ Json SnapshotJson(const net::Version& version, const format::Root& root) {
                {"bytes", total.bytes},
                {"columns", root.columns.size()},
                {"files_added", root.files_added},
-               {"files_removed", root.files_removed}});
+               {"files_removed", root.files_removed},
+               {"remarks", root.remarks}});
   return json;
 }
 
@@ -88,6 +89,8 @@ Status RunLog(Session& session, const LogArguments& arguments) {
     if (version.expired) continue;
     rows.back()[2] = WithCommas(root->tree.summary.files);
     rows.back()[3] = WithCommas(root->tree.summary.rows);
+    for (const auto& [key, value] : root->remarks)
+      rows.back()[1] += std::format(", {} {}", key, value);
     rows.back()[5] = version.kept ? "kept" : "";
     ++root;
   }
@@ -142,15 +145,31 @@ Status RunSchema(Session& session, const SchemaArguments& arguments) {
   Json columns = Json::array();
   Rows rows = {{"COLUMN", "TYPE", "SINCE", ""}};
   for (const format::Column& column : snapshot.root.columns) {
+    std::string remark = column.partition ? "from folders" : "";
+    std::vector<std::string> former;
+    for (const format::StoredColumnName& stored : column.stored_names) {
+      if (format::SameColumnName(stored.name, column.name)) continue;
+      former.push_back(stored.name);
+      remark += std::format("{}was {}", remark.empty() ? "" : ", ", stored.name);
+    }
     columns.push_back({{"name", column.name},
                        {"type", column.type},
                        {"since", column.added_at},
-                       {"partition", column.partition}});
-    rows.push_back({column.name, column.type, std::to_string(column.added_at),
-                    column.partition ? "from folders" : ""});
+                       {"partition", column.partition},
+                       {"former_names", former}});
+    rows.push_back({column.name, column.type, std::to_string(column.added_at), remark});
   }
-  const Json json = {{"token", snapshot.version.token.ToString()}, {"columns", columns}};
-  return session.Print(arguments.json ? JsonText(json) : LayOut(rows, "llrl"));
+  const format::Root& root = snapshot.root;
+  if (arguments.json) {
+    return session.Print(JsonText({{"token", snapshot.version.token.ToString()},
+                                   {"columns", columns},
+                                   {"dropped", root.dropped_columns},
+                                   {"properties", root.properties}}));
+  }
+  LACUNA_TRY(session.Print(LayOut(rows, "llrl")));
+  for (const std::string& name : root.dropped_columns) session.Tell("dropped: " + name);
+  for (const auto& [key, value] : root.properties) session.Tell(key + ": " + value);
+  return {};
 }
 
 void AddTables(CLI::App& app) {

@@ -20,6 +20,7 @@ struct PublishArguments : TableArguments {
   publish::PublishRequest request;
   Path remove_list;
   std::vector<std::string> partition_types;
+  std::vector<std::string> renames;
   Path stage;
   bool dry_run = false;
 };
@@ -34,7 +35,7 @@ Status Deliver(Session& session, const publish::Receipt& receipt, bool json) {
     session.Tell(std::format("an earlier attempt already made this commit, as version {}",
                              receipt.outcome.version.token.number));
   } else if (receipt.outcome.kind == Outcome::Kind::kUnchanged) {
-    session.Tell("the table already has these files, so no version was made");
+    session.Tell("the table already has these files and columns, so no version was made");
   }
   LACUNA_TRY(PrintOutcome(session, receipt.outcome, json));
   receipt.pending.Settle(session.table(), session.workspace(), receipt.outcome);
@@ -57,15 +58,24 @@ Status ReadRemoveList(const Path& path, std::vector<std::string>& names) {
 Status ReadPartitionType(const std::string& choice, std::map<std::string, std::string>& types) {
   const size_t equals = choice.find('=');
   std::string type = choice.substr(equals + 1);
+  std::erase(type, ' ');
   for (char& letter : type) letter = std::toupper(letter, std::locale::classic());
   if (equals == std::string::npos || !publish::IsPartitionType(type)) {
     return Fail(Code::kInvalid, "bad_partition_type",
-                "'{}' is not COLUMN=TYPE, where TYPE is VARCHAR, DATE, TIMESTAMP, BOOLEAN or an "
-                "integer type",
+                "'{}' is not COLUMN=TYPE, where TYPE is VARCHAR, DATE, TIMESTAMP, BOOLEAN, "
+                "DOUBLE, DECIMAL(WIDTH,SCALE) or an integer type",
                 choice);
   }
   types[format::FoldCase(choice.substr(0, equals))] = type;
   return {};
+}
+
+Result<std::pair<std::string, std::string>> ReadRename(const std::string& text) {
+  const size_t equals = text.rfind('=');
+  if (equals == std::string::npos || equals + 1 == text.size() || Printable(text) != text) {
+    return Fail(Code::kInvalid, "bad_rename", "'{}' is not OLD=NEW, in printable text", text);
+  }
+  return std::pair(text.substr(0, equals), text.substr(equals + 1));
 }
 
 Status RunDryRun(Session& session, const PublishArguments& arguments) {
@@ -97,9 +107,13 @@ Status RunPublish(Session& session, PublishArguments& arguments) {
   if (!arguments.remove_list.empty()) {
     LACUNA_TRY(ReadRemoveList(arguments.remove_list, request.remove));
   }
-  const bool only_takes_away =
-      !request.replace_all && !(request.remove.empty() && request.drop_columns.empty());
-  if (request.paths.empty() && request.staged_lists.empty() && !only_takes_away) {
+  for (const std::string& text : arguments.renames) {
+    LACUNA_ASSIGN(request.columns.rename.emplace_back(), ReadRename(text));
+  }
+  const bool needs_no_file =
+      !request.replace_all &&
+      !(request.remove.empty() && request.columns.empty() && arguments.partition_types.empty());
+  if (request.paths.empty() && request.staged_lists.empty() && !needs_no_file) {
     throw CLI::RequiredError("PATH");  // CLI11 turns this into a usage error.
   }
   for (const std::string& choice : arguments.partition_types) {
@@ -150,7 +164,18 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   command.add_flag("--split-compacted", request.split_compacted,
                    "Remove even a file that was merged, by writing the merged one again");
   CLI::Option* drop =
-      AddValue(command, "--drop-column", "NAME", request.drop_columns, "Drop a column");
+      AddValue(command, "--drop-column", "NAME", request.columns.drop,
+               "Drop a column, and leave it out of later files too");
+  CLI::Option* add = AddValue(command, "--add-column", "NAME", request.columns.add,
+                              "Let a name that was dropped or renamed start a new column");
+  CLI::Option* rename = AddValue(command, "--rename-column", "OLD=NEW", arguments.renames,
+                                 "Rename a column; files may go on using either name")
+                            ->excludes(replace_all);
+  CLI::Option* duplicates =
+      command.add_flag("--allow-duplicates", request.allow_duplicates,
+                       "Add a file even if the table has the same bytes under another name");
+  command.add_flag("--plain-files", request.plain_files,
+                   "Take files of a Delta, Iceberg or Hudi table as they are, deleted rows and all");
   CLI::Option* id = AddIdOption(command, request.commit_id);
   CLI::Option* based_on = AddValue(command, "--based-on", "VERSION", request.based_on,
                                    "Fail if what is being replaced has changed since this version");
@@ -158,13 +183,13 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
                                     "Fail if anything at all was committed after this version");
   AddValue(command, "--base", "DIR", request.base, "Name files by their paths below this folder");
   CLI::Option* types = AddValue(command, "--partition-type", "COLUMN=TYPE",
-                                arguments.partition_types, "The type of a new column from folders");
+                                arguments.partition_types, "Choose or change the type of a column from folders");
   CLI::Option* dry_run = command.add_flag(
       "--dry-run", arguments.dry_run, "List every bad file and the space needed; change nothing");
   AddValue(command, "--stage", "LIST", arguments.stage,
            "Upload the files and write a list of them, to be committed with --staged")
       ->needs(paths)
-      ->excludes(remove, remove_list, replace_all, drop, id, based_on, if_latest, types, dry_run);
+      ->excludes(remove, remove_list, replace_all, drop, add, rename, duplicates, id, based_on, if_latest, types, dry_run);
 }
 
 void AddPublish(CLI::App& app) {

@@ -8,9 +8,11 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/publisher/check_command.h"
 #include "cli/tier_options.h"
 #include "format/token.h"
 #include "format/tree/tree.h"
+#include "query/inspect/bind.h"
 #include "query/inspect/filter.h"
 #include "query/inspect/inspect.h"
 
@@ -44,6 +46,7 @@ Session::Session(const TableArguments& arguments, const net::TierOptions& option
                  const std::string& verb)
     : tier_(options), table_(tier_, arguments.table, options.tls->identity().name), bar_(verb) {
   workspace_.inspect = query::InspectFile;
+  workspace_.bind = query::CheckColumnsBind;
   workspace_.progress = [this](uint64_t done, uint64_t total) { bar_.Update(done, total); };
   workspace_.note = [this](const std::string& text) { Tell(text); };
   workspace_.jobs = arguments.jobs;
@@ -127,6 +130,7 @@ void AddPublishCommands(CLI::App& app) {
   AddWritingCommands(app);
   AddTableUpkeepCommands(app);
   AddListingCommands(app);
+  AddCheckCommand(app);
 }
 
 }  // namespace lacuna::cli

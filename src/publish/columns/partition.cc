@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <chrono>
+#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -75,7 +76,99 @@ std::optional<Int128> ParseNanos(std::string_view text) {
   return ((((minutes * 60) + field(6, 2)) * 1'000'000) + field(9, 6)) * 1000;
 }
 
+// A number as it is written: -12.50e+3 has the parts "12", "50" and "+3".
+struct Numeral {
+  bool negative = false;
+  std::string_view whole;
+  std::string_view fraction;
+  std::string_view exponent;
+
+  bool padded() const { return whole.size() > 1 && whole.front() == '0'; }
+  std::string Significant() const {
+    std::string digits = std::string(whole) + std::string(fraction);
+    digits.erase(digits.find_last_not_of('0') + 1);
+    return digits.erase(0, digits.find_first_not_of('0'));
+  }
+};
+
+std::optional<Numeral> SplitNumeral(std::string_view text) {
+  const auto take = [&](std::string_view any_of) {
+    const bool found = !text.empty() && any_of.find(text.front()) != std::string_view::npos;
+    if (found) text.remove_prefix(1);
+    return found;
+  };
+  const auto digits = [&] {
+    const std::string_view run = text.substr(0, text.find_first_not_of("0123456789"));
+    text.remove_prefix(run.size());
+    return run;
+  };
+  Numeral numeral{take("-"), digits()};
+  if (take(".") && (numeral.fraction = digits()).empty()) return std::nullopt;
+  if (take("eE")) {
+    numeral.exponent = text;
+    take("+-");
+    if (digits().empty()) return std::nullopt;
+  }
+  return text.empty() && !numeral.whole.empty() ? std::optional(numeral) : std::nullopt;
+}
+
+// As Python, Arrow and Java write them.
+bool IsNonFinite(std::string_view text) {
+  return text == "nan" || text == "NaN" || text == "inf" || text == "-inf" || text == "Infinity" ||
+         text == "-Infinity";
+}
+
+std::optional<double> ParseDouble(std::string_view text) {
+  return SplitNumeral(text) || IsNonFinite(text) ? Number<double>(text) : std::nullopt;
+}
+
+bool DoubleKeeps(std::string_view text, double value) {
+  const std::optional<Numeral> numeral = SplitNumeral(text);
+  if (!numeral) return true;
+  // "12e34" is more likely a code than a number.
+  const bool bare_exponent = numeral->fraction.empty() && !numeral->exponent.empty() &&
+                             numeral->exponent.find_first_of("+-") == std::string_view::npos;
+  const bool trailing_zero = numeral->fraction.size() > 1 && numeral->fraction.ends_with('0');
+  const std::string shortest = std::format("{}", value);
+  return !numeral->padded() && !bare_exponent && !trailing_zero &&
+         numeral->Significant() == SplitNumeral(shortest).value_or(Numeral()).Significant();
+}
+
+struct DecimalType {
+  size_t width = 0;
+  size_t scale = 0;
+};
+
+std::optional<DecimalType> ParseDecimalType(std::string_view type) {
+  constexpr std::string_view kStart = "DECIMAL(";
+  const size_t comma = type.find(',');
+  if (!type.starts_with(kStart) || !type.ends_with(')') || comma == std::string_view::npos) {
+    return std::nullopt;
+  }
+  const DecimalType parsed{
+      Number<size_t>(type.substr(kStart.size(), comma - kStart.size())).value_or(0),
+      Number<size_t>(type.substr(comma + 1, type.size() - comma - 2)).value_or(SIZE_MAX)};
+  const bool sound = parsed.width >= 1 && parsed.width <= 38 && parsed.scale <= parsed.width;
+  return sound ? std::optional(parsed) : std::nullopt;
+}
+
+std::optional<Int128> ParseUnscaled(std::string_view text, const DecimalType& type) {
+  const std::optional<Numeral> numeral = SplitNumeral(text);
+  if (!numeral || !numeral->exponent.empty() || numeral->fraction.size() > type.scale) {
+    return std::nullopt;
+  }
+  std::string digits = std::string(numeral->whole) + std::string(numeral->fraction);
+  digits.append(type.scale - numeral->fraction.size(), '0');
+  digits.erase(0, digits.find_first_not_of('0'));
+  if (digits.size() > type.width) return std::nullopt;
+  Int128 value = 0;
+  for (const char digit : digits) value = (value * 10) + (digit - '0');
+  return numeral->negative ? -value : value;
+}
+
 std::optional<format::Value> ParseValue(std::string_view text, std::string_view type) {
+  if (type == "DOUBLE") return ParseDouble(text);
+  if (const auto decimal = ParseDecimalType(type)) return ParseUnscaled(text, *decimal);
   if (type == "VARCHAR") return std::string(text);
   if (type == "DATE") return ParseDays(text);
   if (type == "TIMESTAMP") return ParseNanos(text);
@@ -118,24 +211,41 @@ Result<std::vector<format::PartitionValue>> PartitionOf(std::string_view file_na
   return values;
 }
 
+bool KeepsPartitionText(std::string_view type, std::string_view text) {
+  if (text.empty()) return true;
+  const std::optional<format::Value> value = ParseValue(text, type);
+  if (!value) return false;
+  if (type == "DOUBLE") return DoubleKeeps(text, std::get<double>(*value));
+  const std::optional<DecimalType> decimal = ParseDecimalType(type);
+  if (!decimal && !RangeOf(type)) return true;
+  const Numeral numeral = SplitNumeral(text).value_or(Numeral());
+  return !numeral.padded() && numeral.fraction.size() == (decimal ? decimal->scale : 0) &&
+         !(numeral.negative && numeral.Significant().empty());
+}
+
 std::string InferPartitionType(std::span<const std::string_view> texts) {
-  const auto plain_integer = [](std::string_view text) {
-    const std::optional<int64_t> value = Number<int64_t>(text);
-    return value && std::to_string(*value) == text;
-  };
-  const auto all = [&](auto accepts) {
-    return std::ranges::all_of(texts, [&](auto text) { return text.empty() || accepts(text); });
-  };
+  std::optional<Numeral> first;
+  bool fractions = false;
+  for (const std::string_view text : texts) {
+    const std::optional<Numeral> numeral = SplitNumeral(text);
+    if (!first) first = numeral;
+    fractions = fractions || (numeral && !(numeral->fraction.empty() && numeral->exponent.empty()));
+  }
   if (std::ranges::all_of(texts, &std::string_view::empty)) return "VARCHAR";
-  if (all(plain_integer)) return "BIGINT";
-  if (all(ParseDays)) return "DATE";
-  if (all(ParseNanos)) return "TIMESTAMP";
+  std::vector<std::string> types = {"BIGINT", "DATE", "TIMESTAMP"};
+  if (fractions) types.emplace_back("DOUBLE");
+  if (first) types.push_back(std::format("DECIMAL(38,{})", first->fraction.size()));
+  for (const std::string& type : types) {
+    if (std::ranges::all_of(texts, [&](auto text) { return KeepsPartitionText(type, text); })) {
+      return type;
+    }
+  }
   return "VARCHAR";
 }
 
 bool IsPartitionType(std::string_view type) {
   return type == "VARCHAR" || type == "DATE" || type == "TIMESTAMP" || type == "BOOLEAN" ||
-         RangeOf(type).has_value();
+         type == "DOUBLE" || RangeOf(type) || ParseDecimalType(type);
 }
 
 Result<format::TypedPartitionValue> ReadPartitionValue(format::PartitionValue value,
@@ -147,8 +257,12 @@ Result<format::TypedPartitionValue> ReadPartitionValue(format::PartitionValue va
   const std::optional<format::Value> parsed = ParseValue(*value.text, type);
   if (!parsed) {
     return Fail(Code::kInvalid, "bad_partition",
-                "its folder gives '{}' for the column '{}', which is {}; rename the folder",
+                "its folder gives '{}' for the column '{}', which is {}; rename the folder, "
+                "or choose another type with --partition-type",
                 *value.text, value.column, type);
+  }
+  if (const double* number = std::get_if<double>(&*parsed); number != nullptr && std::isnan(*number)) {
+    return format::TypedPartitionValue{std::move(value), {{}, {}, false, true, false}};
   }
   return format::TypedPartitionValue{std::move(value), {parsed, parsed, false, false, true}};
 }

@@ -20,8 +20,12 @@ std::optional<format::PartitionValue> ParsePartitionFolder(std::string_view fold
 // if one is not printable text, or a column has two.
 Result<std::vector<format::PartitionValue>> PartitionOf(std::string_view file_name);
 
-// The first of BIGINT, DATE and TIMESTAMP that keeps every one of the texts, or else VARCHAR.
-// "007" is text, since a number would lose its zeros.
+// Whether a value of this type says all that the text does. "007" and "1.10" have zeros that an
+// integer or a DOUBLE would lose. "95.0" is just how a DOUBLE is written.
+bool KeepsPartitionText(std::string_view type, std::string_view text);
+
+// The first of BIGINT, DOUBLE, a DECIMAL, DATE and TIMESTAMP that keeps every one of the texts, or
+// else VARCHAR.
 std::string InferPartitionType(std::span<const std::string_view> texts);
 
 // Whether folders can supply a column of this type.

@@ -29,7 +29,16 @@ TEST(Partition, RefusesAmbiguousAndUnprintableFolders) {
 TEST(Partition, InferenceLosesNothing) {
   EXPECT_EQ(Inferred({"7", "-12", ""}), "BIGINT");
   EXPECT_EQ(Inferred({"7", "007"}), "VARCHAR");
-  EXPECT_EQ(Inferred({"99999999999999999999"}), "VARCHAR");
+  EXPECT_EQ(Inferred({"99999999999999999999"}), "DECIMAL(38,0)");
+  EXPECT_EQ(Inferred({"95", "97.5", "100.0", "-0.30000000000000004", "1e-07", "1.0E7"}), "DOUBLE");
+  EXPECT_EQ(Inferred({"97.5", "nan", "-inf"}), "DOUBLE");
+  EXPECT_EQ(Inferred({"97.50", "100.25"}), "DECIMAL(38,2)");
+  EXPECT_EQ(Inferred({"0.1234567890123456789"}), "DECIMAL(38,19)");
+  for (const char* other : {"1.10", "01.5", "12e34", "9007199254740993", ".5", "5.", "1e999"}) {
+    EXPECT_EQ(Inferred({"1.1", other}), "VARCHAR") << other;
+  }
+  EXPECT_EQ(Inferred({"nan", "inf"}), "VARCHAR");
+  EXPECT_EQ(Inferred({"-0"}), "VARCHAR");
   EXPECT_EQ(Inferred({"2027-01-05"}), "DATE");
   EXPECT_EQ(Inferred({"2027-02-30"}), "VARCHAR");
   EXPECT_EQ(Inferred({"2027-01-05", "2027-01-05 09:30:00.25"}), "TIMESTAMP");
@@ -45,6 +54,10 @@ TEST(Partition, BoundsAreTheValueItself) {
   EXPECT_EQ(min_of("1970-01-01T00:01:01.5", "TIMESTAMP"),
             format::Value(format::Int128{61'500'000'000}));
   EXPECT_EQ(min_of("07", "TINYINT"), format::Value(format::Int128{7}));
+  EXPECT_EQ(min_of("-97.5", "DECIMAL(5,2)"), format::Value(format::Int128{-9750}));
+  EXPECT_EQ(min_of("97.50", "DOUBLE"), format::Value(97.5));
+  EXPECT_FALSE(ReadPartitionValue({"c", "1.005"}, "DECIMAL(5,2)").ok());
+  EXPECT_FALSE(ReadPartitionValue({"c", "1000"}, "DECIMAL(5,2)").ok());
   EXPECT_EQ(min_of("", "VARCHAR"), format::Value(""));
   EXPECT_EQ(ReadPartitionValue({"c", ""}, "DATE")->bounds, format::Bounds::AllNull());
   EXPECT_FALSE(ReadPartitionValue({"c", "128"}, "TINYINT").ok());

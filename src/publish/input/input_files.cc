@@ -15,6 +15,8 @@ namespace lacuna::publish {
 namespace {
 
 constexpr std::array<std::string_view, 4> kParquetExtensions = {".parquet", ".parq", ".pq", ".pqt"};
+// A hidden folder may be a whole file system's snapshots, and is searched only to write a note.
+constexpr size_t kHiddenEntriesMax = 10'000;
 
 int64_t Nanos(const timespec& time) { return (time.tv_sec * 1'000'000'000) + time.tv_nsec; }
 
@@ -29,16 +31,35 @@ Result<struct stat> StatOf(const Path& path) {
   return info;
 }
 
-// Hive and Athena write files with no extension at all. One with another extension, such as
-// "a.parquet.tmp" or "a.parquet.bak", is someone's working copy.
-Result<bool> LooksLikeParquet(const Path& path, uint64_t size) {
+bool IsNamedAsParquet(const Path& path) {
   const std::string name = ToLower(path.filename().string());
   const auto ends_name = [&](std::string_view extension) { return name.ends_with(extension); };
-  if (std::ranges::any_of(kParquetExtensions, ends_name)) return true;
-  if (path.has_extension() || size < 4) return false;
+  return std::ranges::any_of(kParquetExtensions, ends_name);
+}
+
+Result<bool> StartsAsParquet(const Path& path) {
   LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(path, OpenMode::kRead));
   LACUNA_ASSIGN(const std::string magic, file->ReadString(0, 4));
   return magic == "PAR1" || magic == "PARE";
+}
+
+// Hive and Athena write files with no extension at all. One with another extension, such as
+// "a.parquet.tmp" or "a.parquet.bak", is someone's working copy.
+Result<bool> LooksLikeParquet(const Path& path, uint64_t size) {
+  if (IsNamedAsParquet(path)) return true;
+  return path.has_extension() || size < 4 ? false : StartsAsParquet(path);
+}
+
+// Summaries of other files' footers have no rows to miss. macOS's "._a.parquet" is not Parquet.
+bool HasRowsToMiss(const Path& path) {
+  std::error_code ignored;
+  if (path.filename() == "_metadata" || path.filename() == "_common_metadata" ||
+      (path.has_extension() && !IsNamedAsParquet(path)) ||
+      !std::filesystem::is_regular_file(path, ignored)) {
+    return false;
+  }
+  const Result<bool> parquet = StartsAsParquet(path);
+  return parquet.ok() && *parquet;
 }
 
 class Finder {
@@ -80,13 +101,25 @@ class Finder {
   Status AddEntry(const Path& path, const Path& name) {
     const std::string last = path.filename().string();
     const bool hidden = last.starts_with('_');
-    if (last.starts_with('.') || (hidden && !ParsePartitionFolder(last))) return {};
+    if (last.starts_with('.') || (hidden && !ParsePartitionFolder(last))) return PassOver(path);
     LACUNA_ASSIGN(const struct stat info, StatOf(path));
     if (S_ISDIR(info.st_mode)) return AddFolder(path, name, info);
-    if (hidden || !S_ISREG(info.st_mode)) return {};
+    if (hidden || !S_ISREG(info.st_mode)) return PassOver(path);
     LACUNA_ASSIGN(const bool parquet, LooksLikeParquet(path, static_cast<uint64_t>(info.st_size)));
     if (parquet) return AddFile(path, name, info);
     found_.ignored.push_back(path);
+    return {};
+  }
+
+  Status PassOver(const Path& path) {
+    if (HasRowsToMiss(path)) found_.hidden.push_back(path);
+    std::error_code error;
+    std::filesystem::recursive_directory_iterator entry(
+        path, std::filesystem::directory_options::skip_permission_denied, error);
+    for (size_t count = 0; !error && entry != end(entry) && count < kHiddenEntriesMax; ++count) {
+      if (HasRowsToMiss(entry->path())) found_.hidden.push_back(entry->path());
+      entry.increment(error);
+    }
     return {};
   }
 

@@ -32,6 +32,8 @@ struct FoundFiles {
   std::vector<InputFile> files;
   // In a folder, not hidden, and not Parquet by name or by content.
   std::vector<Path> ignored;
+  // Parquet files whose names, or whose folders' names, hide them. The search for these is bounded.
+  std::vector<Path> hidden;
 };
 
 // Links are not followed.

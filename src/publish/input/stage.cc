@@ -11,6 +11,7 @@
 #include "format/seal.h"
 #include "format/token.h"
 #include "mend/mend.h"
+#include "publish/columns/case_twins.h"
 #include "publish/columns/partition.h"
 #include "publish/columns/second_reading.h"
 #include "publish/temporary.h"
@@ -30,11 +31,14 @@ Result<std::vector<format::PartitionValue>> PartitionOfInput(
   for (Path folder = input.absolute_path.parent_path(); folder.has_filename();
        folder = folder.parent_path()) {
     const auto value = ParsePartitionFolder(folder.filename().native());
-    const format::Column* column = value ? format::FindColumn(columns, value->column) : nullptr;
-    const auto same = [&](const auto& other) {
-      return format::SameColumnName(other.column, column->name);
+    if (!value) continue;
+    const auto column = std::ranges::find_if(columns, [&](const format::Column& known) {
+      return known.partition && known.IsStoredAs(value->column, format::kVersionNumberMax);
+    });
+    const auto same = [&](const format::PartitionValue& other) {
+      return column->IsStoredAs(other.column, format::kVersionNumberMax);
     };
-    if (column == nullptr || !column->partition || std::ranges::any_of(values, same)) continue;
+    if (column == columns.end() || std::ranges::any_of(values, same)) continue;
     LACUNA_ASSIGN(const auto checked, PartitionOf(folder.filename().native() + "/"));
     values.push_back(checked.front());
   }
@@ -129,7 +133,7 @@ class Stager {
     const Result<format::FileFacts> facts = workspace_.inspect(data, ThreadsFor(input), {});
     if (!accepted(facts.status())) return {};
     const Result<format::FooterPtr> footer = format::Seal(data, *facts);
-    if (!accepted(footer.status())) return {};
+    if (!accepted(footer.status()) || !accepted(RefuseCaseTwins(**footer))) return {};
 
     StagedFile staged{DescribeByPlace(**footer), SchemaOf(**footer), input.absolute_path,
                       input.stamp};

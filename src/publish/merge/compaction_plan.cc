@@ -37,15 +37,12 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
   ByteWriter out;
   out.Hash(format::MergeKey(footer));
   out.String(PartitionKey(file));
-  // An output has one `written_at`, so it can't hide a dropped column in only some of its rows.
+  // An output has one `written_at`, so each of its columns must mean the same in all of its rows.
   for (const format::Column& column : columns) {
-    if (file.written_at >= column.added_at) continue;
-    const auto same = [&](const auto& value) {
-      return format::SameColumnName(value.column, column.name);
-    };
-    if (footer.FindColumn(column.name) || std::ranges::any_of(file.partition, same)) {
-      out.String(column.name);
-    }
+    const std::optional<uint32_t> supplier = format::SupplyingColumn(file, footer, column);
+    const format::PartitionValue* value = file.PartitionValueOf(column);
+    out.Varint(supplier ? *supplier + 1 : 0);
+    out.String(value == nullptr ? "" : value->column);
   }
   return Sha256(out.view());
 }

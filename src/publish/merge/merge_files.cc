@@ -106,8 +106,11 @@ FileEntry DescribeMerged(std::span<const FileEntry> inputs, const format::Footer
   const FileEntry& newest = *std::ranges::max_element(inputs, {}, &FileEntry::written_at);
   std::vector<format::TypedPartitionValue> partition;
   for (const format::PartitionValue& value : newest.partition) {
-    const format::Column* column = format::FindColumn(root.columns, value.column);
-    partition.push_back({value, column == nullptr ? format::Bounds() : newest.BoundsOf(*column)});
+    const auto column = std::ranges::find_if(root.columns, [&](const format::Column& known) {
+      return known.IsStoredAs(value.column, newest.written_at);
+    });
+    partition.push_back(
+        {value, column == root.columns.end() ? format::Bounds() : newest.BoundsOf(*column)});
   }
   return format::DescribeFile(OutputName(inputs, root.number), footer, root.columns,
                               newest.written_at, partition);

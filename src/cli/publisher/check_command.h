@@ -1,0 +1,10 @@
+// `check`.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace lacuna::cli {
+
+void AddCheckCommand(CLI::App& app);
+
+}  // namespace lacuna::cli

@@ -1,0 +1,196 @@
+#include "publish/check/check.h"
+
+#include <algorithm>
+#include <atomic>
+#include <set>
+
+#include "base/parallel.h"
+#include "mend/mend.h"
+#include "publish/check/doubles.h"
+#include "publish/columns/case_twins.h"
+#include "publish/columns/partition.h"
+#include "publish/merge/parts.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::Column;
+using format::FileEntry;
+
+constexpr size_t kFootersAtOnce = 16;
+
+// The advice is meant to be pasted into a shell.
+std::string Quoted(std::string_view word) {
+  const auto plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 ||
+           std::string_view("._-/=").find(static_cast<char>(c)) != std::string_view::npos;
+  };
+  if (!word.empty() && std::ranges::all_of(word, plain)) return std::string(word);
+  std::string quoted = "'";
+  for (const char c : word) quoted += c == '\'' ? "'\\''" : std::string(1, c);
+  return quoted + "'";
+}
+
+std::string Command(const Table& table, std::string_view arguments) {
+  return std::format("`lacuna publish {} {}`", table.name(), arguments);
+}
+
+std::string PublishAgain(const Table& table, const FileEntry& file, const format::Footer& footer) {
+  const std::vector<Part> parts = PartsOf(footer);
+  return std::format(
+      "publish {} again, in one command with the other such files if a type changes: {}",
+      parts.empty() ? "the original"
+                    : std::format("the originals, such as '{}',", parts.back().name),
+      Command(table, "ORIGINAL --remove " + Quoted(file.name)));
+}
+
+// What the writers of table formats leave in their data files. Spark's Delta leaves nothing.
+std::optional<std::string_view> TableFormatOf(const format::Footer& footer) {
+  if (footer.FindColumn("_hoodie_commit_time")) return "Hudi";
+  if (footer.created_by().starts_with("delta-rs")) return "Delta";
+  for (const format::Footer::KeyValue& pair : footer.key_values()) {
+    if (pair.key == "iceberg.schema") return "Iceberg";
+  }
+  return std::nullopt;
+}
+
+std::vector<Suspicion> SuspectFooter(const format::Root& root, const format::Footer& footer) {
+  std::vector<Suspicion> found;
+  if (const std::optional<std::string> twins = FindCaseTwins(footer)) {
+    found.push_back({"case_twins", "",
+                     std::format("its columns {} are told apart only by their order, so their "
+                                 "values may be swapped against other files'",
+                                 *twins),
+                     "rename one of them in the originals, and publish those again with --remove"});
+  }
+  const bool synced = std::ranges::any_of(
+      root.properties, [](const auto& property) { return property.first.starts_with("sync"); });
+  if (const auto format = TableFormatOf(footer); format && !synced) {
+    found.push_back({"table_format", "",
+                     std::format("it comes from a {} table, which may have deleted or replaced "
+                                 "some of its rows",
+                                 *format),
+                     std::format("copy the table's current rows with `lacuna sync {} SOURCE`, or "
+                                 "write them out and publish them with --replace-all",
+                                 root.table)});
+  }
+  return found;
+}
+
+format::ByteSource BytesOf(Table& table, const format::Footer& footer) {
+  return {footer.file_size(), [&](uint64_t offset, std::span<char> buffer) -> Status {
+            if (offset >= footer.footer_offset()) {
+              footer.bytes().copy(buffer.data(), buffer.size(), offset - footer.footer_offset());
+              return {};
+            }
+            const net::FileRange range{footer.id(), offset, buffer.size()};
+            return table.tier().ReadChunks(table.name(), {&range, 1},
+                                           [&](size_t, const std::string& bytes) -> Status {
+                                             bytes.copy(buffer.data(), buffer.size());
+                                             return {};
+                                           });
+          }};
+}
+
+Status CheckFiles(Table& table, const format::Root& root, std::span<const FileEntry> files,
+                  const Workspace& workspace, std::vector<Finding>& findings) {
+  uint64_t total_bytes = 0;
+  for (const FileEntry& file : files) total_bytes += file.footer_size;
+  std::atomic<uint64_t> done_bytes = 0;
+  std::vector<std::vector<Suspicion>> found(files.size());
+  const size_t step = std::clamp<size_t>(files.size() / workspace.jobs, 1, kFootersAtOnce);
+  LACUNA_TRY(
+      ParallelFor((files.size() + step - 1) / step, workspace.jobs, [&](size_t batch) -> Status {
+        const auto some =
+            files.subspan(batch * step, std::min(step, files.size() - (batch * step)));
+        LACUNA_ASSIGN(const auto footers, table.Footers(some));
+        for (size_t i = 0; i < some.size(); ++i) {
+          const auto misread = mend::FindMisreadings(BytesOf(table, *footers[i]), *footers[i]);
+          if (!misread.ok()) return WithContext(some[i].name, misread.error());
+          std::vector<Suspicion>& all = found[(batch * step) + i] =
+              SuspectFooter(root, *footers[i]);
+          for (const std::string& what : *misread) {
+            all.push_back({"misread_values", "", what, PublishAgain(table, some[i], *footers[i])});
+          }
+          workspace.progress(done_bytes += some[i].footer_size, total_bytes);
+        }
+        return {};
+      }));
+  for (size_t i = 0; i < files.size(); ++i) {
+    for (Suspicion& suspicion : found[i]) findings.push_back({files[i].name, std::move(suspicion)});
+  }
+  return {};
+}
+
+void CheckFolderValues(const Table& table, const Column& column, std::span<const FileEntry> files,
+                       std::vector<Finding>& findings) {
+  const auto retype = [&](const std::string& type) {
+    return Command(table, "--partition-type " + Quoted(column.name + "=" + type));
+  };
+  std::vector<std::string_view> texts;
+  for (const FileEntry& file : files) {
+    const format::PartitionValue* value = file.PartitionValueOf(column);
+    if (value == nullptr || !value->text) continue;
+    texts.emplace_back(*value->text);
+    if (column.type != "BIGINT" || KeepsPartitionText(column.type, *value->text)) continue;
+    findings.push_back(
+        {file.name,
+         {"partition_zeros", column.name,
+          std::format("its folder's '{}' is read as a number, without its zeros", *value->text),
+          std::format("make the column text with {}, or confirm the numbers with {}",
+                      retype("VARCHAR"), retype("BIGINT"))}});
+  }
+  const std::string type = InferPartitionType(texts);
+  if (column.type == "VARCHAR" && column.partition &&
+      (type == "DOUBLE" || type.starts_with("DECIMAL"))) {
+    findings.push_back({"",
+                        {"partition_text", column.name,
+                         "its folders' values are numbers, but are compared and sorted as text",
+                         std::format("make them numbers with {}, or confirm the text with {}",
+                                     retype(type), retype("VARCHAR"))}});
+  }
+}
+
+Status CheckDoubles(Table& table, const Snapshot& snapshot, std::span<const FileEntry> files,
+                    std::vector<Finding>& findings) {
+  std::set<std::string_view> chosen;
+  for (const FileEntry& file : files) chosen.insert(file.name);
+  LACUNA_ASSIGN(const std::vector<Double> doubles, FindDoubles(table, snapshot));
+  for (const auto& [name, holder, twin] : doubles) {
+    if (!chosen.contains(holder)) continue;
+    const std::string what =
+        twin.successor.empty()
+            ? std::format("it has the same bytes as '{}', so its rows count twice", twin.name)
+            : std::format(
+                  "'{}' has replaced a file with the same bytes, so its rows may count twice",
+                  twin.successor);
+    const std::string flags =
+        "--remove " + Quoted(name) + (holder == name ? "" : " --split-compacted");
+    findings.push_back({name, {"doubled_rows", "", what, "take it out: " + Command(table, flags)}});
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<Finding>> Check(Table& table, const Snapshot& snapshot,
+                                   std::span<const FileEntry> files, const Workspace& workspace) {
+  std::vector<Finding> findings;
+  for (const Column& column : snapshot.root.columns) {
+    if (!workspace.bind({&column, 1}).ok()) {
+      findings.push_back(
+          {"",
+           {"unreadable_column", column.name,
+            std::format("no query can read the table while it has a column of type {}",
+                        column.type),
+            "drop it, and publish its files again with another type: " +
+                Command(table, "--drop-column " + Quoted(column.name))}});
+    }
+    if (!column.type_chosen) CheckFolderValues(table, column, files, findings);
+  }
+  LACUNA_TRY(CheckDoubles(table, snapshot, files, findings));
+  LACUNA_TRY(CheckFiles(table, snapshot.root, files, workspace, findings));
+  return findings;
+}
+
+}  // namespace lacuna::publish

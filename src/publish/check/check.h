@@ -1,0 +1,34 @@
+// `lacuna check`: finding published files that may hold misread or doubled values.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/head/table.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+// A reason to doubt what a file or a column gives.
+struct Suspicion {
+  std::string reason;  // short and stable, in snake_case
+  std::string column;  // empty unless it concerns one
+  std::string what;    // a clause that says what may be wrong
+  std::string mend;    // a clause that says what to do
+};
+
+struct Finding {
+  std::string file;  // empty if it concerns the whole table
+  Suspicion suspicion;
+};
+
+// Checks the columns of `snapshot`, and `files`, which are some of its own. It reads their footers,
+// the few chunks that decide a matter, and the pages of earlier versions that replaced files. It
+// changes nothing.
+Result<std::vector<Finding>> Check(Table& table, const Snapshot& snapshot,
+                                   std::span<const format::FileEntry> files,
+                                   const Workspace& workspace);
+
+}  // namespace lacuna::publish

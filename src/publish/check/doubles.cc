@@ -1,0 +1,119 @@
+#include "publish/check/doubles.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "publish/merge/parts.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::FileEntry;
+
+// The files that only the first tree has, and those that only the second has. Shared pages are not
+// opened.
+Result<std::array<std::vector<FileEntry>, 2>> Differences(Table& table, const format::Tree& before,
+                                                          const format::Tree& after) {
+  std::array<std::vector<FileEntry>, 2> files;
+  std::array<std::set<Digest>, 2> levels;
+  if (before.files) levels[0].insert(*before.files);
+  if (after.files) levels[1].insert(*after.files);
+  while (!levels[0].empty() || !levels[1].empty()) {
+    std::array<std::set<Digest>, 2> below;
+    for (size_t side = 0; side < 2; ++side) {
+      std::vector<Digest> own;
+      std::ranges::set_difference(levels[side], levels[1 - side], std::back_inserter(own));
+      LACUNA_ASSIGN(const auto pages, format::LoadPages(own, table));
+      for (const format::PagePtr& page : pages) {
+        for (const auto& child : page->children()) below[side].insert(child.page);
+        for (const auto& file : page->files()) files[side].push_back(file.entry);
+      }
+    }
+    levels = std::move(below);
+  }
+  std::array<std::set<Published>, 2> seen;
+  for (size_t side = 0; side < 2; ++side) {
+    for (const FileEntry& file : files[side]) seen[side].insert({file.name, file.id});
+  }
+  for (size_t side = 0; side < 2; ++side) {
+    std::erase_if(files[side], [&](const FileEntry& file) {
+      return seen[1 - side].contains({file.name, file.id});
+    });
+  }
+  return files;
+}
+
+Status RecallResort(Table& table, const format::Root& before, const format::Root& after,
+                    Contents& contents) {
+  LACUNA_ASSIGN(const auto changed, Differences(table, before.tree, after.tree));
+  std::vector<Published> inputs;
+  for (const FileEntry& file : changed[0]) {
+    LACUNA_ASSIGN(const auto footers, table.Footers({&file, 1}));
+    std::vector<Published> parts = {{file.name, file.id}};
+    for (const Part& part : PartsOf(*footers.front())) parts.push_back({part.name, part.id});
+    for (const Published& part : parts) {
+      LACUNA_TRY(contents.Load({&part.id, 1}));
+      contents.Recall(part, Place::Of(file.partition));
+      inputs.push_back(part);
+    }
+  }
+  std::vector<Published> outputs;
+  for (const FileEntry& file : changed[1]) outputs.push_back({file.name, file.id});
+  contents.Replace(inputs, outputs);
+  return {};
+}
+
+Status RecallResorts(Table& table, uint64_t number, Contents& contents) {
+  LACUNA_ASSIGN(const auto newest_first, table.tier().History(table.name(), {number, number}));
+  for (size_t i = newest_first.size(); i-- > 1;) {
+    const net::Version& before = newest_first[i];
+    const net::Version& after = newest_first[i - 1];
+    if (after.operation != "replace" || before.expired || after.expired) continue;
+    LACUNA_ASSIGN(const auto roots, table.Roots(std::array{before.token, after.token}));
+    if (roots[0].tree.summary.rows != roots[1].tree.summary.rows) continue;
+    // Where commits kept notes, those tell a re-sort from a correction.
+    LACUNA_ASSIGN(const bool noted, HasContentNotes(roots[1].tree, table));
+    if (noted) break;
+    LACUNA_TRY(RecallResort(table, roots[0], roots[1], contents));
+  }
+  return {};
+}
+
+Result<bool> HasRows(Table& table, const std::string& name, const format::NamedFile& named) {
+  if (!named.absorbed) return named.entry.rows > 0;
+  LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
+  const std::vector<Part> parts = PartsOf(*footers.front());
+  const auto part = std::ranges::find(parts, name, &Part::name);
+  if (part == parts.end()) return true;
+  for (uint32_t i = 0; i < part->row_groups; ++i) {
+    if (footers.front()->rows(part->first_row_group + i) > 0) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot) {
+  LACUNA_ASSIGN(const auto all, ListPublished(snapshot.root.tree, table));
+  LACUNA_ASSIGN(Contents contents, Contents::Open(snapshot.root.tree, table));
+  std::vector<Digest> ids;
+  ids.reserve(all.size());
+  for (const auto& [name, named] : all) ids.push_back(named.id);
+  LACUNA_TRY(contents.Load(ids));
+  // An earlier release may have added files since the notes were begun.
+  for (const auto& [name, named] : all) {
+    contents.Recall({name, named.id}, Place::Of(named.entry.partition));
+  }
+  LACUNA_TRY(RecallResorts(table, snapshot.root.number, contents));
+  std::vector<Double> doubles;
+  for (const auto& [name, named] : all) {
+    LACUNA_ASSIGN(const std::optional<Twin> twin, contents.FindOther({name, named.id}));
+    if (!twin) continue;
+    LACUNA_ASSIGN(const bool has_rows, HasRows(table, name, named));
+    if (has_rows) doubles.push_back({name, named.entry.name, *twin});
+  }
+  return doubles;
+}
+
+}  // namespace lacuna::publish

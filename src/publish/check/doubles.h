@@ -1,0 +1,23 @@
+// Finding files whose rows a version has twice.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/contents.h"
+#include "publish/head/table.h"
+
+namespace lacuna::publish {
+
+struct Double {
+  std::string name;    // the one to remove
+  std::string holder;  // the file that has its rows: itself, or one that it was merged into
+  Twin twin;
+};
+
+// Leaves out those that were added with --allow-duplicates. Earlier releases kept no record of a
+// re-sort, so any unexpired version that replaced files and kept the number of rows counts as one.
+Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot);
+
+}  // namespace lacuna::publish

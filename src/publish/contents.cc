@@ -1,0 +1,252 @@
+#include "publish/contents.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "format/token.h"
+#include "format/tree/name_prefix.h"
+#include "format/tree/notes.h"
+#include "publish/columns/partition.h"
+
+namespace lacuna::publish {
+namespace {
+
+// Present once every file of the tree has its note.
+const char* const kIndexedKey = "indexed";
+
+std::string CopiesKey(const Digest& id) { return "c" + std::string(id.view()); }
+
+std::string SuccessorsKey(const Published& file) {
+  return "s" + std::string(Sha256(std::string(file.id.view()) + file.name).view());
+}
+
+// Whether each value that `narrow` gives is in `wide`.
+bool IsWithin(const Place& narrow, const Place& wide) {
+  return std::ranges::all_of(narrow.folders, [&](const Place::Folder& ours) {
+    return !ours.gives_value || std::ranges::any_of(wide.folders, [&](const Place::Folder& theirs) {
+      return ours.column == theirs.column && ours.value == theirs.value;
+    });
+  });
+}
+
+bool Contradicts(const Place& a, const Place& b) {
+  return std::ranges::any_of(a.folders, [&](const Place::Folder& ours) {
+    return std::ranges::any_of(b.folders, [&](const Place::Folder& theirs) {
+      return ours.column == theirs.column && ours.value != theirs.value &&
+             (ours.gives_value || theirs.gives_value);
+    });
+  });
+}
+
+}  // namespace
+
+Place Place::Of(std::span<const format::PartitionValue> values, const Path& source) {
+  Place place;
+  const auto add = [&](const format::PartitionValue& value, bool gives_value) {
+    const uint64_t column = FastHash(format::FoldCase(value.column));
+    if (std::ranges::find(place.folders, column, &Folder::column) != place.folders.end()) return;
+    place.folders.push_back({column, FastHash(value.text.value_or("")), gives_value});
+  };
+  for (const format::PartitionValue& value : values) add(value, true);
+  for (Path folder = source.parent_path(); folder.has_filename(); folder = folder.parent_path()) {
+    if (const auto value = ParsePartitionFolder(folder.filename().native())) add(*value, false);
+  }
+  return place;
+}
+
+bool Place::Overlaps(const Place& other) const {
+  return !Contradicts(*this, other) && (IsWithin(*this, other) || IsWithin(other, *this));
+}
+
+Result<Contents> Contents::Open(const format::Tree& tree, format::PageSource& pages,
+                                std::set<std::string> leaving) {
+  Contents contents(tree, pages, std::move(leaving));
+  LACUNA_ASSIGN(const bool indexed, HasContentNotes(tree, pages));
+  if (!indexed) LACUNA_TRY(contents.IndexAll());
+  return contents;
+}
+
+Status Contents::IndexAll() {
+  LACUNA_ASSIGN(const auto all, ListPublished(tree_, pages_));
+  for (const auto& [name, named] : all) Recall({name, named.id}, Place::Of(named.entry.partition));
+  notes_[kIndexedKey] = "1";
+  return {};
+}
+
+Result<std::string> Contents::Note(const std::string& key) {
+  if (const auto fresh = notes_.find(key); fresh != notes_.end()) return fresh->second;
+  LACUNA_ASSIGN(auto values, format::FindNotes(tree_, pages_, {&key, 1}));
+  return std::move(values.front());
+}
+
+Status Contents::Load(std::span<const Digest> ids) {
+  std::vector<Digest> wanted;
+  std::vector<std::string> keys;
+  for (const Digest& id : ids) {
+    if (!copies_.try_emplace(id).second) continue;
+    wanted.push_back(id);
+    keys.push_back(CopiesKey(id));
+  }
+  LACUNA_ASSIGN(const std::vector<std::string> values, format::FindNotes(tree_, pages_, keys));
+  std::vector<std::string> names;
+  for (size_t i = 0; i < values.size(); ++i) {
+    ByteReader in(values[i]);
+    while (!in.rest().empty()) {
+      Copy& copy = copies_[wanted[i]].emplace_back();
+      copy.name = names.emplace_back(in.String());
+      copy.intent = in.U8() == 0 ? Intent::kOnce : Intent::kDuplicate;
+      copy.place.folders.resize(in.Count(2 * sizeof(uint64_t)));
+      for (Place::Folder& folder : copy.place.folders) folder = {in.U64(), in.U64(), in.U8() != 0};
+    }
+    if (!in.ok()) return format::BadTree("a note on a file's copies is malformed");
+  }
+  return search_.Find<format::Page::Name>(tree_.names, names).status();
+}
+
+Result<std::vector<Published>> Contents::SuccessorsOf(const Published& file) {
+  std::vector<Published> files;
+  LACUNA_ASSIGN(const std::string list_key, Note(SuccessorsKey(file)));
+  if (list_key.empty()) return files;
+  LACUNA_ASSIGN(const std::string list, Note(list_key));
+  ByteReader in(list);
+  while (!in.rest().empty()) files.push_back({std::string(in.String()), in.Hash()});
+  if (!in.ok()) return format::BadTree("a note on a file's successors is malformed");
+  return files;
+}
+
+// Rows pass from a file to the one that a compaction merged it into, and to those that replaced it.
+Result<std::optional<Twin>> Contents::Follow(const Published& start, const Published* ignored) {
+  std::set<Published> seen;
+  std::vector<std::pair<Published, std::string>> ahead = {{start, ""}};
+  while (!ahead.empty()) {
+    const auto [file, successor] = std::move(ahead.back());
+    ahead.pop_back();
+    if (!seen.insert(file).second) continue;
+    if (arriving_.contains(file)) return Twin{start.name, successor, true};
+    LACUNA_ASSIGN(const auto records,
+                  search_.Find<format::Page::Name>(tree_.names, {&file.name, 1}));
+    const format::Page::Name* record = records.front();
+    if (record != nullptr && record->id == file.id && !leaving_.contains(file.name) &&
+        (ignored == nullptr || file != *ignored)) {
+      if (record->absorber_name.empty()) return Twin{start.name, successor};
+      ahead.emplace_back(Published{record->absorber_name, record->absorber_id}, successor);
+    }
+    LACUNA_ASSIGN(const std::vector<Published> outputs, SuccessorsOf(file));
+    for (const Published& output : outputs) ahead.emplace_back(output, output.name);
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& place) {
+  for (Copy& copy : copies_.at(file.id)) {
+    if (!copy.place.Overlaps(place)) continue;
+    LACUNA_ASSIGN(std::optional<Twin> twin, Follow({copy.name, file.id}, nullptr));
+    if (!twin) continue;
+    // A file from no partition stands for its equal in one partition, and not in all of them.
+    if (!IsWithin(place, copy.place)) {
+      copy.place = place;
+      changed_.insert(file.id);
+    }
+    return twin;
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<Twin>> Contents::FindOther(const Published& file) {
+  const std::vector<Copy>& copies = copies_.at(file.id);
+  const auto own = std::ranges::find(copies, file.name, &Copy::name);
+  if (own == copies.end() || own->intent == Intent::kDuplicate) return std::nullopt;
+  const auto rank = [](const Copy& copy) {
+    return std::pair(-std::ranges::count_if(copy.place.folders, &Place::Folder::gives_value),
+                     std::string_view(copy.name));
+  };
+  for (const Copy& copy : copies) {
+    if (copy.intent == Intent::kDuplicate || !copy.place.Overlaps(own->place)) continue;
+    LACUNA_ASSIGN(std::optional<Twin> twin, Follow({copy.name, file.id}, &file));
+    // Of two equal files only one is too many: the one with fewer values from its folders.
+    if (twin && (!twin->successor.empty() || rank(copy) < rank(*own))) return twin;
+  }
+  return std::nullopt;
+}
+
+Status Contents::Add(const Published& file, Place place, Intent intent) {
+  // The name's record is about to go, and may be the only link to where another file's rows went.
+  LACUNA_ASSIGN(const auto records, search_.Find<format::Page::Name>(tree_.names, {&file.name, 1}));
+  if (const format::Page::Name* old = records.front();
+      old != nullptr && !old->absorber_name.empty() && !leaving_.contains(file.name)) {
+    const Published input{old->name, old->id};
+    const Published output{old->absorber_name, old->absorber_id};
+    Replace({&input, 1}, {&output, 1});
+  }
+  std::vector<Copy>& copies = copies_.at(file.id);
+  std::erase_if(copies, [&](const Copy& copy) { return copy.name == file.name; });
+  copies.push_back({file.name, std::move(place), intent});
+  changed_.insert(file.id);
+  arriving_.insert(file);
+  return {};
+}
+
+void Contents::Recall(const Published& file, Place place) {
+  std::vector<Copy>& copies = copies_[file.id];
+  if (std::ranges::find(copies, file.name, &Copy::name) != copies.end()) return;
+  copies.push_back({file.name, std::move(place)});
+  changed_.insert(file.id);
+}
+
+void Contents::Replace(std::span<const Published> inputs, std::span<const Published> outputs) {
+  if (inputs.empty() || outputs.empty()) return;
+  ByteWriter list;
+  for (const Published& output : outputs) {
+    list.String(output.name);
+    list.Hash(output.id);
+  }
+  const std::string list_key = "l" + std::string(Sha256(list.view()).view());
+  notes_[list_key] = list.Take();
+  for (const Published& input : inputs) notes_[SuccessorsKey(input)] = list_key;
+}
+
+std::map<std::string, std::string> Contents::Notes() const {
+  std::map<std::string, std::string> notes = notes_;
+  for (const Digest& id : changed_) {
+    ByteWriter out;
+    for (const Copy& copy : copies_.at(id)) {
+      out.String(copy.name);
+      out.U8(static_cast<uint8_t>(copy.intent));
+      out.Varint(copy.place.folders.size());
+      for (const Place::Folder& folder : copy.place.folders) {
+        out.U64(folder.column);
+        out.U64(folder.value);
+        out.U8(folder.gives_value ? 1 : 0);
+      }
+    }
+    notes[CopiesKey(id)] = out.Take();
+  }
+  return notes;
+}
+
+Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages) {
+  const std::string key = kIndexedKey;
+  LACUNA_ASSIGN(const auto values, format::FindNotes(tree, pages, {&key, 1}));
+  return !values.front().empty();
+}
+
+Result<std::vector<std::pair<std::string, format::NamedFile>>> ListPublished(
+    const format::Tree& tree, format::PageSource& pages) {
+  LACUNA_ASSIGN(std::vector<std::string> names, format::NamesWithPrefix(tree, pages, ""));
+  std::erase_if(names, format::IsNoteName);
+  std::vector<std::pair<std::string, format::NamedFile>> all;
+  constexpr size_t kNamesAtOnce = 16384;
+  for (size_t first = 0; first < names.size(); first += kNamesAtOnce) {
+    const auto some = std::span(names).subspan(first, std::min(kNamesAtOnce, names.size() - first));
+    LACUNA_ASSIGN(auto found, format::FindFiles(tree, pages, some));
+    for (size_t i = 0; i < some.size(); ++i) {
+      std::optional<format::NamedFile>& named = found[i];
+      if (!named) continue;
+      named->entry.bounds = {};  // They are most of an entry, and of no use here.
+      all.emplace_back(std::move(some[i]), *std::move(named));
+    }
+  }
+  return all;
+}
+
+}  // namespace lacuna::publish

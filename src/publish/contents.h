@@ -1,0 +1,111 @@
+// Which files' bytes a version has the rows of, under whatever name, so that the same data goes in
+// once. The answers come from notes in the name index: docs/formats.md has their layout.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "format/tree/page_search.h"
+#include "format/tree/tree.h"
+
+namespace lacuna::publish {
+
+// A user's file, as it was published.
+struct Published {
+  std::string name;
+  Digest id;
+
+  auto operator<=>(const Published&) const = default;
+};
+
+// The `column=value` folders that a file came from. Equal bytes from different ones are different
+// data.
+struct Place {
+  struct Folder {
+    uint64_t column = 0;  // both are hashes
+    uint64_t value = 0;
+    bool gives_value = false;  // or else it only lay above the file's name
+  };
+  std::vector<Folder> folders;
+
+  // `source` is the file's path, if that is known.
+  static Place Of(std::span<const format::PartitionValue> values, const Path& source = {});
+  // Whether one place is the other, or the other less some of its values.
+  bool Overlaps(const Place& other) const;
+};
+
+// Where a version has the rows of some bytes.
+struct Twin {
+  std::string name;  // that the bytes were published under
+  // If a commit with --based-on replaced that file: one of the files that took its rows.
+  std::string successor;
+  bool arriving = false;  // it was given to Add()
+};
+
+// Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
+class Contents {
+ public:
+  // Files named in `leaving` count as gone. A tree that an earlier release wrote has no notes, and
+  // is indexed here. `pages` must outlive the result.
+  static Result<Contents> Open(const format::Tree& tree, format::PageSource& pages,
+                               std::set<std::string> leaving = {});
+
+  // Reads what is known of these ids in one go. Each must be loaded before it is used.
+  Status Load(std::span<const Digest> ids);
+  // The file that has the same rows as `file` would bring, if any does.
+  Result<std::optional<Twin>> Find(const Published& file, const Place& place);
+  // The same for a file that the version has: another that doubles it, unless that was asked for.
+  Result<std::optional<Twin>> FindOther(const Published& file);
+
+  enum class Intent : uint8_t { kOnce, kDuplicate };
+  // A file of the version being drafted.
+  Status Add(const Published& file, Place place, Intent intent);
+  // A file that some earlier version had.
+  void Recall(const Published& file, Place place);
+  // The rows of `inputs` live on for as long as any of `outputs` does.
+  void Replace(std::span<const Published> inputs, std::span<const Published> outputs);
+
+  std::map<std::string, std::string> Notes() const;
+
+ private:
+  struct Copy {
+    std::string name;
+    Place place;
+    Intent intent = Intent::kOnce;
+  };
+
+  Contents(const format::Tree& tree, format::PageSource& pages, std::set<std::string> leaving)
+      : tree_(tree), pages_(pages), search_(pages), leaving_(std::move(leaving)) {}
+
+  Status IndexAll();
+  Result<std::string> Note(const std::string& key);
+  Result<std::vector<Published>> SuccessorsOf(const Published& file);
+  Result<std::optional<Twin>> Follow(const Published& start, const Published* ignored);
+
+  format::Tree tree_;
+  format::PageSource& pages_;
+  format::PageSearch search_;
+  std::set<std::string> leaving_;
+  std::set<Published> arriving_;
+  std::unordered_map<Digest, std::vector<Copy>> copies_;
+  std::set<Digest> changed_;
+  std::map<std::string, std::string> notes_;
+};
+
+// False for a tree to which only earlier releases have added files.
+Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages);
+
+// Every name whose rows the version has, merged or not, in order of name.
+Result<std::vector<std::pair<std::string, format::NamedFile>>> ListPublished(
+    const format::Tree& tree, format::PageSource& pages);
+
+}  // namespace lacuna::publish

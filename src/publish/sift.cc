@@ -1,0 +1,156 @@
+#include "publish/sift.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+#include <unordered_map>
+
+#include "publish/contents.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::NamedFile;
+
+constexpr size_t kDoublesNamedMax = 5;
+
+Published PublishedAs(const StagedFile& file) { return {file.entry.name, file.entry.id}; }
+
+bool SameFile(const StagedFile& file, const NamedFile& named) {
+  const auto contradicted = [&](const format::PartitionValue& ours) {
+    return std::ranges::any_of(named.entry.partition, [&](const format::PartitionValue& theirs) {
+      return format::SameColumnName(ours.column, theirs.column) &&
+             ours.text.value_or("") != theirs.text.value_or("");
+    });
+  };
+  return named.id == PublishedAs(file).id &&
+         std::ranges::none_of(file.entry.partition, contradicted);
+}
+
+Error NameInUse(const StagedFile& file, const NamedFile& named) {
+  return Fail(Code::kConflict, "name_in_use",
+              "the table already has a different file named '{0}'{1}; add `--remove {0}` to "
+              "replace it, or give this one another name",
+              file.entry.name, named.absorbed ? ", merged into " + named.entry.name : "");
+}
+
+// Of equal files, the one to take comes first: that with most values from its folders, and then
+// one that is not reached through a link such as `latest`.
+std::vector<size_t> ByPreference(std::span<const StagedFile> files) {
+  std::unordered_map<Digest, size_t> counts;
+  for (const StagedFile& file : files) ++counts[PublishedAs(file).id];
+  std::vector<std::pair<int64_t, bool>> ranks;
+  for (const StagedFile& file : files) {
+    std::error_code ignored;
+    const bool linked = counts[PublishedAs(file).id] > 1 &&
+                        std::filesystem::canonical(file.source, ignored) != file.source;
+    ranks.emplace_back(-std::ssize(file.entry.partition), linked);
+  }
+  std::vector<size_t> order(files.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t i) { return ranks[i]; });
+  return order;
+}
+
+class Sifter {
+ public:
+  Sifter(const Change& change, const std::set<std::string>& leaving, Contents& contents)
+      : change_(change), leaving_(leaving), contents_(contents) {}
+
+  // `named` is what the file's name stands for, once the removals are applied.
+  Status Sift(const StagedFile& file, const NamedFile* named) {
+    const Place place = Place::Of(file.entry.partition, file.source);
+    std::optional<Twin> twin;
+    // Two hours with no rows have the same bytes, and double nothing.
+    if (file.entry.rows > 0) {
+      LACUNA_ASSIGN(twin, contents_.Find(PublishedAs(file), place));
+    }
+    if (named != nullptr) {
+      const bool replayed = twin && twin->name == file.entry.name && !twin->successor.empty();
+      if (replayed && !change_.allow_duplicates) return LeaveOut(file, *twin);
+      arrivals_.refused.emplace_back(&file, NameInUse(file, *named));
+      return {};
+    }
+    // Leaving out a correction would leave only its removal.
+    const bool correction = leaving_.contains(file.entry.name) && !(twin && twin->arriving);
+    if (twin && !change_.allow_duplicates && !correction) return LeaveOut(file, *twin);
+    const bool asked = twin && change_.allow_duplicates;
+    arrivals_.files.push_back(&file);
+    return contents_.Add(PublishedAs(file), place,
+                         asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce);
+  }
+
+  Arrivals Finish(std::span<const Removal> removals) && {
+    std::ranges::sort(arrivals_.files);
+    if (doubles_ > kDoublesNamedMax) {
+      arrivals_.notes.push_back(
+          std::format("leaving out {} more such files", doubles_ - kDoublesNamedMax));
+    }
+    if (doubles_ > 0) arrivals_.notes.emplace_back("--allow-duplicates would add those rows again");
+    if (change_.based_on) {
+      std::vector<Published> inputs;
+      for (const Removal& removal : removals) {
+        if (removal.id) inputs.push_back({removal.name, *removal.id});
+      }
+      std::vector<Published> outputs;
+      for (const StagedFile* file : arrivals_.files) outputs.push_back(PublishedAs(*file));
+      contents_.Replace(inputs, outputs);
+    }
+    arrivals_.index_notes = contents_.Notes();
+    return std::move(arrivals_);
+  }
+
+ private:
+  Status LeaveOut(const StagedFile& file, const Twin& twin) {
+    if (++doubles_ > kDoublesNamedMax) return {};
+    arrivals_.notes.push_back(std::format(
+        "leaving out {}, which has the same bytes as '{}'{}", file.source.string(), twin.name,
+        twin.successor.empty() ? "" : std::format(", whose rows are now in '{}'", twin.successor)));
+    return {};
+  }
+
+  const Change& change_;
+  const std::set<std::string>& leaving_;
+  Contents& contents_;
+  Arrivals arrivals_;
+  size_t doubles_ = 0;
+};
+
+}  // namespace
+
+Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change& change,
+                           std::span<const Removal> removals) {
+  std::set<std::string> leaving;
+  for (const Removal& removal : removals) leaving.insert(removal.name);
+  std::vector<std::string> names;
+  names.reserve(change.files.size());
+  for (const StagedFile& file : change.files) names.push_back(file.entry.name);
+  LACUNA_ASSIGN(auto found, format::FindFiles(tree, table, names));
+
+  Arrivals arrivals;
+  std::vector<Digest> ids;
+  for (size_t i = 0; i < names.size(); ++i) {
+    std::optional<NamedFile>& named = found[i];
+    if (named && (leaving.contains(names[i]) || leaving.contains(named->entry.name))) named.reset();
+    if (named && SameFile(change.files[i], *named)) {
+      arrivals.present.insert(names[i]);
+    } else {
+      ids.push_back(PublishedAs(change.files[i]).id);
+    }
+  }
+  if (ids.empty()) return arrivals;
+
+  LACUNA_ASSIGN(Contents contents, Contents::Open(tree, table, leaving));
+  LACUNA_TRY(contents.Load(ids));
+  Sifter sifter(change, leaving, contents);
+  for (const size_t i : ByPreference(change.files)) {
+    const std::optional<NamedFile>& named = found[i];
+    if (arrivals.present.contains(names[i])) continue;
+    LACUNA_TRY(sifter.Sift(change.files[i], named ? &*named : nullptr));
+  }
+  Arrivals sifted = std::move(sifter).Finish(removals);
+  sifted.present = std::move(arrivals.present);
+  return sifted;
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,30 @@
+// Which of a change's files a version lacks.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/change.h"
+
+namespace lacuna::publish {
+
+struct Arrivals {
+  std::vector<const StagedFile*> files;  // the new ones, in the change's order
+  std::set<std::string> present;         // names under which the version has those very files
+  std::vector<std::pair<const StagedFile*, Error>> refused;  // name_in_use
+  std::vector<std::string> notes;                  // for the user, on files that are doubles
+  std::map<std::string, std::string> index_notes;  // for TreeEdit::notes
+};
+
+// Judges the files as if `removals` had been applied. A file is left out if the tree has it under
+// its own name, or has its rows under any other, as contents.h tells. Fails only if pages can't be
+// read.
+Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change& change,
+                           std::span<const Removal> removals);
+
+}  // namespace lacuna::publish

@@ -1,0 +1,86 @@
+"""`check` finds what an earlier release took in wrongly, and its advice mends it."""
+
+import json
+import re
+import shlex
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from publishing import values, write
+
+from harness.cluster import Cluster
+
+
+@pytest.fixture(scope="module")
+def kept(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("faults")
+    with tarfile.open(Path(__file__).parent / "stores/faults/9f30f78.tar.xz") as archive:
+        archive.extractall(folder, filter="data")
+    return folder
+
+
+@pytest.fixture(scope="module")
+def cluster(kept):
+    with Cluster(kept / "cluster") as cluster:
+        cluster.origin.destroy()
+        shutil.move(kept / "origin", cluster.origin.data)
+        cluster.origin.start()
+        yield cluster
+
+
+def findings(cluster, table, *flags):
+    done = cluster.run("check", table, "--json", *flags, check=False)
+    found = json.loads(done.stdout)["findings"]
+    assert done.returncode == (1 if found else 0)
+    return found
+
+
+def mend(cluster, table, *expected):
+    """Runs the first command that each finding gives."""
+    found = findings(cluster, table)
+    assert [(finding["reason"], finding["file"]) for finding in found] == list(expected)
+    for finding in found:
+        cluster.run(*shlex.split(re.search("`lacuna (.*?)`", finding["mend"])[1]))
+    assert findings(cluster, table) == []
+
+
+def test_a_double_inside_a_merged_file(cluster):
+    assert values(cluster, "doubled") == [1, 2, 2, 3]
+    mend(cluster, "doubled", ("doubled_rows", "sym=A/2.parquet"))
+    assert values(cluster, "doubled") == [1, 2, 3]
+
+
+def test_a_replay_after_a_resort(cluster, tmp_path):
+    cluster.publish("replayed", write(tmp_path / "3.parquet", x=[3]))
+    assert values(cluster, "replayed") == [1, 1, 2, 3]
+    assert findings(cluster, "replayed", "--prefix=3") == []
+    mend(cluster, "replayed", ("doubled_rows", "1.parquet"))
+    assert values(cluster, "replayed") == [1, 2, 3]
+
+
+def test_folder_values(cluster):
+    query = "SELECT min(code), max(strike) FROM folders"
+    assert cluster.host.rows(query) == [[1, "97.5"]]
+    zeros = ("partition_zeros", "code=000001/strike=197.5/a.parquet")
+    mend(cluster, "folders", zeros, ("partition_text", None))
+    assert cluster.host.rows(query) == [["000001", 197.5]]
+
+
+def test_a_misread_file_is_published_again(cluster, kept):
+    (finding,) = findings(cluster, "lags")
+    assert finding["reason"] == "misread_values" and "'lag'" in finding["message"]
+
+
+@pytest.mark.parametrize(("table", "words"), [("twins", "'b' and 'B'"), ("iceberg", "Iceberg")])
+def test_what_only_the_originals_can_mend(cluster, table, words):
+    done = cluster.run("check", table, check=False)
+    assert done.returncode == 1 and "found 1 problem" in done.stderr
+    assert f"{table}.parquet: " in done.stdout and words in done.stdout
+
+
+def test_a_sound_table_passes_and_takes_no_double_of_its_old_files(cluster, kept):
+    assert findings(cluster, "sound") == []
+    cluster.publish("sound", kept / "lake/sound/day=1/a.parquet")
+    assert values(cluster, "sound", "day") == [1, 2]

@@ -1,0 +1,185 @@
+"""No row goes in twice, comes back from the dead, or is left out in silence."""
+
+import shutil
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from publishing import listing, names, refusal, values, write
+
+
+@pytest.fixture
+def table(request):
+    return "rows_" + "".join(filter(str.isalnum, request.node.name.lower()))
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return shared_cluster
+
+
+SIGNS = {
+    "Delta": ["_delta_log/00000000000000000000.json"],
+    "Iceberg": ["metadata/v2.gz.metadata.json"],
+    "Hudi": [".hoodie/hoodie.properties"],
+    "Paimon": ["schema/schema-0", "snapshot/LATEST"],
+}
+
+
+@pytest.mark.parametrize("name", SIGNS)
+def test_a_table_format_is_refused_from_above_and_from_within(cluster, table, tmp_path, name):
+    inner = tmp_path / "lake/db/trades"
+    file = write(inner / "data/day=1/part-0.parquet", x=[1])
+    for sign in SIGNS[name]:
+        (inner / sign).parent.mkdir(parents=True, exist_ok=True)
+        (inner / sign).write_text("{}")
+    (tmp_path / "link").symlink_to(file.parent)
+    for path in (tmp_path / "lake", inner, file.parent, file, tmp_path / "link"):
+        message = refusal(cluster, "publish", table, path)
+        assert name in message and "table_format" in message and str(inner) in message
+    for flags in (["--dry-run"], ["--stage", tmp_path / "list"]):
+        assert name in refusal(cluster, "publish", table, inner, *flags)
+    cluster.publish(table, file, "--plain-files")
+    cluster.publish(table, write(tmp_path / "lake/db/plain/a.parquet", x=[2]).parent)
+    assert values(cluster, table) == [1, 2]
+
+
+def test_a_folder_named_metadata_is_not_iceberg(cluster, table, tmp_path):
+    write(tmp_path / "metadata/a.parquet", x=[1])
+    (tmp_path / "metadata/feed.metadata.json").write_text("{}")
+    cluster.publish(table, tmp_path)
+    assert values(cluster, table) == [1]
+
+
+def test_hidden_parquet_files_get_a_note_and_other_hidden_files_do_not(cluster, table, tmp_path):
+    plain = write(tmp_path / "AAA.parquet", x=[1])
+    pq.write_metadata(pq.read_schema(plain), tmp_path / "_common_metadata")
+    for name in ("_SUCCESS", ".AAA.parquet.crc", "._AAA.parquet"):
+        (tmp_path / name).write_text("not Parquet")
+    assert cluster.run("publish", table, tmp_path).stderr == ""
+    hidden = [".IDX.parquet", "_IDX.parquet", "_old/deep/000000_0"]
+    for x, name in enumerate(hidden, 2):
+        write(tmp_path / name, x=[x])
+    assert "leaving out 3 Parquet files" in cluster.run("publish", table, tmp_path).stderr
+    done = cluster.run("publish", table, tmp_path, *(tmp_path / name for name in hidden))
+    assert done.stderr == "" and values(cluster, table) == [1, 2, 3, 4]
+
+
+def test_a_file_and_then_its_folder(cluster, table, tmp_path):
+    first, second = (write(tmp_path / f"sym=A/{x}.parquet", x=[x]) for x in (1, 2))
+    cluster.publish(table, first, "--base", tmp_path)
+    token = cluster.publish(table, second)
+    assert listing(cluster, "publish", table, tmp_path, "--dry-run")["files_new"] == 0
+    done = cluster.run("publish", table, tmp_path)
+    assert done.stdout.strip() == token and "same bytes as '2.parquet'" in done.stderr
+    cluster.run("compact", table)
+    write(tmp_path / "sym=A/3.parquet", x=[3])
+    cluster.publish(table, tmp_path)
+    assert values(cluster, table) == [1, 2, 3]
+    cluster.publish(table, tmp_path, "--allow-duplicates")
+    assert values(cluster, table) == [1, 2, 2, 3]
+    cluster.run("check", table)
+
+
+def test_a_latest_link_yields_to_what_it_points_at(cluster, table, tmp_path):
+    write(tmp_path / "day=1/p.parquet", x=[1])
+    write(tmp_path / "day=2/p.parquet", x=[2])
+    write(tmp_path / "z.parquet", x=[3])
+    (tmp_path / "current").symlink_to("day=2")
+    (tmp_path / "latest.parquet").symlink_to("z.parquet")
+    for flags in ([], ["--replace-all", "--id=again"], ["--replace-all", "--id=again"]):
+        cluster.publish(table, tmp_path, *flags)
+        assert names(cluster, table) == ["day=1/p.parquet", "day=2/p.parquet", "z.parquet"]
+
+
+def test_equal_bytes_in_different_partitions_are_different_data(cluster, table, tmp_path):
+    for sym in "ABC":
+        write(tmp_path / f"sym={sym}/p.parquet", x=[1])
+    # The table has no such column yet, so this row's is null. It still stands for B alone.
+    cluster.publish(table, tmp_path / "sym=B/p.parquet")
+    cluster.publish(table, tmp_path)
+    assert values(cluster, table, "sym") == ["A", "C", None]
+    cluster.publish(table, "--drop-column", "sym")
+    write(tmp_path / "sym=D/p.parquet", x=[1])
+    cluster.publish(table, tmp_path)
+    assert values(cluster, table) == [1] * 4
+
+
+def test_a_file_from_elsewhere_stands_for_one_partition_only(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "p.parquet", x=[1]))
+    for sym in "ABC":
+        write(tmp_path / f"lake/sym={sym}/p.parquet", x=[1])
+    for _ in range(2):
+        cluster.publish(table, tmp_path / "lake")
+        assert values(cluster, table) == [1] * 3
+
+
+def test_hours_with_no_rows_all_go_in(cluster, table, tmp_path):
+    for hour in (1, 2):
+        cluster.publish(table, write(tmp_path / f"{hour}.parquet", x=pa.array([], pa.int64())))
+    assert len(names(cluster, table)) == 2
+    cluster.run("compact", table)
+    cluster.run("check", table)
+
+
+def test_a_removed_file_can_come_back_and_a_file_can_be_renamed(cluster, table, tmp_path):
+    file = write(tmp_path / "a.parquet", x=[1])
+    copy = shutil.copy(file, tmp_path / "b.parquet")
+    cluster.publish(table, file, write(tmp_path / "other.parquet", x=[2]))
+    cluster.publish(table, copy, "--remove", "a.parquet")
+    assert names(cluster, table) == ["other.parquet", "b.parquet"]
+    cluster.run("compact", table)
+    cluster.publish(table, "--remove", "b.parquet", "--split-compacted")
+    cluster.publish(table, file)
+    assert values(cluster, table) == [1, 2]
+
+
+def test_a_correction_is_taken_even_if_another_file_has_its_bytes(cluster, table, tmp_path):
+    cluster.publish(table, *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2)))
+    cluster.publish(table, write(tmp_path / "2.parquet", x=[1]), "--remove", "2.parquet")
+    assert values(cluster, table) == [1, 1]
+
+
+def test_an_hourly_job_replayed_after_resorts(cluster, table, tmp_path):
+    hours = [write(tmp_path / f"{x}.parquet", x=[x, x + 10]) for x in (1, 2)]
+
+    def resort(**outputs):
+        files = [write(tmp_path / f"out/{name}.parquet", x=x) for name, x in outputs.items()]
+        removals = [f"--remove={name}" for name in names(cluster, table)]
+        basis = listing(cluster, "log", table)[0]["token"]
+        cluster.publish(table, *files, *removals, "--based-on", basis)
+
+    def replay():
+        done = cluster.run("publish", table, *hours)
+        assert values(cluster, table) == [1, 2, 11, 12]
+        return done.stderr
+
+    cluster.publish(table, *hours)
+    cluster.run("compact", table)
+    resort(low=[1, 2], high=[11, 12])
+    assert "whose rows are now in" in replay()
+    cluster.run("compact", table)
+    replay()
+    resort(**{"1": [12, 11], "rest": [2, 1]})
+    replay()
+    cluster.publish(table, "--remove=1.parquet")
+    cluster.publish(table, *hours)
+    assert values(cluster, table) == [1, 2]
+    cluster.publish(table, "--remove=rest.parquet")
+    assert replay() == ""
+
+
+def test_a_rollback_forgets_what_came_after(cluster, table, tmp_path):
+    first = cluster.publish(table, write(tmp_path / "a.parquet", x=[1]))
+    cluster.publish(table, write(tmp_path / "b.parquet", x=[2]))
+    cluster.run("rollback", table, first)
+    cluster.publish(table, write(tmp_path / "c.parquet", x=[2]))
+    assert values(cluster, table) == [1, 2]
+
+
+def test_staged_lists_that_overlap(cluster, table, tmp_path):
+    file = write(tmp_path / "lake/a/1.parquet", x=[1])
+    cluster.run("publish", table, file, "--stage", tmp_path / "one")
+    cluster.run("publish", table, tmp_path / "lake", "--stage", tmp_path / "all")
+    cluster.publish(table, "--staged", tmp_path / "one", "--staged", tmp_path / "all")
+    assert values(cluster, table) == [1]
