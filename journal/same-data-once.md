@@ -1,0 +1,53 @@
+# The same data goes in once
+
+## Problem
+
+A file was known only by its name. `sym=A/10.parquet`, published alone and then with its folder, gave its rows twice. So
+did a `latest` link, and an hourly job replayed after a re-sort had replaced its file. Nothing was said in any of them.
+
+## Where to keep what is known
+
+| Option | Why not, or why |
+|---|---|
+| Scan the name index for the id | No format change, but an hourly job would read every name: about 270,000 a year at 31 files an hour. It also knows nothing of replaced files. |
+| Walk the tree for files whose bounds contain the new file's | Logarithmic on time-ordered data only, and again blind to re-sorts |
+| A list in the root | Every host fetches the root at every commit |
+| A third tree, under the root | Every table would need root format 2 at its next append, and hosts of the last release would stop answering |
+| **Notes in the name index** | Hosts never read that tree, and older origins and publishers see absorbed files whose rows are gone. No format changes. |
+
+A note is keyed by the sealed id, which tables have always recorded. So the first publish on an old table builds the notes
+from the name index alone, with no footer. Its gap: a file that is now mended at publish gets another id than the last
+release gave it. `check` reports that old file as misread anyway.
+
+## Notes say where to look, not what is there
+
+The first idea was to delete a note when its file is removed. But a removal of one merged file ends hundreds of names
+that the publisher never sees, and an older publisher would delete nothing. So a note only lists names, and whether the
+rows are there is found by following the name index: name, to the file that absorbed it, to the files that replaced that.
+Rollbacks then need no code, since they bring back the index with its notes.
+
+A test found the one hole. A re-sort's output may take the name of a file that was merged and replaced long ago, which
+overwrites the only link. The link is now copied into a note first.
+
+## What counts as the same place
+
+Requiring equal folder values missed the commonest case, since a file published alone into a new table has none. Requiring
+only "no contradiction" lost data: one such file matched its equals in `sym=A`, `sym=B` and `sym=C`. Now the folders above
+a file's name are noted too, and a file from no folder at all stands for the first partition that it meets, and no other.
+
+A file that replaces its own name is always taken. Leaving it out would have applied only the removal.
+
+## Folder values
+
+Files keep folder values as text, so a column's type can change by rewriting the tree's bounds alone. We first meant to
+widen to whatever one publish of all the folders would give. But one folder `n=oops` would then make `max(n)` 9 instead of
+10, which is the very fault of `strike=97.5`. A column now becomes text by itself only for digits of one width.
+
+Case twins (`b` and `B`) are refused rather than kept apart. DuckDB can't name them apart even in quotes, so keeping them
+meant inventing a name, and a later file with only `B` could not be told from a writer that had changed its case.
+
+## Renames
+
+A rename that only mapped the old name to the new would break a swap of `bid` and `ask`. Each stored name has a range of
+versions instead, matched against the file's `written_at`. The old name stays open, because the hourly job is seldom
+changed in the same minute as the table, and its values would otherwise start a second, half-filled column.
