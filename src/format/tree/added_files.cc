@@ -83,7 +83,7 @@ Status Unearth(std::vector<Buried> buried, const Root& earlier, Root version, Pa
   while (!buried.empty()) {
     // A rollback's files come from the version that it went back to, and not from its parent.
     const std::optional<Digest> files_now = version.tree.files;
-    const bool went_back = version.operation == "rollback";
+    const bool went_back = version.operation.starts_with("rollback");
     do {
       if (!version.parent) return RowsMixed(earlier, buried.front());
       LACUNA_ASSIGN(version, parent_of(version));
