@@ -33,7 +33,11 @@ def run_examples(page, language, variables, folder):
 
 
 def test_querying(variables, tmp_path):
-    assert "Pinned as 'monday'" in run_examples("querying.md", "sh", variables, tmp_path)
+    assert "Holding" in run_examples("querying.md", "sh", variables, tmp_path)
+
+
+def test_versions(variables, tmp_path):
+    assert "Pinned as 'monday'" in run_examples("versions.md", "sh", variables, tmp_path)
 
 
 def test_python(variables, tmp_path):
