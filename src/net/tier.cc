@@ -449,6 +449,8 @@ Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::st
   return reply;
 }
 
+const TierOptions& Tier::options() const { return state_->origins.options(); }
+
 bool Tier::AnyOriginDown() const { return state_->origins.AnyDown(); }
 
 TierStats Tier::stats() const {

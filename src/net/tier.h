@@ -152,6 +152,7 @@ class Tier {
   // Whether some origin has lately failed to answer, and has not answered since.
   bool AnyOriginDown() const;
   TierStats stats() const;
+  const TierOptions& options() const;
 
  private:
   struct State;

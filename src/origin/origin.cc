@@ -92,6 +92,7 @@ class Metrics final : public prometheus::Collectable {
         One("connections", "Open connections", server.connections_open),
         One("handshake_failures_total", "Failed TLS handshakes", server.handshakes_failed),
         One("reads_active", "Reads being served", load.admitted),
+        One("listeners", "Hosts waiting to hear of a publish", router_.notices().listeners()),
         One("reads_queued", "Reads waiting for a turn", load.waiting),
         One("received_bytes_total", "Bytes uploaded by publishers", transfers.bytes_received()),
         One("catalog_up", "1 if it can vouch for heads", status.catalog_ok ? 1 : 0),
@@ -180,6 +181,7 @@ class RunningOrigin final : public Origin {
     if (options.metrics_listen) LACUNA_TRY(StartMetrics(options));
     Repeat(kTickInterval, [this] { steward_.Tick(); });
     Repeat(kTickInterval, [this] { scrubber_.Tick(); });
+    Repeat(kChoreInterval, [this] { router_.notices().Tick(); });
     Repeat(kChoreInterval, [this] {
       core_->store().CloseFiles();
       steward_.CheckDisk();

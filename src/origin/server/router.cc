@@ -72,6 +72,7 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       scrubber_(scrubber),
       transfers_(core, options.metadata_cache_bytes),
       relay_(core.peers()),
+      notices_(core.ledger(), core.catalog()),
       reads_(options.transfers_max, options.queue_max),
       tier_reads_(kTurns, kQueueMax),
       uploads_(kTurns, kQueueMax),
@@ -95,6 +96,8 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
   requests_.Add(net::RoleName(exchange.peer()->role));
   exchange.SetStallTimeout(kStallTimeout);
   const Status served = co_await Dispatch(exchange);
+  // A commit reaches each origin as a request: the commit itself, or the call to witness it.
+  notices_.LookAtHeads();
   if (served) co_return;
   const Error& error = served.error();
   failures_.Add(error.reason);
@@ -158,6 +161,7 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   const net::RequestHead& request = exchange.request();
   if (request.Path().starts_with(kTierPrefix)) return DispatchTier(exchange);
   if (request.Path().starts_with(kAdminPrefix)) return DispatchAdmin(exchange);
+  if (NoticeBoard::Takes(request.Path())) return notices_.Serve(exchange);
   if (request.Path() == net::kCompareRevocationsPath) {
     return AtOnce(exchange, [this](auto digest) { return net::CompareRevocations(*tls_, digest); });
   }

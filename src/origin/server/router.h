@@ -10,6 +10,7 @@
 #include "origin/core.h"
 #include "origin/rendezvous/relay.h"
 #include "origin/server/admission.h"
+#include "origin/server/notice_board.h"
 #include "origin/server/transfers.h"
 #include "origin/upkeep/scrubber.h"
 #include "origin/upkeep/steward.h"
@@ -27,6 +28,8 @@ class Router {
   size_t blocking_threads_needed() const;
   const Transfers& transfers() const { return transfers_; }
   const Relay& relay() const { return relay_; }
+  NoticeBoard& notices() { return notices_; }
+  const NoticeBoard& notices() const { return notices_; }
   Admission::Load read_load() const { return reads_.load(); }
   uint64_t head_checks() const { return head_checks_; }
   const Counts& requests() const { return requests_; }  // By the client's role.
@@ -60,6 +63,7 @@ class Router {
   Scrubber& scrubber_;
   Transfers transfers_;
   Relay relay_;
+  NoticeBoard notices_;
 
   Admission reads_;
   Admission tier_reads_;

@@ -1,0 +1,46 @@
+#include "net/notice_link.h"
+
+#include <utility>
+
+namespace lacuna::net {
+namespace {
+
+constexpr std::chrono::seconds kAnswerWait{5};
+
+}  // namespace
+
+Result<std::vector<Address>> NoticeLink::Origins(const std::stop_token& stop) {
+  LACUNA_ASSIGN(const Membership tier, tier_.GetMembership({After(kAnswerWait), stop}));
+  if (tier.lone || tier.members.empty()) return tier_.options().seeds;
+  std::vector<Address> origins;
+  for (const Member& member : tier.members) {
+    LACUNA_ASSIGN(origins.emplace_back(), Address::Parse(member.address));
+  }
+  return origins;
+}
+
+Result<NoticeReply> NoticeLink::AwaitNews(const Address& origin, const NoticeRequest& request,
+                                          const std::stop_token& stop) {
+  LACUNA_ASSIGN(const std::string reply,
+                Post(origin, kNoticesPath, ToJson(request), kNoticeWait + kAnswerWait, stop));
+  return FromJson<NoticeReply>(reply);
+}
+
+Result<SpreadReply> NoticeLink::Spread(const Address& origin, const SpreadRequest& request,
+                                       const std::stop_token& stop) {
+  LACUNA_ASSIGN(const std::string reply,
+                Post(origin, kSpreadPath, ToJson(request), kAnswerWait, stop));
+  return FromJson<SpreadReply>(reply);
+}
+
+Result<std::string> NoticeLink::Post(const Address& origin, std::string_view path,
+                                     std::string_view body, std::chrono::milliseconds timeout,
+                                     const std::stop_token& stop) {
+  const Request request{.method = "POST", .target = std::string(path), .body = body};
+  const CallOptions options{.deadline = After(timeout), .stall_timeout = timeout, .stop = stop};
+  LACUNA_ASSIGN(Response response, client_.Call(origin, request, options));
+  if (response.status != 200) return DecodeError(response.status, response.body);
+  return std::move(response.body);
+}
+
+}  // namespace lacuna::net

@@ -1,0 +1,98 @@
+// How hosts hear of publishes, and of the files that a publish is spreading before its commit.
+// Both calls are JSON by POST, answered from an origin's memory. All of it is hints: a version is
+// still confirmed by a head check, and bytes by their hashes.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/hash.h"
+#include "format/token.h"
+#include "net/wire_json.h"
+
+namespace lacuna::net {
+
+inline constexpr std::string_view kNoticesPath = "/v1/notices";  // NoticeRequest: NoticeReply
+inline constexpr std::string_view kSpreadPath = "/v1/spread";    // SpreadRequest: SpreadReply
+
+// An origin answers a NoticeRequest when it has news, or else after this long.
+inline constexpr std::chrono::seconds kNoticeWait{20};
+inline constexpr size_t kNoticeTablesMax = 256;
+inline constexpr size_t kSpreadFilesMax = 8192;  // staged, and as many replaced
+
+struct SpreadFile {
+  Digest id;
+  uint64_t footer_size = 0;
+};
+
+// A publish that is under way, or the part of it that the other side lacks.
+struct SpreadNews {
+  std::string id;      // random
+  uint64_t first = 0;  // the place of files[0] among all that it has staged
+  std::vector<SpreadFile> files;
+  // What its commit will remove. Sent only with the first files.
+  std::vector<Digest> replaces;
+  bool replaces_all = false;
+  bool held = false;  // All is staged, and the commit waits for the hosts.
+};
+
+struct SpreadRequest {
+  std::string table;
+  SpreadNews news;
+  uint64_t lasts_s = 0;  // unless it is renewed. Zero ends it.
+};
+
+struct SpreadReply {
+  uint64_t files = 0;  // that this origin knows of: send the rest
+  uint64_t hosts_fetching = 0;
+};
+
+struct SpreadProgress {
+  uint64_t known = 0;  // files
+  uint64_t done = 0;   // those of which the host has what it wants
+  bool held = false;
+};
+
+// What the host last heard.
+struct TableCursor {
+  std::optional<format::Token> head;
+  bool follows = false;  // Otherwise it is told of no spread.
+  std::map<std::string, SpreadProgress> spreads;
+};
+
+struct NoticeRequest {
+  std::string listener;  // random, for as long as the host runs
+  std::map<std::string, TableCursor> tables;
+};
+
+struct TableNews {
+  std::optional<format::Token> head;
+  std::vector<SpreadNews> spreads;  // One that is not listed has ended.
+};
+
+// Leaves out the tables that have no news, and those that the caller may not read.
+struct NoticeReply {
+  std::map<std::string, TableNews> tables;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadFile, id, footer_size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadNews, id, first, files, replaces, replaces_all, held)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadRequest, table, news, lasts_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadReply, files, hosts_fetching)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadProgress, known, done, held)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableCursor, head, follows, spreads)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeRequest, listener, tables)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableNews, head, spreads)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeReply, tables)
+
+// Adds to `whole` the files of `part` that it lacks, unless that would leave a gap.
+void Extend(SpreadNews& whole, const SpreadNews& part);
+// What a side that knows of `known` files lacks.
+SpreadNews PartAfter(const SpreadNews& whole, uint64_t known);
+
+}  // namespace lacuna::net

@@ -1,0 +1,259 @@
+#include "origin/server/notice_board.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "net/notice_wire.h"
+#include "origin/catalog/versions.h"
+#include "origin/server/replies.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr uint64_t kNoticeRequestBytesMax = 128 << 10;
+constexpr uint64_t kSpreadRequestBytesMax = 2 << 20;
+constexpr size_t kIdBytesMax = 64;
+constexpr size_t kSpreadsMax = 16;         // of one table
+constexpr size_t kFollowersMax = 100'000;  // of one table
+constexpr std::chrono::seconds kSpreadLastsMax = std::chrono::hours(1);
+// A follower that has not asked again within this has gone, and no commit waits for it.
+constexpr Duration kFollowerSilenceMax = net::kNoticeWait + std::chrono::seconds(5);
+
+std::optional<format::Token> HeadOf(const Ledger& ledger, const std::string& table) {
+  const History history = ledger.Of(table);
+  if (!CheckExists(history).ok()) return std::nullopt;
+  return format::Token{table, history.state().head, history.state().root};
+}
+
+Error BadId() {
+  return Fail(Code::kInvalid, "bad_message", "an id may have up to {} bytes", kIdBytesMax);
+}
+
+}  // namespace
+
+// The tables that somebody listens to or spreads. Thread-safe.
+class NoticeBoard::Tables {
+ public:
+  explicit Tables(const Ledger& ledger) : ledger_(ledger) {}
+
+  void Join(const net::NoticeRequest& request, const net::Signal& signal) {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [name, cursor] : request.tables) {
+      Table& table = tables_[name];
+      LookLocked(name, table);
+      table.waiting.insert(&signal);
+      if (!cursor.follows || table.followers.size() >= kFollowersMax) continue;
+      Follower& follower = table.followers[request.listener] = {After(kFollowerSilenceMax), {}};
+      for (const auto& [id, progress] : cursor.spreads) {
+        if (table.spreads.contains(id)) follower.done[id] = progress.done;
+      }
+    }
+  }
+
+  void Leave(const net::NoticeRequest& request, const net::Signal& signal) {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [name, cursor] : request.tables) tables_.at(name).waiting.erase(&signal);
+  }
+
+  // Between Join and Leave.
+  net::NoticeReply NewsFor(const net::NoticeRequest& request) const {
+    net::NoticeReply reply;
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [name, cursor] : request.tables) {
+      const Table& table = tables_.at(name);
+      if (table.head == cursor.head && !(cursor.follows && SpreadsDiffer(table, cursor))) continue;
+      net::TableNews& news = reply.tables[name] = {.head = table.head};
+      if (!cursor.follows) continue;
+      for (const auto& [id, spread] : table.spreads) {
+        const auto heard = cursor.spreads.find(id);
+        news.spreads.push_back(
+            PartAfter(spread.news, heard == cursor.spreads.end() ? 0 : heard->second.known));
+      }
+    }
+    return reply;
+  }
+
+  Result<net::SpreadReply> Spread(const net::SpreadRequest& request) {
+    const std::scoped_lock lock(mutex_);
+    Table& table = tables_[request.table];
+    const std::string& id = request.news.id;
+    if (request.lasts_s == 0) {
+      if (table.spreads.erase(id) > 0) Wake(table);
+      return net::SpreadReply();
+    }
+    const bool is_new = !table.spreads.contains(id);
+    if (is_new && table.spreads.size() >= kSpreadsMax) {
+      return Fail(Code::kOverloaded, "overloaded", "{} publishes of {} are spreading already",
+                  kSpreadsMax, request.table);
+    }
+    auto& [news, ends_at] = table.spreads[id];
+    const std::pair before(news.files.size(), news.held);
+    Extend(news, request.news);
+    ends_at =
+        After(std::chrono::seconds(std::min<uint64_t>(request.lasts_s, kSpreadLastsMax.count())));
+    if (is_new || before != std::pair(news.files.size(), news.held)) Wake(table);
+    net::SpreadReply reply{.files = news.files.size()};
+    for (const auto& [listener, follower] : table.followers) {
+      const auto done = follower.done.find(id);
+      if (done == follower.done.end() || done->second < reply.files) ++reply.hosts_fetching;
+    }
+    return reply;
+  }
+
+  void LookAtHeads() {
+    const std::scoped_lock lock(mutex_);
+    for (auto& [name, table] : tables_) LookLocked(name, table);
+  }
+
+  void DropSilent() {
+    const std::scoped_lock lock(mutex_);
+    const auto silent = [now = Clock::now()](const auto& entry) {
+      return entry.second.ends_at < now;
+    };
+    for (auto& [name, table] : tables_) {
+      std::erase_if(table.followers, silent);
+      if (std::erase_if(table.spreads, silent) > 0) Wake(table);
+    }
+    std::erase_if(tables_, [](const auto& entry) {
+      const Table& table = entry.second;
+      return table.waiting.empty() && table.spreads.empty() && table.followers.empty();
+    });
+  }
+
+ private:
+  struct OpenSpread {
+    net::SpreadNews news;
+    Deadline ends_at;
+  };
+  struct Follower {
+    Deadline ends_at;
+    std::map<std::string, uint64_t> done;  // by spread
+  };
+  struct Table {
+    std::optional<format::Token> head;
+    std::map<std::string, OpenSpread> spreads;
+    std::map<std::string, Follower> followers;
+    std::set<const net::Signal*> waiting;
+  };
+
+  static void Wake(const Table& table) {
+    for (const net::Signal* signal : table.waiting) signal->Notify();
+  }
+
+  static bool SpreadsDiffer(const Table& table, const net::TableCursor& cursor) {
+    return table.spreads.size() != cursor.spreads.size() ||
+           std::ranges::any_of(table.spreads, [&](const auto& entry) {
+             const net::SpreadNews& news = entry.second.news;
+             const auto heard = cursor.spreads.find(news.id);
+             return heard == cursor.spreads.end() || heard->second.known < news.files.size() ||
+                    heard->second.held != news.held;
+           });
+  }
+
+  void LookLocked(const std::string& name, Table& table) {
+    const std::optional<format::Token> head = HeadOf(ledger_, name);
+    if (std::exchange(table.head, head) != head) Wake(table);
+  }
+
+  const Ledger& ledger_;
+  mutable std::mutex mutex_;
+  std::map<std::string, Table> tables_;
+};
+
+// One request's place among those that wait.
+class NoticeBoard::Listening {
+ public:
+  Listening(NoticeBoard& board, const net::NoticeRequest& request, const net::Signal& signal)
+      : board_(board), request_(request), signal_(signal) {
+    board_.tables_->Join(request_, signal_);
+    ++board_.listeners_;
+  }
+  Listening(const Listening&) = delete;
+  Listening& operator=(const Listening&) = delete;
+  ~Listening() {
+    --board_.listeners_;
+    board_.tables_->Leave(request_, signal_);
+  }
+
+ private:
+  NoticeBoard& board_;
+  const net::NoticeRequest& request_;
+  const net::Signal& signal_;
+};
+
+NoticeBoard::NoticeBoard(const Ledger& ledger, const Catalog& catalog)
+    : ledger_(ledger), catalog_(catalog), tables_(std::make_unique<Tables>(ledger)) {}
+
+NoticeBoard::~NoticeBoard() = default;
+
+bool NoticeBoard::Takes(std::string_view path) {
+  return path == net::kNoticesPath || path == net::kSpreadPath;
+}
+
+net::Task<Status> NoticeBoard::Serve(net::AsyncExchange& exchange) {
+  return exchange.request().Path() == net::kNoticesPath ? Listen(exchange) : Spread(exchange);
+}
+
+void NoticeBoard::LookAtHeads() {
+  const uint64_t changes = ledger_.changes();
+  if (changes_seen_ != changes && changes_seen_.exchange(changes) != changes)
+    tables_->LookAtHeads();
+}
+
+void NoticeBoard::Tick() {
+  LookAtHeads();
+  tables_->DropSilent();
+}
+
+uint64_t NoticeBoard::listeners() const { return listeners_; }
+
+net::Task<Status> NoticeBoard::Listen(net::AsyncExchange& exchange) {
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kNoticeRequestBytesMax));
+  LACUNA_CO_ASSIGN(auto request, net::FromJson<net::NoticeRequest>(body));
+  if (request.listener.size() > kIdBytesMax) co_return BadId();
+  if (request.tables.size() > net::kNoticeTablesMax) {
+    co_return Fail(Code::kInvalid, "bad_message", "a host may listen to {} tables at once",
+                   net::kNoticeTablesMax);
+  }
+  std::erase_if(request.tables, [&](const auto& entry) {
+    return !format::CheckTableName(entry.first).ok() || !exchange.peer()->MayRead(entry.first);
+  });
+  // An origin that is cut off from the catalog would never have news, so send the host elsewhere.
+  LACUNA_CO_TRY(catalog_.health());
+
+  const net::Signal woken(co_await boost::asio::this_coro::executor);
+  net::NoticeReply reply;
+  {
+    const Listening listening(*this, request, woken);
+    const std::stop_token gone = exchange.stop_token();
+    const std::stop_callback on_gone(gone, [&woken] { woken.Notify(); });
+    const Deadline deadline = After(net::kNoticeWait);
+    do {
+      reply = tables_->NewsFor(request);
+    } while (reply.tables.empty() && !gone.stop_requested() && co_await woken.Wait(deadline));
+  }
+  co_return co_await Send(exchange, net::ToJson(reply));
+}
+
+net::Task<Status> NoticeBoard::Spread(net::AsyncExchange& exchange) {
+  const net::Identity& client = *exchange.peer();
+  const auto denied = [&](std::string_view table) {
+    return Fail(Code::kDenied, "no_grant", "the certificate of {} does not allow publishing to {}",
+                client.name, table);
+  };
+  if (client.role != net::Role::kPublisher) co_return denied("any table");
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kSpreadRequestBytesMax));
+  LACUNA_CO_ASSIGN(const auto request, net::FromJson<net::SpreadRequest>(body));
+  LACUNA_CO_TRY(format::CheckTableName(request.table));
+  if (!client.MayPublish(request.table)) co_return denied(request.table);
+  if (request.news.id.size() > kIdBytesMax) co_return BadId();
+  LACUNA_CO_ASSIGN(const net::SpreadReply reply, tables_->Spread(request));
+  co_return co_await Send(exchange, net::ToJson(reply));
+}
+
+}  // namespace lacuna::origin

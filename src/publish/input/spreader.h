@@ -1,0 +1,57 @@
+// `publish --spread`: tells the origins of each staged file, so that followers can start on it.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/hash.h"
+#include "format/file_entry.h"
+#include "net/tier.h"
+
+namespace lacuna::publish {
+
+// Thread-safe. It works in the background, and no failure of its own fails the publish.
+class Spreader {
+ public:
+  // What the commit will remove, so that hosts can tell a rewrite of their rows from new ones.
+  struct Replaced {
+    std::vector<Digest> files;
+    bool all = false;
+  };
+
+  Spreader(net::Tier& tier, std::string table, Replaced replaced);
+  Spreader(const Spreader&) = delete;
+  Spreader& operator=(const Spreader&) = delete;
+  // Ends the spread, after the commit or instead of it. It waits only briefly for the origins.
+  ~Spreader();
+
+  // Files that upload side by side all arrive at the end, when it is too late to spread them. So
+  // each upload waits for a turn, which lasts until the result is destroyed.
+  std::shared_ptr<void> AwaitUploadTurn(uint64_t bytes, uint64_t total_bytes);
+  // The file is on the origins, and the table can take it.
+  void Add(const format::FileEntry& file);
+  // Waits until the followers have what they want of the files. Returns how many still don't.
+  uint64_t Hold(Duration wait_max);
+  // Another command will commit, so the spread outlasts this one, by an hour at most.
+  void LeaveOpen();
+
+ private:
+  struct State;
+
+  void Run(const std::stop_token& stop);
+  void Tell(const net::Address& origin, size_t place, const std::stop_token& stop);
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  const std::unique_ptr<State> state_;
+  std::jthread thread_;
+};
+
+}  // namespace lacuna::publish
