@@ -27,6 +27,12 @@ CASES = {
     "asof-conditions": [
         ("SELECT 1 FROM range(3) a(t) ASOF FULL JOIN range(3) b(t) ON a.t >= b.t AND b.t > 1", Refused("RIGHT or FULL")),
     ],
+    "asof-empty-side": [
+        ("SELECT count(*) FROM range(3) a(t) ASOF LEFT JOIN (SELECT 1 AS t WHERE false) b ON a.t >= b.t", ["3"]),
+    ],
+    "asof-nulls": [
+        ("SELECT count(b.t) FROM (SELECT 1 AS k, nullif(range, 70) AS t FROM range(99)) a ASOF LEFT JOIN (SELECT 1 AS k, 0 AS t) b ON a.k = b.k AND a.t >= b.t", ["98"]),
+    ],
     "bit-order": [("SELECT v::BIT AS b FROM unnest(['1', '00', '0', '10101010']) t(v) ORDER BY b", ["0", "00", "1", "10101010"])],
     "cast-decimal-to-float": [
         ("SELECT count(*) FROM range(1, 3000) WHERE (range / 7)::TEXT::DECIMAL(38, 20)::DOUBLE <> range / 7", ["0"]),
@@ -52,6 +58,9 @@ CASES = {
             "SELECT (WITH c AS (SELECT length(s) AS n) SELECT (SELECT n FROM (FROM c) WHERE s[n] = 'x')) FROM unnest(['x', 'xy']) t(s) ORDER BY s",
             ["1", None],
         ),
+    ],
+    "correlated-not-equal": [
+        ("SELECT count(*) FROM (VALUES (1), (NULL)) a(x) WHERE EXISTS (FROM (VALUES (1), (1)) b(y) WHERE x IS DISTINCT FROM y)", ["1"]),
     ],
     "equal-or-both-null": [("SELECT a = b OR (a IS NULL AND b IS NULL) FROM (VALUES (1, NULL), (1, 1)) t(a, b)", [None, "true"])],
     "histogram-repeated-bins": [("SELECT map_values(histogram(range, [2, 2])) FROM range(10)", ["[3, 7]"])],
@@ -100,6 +109,10 @@ CASES = {
     "try-keeps-its-input": [
         ("SELECT a FROM (VALUES (NULL, 1), (-2000000000, 2000000000)) t(a, b) WHERE TRY(a - b) IS NULL ORDER BY b", [None, "-2000000000"]),
     ],
+    "unsound-rewrites": [
+        ("SELECT count(*) FROM unnest([1::TINYINT]) t(x) WHERE x * -1::TINYINT > (-128)::TINYINT", ["1"]),
+        ("SELECT count(*) FROM unnest([300]) t(x) WHERE TRY_CAST(x AS TINYINT) >= 5::TINYINT", ["0"]),
+    ],
     "variant-refused": [("SELECT 1::VARIANT", Refused("use JSON"))],
     "window-copies": [
         ("SELECT count(*) OVER w FROM range(2) WINDOW w AS (later), later AS (ORDER BY range)", Refused("does not exist")),
@@ -129,6 +142,8 @@ TESTED_ELSEWHERE = {
     "arrow-unions": "test_user_inputs.py",
     "cast-time-statistics": "test_nanoseconds.py",
     "zone-names": "test_nanoseconds.py",
+    "join-filter-below-limit": "test_second_oracle.py",
+    "semi-join-sides": "test_second_oracle.py",
     "parquet-zstd-speed": "test_publish_files.py",
     "scheduler-per-query": "test_small_queries.py",
 }

@@ -9,11 +9,9 @@
 #include "duckdb/planner/operator/logical_empty_result.hpp"
 #include "duckdb/planner/operator/logical_explain.hpp"
 #include "query/plan/asof_tolerance.h"
-#include "query/plan/engine_faults.h"
 #include "query/plan/exists_join.h"
 #include "query/plan/plain_ctes.h"
 #include "query/plan/plan_analysis.h"
-#include "query/plan/rewrite_rules.h"
 #include "query/scan/table_scan.h"
 #include "query/types/nanoseconds.h"
 
@@ -101,10 +99,8 @@ bool WillExecute(const duck::LogicalOperator& plan) {
 void PlanFills(duck::OptimizerExtensionInput& input,
                duck::unique_ptr<duck::LogicalOperator>& plan) {
   QueryState& query = QueryState::Of(input.context);
-  UndoFaultyFlips(*plan);
   PlanExistsAsJoins(input.context, *plan);
   const auto gets = AnalyzePlan(input.optimizer.binder, plan);
-  MendJoins(*plan);
   if (!WillExecute(*plan)) return;
   std::deque<Foreseen> scans;
   for (duck::LogicalGet* get : gets) scans.push_back(Foresee(input.context, *get));
@@ -119,11 +115,12 @@ void PlanFills(duck::OptimizerExtensionInput& input,
 }  // namespace
 
 void RegisterFillPlanner(duck::DatabaseInstance& database) {
-  TurnOffFaultyPlans(duck::DBConfig::GetConfig(database));
+  // It removes the joins through which a correlated subquery's keys prune its scan.
+  duck::DBConfig::GetConfig(database).options.disabled_optimizers.insert(
+      duck::OptimizerType::DELIMINATOR);
   duck::OptimizerExtension extension;
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
-    KeepOnlySoundRules(input.optimizer.rewriter);
     ExpandNanosecondCalls(input.context, *plan);
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
