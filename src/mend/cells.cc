@@ -56,29 +56,6 @@ class SourceFile : public arrow::io::RandomAccessFile {
   const format::ByteSource& source_;
 };
 
-// Calls `use` with Arrow's tag for a physical type.
-template <typename Use>
-auto WithPhysicalType(parquet::Type::type type, const Use& use) {
-  switch (type) {
-    case parquet::Type::BOOLEAN:
-      return use(parquet::BooleanType());
-    case parquet::Type::INT32:
-      return use(parquet::Int32Type());
-    case parquet::Type::INT64:
-      return use(parquet::Int64Type());
-    case parquet::Type::INT96:
-      return use(parquet::Int96Type());
-    case parquet::Type::FLOAT:
-      return use(parquet::FloatType());
-    case parquet::Type::DOUBLE:
-      return use(parquet::DoubleType());
-    case parquet::Type::BYTE_ARRAY:
-      return use(parquet::ByteArrayType());
-    default:
-      return use(parquet::FLBAType());
-  }
-}
-
 template <typename Type>
 class StoredCells : public Cells {
  public:
@@ -156,6 +133,38 @@ class ConvertedCells : public Cells {
   Cell cell_;
 };
 
+class RemainingCells : public Cells {
+ public:
+  RemainingCells(std::unique_ptr<Cells> cells, uint64_t first_row,
+                 std::span<const uint64_t> deleted)
+      : cells_(std::move(cells)),
+        next_row_(first_row),
+        deleted_(std::ranges::lower_bound(deleted, first_row), deleted.end()) {}
+
+  const Cell* Peek() override {
+    for (bool skipping = false; const Cell* cell = cells_->Peek(); cells_->Pop()) {
+      starts_row_ = cell->repetition == 0;
+      if (!starts_row_ && skipping) continue;
+      skipping = starts_row_ && !deleted_.empty() && deleted_.front() == next_row_;
+      if (!skipping) return cell;
+      deleted_ = deleted_.subspan(1);
+      ++next_row_;
+    }
+    return nullptr;
+  }
+
+  void Pop() override {
+    next_row_ += static_cast<uint64_t>(starts_row_);
+    cells_->Pop();
+  }
+
+ private:
+  const std::unique_ptr<Cells> cells_;
+  uint64_t next_row_;
+  std::span<const uint64_t> deleted_;
+  bool starts_row_ = false;
+};
+
 class SequenceCells : public Cells {
  public:
   SequenceCells(int64_t start, int64_t step) : next_(start), step_(step) {}
@@ -221,6 +230,11 @@ std::unique_ptr<Cells> Converted(std::unique_ptr<Cells> cells, Conversion conver
   return std::make_unique<ConvertedCells>(std::move(cells), std::move(conversion));
 }
 
+std::unique_ptr<Cells> Without(std::unique_ptr<Cells> cells, uint64_t first_row,
+                               std::span<const uint64_t> deleted) {
+  return std::make_unique<RemainingCells>(std::move(cells), first_row, deleted);
+}
+
 std::unique_ptr<Cells> Sequence(int64_t start, int64_t step) {
   return std::make_unique<SequenceCells>(start, step);
 }
@@ -242,13 +256,20 @@ void WriteRows(Cells& cells, int64_t rows, parquet::ColumnWriter& writer) {
   if (rows > 0) throw parquet::ParquetException("a column has fewer rows than its row group");
 }
 
+std::shared_ptr<arrow::io::RandomAccessFile> ArrowFile(const format::ByteSource& bytes) {
+  return std::make_shared<SourceFile>(bytes);
+}
+
 Input::Input(const format::ByteSource& bytes) : bytes_(bytes) {
   parquet::ReaderProperties properties;
   properties.enable_buffered_stream();
   properties.set_buffer_size(kReadBytes);
   properties.set_thrift_string_size_limit(format::kFooterBytesMax);
-  reader_ = parquet::ParquetFileReader::Open(std::make_shared<SourceFile>(bytes), properties);
+  reader_ = parquet::ParquetFileReader::Open(ArrowFile(bytes), properties);
   metadata_ = reader_->metadata();
+  for (int i = 0; i < metadata_->num_row_groups(); ++i) {
+    first_rows_.push_back(rows() + static_cast<uint64_t>(metadata_->RowGroup(i)->num_rows()));
+  }
 }
 
 std::optional<std::string> Input::Find(std::string_view key) const {
@@ -258,7 +279,7 @@ std::optional<std::string> Input::Find(std::string_view key) const {
 }
 
 std::unique_ptr<Cells> Input::Read(int row_group, int leaf) const {
-  auto reader = reader_->RowGroup(row_group)->Column(leaf);
+  auto reader = Column(row_group, leaf);
   return WithPhysicalType(reader->type(), [&]<typename Type>(Type) -> std::unique_ptr<Cells> {
     return std::make_unique<StoredCells<Type>>(std::move(reader));
   });

@@ -8,10 +8,13 @@
 #include <cstring>
 #include <functional>
 #include <memory>
+#include <optional>
+#include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "format/byte_source.h"
@@ -36,6 +39,29 @@ std::string BytesOf(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
+// Calls `use` with Arrow's tag for a physical type.
+template <typename Use>
+auto WithPhysicalType(parquet::Type::type type, const Use& use) {
+  switch (type) {
+    case parquet::Type::BOOLEAN:
+      return use(parquet::BooleanType());
+    case parquet::Type::INT32:
+      return use(parquet::Int32Type());
+    case parquet::Type::INT64:
+      return use(parquet::Int64Type());
+    case parquet::Type::INT96:
+      return use(parquet::Int96Type());
+    case parquet::Type::FLOAT:
+      return use(parquet::FloatType());
+    case parquet::Type::DOUBLE:
+      return use(parquet::DoubleType());
+    case parquet::Type::BYTE_ARRAY:
+      return use(parquet::ByteArrayType());
+    default:
+      return use(parquet::FLBAType());
+  }
+}
+
 struct Cell {
   int16_t definition = 0;
   int16_t repetition = 0;  // 0 starts a row
@@ -55,11 +81,17 @@ class Cells {
 using Conversion = std::function<std::string(std::string_view value)>;
 
 std::unique_ptr<Cells> Converted(std::unique_ptr<Cells> cells, Conversion conversion);
+// Leaves out the rows at the `deleted` places, which ascend. The first row is at `first_row`.
+std::unique_ptr<Cells> Without(std::unique_ptr<Cells> cells, uint64_t first_row,
+                               std::span<const uint64_t> deleted);
 // Endless top-level 64-bit integers that may be null, but are not.
 std::unique_ptr<Cells> Sequence(int64_t start, int64_t step);
 
 // Moves that many rows, and throws if there are fewer.
 void WriteRows(Cells& cells, int64_t rows, parquet::ColumnWriter& writer);
+
+// `bytes` must outlive it.
+std::shared_ptr<arrow::io::RandomAccessFile> ArrowFile(const format::ByteSource& bytes);
 
 // Thread-safe. A reader holds about a page at a time.
 class Input {
@@ -75,6 +107,12 @@ class Input {
   // The value of a key in the footer.
   std::optional<std::string> Find(std::string_view key) const;
 
+  uint64_t FirstRow(int row_group) const { return first_rows_[row_group]; }
+  uint64_t rows() const { return first_rows_.back(); }
+
+  std::shared_ptr<parquet::ColumnReader> Column(int row_group, int leaf) const {
+    return reader_->RowGroup(row_group)->Column(leaf);
+  }
   std::unique_ptr<Cells> Read(int row_group, int leaf) const;
   void ForEachValue(int leaf, const std::function<void(std::string_view)>& visit) const;
 
@@ -82,6 +120,7 @@ class Input {
   const format::ByteSource& bytes_;
   std::unique_ptr<parquet::ParquetFileReader> reader_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
+  std::vector<uint64_t> first_rows_ = {0};
 };
 
 }  // namespace lacuna::mend

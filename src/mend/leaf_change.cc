@@ -176,8 +176,9 @@ class Judge {
   std::optional<LeafChange> OfTimestamp() const {
     const auto& type = As<parquet::TimestampLogicalType>();
     // The engine takes a timestamp that has only the older annotation for a local one.
-    const bool zone_lost =
-        type.is_from_converted_type() && (meaning_.kind == Kind::kInstant || BySpark());
+    const bool zone_lost = type.is_from_converted_type()
+                               ? meaning_.kind == Kind::kInstant || BySpark()
+                               : meaning_.overrules && !type.is_adjusted_to_utc();
     LeafChange change{"instants, now with a time zone",
                       LogicalType::Timestamp(true, type.time_unit())};
     const auto rebase = [*this, per_day = kDayNanos / NanosOf(type.time_unit()),

@@ -25,7 +25,8 @@ struct Meaning {
   };
   Kind kind = Kind::kNone;
   int64_t unit_nanos = 1;
-  std::string frequency;  // of a period, as pandas names it
+  std::string frequency;   // of a period, as pandas names it
+  bool overrules = false;  // what the Parquet schema says
 };
 
 // For each top-level column, by name, the meaning of each of its leaves.

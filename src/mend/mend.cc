@@ -28,29 +28,38 @@ Status Catch(const std::function<Status()>& work) {
   }
 }
 
-// Returns where the chunks are.
-Result<std::vector<format::ByteRange>> CheckPages(const format::ByteSource& file) {
+// Returns where the chunks are. A `sample` stops after one chunk if that has no checksums, since a
+// writer gives them to all pages or to none.
+Result<std::vector<format::ByteRange>> CheckPages(const format::ByteSource& file, bool sample) {
   LACUNA_ASSIGN(const std::string tail, format::ReadTail(file));
   LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(tail));
   const uint64_t footer_offset = file.size - tail.size();
   LACUNA_ASSIGN(const format::ChunkClaims claims, format::ReadChunkClaims(layout, footer_offset));
-  return format::FindTrueRanges(file, footer_offset, layout, claims,
-                                [](uint32_t crc, std::string_view piece) {
-                                  return arrow::internal::crc32(crc, piece.data(), piece.size());
-                                });
+  bool has_checksums = false;
+  const format::Crc32 crc32 = [&](uint32_t crc, std::string_view piece) {
+    has_checksums = true;
+    return arrow::internal::crc32(crc, piece.data(), piece.size());
+  };
+  if (sample && !claims.ranges.empty()) {
+    const format::ChunkClaims first{{claims.ranges.front()}, {claims.values.front()}};
+    auto ranges = format::FindTrueRanges(file, footer_offset, layout, first, crc32);
+    if (!has_checksums) return ranges;
+  }
+  return format::FindTrueRanges(file, footer_offset, layout, claims, crc32);
 }
 
 }  // namespace
 
 Result<Mended> Mend(const format::ByteSource& input, size_t threads_max,
-                    const std::function<Result<std::unique_ptr<File>>()>& create) {
-  LACUNA_ASSIGN(const std::vector<format::ByteRange> chunks, CheckPages(input));
+                    const std::function<Result<std::unique_ptr<File>>()>& create,
+                    const Edits& edits) {
+  LACUNA_ASSIGN(const std::vector<format::ByteRange> chunks, CheckPages(input, false));
   Mended mended;
   LACUNA_TRY(Catch([&]() -> Status {
     const Input parquet(input);
-    const Plan plan = PlanMending(parquet);
-    mended.is_blank = plan.leaves.empty() && parquet.metadata().num_rows() == 0;
-    bool rewrite = false;
+    const Plan plan = PlanMending(parquet, edits);
+    mended.is_blank = plan.leaves.empty() && parquet.rows() == 0;
+    bool rewrite = plan.is_edited;
     for (const Finding& finding : plan.findings) {
       mended.notes.push_back(finding.text);
       rewrite |= finding.kind != Kind::kRemark;
@@ -68,7 +77,8 @@ Result<std::vector<std::string>> FindMisreadings(const format::ByteSource& seale
   std::vector<std::string> found;
   const Status planned = Catch([&] {
     const Input parquet(sealed);
-    for (const Finding& finding : PlanMending(parquet).findings) {
+    const Edits none;
+    for (const Finding& finding : PlanMending(parquet, none).findings) {
       const bool sealed_rightly =
           finding.duration_column &&
           footer.columns()[*finding.duration_column].type.find(kDurationType) != std::string::npos;
@@ -77,7 +87,7 @@ Result<std::vector<std::string>> FindMisreadings(const format::ByteSource& seale
     }
     return Status();
   });
-  for (const Status& status : {planned, CheckPages(sealed).status()}) {
+  for (const Status& status : {planned, CheckPages(sealed, true).status()}) {
     if (status.ok()) continue;
     if (status.error().code != Code::kInvalid) return status.error();
     found.push_back(status.error().message);

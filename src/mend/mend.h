@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "format/byte_source.h"
 #include "format/footer.h"
+#include "mend/edits.h"
 
 namespace lacuna::mend {
 
@@ -25,7 +26,8 @@ struct Mended {
 // have passed format::CheckSealable. Fails with kInvalid: bad_checksum, unsupported_value,
 // timestamp_out_of_range or unreadable; or as `create` and its file do.
 Result<Mended> Mend(const format::ByteSource& input, size_t threads_max,
-                    const std::function<Result<std::unique_ptr<File>>()>& create);
+                    const std::function<Result<std::unique_ptr<File>>()>& create,
+                    const Edits& edits = {});
 
 // A sentence for each way in which a file that was sealed without mending is misread. It reads the
 // footer, and only such chunks as have checksums or decide the matter. Fails only if `sealed` does.

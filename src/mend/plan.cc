@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "format/schema.h"
 #include "mend/leaf_change.h"
 #include "mend/meaning.h"
 #include "mend/variant.h"
@@ -60,6 +61,10 @@ bool EngineDecodes(const parquet::ColumnDescriptor& leaf, Encoding::type encodin
   return true;
 }
 
+bool IsTimestamp(const parquet::ColumnDescriptor& leaf) {
+  return leaf.logical_type()->is_timestamp() || leaf.physical_type() == parquet::Type::INT96;
+}
+
 ColumnMeanings MeaningsOf(const Input& input) {
   // Arrow writes its key afresh for each file, and passes on whatever others it was given.
   if (const auto value = input.Find(kArrowKey)) return ArrowMeanings(*value);
@@ -74,12 +79,16 @@ ColumnMeanings MeaningsOf(const Input& input) {
 // or go, so such a leaf's chunks can still be copied.
 class Planner {
  public:
-  explicit Planner(const Input& input)
-      : input_(input), metadata_(input.metadata()), undecodable_(metadata_.num_columns()) {}
+  Planner(const Input& input, const Edits& edits)
+      : input_(input),
+        deleted_(edits.deleted_rows),
+        scope_(edits.columns ? &*edits.columns : nullptr),
+        metadata_(input.metadata()),
+        undecodable_(metadata_.num_columns()) {}
 
   Plan Run() && {
-    for (int i = 0; i < metadata_.num_row_groups(); ++i) Measure(*metadata_.RowGroup(i));
-    if (std::ranges::any_of(plan_.pieces, [](int64_t pieces) { return pieces > 1; })) {
+    for (int i = 0; i < metadata_.num_row_groups(); ++i) Measure(i);
+    if (std::ranges::any_of(plan_.row_groups, [](const auto& group) { return group.pieces > 1; })) {
       plan_.findings.push_back(
           {Kind::kUnreadable, "it has row groups too large for a host, now split"});
     }
@@ -92,21 +101,24 @@ class Planner {
     for (column_ = 0; column_ < root.field_count(); ++column_) {
       const Node& column = *root.field(column_);
       TakeMeanings(meanings, column);
-      columns.push_back(Rebuild(column, column.name()));
+      AddField(column, column.name(), columns);
     }
-    if (const auto pandas = input_.Find(kPandasKey)) {
+    if (const auto pandas = input_.Find(kPandasKey); pandas && scope_ == nullptr) {
       for (const RangeIndex& index : PandasRangeIndexes(*pandas)) AddIndex(index, columns);
     }
+    if (plan_.is_edited) RequireSome(columns);
+    LeaveOutDeletedRows();
     plan_.root = GroupNode::Make("schema", Repetition::REQUIRED, columns);
     return std::move(plan_);
   }
 
  private:
-  void Measure(const parquet::RowGroupMetaData& row_group) {
+  void Measure(int index) {
+    const auto row_group = metadata_.RowGroup(index);
     double load = 0;
     double bytes = 0;
     for (int leaf = 0; leaf < metadata_.num_columns(); ++leaf) {
-      const auto chunk = row_group.ColumnChunk(leaf);
+      const auto chunk = row_group->ColumnChunk(leaf);
       bytes += static_cast<double>(chunk->total_compressed_size());
       load = std::max(load, static_cast<double>(chunk->total_compressed_size()) / kChunkBytesMax);
       if (chunk->compression() == arrow::Compression::LZ4_HADOOP) undecodable_[leaf] = "legacy LZ4";
@@ -117,7 +129,25 @@ class Planner {
     }
     load = std::max(load, bytes / kRowGroupBytesMax);
     const int64_t pieces = load <= 1 ? 1 : static_cast<int64_t>(load * kPiecesAtTheLimit) + 1;
-    plan_.pieces.push_back(std::min(pieces, row_group.num_rows()));
+    const int64_t lost = std::ranges::lower_bound(deleted_, input_.FirstRow(index + 1)) -
+                         std::ranges::lower_bound(deleted_, input_.FirstRow(index));
+    const int64_t rows = row_group->num_rows() - lost;
+    plan_.row_groups.push_back({rows, std::min(pieces, rows), pieces == 1 && lost == 0});
+  }
+
+  void LeaveOutDeletedRows() {
+    if (deleted_.empty()) return;
+    if (deleted_.back() >= input_.rows()) {
+      throw Failure(Fail(Code::kInvalid, "bad_source",
+                         "its row {} is marked as deleted, but it has only {}", deleted_.back(),
+                         input_.rows()));
+    }
+    plan_.is_edited = true;
+    for (Plan::Leaf& leaf : plan_.leaves) {
+      leaf.read = [read = leaf.read, &input = input_, deleted = deleted_](int row_group) {
+        return Without(read(row_group), input.FirstRow(row_group), deleted);
+      };
+    }
   }
 
   void TakeMeanings(const ColumnMeanings& meanings, const Node& column) {
@@ -143,6 +173,42 @@ class Planner {
         "'{}' has {}", Printable(metadata_.schema()->group_node()->field(column_)->name()), what);
     if (!plan_.findings.empty() && plan_.findings.back().text == text) return;
     plan_.findings.push_back({kind, text, duration ? std::optional(column_) : std::nullopt});
+  }
+
+  static void RequireSome(const NodeVector& fields) {
+    if (!fields.empty()) return;
+    throw Failure(
+        Fail(Code::kInvalid, "unsupported_source",
+             "none of the columns that it stores, or no field of one struct, can be matched "
+             "to its table's; have the source rewrite it, as a compaction does"));
+  }
+
+  // Under the name that the edits give it, or not at all if they give none.
+  void AddField(const Node& node, const std::string& name, NodeVector& fields) {
+    if (scope_ == nullptr) {
+      fields.push_back(Rebuild(node, name));
+      return;
+    }
+    const auto field = std::ranges::find_if(*scope_, [&](const Field& known) {
+      if (known.is_found_by_id && node.field_id() >= 0) return known.id == node.field_id();
+      return std::ranges::any_of(known.stored_names, [&](const std::string& stored) {
+        return format::SameColumnName(stored, name);
+      });
+    });
+    const bool known = field != scope_->end();
+    plan_.is_edited |= !known || field->name != name;
+    if (known) {
+      for (int leaf = next_leaf_; field->is_instant && leaf < next_leaf_ + LeafCount(node);
+           ++leaf) {
+        if (IsTimestamp(input_.leaf(leaf)))
+          meanings_[leaf] = {Meaning::Kind::kInstant, 1, "", true};
+      }
+      const auto* outer = std::exchange(scope_, &field->fields);
+      fields.push_back(Rebuild(node, field->name));
+      scope_ = outer;
+    } else {
+      next_leaf_ += LeafCount(node);
+    }
   }
 
   NodePtr Rebuild(const Node& node, const std::string& name) {
@@ -172,8 +238,9 @@ class Planner {
         name = std::format("v{}", i + 1);
         while (names.contains(name)) name += '_';
       }
-      fields.push_back(Rebuild(*group.field(i), name));
+      AddField(*group.field(i), name, fields);
     }
+    if (group.field_count() > 0) RequireSome(fields);
     return fields;
   }
 
@@ -207,11 +274,15 @@ class Planner {
       Found(Kind::kUnreadable, "a map without values, now a list of its keys");
       return ListOf(name, map.repetition(), Rebuild(*entries.field(0), "element"));
     }
+    NodeVector parts;
+    for (int i = 0; i < entries.field_count(); ++i) {
+      parts.push_back(Rebuild(*entries.field(i), entries.field(i)->name()));
+    }
     if (map.converted_type() == ConvertedType::MAP_KEY_VALUE) {
       Found(Kind::kUnreadable, "a legacy map");
     }
     return GroupNode::Make(name, map.repetition(),
-                           {GroupNode::Make("key_value", Repetition::REPEATED, Fields(entries))},
+                           {GroupNode::Make("key_value", Repetition::REPEATED, parts)},
                            LogicalType::Map());
   }
 
@@ -246,7 +317,7 @@ class Planner {
   void AddIndex(const RangeIndex& index, NodeVector& columns) {
     const auto same = [&](const NodePtr& column) { return column->name() == index.name; };
     if (std::ranges::any_of(columns, same)) return;
-    if (index.rows != metadata_.num_rows()) {
+    if (std::cmp_not_equal(index.rows, input_.rows())) {
       plan_.findings.push_back(
           {Kind::kRemark, std::format("the pandas index '{}' is left out, as pandas leaves it out: "
                                       "it describes another number of rows",
@@ -258,14 +329,15 @@ class Planner {
          std::format("'{}' is a pandas index that only the footer has, now a column",
                      Printable(index.name))});
     columns.push_back(PrimitiveNode::Make(index.name, Repetition::OPTIONAL, parquet::Type::INT64));
-    plan_.leaves.push_back({[&metadata = metadata_, index](int row_group) {
-      uint64_t before = 0;
-      for (int i = 0; i < row_group; ++i) before += metadata.RowGroup(i)->num_rows();
+    plan_.leaves.push_back({[&input = input_, index](int row_group) {
+      const uint64_t before = input.FirstRow(row_group);
       return Sequence(static_cast<int64_t>(index.start + (before * index.step)), index.step);
     }});
   }
 
   const Input& input_;
+  const std::span<const uint64_t> deleted_;
+  const std::vector<Field>* scope_;  // what the present node's fields may be; null for anything
   const parquet::FileMetaData& metadata_;
   std::vector<std::string> undecodable_;  // by leaf: why, or empty
   std::vector<Meaning> meanings_;         // by leaf, up to the end of the present column
@@ -276,6 +348,6 @@ class Planner {
 
 }  // namespace
 
-Plan PlanMending(const Input& input) { return Planner(input).Run(); }
+Plan PlanMending(const Input& input, const Edits& edits) { return Planner(input, edits).Run(); }
 
 }  // namespace lacuna::mend

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "mend/cells.h"
+#include "mend/edits.h"
 
 namespace lacuna::mend {
 
@@ -32,13 +33,20 @@ struct Plan {
     bool is_duration = false;
   };
 
+  struct RowGroup {
+    int64_t rows = 0;      // that stay
+    int64_t pieces = 0;    // the row groups that it becomes
+    bool is_whole = true;  // it is neither split nor loses rows
+  };
+
   std::vector<Finding> findings;
   parquet::schema::NodePtr root;
   std::vector<Leaf> leaves;
-  std::vector<int64_t> pieces;  // for each row group of the input, how many it becomes
+  std::vector<RowGroup> row_groups;  // for each of the input's
+  bool is_edited = false;            // the edits change something
 };
 
-// `input` must outlive the plan. Throws Failure, and what Arrow throws.
-Plan PlanMending(const Input& input);
+// The arguments must outlive the plan. Throws Failure, and what Arrow throws.
+Plan PlanMending(const Input& input, const Edits& edits);
 
 }  // namespace lacuna::mend

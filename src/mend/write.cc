@@ -61,8 +61,8 @@ class Writer {
   void Run() {
     sink_->Append(format::kParquetMagic);
     for (int row_group = 0; row_group < input_.metadata().num_row_groups(); ++row_group) {
-      const int64_t rows = input_.metadata().RowGroup(row_group)->num_rows();
-      const int64_t pieces = plan_.pieces[row_group];
+      const int64_t rows = plan_.row_groups[row_group].rows;
+      const int64_t pieces = plan_.row_groups[row_group].pieces;
       if (pieces == 0) continue;
       Readers readers(plan_.leaves.size());
       for (size_t leaf = 0; leaf < readers.size(); ++leaf) {
@@ -100,7 +100,7 @@ class Writer {
 
   bool CanCopy(int row_group, size_t leaf) const {
     const std::optional<int> source = plan_.leaves[leaf].copy_of;
-    return source && plan_.pieces[row_group] == 1 &&
+    return source && plan_.row_groups[row_group].is_whole &&
            input_.metadata().RowGroup(row_group)->ColumnChunk(*source)->compression() ==
                CodecOf(leaf);
   }

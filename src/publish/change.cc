@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "format/tree/tree_edit.h"
+#include "publish/columns/second_reading.h"
 #include "publish/merge/merge_files.h"
 #include "publish/sift.h"
 
@@ -170,6 +171,7 @@ std::vector<format::FileEntry> AdmitFiles(SchemaChange& schema, const Change& ch
   std::erase_if(files, [&](const StagedFile* file) {
     return !problems.Check(file->source.native(), schema.Admit(*file));
   });
+  problems.Check("the table's files", schema.CarryBounds([&] { return staying.List(); }));
   Problems folders;
   schema.FitPartitionColumns(
       files, change.partition_types, [&] { return staying.List(); }, folders);
@@ -287,8 +289,11 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   LACUNA_ASSIGN(auto rest,
                 format::EditTree(root.tree, root.columns, {.remove = removed.whole}, table));
   root.tree.summary = std::move(rest.tree.summary);
-  SchemaChange schema(root);
   Staying staying(table, root.tree, removed);
+  SchemaChange schema(root, [&](const format::Column& column) -> Result<bool> {
+    LACUNA_ASSIGN(const std::span<format::FileEntry> files, staying.List());
+    return IsAllInt96(table, files, column);
+  });
   const uint32_t first_new_id = root.next_column_id;
   auto entries = AdmitFiles(schema, change, arrivals.files, staying, problems);
   SetProperties(change, root);

@@ -98,7 +98,7 @@ class Publication {
     }
     if (!removed_.empty()) return {};  // The values that stand in its way may be leaving.
     format::Root root = start_;
-    SchemaChange schema(root);
+    SchemaChange schema(root, [](const format::Column&) { return true; });
     Problems judged_later;
     schema.Edit(change_.columns, {&file, 1}, judged_later);
     return schema.Admit(file);

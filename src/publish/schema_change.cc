@@ -9,7 +9,6 @@
 #include "base/text.h"
 #include "format/token.h"
 #include "publish/columns/partition.h"
-#include "publish/columns/widening.h"
 
 namespace lacuna::publish {
 namespace {
@@ -18,7 +17,7 @@ using format::Bounds;
 using format::Column;
 using format::FoldCase;
 
-bool IsTimestamp(const std::string& type) { return type.starts_with("TIMESTAMP"); }
+bool HasValues(const Bounds& bounds) { return bounds.may_have_value || bounds.may_have_nan; }
 
 // The names under which new files may store the column.
 std::vector<std::string> OpenNames(const Column& column) {
@@ -50,17 +49,19 @@ Result<Column> RequireColumn(std::span<const Column> columns, const std::string&
               guess.empty() ? "; `lacuna schema` lists them" : guess);
 }
 
-SchemaChange::SchemaChange(format::Root& root) : root_(root) { Index(); }
+SchemaChange::SchemaChange(format::Root& root, Int96Test is_all_int96)
+    : root_(root), is_all_int96_(std::move(is_all_int96)) {
+  Index();
+}
 
 void SchemaChange::Index() {
   places_.clear();
-  timestamps_.clear();
+  tallies_.clear();
   dropped_.clear();
   for (const std::string& name : root_.dropped_columns) dropped_.insert(FoldCase(name));
   for (size_t place = 0; place < root_.columns.size(); ++place) {
     const Column& column = root_.columns[place];
     for (const std::string& name : OpenNames(column)) places_[FoldCase(name)] = place;
-    if (IsTimestamp(column.type)) timestamps_[place] = root_.tree.summary.BoundsOf(column);
   }
 }
 
@@ -107,7 +108,8 @@ Status SchemaChange::Drop(const std::string& name, std::span<const StagedFile> i
 
 // Frees a name that was dropped, or that a column had before it was renamed.
 bool SchemaChange::Release(const std::string& name) {
-  bool released = std::erase_if(root_.dropped_columns, std::bind_front(format::SameColumnName, name)) > 0;
+  bool released =
+      std::erase_if(root_.dropped_columns, std::bind_front(format::SameColumnName, name)) > 0;
   for (Column& column : root_.columns) {
     if (format::SameColumnName(column.name, name)) continue;
     for (format::StoredColumnName& stored : column.stored_names) {
@@ -125,7 +127,8 @@ Status SchemaChange::Rename(const std::string& from, const std::string& to) {
   if (known != nullptr && known->name == to) return {};
   LACUNA_TRY(RequireColumn(root_.columns, from));
   Column& column = root_.columns[places_.at(FoldCase(from))];
-  if (const Column* other = format::FindColumn(root_.columns, to); other != nullptr && other != &column) {
+  if (const Column* other = format::FindColumn(root_.columns, to);
+      other != nullptr && other != &column) {
     return Fail(Code::kConflict, "column_exists",
                 "the table already has a column '{}'; rename or drop that one first", other->name);
   }
@@ -156,7 +159,8 @@ bool SchemaChange::IsLeftOut(const std::string& name) {
   if (dropped_.empty() || !dropped_.contains(FoldCase(name))) return false;
   if (!asked_to_drop_.contains(FoldCase(name))) {
     notes_.insert(std::format(
-        "leaving out the column '{0}', which was dropped; `--add-column {0}` starts it again", name));
+        "leaving out the column '{0}', which was dropped; `--add-column {0}` starts it again",
+        name));
   }
   return true;
 }
@@ -183,7 +187,8 @@ Status SchemaChange::CheckNames(const StagedFile& file) {
                   other->second, name, current ? other->second : name);
     }
     if (!format::SameColumnName(name, column->name)) {
-      notes_.insert(std::format("reading the column '{}' as '{}', its new name", name, column->name));
+      notes_.insert(
+          std::format("reading the column '{}' as '{}', its new name", name, column->name));
     }
     return {};
   };
@@ -195,31 +200,79 @@ Status SchemaChange::CheckNames(const StagedFile& file) {
 Status SchemaChange::Admit(const StagedFile& file) {
   LACUNA_TRY(CheckNames(file));
   const auto& columns = file.schema->columns;
-  for (uint32_t i = 0; i < columns.size(); ++i) {
+  std::vector<std::optional<Bounds>> bounds(columns.size() * 2);
+  for (auto& [index, known] : file.entry.bounds.All()) {
+    if (index < bounds.size()) bounds[index] = std::move(known);
+  }
+  for (size_t i = 0; i < columns.size(); ++i) {
     if (IsLeftOut(columns[i].name)) continue;
-    const bool timestamp = IsTimestamp(columns[i].type);
-    LACUNA_TRY(AdmitColumn(columns[i], timestamp ? file.entry.bounds.Get(i) : Bounds::NoRows()));
+    LACUNA_TRY(
+        AdmitColumn(columns[i].name, {columns[i].type, std::move(bounds[i]).value_or(Bounds()),
+                                      std::move(bounds[columns.size() + i])}));
   }
   return {};
 }
 
-Status SchemaChange::AdmitColumn(const format::FileFacts::Column& given, const Bounds& values) {
-  if (Find(given.name) == nullptr) Add(given.name, given.type, false);
-  const size_t place = places_.at(FoldCase(given.name));
+// Of published files, only the footers tell whether they have a second reading, and only for INT96.
+Result<std::optional<std::string>> SchemaChange::TypeFor(const Tally& tally,
+                                                         const ColumnValues& given) const {
+  if (!tally.had_values) return CommonType(tally.values, given);
+  const ColumnValues& ours = tally.values;
+  if (auto type = CommonType({ours.type, ours.bounds}, given)) return type;
+  if (!ours.second || ours.type.find("TIMESTAMP") == std::string::npos) return std::nullopt;
+  const std::optional<std::string> type = CommonType({ours.type, ours.bounds, ours.bounds}, given);
+  LACUNA_ASSIGN(const bool int96, type ? is_all_int96_(tally.before) : false);
+  return int96 ? type : std::nullopt;
+}
+
+Status SchemaChange::AdmitColumn(const std::string& name, const ColumnValues& given) {
+  if (Find(name) == nullptr) Add(name, given.type, false);
+  const size_t place = places_.at(FoldCase(name));
   Column& column = root_.columns[place];
-  if (column.type == given.type && !IsTimestamp(given.type)) return {};
-  Bounds& seen = timestamps_.try_emplace(place, Bounds::NoRows()).first->second;
-  if (!HoldsWithoutLoss(column.type, given.type, values)) {
-    if (!HoldsWithoutLoss(given.type, column.type, seen)) {
-      return Fail(Code::kInvalid, "type_mismatch",
-                  "its column '{}' is {}, but the table's is {}, and neither holds all the other's "
-                  "values; write it as {}, or drop the column first with --drop-column",
-                  given.name, given.type, column.type, column.type);
-    }
-    if (!format::HoldBoundsAlike(column.type, given.type)) column.id = root_.next_column_id++;
-    column.type = given.type;
+  if (!tallies_.contains(place)) {
+    const Bounds published = root_.tree.summary.BoundsOf(column);
+    tallies_[place] = {column, HasValues(published), {column.type, published, Bounds::NoRows()}};
   }
-  seen = format::Union(seen, values);
+  Tally& tally = tallies_[place];
+  ColumnValues& values = tally.values;
+  if (column.type != given.type) {
+    LACUNA_ASSIGN(const std::optional<std::string> type, TypeFor(tally, given));
+    if (!type) {
+      return Fail(
+          Code::kInvalid, "type_mismatch",
+          "its column '{0}' is {1}, but the table's is {2}, and no type holds the values of "
+          "both; give it another name, or write it as {2} if that keeps its values. If the "
+          "table's older files were misread, `lacuna check` finds them",
+          name, given.type, column.type);
+    }
+    if (tally.had_values && !format::HoldBoundsAlike(column.type, *type)) {
+      column.id = root_.next_column_id++;
+    }
+    values.bounds = format::ConvertBounds(std::move(values.bounds), column.type, *type);
+    values.type = column.type = *type;
+  }
+  if (!HasValues(given.bounds)) return {};
+  values.bounds =
+      format::Union(values.bounds, format::ConvertBounds(given.bounds, given.type, column.type));
+  values.second = values.second && given.second
+                      ? std::optional(format::Union(*values.second, *given.second))
+                      : std::nullopt;
+  return {};
+}
+
+Status SchemaChange::CarryBounds(const StayingFiles& staying) const {
+  for (const auto& [place, tally] : tallies_) {
+    const Column& column = root_.columns[place];
+    if (column.id == tally.before.id) continue;
+    LACUNA_ASSIGN(const std::span<format::FileEntry> files, staying());
+    for (format::FileEntry& file : files) {
+      auto all = file.bounds.All();
+      all.emplace_back(column.id, format::ConvertBounds(file.BoundsOf(tally.before),
+                                                        tally.before.type, column.type));
+      std::erase_if(all, [&](const auto& known) { return known.first == tally.before.id; });
+      file.bounds = format::BoundsSet(std::move(all));
+    }
+  }
   return {};
 }
 

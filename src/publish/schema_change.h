@@ -1,6 +1,7 @@
 // How a table's columns change as files are added.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <span>
@@ -13,6 +14,7 @@
 #include "base/result.h"
 #include "format/root.h"
 #include "publish/columns/folder_types.h"
+#include "publish/columns/widening.h"
 #include "publish/input/staged_file.h"
 #include "publish/problems.h"
 
@@ -20,7 +22,7 @@ namespace lacuna::publish {
 
 // What the user asks for by name, in the order in which it is applied.
 struct ColumnEdits {
-  std::vector<std::string> drop;  // for good, even if later files have it
+  std::vector<std::string> drop;                            // for good, even if later files have it
   std::vector<std::pair<std::string, std::string>> rename;  // old files and new may use either name
   std::vector<std::string> add;  // a name that was dropped or renamed away starts a new column
 
@@ -31,8 +33,11 @@ struct ColumnEdits {
 // for all files before the next.
 class SchemaChange {
  public:
+  // Whether the files that stay store a column as INT96: see columns/second_reading.h.
+  using Int96Test = std::function<Result<bool>(const format::Column&)>;
+
   // `root` has the new version's number, and its parent's tree and columns.
-  explicit SchemaChange(format::Root& root);
+  SchemaChange(format::Root& root, Int96Test is_all_int96);
 
   // Applies all three kinds. Each edit does nothing if it has been applied before. `incoming` are
   // the command's files, whose columns may be named too.
@@ -41,6 +46,8 @@ class SchemaChange {
   void Clear();
   // Adds and widens columns to suit the file's own. Fails with kInvalid (type_mismatch).
   Status Admit(const StagedFile& file);
+  // Gives the files that stay their bounds in the types that were widened, if those need new ones.
+  Status CarryBounds(const StayingFiles& staying) const;
   // Adds the columns that only folders give, and fits the types of those that there are. `types`
   // overrides inference, by folded name.
   void FitPartitionColumns(std::span<const StagedFile* const> files,
@@ -53,6 +60,13 @@ class SchemaChange {
   std::vector<std::string> Notes() const;
 
  private:
+  // What a column has, as files are admitted.
+  struct Tally {
+    format::Column before;
+    bool had_values = false;
+    ColumnValues values;  // whose second reading is that of the admitted files alone
+  };
+
   Status Drop(const std::string& name, std::span<const StagedFile> incoming);
   Status Rename(const std::string& from, const std::string& to);
   Status Revive(const std::string& name, std::span<const StagedFile> incoming);
@@ -62,15 +76,16 @@ class SchemaChange {
   void Index();
   const format::Column* Find(const std::string& name) const;
   void Add(std::string name, std::string type, bool partition);
-  Status AdmitColumn(const format::FileFacts::Column& given, const format::Bounds& values);
+  Status AdmitColumn(const std::string& name, const ColumnValues& given);
+  Result<std::optional<std::string>> TypeFor(const Tally& tally, const ColumnValues& given) const;
 
   format::Root& root_;
+  const Int96Test is_all_int96_;
   std::unordered_map<std::string, size_t> places_;  // by each folded name that new files may use
   std::unordered_set<std::string> dropped_;         // folded
   std::unordered_set<std::string> asked_to_drop_;   // folded
   std::set<std::string> notes_;
-  // By place: every timestamp that the column has, to tell whether nanoseconds can hold them.
-  std::unordered_map<size_t, format::Bounds> timestamps_;
+  std::unordered_map<size_t, Tally> tallies_;  // by place
 };
 
 // Fails with kNotFound (no_such_column), suggesting a near name.

@@ -71,6 +71,10 @@ def test_folder_values(cluster):
 def test_a_misread_file_is_published_again(cluster, kept):
     (finding,) = findings(cluster, "lags")
     assert finding["reason"] == "misread_values" and "'lag'" in finding["message"]
+    (name,) = cluster.run("files", "lags", "--names").stdout.split()
+    cluster.publish("lags", next((kept / "lake").rglob(name)), "--remove", name)
+    assert findings(cluster, "lags") == []
+    assert cluster.host.rows("SELECT DISTINCT typeof(lag) FROM lags") == [["DURATION"]]
 
 
 @pytest.mark.parametrize(("table", "words"), [("twins", "'b' and 'B'"), ("iceberg", "Iceberg")])

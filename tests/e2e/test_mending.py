@@ -322,3 +322,4 @@ def test_a_file_with_no_columns_is_left_out(cluster, table, tmp_path):
     pd.DataFrame([]).to_parquet(tmp_path / "10.parquet")
     assert "10.parquet: it has no columns" in cluster.run("publish", table, tmp_path).stderr
     assert names(cluster, table) == ["09.parquet"]
+    assert cluster.publish(table, tmp_path / "10.parquet").startswith(f"{table}@1-")

@@ -100,7 +100,11 @@ def test_widening(cluster, table, tmp_path, wide):
 def test_lossy_changes_are_refused_by_name(cluster, table, tmp_path):
     cluster.publish(table, write(tmp_path / "a.parquet", size=[1], due=[datetime.datetime.max]))
     nanos = pa.array([1], pa.timestamp("ns"))
-    for column, x in (("size", [1.5]), ("size", ["1"]), ("due", nanos)):
+    for column, x in (
+        ("size", [decimal.Decimal("0." + "1" * 38)]),
+        ("size", ["1"]),
+        ("due", nanos),
+    ):
         message = refusal(cluster, "publish", table, write(tmp_path / "b.parquet", {column: x}))
         assert "b.parquet" in message and f"'{column}'" in message and "type_mismatch" in message
 

@@ -1,12 +1,12 @@
 #include "publish/columns/second_reading.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
 #include "format/parquet/fields.h"
 #include "format/parquet/thrift.h"
-#include "format/tree/tree.h"
 
 namespace lacuna::publish {
 namespace {
@@ -40,11 +40,13 @@ void AddSecondReadings(const format::Footer& footer, const format::FileFacts& fa
   file.entry.bounds = format::BoundsSet(std::move(all));
 }
 
-Result<bool> IsAllInt96(Table& table, const format::Tree& tree, const format::Column& column) {
-  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(tree, table));
-  std::erase_if(files, [&](const auto& file) { return !file.BoundsOf(column).may_have_value; });
+Result<bool> IsAllInt96(Table& table, std::span<const format::FileEntry> all,
+                        const format::Column& column) {
   // Newest first, since that is where a writer's change shows.
-  std::ranges::reverse(files);
+  std::vector<format::FileEntry> files;
+  for (const format::FileEntry& file : std::views::reverse(all)) {
+    if (file.BoundsOf(column).may_have_value) files.push_back(file);
+  }
   for (std::span<const format::FileEntry> rest = files; !rest.empty();) {
     const auto batch = rest.first(std::min(rest.size(), kFootersAtOnce));
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(batch));

@@ -4,12 +4,10 @@
 // i.
 #pragma once
 
-#include <cstddef>
-#include <optional>
+#include <span>
 
 #include "base/result.h"
 #include "format/footer.h"
-#include "format/root.h"
 #include "format/seal.h"
 #include "publish/head/table.h"
 #include "publish/input/staged_file.h"
@@ -19,8 +17,9 @@ namespace lacuna::publish {
 void AddSecondReadings(const format::Footer& footer, const format::FileFacts& facts,
                        StagedFile& file);
 
-// Whether every value that a version has in the column is stored as INT96. It reads footers until
+// Whether every value that the files have in the column is stored as INT96. It reads footers until
 // it finds one that says otherwise.
-Result<bool> IsAllInt96(Table& table, const format::Tree& tree, const format::Column& column);
+Result<bool> IsAllInt96(Table& table, std::span<const format::FileEntry> all,
+                        const format::Column& column);
 
 }  // namespace lacuna::publish

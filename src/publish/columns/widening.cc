@@ -1,8 +1,10 @@
 #include "publish/columns/widening.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstdint>
+#include <format>
 #include <limits>
 #include <utility>
 #include <vector>
@@ -15,6 +17,9 @@ namespace {
 using format::Int128;
 
 constexpr std::string_view kNullType = "\"NULL\"";  // A column that its writer left without a type.
+constexpr std::string_view kZonedMicros = "TIMESTAMP WITH TIME ZONE";
+constexpr std::string_view kZonedNanos = "TIMESTAMPTZ_NS";
+constexpr int kDigitsMax = 38;
 
 struct IntegerType {
   std::string_view name;
@@ -78,48 +83,150 @@ std::optional<std::pair<int, int>> DigitsOf(std::string_view type) {
   return std::pair(width - scale, scale);
 }
 
-bool FitsInNanoseconds(const format::Bounds& values) {
-  const auto fits = [](const std::optional<format::Value>& end) {
-    constexpr Int128 kLimit = std::numeric_limits<int64_t>::max();
-    const Int128* nanos = end ? std::get_if<Int128>(&*end) : nullptr;
-    return nanos != nullptr && *nanos > -kLimit && *nanos < kLimit;
-  };
-  return !values.may_have_value || (fits(values.min) && fits(values.max));
+bool IsFloating(std::string_view type) { return type == "FLOAT" || type == "DOUBLE"; }
+
+bool IsEmpty(const format::Bounds& values) {
+  return !values.may_have_value && !values.may_have_nan;
 }
 
-bool HoldsNumber(std::string_view wide, std::string_view narrow) {
-  const std::optional<IntegerRange> from = RangeOf(narrow);
-  if (const std::optional<IntegerRange> to = RangeOf(wide)) {
-    return from && to->min <= from->min && to->max >= from->max;
-  }
-  if (wide == "DOUBLE") {
-    return narrow == "FLOAT" || (from && from->max <= std::numeric_limits<uint32_t>::max());
+bool AreWithin(const format::Bounds& values, const IntegerRange& range) {
+  const auto fits = [&](const std::optional<format::Value>& end) {
+    const Int128* number = end ? std::get_if<Int128>(&*end) : nullptr;
+    return number != nullptr && *number >= range.min && *number <= range.max;
+  };
+  return fits(values.min) && fits(values.max);
+}
+
+bool HoldsNumber(std::string_view wide, std::string_view narrow, const format::Bounds& values) {
+  constexpr Int128 kExactInDouble = Int128{1} << std::numeric_limits<double>::digits;
+  if (wide == "DOUBLE" && narrow == "FLOAT") return true;
+  const std::optional<IntegerRange> to =
+      wide == "DOUBLE" ? IntegerRange{-kExactInDouble, kExactInDouble} : RangeOf(wide);
+  if (to) {
+    const std::optional<IntegerRange> from = RangeOf(narrow);
+    return from && (AreWithin({from->min, from->max}, *to) || AreWithin(values, *to));
   }
   const auto to_digits = DigitsOf(wide);
   const auto from_digits = DigitsOf(narrow);
-  return to_digits && from_digits && to_digits->first >= from_digits->first &&
-         to_digits->second >= from_digits->second;
+  if (!to_digits || !from_digits || to_digits->second < from_digits->second) return false;
+  if (to_digits->first >= from_digits->first) return true;
+  Int128 limit = 1;
+  for (int digit = 0; digit < to_digits->first + from_digits->second; ++digit) limit *= 10;
+  return AreWithin(values, {1 - limit, limit - 1});
 }
 
-bool HoldsField(std::string_view wide, std::string_view narrow) {
-  const std::string_view wide_name = SplitOutermost(wide, ' ').front();
-  const std::string_view narrow_name = SplitOutermost(narrow, ' ').front();
-  return format::SameColumnName(wide_name, narrow_name) && wide_name.size() < wide.size() &&
-         narrow_name.size() < narrow.size() &&
-         HoldsWithoutLoss(wide.substr(wide_name.size() + 1), narrow.substr(narrow_name.size() + 1),
-                          {});
+struct Field {
+  std::string_view name;  // quoted, where SQL needs that
+  std::string_view type;
+};
+
+std::vector<Field> FieldsOf(std::string_view type) {
+  std::vector<Field> fields;
+  for (const std::string_view text : ArgumentsOf(type, "STRUCT")) {
+    const std::string_view name = SplitOutermost(text, ' ').front();
+    fields.push_back({name, text.substr(std::min(name.size() + 1, text.size()))});
+  }
+  return fields;
 }
 
-bool HoldsArguments(std::string_view wide, std::string_view narrow, std::string_view name) {
-  const std::vector<std::string_view> to = ArgumentsOf(wide, name);
-  const std::vector<std::string_view> from = ArgumentsOf(narrow, name);
-  if (to.empty() || to.size() != from.size()) return false;
-  for (size_t i = 0; i < to.size(); ++i) {
-    if (!(name == "STRUCT" ? HoldsField(to[i], from[i]) : HoldsWithoutLoss(to[i], from[i], {}))) {
-      return false;
+const Field* FindField(const std::vector<Field>& fields, std::string_view name) {
+  const auto found = std::ranges::find_if(
+      fields, [&](const Field& field) { return format::SameColumnName(field.name, name); });
+  return found == fields.end() ? nullptr : &*found;
+}
+
+std::string_view ElementOf(std::string_view list) { return list.substr(0, list.size() - 2); }
+
+bool HoldsNested(std::string_view wide, std::string_view narrow) {
+  if (wide.ends_with("[]") && narrow.ends_with("[]")) {
+    return HoldsWithoutLoss(ElementOf(wide), ElementOf(narrow), {});
+  }
+  if (const auto to = ArgumentsOf(wide, "MAP"), from = ArgumentsOf(narrow, "MAP"); !to.empty()) {
+    return std::ranges::equal(to, from, [](auto a, auto b) { return HoldsWithoutLoss(a, b, {}); });
+  }
+  const std::vector<Field> to = FieldsOf(wide);
+  const std::vector<Field> from = FieldsOf(narrow);
+  return !from.empty() && std::ranges::all_of(from, [&](const Field& field) {
+    const Field* same = FindField(to, field.name);
+    return same != nullptr && HoldsWithoutLoss(same->type, field.type, {});
+  });
+}
+
+// Nothing is known of nested values, but that INT96 ones are INT96 throughout.
+std::optional<std::string> CommonPart(const ColumnValues& table, std::string_view ours,
+                                      const ColumnValues& file, std::string_view theirs) {
+  return CommonType({std::string(ours), {}, IsFloating(ours) ? std::nullopt : table.second},
+                    {std::string(theirs), {}, IsFloating(theirs) ? std::nullopt : file.second});
+}
+
+std::optional<std::string> CommonStruct(const ColumnValues& table, const ColumnValues& file) {
+  const std::vector<Field> ours = FieldsOf(table.type);
+  const std::vector<Field> theirs = FieldsOf(file.type);
+  if (ours.empty() || theirs.empty()) return std::nullopt;
+  std::string fields;
+  for (const Field& field : ours) {
+    const Field* same = FindField(theirs, field.name);
+    const auto type =
+        CommonPart(table, field.type, file, same == nullptr ? field.type : same->type);
+    if (!type) return std::nullopt;
+    fields += std::format(", {} {}", field.name, *type);
+  }
+  for (const Field& field : theirs) {
+    if (FindField(ours, field.name) == nullptr)
+      fields += std::format(", {} {}", field.name, field.type);
+  }
+  return std::format("STRUCT({})", fields.substr(2));
+}
+
+std::optional<std::string> CommonNested(const ColumnValues& table, const ColumnValues& file) {
+  if (table.type.ends_with("[]") && file.type.ends_with("[]")) {
+    const auto element = CommonPart(table, ElementOf(table.type), file, ElementOf(file.type));
+    return element ? std::optional(*element + "[]") : std::nullopt;
+  }
+  const auto ours = ArgumentsOf(table.type, "MAP");
+  const auto theirs = ArgumentsOf(file.type, "MAP");
+  if (ours.size() != 2 || theirs.size() != 2) return CommonStruct(table, file);
+  const auto key = CommonPart(table, ours[0], file, theirs[0]);
+  const auto value = CommonPart(table, ours[1], file, theirs[1]);
+  return key && value ? std::optional(std::format("MAP({}, {})", *key, *value)) : std::nullopt;
+}
+
+// Best first. The decimal comes last, since it would change how a column of integers divides.
+std::optional<std::string> CommonLeaf(const ColumnValues& table, const ColumnValues& file) {
+  std::vector<std::string> types = {table.type, file.type};
+  if (RangeOf(table.type) && RangeOf(file.type))
+    types.insert(types.end(), {"SMALLINT", "INTEGER", "BIGINT"});
+  if (IsFloating(table.type) || IsFloating(file.type)) types.emplace_back("DOUBLE");
+  std::optional<std::string> decimal;
+  if (const auto a = DigitsOf(table.type), b = DigitsOf(file.type); a && b) {
+    const int scale = std::max(a->second, b->second);
+    const int width = std::min(std::max(a->first, b->first) + scale, kDigitsMax);
+    decimal = std::format("DECIMAL({},{})", width, scale);
+    if (!RangeOf(table.type) || !RangeOf(file.type)) types.push_back(*decimal);
+  }
+  const auto holds = [&](const std::string& type, bool by_values) {
+    return HoldsWithoutLoss(type, table.type, by_values ? table.bounds : format::Bounds()) &&
+           HoldsWithoutLoss(type, file.type, by_values ? file.bounds : format::Bounds());
+  };
+  for (const bool by_values : {false, true}) {
+    for (const std::string& type : types) {
+      if (holds(type, by_values)) return type;
     }
   }
-  return true;
+  return decimal && holds(*decimal, true) ? decimal : std::nullopt;
+}
+
+// The values as the other side's kind of type, if they can be read so.
+ColumnValues Like(const ColumnValues& values, std::string_view other) {
+  if (!values.second) return values;
+  if (IsFloating(values.type) && DigitsOf(other)) {
+    return {std::string(HoldsWithoutLoss(other, "BIGINT", *values.second) ? other : "BIGINT"),
+            *values.second};
+  }
+  if (other != kZonedMicros && other != kZonedNanos) return values;
+  if (values.type == "TIMESTAMP") return {std::string(kZonedMicros), *values.second};
+  if (values.type == "TIMESTAMP_NS") return {std::string(kZonedNanos), *values.second};
+  return values;
 }
 
 }  // namespace
@@ -131,19 +238,28 @@ std::optional<IntegerRange> RangeOf(std::string_view type) {
 
 bool HoldsWithoutLoss(std::string_view wide, std::string_view narrow,
                       const format::Bounds& values) {
-  if (wide == narrow || narrow == kNullType) return true;
-  if (wide.ends_with("[]") && narrow.ends_with("[]")) {
-    return HoldsWithoutLoss(wide.substr(0, wide.size() - 2), narrow.substr(0, narrow.size() - 2),
-                            {});
-  }
+  if (wide == narrow || narrow == kNullType || IsEmpty(values)) return true;
+  if (wide == "VARCHAR" && narrow == "JSON") return true;
   // Parquet's zoned times of day are all in UTC, and are TIME_NS in a file that uses the digits.
   if (wide == "TIME_NS" && (narrow == "TIME" || narrow == "TIME WITH TIME ZONE")) return true;
   if ((wide == "TIMESTAMP_NS" && narrow == "TIMESTAMP") ||
-      (wide == "TIMESTAMPTZ_NS" && narrow == "TIMESTAMP WITH TIME ZONE")) {
-    return FitsInNanoseconds(values);
+      (wide == kZonedNanos && narrow == kZonedMicros)) {
+    constexpr Int128 kNanosMax = std::numeric_limits<int64_t>::max() - 1;
+    return AreWithin(values, {-kNanosMax, kNanosMax});
   }
-  return HoldsNumber(wide, narrow) || HoldsArguments(wide, narrow, "STRUCT") ||
-         HoldsArguments(wide, narrow, "MAP");
+  return HoldsNumber(wide, narrow, values) || HoldsNested(wide, narrow);
+}
+
+std::optional<std::string> CommonType(const ColumnValues& table, const ColumnValues& file) {
+  if (table.type == file.type || table.type == kNullType) return file.type;
+  // Without a value to go by, a writer guesses the type, and pandas guesses DOUBLE.
+  if (IsEmpty(file.bounds)) return table.type;
+  if (IsEmpty(table.bounds)) {
+    const bool suits = table.type != "DOUBLE" && HoldsWithoutLoss(table.type, file.type, {});
+    return suits ? table.type : file.type;
+  }
+  if (auto nested = CommonNested(table, file)) return nested;
+  return CommonLeaf(Like(table, file.type), Like(file, table.type));
 }
 
 }  // namespace lacuna::publish

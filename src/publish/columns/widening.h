@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "format/bounds.h"
@@ -16,8 +17,19 @@ struct IntegerRange {
 // Empty for a type that is not an integer.
 std::optional<IntegerRange> RangeOf(std::string_view type);
 
-// Whether casting from `narrow` to `wide` changes no value. Nanosecond timestamps span fewer years
-// than others, so that cast is lossless only if `values`, the bounds of all that will be cast, fit.
+// Whether casting from `narrow` to `wide` changes none of `values`, the bounds of all that will be
+// cast. With unknown bounds, whether it could change no value at all.
 bool HoldsWithoutLoss(std::string_view wide, std::string_view narrow, const format::Bounds& values);
+
+// What a table has in a column, or what a file brings to it.
+struct ColumnValues {
+  std::string type;
+  format::Bounds bounds;
+  // The bounds under the second reading of second_reading.h, if all the values allow it.
+  std::optional<format::Bounds> second;
+};
+
+// The type that loses no value of either, if there is one. It is the table's where that will do.
+std::optional<std::string> CommonType(const ColumnValues& table, const ColumnValues& file);
 
 }  // namespace lacuna::publish

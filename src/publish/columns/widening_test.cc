@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <string_view>
 #include <utility>
 
@@ -15,7 +16,9 @@ TEST(Widening, GoesOneWayOnly) {
        {Pair{"TINYINT", "BIGINT"}, Pair{"UINTEGER", "BIGINT"}, Pair{"UTINYINT", "UBIGINT"},
         Pair{"FLOAT", "DOUBLE"}, Pair{"INTEGER", "DOUBLE"}, Pair{"DECIMAL(9,2)", "DECIMAL(12,4)"},
         Pair{"BIGINT", "DECIMAL(19,0)"}, Pair{"\"NULL\"", "VARCHAR[]"},
-        Pair{"INTEGER[][]", "BIGINT[][]"}, Pair{"MAP(VARCHAR, FLOAT)", "MAP(VARCHAR, DOUBLE)"},
+        Pair{"INTEGER[][]", "BIGINT[][]"},
+        Pair{"STRUCT(b INTEGER)", "STRUCT(a INTEGER, b INTEGER)"},
+        Pair{"MAP(VARCHAR, FLOAT)", "MAP(VARCHAR, DOUBLE)"},
         Pair{R"(STRUCT("a, (b" DECIMAL(4,1), c STRUCT(d INTEGER)[]))",
              R"(STRUCT("A, (b" DECIMAL(6,2), c STRUCT(d BIGINT)[]))"}}) {
     EXPECT_TRUE(HoldsWithoutLoss(wide, narrow, {})) << narrow;
@@ -30,8 +33,7 @@ TEST(Widening, RefusesWhatCouldChangeAValue) {
         Pair{"UBIGINT", "DECIMAL(19,0)"}, Pair{"DECIMAL(9,2)", "DECIMAL(9,4)"},
         Pair{"DECIMAL(9,2)", "DOUBLE"}, Pair{"DATE", "TIMESTAMP"}, Pair{"VARCHAR", "BLOB"},
         Pair{"TIMESTAMP", "TIMESTAMP WITH TIME ZONE"}, Pair{"TIMESTAMP[]", "TIMESTAMP_NS[]"},
-        Pair{"STRUCT(a INTEGER)", "STRUCT(b INTEGER)"}, Pair{"INTEGER", "INTEGER[]"},
-        Pair{"STRUCT(a INTEGER)", "STRUCT(a INTEGER, b INTEGER)"}}) {
+        Pair{"STRUCT(a INTEGER)", "STRUCT(b INTEGER)"}, Pair{"INTEGER", "INTEGER[]"}}) {
     EXPECT_FALSE(HoldsWithoutLoss(a, b, {})) << a << " from " << b;
     EXPECT_FALSE(HoldsWithoutLoss(b, a, {})) << b << " from " << a;
   }
@@ -48,6 +50,23 @@ TEST(Widening, NanosecondsHoldOnlyTimesThatFit) {
   EXPECT_FALSE(HoldsWithoutLoss("TIMESTAMP_NS", "TIMESTAMP", up_to(8000)));
   EXPECT_FALSE(HoldsWithoutLoss("TIMESTAMP_NS", "TIMESTAMP", {}));
   EXPECT_FALSE(HoldsWithoutLoss("TIMESTAMPTZ_NS", "TIMESTAMP", up_to(60)));
+}
+
+TEST(Widening, FindsAThirdTypeThatHoldsBoth) {
+  for (const auto& [a, b, both] : std::initializer_list<std::array<std::string, 3>>{
+           {"DECIMAL(5,2)", "DECIMAL(5,3)", "DECIMAL(6,3)"},
+           {"UINTEGER", "INTEGER", "BIGINT"},
+           {"UTINYINT", "TINYINT", "SMALLINT"},
+           {"UBIGINT", "BIGINT", "DECIMAL(20,0)"},
+           {"INTEGER", "DECIMAL(4,2)", "DECIMAL(12,2)"},
+           {"INTEGER", "FLOAT", "DOUBLE"},
+           {"MAP(INTEGER, UINTEGER[])", "MAP(BIGINT, INTEGER[])", "MAP(BIGINT, BIGINT[])"},
+           {"DECIMAL(38,0)", "DECIMAL(38,2)", "none"},
+           {"BIGINT", "DOUBLE", "none"},
+           {"STRUCT(a INTEGER)", "STRUCT(a VARCHAR)", "none"}}) {
+    EXPECT_EQ(CommonType({a}, {b}).value_or("none"), both);
+    EXPECT_EQ(CommonType({b}, {a}).value_or("none"), both);
+  }
 }
 
 }  // namespace

@@ -35,7 +35,8 @@ class SchemaPool {
 
 // It depends on no version, so it can be committed on top of any, and is far smaller than a footer.
 struct StagedFile {
-  // Bounds are keyed by place in `schema`, and `written_at` is not set.
+  // Bounds are keyed by place in `schema`, with more as columns/second_reading.h says, and
+  // `written_at` is not set.
   format::FileEntry entry;
   std::shared_ptr<const FileSchema> schema;
   Path source;  // absolute
