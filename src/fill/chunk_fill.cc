@@ -21,8 +21,9 @@ constexpr int kRefetchesMax = 2;
 // among all the chunks listed, file by file.
 class Chunks final : public Waiter {
  public:
-  Chunks(std::vector<format::FileChunks> files, std::unique_ptr<mirror::Admission> admission)
-      : files_(std::move(files)), admission_(std::move(admission)) {
+  Chunks(std::vector<format::FileChunks> files, std::unique_ptr<mirror::Admission> admission,
+         Urgency urgency)
+      : Waiter(urgency), files_(std::move(files)), admission_(std::move(admission)) {
     for (size_t file = 0; file < files_.size(); ++file) AddSlots(file);
     const mirror::Coverage& found = admission_->coverage();
     progress_ = {.chunks_needed = found.held.chunks + found.elsewhere.chunks + found.lacking.chunks,
@@ -326,7 +327,9 @@ Result<std::unique_ptr<Fill>> StartFill(mirror::Mirror& mirror, Transfers& trans
                                         std::stop_token stop, mirror::Tenant tenant) {
   auto admission = mirror.Begin(needs, stop, tenant);
   if (!admission.ok()) return AsRefusal(admission.error());
-  auto chunks = std::make_shared<Chunks>(std::move(needs), *std::move(admission));
+  const bool ahead = tenant.purpose != mirror::Purpose::kQuery;
+  auto chunks = std::make_shared<Chunks>(std::move(needs), *std::move(admission),
+                                         ahead ? Urgency::kAhead : Urgency::kQuery);
   return std::make_unique<ChunkFill>(transfers, tally, std::move(chunks), std::move(stop));
 }
 

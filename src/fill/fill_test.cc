@@ -7,6 +7,7 @@
 #include <fstream>
 #include <future>
 #include <mutex>
+#include <thread>
 
 #include "base/result_testing.h"
 #include "base/scratch_testing.h"
@@ -112,6 +113,66 @@ TEST_F(FillTest, ConcurrentFillsOrderASharedChunkOnce) {
   ASSERT_OK(second->Finish());
   ASSERT_OK(first->Finish());
   EXPECT_EQ(Held(), 3);
+}
+
+TEST_F(FillTest, AQueryThatNeedsAllThatIsLeftOfAFillAheadPromotesIt) {
+  const auto ahead = *StartFill(*mirror_, transfers_, tally_, {{"ticks", file_.footer, {1, 4, 7}}},
+                                {}, {.purpose = mirror::Purpose::kAhead});
+  const auto order = supplier_.Next();
+  Deliver(*order, 0, 1);
+  EXPECT_TRUE(order->ahead());
+  const auto query = Start({4, 7});
+  EXPECT_FALSE(order->ahead());
+  EXPECT_EQ(supplier_.waiting(), 0);
+  Deliver(*order);
+  ASSERT_OK(query->Finish());
+  ASSERT_OK(ahead->Finish());
+}
+
+TEST_F(FillTest, AQueryTakesOverOnlyWhatItNeedsOfAFillAhead) {
+  const auto ahead = *StartFill(*mirror_, transfers_, tally_, {{"ticks", file_.footer, {1, 4, 7}}},
+                                {}, {.purpose = mirror::Purpose::kAhead});
+  const auto order = supplier_.Next();
+  const auto query = Start({4, 5});
+  EXPECT_TRUE(order->stop().stop_requested());
+  const auto rest = supplier_.Next();
+  const auto urgent = supplier_.Next();
+  EXPECT_TRUE(rest->ahead());
+  EXPECT_EQ(rest->pieces().size(), 2);
+  EXPECT_FALSE(urgent->ahead());
+  EXPECT_EQ(urgent->pieces().size(), 2);
+  Deliver(*urgent);
+  ASSERT_OK(query->Finish());
+  Deliver(*rest);
+  ASSERT_OK(ahead->Finish());
+  EXPECT_EQ(Held(), 4);
+}
+
+TEST_F(FillTest, AWaiterThatIsStuckOnItsDiskHoldsUpNoOtherFill) {
+  struct Stuck final : Waiter {
+    Stuck() : Waiter(Urgency::kQuery) {}
+    bool Recheck(size_t /*slot*/) override {
+      looking.set_value();
+      return found.get_future().get();
+    }
+    void Arrived(size_t /*slot*/, const VerifiedPiece& /*piece*/, Source /*from*/) override {}
+    void Failed(const Error& /*error*/) override {}
+    std::promise<void> looking;
+    std::promise<bool> found;
+  };
+  const auto stuck = std::make_shared<Stuck>();
+  const std::jthread joining([&] {
+    transfers_.Join(stuck, "ticks", PieceKind::kChunk, {{0, ChunkPiece(file_.footer, 4)}});
+  });
+  stuck->looking.get_future().wait();
+  const auto other = Start({1});
+  const auto sharing = Start({4});
+  Deliver(*supplier_.Next());
+  EXPECT_TRUE(other->Finish().ok());
+  // The piece is still ordered for the fill that joined meanwhile.
+  stuck->found.set_value(true);
+  Deliver(*supplier_.Next());
+  ASSERT_OK(sharing->Finish());
 }
 
 TEST_F(FillTest, AFillThatLeavesStopsOnlyWhatNobodyElseNeeds) {

@@ -12,20 +12,21 @@
 namespace lacuna::fill {
 namespace {
 
+struct Shared {
+  mirror::Mirror& mirror;
+  net::Tier& tier;
+  FillTally tally;
+  Transfers transfers;
+  peer::Mesh* mesh = nullptr;          // The supplier, if peers are on.
+  std::unique_ptr<Supplier> supplier;  // Last, so that its work ends first.
+};
+
 class MirrorFiller final : public Filler {
  public:
-  MirrorFiller(mirror::Mirror& mirror, net::Tier& tier) : mirror_(mirror), tier_(tier) {}
-
-  Status Open(const FillerOptions& options) {
-    if (options.tls && options.peers.enabled) {
-      LACUNA_ASSIGN(auto mesh, peer::Mesh::Start(mirror_, tier_, options.tls, options.peers));
-      mesh_ = mesh.get();
-      supplier_ = std::move(mesh);
-    } else {
-      supplier_ = std::make_unique<OriginSupplier>(tier_);
-    }
-    transfers_.SetSupplier(*supplier_);
-    return {};
+  MirrorFiller(std::shared_ptr<Shared> shared, Urgency urgency)
+      : shared_(std::move(shared)), urgency_(urgency) {
+    if (urgency == Urgency::kQuery)
+      ahead_ = std::make_unique<MirrorFiller>(shared_, Urgency::kAhead);
   }
 
   Result<format::Root> Root(const format::Token& token, std::stop_token stop) override {
@@ -36,7 +37,7 @@ class MirrorFiller final : public Filler {
                   "{} names the root of version {}; copy the token again", token.ToString(),
                   roots[0].number);
     }
-    if (mesh_ != nullptr) mesh_->NoteRoot(roots[0]);
+    if (shared_->mesh != nullptr) shared_->mesh->NoteRoot(roots[0]);
     return std::move(roots[0]);
   }
 
@@ -55,21 +56,26 @@ class MirrorFiller final : public Filler {
     return Fetch<format::FooterPtr>(table, PieceKind::kFooter, std::move(pieces), stop);
   }
 
-  Result<std::unique_ptr<Fill>> Start(std::vector<format::FileChunks> needs,
-                                      std::stop_token stop) override {
-    return StartFill(mirror_, transfers_, tally_, std::move(needs), std::move(stop));
+  Result<std::unique_ptr<Fill>> Start(std::vector<format::FileChunks> needs, std::stop_token stop,
+                                      mirror::Tenant tenant) override {
+    return StartFill(shared_->mirror, shared_->transfers, shared_->tally, std::move(needs),
+                     std::move(stop), tenant);
   }
 
+  Filler& Ahead() override { return ahead_ ? *ahead_ : *this; }
+
   FillCounters counters() const override {
-    const peer::Traffic peers = mesh_ != nullptr ? mesh_->traffic() : peer::Traffic();
-    return {.chunk_bytes_from_origins = transfers_.chunk_bytes_from_origins(),
+    const Shared& shared = *shared_;
+    const peer::Traffic peers = shared.mesh != nullptr ? shared.mesh->traffic() : peer::Traffic();
+    return {.chunk_bytes_from_origins = shared.transfers.chunk_bytes_from_origins(),
             .chunk_bytes_from_peers = peers.chunk_bytes_received,
-            .chunk_bytes_carried = mirror_.usage().carried.bytes,
-            .metadata_bytes_fetched = tier_.stats().metadata_bytes + peers.metadata_bytes_received,
+            .chunk_bytes_carried = shared.mirror.usage().carried.bytes,
+            .metadata_bytes_fetched =
+                shared.tier.stats().metadata_bytes + peers.metadata_bytes_received,
             .bytes_served_to_peers = peers.bytes_served,
-            .bad_transfers = transfers_.bad_pieces(),
-            .chunks_refetched = tally_.chunks_refetched,
-            .fills_active = tally_.active,
+            .bad_transfers = shared.transfers.bad_pieces(),
+            .chunks_refetched = shared.tally.chunks_refetched,
+            .fills_active = shared.tally.active,
             .peers_connected = peers.links};
   }
 
@@ -77,29 +83,33 @@ class MirrorFiller final : public Filler {
   template <typename T>
   Result<std::vector<T>> Fetch(const std::string& table, PieceKind kind, std::vector<Piece> pieces,
                                const std::stop_token& stop) {
-    LACUNA_ASSIGN(auto fetched,
-                  FetchMetadata(mirror_, transfers_, table, kind, std::move(pieces), stop));
+    LACUNA_ASSIGN(auto fetched, FetchMetadata(shared_->mirror, shared_->transfers, table, kind,
+                                              std::move(pieces), stop, urgency_));
     std::vector<T> typed;
     typed.reserve(fetched.size());
     for (VerifiedPiece& piece : fetched) typed.push_back(std::get<T>(std::move(piece)));
     return typed;
   }
 
-  mirror::Mirror& mirror_;
-  net::Tier& tier_;
-  FillTally tally_;
-  Transfers transfers_;
-  peer::Mesh* mesh_ = nullptr;          // The supplier, if peers are on.
-  std::unique_ptr<Supplier> supplier_;  // Last, so that its work ends first.
+  const std::shared_ptr<Shared> shared_;
+  const Urgency urgency_;
+  std::unique_ptr<Filler> ahead_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Filler>> Filler::Create(mirror::Mirror& mirror, net::Tier& tier,
                                                const FillerOptions& options) {
-  auto filler = std::make_unique<MirrorFiller>(mirror, tier);
-  LACUNA_TRY(filler->Open(options));
-  return filler;
+  auto shared = std::make_shared<Shared>(mirror, tier);
+  if (options.tls && options.peers.enabled) {
+    LACUNA_ASSIGN(auto mesh, peer::Mesh::Start(mirror, tier, options.tls, options.peers));
+    shared->mesh = mesh.get();
+    shared->supplier = std::move(mesh);
+  } else {
+    shared->supplier = std::make_unique<OriginSupplier>(tier);
+  }
+  shared->transfers.SetSupplier(*shared->supplier);
+  return std::make_unique<MirrorFiller>(std::move(shared), Urgency::kQuery);
 }
 
 }  // namespace lacuna::fill

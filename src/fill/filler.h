@@ -17,6 +17,7 @@
 #include "format/root.h"
 #include "format/token.h"
 #include "format/tree/page.h"
+#include "mirror/types.h"
 
 namespace lacuna::mirror {
 class Mirror;
@@ -70,9 +71,14 @@ class Filler {
                                                          std::stop_token stop) = 0;
 
   // Pins what is held, reserves room for the rest and returns while it is being fetched. With
-  // nothing missing it uses no network. List files in the order in which they will be read.
+  // nothing missing it uses no network. List files in the order in which they will be read. A fill
+  // whose purpose is not a query is fetched ahead.
   virtual Result<std::unique_ptr<Fill>> Start(std::vector<format::FileChunks> needs,
-                                              std::stop_token stop) = 0;
+                                              std::stop_token stop, mirror::Tenant tenant = {}) = 0;
+
+  // The same filler, for metadata that is fetched ahead. Such a transfer gives way to queries, here
+  // and at the origins, and a query that needs some of its pieces takes them over.
+  virtual Filler& Ahead() = 0;
 
   virtual FillCounters counters() const = 0;
 };

@@ -28,8 +28,9 @@ Status Store(mirror::Mirror& mirror, const std::string& table, const VerifiedPie
 class MetadataWaiter final : public Waiter {
  public:
   MetadataWaiter(mirror::Mirror& mirror, std::string table, PieceKind kind,
-                 std::vector<Piece> pieces)
-      : mirror_(mirror),
+                 std::vector<Piece> pieces, Urgency urgency)
+      : Waiter(urgency),
+        mirror_(mirror),
         table_(std::move(table)),
         kind_(kind),
         pieces_(std::move(pieces)),
@@ -109,8 +110,9 @@ std::optional<VerifiedPiece> FindMetadata(mirror::Mirror& mirror, const std::str
 Result<std::vector<VerifiedPiece>> FetchMetadata(mirror::Mirror& mirror, Transfers& transfers,
                                                  const std::string& table, PieceKind kind,
                                                  std::vector<Piece> pieces,
-                                                 const std::stop_token& stop) {
-  const auto waiter = std::make_shared<MetadataWaiter>(mirror, table, kind, std::move(pieces));
+                                                 const std::stop_token& stop, Urgency urgency) {
+  const auto waiter =
+      std::make_shared<MetadataWaiter>(mirror, table, kind, std::move(pieces), urgency);
   if (auto needs = waiter->Lacking(); !needs.empty()) {
     transfers.Join(waiter, table, kind, std::move(needs));
   }

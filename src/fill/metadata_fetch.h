@@ -20,6 +20,7 @@ std::optional<VerifiedPiece> FindMetadata(mirror::Mirror& mirror, const std::str
 Result<std::vector<VerifiedPiece>> FetchMetadata(mirror::Mirror& mirror, Transfers& transfers,
                                                  const std::string& table, PieceKind kind,
                                                  std::vector<Piece> pieces,
-                                                 const std::stop_token& stop);
+                                                 const std::stop_token& stop,
+                                                 Urgency urgency = Urgency::kQuery);
 
 }  // namespace lacuna::fill

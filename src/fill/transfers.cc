@@ -1,5 +1,6 @@
 #include "fill/transfers.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <utility>
@@ -26,37 +27,90 @@ void Order::Fail(const Error& error) { transfers_.Fail(*this, error); }
 
 void Transfers::Join(const std::shared_ptr<Waiter>& waiter, const std::string& table,
                      PieceKind kind, std::vector<Need> needs) {
+  std::vector<Need> fresh = AddClaims(waiter, table, kind, std::move(needs));
+  // A piece is stored before its transfer ends, so this catches one that has just ended. It may
+  // read the disk, so others that want the piece meanwhile only add their claims.
+  std::vector<bool> found;
+  found.reserve(fresh.size());
+  for (const Need& need : fresh) found.push_back(waiter->Recheck(need.slot));
+
   std::shared_ptr<Order> order;
   {
     const std::scoped_lock lock(mutex_);
     std::vector<Piece> pieces;
-    for (Need& need : needs) {
-      const Key key{table, kind, need.piece.hash};
-      if (!transfers_.contains(key)) {
-        // A piece is stored before its transfer ends, so this catches one that has just ended.
-        if (waiter->Recheck(need.slot)) continue;
-        pieces.push_back(need.piece);
+    for (size_t at = 0; at < fresh.size(); ++at) {
+      const auto transfer = transfers_.find({table, kind, fresh[at].piece.hash});
+      std::erase_if(transfer->second.claims, [&](const Claim& claim) {
+        return found[at] && claim.waiter == waiter && claim.slot == fresh[at].slot;
+      });
+      if (transfer->second.claims.empty()) {
+        transfers_.erase(transfer);
+      } else {
+        pieces.push_back(std::move(fresh[at].piece));
       }
-      transfers_[key].claims.push_back({waiter, need.slot, std::move(need.piece)});
     }
     order = OrderLocked(table, kind, std::move(pieces), waiter);
   }
   if (order) supplier_->Supply(std::move(order));
 }
 
+std::vector<Need> Transfers::AddClaims(const std::shared_ptr<Waiter>& waiter,
+                                       const std::string& table, PieceKind kind,
+                                       std::vector<Need> needs) {
+  std::unique_lock lock(mutex_);
+  std::vector<std::pair<Transfer*, bool>> joined;  // And whether it is new.
+  std::set<std::shared_ptr<Order>> overtaken;
+  for (const Need& need : needs) {
+    const auto [place, is_new] = transfers_.try_emplace({table, kind, need.piece.hash});
+    Transfer& transfer = place->second;
+    transfer.claims.push_back({waiter, need.slot, need.piece});
+    joined.emplace_back(&transfer, is_new);
+    if (transfer.order && transfer.order->ahead() && waiter->urgency() == Urgency::kQuery) {
+      overtaken.insert(transfer.order);
+    }
+  }
+  std::erase_if(overtaken, [&](const std::shared_ptr<Order>& order) {
+    order->ahead_ = std::ranges::any_of(order->pieces(), [&](const Piece& piece) {
+      const Transfer* transfer = FindLocked(*order, piece);
+      return transfer != nullptr && !Urgent(*transfer);
+    });
+    return !order->ahead();
+  });
+  std::vector<Need> fresh;
+  for (size_t at = 0; at < needs.size(); ++at) {
+    const auto [transfer, is_new] = joined[at];
+    if (!is_new && !overtaken.contains(transfer->order)) continue;
+    transfer->order = nullptr;
+    fresh.push_back(std::move(needs[at]));
+  }
+  Replace(overtaken, std::move(lock));
+  return fresh;
+}
+
+bool Transfers::Urgent(const Transfer& transfer) {
+  return std::ranges::any_of(transfer.claims, [](const Claim& claim) {
+    return claim.waiter->urgency() == Urgency::kQuery;
+  });
+}
+
 void Transfers::Leave(const Waiter& waiter) {
   std::set<std::shared_ptr<Order>> given_up;
-  std::vector<std::shared_ptr<Order>> remainders;
-  {
-    const std::scoped_lock lock(mutex_);
-    for (auto& [key, transfer] : transfers_) {
-      std::erase_if(transfer.claims,
-                    [&](const Claim& claim) { return claim.waiter.get() == &waiter; });
-      if (transfer.order && transfer.claims.empty()) given_up.insert(transfer.order);
-    }
-    for (const auto& order : given_up) remainders.push_back(ReorderLocked(*order));
+  std::unique_lock lock(mutex_);
+  for (auto& [key, transfer] : transfers_) {
+    std::erase_if(transfer.claims,
+                  [&](const Claim& claim) { return claim.waiter.get() == &waiter; });
+    if (transfer.order && transfer.claims.empty()) given_up.insert(transfer.order);
   }
-  for (const auto& order : given_up) order->stop_.request_stop();
+  Replace(given_up, std::move(lock));
+}
+
+void Transfers::Replace(const std::set<std::shared_ptr<Order>>& orders,
+                        std::unique_lock<std::mutex> lock) {
+  std::vector<std::shared_ptr<Order>> remainders;
+  remainders.reserve(orders.size());
+  for (const auto& order : orders) remainders.push_back(ReorderLocked(*order));
+  lock.unlock();
+  for (const auto& order : orders) order->stop_.request_stop();
   for (auto& order : remainders) {
     if (order) supplier_->Supply(std::move(order));
   }
@@ -78,7 +132,11 @@ std::shared_ptr<Order> Transfers::OrderLocked(const std::string& table, PieceKin
   if (pieces.empty()) return nullptr;
   auto order = std::make_shared<Order>(*this, table, kind, std::move(pieces));
   order->orderer_ = std::move(orderer);
-  for (const Piece& piece : order->pieces()) transfers_.at(KeyOf(*order, piece)).order = order;
+  for (const Piece& piece : order->pieces()) {
+    Transfer& transfer = transfers_.at(KeyOf(*order, piece));
+    transfer.order = order;
+    if (Urgent(transfer)) order->ahead_ = false;
+  }
   return order;
 }
 

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <unordered_map>
@@ -17,15 +18,23 @@
 
 namespace lacuna::fill {
 
-// Needs some pieces, which it knows by their slots. It is called from any thread.
+// What is fetched ahead gives way to what a query waits for, here and at the origins.
+enum class Urgency : uint8_t { kQuery, kAhead };
+
+// Needs some pieces, which it knows by their slots. It is called from any thread, under no lock.
 class Waiter {
  public:
+  explicit Waiter(Urgency urgency) : urgency_(urgency) {}
   virtual ~Waiter() = default;
-  // Whether the piece has been stored since the waiter found it absent. Called under a lock.
+  Urgency urgency() const { return urgency_; }
+  // Whether the piece has been stored since the waiter found it absent.
   virtual bool Recheck(size_t slot) = 0;
   // Stores the piece before it returns.
   virtual void Arrived(size_t slot, const VerifiedPiece& piece, Source source) = 0;
   virtual void Failed(const Error& error) = 0;
+
+ private:
+  const Urgency urgency_;
 };
 
 struct Need {
@@ -43,6 +52,8 @@ class Order {
   const std::string& table() const { return table_; }
   PieceKind kind() const { return kind_; }
   const std::vector<Piece>& pieces() const { return pieces_; }
+  // True until queries wait for all that is left. A query that needs only some takes those over.
+  bool ahead() const { return ahead_; }
   // Fires when the order fails or is given up.
   std::stop_token stop() const { return stop_.get_token(); }
 
@@ -62,6 +73,7 @@ class Order {
   const PieceKind kind_;
   const std::vector<Piece> pieces_;
   std::stop_source stop_;
+  std::atomic<bool> ahead_ = true;
   std::weak_ptr<Waiter> orderer_;  // Whose pieces these are. Guarded by the mutex of Transfers.
 };
 
@@ -109,13 +121,19 @@ class Transfers {
     Piece piece;  // Equal chunks have other places in other versions.
   };
   struct Transfer {
-    std::shared_ptr<Order> order;  // Null while the piece is being stored.
+    std::shared_ptr<Order> order;  // Null while the piece is being looked for or stored.
     std::vector<Claim> claims;
   };
 
   static Key KeyOf(const Order& order, const Piece& piece);
   // Null unless `order` still has to deliver the piece.
   Transfer* FindLocked(const Order& order, const Piece& piece);
+  // Returns the needs that the caller must order.
+  std::vector<Need> AddClaims(const std::shared_ptr<Waiter>& waiter, const std::string& table,
+                              PieceKind kind, std::vector<Need> needs);
+  static bool Urgent(const Transfer& transfer);
+  // Stops the orders, and supplies what others still need of them.
+  void Replace(const std::set<std::shared_ptr<Order>>& orders, std::unique_lock<std::mutex> lock);
   std::shared_ptr<Order> OrderLocked(const std::string& table, PieceKind kind,
                                      std::vector<Piece> pieces, std::weak_ptr<Waiter> orderer);
   std::shared_ptr<Order> ReorderLocked(const Order& order);

@@ -20,6 +20,11 @@ inline constexpr uint64_t kAnnouncementBytesMax = uint64_t{256} << 10U;
 inline constexpr size_t kContactsMax = 64;
 inline constexpr size_t kSiteBytesMax = 128;
 
+// On the reply to a head check: how many other hosts have just made one at that origin.
+inline constexpr std::string_view kCrowdHeader = "Lacuna-Crowd";
+// On a read that may wait for any read without it.
+inline constexpr std::string_view kSpareHeader = "Lacuna-Spare";
+
 // Drawn at random when a host starts. It tells hosts apart and proves nothing.
 using HostId = uint64_t;
 

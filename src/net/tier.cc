@@ -451,6 +451,8 @@ Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::st
 
 const TierOptions& Tier::options() const { return state_->origins.options(); }
 
+uint32_t Tier::Crowd() const { return state_->origins.Crowd(); }
+
 bool Tier::AnyOriginDown() const { return state_->origins.AnyDown(); }
 
 TierStats Tier::stats() const {

@@ -47,6 +47,8 @@ struct Limit {
   // Transfers that the Tier can't see fill the same link, so a read that is slow or pauses says
   // little about its origin. It then leaves only an origin that is silent for six hedge delays.
   bool crowded = false;
+  // No query waits for this read, or other hosts could supply it. The origins let others go first.
+  bool spare = false;
 };
 
 // Since the Tier was made.
@@ -149,6 +151,9 @@ class Tier {
   Result<std::string> Post(const Digest& key, std::string_view path, std::string_view body,
                            const Limit& limit = {});
 
+  // How many other hosts had just come to the origin that last vouched for a head. It is zero again
+  // a second later.
+  uint32_t Crowd() const;
   // Whether some origin has lately failed to answer, and has not answered since.
   bool AnyOriginDown() const;
   TierStats stats() const;

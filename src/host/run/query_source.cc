@@ -99,7 +99,7 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
     chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
   }
   LACUNA_ASSIGN(std::shared_ptr<fill::Fill> fill,
-                parts_.filler.Start(std::move(needs), std::move(stop)));
+                parts_.filler.Start(std::move(needs), std::move(stop), tenant_));
   // The mirror may find damage as it opens the files, and whenever it reads them.
   const auto may_fetch = [this, names = Listed(tables)](uint64_t bytes) {
     return CheckSize({.table = names, .bytes_missing = bytes});

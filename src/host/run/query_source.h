@@ -71,6 +71,7 @@ class QuerySource final : public query::Source {
   FillLog& fills_;
   const SourceOptions options_;
   AddedRows added_rows_{parts_.heads, options_.stop};
+  const mirror::Tenant tenant_;
 
   mutable std::mutex mutex_;
   std::vector<Digest> metadata_;

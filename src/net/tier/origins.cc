@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "net/rendezvous_wire.h"
 #include "net/transport/socket.h"
 
 namespace lacuna::net {
@@ -58,6 +59,7 @@ Task<Outcome> Origins::Send(Address origin, Request request, ResponseSink sink,
   ResponseSink router{.on_head =
                           [&](const ResponseHead& head) {
                             if (head.status != 200) chosen = &refusal_sink;
+                            NoteCrowd(head.headers);
                             return chosen->on_head ? chosen->on_head(head) : Status();
                           },
                       .on_body =
@@ -182,6 +184,19 @@ bool Origins::AnsweredLast(const Address& origin) const {
 }
 
 Deadline Origins::BusyUntil(const Address& origin) const { return HealthOf(origin).busy_until; }
+
+void Origins::NoteCrowd(const Headers& headers) {
+  const auto text = headers.Find(kCrowdHeader);
+  if (!text) return;
+  const std::scoped_lock lock(mutex_);
+  std::from_chars(text->begin(), text->end(), crowd_);
+  crowd_until_ = After(1s);
+}
+
+uint32_t Origins::Crowd() const {
+  const std::scoped_lock lock(mutex_);
+  return Clock::now() < crowd_until_ ? crowd_ : 0;
+}
 
 Duration Origins::HedgeDelay() const {
   const std::scoped_lock lock(mutex_);

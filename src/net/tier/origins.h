@@ -68,6 +68,7 @@ class Origins {
   bool IsConnected(const Address& origin) const { return client_.HasIdleConnection(origin); }
   bool AnsweredLast(const Address& origin) const;
   Deadline BusyUntil(const Address& origin) const;
+  uint32_t Crowd() const;
 
   // The configured delay, or up to three times that while every origin is slow to answer. Hedging
   // then would only add to their load.
@@ -90,6 +91,7 @@ class Origins {
   };
 
   Health HealthOf(const Address& origin) const;
+  void NoteCrowd(const Headers& headers);
   Outcome Judge(const Address& origin, const Status& status, const Response& refusal);
 
   const TierOptions options_;
@@ -101,6 +103,8 @@ class Origins {
   Duration answer_time_{};
   double expected_rate_;
   Deadline next_probe_;
+  uint32_t crowd_ = 0;
+  Deadline crowd_until_;
 };
 
 // `body` must outlive the request.

@@ -8,6 +8,7 @@
 #include <ranges>
 #include <set>
 
+#include "net/rendezvous_wire.h"
 #include "net/tier/lane.h"
 #include "net/tier/share_out.h"
 #include "net/tier/sources.h"
@@ -180,8 +181,9 @@ class Read {
     const ResponseSink sink{on_head, on_body};
     const CallOptions options{.stall_timeout = origins_.options().stall_timeout,
                               .stop = lane.stop.get_token()};
-    const Outcome outcome = co_await origins_.Send(
-        origin, RequestFor(job_.batch.call(), job_.table, body), sink, options);
+    Request request = RequestFor(job_.batch.call(), job_.table, body);
+    if (job_.limit.spare) request.headers.Add(std::string(kSpareHeader), "1");
+    const Outcome outcome = co_await origins_.Send(origin, std::move(request), sink, options);
     if (outcome.kind != Kind::kDone) co_return outcome;
     const Status ended = reader->OnEnd();
     if (ended.ok()) co_return outcome;

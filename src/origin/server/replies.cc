@@ -19,9 +19,10 @@ void LogIfCutShort(const net::AsyncExchange& exchange, const Status& sent) {
 
 }  // namespace
 
-net::Task<Status> Send(net::AsyncExchange& exchange, Result<std::string> body) {
+net::Task<Status> Send(net::AsyncExchange& exchange, Result<std::string> body,
+                       net::Headers headers) {
   LACUNA_CO_TRY(body.status());
-  net::Response response{.body = *std::move(body)};
+  net::Response response{.headers = std::move(headers), .body = *std::move(body)};
   LogIfCutShort(exchange, co_await exchange.Respond(std::move(response)));
   co_return Status();
 }

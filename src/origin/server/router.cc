@@ -74,6 +74,7 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       relay_(core.peers()),
       notices_(core.ledger(), core.catalog()),
       reads_(options.transfers_max, options.queue_max),
+      spare_reads_(SpareTurns(options.transfers_max), options.queue_max),
       tier_reads_(kTurns, kQueueMax),
       uploads_(kTurns, kQueueMax),
       commits_(kTurns, kQueueMax),
@@ -83,10 +84,16 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       reports_(kTurns, kQueueMax),
       relays_(kRelayTurns, kQueueMax) {}
 
+Admission::Load Router::read_load() const {
+  const Admission::Load usual = reads_.load();
+  const Admission::Load spare = spare_reads_.load();
+  return {usual.admitted + spare.admitted, usual.waiting + spare.waiting};
+}
+
 size_t Router::blocking_threads_needed() const {
   size_t threads = 0;
-  for (const Admission* turns : {&reads_, &tier_reads_, &uploads_, &commits_, &holds_, &witnessing_,
-                                 &settling_, &reports_}) {
+  for (const Admission* turns : {&reads_, &spare_reads_, &tier_reads_, &uploads_, &commits_,
+                                 &holds_, &witnessing_, &settling_, &reports_}) {
     threads += turns->turns();
   }
   return threads;
@@ -123,10 +130,16 @@ Task<Status> Router::Refresh() {
   co_return fresh;
 }
 
+net::Headers Router::CountIn(const net::AsyncExchange& exchange) {
+  if (exchange.peer()->role != net::Role::kHost) return {};
+  const uint32_t others = crowd_.CountIn(exchange.peer()->name, Clock::now());
+  return {{std::string(net::kCrowdHeader), std::to_string(others)}};
+}
+
 Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kQuestionBytesMax));
   LACUNA_CO_TRY(co_await Refresh());
-  co_return co_await Send(exchange, answer(body));
+  co_return co_await Send(exchange, answer(body), CountIn(exchange));
 }
 
 Task<Status> Router::Heads(net::AsyncExchange& exchange) {
@@ -139,7 +152,8 @@ Task<Status> Router::Heads(net::AsyncExchange& exchange) {
     LACUNA_CO_TRY(co_await Blocking(exchange, [&] { return curator.Settle(*request.time_ms); }));
   }
   LACUNA_CO_TRY(co_await Refresh());
-  co_return co_await Send(exchange, AnswerHeads(core_, *exchange.peer(), request));
+  co_return co_await Send(exchange, AnswerHeads(core_, *exchange.peer(), request),
+                          CountIn(exchange));
 }
 
 Task<Status> Router::InTurn(net::AsyncExchange& exchange, Admission& turns, Answer answer) {
@@ -179,10 +193,15 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   return DispatchCall(exchange, *route);
 }
 
+Admission& Router::ReadTurnsFor(const net::AsyncExchange& exchange) {
+  if (exchange.peer()->role == net::Role::kOrigin) return tier_reads_;
+  return exchange.request().headers.Find(net::kSpareHeader) ? spare_reads_ : reads_;
+}
+
 Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route& route) {
   using Reply = Result<std::string>;
   const std::string& table = route.table;
-  Admission& reads = exchange.peer()->role == net::Role::kOrigin ? tier_reads_ : reads_;
+  Admission& reads = ReadTurnsFor(exchange);
   const CatalogCall call{route, *exchange.peer(), exchange.request()};
   switch (route.call) {
     case Call::kMembership:

@@ -8,6 +8,7 @@
 
 #include "net/http/async_exchange.h"
 #include "origin/core.h"
+#include "origin/rendezvous/crowd.h"
 #include "origin/rendezvous/relay.h"
 #include "origin/server/admission.h"
 #include "origin/server/notice_board.h"
@@ -30,7 +31,7 @@ class Router {
   const Relay& relay() const { return relay_; }
   NoticeBoard& notices() { return notices_; }
   const NoticeBoard& notices() const { return notices_; }
-  Admission::Load read_load() const { return reads_.load(); }
+  Admission::Load read_load() const;
   uint64_t head_checks() const { return head_checks_; }
   const Counts& requests() const { return requests_; }  // By the client's role.
   const Counts& failures() const { return failures_; }  // By reason.
@@ -53,6 +54,9 @@ class Router {
   net::Task<Status> InTurn(net::AsyncExchange& exchange, Admission& turns, Transfer transfer,
                            net::Route route);
 
+  // Counts a host into the crowd, and returns the header that tells it how large that is.
+  net::Headers CountIn(const net::AsyncExchange& exchange);
+  Admission& ReadTurnsFor(const net::AsyncExchange& exchange);
   net::Task<Status> Introduce(net::AsyncExchange& exchange, std::string table);
   net::Task<Status> Heads(net::AsyncExchange& exchange);
   net::Task<Status> Refresh();
@@ -64,8 +68,10 @@ class Router {
   Transfers transfers_;
   Relay relay_;
   NoticeBoard notices_;
+  Crowd crowd_;
 
   Admission reads_;
+  Admission spare_reads_;
   Admission tier_reads_;
   Admission uploads_;
   Admission commits_;
