@@ -128,6 +128,7 @@ Result<Floor::State> Floor::Decode(std::string_view bytes) {
 }
 
 Status Floor::Load(IfAbsent if_absent) {
+  const MutexLock lock(mutex_);
   // A release needs both copies to be durable, so either one alone is at least every release.
   std::optional<size_t> newest;
   for (size_t i = 0; i < copies_.size(); ++i) {
@@ -142,7 +143,6 @@ Status Floor::Load(IfAbsent if_absent) {
       newest = i;
     }
   }
-  const std::scoped_lock lock(mutex_);
   if (!newest) {
     // The second copy is made only once the first is whole, so it proves that there was a floor.
     damaged_ = if_absent == IfAbsent::kDamaged || file_system_.Stat(copies_[1]).ok();
@@ -190,7 +190,7 @@ Status Floor::SaveLocked(State state) {
 }
 
 Result<std::optional<Head>> Floor::Get(std::string_view table) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (damaged_) return DamagedError(folder_);
   const auto found = state_.heads.find(table);
   if (found == state_.heads.end()) return std::nullopt;
@@ -198,7 +198,7 @@ Result<std::optional<Head>> Floor::Get(std::string_view table) const {
 }
 
 std::vector<Head> Floor::List() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<Head> heads;
   heads.reserve(state_.heads.size());
   for (const auto& [table, head] : state_.heads) heads.push_back(head);
@@ -206,20 +206,20 @@ std::vector<Head> Floor::List() const {
 }
 
 std::optional<format::Token> Floor::Least(std::string_view table) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = state_.least.find(table);
   if (found == state_.least.end()) return std::nullopt;
   return found->second;
 }
 
 bool Floor::damaged() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return damaged_;
 }
 
 Result<uint64_t> Floor::Release(std::span<const Head> heads,
                                 std::span<const format::Token> partners) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (damaged_) return DamagedError(folder_);
   bool must_save = next_sequence_ >= state_.sequence_end;
   for (const format::Token& partner : partners) must_save |= state_.AllowsOlderThan(partner);
@@ -261,7 +261,7 @@ Result<uint64_t> Floor::Release(std::span<const Head> heads,
 }
 
 Status Floor::Forget(std::string_view table) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (damaged_) return DamagedError(folder_);
   State lowered = state_;
   lowered.heads.erase(std::string(table));
@@ -270,7 +270,7 @@ Status Floor::Forget(std::string_view table) {
 }
 
 Status Floor::AcceptLoss() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!damaged_) return {};
   // The count was lost too. The time in microseconds is far ahead of any that it can have reached.
   next_sequence_ = static_cast<uint64_t>(std::max<int64_t>(WallMicros(), 1));
@@ -280,7 +280,7 @@ Status Floor::AcceptLoss() {
 }
 
 Status Floor::Rewrite() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return damaged_ ? Status() : SaveLocked(state_);
 }
 

@@ -7,7 +7,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,6 +14,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/token.h"
 
@@ -79,17 +79,19 @@ class Floor {
   static std::string Encode(const State& state);
   static Result<State> Decode(std::string_view bytes);
   Status Load(IfAbsent if_absent);
-  Status SaveLocked(State state);
-  Status WriteCopy(const Path& path, std::string_view bytes);
+  Status SaveLocked(State state) LACUNA_REQUIRES(mutex_);
+  Status WriteCopy(const Path& path, std::string_view bytes) LACUNA_REQUIRES(mutex_);
 
   FileSystem& file_system_;
   const Path folder_;
-  mutable std::mutex mutex_;
-  std::array<Path, 2> copies_;  // In the order of writing: the second is always whole.
-  State state_;
-  uint64_t next_sequence_ = 1;
-  bool name_unsynced_ = true;  // The last process may have died before it synced the folder.
-  bool damaged_ = false;
+  mutable Mutex mutex_;
+  std::array<Path, 2> copies_
+      LACUNA_GUARDED_BY(mutex_);  // In the order of writing: the second is always whole.
+  State state_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t next_sequence_ LACUNA_GUARDED_BY(mutex_) = 1;
+  bool name_unsynced_ LACUNA_GUARDED_BY(mutex_) =
+      true;  // The last process may have died before it synced the folder.
+  bool damaged_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace lacuna::mirror

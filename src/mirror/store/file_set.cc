@@ -28,7 +28,7 @@ std::mutex& FileSet::LoadMutex(const FileName& name) {
 }
 
 SparseFilePtr FileSet::Peek(const FileName& name) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto [entry, end] = by_id_.equal_range(name.id); entry != end; ++entry) {
     if ((*entry->second)->name().table != name.table) continue;
     files_.splice(files_.end(), files_, entry->second);
@@ -38,7 +38,7 @@ SparseFilePtr FileSet::Peek(const FileName& name) {
 }
 
 std::vector<SparseFilePtr> FileSet::PeekAll(std::span<const Digest> ids) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<SparseFilePtr> found;
   for (const Digest& id : ids) {
     for (auto [entry, end] = by_id_.equal_range(id); entry != end; ++entry) {
@@ -49,7 +49,7 @@ std::vector<SparseFilePtr> FileSet::PeekAll(std::span<const Digest> ids) {
 }
 
 SparseFilePtr FileSet::Insert(SparseFilePtr file) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   by_id_.emplace(file->name().id, files_.insert(files_.end(), file));
   memory_bytes_ += file->memory_bytes();
   return file;
@@ -109,7 +109,7 @@ Result<SparseFilePtr> FileSet::Obtain(const std::string& table, const format::Fo
   LACUNA_TRY(presence_.Settle());
   auto file = std::make_shared<SparseFile>(disk_, name, ++last_key_, footer, nullptr);
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (const std::string* heat = evicted_heat_.Find(name)) file->RestoreHeat(*heat);
   }
   return Insert(std::move(file));
@@ -128,13 +128,13 @@ Status FileSet::RemoveIfStray(const std::string& entry) {
 }
 
 std::vector<SparseFilePtr> FileSet::Loaded() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return {files_.begin(), files_.end()};
 }
 
 std::vector<SparseFilePtr> FileSet::Surplus() {
   if (memory_bytes_ <= cache_bytes_) return {};
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   // Leaving may cost a transaction, so files leave many at a time.
   std::vector<SparseFilePtr> surplus;
   uint64_t kept_bytes = 0;
@@ -153,7 +153,7 @@ std::vector<SparseFilePtr> FileSet::Surplus() {
 }
 
 void FileSet::Unload(std::vector<SparseFilePtr> files) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (SparseFilePtr& given : files) {
     // It is destroyed under the lock, so that it is gone before its successor is loaded.
     const SparseFilePtr file = std::move(given);

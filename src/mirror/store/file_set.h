@@ -14,6 +14,7 @@
 
 #include "base/hash.h"
 #include "base/lru_map.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/footer.h"
 #include "mirror/store/presence.h"
@@ -57,12 +58,13 @@ class FileSet {
   // Held from looking a name up to inserting its file.
   std::array<std::mutex, 16> load_mutexes_;
 
-  std::mutex mutex_;
-  std::list<SparseFilePtr> files_;  // least recently used first
-  std::unordered_multimap<Digest, std::list<SparseFilePtr>::iterator> by_id_;
+  Mutex mutex_;
+  std::list<SparseFilePtr> files_ LACUNA_GUARDED_BY(mutex_);  // least recently used first
+  std::unordered_multimap<Digest, std::list<SparseFilePtr>::iterator> by_id_
+      LACUNA_GUARDED_BY(mutex_);
   std::atomic<uint64_t> memory_bytes_ = 0;
   // The heat of files that were evicted whole, so that a query which recurs adds to it.
-  LruMap<FileName, std::string> evicted_heat_;
+  LruMap<FileName, std::string> evicted_heat_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::mirror

@@ -26,7 +26,7 @@ template <typename Parser>
 Result<PageStore::Entry> PageStore::Get(const FileName& name, const Parser& parse) {
   std::optional<std::string> bytes;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (Entry* cached = cache_.Find(name)) {
       cached->used = true;
       return *cached;
@@ -43,7 +43,7 @@ Result<PageStore::Entry> PageStore::Get(const FileName& name, const Parser& pars
   Result<Entry> entry = parse(std::move(*bytes));
   if (!entry.ok()) return Entry();
   entry->used = true;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   CacheLocked(*entry);
   return entry;
 }
@@ -69,7 +69,7 @@ Result<format::PagePtr> PageStore::GetPage(const FileName& name) {
 
 Result<std::optional<Digest>> PageStore::FindRoot(const std::string& table, uint64_t number) {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [name, row] : pending_) {
       if (row.number == number && number > 0 && name.table == table) return name.id;
     }
@@ -87,7 +87,7 @@ void PageStore::Put(const std::string& table, const format::PagePtr& page) {
 }
 
 void PageStore::Add(const Entry& entry, uint64_t number, std::string_view bytes) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   // A root that is already held is written again, since its number may have been forgotten.
   if ((number == 0 && cache_.Contains(entry.name)) || pending_.contains(entry.name)) return;
   pending_.emplace(entry.name, PageRow{entry.name, number, Now(), std::string(bytes)});
@@ -100,7 +100,7 @@ void PageStore::CacheLocked(const Entry& entry) {
 }
 
 bool PageStore::AnyPending(std::span<const Digest> ids) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (pending_.empty()) return false;
   const std::unordered_set<Digest> asked(ids.begin(), ids.end());
   return std::ranges::any_of(pending_,
@@ -108,12 +108,12 @@ bool PageStore::AnyPending(std::span<const Digest> ids) const {
 }
 
 uint64_t PageStore::pending_bytes() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return pending_bytes_;
 }
 
 void PageStore::Stage(Update& update, bool with_use) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [name, row] : pending_) update.pages.push_back(row);
   if (!with_use) return;
   for (Entry& entry : cache_.values()) {
@@ -122,14 +122,14 @@ void PageStore::Stage(Update& update, bool with_use) {
 }
 
 void PageStore::Committed(const Update& update) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const PageRow& row : update.pages) {
     if (!row.bytes.empty() && pending_.erase(row.name) > 0) pending_bytes_ -= row.bytes.size();
   }
 }
 
 void PageStore::DropCache() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   cache_.Clear();
 }
 

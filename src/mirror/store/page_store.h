@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -12,6 +11,7 @@
 
 #include "base/hash.h"
 #include "base/lru_map.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/root.h"
 #include "format/tree/page.h"
@@ -57,16 +57,16 @@ class PageStore {
   template <typename Parser>
   Result<Entry> Get(const FileName& name, const Parser& parse);
   void Add(const Entry& entry, uint64_t number, std::string_view bytes);
-  void CacheLocked(const Entry& entry);
+  void CacheLocked(const Entry& entry) LACUNA_REQUIRES(mutex_);
   Rank Now() const { return RankOf(static_cast<float>(clock_.now()), false); }
 
   Presence& presence_;
   const HeatClock& clock_;
 
-  mutable std::mutex mutex_;
-  std::map<FileName, PageRow> pending_;
-  uint64_t pending_bytes_ = 0;
-  LruMap<FileName, Entry> cache_;
+  mutable Mutex mutex_;
+  std::map<FileName, PageRow> pending_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t pending_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  LruMap<FileName, Entry> cache_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::mirror

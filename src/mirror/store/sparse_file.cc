@@ -33,7 +33,7 @@ SparseFile::~SparseFile() {
 
 size_t SparseFile::memory_bytes() const {
   constexpr size_t kBookkeepingBytes = 1024;
-  return kBookkeepingBytes + footer_->memory_bytes() + (slots_.size() * sizeof(Slot));
+  return kBookkeepingBytes + footer_->memory_bytes() + ((footer_slot() + 1) * sizeof(Slot));
 }
 
 format::ByteRange SparseFile::Range(uint32_t index) const {
@@ -42,12 +42,12 @@ format::ByteRange SparseFile::Range(uint32_t index) const {
 }
 
 uint64_t SparseFile::allocated_bytes() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return allocated_bytes_;
 }
 
 void SparseFile::Reserve(std::span<const uint32_t> indexes) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const uint32_t index : indexes) {
     if (slots_[index].state == State::kHole) slots_[index].reserved = true;
   }
@@ -86,7 +86,7 @@ void SparseFile::ChargeLocked() {
 
 Status SparseFile::WriteFooter() {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     footer_evicted_ = false;
     if (slots_.back().state != State::kHole) return {};
   }
@@ -99,7 +99,7 @@ Status SparseFile::WriteFooter() {
     status = file_.Create();
   }
   if (status.ok()) status = file_.Write(footer_->footer_offset(), footer_->bytes());
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   dirty_holes_ = !status.ok();
   footer_lost_ = footer_lost_ && !status.ok();
   if (status.ok()) SetLocked(footer_slot(), State::kWritten);
@@ -109,12 +109,12 @@ Status SparseFile::WriteFooter() {
 
 Status SparseFile::Write(const format::VerifiedChunk& chunk) {
   const uint32_t index = chunk.index();
-  const auto wanted = [&] {
+  const auto wanted = [&]() LACUNA_REQUIRES(mutex_) {
     return slots_[index].state == State::kHole && slots_[index].claims > 0;
   };
   while (!chunk.bytes().empty()) {
     std::shared_lock layout(layout_mutex_);
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (!wanted()) break;
     if (slots_.back().state == State::kHole) {
       lock.unlock();
@@ -143,7 +143,7 @@ Status SparseFile::Read(uint32_t index, std::span<char> buffer) {
 
 Status SparseFile::Sync() {
   const std::scoped_lock one_syncer(sync_mutex_);
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   // What is written from here on may miss this sync, so it waits for the next.
   ReplaceLocked(State::kWritten, State::kSyncing);
   lock.unlock();
@@ -164,8 +164,8 @@ Status SparseFile::Sync() {
 }
 
 void SparseFile::Discard(std::span<const uint32_t> indexes) {
-  const std::scoped_lock lock(mutex_);
-  const auto discard = [&](uint32_t index) {
+  const MutexLock lock(mutex_);
+  const auto discard = [&](uint32_t index) LACUNA_REQUIRES(mutex_) {
     // If the transaction that should have cleared its bit failed, the next one does.
     row_stale_ = row_stale_ || slots_[index].state == State::kHeld;
     SetLocked(index, State::kHole);
@@ -179,7 +179,7 @@ void SparseFile::Discard(std::span<const uint32_t> indexes) {
 }
 
 void SparseFile::DropUnclaimed() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool drop_footer = footer_evicted_ && slots_.back().claims == 0;
   for (uint32_t index = 0; index < footer_slot() + (drop_footer ? 1 : 0); ++index) {
     const Slot& slot = slots_[index];
@@ -194,7 +194,7 @@ Status SparseFile::PunchHoles() {
   const std::scoped_lock layout(layout_mutex_);
   std::vector<format::ByteRange> kept;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!std::exchange(dirty_holes_, false)) return {};
     for (uint32_t index = 0; index < slots_.size(); ++index) {
       if (slots_[index].state != State::kHole) kept.push_back(Range(index));
@@ -210,7 +210,7 @@ Status SparseFile::PunchHoles() {
       status = file_.PunchHole(free_from, free_to - free_from);
     free_from = RoundUp(range.end());
   }
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   dirty_holes_ = dirty_holes_ || !status.ok();
   row_stale_ = true;
   MeasureLocked();
@@ -234,13 +234,13 @@ Result<bool> SparseFile::FooterIntact() {
 }
 
 void SparseFile::AddClaims(std::span<const uint32_t> indexes) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const uint32_t index : indexes) ++slots_[index].claims;
   ++slots_.back().claims;
 }
 
 void SparseFile::RemoveClaims(std::span<const uint32_t> indexes) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   bool was_reserved = false;
   const auto remove = [&](Slot& slot) {
     --slot.claims;

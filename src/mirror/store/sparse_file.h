@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/file.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/footer.h"
 #include "mirror/store/descriptor_cache.h"
@@ -163,14 +164,14 @@ class SparseFile {
   void Load(const FileRow& row);
   void AddClaims(std::span<const uint32_t> indexes);
   void RemoveClaims(std::span<const uint32_t> indexes);
-  void SetLocked(uint32_t index, State state);
-  void ReplaceLocked(State from, State to);
-  void MoveLocked(uint32_t index, State to, Update& update);
-  void EvictLocked(std::span<const uint32_t> indexes, Update& update);
-  FileRow RowLocked() const;
-  std::string HeatLocked() const;
-  void MeasureLocked();
-  void ChargeLocked();
+  void SetLocked(uint32_t index, State state) LACUNA_REQUIRES(mutex_);
+  void ReplaceLocked(State from, State to) LACUNA_REQUIRES(mutex_);
+  void MoveLocked(uint32_t index, State to, Update& update) LACUNA_REQUIRES(mutex_);
+  void EvictLocked(std::span<const uint32_t> indexes, Update& update) LACUNA_REQUIRES(mutex_);
+  FileRow RowLocked() const LACUNA_REQUIRES(mutex_);
+  std::string HeatLocked() const LACUNA_REQUIRES(mutex_);
+  void MeasureLocked() LACUNA_REQUIRES(mutex_);
+  void ChargeLocked() LACUNA_REQUIRES(mutex_);
 
   Disk& disk_;
   const FileName name_;
@@ -183,22 +184,23 @@ class SparseFile {
   // Shared by writes, and exclusive for whatever frees bytes, so that no punch hits a new write.
   std::shared_mutex layout_mutex_;
 
-  mutable std::mutex mutex_;  // guards the rest, and is never held across a read, write or sync
-  std::vector<Slot> slots_;
-  uint32_t unheld_chunks_ = 0;  // neither holes nor held
-  uint64_t discards_ = 0;       // a write that overlaps one can't be trusted
-  Deadline leftovers_since_;
-  bool dirty_holes_ = false;  // holes may have allocated blocks
-  bool footer_evicted_ = false;
-  bool footer_lost_ = false;  // to a failed sync, after a query may have used it
-  bool retired_ = false;
-  bool row_stale_ = false;
-  bool heat_stale_ = false;
-  std::optional<uint64_t> staged_bytes_;
-  uint64_t recorded_bytes_ = 0;
-  uint64_t allocated_bytes_ = 0;
-  int64_t charged_unrecorded_ = 0;
-  int64_t charged_reserved_ = 0;
+  mutable Mutex mutex_;  // guards the rest, and is never held across a read, write or sync
+  std::vector<Slot> slots_ LACUNA_GUARDED_BY(mutex_);
+  uint32_t unheld_chunks_ LACUNA_GUARDED_BY(mutex_) = 0;  // neither holes nor held
+  uint64_t discards_ LACUNA_GUARDED_BY(mutex_) = 0;  // a write that overlaps one can't be trusted
+  Deadline leftovers_since_ LACUNA_GUARDED_BY(mutex_);
+  bool dirty_holes_ LACUNA_GUARDED_BY(mutex_) = false;  // holes may have allocated blocks
+  bool footer_evicted_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool footer_lost_ LACUNA_GUARDED_BY(mutex_) =
+      false;  // to a failed sync, after a query may have used it
+  bool retired_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool row_stale_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool heat_stale_ LACUNA_GUARDED_BY(mutex_) = false;
+  std::optional<uint64_t> staged_bytes_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t recorded_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  uint64_t allocated_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  int64_t charged_unrecorded_ LACUNA_GUARDED_BY(mutex_) = 0;
+  int64_t charged_reserved_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
 using SparseFilePtr = std::shared_ptr<SparseFile>;

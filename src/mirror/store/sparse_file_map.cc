@@ -11,7 +11,7 @@
 namespace lacuna::mirror {
 
 void SparseFile::RestoreHeat(std::string_view saved) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   ByteReader reader(saved);
   for (uint64_t index = 0; !reader.rest().empty();) {
     const uint64_t step = reader.Varint();
@@ -40,13 +40,13 @@ std::string SparseFile::HeatLocked() const {
 }
 
 std::string SparseFile::SaveHeat() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return HeatLocked();
 }
 
 void SparseFile::Load(const FileRow& row) {
   RestoreHeat(row.heat);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (uint32_t index = 0; index < footer_slot(); ++index) {
     if (row.Holds(index)) slots_[index].state = State::kHeld;
   }
@@ -104,35 +104,37 @@ void SparseFile::ReplaceLocked(State from, State to) {
 }
 
 bool SparseFile::Readable(uint32_t index) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return slots_[index].state != State::kHole || Range(index).length == 0;
 }
 
 bool SparseFile::Held(uint32_t index) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return slots_[index].state == State::kHeld;
 }
 
 std::vector<uint32_t> SparseFile::Holes(std::span<const uint32_t> indexes) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<uint32_t> holes;
-  std::ranges::copy_if(indexes, std::back_inserter(holes), [&](uint32_t index) {
-    return slots_[index].state == State::kHole && Range(index).length > 0;
-  });
+  std::ranges::copy_if(indexes, std::back_inserter(holes),
+                       [&](uint32_t index) LACUNA_REQUIRES(mutex_) {
+                         return slots_[index].state == State::kHole && Range(index).length > 0;
+                       });
   return holes;
 }
 
 std::vector<uint32_t> SparseFile::Unheld(std::span<const uint32_t> indexes) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<uint32_t> unheld;
-  std::ranges::copy_if(indexes, std::back_inserter(unheld), [&](uint32_t index) {
-    return slots_[index].state != State::kHeld && Range(index).length > 0;
-  });
+  std::ranges::copy_if(indexes, std::back_inserter(unheld),
+                       [&](uint32_t index) LACUNA_REQUIRES(mutex_) {
+                         return slots_[index].state != State::kHeld && Range(index).length > 0;
+                       });
   return unheld;
 }
 
 std::vector<HeldSlot> SparseFile::HeldSlots() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<HeldSlot> held;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     const Slot& slot = slots_[index];
@@ -144,7 +146,7 @@ std::vector<HeldSlot> SparseFile::HeldSlots() const {
 
 std::vector<uint32_t> SparseFile::ReadableChunks() {
   const std::scoped_lock no_writes(layout_mutex_);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<uint32_t> readable;
   for (uint32_t index = 0; index < footer_slot(); ++index) {
     if (slots_[index].state != State::kHole) readable.push_back(index);
@@ -175,7 +177,7 @@ void SparseFile::EvictLocked(std::span<const uint32_t> indexes, Update& update) 
 }
 
 Status SparseFile::Stage(const MapChange& change, Update& update) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<uint32_t> hold = change.hold;
   if (change.hold_footer || !hold.empty()) hold.push_back(footer_slot());
   for (const uint32_t index : hold) {
@@ -205,7 +207,7 @@ Status SparseFile::Stage(const MapChange& change, Update& update) {
 }
 
 void SparseFile::Finish(bool committed) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const uint32_t unheld_before = unheld_chunks_;
   ReplaceLocked(State::kEntering, committed ? State::kHeld : State::kDurable);
   const bool left = std::ranges::find(slots_, State::kLeaving, &Slot::state) != slots_.end();
@@ -224,7 +226,7 @@ void SparseFile::Finish(bool committed) {
 }
 
 void SparseFile::Unrecord() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   ReplaceLocked(State::kHeld, State::kDurable);
   leftovers_since_ = Clock::now();
   recorded_bytes_ = 0;
@@ -232,7 +234,7 @@ void SparseFile::Unrecord() {
 }
 
 SparseFile::Chores SparseFile::chores() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const State footer = slots_.back().state;
   const bool footer_unheld = footer != State::kHole && footer != State::kHeld;
   Chores chores;
@@ -246,7 +248,7 @@ SparseFile::Chores SparseFile::chores() const {
 }
 
 void SparseFile::Use(std::span<const uint32_t> indexes, const HeatClock::Use& use) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   // Chunks that are read together have equal heats, so the logarithm is seldom needed.
   std::pair<float, float> last(-1, 0);
   for (const uint32_t index : indexes) {
@@ -260,7 +262,7 @@ void SparseFile::Use(std::span<const uint32_t> indexes, const HeatClock::Use& us
 }
 
 void SparseFile::Expect(std::span<const uint32_t> indexes, double now) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const uint32_t index : indexes) {
     Slot& slot = slots_[index];
     slot.only_expected = slot.only_expected || slot.heat == 0;
@@ -270,7 +272,7 @@ void SparseFile::Expect(std::span<const uint32_t> indexes, double now) {
 }
 
 std::vector<std::pair<uint32_t, double>> SparseFile::Uses(double now) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::pair<uint32_t, double>> uses;
   for (uint32_t index = 0; index < footer_slot(); ++index) {
     const Slot& slot = slots_[index];
@@ -281,25 +283,25 @@ std::vector<std::pair<uint32_t, double>> SparseFile::Uses(double now) const {
 }
 
 void SparseFile::Warm(uint32_t index, float heat) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   heat_stale_ = heat_stale_ || heat > slots_[index].heat;
   slots_[index].heat = std::max(slots_[index].heat, heat);
 }
 
 float SparseFile::heat(uint32_t index) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return slots_[index].heat;
 }
 
 void SparseFile::Retire(std::span<const uint32_t> dead) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (Slot& slot : slots_) slot.dead = false;
   for (const uint32_t index : dead) slots_[index].dead = true;
   slots_.back().dead = retired_ = row_stale_ = true;
 }
 
 void SparseFile::Revive() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!retired_) return;
   for (Slot& slot : slots_) slot.dead = false;
   retired_ = false;

@@ -10,7 +10,7 @@ constexpr size_t kWaitingMax = 64;
 }  // namespace
 
 void Errands::Add(std::function<void()> errand) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (waiting_.size() >= kWaitingMax) return;
   waiting_.push_back(std::move(errand));
   if (background_) thread_.Run([this] { RunOne(); });
@@ -26,7 +26,7 @@ bool Errands::RunOne() {
   const std::scoped_lock running(running_mutex_);
   std::function<void()> errand;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (waiting_.empty()) return false;
     errand = std::move(waiting_.front());
     waiting_.pop_front();

@@ -5,6 +5,7 @@
 #include <functional>
 #include <mutex>
 
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 
 namespace lacuna::mirror {
@@ -25,8 +26,8 @@ class Errands {
 
   const bool background_;
   std::mutex running_mutex_;
-  std::mutex mutex_;
-  std::deque<std::function<void()>> waiting_;
+  Mutex mutex_;
+  std::deque<std::function<void()>> waiting_ LACUNA_GUARDED_BY(mutex_);
   ThreadPool thread_{1};
 };
 

@@ -108,7 +108,7 @@ Status Evictor::EvictBatch(const Batch& batch, EvictReport& report, Punch punch)
   std::vector<SparseFilePtr> files;
   for (const auto& [key, item] : batch.items()) {
     files.push_back(item.file);
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const uint32_t index : item.file->Unheld(item.change.evict)) {
       if (index == item.file->footer_slot()) {
         ++report.files_removed;
@@ -123,7 +123,7 @@ Status Evictor::EvictBatch(const Batch& batch, EvictReport& report, Punch punch)
 }
 
 ChunkCount Evictor::evicted() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return evicted_;
 }
 

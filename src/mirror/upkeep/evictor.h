@@ -3,10 +3,10 @@
 
 #include <cstdint>
 #include <limits>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/heat.h"
@@ -60,8 +60,8 @@ class Evictor {
   FileSet& files_;
   Ledger& ledger_;
   const HeatClock& clock_;
-  mutable std::mutex mutex_;
-  ChunkCount evicted_;
+  mutable Mutex mutex_;
+  ChunkCount evicted_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::mirror

@@ -42,7 +42,7 @@ Janitor::~Janitor() {
 }
 
 void Janitor::Wake() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   awake_ = true;
   woken_.notify_one();
 }
@@ -55,8 +55,9 @@ void Janitor::Run(const std::stop_token& stop) {
     if (std::exchange(last_failure, failure) != failure && !failure.empty()) {
       spdlog::warn("tidying the mirror: {}", failure);
     }
-    std::unique_lock lock(mutex_);
-    woken_.wait_for(lock, stop, options_.tidy_interval, [&] { return awake_; });
+    MutexLock lock(mutex_);
+    woken_.wait_for(lock, stop, options_.tidy_interval,
+                    [&]() LACUNA_REQUIRES(mutex_) { return awake_; });
     awake_ = false;
   }
 }

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/ledger.h"
@@ -59,9 +60,9 @@ class Janitor {
   std::optional<uint64_t> scanned_rebuilds_;
   std::atomic<Deadline> heat_due_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any woken_;
-  bool awake_ = false;
+  bool awake_ LACUNA_GUARDED_BY(mutex_) = false;
   std::jthread thread_;
 };
 

@@ -64,12 +64,12 @@ format::NodeFilter SuccessorFilter(const format::Root& root, const format::Foote
 }  // namespace
 
 void Survey::SetSource(VersionSource* source) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   source_ = source;
 }
 
 void Survey::Run() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (source_ == nullptr) return;
   const Result<std::vector<TableUsage>> tables = presence_.ListTables();
   if (!tables.ok()) return;

@@ -3,11 +3,11 @@
 
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/root.h"
 #include "mirror/store/file_set.h"
@@ -37,15 +37,15 @@ class Survey {
     Deadline retry_at;
   };
 
-  Status SurveyTable(const std::string& table, Seen& seen);
-  Status Judge(const format::Root& root, const FileName& name);
+  Status SurveyTable(const std::string& table, Seen& seen) LACUNA_REQUIRES(mutex_);
+  Status Judge(const format::Root& root, const FileName& name) LACUNA_REQUIRES(mutex_);
 
   Presence& presence_;
   FileSet& files_;
   Ledger& ledger_;
-  std::mutex mutex_;
-  VersionSource* source_ = nullptr;
-  std::map<std::string, Seen> seen_;
+  Mutex mutex_;
+  VersionSource* source_ LACUNA_GUARDED_BY(mutex_) = nullptr;
+  std::map<std::string, Seen> seen_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::mirror

@@ -27,7 +27,7 @@ Tenancy::Seat::Seat(Tenancy& tenancy, Tenant tenant, uint64_t bytes, Opener open
       stop_(std::move(stop)) {}
 
 Tenancy::Seat::~Seat() {
-  const std::scoped_lock lock(tenancy_.mutex_);
+  const MutexLock lock(tenancy_.mutex_);
   tenancy_.seated_.erase(this);
 }
 
@@ -51,42 +51,46 @@ std::shared_ptr<Admission> Tenancy::Seat::Exchange(std::shared_ptr<Admission> fi
 }
 
 std::shared_ptr<void> Tenancy::CountReservation() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   ++reservations_;
-  return {nullptr, [this](void*) { Ended(reservations_); }};
+  return {nullptr, [this](void*) { Ended(&Tenancy::reservations_); }};
 }
 
 uint64_t Tenancy::waiting() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return queue_.size();
 }
 
-void Tenancy::Ended(uint64_t& count) {
-  const std::scoped_lock lock(mutex_);
-  --count;
+void Tenancy::Ended(uint64_t Tenancy::* count) {
+  const MutexLock lock(mutex_);
+  --(this->*count);
   ++departures_;
   changed_.notify_all();
 }
 
 Tenancy::Outcome Tenancy::Admit(Seat& seat) {
-  Lock lock(mutex_);
-  if (!changed_.wait(lock, seat.stop_, [&] { return !taking_over_; })) return Cancelled();
-  Outcome outcome = Attempt(lock, seat);
+  const MutexLock lock(mutex_);
+  if (!changed_.wait(mutex_, seat.stop_, [&]() LACUNA_REQUIRES(mutex_) { return !taking_over_; }))
+    return Cancelled();
+  Outcome outcome = Attempt(seat);
   const bool may_wait = seat.tenant_.purpose == Purpose::kQuery && seat.bytes_ < budget_.bytes();
   if (!LacksRoom(outcome) || !may_wait) return outcome;
   const auto place = queue_.emplace(seat.tenant_.number, &seat).first;
   changed_.notify_all();
-  outcome = AwaitRoom(lock, seat, outcome.error());
+  outcome = AwaitRoom(seat, outcome.error());
   queue_.erase(place);
   changed_.notify_all();
   return outcome;
 }
 
-Tenancy::Outcome Tenancy::AwaitRoom(Lock& lock, Seat& seat, Error refusal) {
+Tenancy::Outcome Tenancy::AwaitRoom(Seat& seat, Error refusal) {
   const Deadline disk_deadline = After(patience_);
-  const auto first = [&] { return queue_.begin()->second == &seat && !taking_over_; };
+  const auto first = [&]() LACUNA_REQUIRES(mutex_) {
+    return queue_.begin()->second == &seat && !taking_over_;
+  };
   for (std::optional<Deadline> due;;) {
-    if (!changed_.wait(lock, seat.stop_, first) || seat.stop_.stop_requested()) return Cancelled();
+    if (!changed_.wait(mutex_, seat.stop_, first) || seat.stop_.stop_requested())
+      return Cancelled();
     if (!due) due = After(patience_);
     const bool overdue = Clock::now() >= *due;
     const Neighbours others = SurveyLocked(seat, overdue);
@@ -100,8 +104,8 @@ Tenancy::Outcome Tenancy::AwaitRoom(Lock& lock, Seat& seat, Error refusal) {
     const uint64_t departures = departures_ + 1;
     bool alone = false;
     Outcome outcome = take_all || (!disk_full && !others.ahead.empty())
-                          ? TakeOver(lock, seat, take_all ? others.yielding : others.ahead, alone)
-                          : Attempt(lock, seat);
+                          ? TakeOver(seat, take_all ? others.yielding : others.ahead, alone)
+                          : Attempt(seat);
     if (!LacksRoom(outcome)) return outcome;
     refusal = outcome.error();
     const bool hopeless = !others.own_in_use && (reservations_ == 0 || overdue);
@@ -109,33 +113,34 @@ Tenancy::Outcome Tenancy::AwaitRoom(Lock& lock, Seat& seat, Error refusal) {
 
     if (overdue) due = After(patience_);
     const size_t waiting = queue_.size();
-    changed_.wait_until(lock, seat.stop_, std::max(*due, After(kLookAgainMin)),
-                        [&] { return departures_ > departures || queue_.size() != waiting; });
+    changed_.wait_until(mutex_, seat.stop_, std::max(*due, After(kLookAgainMin)),
+                        [&]() LACUNA_REQUIRES(mutex_) {
+                          return departures_ > departures || queue_.size() != waiting;
+                        });
   }
 }
 
-Tenancy::Outcome Tenancy::Attempt(Lock& lock, Seat& seat) {
+Tenancy::Outcome Tenancy::Attempt(Seat& seat) {
   ++fills_;
-  lock.unlock();
+  mutex_.unlock();
   Result<std::unique_ptr<Admission>> opened = seat.open_();
   if (!opened.ok()) {
-    Ended(fills_);
-    lock.lock();
+    Ended(&Tenancy::fills_);
+    mutex_.lock();
     return opened.error();
   }
   std::shared_ptr<Admission> fill(opened->release(), [this](Admission* ending) {
     std::default_delete<Admission>()(ending);
-    Ended(fills_);
+    Ended(&Tenancy::fills_);
   });
-  lock.lock();
+  mutex_.lock();
   seat.Exchange(fill);
   seated_.insert(&seat);
   if (taking_over_) changed_.notify_all();
   return fill;
 }
 
-Tenancy::Outcome Tenancy::TakeOver(Lock& lock, Seat& seat, const std::vector<Seat*>& from,
-                                   bool& alone) {
+Tenancy::Outcome Tenancy::TakeOver(Seat& seat, const std::vector<Seat*>& from, bool& alone) {
   taking_over_ = true;
   std::vector<std::shared_ptr<Admission>> taken;
   for (Seat* other : from) {
@@ -144,13 +149,14 @@ Tenancy::Outcome Tenancy::TakeOver(Lock& lock, Seat& seat, const std::vector<Sea
   }
   takeovers_ += taken.size();
   const size_t staying = seated_.size();
-  lock.unlock();
+  mutex_.unlock();
   taken.clear();
-  lock.lock();
-  alone = changed_.wait_for(lock, kSettleWaitMax, [&] { return fills_ == seated_.size(); }) &&
-          seated_.size() == staying;
+  mutex_.lock();
+  alone = changed_.wait_for(mutex_, kSettleWaitMax, [&]() LACUNA_REQUIRES(mutex_) {
+    return fills_ == seated_.size();
+  }) && seated_.size() == staying;
   const uint64_t departures = departures_ + 1;
-  Outcome outcome = Attempt(lock, seat);
+  Outcome outcome = Attempt(seat);
   alone = alone && departures_ == departures;
   taking_over_ = false;
   changed_.notify_all();

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "mirror/admission.h"
 #include "mirror/types.h"
@@ -69,7 +70,6 @@ class Tenancy {
   uint64_t takeovers() const { return takeovers_; }
 
  private:
-  using Lock = std::unique_lock<std::mutex>;
   using Outcome = Result<std::shared_ptr<Admission>>;
   using Ticket = std::pair<uint64_t, const Seat*>;  // by tenant number
 
@@ -83,25 +83,27 @@ class Tenancy {
   };
 
   Outcome Admit(Seat& seat);
-  Outcome AwaitRoom(Lock& lock, Seat& seat, Error refusal);
-  Outcome Attempt(Lock& lock, Seat& seat);
+  // These three let go of the mutex while they wait or open a fill.
+  Outcome AwaitRoom(Seat& seat, Error refusal) LACUNA_REQUIRES(mutex_);
+  Outcome Attempt(Seat& seat) LACUNA_REQUIRES(mutex_);
   // Sets `alone` if no claim but those of the seats that stay can have been in its way.
-  Outcome TakeOver(Lock& lock, Seat& seat, const std::vector<Seat*>& from, bool& alone);
-  Neighbours SurveyLocked(const Seat& seat, bool overdue) const;
-  void Ended(uint64_t& count);
+  Outcome TakeOver(Seat& seat, const std::vector<Seat*>& from, bool& alone) LACUNA_REQUIRES(mutex_);
+  Neighbours SurveyLocked(const Seat& seat, bool overdue) const LACUNA_REQUIRES(mutex_);
+  void Ended(uint64_t Tenancy::* count);
 
   const Budget& budget_;
   const Duration patience_;
   std::atomic<uint64_t> takeovers_ = 0;
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable_any changed_;
-  std::set<Seat*> seated_;
-  std::set<Ticket> queue_;
-  uint64_t fills_ = 0;  // that have claims: those seated, and any that are opening or ending
-  uint64_t reservations_ = 0;
-  uint64_t departures_ = 0;
-  bool taking_over_ = false;  // nobody else may open a fill
+  std::set<Seat*> seated_ LACUNA_GUARDED_BY(mutex_);
+  std::set<Ticket> queue_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t fills_ LACUNA_GUARDED_BY(mutex_) =
+      0;  // that have claims: those seated, and any that are opening or ending
+  uint64_t reservations_ LACUNA_GUARDED_BY(mutex_) = 0;
+  uint64_t departures_ LACUNA_GUARDED_BY(mutex_) = 0;
+  bool taking_over_ LACUNA_GUARDED_BY(mutex_) = false;  // nobody else may open a fill
 };
 
 }  // namespace lacuna::mirror
