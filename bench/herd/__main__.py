@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from bench.figures import print_table
+from bench.herd.followed import FOLLOWED_WORKLOADS, FollowedRun
 from bench.herd.httpfs import Httpfs
 from bench.herd.lacuna import Lacuna
 from bench.herd.run import Run
@@ -45,6 +46,12 @@ DEFAULT_WORKLOADS = {
     "fast": ["small", "steady"],
 }
 
+VARIANTS: dict[str, dict[str, object]] = {
+    "lacuna": {},
+    "no-peers": {"peers": False},
+    "no-follow": {"follow": False},
+}
+
 Figures = dict[str, Any]
 # The figures of each case, by its name. Most workloads have one case, with no name.
 Measure = Callable[[System], dict[str, Figures]]
@@ -60,14 +67,15 @@ def parse_arguments() -> argparse.Namespace:
     add("--origin-share", type=float, help="of the hosts' total link speed")
     add("--row-groups", type=int)
     add("--rows", type=int, help="in a row group")
-    add("--workloads", nargs="+", choices=[*WORKLOADS, "small", "steady"])
+    add("--workloads", nargs="+", choices=[*WORKLOADS, "small", "steady", *FOLLOWED_WORKLOADS])
     add("--seconds", type=float, default=20, help="how long the workload steady runs")
     add("--fetch-only", action="store_true", help="time fetches, and run the SQL afterwards")
     add(
         "--systems",
         nargs="+",
         default=["lacuna", "libtorrent"],
-        help="lacuna, no-peers, libtorrent, httpfs, baseline, release, a commit or a program",
+        help="lacuna, no-peers, no-follow, libtorrent, httpfs, baseline, release, a commit, "
+        "or the path of a program",
     )
     add("--set", action="append", default=[], metavar="KEY=JSON", help="a config key of the hosts")
     add("--repeats", type=int, default=1)
@@ -83,12 +91,12 @@ def system_named(name: str, options: argparse.Namespace) -> Callable[..., System
     if name in ("libtorrent", "httpfs"):
         return Torrent if name == "libtorrent" else Httpfs
     settings = {}
-    if own := name in ("lacuna", "no-peers"):
+    if own := name in VARIANTS:
         settings = {key: json.loads(value) for key, value in (s.split("=", 1) for s in options.set)}
     return functools.partial(
         Lacuna,
         program=LACUNA if own else find_program(name),
-        host_settings=settings | ({"peers": False} if name == "no-peers" else {}),
+        host_settings=settings | VARIANTS.get(name, {}),
         fetch_only=options.fetch_only,
     )
 
@@ -113,9 +121,20 @@ def prepare(
             day.start,
             lambda each: {"": SteadyRun(each, day).measure()} if isinstance(each, Lacuna) else {},
         )
-    plan = WORKLOADS[workload](Planner(shape, folder, seed))
+    followed = None
+    if workload in FOLLOWED_WORKLOADS:
+        followed = FOLLOWED_WORKLOADS[workload](shape, folder, seed)
+    plan = followed.herd if followed else WORKLOADS[workload](Planner(shape, folder, seed))
     work_out(plan.asks)
-    return plan, lambda system: {"": Run(system).measure()} if system.can_run(plan) else {}
+
+    def measure(system: System) -> dict[str, Figures]:
+        if followed and isinstance(system, Lacuna):
+            return {"": FollowedRun(system, followed).measure()}
+        if followed:
+            system.plan = dataclasses.replace(plan, files=followed.files)  # A cold herd.
+        return {"": Run(system).measure()} if system.can_run(plan) else {}
+
+    return plan, measure
 
 
 @contextlib.contextmanager
@@ -171,7 +190,7 @@ def main() -> None:
                         with options.json.open("a") as output:
                             print(record, file=output)
         compare_with_no_peers(rows)
-        kind = "herds" if workload in WORKLOADS else workload
+        kind = "herds" if workload in WORKLOADS else workload.split("-")[0]
         tables.setdefault(kind, []).extend(sorted(rows, key=lambda row: row["workload"]))
     for rows in filter(None, tables.values()):
         keys = ["workload", "system", *options.columns] if options.columns else rows[0]

@@ -14,7 +14,7 @@ from harness.host_client import HostConnection
 from harness.metrics import metric_sum
 from harness.network import Network
 from harness.node import Node
-from harness.program import Argument, wait_until
+from harness.program import Argument, run, wait_until
 from harness.tokens import number_of
 
 METRICS = "127.0.0.1:9100"
@@ -35,9 +35,11 @@ class Lacuna(System):
         self._program = program
         self._host_settings = host_settings
         self._fetch_only = fetch_only
+        self._can_follow = "--follow" in run("host", "--help", program=program).stdout
         self._fetched: list[tuple[int, Question]] = []
         self._tokens: list[str] = []
         self.budgets_bytes: list[int] = []  # of each host, if they differ
+        self.follows = False  # Otherwise nothing is fetched before the first query is sent.
 
     def start(self) -> None:
         # One catalog member is enough here, where it never fails.
@@ -53,6 +55,8 @@ class Lacuna(System):
         wait_until(lambda: all(self._fetch(o, "health") for o in self.origins), "the origins")
         # The hosts share this machine, so none may take all of its cores or disk.
         settings = {"threads": 2, "disk_budget": "4G", **self._host_settings}
+        if self._can_follow:
+            settings["follow"] = self.following()
         self.hosts = self._start_all(placements, "host", settings)
         if earlier := self.plan.earlier_question:
             self.publish(*self.plan.replaced_files)
@@ -81,6 +85,14 @@ class Lacuna(System):
             for node in nodes:
                 node.wait_ready()
         return nodes
+
+    def following(self) -> bool:
+        return self._can_follow and bool(self._host_settings.get("follow", self.follows))
+
+    def idle(self) -> bool:
+        """Whether no host is fetching ahead."""
+        statuses = (HostConnection(host.socket).call("/v1/status") for host in self.hosts)
+        return not (self.following() and any(status["following"]["busy"] for status in statuses))
 
     def _enter(self, name: str) -> list[str]:
         return self.network.machines[name].enter

@@ -1,6 +1,5 @@
 """Times one system on one plan."""
 
-import contextlib
 import math
 import os
 import threading
@@ -115,11 +114,7 @@ class Run:
         sleep_until(self._start + ask.at_s)
         if set(ask.question.files) & set(self._plan.appended_files):
             self._appended.wait()
-        sent = time.monotonic()
-        with contextlib.suppress(OSError):
-            if self._system.ask(ask.host, ask.question):
-                return time.monotonic() - sent
-        return math.inf
+        return self._system.wait_s(ask)
 
     def _cause_events(self) -> None:
         sleep_until(self._start + self._plan.event_at_s)

@@ -1,8 +1,6 @@
 """A fleet on an ordinary day: uneven traffic, full mirrors, appends, and hosts that come and go."""
 
-import contextlib
 import functools
-import math
 import random
 import time
 from collections.abc import Callable
@@ -123,11 +121,7 @@ class SteadyRun:
     def _ask(self, ask: Ask) -> float:
         while not self._published.issuperset(ask.question.files):
             time.sleep(0.005)
-        sent = time.monotonic()
-        with contextlib.suppress(OSError):
-            if self._system.ask(ask.host, ask.question):
-                return time.monotonic() - sent
-        return math.inf
+        return self._system.wait_s(ask)
 
     def _append_all(self) -> None:
         files = self._plan.start.appended_files

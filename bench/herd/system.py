@@ -2,12 +2,14 @@
 
 import abc
 import contextlib
+import math
 import shutil
 import subprocess
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
-from bench.herd.workloads import Plan, Shape
+from bench.herd.workloads import Ask, Plan, Shape
 from bench.ticks import Question
 from harness.network import Machine, Network
 from harness.node import Node
@@ -36,6 +38,14 @@ class System(abc.ABC):
     @abc.abstractmethod
     def ask(self, host: int, question: Question) -> bool:
         """Whether the host answered. A wrong answer raises."""
+
+    def wait_s(self, ask: Ask) -> float:
+        """Asks now. A refusal, or a host that has gone, is an infinite wait."""
+        sent = time.monotonic()
+        with contextlib.suppress(OSError):
+            if self.ask(ask.host, ask.question):
+                return time.monotonic() - sent
+        return math.inf
 
     def can_run(self, plan: Plan) -> bool:
         return True

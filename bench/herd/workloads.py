@@ -60,6 +60,16 @@ class Plan:
     slow_hosts: list[int] = field(default_factory=list)
 
 
+def sort_by_symbol(source: Path, folder: Path, group_rows: int) -> Path:
+    target = folder / f"sorted-{source.name}"
+    rows = pyarrow.parquet.read_table(source).sort_by("symbol")
+    codec = footer(source).row_group(0).column(0).compression.replace("UNCOMPRESSED", "NONE")
+    pyarrow.parquet.write_table(
+        rows, target, group_rows, compression=codec, use_dictionary=["symbol"]
+    )
+    return target
+
+
 class Planner:
     def __init__(self, shape: Shape, folder: Path, seed: int) -> None:
         self._shape = shape
@@ -67,7 +77,7 @@ class Planner:
         self._seed = seed
         self._random = random.Random(seed)
 
-    def _generate(self, files: int = FILES, first_file: int = 0) -> list[Path]:
+    def generate(self, files: int = FILES, first_file: int = 0) -> list[Path]:
         return generate(
             self._folder / f"from-{first_file}",
             *(["--large-columns", ",".join(["ts", *LARGE_COLUMNS])] if self._shape.narrow else []),
@@ -78,7 +88,7 @@ class Planner:
             seed=self._seed,
         )
 
-    def _large_columns(self, file: Path) -> list[str]:
+    def large_columns(self, file: Path) -> list[str]:
         """The larger half of the numeric columns, in a random order."""
         if self._shape.narrow:
             return self._random.sample(LARGE_COLUMNS, len(LARGE_COLUMNS))
@@ -88,8 +98,8 @@ class Planner:
         return self._random.sample(names, len(names))
 
     def together(self) -> Plan:
-        files = self._generate()
-        question = Question(tuple(files), tuple(self._large_columns(files[0])[:COLUMNS_ASKED]))
+        files = self.generate()
+        question = Question(tuple(files), tuple(self.large_columns(files[0])[:COLUMNS_ASKED]))
         plan = Plan(files, [Ask(host, 0, question) for host in range(self._shape.hosts)])
         plan.event_at_s = 0.4 * self._shape.floor_s(question)
         return plan
@@ -101,8 +111,8 @@ class Planner:
         return plan
 
     def uneven(self) -> Plan:
-        files = self._generate()
-        columns = self._large_columns(files[0])
+        files = self.generate()
+        columns = self.large_columns(files[0])
         asks = []
         for host in range(self._shape.hosts):
             chosen: set[str] = set()
@@ -116,15 +126,7 @@ class Planner:
     def resorted(self) -> Plan:
         before = self.together()
         earlier = before.asks[0].question
-        files = [self._folder / f"sorted-{file.name}" for file in before.files]
-        for source, target in zip(before.files, files, strict=True):
-            rows = pyarrow.parquet.read_table(source).sort_by("symbol")
-            codec = (
-                footer(source).row_group(0).column(0).compression.replace("UNCOMPRESSED", "NONE")
-            )
-            pyarrow.parquet.write_table(
-                rows, target, self._shape.rows, compression=codec, use_dictionary=["symbol"]
-            )
+        files = [sort_by_symbol(file, self._folder, self._shape.rows) for file in before.files]
         question = Question(tuple(files), earlier.columns)
         asks = [Ask(ask.host, 0, question) for ask in before.asks]
         return Plan(files, asks, replaced_files=before.files, earlier_question=earlier)
@@ -133,7 +135,7 @@ class Planner:
         """Half of the hosts come a floor later, while the first half are ending, and want both."""
         plan = self.together()
         first = plan.asks[0].question
-        plan.appended_files = self._generate(FILES // 2, first_file=FILES)
+        plan.appended_files = self.generate(FILES // 2, first_file=FILES)
         plan.event_at_s = 0
         both = Question((*first.files, *plan.appended_files), first.columns)
         at_s = 0.9 * self._shape.floor_s(first)
@@ -143,8 +145,8 @@ class Planner:
     def private(self) -> Plan:
         """A few hosts, which the origins can serve at link speed, each ask for their own hours."""
         askers = max(1, min(4, int(self._shape.hosts * self._shape.origin_share / 1.5)))
-        files = self._generate(askers * 3)
-        columns = tuple(self._large_columns(files[0])[:COLUMNS_ASKED])
+        files = self.generate(askers * 3)
+        columns = tuple(self.large_columns(files[0])[:COLUMNS_ASKED])
         hosts = self._random.sample(range(self._shape.hosts), askers)
         questions = (Question(own, columns) for own in itertools.batched(files, 3))
         return Plan(files, [Ask(h, 0, q) for h, q in zip(hosts, questions, strict=True)])
