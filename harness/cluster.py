@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.node import Node
-from harness.program import Argument, command_line, run, wait_until
+from harness.program import LACUNA, Argument, command_line, run, wait_until
 
 
 class Cluster:
@@ -18,9 +18,11 @@ class Cluster:
         origins: int = 1,
         hosts: int = 1,
         origin_settings: dict[str, Any] | None = None,
+        program: Path = LACUNA,
         **host_settings: Any,
     ) -> None:
         self.directory = directory
+        self._program = program
         self.nodes: list[Node] = []
         flags = [f"--dir={directory}", f"--origins={origins}", f"--hosts={hosts}"]
         for role, settings in (("host", host_settings), ("origin", origin_settings or {})):
@@ -31,7 +33,7 @@ class Cluster:
         listing = directory / "cluster.json"
         listing.unlink(missing_ok=True)
         self._process = subprocess.Popen(
-            command_line("cluster", "up", *flags), stdout=subprocess.DEVNULL
+            command_line("cluster", "up", *flags, program=program), stdout=subprocess.DEVNULL
         )
         try:
             wait_until(lambda: listing.exists() or self._process.poll() is not None, "nodes", 180)
@@ -63,7 +65,9 @@ class Cluster:
 
     def run(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess[Any]:
         """Runs a command as the publisher."""
-        return run(*arguments, config=self.publisher_config, **options)
+        return run(
+            *arguments, config=self.publisher_config, **({"program": self._program} | options)
+        )
 
     def publish(self, table: str, *arguments: Argument) -> str:
         """Returns the new version's token."""

@@ -9,6 +9,7 @@ result.versions, result.to_pandas()
 
 from lacuna._discovery import connect
 from lacuna._errors import (
+    Cancelled,
     Confirmed,
     ConnectionLost,
     Error,
@@ -22,6 +23,7 @@ from lacuna._result import Result
 from lacuna._snapshot import Snapshot
 
 __all__ = [
+    "Cancelled",
     "Confirmed",
     "ConnectionLost",
     "Error",

@@ -19,6 +19,10 @@ class QueryError(Error):
     """The request is wrong: bad SQL, an unknown table, no permission."""
 
 
+class Cancelled(Error):
+    """The query ran out of time (reason "timed_out"), or somebody cancelled it."""
+
+
 class ConnectionLost(Error):
     """The host could not be reached, or its reply was cut short."""
 
@@ -68,5 +72,7 @@ def error_from_reply(reply: Mapping[str, Any]) -> Error:
                 for table, entry in reply["last_confirmed"].items()
             }
             return Stale(message, reason, confirmed)
+        case _ if reply.get("error") == "cancelled":
+            return Cancelled(message, reason)
         case _:
             return QueryError(message, reason)

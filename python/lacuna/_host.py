@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Iterable, Mapping
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from lacuna._transport import Frame, Json, Reply, call_json
 
 At = str | Iterable[str] | Mapping[str, str] | Snapshot | None
 Tables = Mapping[str, Any] | None
+Timeout = float | str | timedelta | None
 
 
 class Host:
@@ -34,6 +36,7 @@ class Host:
         time_zone: str | None = None,
         fetch_limit: int | str | None = None,
         progress: Progress = None,
+        timeout: Timeout = None,
     ) -> Result:
         """Answers one read-only statement, fetching what is not held. An interrupt cancels it.
 
@@ -46,12 +49,14 @@ class Host:
             time_zone: An IANA name, in place of the one given to `connect`.
             fetch_limit: The most to fetch, such as "500G", in place of the host's limit.
             progress: Whether to show a long fill, or a function of (bytes done, bytes in all).
+            timeout: Seconds, or a time such as "5m", until the last row, in place of the host's.
 
         Raises:
             Missing, Stale: The host refused.
             QueryError: The query is wrong.
+            Cancelled: Its time ran out, or somebody cancelled it.
         """
-        request = self._request(query, at, time_zone, format="arrow", fetch_limit=fetch_limit)
+        request = self._request(query, at, time_zone, timeout, format="arrow", fetch_limit=fetch_limit)
         with showing(progress) as callback:
             return Result(self._start("query", request, params, tables, callback))
 
@@ -63,9 +68,10 @@ class Host:
         at: At = None,
         tables: Tables = None,
         time_zone: str | None = None,
+        timeout: Timeout = None,
     ) -> Json:
         """Says, for each table, what `sql` would need, what is held and what it would fetch."""
-        request = self._request(query, at, time_zone)
+        request = self._request(query, at, time_zone, timeout)
         return self._start("explain", request, params, tables, None).finish()
 
     def fetch(
@@ -79,12 +85,13 @@ class Host:
         time_zone: str | None = None,
         fetch_limit: int | str | None = None,
         progress: Progress = None,
+        timeout: Timeout = None,
     ) -> Json:
         """Fills what `sql` would need. `pin` names the chunks and keeps them from eviction.
 
         Pass the reply's "versions" as `at` to query them with no network.
         """
-        request = self._request(query, at, time_zone, pin=pin, fetch_limit=fetch_limit)
+        request = self._request(query, at, time_zone, timeout, pin=pin, fetch_limit=fetch_limit)
         with showing(progress) as callback:
             return self._start("fetch", request, params, tables, callback).finish()
 
@@ -95,6 +102,14 @@ class Host:
     def status(self) -> Json:
         """What the host holds, as `lacuna status --json` prints it."""
         return call_json(self.socket, "status")
+
+    def ps(self, ended: int = 0) -> Json:
+        """The queries that are running and the last that ended, as `lacuna ps --json` prints."""
+        return call_json(self.socket, "ps", {"ended": ended})
+
+    def cancel(self, query_id: int) -> None:
+        """Ends a query that `ps` lists."""
+        call_json(self.socket, "cancel", {"id": query_id})
 
     def snapshot(self, *tables: str, at: At = None) -> Snapshot:
         """Pins the versions that a query on these tables (by default, all) would read now."""
@@ -108,7 +123,8 @@ class Host:
     def __repr__(self) -> str:
         return f"<lacuna.Host at {self.socket}>"
 
-    def _request(self, query: str, at: At, time_zone: str | None, **options: object) -> Json:
+    def _request(self, query: str, at: At, time_zone: str | None, timeout: Timeout, **options: object) -> Json:
+        options["timeout"] = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
         return {
             "sql": query,
             "at": self._versions(at),

@@ -8,12 +8,15 @@
 #include <thread>
 #include <vector>
 
+#include "base/control_group.h"
+
 namespace lacuna {
 
 size_t CoreCount() {
   cpu_set_t cores;
   LACUNA_CHECK(::sched_getaffinity(0, sizeof cores, &cores) == 0);
-  return CPU_COUNT(&cores);
+  static const std::optional<size_t> quota = ReadGroupLimits().cores;
+  return std::min<size_t>(CPU_COUNT(&cores), quota.value_or(SIZE_MAX));
 }
 
 Status ParallelFor(size_t count, size_t threads_max, const std::function<Status(size_t)>& task) {

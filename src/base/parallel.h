@@ -7,7 +7,7 @@
 
 namespace lacuna {
 
-// The processors that this process may run on.
+// The processors that this process may run on, within its control group's quota.
 size_t CoreCount();
 
 // Calls `task` for 0 to count - 1, started in order, on at most `threads_max` threads including the

@@ -18,11 +18,13 @@ struct Route {
   Status (*run)(const Call&);
 };
 
-constexpr std::array<Route, 10> kRoutes = {{
+constexpr std::array<Route, 12> kRoutes = {{
     {"POST", "/v1/query", Query},
     {"POST", "/v1/explain", Explain},
     {"POST", "/v1/fetch", Fetch},
     {"POST", "/v1/resolve", Resolve},
+    {"POST", "/v1/ps", ListQueries},
+    {"POST", "/v1/cancel", CancelQuery},
     {"GET", "/v1/status", ReportStatus},
     {"POST", "/v1/picture", Picture},
     {"POST", "/v1/verify", Verify},
@@ -44,7 +46,8 @@ Status Dispatch(const Parts& parts, net::Exchange& exchange, Reply& reply) {
     return BadRequest("{} takes {}, not {:.20}", route->path, route->method, head.method);
   }
   LACUNA_ASSIGN(Request request, Request::Read(exchange, parts.request_memory));
-  return route->run({parts, request, reply, exchange.stop_token()});
+  const User user{exchange.peer_user().value_or(static_cast<uid_t>(-1))};
+  return route->run({parts, request, reply, exchange.stop_token(), user});
 }
 
 net::Response MetricsPage(const Parts& parts) {

@@ -8,7 +8,6 @@
 
 #include "base/result.h"
 #include "host/parts.h"
-#include "host/run/queries.h"
 #include "net/http/server.h"
 
 namespace lacuna::host {

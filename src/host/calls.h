@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "host/metrics.h"
 #include "host/parts.h"
+#include "host/user.h"
 #include "host/wire/reply.h"
 #include "host/wire/request.h"
 
@@ -17,6 +18,7 @@ struct Call {
   Request& request;
   Reply& reply;
   std::stop_token stop;
+  User user;
 };
 
 // query_calls.cc
@@ -24,6 +26,10 @@ Status Query(const Call& call);
 Status Explain(const Call& call);
 Status Fetch(const Call& call);
 Status Resolve(const Call& call);
+
+// ps_calls.cc
+Status ListQueries(const Call& call);
+Status CancelQuery(const Call& call);
 
 // status_call.cc
 Status ReportStatus(const Call& call);

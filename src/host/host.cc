@@ -7,14 +7,18 @@
 #include <thread>
 #include <utility>
 
+#include "base/control_group.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "host/api.h"
 #include "host/freshness/drop_watch.h"
 #include "host/memory_trimmer.h"
 #include "host/metrics.h"
+#include "host/pool/pool.h"
+#include "host/run/board.h"
 #include "host/spill_account.h"
 #include "host/wire/request_memory.h"
+#include "host/worker/confinement.h"
 #include "mirror/disk_check.h"
 #include "net/http/metrics_server.h"
 #include "net/http/unix_client.h"
@@ -27,11 +31,17 @@ namespace {
 constexpr auto kClientStallTimeout = std::chrono::hours(1);
 constexpr uint64_t kRequestBytesMax = uint64_t{2} << 30;
 constexpr size_t kThreadsBesideQueries = 32;
+constexpr size_t kQueriesMax = kQueriesRunningMax + kQueriesStalledMax;
+// A head check, a timer, a sender, and a few calls of its worker.
+constexpr size_t kHelpersPerQuery = 8;
 constexpr Duration kRevocationInterval = std::chrono::seconds(5);
 constexpr size_t kRevocationsPerOrigin = 12;
 
-uint64_t MachineMemoryBytes() {
-  return static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
+// A control group's limit covers the page cache too.
+uint64_t DefaultMemoryBytes() {
+  const auto machine = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
+  const uint64_t group = ReadGroupLimits().memory_bytes.value_or(machine);
+  return std::max(std::min(machine / 4, group / 4 * 3), kMemoryBytesMin);
 }
 
 // The server replaces a leftover socket file, which must not be another host's live one.
@@ -55,7 +65,7 @@ class RunningHost final : public Host {
   }
 
   Status Open(FileSystem& file_system, HostOptions options) {
-    const uint64_t memory = options.memory_bytes.value_or(MachineMemoryBytes() / 4);
+    const uint64_t memory = options.memory_bytes.value_or(DefaultMemoryBytes());
     if (memory < kMemoryBytesMin) {
       return Fail(Code::kInvalid, "bad_setting", "memory_limit is {}, but a host needs at least {}",
                   FormatSize(memory), FormatSize(kMemoryBytesMin));
@@ -72,11 +82,12 @@ class RunningHost final : public Host {
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
     heads_.emplace(*mirror_, *tier_, *filler_);
     drop_watch_.emplace(*mirror_, *tier_, *heads_, options.tier.tls);
-    LACUNA_TRY(StartEngine(options, memory));
-    spill_.emplace(*mirror_, *engine_);
+    LACUNA_TRY(StartWorkers(options, memory));
+    spill_.emplace(*mirror_, *workers_);
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
-    parts_.emplace(Parts{*mirror_, *filler_, *engine_, *heads_, head_checks_, metrics_, *spill_,
-                         *request_memory_, *trimmer_, options.fetch_limit_bytes, options.threads});
+    parts_.emplace(Parts{*mirror_, *filler_, *workers_, board_, *heads_, helpers_, metrics_,
+                         *spill_, *request_memory_, *trimmer_, options.fetch_limit_bytes,
+                         options.query_timeout});
     LACUNA_TRY(Listen(file_system, options));
     spdlog::info("host ready on {}, with a disk budget of {} and {} of memory",
                  options.socket.string(), FormatSize(mirror_->usage().budget_bytes),
@@ -111,18 +122,29 @@ class RunningHost final : public Host {
     });
   }
 
-  Status StartEngine(const HostOptions& options, uint64_t memory) {
-    query::EngineOptions settings{.memory_bytes_max = memory / 8 * 5,
-                                  .process_bytes_max = std::max(memory, kMemoryCapBytesMin),
-                                  .threads = options.threads,
-                                  .spill_folder = options.data / "spill",
-                                  .spill_bytes_max = mirror_->usage().budget_bytes / 2};
-    settings.scan_footer_bytes_max = std::min(settings.scan_footer_bytes_max, memory / 32);
+  Status StartWorkers(const HostOptions& options, uint64_t memory) {
+    const Path data = std::filesystem::absolute(options.data);
+    WorkerSettings settings{.engine = {.memory_bytes_max = memory / 8 * 5,
+                                       .threads = options.threads,
+                                       .spill_folder = data / "spill",
+                                       .spill_bytes_max = mirror_->usage().budget_bytes / 2},
+                            .mirror_folder = data / "mirror",
+                            .cache_bytes = std::min<uint64_t>(memory / 16, uint64_t{512} << 20)};
+    query::EngineOptions& engine = settings.engine;
+    engine.scan_footer_bytes_max = std::min(engine.scan_footer_bytes_max, memory / 32);
     // What a crashed host had spilled.
     std::error_code error;
-    std::filesystem::remove_all(settings.spill_folder, error);
-    if (error) return SystemError(error.value(), "empty", settings.spill_folder);
-    return engine_.emplace(settings).Start();
+    std::filesystem::remove_all(engine.spill_folder, error);
+    if (error) return SystemError(error.value(), "empty", engine.spill_folder);
+    LACUNA_TRY(PosixFileSystem().MakeDirectory(engine.spill_folder));
+    if (!CanConfineFiles()) {
+      spdlog::warn("this kernel has no Landlock, so workers are not kept from the host's files");
+    }
+    workers_.emplace(std::move(settings), std::max(memory, kMemoryCapBytesMin), helpers_);
+    // Spares the first query the start of a worker.
+    LACUNA_ASSIGN(const WorkerPool::Lease first, workers_->Take(WorkerPool::Turn::kShared, {}));
+    first->reusable = true;
+    return {};
   }
 
   Status Listen(FileSystem& file_system, const HostOptions& options) {
@@ -136,7 +158,7 @@ class RunningHost final : public Host {
     LACUNA_TRY(
         file_system.MakeDirectories(std::filesystem::absolute(options.socket).parent_path()));
     net::ServerOptions settings{.socket_path = options.socket,
-                                .blocking_threads_max = kQueriesRunningMax + kThreadsBesideQueries,
+                                .blocking_threads_max = kQueriesMax + kThreadsBesideQueries,
                                 .stall_timeout = kClientStallTimeout};
     if (options.socket_for_group) {
       using std::filesystem::perms;
@@ -156,8 +178,9 @@ class RunningHost final : public Host {
   std::unique_ptr<fill::Filler> filler_;
   std::optional<Heads> heads_;
   std::optional<DropWatch> drop_watch_;
-  ThreadPool head_checks_{kQueriesRunningMax};
-  std::optional<query::Engine> engine_;
+  ThreadPool helpers_{kQueriesMax * kHelpersPerQuery};
+  QueryBoard board_;
+  std::optional<WorkerPool> workers_;
   std::optional<SpillAccount> spill_;
   std::optional<RequestMemory> request_memory_;
   std::optional<MemoryTrimmer> trimmer_;

@@ -27,10 +27,11 @@ struct HostOptions {
   fill::FillerOptions filler;  // Its `tls` is taken from `tier`.
 
   std::optional<uint64_t> disk_budget_bytes;  // See mirror::Options for the default.
-  // Divided between the engine, the footers of running scans and the metadata cache. The default
-  // is a quarter of the machine's.
+  // For the daemon and its workers together. The default is a quarter of the machine's, and at
+  // most three quarters of the control group's limit.
   std::optional<uint64_t> memory_bytes;
-  size_t threads = 0;  // For the engine. 0 means one for each core.
+  size_t threads = 0;        // For each query. 0 means one for each core that the host may use.
+  Duration query_timeout{};  // For queries that name none. Zero means none.
   uint64_t fetch_limit_bytes = 100'000'000'000;
 };
 

@@ -22,8 +22,11 @@ class Listener {
   // The answer is released. It is called once at most, and then the query never runs again.
   virtual void BeginAnswer(std::string_view /*content_type*/, const Json& /*versions*/,
                            const Json& /*releases*/) {}
-  // The next piece of the encoded answer. A failure means that nobody is listening any more.
-  virtual Status Data(std::string_view /*piece*/) { return {}; }
+  // The encoded answer comes in pieces, each of which a client may pass on only whole. A piece's
+  // bytes follow its size, in one call or several. The first 48 KiB must not wait for the client. A
+  // failure means that nobody is listening any more.
+  virtual Status BeginPiece(uint64_t /*bytes*/) { return {}; }
+  virtual Status Data(std::string_view /*bytes*/) { return {}; }
 };
 
 }  // namespace lacuna::host

@@ -17,16 +17,20 @@ constexpr uint64_t kLimitBytesPerArena = 128'000'000;
 
 }  // namespace
 
-MemoryTrimmer::MemoryTrimmer(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {
+void BoundArenas(uint64_t limit_bytes) {
   const uint64_t arenas =
       std::clamp<uint64_t>(limit_bytes / kLimitBytesPerArena, 1, 8 * CoreCount());
   ::mallopt(M_ARENA_MAX, static_cast<int>(arenas));
 }
 
+MemoryTrimmer::MemoryTrimmer(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {
+  BoundArenas(limit_bytes);
+}
+
 void MemoryTrimmer::TrimIfNearLimit() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || Clock::now() < next_look_) return;
-  if (ResidentBytes() > limit_bytes_ / 2) ::malloc_trim(0);
+  if (OwnResidence().private_bytes > limit_bytes_ / 5) ::malloc_trim(0);
   next_look_ = After(kLookInterval);
 }
 

@@ -8,6 +8,9 @@
 
 namespace lacuna::host {
 
+// For the whole process, before it has any threads.
+void BoundArenas(uint64_t limit_bytes);
+
 // malloc keeps what each thread frees for that thread's later use. Footers pass between many
 // threads, so a host can hold several times the memory that it uses. Thread-safe.
 class MemoryTrimmer {

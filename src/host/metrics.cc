@@ -10,20 +10,6 @@
 namespace lacuna::host {
 namespace {
 
-const char* OutcomeName(const Status& outcome) {
-  if (outcome.ok()) return "answered";
-  switch (outcome.error().code) {
-    case Code::kMissing:
-      return "missing";
-    case Code::kStale:
-      return "stale";
-    case Code::kCancelled:
-      return "cancelled";
-    default:
-      return "failed";
-  }
-}
-
 template <typename Builder>
 auto& Register(Builder builder, const char* name, const char* help,
                prometheus::Registry& registry) {
@@ -56,12 +42,28 @@ class FigureCollector final : public prometheus::Collectable {
 
 }  // namespace
 
+const char* OutcomeName(const Status& outcome) {
+  if (outcome.ok()) return "answered";
+  switch (outcome.error().code) {
+    case Code::kMissing:
+      return "missing";
+    case Code::kStale:
+      return "stale";
+    case Code::kCancelled:
+      return "cancelled";
+    default:
+      return "failed";
+  }
+}
+
 HostMetrics::HostMetrics()
     : refusals_(Register(prometheus::BuildCounter(), "refusals_total", "Refusals, by reason",
                          *registry_)),
       reruns_(Register(prometheus::BuildCounter(), "query_reruns_total",
                        "Runs repeated on a newer version", *registry_)
                   .Add({})),
+      restarts_(Register(prometheus::BuildCounter(), "query_restarts_total",
+                         "Runs repeated in another worker", *registry_).Add({})),
       running_(
           Register(prometheus::BuildGauge(), "queries_running", "Queries running now", *registry_)
               .Add({})),
@@ -76,10 +78,9 @@ HostMetrics::HostMetrics()
   }
 }
 
-uint64_t HostMetrics::QueryBegan() {
-  running_.Increment();
-  return static_cast<uint64_t>(running_.Value());
-}
+void HostMetrics::QueryBegan() { running_.Increment(); }
+
+void HostMetrics::QueryRestarted() { restarts_.Increment(); }
 
 void HostMetrics::QueryRanAgain() { reruns_.Increment(); }
 
@@ -99,6 +100,7 @@ Json HostMetrics::QueryCounts() const {
     counts[name] = static_cast<uint64_t>(counter->Value());
   }
   counts["rerun"] = static_cast<uint64_t>(reruns_.Value());
+  counts["restarted"] = static_cast<uint64_t>(restarts_.Value());
   counts["running"] = static_cast<uint64_t>(running_.Value());
   return counts;
 }

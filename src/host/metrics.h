@@ -16,13 +16,16 @@
 
 namespace lacuna::host {
 
+// "answered", "missing", "stale", "cancelled" or "failed".
+const char* OutcomeName(const Status& outcome);
+
 // Thread-safe.
 class HostMetrics {
  public:
   HostMetrics();
 
-  // Returns how many are running, this one included.
-  uint64_t QueryBegan();
+  void QueryBegan();
+  void QueryRestarted();
   void QueryRanAgain();
   void QueryEnded(const Status& outcome, Duration took);
   // The "queries" object of the status.
@@ -35,6 +38,7 @@ class HostMetrics {
   std::map<std::string, prometheus::Counter*> outcomes_;
   prometheus::Family<prometheus::Counter>& refusals_;
   prometheus::Counter& reruns_;
+  prometheus::Counter& restarts_;
   prometheus::Gauge& running_;
   prometheus::Histogram& seconds_;
 };

@@ -8,27 +8,29 @@
 #include "fill/filler.h"
 #include "host/freshness/heads.h"
 #include "mirror/mirror.h"
-#include "query/engine.h"
 
 namespace lacuna::host {
 
 class HostMetrics;
 class MemoryTrimmer;
+class QueryBoard;
 class RequestMemory;
 class SpillAccount;
+class WorkerPool;
 
 struct Parts {
   mirror::Mirror& mirror;
   fill::Filler& filler;
-  query::Engine& engine;
+  WorkerPool& workers;
+  QueryBoard& board;
   Heads& heads;
-  ThreadPool& head_checks;  // A thread for each query that may run.
+  ThreadPool& helpers;  // For what a query does beside its own thread. No job waits for a turn.
   HostMetrics& metrics;
   SpillAccount& spill;
   RequestMemory& request_memory;
   MemoryTrimmer& trimmer;
   uint64_t fetch_limit_bytes = 0;
-  size_t threads = 1;
+  Duration query_timeout{};  // Zero means none.
 };
 
 }  // namespace lacuna::host

@@ -13,10 +13,11 @@ constexpr uint64_t kStepBytesMax = uint64_t{64} << 20;
 
 }  // namespace
 
-SpillAccount::SpillAccount(mirror::Mirror& mirror, const query::Engine& engine)
+SpillAccount::SpillAccount(mirror::Mirror& mirror, const WorkerPool& workers)
     : mirror_(mirror),
-      engine_(engine),
+      workers_(workers),
       step_bytes_(std::clamp<uint64_t>(mirror.usage().budget_bytes / 32, 1, kStepBytesMax)),
+      spool_bytes_max_(mirror.usage().budget_bytes / 4),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 std::shared_ptr<void> SpillAccount::Watch() {
@@ -28,9 +29,15 @@ std::shared_ptr<void> SpillAccount::Watch() {
           }};
 }
 
+bool SpillAccount::TrySpool(uint64_t bytes) {
+  if ((spooled_bytes_ += bytes) <= spool_bytes_max_) return true;
+  Unspool(bytes);
+  return false;
+}
+
 void SpillAccount::Run(const std::stop_token& stop) {
   while (SleepFor(kInterval, stop)) {
-    Settle(engine_.usage().spill_bytes);
+    Settle(bytes());
     std::unique_lock lock(mutex_);
     query_began_.wait(lock, stop, [this] { return queries_ > 0 || !steps_.empty(); });
   }

@@ -1,6 +1,8 @@
-// Counts what the engine spills against the disk budget, evicting chunks to make room.
+// Counts what queries put on the disk against its budget, evicting chunks to make room: what the
+// engine spills, and the answers that are spooled for clients that have stopped reading.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <memory>
@@ -8,8 +10,8 @@
 #include <thread>
 #include <vector>
 
+#include "host/pool/pool.h"
 #include "mirror/mirror.h"
-#include "query/engine.h"
 
 namespace lacuna::host {
 
@@ -17,18 +19,28 @@ namespace lacuna::host {
 // runs, and reserves a little ahead. The engine's own limit bounds the error. Thread-safe.
 class SpillAccount {
  public:
-  SpillAccount(mirror::Mirror& mirror, const query::Engine& engine);
+  SpillAccount(mirror::Mirror& mirror, const WorkerPool& workers);
 
   // Keep the result for as long as a query runs.
   std::shared_ptr<void> Watch();
+
+  // False if all spools together would pass spool_bytes_max().
+  bool TrySpool(uint64_t bytes);
+  void Unspool(uint64_t bytes) { spooled_bytes_ -= bytes; }
+  uint64_t spool_bytes_max() const { return spool_bytes_max_; }
+
+  // Spilled and spooled.
+  uint64_t bytes() const { return workers_.spill_bytes() + spooled_bytes_; }
 
  private:
   void Run(const std::stop_token& stop);
   void Settle(uint64_t spilled_bytes);
 
   mirror::Mirror& mirror_;
-  const query::Engine& engine_;
+  const WorkerPool& workers_;
   const uint64_t step_bytes_;
+  const uint64_t spool_bytes_max_;
+  std::atomic<uint64_t> spooled_bytes_ = 0;
   std::vector<std::shared_ptr<void>> steps_;  // Reservations. Only the thread touches them.
   std::mutex mutex_;
   std::condition_variable_any query_began_;

@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "base/text.h"
+#include "duckdb/parallel/task_scheduler.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "query/execution.h"
 #include "query/memory_cap.h"
@@ -22,23 +23,38 @@ namespace {
 
 // Each thread of a sort keeps some 120,000 rows in memory, in several copies, and can't spill them.
 constexpr uint64_t kMemoryPerThreadMin = uint64_t{128} << 20;
+constexpr uint64_t kShareBytesMin = uint64_t{64} << 20;
 
 // While it spills, DuckDB's allocator holds up to half as much again as DuckDB itself counts.
 uint64_t CountedMemory(uint64_t memory_bytes) {
   return std::max(memory_bytes / 3 * 2, std::min(memory_bytes, kMemoryPerThreadMin));
 }
 
+uint64_t ThreadsAllowed(const EngineOptions& options) {
+  return options.threads != 0 ? options.threads : CoreCount();
+}
+
+uint64_t SortingThreads(const EngineOptions& options) {
+  return std::clamp<uint64_t>(CountedMemory(options.memory_bytes_max) / kMemoryPerThreadMin, 1,
+                              ThreadsAllowed(options));
+}
+
+// Scans and the queue of results size themselves by the options' memory.
+EngineOptions ShareOf(EngineOptions options, uint64_t rivals) {
+  options.memory_bytes_max = std::max(options.memory_bytes_max / (rivals + 1),
+                                      std::min(options.memory_bytes_max, kShareBytesMin));
+  return options;
+}
+
 std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   duck::DBConfig config;
   config.options.maximum_memory = CountedMemory(options.memory_bytes_max);
-  config.options.maximum_threads =
-      std::clamp<uint64_t>(config.options.maximum_memory / kMemoryPerThreadMin, 1,
-                           options.threads != 0 ? options.threads : CoreCount());
+  config.options.maximum_threads = 1;  // See StartThreads.
   // By default the allocator keeps hundreds of megabytes that it has been given back.
   config.options.allocator_bulk_deallocation_flush_threshold = options.memory_bytes_max / 16;
   config.options.allocator_flush_threshold =
-      options.memory_bytes_max / 16 / config.options.maximum_threads;
-  if (options.process_bytes_max != 0) CapProcessMemory(options.process_bytes_max, config);
+      options.memory_bytes_max / 16 / SortingThreads(options);
+  if (options.heeds_allowance) WatchAllocations(config);
   config.options.pin_threads = duck::ThreadPinMode::OFF;
   // Threads take turns at all queries' tasks, so a long scan does not keep them to itself.
   config.options.scheduler_process_partial = true;
@@ -56,13 +72,20 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   // Both default to the machine's.
   duck::DBConfig::GetConfig(instance).SetOption("TimeZone", duck::Value("UTC"));
   duck::DBConfig::GetConfig(instance).SetOption("Calendar", duck::Value("gregorian"));
-  StartLightScheduler(instance, options.threads != 0 ? options.threads : CoreCount());
   RegisterChunkFileSystem(instance);
   RegisterNanoseconds(instance);
   RegisterTableScan(instance);
   RegisterFillPlanner(instance);
   LockDown(instance);
   return database;
+}
+
+void StartThreads(duck::DatabaseInstance& instance, const EngineOptions& options) {
+  duck::DBConfigOptions& settings = duck::DBConfig::GetConfig(instance).options;
+  settings.maximum_threads = SortingThreads(options);
+  instance.GetScheduler().SetThreads(settings.maximum_threads, settings.external_threads);
+  instance.GetScheduler().RelaunchThreads();
+  StartLightScheduler(instance, ThreadsAllowed(options));
 }
 
 Error Describe(const std::exception& exception, const EngineOptions& options) {
@@ -106,10 +129,21 @@ class Engine::Impl {
     return database_.get();
   }
 
+  Result<duck::DuckDB*> Start(const std::filesystem::path& spill_folder) {
+    LACUNA_ASSIGN(duck::DuckDB * database, Database());
+    std::call_once(started_, [&] {
+      duck::BufferManager::GetBufferManager(*database->instance).SetTemporaryDirectory(spill_folder);
+      if (options_.heeds_allowance) HeedAllowance();
+      StartThreads(*database->instance, options_);
+    });
+    return database;
+  }
+
   Result<Outcome> Run(const Request& request, Source& source, Sink& sink,
                       const std::stop_token& stop) {
-    LACUNA_ASSIGN(duck::DuckDB * database, Database());
-    const auto query = duck::make_shared_ptr<QueryState>(options_, source);
+    LACUNA_ASSIGN(duck::DuckDB * database, Start(options_.spill_folder));
+    const EngineOptions share = ShareOf(options_, request.rivals);
+    const auto query = duck::make_shared_ptr<QueryState>(share, source);
     std::optional<Outcome> outcome;
     {
       duck::Connection connection(*database);
@@ -132,16 +166,10 @@ class Engine::Impl {
     return *query->error();
   }
 
-  EngineUsage usage() const {
-    const std::lock_guard lock(mutex_);
-    if (!database_) return {};
-    const auto& buffers = duck::BufferManager::GetBufferManager(*database_->instance);
-    return {buffers.GetUsedMemory(), buffers.GetUsedSwap()};
-  }
-
  private:
   const EngineOptions options_;
-  mutable std::mutex mutex_;
+  std::once_flag started_;
+  std::mutex mutex_;
   std::unique_ptr<duck::DuckDB> database_;
 };
 
@@ -149,13 +177,15 @@ Engine::Engine(EngineOptions options) : impl_(std::make_unique<Impl>(std::move(o
 
 Engine::~Engine() = default;
 
-Status Engine::Start() { return impl_->Database().status(); }
+Status Engine::Open() { return impl_->Database().status(); }
+
+Status Engine::Start(const std::filesystem::path& spill_folder) {
+  return impl_->Start(spill_folder).status();
+}
 
 Result<Outcome> Engine::Run(const Request& request, Source& source, Sink& sink,
                             const std::stop_token& stop) {
   return impl_->Run(request, source, sink, stop);
 }
-
-EngineUsage Engine::usage() const { return impl_->usage(); }
 
 }  // namespace lacuna::query

@@ -24,8 +24,8 @@ inline constexpr size_t kSqlBytesMax = size_t{4} << 20;
 struct EngineOptions {
   // For all queries together: operators, chunks being decoded and users' tables.
   uint64_t memory_bytes_max = uint64_t{4} << 30;
-  // For the whole process, or 0 for no cap. A query that would pass it fails as out_of_memory.
-  uint64_t process_bytes_max = 0;
+  // A query that would take the process past OwnAllowance() fails as out_of_memory.
+  bool heeds_allowance = false;
   // The footers that one scan keeps at a time. A scan that needs more is several fills.
   uint64_t scan_footer_bytes_max = uint64_t{512} << 20;
   // 0 means one for each core. The thread that calls Run counts as one. There are fewer if
@@ -56,6 +56,8 @@ struct Request {
   std::string time_zone = "UTC";
   std::vector<UserTable> tables;
   Mode mode = Mode::kRun;
+  // Queries that other engines are running. With many, this one reads less far ahead.
+  uint64_t rivals = 0;
 };
 
 // Receives the answer in Mode::kRun, on the thread that called Run. Before each call, every fill
@@ -84,10 +86,8 @@ struct Outcome {
   Foresight foresight = Foresight::kExact;  // in Mode::kExplain
 };
 
-struct EngineUsage {
-  uint64_t memory_bytes = 0;
-  uint64_t spill_bytes = 0;
-};
+// Gives the system what the allocators of this process have been given back, and keep.
+void ReturnFreedMemory();
 
 // Thread-safe. It starts its threads and takes its memory at the first query.
 class Engine {
@@ -98,16 +98,16 @@ class Engine {
   // No call may be running.
   ~Engine();
 
-  // Does now what the first query would otherwise do.
-  Status Start();
+  // These two do now what the first query would otherwise do. The first starts no thread, so the
+  // process may fork after it. Each copy then needs its own folder below the options' for spill.
+  Status Open();
+  Status Start(const std::filesystem::path& spill_folder);
 
   // Answers one statement. On success every fill is durable and the sink has had the whole answer.
   // Its own errors are kCancelled, kMissing (out_of_memory) and kInvalid (bad_sql, not_read_only,
   // forbidden, sql_too_long, bad_parameters, bad_table, bad_time_zone).
   Result<Outcome> Run(const Request& request, Source& source, Sink& sink,
                       const std::stop_token& stop);
-
-  EngineUsage usage() const;
 
  private:
   class Impl;

@@ -1,19 +1,16 @@
 #include "query/memory_cap.h"
 
-#include <dlfcn.h>
 #include <malloc.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
-#include <cstdlib>
 #include <limits>
 #include <mutex>
-#include <new>
 
 #include "base/clock.h"
 #include "base/resident_memory.h"
 #include "duckdb/storage/buffer/buffer_pool.hpp"
+#include "query/engine.h"
 
 namespace lacuna::query {
 namespace {
@@ -28,15 +25,15 @@ constexpr std::chrono::milliseconds kLookInterval(2);
 constexpr std::chrono::milliseconds kPurgeInterval(10);
 // Relief starts one part in this many below the cap. Refusals start a little below it too, since
 // some memory is allocated between looks.
-constexpr uint64_t kReliefParts = 6;
-constexpr uint64_t kMarginParts = 16;
+constexpr uint64_t kReliefParts = 7;
+constexpr uint64_t kMarginParts = 32;
+constexpr uint64_t kCapBytesMax = uint64_t{1} << 60;
+// One thread of a sort needs this much of the pool.
+constexpr int64_t kPoolBytesMin = int64_t{128} << 20;
 
-class Ledger {
+class MemoryBook {
  public:
-  void Start(uint64_t cap_bytes) {
-    idle_bytes_ = ResidentBytes();
-    cap_bytes_ = cap_bytes;
-  }
+  void Start() { idle_bytes_ = OwnResidence().private_bytes; }
   void SetPool(const duck::shared_ptr<duck::BufferPool>& pool) {
     const std::lock_guard lock(mutex_);
     pool_ = pool;
@@ -45,19 +42,17 @@ class Ledger {
 
   // `more_bytes` are about to be written. If they are a block, block_bytes already has them.
   bool HasRoom(uint64_t more_bytes) {
-    const uint64_t cap = cap_bytes_;
+    if (idle_bytes_ == 0) return true;
+    const uint64_t cap = std::min(OwnAllowance(), kCapBytesMax);
     const auto within = [&](uint64_t parts) {
-      return std::max(ResidentBytes() + more_bytes, idle_bytes_ + block_bytes) <=
+      return std::max(OwnResidence().private_bytes + more_bytes, idle_bytes_ + block_bytes) <=
              cap - (cap / parts);
     };
-    thread_local bool purging = false;  // A purge calls `new`, which comes back here.
-    if (cap == 0 || purging || within(kReliefParts)) return true;
+    if (within(kReliefParts)) return true;
     const std::lock_guard lock(mutex_);
     if (Clock::now() < next_purge_ && within(kMarginParts)) return true;
-    purging = true;
     Allocator::FlushAll();
-    purging = false;
-    if (!within(kMarginParts)) ::malloc_trim(0);  // FlushAll does this only ten times a second.
+    if (!within(kMarginParts)) ReturnFreedMemory();
     next_purge_ = After(kPurgeInterval);
     SqueezePoolLocked(cap - (cap / kReliefParts));
     return within(kMarginParts);
@@ -73,7 +68,7 @@ class Ledger {
   std::atomic<uint64_t> block_bytes = 0;
 
  private:
-  // Charges the buffer pool for what it does not count, up to a third of its size, so that the
+  // Charges the buffer pool for what it does not count, and for what other queries hold, so that the
   // process is within `goal_bytes` when the pool is full. It then spills sooner. Evicting from here
   // could deadlock, since the pool allocates while it holds a block's lock.
   void SqueezePoolLocked(uint64_t goal_bytes) {
@@ -81,26 +76,23 @@ class Ledger {
     if (!pool) return;
     const auto size = static_cast<int64_t>(pool->GetMaxMemory());
     const int64_t counted = static_cast<int64_t>(pool->GetUsedMemory()) - ballast_bytes_;
-    const int64_t when_full = static_cast<int64_t>(ResidentBytes()) - counted + size;
+    const int64_t when_full = static_cast<int64_t>(OwnResidence().private_bytes) - counted + size;
     const int64_t ballast =
-        std::clamp<int64_t>(when_full - static_cast<int64_t>(goal_bytes), 0, size / 3);
+        std::clamp<int64_t>(when_full - static_cast<int64_t>(goal_bytes), 0, std::max(size / 3, size - kPoolBytesMin));
     pool->UpdateUsedMemory(duck::MemoryTag::EXTENSION, ballast - ballast_bytes_.exchange(ballast));
   }
 
-  std::atomic<uint64_t> cap_bytes_ = 0;   // 0 if there is none
-  std::atomic<uint64_t> idle_bytes_ = 0;  // resident before the engine started
+  std::atomic<uint64_t> idle_bytes_ = 0;  // resident before the first query; 0 if there is no cap
   std::mutex mutex_;
   Deadline next_purge_;
   duck::weak_ptr<duck::BufferPool> pool_;
   std::atomic<int64_t> ballast_bytes_ = 0;
 };
 
-// Never destroyed, since blocks are still freed while the process exits. Nor is it on the heap,
-// since `new` uses it.
-Ledger& TheLedger() {
-  alignas(Ledger) static std::array<std::byte, sizeof(Ledger)> place;
-  static auto* const ledger = new (place.data()) Ledger;  // NOLINT(*-owning-memory)
-  return *ledger;
+// Never destroyed, since blocks are still freed while the process exits.
+MemoryBook& TheBook() {
+  static auto* const book = new MemoryBook;  // NOLINT(*-owning-memory)
+  return *book;
 }
 
 [[noreturn]] void ThrowAtCap() {
@@ -109,13 +101,13 @@ Ledger& TheLedger() {
 
 void AddBlock(uint64_t bytes) {
   thread_local uint64_t since_look = 0;
-  TheLedger().block_bytes.fetch_add(bytes, std::memory_order_relaxed);
+  TheBook().block_bytes.fetch_add(bytes, std::memory_order_relaxed);
   since_look += bytes;
   if (since_look < kStepBytes) return;
   since_look = 0;
   // DuckDB makes small blocks in destructors too, where an exception would end the process.
-  if (TheLedger().HasRoom(bytes) || bytes < kStepBytes) return;
-  TheLedger().block_bytes -= bytes;
+  if (TheBook().HasRoom(bytes) || bytes < kStepBytes) return;
+  TheBook().block_bytes -= bytes;
   ThrowAtCap();
 }
 
@@ -125,14 +117,14 @@ data_ptr_t Allocate(duck::PrivateAllocatorData* data, idx_t size) {
 }
 
 void Free(duck::PrivateAllocatorData* data, data_ptr_t block, idx_t size) {
-  TheLedger().block_bytes.fetch_sub(size, std::memory_order_relaxed);
+  TheBook().block_bytes.fetch_sub(size, std::memory_order_relaxed);
   Allocator::DefaultFree(data, block, size);
 }
 
 data_ptr_t Reallocate(duck::PrivateAllocatorData* data, data_ptr_t block, idx_t old_size,
                       idx_t size) {
   AddBlock(size);
-  TheLedger().block_bytes.fetch_sub(old_size, std::memory_order_relaxed);
+  TheBook().block_bytes.fetch_sub(old_size, std::memory_order_relaxed);
   return Allocator::DefaultReallocate(data, block, old_size, size);
 }
 
@@ -142,7 +134,7 @@ duck::unique_ptr<Allocator> NewAllocator() {
 
 }  // namespace
 
-void CapProcessMemory(uint64_t cap_bytes, duck::DBConfig& config) {
+void WatchAllocations(duck::DBConfig& config) {
   // Blocks that are in use refer to the allocator that gave them, so that one must stay.
   static const auto original =
       std::exchange(Allocator::DefaultAllocatorReference(), NewAllocator());
@@ -150,62 +142,24 @@ void CapProcessMemory(uint64_t cap_bytes, duck::DBConfig& config) {
   config.buffer_pool = duck::make_shared_ptr<duck::BufferPool>(
       config.options.maximum_memory, false,
       config.options.allocator_bulk_deallocation_flush_threshold);
-  TheLedger().SetPool(config.buffer_pool);
-  TheLedger().Start(cap_bytes);
+  TheBook().SetPool(config.buffer_pool);
 }
 
-MemoryWatch::~MemoryWatch() { TheLedger().DropBallast(); }
+void HeedAllowance() { TheBook().Start(); }
+
+void ReturnFreedMemory() {
+  Allocator::FlushAll();
+  ::malloc_trim(0);  // FlushAll does this only ten times a second.
+}
+
+MemoryWatch::~MemoryWatch() { TheBook().DropBallast(); }
 
 void MemoryWatch::Check(duck::ClientContext& query) {
   if (Clock::now() < next_look_) return;
   next_look_ = After(kLookInterval);
-  if (TheLedger().HasRoom(0)) return;
+  if (TheBook().HasRoom(0)) return;
   query.Interrupt();  // Otherwise its tasks would run to their end as it is cleaned up.
   ThrowAtCap();
 }
 
 }  // namespace lacuna::query
-
-// A vector that doubles would pass the cap between two looks, so DuckDB's requests to `new`
-// are checked beforehand too. Lacuna's own code is not ready for an exception there, and never gets
-// one. The sanitizers need their own `new`.
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-namespace {
-
-bool IsInDuckDb(const void* code) {
-  Dl_info theirs{};
-  Dl_info duckdb{};
-  return ::dladdr(code, &theirs) != 0 &&
-         ::dladdr(reinterpret_cast<const void*>(&duckdb::Allocator::FlushAll), &duckdb) != 0 &&
-         theirs.dli_fbase == duckdb.dli_fbase;
-}
-
-// A small request fails only in a loop that fills memory, such as one that copies a map. The sign
-// of that is one caller at several looks in a row, which a destructor's stray request never is.
-bool MustRefuse(size_t size, const void* caller) {
-  constexpr int kLooksInARow = 4;
-  thread_local struct {
-    uint64_t since_look = 0;
-    const void* caller = nullptr;
-    int looks = 0;
-  } thread;
-  thread.since_look += size;
-  if (thread.since_look < lacuna::query::kStepBytes) return false;
-  thread = {0, caller, caller == thread.caller ? std::min(thread.looks + 1, kLooksInARow) : 1};
-  if (size < lacuna::query::kStepBytes && thread.looks < kLooksInARow) return false;
-  return !lacuna::query::TheLedger().HasRoom(size) && IsInDuckDb(caller);
-}
-
-// NOLINTBEGIN(*-no-malloc,*-owning-memory,misc-new-delete-overloads): `delete` calls free
-void* New(size_t size, const void* caller) {
-  void* block = MustRefuse(size, caller) ? nullptr : std::malloc(size);
-  if (block == nullptr) throw std::bad_alloc();
-  return block;
-}
-
-}  // namespace
-
-void* operator new(size_t size) { return New(size, __builtin_return_address(0)); }
-void* operator new[](size_t size) { return New(size, __builtin_return_address(0)); }
-// NOLINTEND(*-no-malloc,*-owning-memory,misc-new-delete-overloads)
-#endif

@@ -1,4 +1,5 @@
-// Holds the whole process under a cap, by failing the queries that would take it past.
+// Keeps a worker within the allowance that the daemon gives it, by spilling sooner or by failing its
+// query. Whatever gets past this has the worker killed.
 //
 // DuckDB's own limit covers only its buffer pool. It leaves out what its allocator has been given
 // back and keeps, the vectors and strings that expressions make, and the standard containers in
@@ -13,11 +14,12 @@
 
 namespace lacuna::query {
 
-// Sets the process's one cap, and makes `config`'s database heed it. Near the cap, an allocation by
-// DuckDB returns all freed memory to the system and makes the pool spill sooner. If there is still
-// no room, a large one throws. Call it once the pool's options are set, while no other thread uses
-// DuckDB.
-void CapProcessMemory(uint64_t cap_bytes, duck::DBConfig& config);
+// Near the allowance, an allocation by `config`'s database returns all freed memory to the system
+// and makes the pool spill sooner. If there is still no room, a large one throws. Call it once the
+// pool's options are set, while no other thread uses DuckDB.
+void WatchAllocations(duck::DBConfig& config);
+// That takes effect only now. The process must not fork afterwards.
+void HeedAllowance();
 
 // For growth by many small objects, where DuckDB would not survive an exception. For one thread.
 class MemoryWatch {

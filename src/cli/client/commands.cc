@@ -4,6 +4,7 @@ namespace lacuna::cli {
 
 void AddClientCommands(CLI::App& app) {
   AddQueryCommands(app);
+  AddPsCommands(app);
   AddStatusCommand(app);
   AddUpkeepCommands(app);
 }

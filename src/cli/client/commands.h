@@ -9,6 +9,7 @@ void AddClientCommands(CLI::App& app);
 
 // Its parts.
 void AddQueryCommands(CLI::App& app);
+void AddPsCommands(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddUpkeepCommands(CLI::App& app);
 

@@ -23,6 +23,7 @@ struct SqlArguments {
   std::string params;
   std::string time_zone = "UTC";
   std::optional<uint64_t> fetch_limit_bytes;
+  std::optional<Duration> timeout;
 
   void AddOptions(CLI::App& command) {
     command.add_option("SQL", sql, "One read-only statement, or - to read it from standard input")
@@ -39,12 +40,16 @@ struct SqlArguments {
     command
         .add_option("--fetch-limit", fetch_limit_bytes, "The most to fetch (default: the host's)")
         ->transform(AsSize());
+    DurationOption(
+        command, "--timeout", [this](Duration given) { timeout = given; },
+        "Give up after this long; 0 for never (default: the host's)");
   }
 
   Result<Json> Request() const {
     Json request = {{"sql", sql}, {"at", at}, {"time_zone", time_zone}};
     if (sql == "-") request["sql"] = std::string(std::istreambuf_iterator<char>(std::cin), {});
     if (fetch_limit_bytes) request["fetch_limit"] = *fetch_limit_bytes;
+    if (timeout) request["timeout"] = Seconds(*timeout);
     if (params.empty()) return request;
     const Json parsed = Json::parse(params, nullptr, false);
     if (!parsed.empty()) request["params"] = params;  // As text, since parsing rounds fractions.

@@ -52,13 +52,16 @@ void AddHostCommands(CLI::App& app) {
           "The most disk space to use (default: half of what is free)")
       ->transform(AsSize());
   Setting(command, "memory-limit", options.memory_bytes,
-          "The most memory to use, queries included (default: a quarter of the machine's)")
+          "The most memory to use, queries included (default: a quarter of the machine's, within "
+          "the control group's limit)")
       ->transform(AsSize());
-  Setting(command, "threads", options.threads, "Threads that run SQL (default: one a core)")
+  Setting(command, "threads", options.threads, "Threads that run one query (default: one a core)")
       ->check(CLI::Range(0, 4096));
   Setting(command, "fetch-limit", options.fetch_limit_bytes,
           "The most that one query fetches unless it asks for more (default: 100G)")
       ->transform(AsSize());
+  Setting(command, "query-timeout", options.query_timeout,
+          "How long a query may run unless it asks for longer (default: no limit)");
   Setting(command, "metrics-listen", arguments->metrics_listen,
           "HOST:PORT for /metrics and /health");
   AddPeerSettings(command, arguments->options.filler.peers);

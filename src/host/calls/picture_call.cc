@@ -185,7 +185,7 @@ Status Picture(const Call& call) {
   for (const mirror::FilePresence& file : files) table_bytes += file.held.bytes;
   if (table.find('@') == std::string::npos) root = BestHeld(mirror, root, files, table_bytes);
   Painter painter(mirror, *root, files, width);
-  LACUNA_TRY(painter.Paint(call.parts.threads, call.stop));
+  LACUNA_TRY(painter.Paint(CoreCount(), call.stop));
   const format::Summary& summary = root->tree.summary;
   return call.reply.EndWith({{"table", root->table},
                              {"version", root->token().ToString()},

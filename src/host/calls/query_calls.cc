@@ -1,5 +1,7 @@
+#include <algorithm>
 #include <utility>
 
+#include "base/text.h"
 #include "host/calls.h"
 #include "host/run/queries.h"
 
@@ -9,7 +11,7 @@ namespace {
 constexpr size_t kPinNameBytesMax = 256;
 
 Status TakeUserData(Request& request, const std::vector<std::string>& table_names,
-                    const Json& params, QuerySpec& spec) {
+                    Json params, QuerySpec& spec) {
   if (table_names.size() != request.table_streams.size()) {
     return BadRequest("'tables' has {} names, but the request has {} 'T' frames",
                       table_names.size(), request.table_streams.size());
@@ -21,10 +23,24 @@ Status TakeUserData(Request& request, const std::vector<std::string>& table_name
     if (!params.is_null()) return BadRequest("give 'params' or an 'A' frame, but not both");
     if (request.params_stream->empty()) return BadRequest("the 'A' frame is empty");
     spec.params_stream = *std::move(request.params_stream);
-  } else if (!params.empty()) {
-    spec.params_json = Dump(params);
+  } else if (!params.is_null()) {
+    spec.params_json = params.is_string() ? std::move(params.get_ref<std::string&>()) : Dump(params);
   }
   return {};
+}
+
+Result<std::optional<Duration>> ReadTimeout(const Json& value) {
+  constexpr double kSecondsMax = 1e9;
+  if (value.is_null()) return std::nullopt;
+  if (value.is_string()) {
+    const Result<Duration> parsed = ParseDuration(value.get<std::string>());
+    if (parsed.ok()) return *parsed;
+  } else if (value.is_number() && value >= 0) {
+    const std::chrono::duration<double> seconds(std::min(value.get<double>(), kSecondsMax));
+    return std::chrono::ceil<Duration>(seconds);
+  }
+  return BadRequest("'timeout' must be a number of seconds, or a time such as \"90s\", not {:.100}",
+                    Dump(value));
 }
 
 // The keys that query, explain and fetch share. It checks the whole request, so take the call's own
@@ -37,15 +53,17 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
                  .progress = request.Flag("progress")};
   const std::vector<std::string> at = request.Texts("at");
   const std::vector<std::string> table_names = request.Texts("tables");
-  const Json params = request.Any("params");
+  const Json timeout = request.Any("timeout");
+  Json params = request.Any("params");
   LACUNA_TRY(request.Check());
   if (spec.sql.empty()) return BadRequest("there is no SQL; give one statement");
+  LACUNA_ASSIGN(spec.timeout, ReadTimeout(timeout));
   LACUNA_ASSIGN(spec.named, ParseNamedVersions(at));
-  LACUNA_TRY(TakeUserData(request, table_names, params, spec));
+  LACUNA_TRY(TakeUserData(request, table_names, std::move(params), spec));
   return spec;
 }
 
-Asker AskerOf(const Call& call) { return {call.reply, call.stop}; }
+Asker AskerOf(const Call& call) { return {call.reply, call.stop, call.user}; }
 
 Status EndWith(const Call& call, const Result<Json>& body) {
   LACUNA_TRY(body);

@@ -1,6 +1,8 @@
 #include <map>
 
 #include "host/calls.h"
+#include "host/pool/pool.h"
+#include "host/spill_account.h"
 
 namespace lacuna::host {
 namespace {
@@ -53,7 +55,7 @@ std::vector<Figure> Figures(const Parts& parts) {
   constexpr auto kCounter = Figure::Kind::kCounter;
   const mirror::Usage usage = parts.mirror.usage();
   const fill::FillCounters fills = parts.filler.counters();
-  const query::EngineUsage engine = parts.engine.usage();
+  const PoolUsage workers = parts.workers.usage();
   return {
       {"held_chunks", kGauge, usage.held.chunks, "Chunks held"},
       {"held_bytes", kGauge, usage.held.bytes, "Bytes of the chunks held"},
@@ -77,8 +79,13 @@ std::vector<Figure> Figures(const Parts& parts) {
       {"fills_waiting", kGauge, usage.fills_waiting, "Fills waiting for room in the budget"},
       {"room_takeovers", kCounter, usage.takeovers, "Fills that gave up their room to another"},
       {"peers_connected", kGauge, fills.peers_connected, "Links to other hosts"},
-      {"engine_memory_bytes", kGauge, engine.memory_bytes, "Memory that queries use"},
-      {"spill_bytes", kGauge, engine.spill_bytes, "Disk space that queries have spilled to"},
+      {"memory_bytes", kGauge, workers.total_bytes, "Memory of the daemon and its workers"},
+      {"memory_limit", kGauge, parts.workers.memory_bytes_max(), "The limit on memory"},
+      {"engine_memory_bytes", kGauge, workers.worker_bytes, "The workers' part of the memory"},
+      {"workers", kGauge, workers.workers, "Processes that run SQL, busy or idle"},
+      {"workers_started", kCounter, workers.workers_started, "Workers started"},
+      {"workers_over_limit", kCounter, workers.workers_condemned, "Workers ended for their size"},
+      {"spill_bytes", kGauge, parts.spill.bytes(), "Disk space that queries have spilled to"},
   };
 }
 

@@ -49,6 +49,7 @@ Status Evict(const Call& call) {
                                      .keep_bytes = call.request.Size("keep")};
   const bool all = call.request.Flag("all");
   LACUNA_TRY(call.request.Check());
+  LACUNA_TRY(call.user.CheckIsOwner("evict"));
   if (all != request.table.empty()) return BadRequest("name one table to evict, or ask for all");
   if (!all) {
     LACUNA_TRY(CheckIsHeld(call.parts.mirror, request.table));
@@ -61,7 +62,7 @@ Status Evict(const Call& call) {
 }
 
 Status Unpin(const Call& call) {
-  const std::string pin = call.request.Text("pin");
+  const std::string pin = call.user.PinName(call.request.Text("pin"));
   LACUNA_TRY(call.request.Check());
   LACUNA_TRY(call.parts.mirror.Unpin(pin));
   return call.reply.EndWith({{"pin", pin}});
@@ -70,6 +71,7 @@ Status Unpin(const Call& call) {
 Status AcceptHistory(const Call& call) {
   const std::string table = format::FoldCase(call.request.Text("table"));
   LACUNA_TRY(call.request.Check());
+  LACUNA_TRY(call.user.CheckIsOwner("accept a new history"));
   Json floor;
   if (!table.empty()) {
     LACUNA_ASSIGN(const auto head, call.parts.heads.AcceptHistory(table, call.stop));

@@ -66,6 +66,7 @@ FillLog::Totals FillLog::totals() const {
     const uint64_t arrived =
         std::min(progress.bytes_missing, progress.bytes_from_origins + progress.bytes_from_peers);
     totals.bytes_arrived += arrived;
+    totals.bytes_from_peers += progress.bytes_from_peers;
     // What an abandoned fill had not got will never come.
     totals.bytes_missing += entry.live != nullptr ? progress.bytes_missing : arrived;
   }

@@ -21,6 +21,7 @@ class FillLog {
   struct Totals {
     uint64_t bytes_missing = 0;
     uint64_t bytes_arrived = 0;
+    uint64_t bytes_from_peers = 0;
   };
   Totals totals() const;
 

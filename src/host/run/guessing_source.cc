@@ -31,7 +31,7 @@ bool GuessingSource::StartGuessLocked(std::span<const std::string> tables) {
   const auto ask = std::make_shared<std::packaged_task<Result<Roots>()>>(
       [this] { return inner_.Resolve(guessed_); });
   answer_ = ask->get_future();
-  parts_.head_checks.Run([ask] { (*ask)(); });
+  parts_.helpers.Run([ask] { (*ask)(); });
   return true;
 }
 

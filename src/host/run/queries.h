@@ -1,7 +1,6 @@
 // Running SQL on this host, for any front end. Every function blocks, and is thread-safe.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <stop_token>
@@ -13,11 +12,9 @@
 #include "host/json.h"
 #include "host/listener.h"
 #include "host/parts.h"
+#include "host/user.h"
 
 namespace lacuna::host {
-
-// Further queries are refused as host_busy.
-inline constexpr size_t kQueriesRunningMax = 256;
 
 struct NamedStream {
   std::string name;
@@ -33,6 +30,7 @@ struct QuerySpec {
   std::string params_stream;
   std::vector<NamedStream> tables;
   std::optional<uint64_t> fetch_limit_bytes;  // The default is the host's.
+  std::optional<Duration> timeout;            // Likewise. Zero means none.
   bool progress = false;
 };
 
@@ -47,6 +45,7 @@ struct AnswerFormat {
 struct Asker {
   Listener& listener;
   std::stop_token stop;
+  User user = {};
 };
 
 // Each returns the object that docs/host-api.md gives for its call, or the error as users see it.

@@ -8,8 +8,9 @@
 
 #include "base/text.h"
 #include "host/metrics.h"
+#include "host/run/board.h"
+#include "host/run/restarts.h"
 #include "host/spill_account.h"
-#include "host/wire/user_data.h"
 
 namespace lacuna::host {
 namespace {
@@ -19,12 +20,6 @@ constexpr Duration kHolderPatience = std::chrono::seconds(15);
 constexpr Duration kHolderPauseFirst = std::chrono::milliseconds(250);
 constexpr Duration kHolderPauseMax = std::chrono::seconds(2);
 constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
-
-class NoSink final : public query::Sink {
- public:
-  Status Begin(ArrowSchema* /*schema*/) override { return {}; }
-  Status Write(ArrowArray* /*batch*/) override { return {}; }
-};
 
 void ReportProgress(const std::stop_token& stop, const FillLog& fills, Listener& listener) {
   FillLog::Totals reported;
@@ -71,75 +66,60 @@ Error OfferLastConfirmed(Error error, const Versions& versions, const Run& run) 
 
 }  // namespace
 
-Attempt::Attempt(const Run& run, FillLog& fills, Hindsight& hindsight, int number,
-                 Clock::time_point start)
+Attempt::Attempt(const Run& run, Activity& activity, Hindsight& hindsight, int number)
     : run_(run),
-      fills_(fills),
+      activity_(activity),
       number_(number),
-      start_(start),
       versions_(run.parts.heads, run.spec.named, hindsight, run.asker.stop),
-      source_(run.parts, versions_, fills,
+      source_(run.parts, versions_, activity.fills,
               {run.spec.fetch_limit_bytes.value_or(run.parts.fetch_limit_bytes), run.will_pin,
                run.asker.stop}),
       guessing_(run.parts, run.spec.named, source_) {}
 
-Result<query::Outcome> Attempt::Execute(query::Mode mode, query::Sink* sink) {
-  Result<query::Outcome> outcome = RunEngine(mode, sink);
-  LACUNA_ASSIGN(const bool again, guessing_.MustRunAgain());
-  return again ? RunEngine(mode, sink) : outcome;
-}
-
-Result<query::Outcome> Attempt::RunEngine(query::Mode mode, query::Sink* sink) {
-  query::Request request{.sql = run_.spec.sql, .time_zone = run_.spec.time_zone, .mode = mode};
-  std::vector<std::shared_ptr<ArrowArrayStream>> streams;
-  const QuerySpec& spec = run_.spec;
-  if (!spec.params_json.empty() || !spec.params_stream.empty()) {
-    LACUNA_ASSIGN(const UserData params, spec.params_json.empty()
-                                             ? ReadUserData(spec.params_stream)
-                                             : ParamsFromJson(Json::parse(spec.params_json)));
-    LACUNA_ASSIGN(streams.emplace_back(), OpenStream(params));
-    request.parameters = streams.back().get();
+Result<query::Outcome> Attempt::Execute(query::Mode mode, const AnswerFormat& format,
+                                        const AnswerPath* answer) {
+  const SessionParts session{run_.parts, activity_, guessing_, answer};
+  Result<query::Outcome> outcome = RunInWorker(session, run_.spec, mode, format);
+  {
+    const Timeline::Wait wait(activity_.timeline, Phase::kHeadCheck);
+    LACUNA_ASSIGN(const bool again, guessing_.MustRunAgain());
+    if (!again) return outcome;
   }
-  for (const auto& [name, stream] : spec.tables) {
-    const Result<UserData> rows = ReadUserData(stream);
-    if (!rows.ok()) return WithContext(std::format("table '{}'", name), rows.error());
-    LACUNA_ASSIGN(streams.emplace_back(), OpenStream(*rows));
-    request.tables.push_back({name, streams.back().get()});
-  }
-  NoSink no_sink;
-  const std::shared_ptr<void> watch = run_.parts.spill.Watch();
-  return run_.parts.engine.Run(request, guessing_, sink != nullptr ? *sink : no_sink,
-                               run_.asker.stop);
+  return RunInWorker(session, run_.spec, mode, format);
 }
 
 Result<Json> Attempt::Release() {
   LACUNA_TRY(guessing_.Confirm());
+  const Timeline::Wait wait(activity_.timeline, Phase::kSyncs);
   LACUNA_TRY(source_.FlushMetadata());
   return versions_.Release();
 }
 
 Json Attempt::Stats(uint64_t rows) const {
+  const QueryRecord record = activity_.Record();
   Json stats = {{"rows", rows},
-                {"seconds", Seconds(Clock::now() - start_)},
+                {"seconds", Seconds(record.time.total)},
+                {"time", record.TimeSplit()},
                 {"resolve_seconds", Seconds(versions_.time_waited())},
                 {"attempts", number_}};
-  stats.update(fills_.Stats());
+  stats.update(activity_.fills.Stats());
   return stats;
 }
 
 namespace {
 
-Result<Json> RepeatAttempts(const Run& run, const AttemptTask& task) {
+Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTask& task) {
   const Clock::time_point start = Clock::now();
-  FillLog fills;
+  const std::shared_ptr<void> watch = run.parts.spill.Watch();
   std::jthread reporter;
   if (run.spec.progress) {
-    reporter = std::jthread(ReportProgress, std::cref(fills), std::ref(run.asker.listener));
+    reporter =
+        std::jthread(ReportProgress, std::cref(activity.fills), std::ref(run.asker.listener));
   }
   Duration pause = kHolderPauseFirst;
   Hindsight hindsight;
   for (int number = 1;; ++number) {
-    Attempt attempt(run, fills, hindsight, number, start);
+    Attempt attempt(run, activity, hindsight, number);
     Result<Json> reply = task(attempt);
     if (reply.ok()) return reply;
     Error error = attempt.versions().Diagnose(reply.error());
@@ -158,22 +138,44 @@ Result<Json> RepeatAttempts(const Run& run, const AttemptTask& task) {
   }
 }
 
+// Cancels the query when its time is up, unless the result has been destroyed by then.
+std::shared_ptr<void> StartTimer(const Run& run, const std::shared_ptr<Activity>& activity) {
+  const Duration timeout = run.spec.timeout.value_or(run.parts.query_timeout);
+  if (timeout == Duration::zero()) return nullptr;
+  const std::stop_source ended;
+  run.parts.helpers.Run([timeout, activity, stop = ended.get_token()] {
+    if (!SleepFor(timeout, stop)) return;
+    activity->Cancel(
+        Fail(Code::kCancelled, "timed_out",
+             "the query had not ended after {}; narrow it, or give it a longer timeout",
+             FormatDuration(timeout)));
+  });
+  return {nullptr, [ended](void*) { ended.request_stop(); }};
+}
+
+Result<Json> RunUntilCancelled(const Run& run, const std::shared_ptr<Activity>& activity,
+                               const AttemptTask& task) {
+  LACUNA_TRY(run.parts.board.Enter(*activity));
+  const std::stop_callback client_left(run.asker.stop, [&activity] {
+    activity->Cancel(Fail(Code::kCancelled, "cancelled", "the query was cancelled"));
+  });
+  const std::shared_ptr<void> timer = StartTimer(run, activity);
+  const Asker asker{run.asker.listener, activity->stop(), run.asker.user};
+  Result<Json> reply =
+      RepeatAttempts({run.call, run.parts, run.spec, asker, run.will_pin}, *activity, task);
+  if (reply.ok()) return reply;
+  // A cancellation shows up as the failure of whichever call noticed first.
+  return activity->why_cancelled().value_or(AsSeenByClient(reply.error()));
+}
+
 }  // namespace
 
 Result<Json> RunAttempts(const Run& run, const AttemptTask& task) {
-  const Clock::time_point start = Clock::now();
-  Result<Json> reply =
-      Fail(Code::kMissing, "host_busy",
-           "this host is already running {} queries; try again when some have ended",
-           kQueriesRunningMax);
-  if (run.parts.metrics.QueryBegan() <= kQueriesRunningMax) reply = RepeatAttempts(run, task);
-  if (!reply.ok()) {
-    // A client that has gone shows up as whichever call noticed first.
-    reply = run.asker.stop.stop_requested()
-                ? Fail(Code::kCancelled, "cancelled", "the query was cancelled")
-                : AsSeenByClient(reply.error());
-  }
-  run.parts.metrics.QueryEnded(reply.status(), Clock::now() - start);
+  const auto activity = std::make_shared<Activity>(run.call, run.spec.sql, run.asker.user);
+  run.parts.metrics.QueryBegan();
+  Result<Json> reply = RunUntilCancelled(run, activity, task);
+  run.parts.board.Leave(*activity, reply.status());
+  run.parts.metrics.QueryEnded(reply.status(), activity->timeline.Read().total);
   if (!reply.ok() && (reply.error().code == Code::kMissing || reply.error().code == Code::kStale)) {
     spdlog::warn("refused a query ({}): {}", reply.error().reason, reply.error().message);
   }

@@ -10,16 +10,18 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "host/freshness/versions.h"
-#include "host/run/fill_log.h"
+#include "host/run/activity.h"
 #include "host/run/guessing_source.h"
 #include "host/run/queries.h"
 #include "host/run/query_source.h"
+#include "host/run/session.h"
 #include "query/engine.h"
 
 namespace lacuna::host {
 
 // What all of a query's attempts share.
 struct Run {
+  std::string_view call;  // as in "fetch"
   const Parts& parts;
   const QuerySpec& spec;
   const Asker& asker;
@@ -29,26 +31,24 @@ struct Run {
 // One run, on one set of versions.
 class Attempt {
  public:
-  Attempt(const Run& run, FillLog& fills, Hindsight& hindsight, int number,
-          Clock::time_point start);
+  Attempt(const Run& run, Activity& activity, Hindsight& hindsight, int number);
 
-  // `sink` is needed only for Mode::kRun.
-  Result<query::Outcome> Execute(query::Mode mode, query::Sink* sink = nullptr);
+  // The last two are needed only for Mode::kRun.
+  Result<query::Outcome> Execute(query::Mode mode, const AnswerFormat& format = {},
+                                 const AnswerPath* answer = nullptr);
   // Makes what was used durable, then releases the latest versions. Returns their sequence
   // numbers. No byte of an answer may leave before it succeeds.
   Result<Json> Release();
   Json Stats(uint64_t rows) const;
 
   Versions& versions() { return versions_; }
+  Activity& activity() { return activity_; }
   QuerySource& source() { return source_; }
 
  private:
-  Result<query::Outcome> RunEngine(query::Mode mode, query::Sink* sink);
-
   const Run& run_;
-  const FillLog& fills_;
+  Activity& activity_;
   const int number_;
-  const Clock::time_point start_;
   Versions versions_;
   QuerySource source_;
   GuessingSource guessing_;
@@ -56,8 +56,9 @@ class Attempt {
 
 using AttemptTask = std::function<Result<Json>(Attempt&)>;
 
-// Counts one query, and calls `task` until it succeeds, fails for good, or has been overtaken too
-// often. Whatever keeps the host from having or keeping bytes comes back as a refusal.
+// Lists and counts one query, and calls `task` until it succeeds, fails for good, or has been
+// overtaken too often. Whatever keeps the host from having or keeping bytes comes back as a
+// refusal.
 Result<Json> RunAttempts(const Run& run, const AttemptTask& task);
 
 }  // namespace lacuna::host

@@ -27,6 +27,8 @@ Description Describe(const Error& error) {
       return {403, "error", "denied"};
     case Code::kNotFound:
       return {404, "error", "not_found"};
+    case Code::kCancelled:
+      return {error.reason == "timed_out" ? 408 : 499, "error", "cancelled"};
     default:
       return {500, "error", "failed"};
   }
@@ -46,8 +48,9 @@ Reply::Reply(net::Exchange& exchange)
 }
 
 void Reply::Progress(uint64_t bytes_done, uint64_t bytes_total) {
-  const std::scoped_lock lock(mutex_);
-  if (!framed_ || ended_) return;
+  // A write to a client that has stopped reading holds the lock.
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || !framed_ || ended_ || piece_bytes_left_ > 0) return;
   AddFrameLocked(FrameKind::kProgress, {{"bytes_done", bytes_done}, {"bytes_total", bytes_total}});
   // A client that has gone is noticed through the exchange's stop token.
   static_cast<void>(FlushLocked());
@@ -64,19 +67,27 @@ void Reply::BeginAnswer(std::string_view content_type, const Json& versions, con
                      {"Lacuna-Releases", Dump(releases)}};
 }
 
-Status Reply::Data(std::string_view piece) {
-  if (piece.size() > std::numeric_limits<uint32_t>::max()) {
+Status Reply::BeginPiece(uint64_t bytes) {
+  if (bytes > std::numeric_limits<uint32_t>::max()) {
     return Fail(Code::kInvalid, "too_large",
                 "one batch of the result is over 4 GB; select smaller values");
   }
   const std::scoped_lock lock(mutex_);
-  if (framed_) unsent_.body += FrameHead(FrameKind::kData, piece.size());
-  if (unsent_.body.size() + piece.size() <= kUnsentBytesMax) {
-    unsent_.body += piece;
+  if (framed_) unsent_.body += FrameHead(FrameKind::kData, bytes);
+  piece_bytes_left_ = bytes;
+  return {};
+}
+
+Status Reply::Data(std::string_view bytes) {
+  const std::scoped_lock lock(mutex_);
+  piece_bytes_left_ -= bytes.size();
+  if (unsent_.body.size() + bytes.size() <= kUnsentBytesMax && (piece_bytes_left_ > 0 || !in_piece_)) {
+    unsent_.body += bytes;
     return {};
   }
   LACUNA_TRY(FlushLocked());
-  return Sent(exchange_.Write(piece));
+  in_piece_ = piece_bytes_left_ > 0;
+  return Sent(exchange_.Write(bytes));
 }
 
 Status Reply::EndAnswer(const Json& stats) {
@@ -99,7 +110,7 @@ void Reply::EndWithError(const Error& error) {
   if (error.code == Code::kStale) body["last_confirmed"] = last_confirmed_;
 
   const std::scoped_lock lock(mutex_);
-  if (ended_ || (head_sent_ && !framed_)) return;
+  if (ended_ || (head_sent_ && (!framed_ || in_piece_))) return;
   if (head_sent_) {
     unsent_.body.clear();
     AddFrameLocked(FrameKind::kFailure, body);

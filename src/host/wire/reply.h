@@ -25,7 +25,8 @@ class Reply final : public Listener {
 
   void BeginAnswer(std::string_view content_type, const Json& versions,
                    const Json& releases) override;
-  Status Data(std::string_view piece) override;
+  Status BeginPiece(uint64_t bytes) override;
+  Status Data(std::string_view bytes) override;
   Status EndAnswer(const Json& stats);
 
   Status EndWith(const Json& body);
@@ -45,6 +46,8 @@ class Reply final : public Listener {
   std::mutex mutex_;
   net::Response unsent_;
   Json last_confirmed_ = Json::object();
+  uint64_t piece_bytes_left_ = 0;
+  bool in_piece_ = false;  // The client has some of a piece, and not all.
   bool head_sent_ = false;
   bool ended_ = false;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "host/wire/json_outline.h"
 #include "host/wire/request.h"
 
 namespace lacuna::host {
@@ -11,6 +12,9 @@ namespace {
 
 // Copying and printing JSON recurse, so depth must be bounded where it comes in.
 constexpr size_t kJsonDepthMax = 16;
+constexpr size_t kValuesMax = 20'000;
+
+Error TooDeep() { return BadRequest("the request nests deeper than {} levels", kJsonDepthMax); }
 
 // JSON text has no binary values, so that type is free to hold a number's digits.
 class Builder final : public Json::json_sax_t {
@@ -26,7 +30,7 @@ class Builder final : public Json::json_sax_t {
   bool number_integer(int64_t value) override { return Add(value); }
   bool number_unsigned(uint64_t value) override { return Add(value); }
   bool number_float(double value, const std::string& text) override {
-    return Add(in_params_ ? Json::binary({text.begin(), text.end()}) : Json(value));
+    return Add(is_params_ ? Json::binary({text.begin(), text.end()}) : Json(value));
   }
   bool string(std::string& value) override { return Add(std::move(value)); }
   bool binary(binary_t& /*value*/) override { return false; }
@@ -38,7 +42,6 @@ class Builder final : public Json::json_sax_t {
     return true;
   }
   bool key(std::string& name) override {
-    if (open_.size() == 1) in_params_ = is_params_ || name == "params";
     key_ = std::move(name);
     return true;
   }
@@ -50,7 +53,7 @@ class Builder final : public Json::json_sax_t {
   }
 
  private:
-  explicit Builder(bool is_params) : is_params_(is_params), in_params_(is_params) {}
+  explicit Builder(bool is_params) : is_params_(is_params) {}
 
   Json& Place(Json value) {
     if (open_.empty()) return root_ = std::move(value);
@@ -64,39 +67,39 @@ class Builder final : public Json::json_sax_t {
   bool Open(Json container) {
     open_.push_back(&Place(std::move(container)));
     if (open_.size() <= kJsonDepthMax + 1) return true;
-    failure_ = BadRequest("the request nests deeper than {} levels", kJsonDepthMax);
+    failure_ = TooDeep();
     return false;
   }
 
   const bool is_params_;
-  bool in_params_;
   Json root_;
   std::vector<Json*> open_;
   std::string key_;
   Status failure_;
 };
 
-std::string AsWritten(const Json& value) {
-  if (const auto number = WrittenNumber(value)) return std::string(*number);
-  if (!value.is_structured()) return Dump(value);
-  std::string text;
-  for (const auto& [key, item] : value.items()) {
-    text += std::format("{}{}{}", text.empty() ? "" : ",", value.is_object() ? Dump(key) + ':' : "",
-                        AsWritten(item));
-  }
-  return value.is_object() ? '{' + text + '}' : '[' + text + ']';
-}
-
 }  // namespace
 
 Result<Json> ParseParams(std::string_view text) { return Builder::Parse(text, /*is_params=*/true); }
 
 Result<Json> ParseRequestJson(std::string_view text) {
+  const JsonOutline outline = OutlineRequest(text);
+  if (outline.depth > kJsonDepthMax + 1) return TooDeep();
+  if (outline.values > kValuesMax) {
+    return Fail(Code::kInvalid, "too_large",
+                "the request has over {} values besides its 'params'; send fewer", kValuesMax);
+  }
+  std::string rest;
+  if (!outline.params.empty()) {
+    const auto start = static_cast<size_t>(outline.params.data() - text.data());
+    text = rest.append(text, 0, start).append("null").append(text, start + outline.params.size());
+  }
   LACUNA_ASSIGN(Json request, Builder::Parse(text, /*is_params=*/false));
   if (!request.is_object()) return BadRequest("the request must be a JSON object");
-  const auto params = request.find("params");
-  if (params != request.end() && params->is_structured() && !params->empty())
-    *params = AsWritten(*params);
+  if (request.contains("params") && request["params"].is_structured()) {
+    return BadRequest("write the key 'params' once, and without escapes");
+  }
+  if (!outline.params.empty()) request["params"] = outline.params;
   return request;
 }
 

@@ -10,7 +10,7 @@
 namespace lacuna::host {
 
 // An array or an object under the key "params" becomes a string of JSON, as a client may also send
-// it.
+// it. That is not parsed, or even checked, since it may be large.
 Result<Json> ParseRequestJson(std::string_view text);
 
 // A number that is not a 64-bit integer is kept as it was written.

@@ -32,6 +32,8 @@ class Exchange {
   virtual const RequestHead& request() const = 0;
   // The client's certificate; null without TLS.
   virtual const Identity* peer() const = 0;
+  // The id of the user who connected, on a Unix socket.
+  virtual std::optional<uint32_t> peer_user() const = 0;
   // Stops when the client has gone or the server stops. One token serves a whole connection.
   virtual std::stop_token stop_token() const = 0;
 

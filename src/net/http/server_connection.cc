@@ -1,6 +1,7 @@
 #include "net/http/server_connection.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include <array>
 #include <exception>
@@ -28,11 +29,17 @@ Response Plain(int status, std::string text) {
 class BlockingExchange final : public Exchange {
  public:
   // `body` is the request's, if it has been read already.
-  BlockingExchange(AsyncExchange& inner, Executor executor, std::optional<std::string> body)
-      : inner_(inner), executor_(std::move(executor)), body_(std::move(body)) {}
+  BlockingExchange(AsyncExchange& inner, int socket, Executor executor, std::optional<std::string> body)
+      : inner_(inner), socket_(socket), executor_(std::move(executor)), body_(std::move(body)) {}
 
   const RequestHead& request() const override { return inner_.request(); }
   const Identity* peer() const override { return inner_.peer(); }
+  std::optional<uint32_t> peer_user() const override {
+    ucred user{};
+    socklen_t size = sizeof user;
+    const bool known = ::getsockopt(socket_, SOL_SOCKET, SO_PEERCRED, &user, &size) == 0;
+    return known && user.uid != static_cast<uid_t>(-1) ? std::optional(user.uid) : std::nullopt;
+  }
   std::stop_token stop_token() const override { return inner_.stop_token(); }
 
   Result<std::string_view> ReadSome() override {
@@ -63,6 +70,7 @@ class BlockingExchange final : public Exchange {
   }
 
   AsyncExchange& inner_;
+  const int socket_;
   Executor executor_;
   const std::optional<std::string> body_;
   bool body_given_ = false;
@@ -172,7 +180,7 @@ class ServerExchange final : public AsyncExchange {
       Result<std::string> read = co_await ReadBody(kEarlyBodyBytesMax);
       if (read.ok()) body = *std::move(read);  // The handler's own read repeats a failure.
     }
-    BlockingExchange blocking(*this, co_await boost::asio::this_coro::executor, std::move(body));
+    BlockingExchange blocking(*this, stream_.socket().fd(), co_await boost::asio::this_coro::executor, std::move(body));
     co_await Offload([&] { handler(blocking); });
   }
 

@@ -1,0 +1,71 @@
+#include "host/pool/memory_plan.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace lacuna::host {
+namespace {
+
+// Each query may count on this much, which a scan with a small result needs.
+constexpr uint64_t kTenantBytesMin = 48'000'000;
+// Queries that fill the memory must not keep a small one waiting.
+constexpr size_t kTenantsAlwaysAdmitted = 3;
+// About what the kernel can fault in for one thread.
+constexpr uint64_t kGrowthBytesPerMicrosecond = 3000;
+constexpr std::chrono::microseconds kLookIntervalMin(1000);
+constexpr std::chrono::microseconds kLookIntervalMax(50'000);
+
+uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
+
+template <typename Test>
+std::optional<size_t> Largest(std::span<const Tenant> tenants, const Test& eligible) {
+  std::optional<size_t> largest;
+  for (size_t i = 0; i < tenants.size(); ++i) {
+    if (!eligible(tenants[i])) continue;
+    if (!largest || tenants[i].bytes > tenants[*largest].bytes) largest = i;
+  }
+  return largest;
+}
+
+}  // namespace
+
+bool MemoryPlan::HasRoomForAnother(uint64_t fixed_bytes, std::span<const Tenant> tenants) const {
+  uint64_t promised = fixed_bytes + kTenantBytesMin;
+  for (const Tenant& tenant : tenants) promised += std::max(tenant.bytes, kTenantBytesMin);
+  return tenants.size() < kTenantsAlwaysAdmitted || !IsNearLimit(promised);
+}
+
+uint64_t MemoryPlan::Allowance(uint64_t fixed_bytes, std::span<const Tenant> tenants,
+                               size_t index) const {
+  const uint64_t room = Less(kill_bytes(), fixed_bytes);
+  uint64_t left = room;
+  for (size_t i = 0; i < tenants.size(); ++i) {
+    // One that is answering may take the memory of those that can still be run again.
+    if (i == index || (tenants[index].answering && !tenants[i].answering)) continue;
+    left = Less(left, tenants[i].bytes);
+  }
+  return std::max({left, room / tenants.size(), kTenantBytesMin});
+}
+
+std::optional<size_t> MemoryPlan::Victim(uint64_t fixed_bytes,
+                                         std::span<const Tenant> tenants) const {
+  uint64_t total = fixed_bytes;
+  for (const Tenant& tenant : tenants) total += tenant.bytes;
+  if (total <= kill_bytes()) return std::nullopt;
+  const auto large = [](const Tenant& tenant) { return tenant.bytes > kTenantBytesMin; };
+  // In order of the harm done. The first is run again, and its user notices only a delay.
+  auto victim = Largest(tenants, [&](auto& it) { return large(it) && !it.answering && !it.alone; });
+  if (!victim) victim = Largest(tenants, [&](auto& it) { return large(it) && !it.answering; });
+  if (!victim) victim = Largest(tenants, [&](auto& it) { return large(it) && it.stalled; });
+  if (!victim) victim = Largest(tenants, large);
+  return victim;
+}
+
+Duration MemoryPlan::LookInterval(uint64_t total_bytes, size_t threads) const {
+  const std::chrono::microseconds until_full(Less(kill_bytes(), total_bytes) /
+                                             kGrowthBytesPerMicrosecond /
+                                             std::max<size_t>(threads, 1));
+  return std::clamp(until_full, kLookIntervalMin, kLookIntervalMax);
+}
+
+}  // namespace lacuna::host

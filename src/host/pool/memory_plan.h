@@ -1,0 +1,47 @@
+// How the workers share the memory limit. These are only the rules: the pool applies them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/clock.h"
+
+namespace lacuna::host {
+
+// A worker that is running a query.
+struct Tenant {
+  uint64_t bytes = 0;
+  bool answering = false;  // It has sent a byte, so it can't be run again.
+  bool stalled = false;    // Its client has stopped reading.
+  bool alone = false;      // It is being run again already.
+};
+
+// `fixed_bytes` is all that is not a tenant's. Idle workers are left out, since they go first.
+class MemoryPlan {
+ public:
+  explicit MemoryPlan(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  uint64_t limit_bytes() const { return limit_bytes_; }
+
+  bool HasRoomForAnother(uint64_t fixed_bytes, std::span<const Tenant> tenants) const;
+  // Near the limit, idle workers end and stalled readers give theirs up.
+  bool IsNearLimit(uint64_t total_bytes) const { return total_bytes > limit_bytes_ / 4 * 3; }
+  // Whether a query that fails beside this much might fit alone.
+  bool IsCrowd(uint64_t others_bytes) const { return others_bytes > limit_bytes_ / 8; }
+  // What a tenant should keep within, by spilling or by failing.
+  uint64_t Allowance(uint64_t fixed_bytes, std::span<const Tenant> tenants, size_t index) const;
+  // Who must be killed now, if anyone.
+  std::optional<size_t> Victim(uint64_t fixed_bytes, std::span<const Tenant> tenants) const;
+  // How long it is safe not to look, while this many threads may be filling memory.
+  Duration LookInterval(uint64_t total_bytes, size_t threads) const;
+
+ private:
+  // Memory grows between two looks, and until a kill has taken effect.
+  uint64_t kill_bytes() const { return limit_bytes_ - (limit_bytes_ / 12); }
+
+  uint64_t limit_bytes_;
+};
+
+}  // namespace lacuna::host

@@ -1,0 +1,262 @@
+#include "host/pool/pool.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <utility>
+
+#include "base/parallel.h"
+
+namespace lacuna::host {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kAloneWaitMax = seconds(60);
+constexpr Duration kSpillLookInterval = milliseconds(50);
+// The supervisor goes on looking for this long after a query, so the next need not wake it.
+constexpr Duration kWatchLinger = milliseconds(250);
+constexpr Duration kIdleLookInterval = seconds(5);
+// One idle worker stays for good, unless it has grown by more than its cache and this much.
+constexpr Duration kIdleTimeMax = seconds(30);
+constexpr uint64_t kIdleGrowthBytesMax = 64'000'000;
+constexpr size_t kRootsMax = 256;
+// A worker's page tables, and the template's pages that it has written and so copied.
+constexpr uint64_t kUnseenWorkerBytes = 4'000'000;
+
+uint64_t BytesIn(const Path& folder) {
+  uint64_t bytes = 0;
+  const Result<std::vector<std::string>> names = PosixFileSystem().List(folder);
+  if (!names.ok()) return 0;
+  for (const std::string& name : *names) {
+    const Result<FileInfo> info = PosixFileSystem().Stat(folder / name);
+    if (info.ok()) bytes += info->allocated_bytes;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+WorkerPool::WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, ThreadPool& helpers)
+    : settings_(std::move(settings)),
+      plan_(memory_bytes_max),
+      helpers_(helpers),
+      spawner_(settings_),
+      supervisor_([this](const std::stop_token& stop) { Supervise(stop); }) {}
+
+bool WorkerPool::AwaitTurn(std::unique_lock<std::mutex>& lock, Turn turn,
+                           const std::stop_token& stop) {
+  if (turn == Turn::kAlone) {
+    turn_changed_.wait_for(lock, stop, kAloneWaitMax, [this] {
+      uint64_t bytes = 0;
+      for (const Tenant& tenant : TenantsLocked()) bytes += tenant.bytes;
+      return alone_ == 0 && !plan_.IsCrowd(bytes);
+    });
+    ++alone_;
+  }
+  const uint64_t ticket = queue_.emplace_back(++last_ticket_);
+  const bool admitted = turn_changed_.wait(lock, stop, [&] {
+    if (queue_.front() != ticket) return false;
+    std::vector<Tenant> tenants = TenantsLocked();
+    tenants.resize(tenants.size() + starting_);
+    return plan_.HasRoomForAnother(fixed_bytes_, tenants);
+  });
+  std::erase(queue_, ticket);
+  if (!queue_.empty()) turn_changed_.notify_all();
+  return admitted && !stop.stop_requested();
+}
+
+Result<WorkerPool::Lease> WorkerPool::Take(Turn turn, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  Result<std::unique_ptr<Child>> process = Fail(Code::kCancelled, "cancelled", "it was cancelled");
+  if (AwaitTurn(lock, turn, stop)) {
+    while (!idle_.empty()) {
+      WorkerPtr worker = std::move(idle_.back());
+      idle_.pop_back();
+      if (!worker->process->HasEnded()) return LendLocked(std::move(worker), turn);
+      RetireLocked(std::move(worker));
+    }
+    ++starting_;
+    lock.unlock();
+    process = spawner_.StartWorker();
+    lock.lock();
+    --starting_;
+  }
+  if (!process.ok()) {
+    if (turn == Turn::kAlone) --alone_;
+    turn_changed_.notify_all();
+    return process.error();
+  }
+  ++usage_.workers_started;
+  auto worker = std::make_shared<Worker>();
+  worker->process = *std::move(process);
+  return LendLocked(std::move(worker), turn);
+}
+
+WorkerPool::Lease WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
+  worker->alone = turn == Turn::kAlone;
+  worker->reusable = false;
+  worker->answering = false;
+  worker->stalled = false;
+  worker->crowded = false;
+  busy_.push_back(worker);
+  if (!std::exchange(watching_, true)) work_began_.notify_one();
+  Worker* const lent = worker.get();
+  return {lent, [this, kept = std::move(worker)](Worker*) mutable { GiveBack(std::move(kept)); }};
+}
+
+void WorkerPool::GiveBack(WorkerPtr worker) {
+  // The engine keeps its spill folder, and much memory, until it ends.
+  const bool keep = worker->reusable && worker->roots.size() <= kRootsMax &&
+                    !PosixFileSystem().Stat(settings_.SpillFolderOf(worker->process->pid())).ok();
+  const std::scoped_lock lock(mutex_);
+  std::erase(busy_, worker);
+  if (worker->alone) --alone_;
+  worker->idle_since = Clock::now();
+  if (keep && !worker->condemned.stop_requested()) {
+    idle_.push_back(std::move(worker));
+  } else {
+    RetireLocked(std::move(worker));
+  }
+  turn_changed_.notify_all();
+}
+
+void WorkerPool::RetireLocked(WorkerPtr worker) {
+  worker->process->Kill();
+  // Freeing gigabytes takes a while.
+  const Path spill = settings_.SpillFolderOf(worker->process->pid());
+  helpers_.Run([ending = std::move(worker), spill] {
+    ending->process->AwaitEnd();
+    std::error_code ignored;  // The next start empties the folder too.
+    std::filesystem::remove_all(spill, ignored);
+  });
+}
+
+size_t WorkerPool::busy() const {
+  const std::scoped_lock lock(mutex_);
+  return busy_.size() + starting_;
+}
+
+uint64_t WorkerPool::MemoryOf(int pid) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::ranges::find(busy_, pid, [](auto& worker) { return worker->process->pid(); });
+  return found != busy_.end() ? (*found)->memory_bytes.load() : 0;
+}
+
+PoolUsage WorkerPool::usage() {
+  const std::scoped_lock lock(mutex_);
+  if (!watching_) MeasureLocked();
+  return usage_;
+}
+
+void WorkerPool::Supervise(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  Deadline next_spill_look;
+  for (Deadline watch_end; !stop.stop_requested();) {
+    MeasureLocked();
+    EnforceMemoryLocked();
+    if (Clock::now() >= next_spill_look) {
+      EnforceSpillLocked();
+      next_spill_look = After(kSpillLookInterval);
+    }
+    turn_changed_.notify_all();
+    if (!busy_.empty()) watch_end = After(kWatchLinger);
+    if (!idle_.empty()) watch_end = std::max(watch_end, idle_.back()->idle_since + kWatchLinger);
+    watching_ = Clock::now() < watch_end;
+    if (watching_) {
+      const size_t threads = std::max<size_t>(busy_.size(), 1) * settings_.engine.threads;
+      const Duration interval =
+          plan_.LookInterval(usage_.total_bytes, std::min(threads, CoreCount()));
+      work_began_.wait_for(lock, stop, interval, [] { return false; });
+    } else {
+      spill_bytes_ = 0;
+      work_began_.wait_for(lock, stop, kIdleLookInterval, [this] { return watching_; });
+    }
+  }
+}
+
+// The processes share the pages of the program's files, and workers share the template's others.
+void WorkerPool::MeasureLocked() {
+  const Residence shared = spawner_.template_residence();
+  uint64_t file_bytes = shared.file_bytes;
+  usage_.worker_bytes = 0;
+  const auto measure = [&](const WorkerPtr& worker) {
+    const Residence held = worker->process->residence();
+    file_bytes = std::max(file_bytes, held.file_bytes);
+    const uint64_t own = held.private_bytes - std::min(held.private_bytes, shared.private_bytes);
+    worker->memory_bytes = worker->condemned.stop_requested() ? 0 : own + kUnseenWorkerBytes;
+    usage_.worker_bytes += worker->memory_bytes;
+  };
+  std::ranges::for_each(busy_, measure);
+  std::ranges::for_each(idle_, measure);
+  const Residence daemon = OwnResidence();
+  fixed_bytes_ =
+      daemon.private_bytes + shared.private_bytes + std::max(file_bytes, daemon.file_bytes);
+  usage_.total_bytes = fixed_bytes_ + usage_.worker_bytes;
+  usage_.workers = busy_.size() + idle_.size();
+}
+
+std::vector<Tenant> WorkerPool::TenantsLocked() const {
+  std::vector<Tenant> tenants;
+  tenants.reserve(busy_.size());
+  for (const WorkerPtr& worker : busy_) {
+    tenants.push_back({worker->memory_bytes, worker->answering, worker->stalled, worker->alone});
+  }
+  return tenants;
+}
+
+void WorkerPool::EnforceMemoryLocked() {
+  uint64_t total_bytes = usage_.total_bytes;
+  while (!idle_.empty()) {
+    const Worker& oldest = *idle_.front();
+    const bool worn = oldest.memory_bytes > settings_.cache_bytes + kIdleGrowthBytesMax;
+    const bool unwanted =
+        (idle_.size() > 1 || worn) && Clock::now() > oldest.idle_since + kIdleTimeMax;
+    if (!unwanted && !plan_.IsNearLimit(total_bytes)) break;
+    total_bytes -= oldest.memory_bytes;
+    RetireLocked(std::move(idle_.front()));
+    idle_.pop_front();
+  }
+  tight_ = busy_.size() > 1 && plan_.IsNearLimit(total_bytes);
+
+  const std::vector<Tenant> tenants = TenantsLocked();
+  uint64_t busy_bytes = 0;
+  for (const Tenant& tenant : tenants) busy_bytes += tenant.bytes;
+  for (size_t i = 0; i < busy_.size(); ++i) {
+    Worker& worker = *busy_[i];
+    if (plan_.IsCrowd(busy_bytes - tenants[i].bytes)) worker.crowded = true;
+    const uint64_t allowance = plan_.Allowance(fixed_bytes_, tenants, i) - kUnseenWorkerBytes +
+                               spawner_.template_residence().private_bytes;
+    if (std::exchange(worker.allowance_bytes, allowance) != allowance) {
+      SetAllowance(worker.process->pid(), allowance);
+    }
+  }
+  if (const auto victim = plan_.Victim(fixed_bytes_, tenants)) CondemnLocked(*busy_[*victim]);
+}
+
+// Each engine keeps to the limit by itself, but several together could pass it.
+void WorkerPool::EnforceSpillLocked() {
+  uint64_t total_bytes = 0;
+  size_t spilling = 0;
+  for (const WorkerPtr& worker : busy_) {
+    const bool counts = !worker->condemned.stop_requested();
+    worker->spill_bytes = counts ? BytesIn(settings_.SpillFolderOf(worker->process->pid())) : 0;
+    total_bytes += worker->spill_bytes;
+    spilling += worker->spill_bytes > 0 ? 1 : 0;
+  }
+  spill_bytes_ = total_bytes;
+  if (spilling < 2 || total_bytes <= settings_.engine.spill_bytes_max) return;
+  Worker& victim = **std::ranges::max_element(busy_, {}, [](const WorkerPtr& worker) {
+    return std::pair(worker->spill_bytes > 0 && !worker->answering, worker->spill_bytes);
+  });
+  victim.crowded = true;
+  CondemnLocked(victim);
+}
+
+void WorkerPool::CondemnLocked(Worker& worker) {
+  ++usage_.workers_condemned;
+  worker.condemned.request_stop();
+  worker.process->Kill();
+}
+
+}  // namespace lacuna::host

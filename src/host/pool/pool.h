@@ -1,0 +1,121 @@
+// The daemon's workers: who gets one, and who is ended when memory runs out.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "base/thread_pool.h"
+#include "format/root.h"
+#include "host/pool/child.h"
+#include "host/pool/memory_plan.h"
+
+namespace lacuna::host {
+
+// Only the holder of its lease touches it, unless a member says otherwise.
+struct Worker {
+  std::unique_ptr<Child> process;
+  uint64_t jobs_done = 0;
+  bool reusable = false;  // It is between jobs.
+  // As in the worker's ParsedMetadata.
+  std::map<std::string, std::shared_ptr<const format::Root>> roots;
+
+  // The holder tells the pool.
+  std::atomic<bool> answering = false;
+  std::atomic<bool> stalled = false;
+
+  // The pool tells the holder.
+  std::stop_source condemned;  // It took too much memory or spill space, and has been killed.
+  std::atomic<bool> crowded = false;  // Other queries held much memory during this lease.
+  std::atomic<uint64_t> memory_bytes = 0;
+
+  // The pool's own, under its mutex.
+  bool alone = false;
+  uint64_t allowance_bytes = 0;
+  uint64_t spill_bytes = 0;
+  Clock::time_point idle_since;
+};
+
+struct PoolUsage {
+  uint64_t workers = 0;
+  uint64_t worker_bytes = 0;
+  uint64_t total_bytes = 0;  // with the daemon's own
+  uint64_t workers_started = 0;
+  uint64_t workers_condemned = 0;
+};
+
+// Thread-safe. Leases must end before it does.
+class WorkerPool {
+ public:
+  // Gives the worker back when it ends. One that is not reusable is then killed.
+  using Lease = std::shared_ptr<Worker>;
+  enum class Turn : uint8_t {
+    kShared,
+    kAlone,  // For a query that was crowded out. It waits a while for other large ones to end.
+  };
+
+  // `memory_bytes_max` is for the daemon and all its children. `helpers` must outlive the pool.
+  WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, ThreadPool& helpers);
+
+  // Waits for its turn, until there is memory for one more. Fails with kCancelled, or as Spawner.
+  Result<Lease> Take(Turn turn, const std::stop_token& stop);
+
+  // How many leases there are.
+  size_t busy() const;
+  // Whether several queries together are near the limit.
+  bool tight() const { return tight_; }
+  PoolUsage usage();
+  uint64_t spill_bytes() const { return spill_bytes_; }
+  // 0 unless that process is running a query.
+  uint64_t MemoryOf(int pid) const;
+  const WorkerSettings& settings() const { return settings_; }
+  uint64_t memory_bytes_max() const { return plan_.limit_bytes(); }
+
+ private:
+  using WorkerPtr = std::shared_ptr<Worker>;
+
+  bool AwaitTurn(std::unique_lock<std::mutex>& lock, Turn turn, const std::stop_token& stop);
+  Lease LendLocked(WorkerPtr worker, Turn turn);
+  void GiveBack(WorkerPtr worker);
+  void RetireLocked(WorkerPtr worker);
+  void Supervise(const std::stop_token& stop);
+  void MeasureLocked();
+  std::vector<Tenant> TenantsLocked() const;
+  void EnforceMemoryLocked();
+  void EnforceSpillLocked();
+  void CondemnLocked(Worker& worker);
+
+  const WorkerSettings settings_;
+  const MemoryPlan plan_;
+  ThreadPool& helpers_;
+  Spawner spawner_;
+  std::atomic<bool> tight_ = false;
+  std::atomic<uint64_t> spill_bytes_ = 0;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any turn_changed_;
+  std::condition_variable_any work_began_;
+  std::deque<uint64_t> queue_;  // of tickets
+  uint64_t last_ticket_ = 0;
+  size_t starting_ = 0;  // turns whose workers are being forked
+  size_t alone_ = 0;     // turns of that kind
+  std::vector<WorkerPtr> busy_;
+  std::deque<WorkerPtr> idle_;  // the last to be used is last
+  uint64_t fixed_bytes_ = 0;    // of the daemon, the template and the program's code
+  bool watching_ = false;
+  PoolUsage usage_;
+  std::jthread supervisor_;
+};
+
+}  // namespace lacuna::host

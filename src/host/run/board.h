@@ -1,0 +1,51 @@
+// The queries that are running on this host, and those that ended last.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "host/run/activity.h"
+
+namespace lacuna::host {
+
+// Further queries are refused as host_busy.
+inline constexpr size_t kQueriesRunningMax = 256;
+// So many queries whose clients have stopped reading don't count as running.
+inline constexpr size_t kQueriesStalledMax = 512;
+inline constexpr size_t kQueriesLoggedMax = 1000;
+
+struct EndedQuery {
+  QueryRecord record;
+  Status outcome;
+};
+
+// Thread-safe. Each user sees only their own queries, and the owner sees all.
+class QueryBoard {
+ public:
+  // Gives the query its id. Whether or not this succeeds, Leave must follow.
+  Status Enter(Activity& activity);
+  void Leave(const Activity& activity, Status outcome);
+
+  // The oldest first.
+  std::vector<QueryRecord> Running(const User& viewer) const;
+  std::vector<EndedQuery> Ended(const User& viewer) const;
+  // Fails with kNotFound (no_such_query).
+  Status Cancel(uint64_t id, const User& user);
+
+  // The longest that a query has now been waiting for a worker, or for room on the disk.
+  Duration longest_wait() const;
+
+ private:
+  mutable std::mutex mutex_;
+  uint64_t last_id_ = 0;
+  std::map<uint64_t, Activity*> running_;
+  std::deque<EndedQuery> ended_;
+};
+
+}  // namespace lacuna::host

@@ -1,0 +1,211 @@
+#include "host/run/outbox.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/text.h"
+#include "host/pool/pool.h"
+#include "host/run/board.h"
+#include "host/spill_account.h"
+
+namespace lacuna::host {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A listener takes this much without waiting for its client, so it needs no other thread.
+constexpr uint64_t kDirectBytesMax = uint64_t{48} << 10;
+constexpr uint64_t kMemoryBytesMax = uint64_t{8} << 20;
+// One piece may take this share of the host's memory, since it leaves only when it is whole.
+constexpr uint64_t kPiecePartsOfMemory = 32;
+constexpr uint64_t kSpoolAheadBytesMax = 256'000'000;
+constexpr uint64_t kSpoolBytesMax = 4'000'000'000;
+constexpr Duration kLookInterval = milliseconds(50);
+// How long one block may take to leave, and how long another query may wait, before each step.
+constexpr Duration kSpoolForOthersAfter = milliseconds(100);
+constexpr Duration kStalledAfter = milliseconds(1000);
+constexpr Duration kGiveUpAfter = milliseconds(2000);
+
+// So that a hole frees all of a block's space.
+uint64_t InWholeFileBlocks(uint64_t bytes) {
+  constexpr uint64_t kFileBlockBytes = 4096;
+  return (bytes + kFileBlockBytes - 1) / kFileBlockBytes * kFileBlockBytes;
+}
+
+}  // namespace
+
+Outbox::~Outbox() {
+  std::unique_lock lock(mutex_);
+  DropUnbegunLocked();
+  closed_ = true;
+  changed_.notify_all();
+  changed_.wait(lock, [this] { return !sending_; });
+  parts_.spill.Unspool(spooled_bytes_);
+}
+
+Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter) {
+  const uint64_t size = block.size();
+  if (size == 0 || (piece_bytes == 0) == (piece_bytes_left_ == 0) ||
+      size > piece_bytes + piece_bytes_left_) {
+    return Fail(Code::kInvalid, "engine_bug", "a worker garbled its answer; please report this query");
+  }
+  piece_bytes_left_ += piece_bytes - size;
+  bytes_added_ += size;
+  waiter.activity.bytes_sent += size;
+  Block added{.piece_bytes = piece_bytes, .size = size, .bytes = std::move(block)};
+  if (bytes_added_ <= kDirectBytesMax && size == piece_bytes) return Deliver(added);
+  bytes_added_ += kDirectBytesMax;
+
+  std::unique_lock lock(mutex_);
+  blocks_.push_back(std::move(added));
+  memory_bytes_ += size;
+  if (piece_bytes_left_ == 0) {
+    ready_ = blocks_.size();
+    changed_.notify_all();
+    if (status_.ok() && !std::exchange(sending_, true)) parts_.helpers.Run([this] { Send(); });
+  }
+  const uint64_t piece_bytes_max =
+      std::max(kMemoryBytesMax, parts_.workers.memory_bytes_max() / kPiecePartsOfMemory);
+  return Await(lock, waiter, [&] {
+    if (memory_bytes_ <= kMemoryBytesMax) return true;
+    if (ready_ > 0 || writing_since_) return false;
+    if (memory_bytes_ <= piece_bytes_max || SpoolLocked(kSpoolBytesMax)) return true;
+    status_ = Fail(Code::kMissing, "out_of_memory",
+                   "one batch of the result fits neither in memory nor on the disk; select smaller "
+                   "values, or raise memory_limit or disk_budget");
+    return true;
+  });
+}
+
+Status Outbox::Drain(const Waiter& waiter) {
+  std::unique_lock lock(mutex_);
+  return Await(lock, waiter, [this] { return ready_ == 0 && !writing_since_; });
+}
+
+Status Outbox::Await(std::unique_lock<std::mutex>& lock, const Waiter& waiter,
+                     const std::function<bool()>& done) {
+  const Timeline::Wait wait(waiter.activity.timeline, Phase::kClient);
+  const auto set_stalled = [&](bool stalled) {
+    if (waiter.activity.stalled.exchange(stalled) != stalled && waiter.on_stall) {
+      waiter.on_stall(stalled);
+    }
+  };
+  while (status_.ok() && !done()) {
+    const Duration stalled_for = writing_since_ ? Clock::now() - *writing_since_ : Duration();
+    set_stalled(stalled_for >= kStalledAfter);
+    if (waiter.stop.stop_requested()) {
+      status_ = Fail(Code::kCancelled, "cancelled", "the query was cancelled");
+    } else if (const Status relieved = RelieveLocked(stalled_for); !relieved.ok()) {
+      if (!done()) status_ = relieved;
+    } else {
+      changed_.wait_for(lock, waiter.stop, kLookInterval, [&] { return !status_.ok() || done(); });
+    }
+  }
+  if (!writing_since_) set_stalled(false);
+  if (!status_.ok()) DropUnbegunLocked();
+  return status_;
+}
+
+// Fails if the query is in another's way, and can't get out of it.
+Status Outbox::RelieveLocked(Duration stalled_for) {
+  if (memory_bytes_ == 0 || stalled_for < kSpoolForOthersAfter) return {};
+  const Duration others_wait = parts_.board.longest_wait();
+  if (others_wait < kSpoolForOthersAfter && !parts_.workers.tight()) {
+    const uint64_t ahead = std::min(kSpoolAheadBytesMax, parts_.spill.spool_bytes_max() / 4);
+    if (stalled_for >= kStalledAfter) SpoolLocked(std::max(ahead, spooled_bytes_));
+    return {};
+  }
+  if (SpoolLocked(kSpoolBytesMax) || std::min(stalled_for, others_wait) < kGiveUpAfter) return {};
+  return Fail(Code::kMissing, "reader_stalled",
+              "the client read nothing for {} while other queries waited, and the rest of the "
+              "answer does not fit on the disk; run it again into a file, or add a LIMIT",
+              FormatDuration(stalled_for));
+}
+
+bool Outbox::OpenSpoolLocked() {
+  if (spool_) return true;
+  const Path path = parts_.workers.settings().engine.spill_folder / HexEncode(RandomBytes(8));
+  auto opened = PosixFileSystem().Open(path, OpenMode::kReplace);
+  if (!opened.ok() || !PosixFileSystem().Remove(path).ok()) return false;
+  spool_ = *std::move(opened);
+  return true;
+}
+
+// Returns whether no block is left in memory.
+bool Outbox::SpoolLocked(uint64_t own_bytes_max) {
+  if (spooled_bytes_ + memory_bytes_ > own_bytes_max || !OpenSpoolLocked()) return false;
+  for (auto block = blocks_.rbegin(); block != blocks_.rend() && memory_bytes_ > 0; ++block) {
+    if (block->bytes.empty()) continue;
+    if (!parts_.spill.TrySpool(block->size)) return false;
+    if (!spool_->Write(spool_end_, block->bytes).ok()) {
+      parts_.spill.Unspool(block->size);
+      return false;
+    }
+    block->offset = spool_end_;
+    block->hash = FastHash(std::exchange(block->bytes, {}));
+    spool_end_ += InWholeFileBlocks(block->size);
+    spooled_bytes_ += block->size;
+    memory_bytes_ -= block->size;
+  }
+  return true;
+}
+
+void Outbox::DropUnbegunLocked() {
+  const auto unbegun = std::ranges::find_if(blocks_, [](auto& block) { return block.piece_bytes > 0; });
+  uint64_t unspooled = 0;
+  for (const Block& block : std::ranges::subrange(unbegun, blocks_.end())) {
+    memory_bytes_ -= block.bytes.size();
+    if (block.bytes.empty() && Free(block).ok()) unspooled += block.size;
+  }
+  spooled_bytes_ -= unspooled;
+  parts_.spill.Unspool(unspooled);
+  blocks_.erase(unbegun, blocks_.end());
+  ready_ = std::min(ready_, blocks_.size());
+}
+
+void Outbox::Send() {
+  std::unique_lock lock(mutex_);
+  for (Status sent; sent.ok();) {
+    changed_.wait(lock, [this] { return ready_ > 0 || closed_; });
+    if (ready_ == 0) break;
+    Block block = std::move(blocks_.front());
+    blocks_.pop_front();
+    --ready_;
+    const bool spooled = block.bytes.empty();
+    memory_bytes_ -= block.bytes.size();
+    writing_since_ = Clock::now();
+    changed_.notify_all();
+    lock.unlock();
+    sent = Deliver(block);
+    const bool freed = spooled && Free(block).ok();
+    lock.lock();
+    writing_since_.reset();
+    if (freed) {
+      spooled_bytes_ -= block.size;
+      parts_.spill.Unspool(block.size);
+    }
+    if (status_.ok()) status_ = sent;
+    changed_.notify_all();
+  }
+  sending_ = false;
+  changed_.notify_all();
+}
+
+Status Outbox::Free(const Block& block) {
+  return spool_->PunchHole(block.offset, InWholeFileBlocks(block.size));
+}
+
+Status Outbox::Deliver(Block& block) {
+  if (block.bytes.empty()) {
+    LACUNA_ASSIGN(block.bytes, spool_->ReadString(block.offset, block.size));
+    if (FastHash(block.bytes) != block.hash) {
+      return Fail(Code::kCorrupt, "spool_damaged",
+                  "the disk damaged an answer that was waiting to be read; run the query again");
+    }
+  }
+  if (block.piece_bytes > 0) LACUNA_TRY(listener_.BeginPiece(block.piece_bytes));
+  return listener_.Data(block.bytes);
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,87 @@
+// An answer on its way from a worker to a client that reads at its own pace.
+//
+// A little waits in memory, and then the worker waits. But a worker is too large to keep for a client
+// that has stopped reading, so the rest of that answer is *spooled* to a file: some of it in any
+// case, and as much as there is room for once another query needs what this one holds.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "host/listener.h"
+#include "host/parts.h"
+#include "host/run/activity.h"
+
+namespace lacuna::host {
+
+// For one thread. Another gives the listener whole pieces, in order. After a failure every call
+// fails: with kCancelled, or with kMissing (reader_stalled, out_of_memory).
+class Outbox {
+ public:
+  // Who waits, and until when. `on_stall` hears whether the client has stopped reading.
+  struct Waiter {
+    Activity& activity;
+    std::stop_token stop;
+    std::function<void(bool stalled)> on_stall;
+  };
+
+  Outbox(const Parts& parts, Listener& listener) : parts_(parts), listener_(listener) {}
+  Outbox(const Outbox&) = delete;
+  Outbox& operator=(const Outbox&) = delete;
+  // Drops the pieces that have not begun to leave, and waits for one that has.
+  ~Outbox();
+
+  // `piece_bytes` is the size of the piece that this block starts, or 0 if it continues one.
+  Status Add(std::string block, uint64_t piece_bytes, const Waiter& waiter);
+  // Waits until the listener has had every whole piece.
+  Status Drain(const Waiter& waiter);
+
+ private:
+  struct Block {
+    uint64_t piece_bytes = 0;
+    uint64_t size = 0;
+    std::string bytes;  // empty once it is spooled
+    uint64_t offset = 0;
+    uint64_t hash = 0;
+  };
+
+  Status Await(std::unique_lock<std::mutex>& lock, const Waiter& waiter,
+               const std::function<bool()>& done);
+  Status RelieveLocked(Duration stalled_for);
+  bool SpoolLocked(uint64_t own_bytes_max);
+  bool OpenSpoolLocked();
+  void DropUnbegunLocked();
+  void Send();
+  Status Free(const Block& block);
+  Status Deliver(Block& block);
+
+  const Parts& parts_;
+  Listener& listener_;
+  uint64_t bytes_added_ = 0;
+  uint64_t piece_bytes_left_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Status status_;
+  std::deque<Block> blocks_;
+  size_t ready_ = 0;  // The first blocks, whose pieces are whole.
+  uint64_t memory_bytes_ = 0;
+  std::optional<Clock::time_point> writing_since_;
+  bool sending_ = false;  // The other thread has started, and has not ended.
+  bool closed_ = false;
+
+  std::unique_ptr<File> spool_;
+  uint64_t spool_end_ = 0;
+  uint64_t spooled_bytes_ = 0;  // and not yet sent
+};
+
+}  // namespace lacuna::host

@@ -1,0 +1,59 @@
+#include "host/run/restarts.h"
+
+#include <spdlog/spdlog.h>
+
+#include <vector>
+
+#include "host/metrics.h"
+
+namespace lacuna::host {
+namespace {
+
+constexpr int kWorkersPerJobMax = 4;
+
+Result<WorkerPool::Lease> AwaitWorker(const SessionParts& session, WorkerPool::Turn turn) {
+  const Timeline::Wait wait(session.activity.timeline, Phase::kQueue);
+  return session.parts.workers.Take(turn, session.activity.stop());
+}
+
+bool MightFareBetter(const Error& error, const Worker& worker, bool was_new) {
+  if (worker.answering) return false;
+  if (error.reason == kOutOfMemory) return worker.crowded;
+  // An earlier query may have done the harm.
+  if (error.reason == kEngineCrashed) return !was_new;
+  return error.reason == kWorkerLost;
+}
+
+}  // namespace
+
+Result<query::Outcome> RunInWorker(const SessionParts& session, const QuerySpec& spec,
+                                   query::Mode mode, const AnswerFormat& format) {
+  Job job{spec.sql, spec.time_zone, mode, {}, format.name, format.rows_max, format.width_max};
+  std::vector<std::string_view> inputs = {spec.params_json, spec.params_stream};
+  for (const auto& [name, stream] : spec.tables) {
+    job.table_names.push_back(name);
+    inputs.emplace_back(stream);
+  }
+  WorkerPool::Turn turn = WorkerPool::Turn::kShared;
+  for (int workers = 1, crashes = 0;; ++workers) {
+    LACUNA_ASSIGN(const WorkerPool::Lease worker, AwaitWorker(session, turn));
+    const bool was_new = worker->jobs_done == 0;
+    job.rivals = session.parts.workers.busy() - 1;
+    session.activity.worker = worker->process->pid();
+    Result<query::Outcome> outcome = RunSession(session, *worker, job, inputs);
+    session.activity.worker = 0;
+    if (outcome.ok()) return outcome;
+    const Error& error = outcome.error();
+    if (error.reason == kEngineCrashed || error.reason == kWorkerLost) {
+      spdlog::warn("query {} lost its worker: {}", session.activity.id.load(), error.message);
+    }
+    crashes += error.reason == kEngineCrashed ? 1 : 0;
+    if (workers == kWorkersPerJobMax || crashes > 1 || !MightFareBetter(error, *worker, was_new)) {
+      return outcome;
+    }
+    if (error.reason == kOutOfMemory) turn = WorkerPool::Turn::kAlone;
+    session.parts.metrics.QueryRestarted();
+  }
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,195 @@
+#include "host/run/session.h"
+
+#include <csignal>
+#include <condition_variable>
+#include <cstring>
+#include <mutex>
+#include <utility>
+
+#include "base/text.h"
+#include "host/run/worker_calls.h"
+
+namespace lacuna::host {
+namespace {
+
+// The longest that a sound worker sends is the list of a fill's chunks.
+constexpr uint64_t kMessagePartsOfMemory = 8;
+
+class Session {
+ public:
+  Session(const SessionParts& parts, Worker& worker)
+      : parts_(parts),
+        pool_(parts.parts.workers),
+        worker_(worker),
+        link_(worker.process->link()),
+        calls_(parts.source, parts.activity.timeline, worker,
+               2 * pool_.settings().engine.scan_footer_bytes_max, stop_.get_token()) {}
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() {
+    if (!worker_.reusable) worker_.process->Kill();
+    std::unique_lock lock(mutex_);
+    if (calls_aside_ == 0) return;
+    lock.unlock();
+    stop_.request_stop();
+    worker_.reusable = false;
+    worker_.process->Kill();
+    lock.lock();
+    call_ended_.wait(lock, [this] { return calls_aside_ == 0; });
+  }
+
+  Result<query::Outcome> Run(const Job& job, std::span<const std::string_view> inputs) {
+    const std::stop_callback cancel(parts_.activity.stop(), [this] {
+      worker_.process->Kill();
+      End();
+    });
+    const std::stop_callback condemn(worker_.condemned.get_token(), [this] { End(); });
+    link_.Queue(Kind::kJob, 0, job.Encode());
+    for (const std::string_view input : inputs.first(inputs.size() - 1)) {
+      link_.Queue(Kind::kInput, 0, input);
+    }
+    link_.Send(Kind::kInput, 0, inputs.back());
+    while (auto message = link_.Receive(pool_.memory_bytes_max() / kMessagePartsOfMemory)) {
+      if (message->kind == Kind::kDone) return Done(ByteReader(message->body));
+      const Status taken = Take(*std::move(message));
+      if (ended_.stop_requested()) break;
+      LACUNA_TRY(taken);
+    }
+    return WhyLost();
+  }
+
+ private:
+  void End() {
+    ended_.request_stop();
+    stop_.request_stop();
+  }
+
+  // A failure ends the worker.
+  Status Take(Message message) {
+    if (message.kind == Kind::kData) {
+      LACUNA_TRY(noted_);
+      if (!worker_.answering) return Garbled();
+      return parts_.answer->outbox.Add(std::move(message.body), message.tag,
+                                       {parts_.activity, ended_.get_token(),
+                                        [this](bool stalled) { worker_.stalled = stalled; }});
+    }
+    if (message.kind == Kind::kAbandon) {
+      stop_.request_stop();
+    } else if (message.tag == 0) {
+      CallReply unused;
+      if (noted_.ok()) noted_ = calls_.Answer(message.kind, message.body, unused);
+    } else if (!noted_.ok()) {
+      Reply(message.tag, noted_, {});
+    } else if (calls_.MayWait(message.kind)) {
+      AnswerAside(std::move(message));
+    } else {
+      Answer(message);
+    }
+    return {};
+  }
+
+  void Answer(const Message& call) {
+    CallReply reply;
+    const bool for_answer = call.kind == Kind::kRelease || call.kind == Kind::kStats;
+    const Status status =
+        for_answer ? AboutAnswer(call, reply.head) : calls_.Answer(call.kind, call.body, reply);
+    Reply(call.tag, status, reply);
+  }
+
+  void AnswerAside(Message call) {
+    const std::scoped_lock lock(mutex_);
+    ++calls_aside_;
+    parts_.parts.helpers.Run([this, call = std::move(call)] {
+      Answer(call);
+      const std::scoped_lock ending(mutex_);
+      --calls_aside_;
+      call_ended_.notify_one();
+    });
+  }
+
+  Status AboutAnswer(const Message& call, ByteWriter& out) {
+    if (parts_.answer == nullptr || worker_.answering != (call.kind == Kind::kStats)) {
+      return Garbled();
+    }
+    if (call.kind == Kind::kStats) {
+      LACUNA_ASSIGN(const Json stats, parts_.answer->stats(ByteReader(call.body).U64()));
+      out.Raw(Dump(stats));
+      return {};
+    }
+    LACUNA_ASSIGN(const AnswerPath::Released released, parts_.answer->release());
+    worker_.answering = true;
+    out.String(Dump(released.versions));
+    out.String(Dump(released.releases));
+    return {};
+  }
+
+  // If the worker has gone, the next Receive says so.
+  void Reply(uint64_t tag, const Status& status, const CallReply& reply) {
+    ByteWriter start;
+    WriteStatus(status, start);
+    std::vector<std::string_view> parts = {start.view(), reply.head.view()};
+    parts.insert(parts.end(), reply.tail.begin(), reply.tail.end());
+    link_.Send(Kind::kReply, tag, parts);
+  }
+
+  Result<query::Outcome> Done(ByteReader in) {
+    const Status status = ReadStatus(in);
+    query::Outcome outcome;
+    if (status.ok()) outcome = {in.U64(), static_cast<query::Foresight>(in.U8())};
+    if (!in.done()) return Garbled();
+    ++worker_.jobs_done;
+    // A worker that has met one of the engine's bugs, or its limit, may be in any state.
+    worker_.reusable = status.ok() || (status.error().reason != "engine_bug" &&
+                                       status.error().reason != kOutOfMemory);
+    // A helper may have sent its last reply, and not yet have said so.
+    std::unique_lock lock(mutex_);
+    call_ended_.wait_for(lock, std::chrono::seconds(1), [this] { return calls_aside_ == 0; });
+    LACUNA_TRY(noted_);
+    LACUNA_TRY(status);
+    if (parts_.answer != nullptr && !worker_.answering) return Garbled();
+    return outcome;
+  }
+
+  Error WhyLost() const {
+    if (auto why = parts_.activity.why_cancelled()) return *std::move(why);
+    if (worker_.condemned.stop_requested()) {
+      return Fail(Code::kMissing, kOutOfMemory,
+                  "the query does not fit in the host's {} of memory and {} of spill space; narrow "
+                  "it, or raise the host's limits",
+                  FormatSize(pool_.memory_bytes_max()),
+                  FormatSize(pool_.settings().engine.spill_bytes_max));
+    }
+    const int signal = worker_.process->AwaitEnd();
+    if (signal == SIGKILL || signal == SIGTERM) {
+      return Fail(Code::kMissing, kWorkerLost,
+                  "something outside the host killed the process that ran the query, as the kernel "
+                  "does when the machine is out of memory; run it again");
+    }
+    return Fail(Code::kInvalid, kEngineCrashed,
+                "the SQL engine crashed on this query ({}), as it does on values or SQL that nest "
+                "very deeply; no other query was affected",
+                signal != 0 ? ::sigdescr_np(signal) : "it exited");
+  }
+
+  const SessionParts& parts_;
+  const WorkerPool& pool_;
+  Worker& worker_;
+  Link& link_;
+  std::stop_source ended_;  // The worker has been killed.
+  std::stop_source stop_;   // That, or the query has failed in it.
+  WorkerCalls calls_;
+  Status noted_;  // The first failure of a call that has no reply.
+
+  std::mutex mutex_;
+  std::condition_variable call_ended_;
+  size_t calls_aside_ = 0;
+};
+
+}  // namespace
+
+Result<query::Outcome> RunSession(const SessionParts& session, Worker& worker, const Job& job,
+                                  std::span<const std::string_view> inputs) {
+  return Session(session, worker).Run(job, inputs);
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,48 @@
+// The daemon's side of one job: it answers a worker's calls until the worker is done or lost.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string_view>
+
+#include "base/result.h"
+#include "host/json.h"
+#include "host/parts.h"
+#include "host/pool/pool.h"
+#include "host/run/activity.h"
+#include "host/run/outbox.h"
+#include "host/worker/protocol.h"
+#include "query/engine.h"
+
+namespace lacuna::host {
+
+// The reasons of errors that come from a worker's end.
+inline constexpr std::string_view kOutOfMemory = "out_of_memory";
+inline constexpr std::string_view kWorkerLost = "worker_lost";
+inline constexpr std::string_view kEngineCrashed = "engine_crashed";
+
+// For Mode::kRun.
+struct AnswerPath {
+  struct Released {
+    Json versions;
+    Json releases;
+  };
+  std::function<Result<Released>()> release;
+  std::function<Result<Json>(uint64_t rows)> stats;
+  Outbox& outbox;
+};
+
+struct SessionParts {
+  const Parts& parts;
+  Activity& activity;
+  query::Source& source;
+  const AnswerPath* answer = nullptr;
+};
+
+// `inputs` are as Kind::kJob lists them. All the job's fills have ended when it returns, and the
+// worker is marked as reusable only if it finished. It trusts nothing that the worker says.
+Result<query::Outcome> RunSession(const SessionParts& session, Worker& worker, const Job& job,
+                                  std::span<const std::string_view> inputs);
+
+}  // namespace lacuna::host

@@ -1,0 +1,202 @@
+#include "host/run/worker_calls.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace lacuna::host {
+namespace {
+
+// The sizes first, then the bytes.
+template <typename T>
+void AddWanted(const std::vector<std::shared_ptr<const T>>& items, const std::vector<bool>& wanted,
+               CallReply& reply) {
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (!wanted[i]) continue;
+    reply.head.U64(items[i]->bytes().size());
+    reply.tail.emplace_back(items[i]->bytes());
+    reply.owners.push_back(items[i]);
+  }
+}
+
+}  // namespace
+
+Error Garbled() {
+  return Fail(Code::kInvalid, "engine_bug", "a worker sent nonsense; please report this query");
+}
+
+WorkerCalls::WorkerCalls(query::Source& source, Timeline& timeline, Worker& worker,
+                         uint64_t footer_bytes_max, std::stop_token stop)
+    : source_(source),
+      timeline_(timeline),
+      worker_(worker),
+      stop_(std::move(stop)),
+      footers_(footer_bytes_max) {}
+
+bool WorkerCalls::MayWait(Kind kind) const {
+  if (kind == Kind::kTakeComplete || kind == Kind::kRead) return true;
+  const std::scoped_lock lock(mutex_);
+  return kind == Kind::kStartFill && !fills_.empty();
+}
+
+Status WorkerCalls::Answer(Kind kind, std::string_view body, CallReply& reply) {
+  ByteReader in(body);
+  if (kind == Kind::kResolve) return Resolve(in, reply);
+  {
+    const Timeline::Wait wait(timeline_, Phase::kHeadCheck);
+    LACUNA_TRY(source_.Confirm());
+    if (kind == Kind::kListTables) {
+      LACUNA_ASSIGN(const std::vector<std::string> tables, source_.ListTables());
+      WriteTexts(tables, reply.head);
+    }
+  }
+  switch (kind) {
+    case Kind::kListTables:
+    case Kind::kConfirm:
+      return {};
+    case Kind::kPages:
+    case Kind::kFooters:
+      return Metadata(kind, in, reply);
+    case Kind::kStartFill:
+    case Kind::kMissingBytes:
+    case Kind::kExplain:
+      return AboutNeeds(kind, in, reply);
+    case Kind::kCheckSize:
+      return source_.CheckSize({std::string(in.String()), in.U64(), in.U64()});
+    case Kind::kTakeComplete:
+    case Kind::kRead:
+    case Kind::kFinish:
+    case Kind::kDropFill:
+      return AboutFill(kind, in, reply);
+    default:
+      return Garbled();
+  }
+}
+
+Status WorkerCalls::Resolve(ByteReader& in, CallReply& reply) {
+  const std::vector<std::string> tables = ReadTexts(in);
+  const Timeline::Wait wait(timeline_, Phase::kHeadCheck);
+  LACUNA_ASSIGN(const auto roots, source_.Resolve(tables));
+  for (size_t i = 0; i < tables.size(); ++i) {
+    const bool known = std::exchange(worker_.roots[tables[i]], roots[i]) == roots[i];
+    reply.head.String(known ? "" : roots[i]->Encode());
+  }
+  return {};
+}
+
+Status WorkerCalls::Metadata(Kind kind, ByteReader& in, CallReply& reply) {
+  const std::string table(in.String());
+  std::vector<format::FileEntry> files(in.Count(Digest::kSize));
+  std::vector<Digest> ids;
+  std::vector<bool> wanted;
+  for (format::FileEntry& file : files) {
+    file.id = ids.emplace_back(in.Hash());
+    file.footer_size = in.Varint();
+    wanted.push_back(in.U8() == 1);
+  }
+  if (!in.done() || !format::CheckTableName(table).ok()) return Garbled();
+  if (kind == Kind::kFooters) {
+    LACUNA_ASSIGN(const auto footers, Footers(table, files));
+    AddWanted(footers, wanted, reply);
+    return {};
+  }
+  const Timeline::Wait wait(timeline_, Phase::kMetadata);
+  LACUNA_ASSIGN(const auto pages, source_.Pages(table, ids));
+  AddWanted(pages, wanted, reply);
+  return {};
+}
+
+Result<std::vector<format::FooterPtr>> WorkerCalls::Footers(
+    const std::string& table, std::span<const format::FileEntry> files) {
+  const Timeline::Wait wait(timeline_, Phase::kMetadata);
+  LACUNA_ASSIGN(auto footers, source_.Footers(table, files));
+  const std::scoped_lock lock(mutex_);
+  for (const format::FooterPtr& footer : footers) {
+    footers_.Put(footer->id(), footer, footer->memory_bytes());
+  }
+  return footers;
+}
+
+Result<std::vector<format::FileChunks>> WorkerCalls::Needs(ByteReader& in) {
+  std::vector<NamedChunks> named = ReadNeeds(in);
+  if (!in.done()) return Garbled();
+  std::vector<format::FileChunks> needs;
+  std::map<std::string, std::vector<size_t>> forgotten;
+  std::unique_lock lock(mutex_);
+  for (NamedChunks& file : named) {
+    if (!format::CheckTableName(file.table).ok()) return Garbled();
+    const format::FooterPtr* const kept = footers_.Find(file.id);
+    if (kept == nullptr) forgotten[file.table].push_back(needs.size());
+    needs.push_back({file.table, kept != nullptr ? *kept : nullptr, std::move(file.chunks)});
+  }
+  lock.unlock();
+  for (const auto& [table, places] : forgotten) {
+    std::vector<format::FileEntry> files;
+    for (const size_t i : places) {
+      files.push_back({.id = named[i].id, .footer_size = named[i].footer_size});
+    }
+    LACUNA_ASSIGN(const auto footers, Footers(table, files));
+    for (size_t i = 0; i < places.size(); ++i) needs[places[i]].footer = footers[i];
+  }
+  for (const auto& [table, footer, chunks] : needs) {
+    if (std::ranges::adjacent_find(chunks, std::greater_equal()) != chunks.end()) return Garbled();
+    if (!chunks.empty() && chunks.back() >= footer->chunk_count()) return Garbled();
+  }
+  return needs;
+}
+
+Status WorkerCalls::AboutNeeds(Kind kind, ByteReader& in, CallReply& reply) {
+  LACUNA_ASSIGN(std::vector<format::FileChunks> needs, Needs(in));
+  if (kind == Kind::kExplain) return source_.Explain(needs);
+  if (kind == Kind::kMissingBytes) {
+    LACUNA_ASSIGN(const uint64_t bytes, source_.MissingBytes(needs));
+    reply.head.U64(bytes);
+    return {};
+  }
+  const Timeline::Wait wait(timeline_, Phase::kRoom);
+  auto open = std::make_shared<OpenFill>();
+  for (const format::FileChunks& file : needs) open->footers.push_back(file.footer);
+  LACUNA_ASSIGN(open->fill, source_.StartFill(std::move(needs), stop_));
+  const uint64_t chunks_missing = open->fill->Progress().chunks_missing;
+  const std::scoped_lock lock(mutex_);
+  fills_[++last_fill_] = std::move(open);
+  reply.head.U64(last_fill_);
+  reply.head.U64(chunks_missing);
+  return {};
+}
+
+Status WorkerCalls::AboutFill(Kind kind, ByteReader& in, CallReply& reply) {
+  std::shared_ptr<OpenFill> open;
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto found = fills_.find(in.U64());
+    if (found == fills_.end()) return Garbled();
+    open = found->second;
+    if (kind == Kind::kDropFill) fills_.erase(found);
+  }
+  if (kind == Kind::kDropFill) return {};
+  const Timeline::Wait wait(timeline_, kind == Kind::kFinish ? Phase::kSyncs : Phase::kFetch);
+  if (kind == Kind::kFinish) return open->fill->Finish();
+  if (kind == Kind::kRead) return Read(*open, in, reply);
+  LACUNA_ASSIGN(const std::vector<fill::RowGroupRef> complete, open->fill->TakeComplete());
+  const fill::FillProgress progress = open->fill->Progress();
+  reply.head.U8(complete.empty() || progress.chunks_arrived == progress.chunks_missing ? 1 : 0);
+  for (const auto& [file, row_group] : complete) {
+    reply.head.U64(file);
+    reply.head.U32(row_group);
+  }
+  return {};
+}
+
+Status WorkerCalls::Read(OpenFill& open, ByteReader& in, CallReply& reply) {
+  const uint64_t file = in.U64();
+  const uint32_t chunk = in.U32();
+  if (file >= open.footers.size() || chunk >= open.footers[file]->chunk_count()) return Garbled();
+  const auto bytes = std::make_shared<std::string>(open.footers[file]->chunk_range(chunk).length, '\0');
+  LACUNA_TRY(open.fill->Read(file, chunk, *bytes));
+  reply.tail.emplace_back(*bytes);
+  reply.owners.push_back(bytes);
+  return {};
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,69 @@
+// A query's source and its fills, as a worker calls them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/lru_map.h"
+#include "base/result.h"
+#include "host/pool/pool.h"
+#include "host/run/timeline.h"
+#include "query/source.h"
+
+namespace lacuna::host {
+
+// The body of a reply: `head`, and then bytes that `owners` keep alive.
+struct CallReply {
+  ByteWriter head;
+  std::vector<std::string_view> tail;
+  std::vector<std::shared_ptr<const void>> owners;
+};
+
+// For a message that no sound worker sends.
+[[nodiscard]] Error Garbled();
+
+// Thread-safe, but for kResolve. `stop` ends its waits for chunks.
+class WorkerCalls {
+ public:
+  WorkerCalls(query::Source& source, Timeline& timeline, Worker& worker, uint64_t footer_bytes_max,
+              std::stop_token stop);
+
+  // Whether the call may wait for something that a later one brings about, or for long while the
+  // engine's other threads have calls to make.
+  bool MayWait(Kind kind) const;
+  Status Answer(Kind kind, std::string_view body, CallReply& reply);
+
+ private:
+  struct OpenFill {
+    std::unique_ptr<fill::Fill> fill;
+    std::vector<format::FooterPtr> footers;  // by file
+  };
+
+  Status Resolve(ByteReader& in, CallReply& reply);
+  Status Metadata(Kind kind, ByteReader& in, CallReply& reply);
+  Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
+                                                 std::span<const format::FileEntry> files);
+  Result<std::vector<format::FileChunks>> Needs(ByteReader& in);
+  Status AboutNeeds(Kind kind, ByteReader& in, CallReply& reply);
+  Status AboutFill(Kind kind, ByteReader& in, CallReply& reply);
+  Status Read(OpenFill& open, ByteReader& in, CallReply& reply);
+
+  query::Source& source_;
+  Timeline& timeline_;
+  Worker& worker_;
+  const std::stop_token stop_;
+
+  mutable std::mutex mutex_;
+  LruMap<Digest, format::FooterPtr> footers_;  // that the worker may name in its next fill
+  uint64_t last_fill_ = 0;
+  std::map<uint64_t, std::shared_ptr<OpenFill>> fills_;
+};
+
+}  // namespace lacuna::host

@@ -1,0 +1,39 @@
+// A worker's own reads of the mirror's sparse files.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "base/file.h"
+#include "base/lru_map.h"
+#include "format/footer.h"
+
+namespace lacuna::host {
+
+bool IsChunk(const format::Chunk& chunk, std::span<const char> bytes);
+
+// Thread-safe. It keeps a few files open, so let it end with the query.
+class ChunkReader {
+ public:
+  explicit ChunkReader(Path folder) : folder_(std::move(folder)) {}
+
+  // For a chunk that the daemon has called readable. Fills `buffer` and checks it there. False if
+  // the chunk is damaged or lies in another file, which only the daemon can deal with.
+  bool Read(const format::FileChunks& file, uint32_t index, std::span<char> buffer);
+
+ private:
+  static constexpr uint64_t kOpenFilesMax = 128;
+  using Name = std::pair<Digest, std::string>;
+
+  std::shared_ptr<File> Open(const Name& name);
+
+  const Path folder_;
+  std::mutex mutex_;
+  LruMap<Name, std::shared_ptr<File>> open_{kOpenFilesMax};
+};
+
+}  // namespace lacuna::host

@@ -1,0 +1,51 @@
+#include "host/worker/daemon.h"
+
+#include <cstdlib>
+#include <utility>
+
+namespace lacuna::host {
+
+Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
+  std::unique_lock lock(mutex_);
+  const uint64_t tag = ++last_tag_;
+  lock.unlock();
+  if (!link_.Send(kind, tag, body)) EndWithoutDaemon();
+  lock.lock();
+  while (!replies_.contains(tag)) {
+    if (std::exchange(receiving_, true)) {
+      replied_.wait(lock);
+      continue;
+    }
+    lock.unlock();
+    Message message = Receive();
+    LACUNA_CHECK(message.kind == Kind::kReply);
+    lock.lock();
+    replies_.emplace(message.tag, std::move(message.body));
+    receiving_ = false;
+    replied_.notify_all();
+  }
+  std::string reply = std::move(replies_.extract(tag).mapped());
+  lock.unlock();
+  ByteReader in(reply);
+  LACUNA_TRY(ReadStatus(in));
+  reply.erase(0, reply.size() - in.rest().size());
+  return reply;
+}
+
+void Daemon::Note(Kind kind, std::string_view body, uint64_t tag) {
+  if (!link_.Queue(kind, tag, body)) EndWithoutDaemon();
+}
+
+void Daemon::Tell(Kind kind, std::string_view body) {
+  if (!link_.Send(kind, 0, body)) EndWithoutDaemon();
+}
+
+Message Daemon::Receive() {
+  std::optional<Message> message = link_.Receive();
+  if (!message) EndWithoutDaemon();
+  return *std::move(message);
+}
+
+void EndWithoutDaemon() { std::_Exit(EXIT_SUCCESS); }
+
+}  // namespace lacuna::host

@@ -1,0 +1,41 @@
+// The daemon, as a worker's threads see it.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "host/worker/link.h"
+
+namespace lacuna::host {
+
+// Thread-safe. If the daemon has gone, every call ends the process.
+class Daemon {
+ public:
+  explicit Daemon(Link& link) : link_(link) {}
+
+  // Waits for the reply, and returns what follows its Status.
+  Result<std::string> Call(Kind kind, std::string_view body = {});
+  // A call whose reply is not needed. It leaves with the next message that can't wait.
+  void Note(Kind kind, std::string_view body, uint64_t tag = 0);
+  // The same, but it leaves at once.
+  void Tell(Kind kind, std::string_view body = {});
+  // The next message. No call may be running.
+  Message Receive();
+
+ private:
+  Link& link_;
+  std::mutex mutex_;
+  std::condition_variable replied_;
+  uint64_t last_tag_ = 0;
+  bool receiving_ = false;  // One of the threads that wait receives for all.
+  std::map<uint64_t, std::string> replies_;
+};
+
+[[noreturn]] void EndWithoutDaemon();
+
+}  // namespace lacuna::host

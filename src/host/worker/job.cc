@@ -1,0 +1,124 @@
+#include "host/worker/job.h"
+
+#include <arrow/c/bridge.h>
+#include <arrow/record_batch.h>
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "host/arrow_status.h"
+#include "host/output/encoder.h"
+#include "host/wire/request_json.h"
+#include "host/wire/user_data.h"
+
+namespace lacuna::host {
+namespace {
+
+// Has the daemon release the answer when the engine has its first rows, and sends them encoded.
+class AnswerSink final : public query::Sink {
+ public:
+  AnswerSink(Daemon& daemon, const Job& job, size_t threads)
+      : daemon_(daemon), format_(job.format), options_{threads, job.rows_max, job.width_max} {}
+
+  Status Begin(ArrowSchema* schema) override {
+    LACUNA_ASSIGN(const Format* format, FindFormat(format_));
+    LACUNA_ASSIGN(answer_.schema, FromArrow(arrow::ImportSchema(schema)));
+    LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kRelease));
+    ByteReader in(reply);
+    answer_.versions = Json::parse(in.String());
+    answer_.releases = Json::parse(in.String());
+    LACUNA_ASSIGN(encoder_, format->open(answer_, options_, [this](std::string_view piece) {
+      Send(piece);
+      return Status();
+    }));
+    return {};
+  }
+
+  Status Write(ArrowArray* array) override {
+    LACUNA_ASSIGN(const auto batch, FromArrow(arrow::ImportRecordBatch(array, answer_.schema)));
+    return encoder_->Write(*batch);
+  }
+
+  Status Finish(uint64_t rows) {
+    ByteWriter out;
+    out.U64(rows);
+    LACUNA_ASSIGN(const std::string stats, daemon_.Call(Kind::kStats, out.view()));
+    return encoder_->Finish(Json::parse(stats));
+  }
+
+ private:
+  void Send(std::string_view piece) {
+    for (size_t sent = 0; sent < piece.size(); sent += kBlockBytesMax) {
+      daemon_.Note(Kind::kData, piece.substr(sent, kBlockBytesMax), sent == 0 ? piece.size() : 0);
+    }
+  }
+
+  Daemon& daemon_;
+  const std::string format_;
+  const EncoderOptions options_;
+  Answer answer_;
+  std::unique_ptr<Encoder> encoder_;
+};
+
+// As the user sent them.
+struct Inputs {
+  std::string params_json;
+  std::string params_stream;
+  std::vector<std::string> tables;
+};
+
+// Null if there are none.
+Result<UserData> ReadParams(std::string_view text) {
+  LACUNA_ASSIGN(const Json params, ParseParams(text));
+  return params.empty() ? UserData() : ParamsFromJson(params);
+}
+
+Result<query::Outcome> Execute(const Job& job, Inputs inputs, query::Engine& engine,
+                               query::Source& source, AnswerSink& sink) {
+  query::Request request{
+      .sql = job.sql, .time_zone = job.time_zone, .mode = job.mode, .rivals = job.rivals};
+  std::vector<std::shared_ptr<ArrowArrayStream>> streams;
+  UserData params;
+  if (!inputs.params_json.empty()) {
+    LACUNA_ASSIGN(params, ReadParams(inputs.params_json));
+  } else if (!inputs.params_stream.empty()) {
+    LACUNA_ASSIGN(params, ReadUserData(std::move(inputs.params_stream)));
+  }
+  if (params) {
+    LACUNA_ASSIGN(streams.emplace_back(), OpenStream(params));
+    request.parameters = streams.back().get();
+  }
+  for (size_t i = 0; i < inputs.tables.size(); ++i) {
+    const std::string& name = job.table_names[i];
+    const Result<UserData> rows = ReadUserData(std::move(inputs.tables[i]));
+    if (!rows.ok()) return WithContext(std::format("table '{}'", name), rows.error());
+    LACUNA_ASSIGN(streams.emplace_back(), OpenStream(*rows));
+    request.tables.push_back({name, streams.back().get()});
+  }
+  // The daemon cancels a query by ending the process.
+  LACUNA_ASSIGN(const query::Outcome outcome, engine.Run(request, source, sink, {}));
+  if (job.mode == query::Mode::kRun) LACUNA_TRY(sink.Finish(outcome.rows));
+  return outcome;
+}
+
+}  // namespace
+
+void RunJob(const Job& job, Daemon& daemon, query::Engine& engine, query::Source& source,
+            size_t threads) {
+  Inputs inputs{daemon.Receive().body, daemon.Receive().body, {}};
+  while (inputs.tables.size() < job.table_names.size()) {
+    inputs.tables.push_back(daemon.Receive().body);
+  }
+  AnswerSink sink(daemon, job, threads);
+  const Result<query::Outcome> outcome = Execute(job, std::move(inputs), engine, source, sink);
+  ByteWriter out;
+  WriteStatus(outcome.status(), out);
+  if (outcome.ok()) {
+    out.U64(outcome->rows);
+    out.U8(static_cast<uint8_t>(outcome->foresight));
+  }
+  daemon.Tell(Kind::kDone, out.view());
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,58 @@
+// Messages between the daemon and one of its child processes, over a socket pair.
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/result.h"
+#include "host/worker/protocol.h"
+#include "net/transport/socket.h"
+
+namespace lacuna::host {
+
+struct Message {
+  Kind kind = Kind::kReply;
+  uint64_t tag = 0;  // Kind says what it means.
+  std::string body;
+};
+
+// Any thread may send, and one at a time may receive. Every call blocks. A false or an empty result
+// means that the other side has gone.
+class Link {
+ public:
+  explicit Link(net::Socket socket) : socket_(std::move(socket)) {}
+
+  static Result<std::pair<net::Socket, net::Socket>> MakePair();
+
+  // The body is the parts, one after another.
+  bool Send(Kind kind, uint64_t tag, std::span<const std::string_view> parts);
+  bool Send(Kind kind, uint64_t tag, std::string_view body) { return Send(kind, tag, {&body, 1}); }
+  // The same, but a short message waits for the next Send, which spares the other side a wake-up.
+  bool Queue(Kind kind, uint64_t tag, std::string_view body);
+
+  // Also empty if the next body is longer than `bytes_max`.
+  std::optional<Message> Receive(uint64_t bytes_max = UINT64_MAX);
+
+  // These two are for a link that has nothing queued or unread.
+  bool SendSocket(const net::Socket& socket) const;
+  std::optional<net::Socket> ReceiveSocket() const;
+
+  int fd() const { return socket_.fd(); }
+  bool has_unread_bytes() const { return !unread_.empty(); }
+
+ private:
+  bool ReadExactly(std::span<char> bytes);
+
+  net::Socket socket_;
+  std::mutex send_mutex_;
+  std::string queued_;
+  std::string buffer_;
+  std::string_view unread_;  // in `buffer_`
+};
+
+}  // namespace lacuna::host

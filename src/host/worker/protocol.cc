@@ -1,0 +1,107 @@
+#include "host/worker/protocol.h"
+
+#include "format/codec.h"
+
+namespace lacuna::host {
+
+std::string WorkerSettings::Encode() const {
+  ByteWriter out;
+  out.U64(engine.memory_bytes_max);
+  out.U64(engine.scan_footer_bytes_max);
+  out.U64(engine.threads);
+  out.String(engine.spill_folder.native());
+  out.U64(engine.spill_bytes_max);
+  out.String(mirror_folder.native());
+  out.U64(cache_bytes);
+  return out.Take();
+}
+
+WorkerSettings WorkerSettings::Decode(std::string_view bytes) {
+  ByteReader in(bytes);
+  WorkerSettings settings{.engine = {.memory_bytes_max = in.U64(),
+                                     .heeds_allowance = true,
+                                     .scan_footer_bytes_max = in.U64(),
+                                     .threads = in.U64(),
+                                     .spill_folder = in.String(),
+                                     .spill_bytes_max = in.U64()},
+                          .mirror_folder = in.String(),
+                          .cache_bytes = in.U64()};
+  LACUNA_CHECK(in.done());
+  return settings;
+}
+
+std::string Job::Encode() const {
+  ByteWriter out;
+  out.String(sql);
+  out.String(time_zone);
+  out.U8(static_cast<uint8_t>(mode));
+  WriteTexts(table_names, out);
+  out.String(format);
+  out.U64(rows_max);
+  out.U64(width_max);
+  out.U64(rivals);
+  return out.Take();
+}
+
+Job Job::Decode(std::string_view bytes) {
+  ByteReader in(bytes);
+  Job job{.sql = std::string(in.String()),
+          .time_zone = std::string(in.String()),
+          .mode = static_cast<query::Mode>(in.U8()),
+          .table_names = ReadTexts(in),
+          .format = std::string(in.String()),
+          .rows_max = in.U64(),
+          .width_max = in.U64(),
+          .rivals = in.U64()};
+  LACUNA_CHECK(in.done());
+  return job;
+}
+
+void WriteStatus(const Status& status, ByteWriter& out) {
+  out.U8(status.ok() ? 1 : 0);
+  if (status.ok()) return;
+  out.U8(static_cast<uint8_t>(status.error().code));
+  out.String(status.error().reason);
+  out.String(status.error().message);
+}
+
+Status ReadStatus(ByteReader& in) {
+  if (in.U8() == 1) return {};
+  return Error{static_cast<Code>(in.U8()), std::string(in.String()), std::string(in.String())};
+}
+
+void WriteTexts(std::span<const std::string> texts, ByteWriter& out) {
+  out.Varint(texts.size());
+  for (const std::string& text : texts) out.String(text);
+}
+
+std::vector<std::string> ReadTexts(ByteReader& in) {
+  std::vector<std::string> texts(in.Count());
+  for (std::string& text : texts) text = in.String();
+  return texts;
+}
+
+void WriteNeeds(std::span<const format::FileChunks> needs, ByteWriter& out) {
+  out.Varint(needs.size());
+  for (const format::FileChunks& file : needs) {
+    out.String(file.table);
+    out.Hash(file.footer->id());
+    out.Varint(file.footer->bytes().size());
+    out.Varint(file.chunks.size());
+    for (const uint32_t chunk : file.chunks) out.Varint(chunk);
+  }
+}
+
+std::vector<NamedChunks> ReadNeeds(ByteReader& in) {
+  std::vector<NamedChunks> needs(in.Count(Digest::kSize));
+  for (NamedChunks& file : needs) {
+    file.table = in.String();
+    file.id = in.Hash();
+    file.footer_size = in.Varint();
+    file.chunks.resize(in.Count());
+    for (uint32_t& chunk : file.chunks) chunk = format::ReadVarint32(in);
+  }
+  return needs;
+}
+
+}  // namespace lacuna::host

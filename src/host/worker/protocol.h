@@ -1,0 +1,98 @@
+// What the daemon and its workers say to each other. Both are one program, so it has no versions.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/file.h"
+#include "base/result.h"
+#include "format/footer.h"
+#include "query/engine.h"
+
+namespace lacuna::host {
+
+// The program's only argument, in the process from which workers are forked.
+inline constexpr std::string_view kTemplateFlag = "--worker-template";
+inline constexpr int kTemplateLinkFd = 3;
+
+// A piece of the answer crosses in blocks of at most this size.
+inline constexpr size_t kBlockBytesMax = size_t{1} << 20;
+
+// A worker runs one job at a time. Each of its calls has a tag of its own, and gets a kReply with
+// that tag. A call with the tag 0 gets none. If it fails, so does all that the worker sends later.
+enum class Kind : uint8_t {
+  // From the daemon.
+  kSettings,  // to the template, once; after it come the sockets of new workers
+  kJob,       // followed by a kInput for the JSON parameters, the Arrow ones, and each table
+  kInput,
+  kReply,  // a Status, then what the call returns
+
+  // A worker's calls. Most stand for the method of query::Source or fill::Fill of that name.
+  kListTables,
+  kResolve,
+  kConfirm,
+  kPages,
+  kFooters,
+  kStartFill,
+  kMissingBytes,
+  kCheckSize,
+  kExplain,
+  kTakeComplete,
+  kRead,
+  kFinish,
+  kDropFill,
+  kAbandon,  // ends every wait for a chunk, since the query has failed
+  kRelease,
+  kStats,
+
+  // From a worker, and not calls.
+  kHello,  // the tag is its process id
+  kData,   // a block; the tag is the piece's size if the block starts one, and otherwise 0
+  kDone,   // a Status, then the rows and the foresight
+};
+
+struct WorkerSettings {
+  query::EngineOptions engine;  // Each worker spills to its own folder below this one's.
+  Path mirror_folder;           // of the sparse files
+  uint64_t cache_bytes = 0;     // for parsed pages and footers
+
+  std::string Encode() const;
+  static WorkerSettings Decode(std::string_view bytes);
+  Path SpillFolderOf(int pid) const { return engine.spill_folder / std::to_string(pid); }
+};
+
+struct Job {
+  std::string sql;
+  std::string time_zone;
+  query::Mode mode = query::Mode::kRun;
+  std::vector<std::string> table_names;
+  std::string format;
+  uint64_t rows_max = 0;
+  uint64_t width_max = 0;
+  uint64_t rivals = 0;  // as in query::Request
+
+  std::string Encode() const;
+  static Job Decode(std::string_view bytes);
+};
+
+// format::FileChunks, with the footer named by what it takes to fetch it.
+struct NamedChunks {
+  std::string table;
+  Digest id;
+  uint64_t footer_size = 0;
+  std::vector<uint32_t> chunks;
+};
+
+// The readers report malformed input through the ByteReader.
+void WriteStatus(const Status& status, ByteWriter& out);
+Status ReadStatus(ByteReader& in);
+void WriteTexts(std::span<const std::string> texts, ByteWriter& out);
+std::vector<std::string> ReadTexts(ByteReader& in);
+void WriteNeeds(std::span<const format::FileChunks> needs, ByteWriter& out);
+std::vector<NamedChunks> ReadNeeds(ByteReader& in);
+
+}  // namespace lacuna::host

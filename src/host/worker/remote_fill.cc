@@ -1,0 +1,135 @@
+#include "host/worker/remote_fill.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <set>
+#include <utility>
+
+namespace lacuna::host {
+namespace {
+
+class RemoteFill final : public fill::Fill {
+ public:
+  RemoteFill(Daemon& daemon, ChunkReader& chunks, std::vector<format::FileChunks> needs,
+             ByteReader started, const std::stop_token& stop)
+      : daemon_(daemon),
+        chunks_(chunks),
+        needs_(std::move(needs)),
+        name_(started.Raw(sizeof(uint64_t))),
+        progress_{.chunks_missing = started.U64()},
+        all_arrived_(progress_.chunks_missing == 0),
+        abandon_(stop, [this] { daemon_.Tell(Kind::kAbandon); }) {}
+  RemoteFill(const RemoteFill&) = delete;
+  RemoteFill& operator=(const RemoteFill&) = delete;
+  ~RemoteFill() override {
+    if (progress_.chunks_missing == 0) {
+      daemon_.Note(Kind::kDropFill, name_);
+    } else {
+      daemon_.Tell(Kind::kDropFill, name_);  // The next fill may be waiting for its room.
+    }
+  }
+
+  Status Read(size_t file, uint32_t chunk, std::span<char> buffer) override {
+    const format::FileChunks& need = needs_.at(file);
+    LACUNA_CHECK(std::ranges::binary_search(need.chunks, chunk));
+    if (buffer.empty()) return {};
+    if (progress_.chunks_missing > 0) {
+      const std::pair row_group(file, chunk / need.footer->leaf_count());
+      std::unique_lock lock(mutex_);
+      LACUNA_TRY(Await(lock, [&] { return all_arrived_ || complete_.contains(row_group); }));
+    }
+    return chunks_.Read(need, chunk, buffer) ? Status() : ReadThroughDaemon(file, chunk, buffer);
+  }
+
+  Result<std::optional<fill::RowGroupRef>> NextComplete() override {
+    std::unique_lock lock(mutex_);
+    LACUNA_TRY(Await(lock, [&] { return all_listed_ || !unreported_.empty(); }));
+    if (unreported_.empty()) return std::nullopt;
+    const fill::RowGroupRef next = unreported_.front();
+    unreported_.pop_front();
+    return next;
+  }
+
+  fill::FillProgress Progress() const override { return progress_; }
+
+  Status Finish() override {
+    std::unique_lock lock(mutex_);
+    LACUNA_TRY(Await(lock, [&] { return all_arrived_; }));
+    daemon_.Note(Kind::kFinish, name_);
+    return {};
+  }
+
+ private:
+  Status ReadThroughDaemon(size_t file, uint32_t chunk, std::span<char> buffer) {
+    ByteWriter out;
+    out.Raw(name_);
+    out.U64(file);
+    out.U32(chunk);
+    LACUNA_ASSIGN(const std::string bytes, daemon_.Call(Kind::kRead, out.view()));
+    bytes.copy(buffer.data(), buffer.size());
+    if (IsChunk(needs_[file].footer->chunk(chunk), buffer)) return {};
+    return format::ChunkMismatch(*needs_[file].footer, chunk);
+  }
+
+  // One of the threads that wait asks for all of them.
+  template <typename Ready>
+  Status Await(std::unique_lock<std::mutex>& lock, const Ready& ready) {
+    while (status_.ok() && !ready()) {
+      if (std::exchange(asking_, true)) {
+        answered_.wait(lock);
+        continue;
+      }
+      lock.unlock();
+      const Result<std::string> reply = daemon_.Call(Kind::kTakeComplete, name_);
+      lock.lock();
+      status_ = reply.status();
+      if (reply.ok()) NoteCompleteLocked(ByteReader(*reply));
+      asking_ = false;
+      answered_.notify_all();
+    }
+    return status_;
+  }
+
+  void NoteCompleteLocked(ByteReader in) {
+    all_arrived_ = in.U8() == 1;
+    all_listed_ = in.done();
+    while (!in.rest().empty()) {
+      const fill::RowGroupRef row_group{in.U64(), in.U32()};
+      complete_.emplace(row_group.file, row_group.row_group);
+      unreported_.push_back(row_group);
+    }
+  }
+
+  Daemon& daemon_;
+  ChunkReader& chunks_;
+  const std::vector<format::FileChunks> needs_;
+  const std::string name_;  // in messages
+  const fill::FillProgress progress_;
+
+  std::mutex mutex_;
+  std::condition_variable answered_;
+  Status status_;
+  bool asking_ = false;
+  bool all_arrived_;
+  bool all_listed_ = false;
+  std::set<std::pair<size_t, uint32_t>> complete_;
+  std::deque<fill::RowGroupRef> unreported_;
+
+  const std::stop_callback<std::function<void()>> abandon_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<fill::Fill>> StartRemoteFill(Daemon& daemon, ChunkReader& chunks,
+                                                    std::vector<format::FileChunks> needs,
+                                                    const std::stop_token& stop) {
+  ByteWriter out;
+  WriteNeeds(needs, out);
+  LACUNA_ASSIGN(const std::string started, daemon.Call(Kind::kStartFill, out.view()));
+  return std::make_unique<RemoteFill>(daemon, chunks, std::move(needs), ByteReader(started), stop);
+}
+
+}  // namespace lacuna::host

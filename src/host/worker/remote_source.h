@@ -1,0 +1,70 @@
+// The query::Source of a worker, which asks the daemon.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/lru_map.h"
+#include "host/worker/chunk_reader.h"
+#include "host/worker/daemon.h"
+#include "query/source.h"
+
+namespace lacuna::host {
+
+// What a worker has parsed, which it keeps from one job to the next. Pages and footers go by their
+// hashes, so none can be out of date. The daemon still hears of each use.
+struct ParsedMetadata {
+  explicit ParsedMetadata(uint64_t bytes_max) : pages(bytes_max / 4), footers(bytes_max / 4 * 3) {}
+
+  std::mutex mutex;
+  // The last that the daemon sent for each name. The daemon keeps the same map.
+  std::map<std::string, std::shared_ptr<const format::Root>> roots;
+  LruMap<Digest, format::PagePtr> pages;
+  LruMap<Digest, format::FooterPtr> footers;
+};
+
+// For one job. Thread-safe.
+class RemoteSource final : public query::Source {
+ public:
+  RemoteSource(Daemon& daemon, ParsedMetadata& parsed, Path mirror_folder)
+      : daemon_(daemon), parsed_(parsed), chunks_(std::move(mirror_folder)) {}
+
+  Result<std::vector<std::string>> ListTables() override;
+  Result<std::vector<std::shared_ptr<const format::Root>>> Resolve(
+      std::span<const std::string> tables) override;
+  Status Confirm() override;
+  Result<std::vector<format::PagePtr>> Pages(const std::string& table,
+                                             std::span<const Digest> ids) override;
+  Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
+                                                 std::span<const format::FileEntry> files) override;
+  Result<std::unique_ptr<fill::Fill>> StartFill(std::vector<format::FileChunks> needs,
+                                                std::stop_token stop) override;
+  Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
+  Status CheckSize(const query::ScanSize& size) override;
+  Status Explain(std::span<const format::FileChunks> needs) override;
+
+ private:
+  struct Wanted {
+    Digest id;
+    uint64_t bytes = 0;  // if known
+  };
+  template <typename T>
+  using Cache = LruMap<Digest, std::shared_ptr<const T>>;
+
+  template <typename T>
+  Result<std::vector<std::shared_ptr<const T>>> Load(Kind kind, const std::string& table,
+                                                     std::span<const Wanted> wanted,
+                                                     Cache<T>& cache);
+
+  Daemon& daemon_;
+  ParsedMetadata& parsed_;
+  ChunkReader chunks_;
+  std::atomic<bool> unconfirmed_ = false;  // Resolve may have answered with a guess.
+};
+
+}  // namespace lacuna::host

@@ -1,0 +1,113 @@
+#include "host/worker/template.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <csignal>
+#include <cstdlib>
+#include <fstream>
+#include <thread>
+#include <utility>
+
+#include "base/resident_memory.h"
+#include "host/memory_trimmer.h"
+#include "host/worker/confinement.h"
+#include "host/worker/job.h"
+#include "host/worker/remote_source.h"
+
+namespace lacuna::host {
+namespace {
+
+// Queries that follow each other reuse the last one's memory. After this long it is given back.
+constexpr int kIdleMilliseconds = 2000;
+
+void ExitOnError(const Status& status) {
+  if (status.ok()) return;
+  spdlog::error("a worker can't start: {}", status.error().message);
+  std::_Exit(EXIT_FAILURE);
+}
+
+// SQL can loop without ever calling the daemon.
+void EndWithDaemon(int link_fd) {
+  std::thread([link_fd] {
+    pollfd link{.fd = link_fd, .events = POLLRDHUP};
+    while (::poll(&link, 1, -1) < 1) {
+    }
+    EndWithoutDaemon();
+  }).detach();
+}
+
+[[noreturn]] void Work(Link& link, const WorkerSettings& settings, query::Engine& engine) {
+  ::prctl(PR_SET_NAME, "lacuna-worker");
+  // If the machine runs out of memory, the kernel should take a worker before the daemon.
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  OwnResidence();  // It opens its file now.
+  if (!kSanitized) {  // A sanitizer's report needs the program's files.
+    ExitOnError(Confine(settings.mirror_folder, settings.engine.spill_folder));
+  }
+  EndWithDaemon(link.fd());
+  ExitOnError(engine.Start(settings.SpillFolderOf(::getpid())));
+
+  Daemon daemon(link);
+  ParsedMetadata parsed(settings.cache_bytes);
+  while (true) {
+    const Job job = Job::Decode(daemon.Receive().body);
+    {
+      RemoteSource source(daemon, parsed, settings.mirror_folder);
+      RunJob(job, daemon, engine, source, settings.engine.threads);
+    }
+    pollfd next{.fd = link.fd(), .events = POLLIN};
+    if (::poll(&next, 1, kIdleMilliseconds) == 0) query::ReturnFreedMemory();
+  }
+}
+
+// The worker's parent ends at once, which makes it the daemon's child. So the daemon learns how it
+// ended, and it outlives the template.
+[[noreturn]] void ForkWorker(net::Socket socket, const WorkerSettings& settings,
+                             query::Engine& engine) {
+  std::signal(SIGCHLD, SIG_DFL);
+  Link link(std::move(socket));
+  const pid_t worker = ::fork();
+  if (worker == 0) Work(link, settings, engine);
+  if (worker > 0) link.Send(Kind::kHello, worker, "");
+  std::_Exit(EXIT_SUCCESS);
+}
+
+// Workers can't open the files that it is read from.
+void LoadTimeZones() {
+  try {
+    std::chrono::get_tzdb();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("there is no time zone database: {}", error.what());
+  }
+}
+
+}  // namespace
+
+int RunTemplate() {
+  ::prctl(PR_SET_NAME, "lacuna-template");
+  ::closefrom(kTemplateLinkFd + 1);
+  std::signal(SIGCHLD, SIG_IGN);
+  Link link{net::Socket(kTemplateLinkFd)};
+  const std::optional<Message> first = link.Receive();
+  if (!first) return EXIT_FAILURE;
+  const WorkerSettings settings = WorkerSettings::Decode(first->body);
+  BoundArenas(settings.engine.memory_bytes_max);
+  query::Engine engine(settings.engine);
+  ExitOnError(engine.Open());
+  LoadTimeZones();
+  query::ReturnFreedMemory();
+  link.Send(Kind::kHello, ::getpid(), "");
+
+  while (std::optional<net::Socket> socket = link.ReceiveSocket()) {
+    if (::fork() != 0) continue;
+    ::close(link.fd());
+    ForkWorker(*std::move(socket), settings, engine);
+  }
+  EndWithoutDaemon();
+}
+
+}  // namespace lacuna::host

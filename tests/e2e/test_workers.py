@@ -1,0 +1,229 @@
+"""No query, and no client, can end the daemon or take it past its memory limit."""
+
+import concurrent.futures
+import contextlib
+import hashlib
+import json
+import os
+import signal
+import struct
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from host_support import SUM, numbers, publish, sum_of
+
+from harness import memory
+from harness.host_client import HostConnection
+from harness.program import wait_until
+
+LIMIT_BYTES = 400 * 10**6
+CRASH = "SELECT json_structure(repeat('[', 1000000) || repeat(']', 1000000))"
+# It never looks at its interrupt flag.
+SPIN = "SELECT levenshtein(repeat('a', 3000000), repeat('b', 3000000))"
+HOG = "SELECT cardinality(histogram(i)) FROM range(20000000) t(i)"
+FRAMES = "application/vnd.lacuna.frames.v1"
+
+
+def start(host, sql, **options):
+    connection = HostConnection(host.socket)
+    connection.request("POST", "/v1/query", json.dumps({"sql": sql, **options}).encode())
+    return connection
+
+
+def call(host, path, body):
+    with contextlib.closing(HostConnection(host.socket)) as connection:
+        return connection.call(f"/v1/{path}", body)
+
+
+def running(host):
+    return call(host, "ps", {})["running"]
+
+
+def worker_of(host, other_than=None):
+    """Of the one query that is running."""
+    found = []
+
+    def look():
+        found[:] = [each["worker"] for each in running(host)]
+        return found and found[0] not in (None, other_than)
+
+    wait_until(look, "the query to have a worker")
+    return found[0]
+
+
+def has_ended(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] == "Z"
+    return True
+
+
+def stream_of(rows):
+    """Some 26 bytes a row, and the digest of its CSV."""
+    sql = f"SELECT i, i + 1000000000000000000 AS j FROM range({rows}) t(i)"
+    text = "i,j\n" + "".join(f"{i},{i + 10**18}\n" for i in range(rows))
+    return sql, hashlib.sha256(text.encode()).digest()
+
+
+def digest_of(connection):
+    with contextlib.closing(connection):
+        return hashlib.file_digest(connection.getresponse(), "sha256").digest()
+
+
+@pytest.mark.release_only
+def test_a_crash_costs_only_its_own_query(cluster):
+    host = cluster.host
+    sql, digest = stream_of(1_000_000)
+    beside = start(host, sql, format="csv")
+    wait_until(lambda: any(each["bytes_sent"] for each in running(host)), "its first bytes")
+    done = host.run("query", CRASH, check=False)
+    assert done.returncode == 1 and "crashed on this query (Segmentation fault)" in done.stderr
+    assert digest_of(beside) == digest
+    assert host.rows("SELECT 1") == [[1]]
+
+
+@pytest.mark.parametrize("end", ["client", signal.SIGTERM, signal.SIGKILL])
+def test_a_loop_that_cannot_be_interrupted_ends_with_its_client_or_its_daemon(cluster, end):
+    host = cluster.host
+    with contextlib.closing(start(host, SPIN)) as connection:
+        worker = worker_of(host)
+        family = memory.children(host.pid)
+        connection.close() if end == "client" else host.stop(end)
+        wait_until(lambda: all(map(has_ended, [worker] if end == "client" else family)), "its end")
+
+
+def test_a_query_whose_worker_is_killed_before_its_first_byte_starts_again(cluster):
+    host, data = cluster.host, numbers()
+    token = publish(cluster, data)
+    assert host.rows("SELECT count(*) FROM t") == [[data.num_rows]]
+    cluster.origin.pause()
+    with contextlib.closing(start(host, SUM, at=[token])) as connection:
+        wait_until(lambda: [each["phase"] for each in running(host)] == ["metadata"], "its wait")
+        for child in memory.children(host.pid):  # The template too.
+            os.kill(child, signal.SIGKILL)
+        cluster.origin.resume()
+        assert json.load(connection.getresponse())["rows"] == sum_of(data)
+    assert host.status()["queries"]["restarted"] == 1
+
+
+def test_a_worker_that_is_killed_in_mid_answer_gives_an_error_and_no_second_start(cluster):
+    host = cluster.host
+    connection = HostConnection(host.socket)
+    body = json.dumps({"sql": "FROM range(10000000000)", "format": "csv"}).encode()
+    connection.request("POST", "/v1/query", body, {"Accept": FRAMES})
+    response = connection.getresponse()
+    os.kill(worker_of(host), signal.SIGKILL)
+    kinds = []
+    while head := response.read(5):
+        kinds.append(head[:1])
+        payload = response.read(struct.unpack("<I", head[1:])[0])
+    assert kinds.count(b"H") == 1 and kinds[-1] == b"X"
+    assert json.loads(payload)["reason"] == "worker_lost"
+
+
+def test_workers_draw_their_own_random_numbers(cluster):
+    drawn = []
+    for _ in range(3):
+        drawn += cluster.host.rows("SELECT random(), uuid()::VARCHAR")[0]
+        for worker in memory.children(cluster.host.pid, memory.WORKER):
+            os.kill(worker, signal.SIGKILL)
+    assert len(set(drawn)) == 6
+
+
+def test_a_worker_has_no_key_no_secret_and_nothing_open_for_writing(cluster):
+    host = cluster.host
+    publish(cluster, numbers())
+    host.stop()
+    host.start(env={**os.environ, "SOME_SECRET": "hunter2"})
+    with contextlib.closing(start(host, "SELECT sum(hash(x.a, y.a, z.a)) FROM t x, t y, t z")):
+        folder = Path(f"/proc/{worker_of(host)}")
+
+        def open_files():
+            links = {each: each.readlink() for each in (folder / "fd").iterdir()}
+            return {each: file for each, file in links.items() if host.data in file.parents}
+
+        wait_until(open_files, "it to read the mirror")
+        for descriptor, file in open_files().items():
+            assert file.parent.name == "mirror" and not descriptor.lstat().st_mode & 0o200
+        assert b"hunter2" not in (folder / "environ").read_bytes()
+        assert str(host.config).encode() not in (folder / "cmdline").read_bytes()
+
+
+def framed(request, *tables):
+    frames = [(b"Q", json.dumps(request).encode()), *((b"T", table) for table in tables)]
+    return b"".join(kind + struct.pack("<I", len(data)) + data for kind, data in frames)
+
+
+def zeros_compressed(batches):
+    batch = pa.record_batch({"x": np.zeros(8_000_000, np.int64)})
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(
+        sink, batch.schema, options=pa.ipc.IpcWriteOptions(compression="zstd")
+    ) as writer:
+        for _ in range(batches):
+            writer.write_batch(batch)
+    return sink.getvalue().to_pybytes()
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("kind", ["table", "params", "other key"])
+def test_a_request_that_grows_as_it_is_read_stays_within_the_limit(make_cluster, kind):
+    host = make_cluster(memory_limit=LIMIT_BYTES, threads=2).host
+    ones = b"[" + b"1," * 15_000_000 + b"1]"
+    body, headers, reason = {
+        "table": lambda: (
+            framed({"sql": "SELECT sum(x) FROM z", "tables": ["z"]}, zeros_compressed(20)),
+            {"Content-Type": FRAMES},
+            "out_of_memory",
+        ),
+        "params": lambda: (b'{"sql": "SELECT len(?)", "params": [%s]}' % ones, {}, "out_of_memory"),
+        "other key": lambda: (b'{"sql": "SELECT 1", "at": %s}' % ones, {}, "too_large"),
+    }[kind]()
+    with memory.watching(host.pid) as peak, contextlib.closing(HostConnection(host.socket)) as link:
+        link.request("POST", "/v1/query", body, headers)
+        assert json.load(link.getresponse())["reason"] == reason
+    assert peak.bytes <= LIMIT_BYTES
+    assert host.rows("SELECT 1") == [[1]]
+
+
+@pytest.mark.release_only
+def test_queries_that_fit_alone_and_not_together_are_all_answered(make_cluster):
+    host = make_cluster(memory_limit=LIMIT_BYTES, threads=1).host
+    sql = "SELECT median(i) FROM range(8000001) t(i)"
+    with memory.watching(host.pid) as peak, concurrent.futures.ThreadPoolExecutor(7) as pool:
+        hog = pool.submit(host.query, HOG)
+        assert list(pool.map(host.rows, [sql] * 6)) == [[[4_000_000]]] * 6
+        assert hog.result()["reason"] == "out_of_memory"
+    assert peak.bytes <= LIMIT_BYTES
+
+
+@pytest.mark.release_only
+def test_stalled_readers_hold_little_keep_nobody_out_and_lose_nothing(make_cluster):
+    host = make_cluster(memory_limit=LIMIT_BYTES, threads=2).host
+    sql, digest = stream_of(1_000_000)
+    with memory.watching(host.pid) as peak:
+        readers = [start(host, sql, format="csv") for _ in range(24)]
+        assert host.rows("SELECT 1") == [[1]]
+        wait_until(
+            lambda: [(q["phase"], q["worker"]) for q in running(host)] == [("client", None)] * 24,
+            "every reader to give up its worker",
+        )
+        assert host.status()["spill_bytes"] > 24 * 15 * 10**6
+        assert [digest_of(reader) for reader in readers] == [digest] * 24
+    assert peak.bytes <= LIMIT_BYTES
+    wait_until(lambda: host.status()["spill_bytes"] == 0, "the spools to go")
+
+
+@pytest.mark.release_only
+def test_a_stalled_answer_that_fits_nowhere_makes_way_for_others(make_cluster):
+    host = make_cluster(memory_limit=LIMIT_BYTES, threads=2, disk_budget="40M").host
+    with memory.watching(host.pid) as peak, contextlib.ExitStack() as readers:
+        for _ in range(8):
+            readers.callback(start(host, "FROM range(10000000000)", format="arrow").close)
+        wait_until(lambda: any(each["phase"] == "queue" for each in running(host)), "a queue")
+        assert host.rows("SELECT 1") == [[1]]
+        assert host.status()["disk_bytes"] <= 40 * 10**6
+        reasons = {each.get("reason") for each in call(host, "ps", {"ended": 100})["ended"]}
+    assert reasons == {None, "reader_stalled"}
+    assert peak.bytes <= LIMIT_BYTES
