@@ -45,13 +45,13 @@ def checks_per_read(cluster: Cluster) -> float:
     return checks / (metric(origin, "catalog_reads_total") - before)
 
 
-def publish_ms(cluster: Cluster, folder: Path, count: int) -> list[float]:
+def publish_ms(cluster: Cluster, folder: Path, count: int, first: int = 0) -> list[float]:
     def publish(number: int) -> float:
         path = folder / f"{number}.parquet"
         pq.write_table(pa.table({"x": [number]}), path)
         return milliseconds(lambda: cluster.publish("ticks", path))
 
-    return [publish(number) for number in range(count)]
+    return [publish(number) for number in range(first, first + count)]
 
 
 def seconds_to_answer(cluster: Cluster, expected_rows: int) -> float:

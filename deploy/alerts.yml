@@ -15,6 +15,22 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No origin reaches the catalog, so publishes fail and latest queries are stale.
+      - alert: LacunaCatalogAwaitsOrigins
+        expr: max(lacuna_origin_origins_awaited) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The catalog may have gone back, and the tier waits for origins. `lacuna cluster status` names them.
+      - alert: LacunaCatalogFull
+        expr: max(lacuna_origin_catalog_full) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: etcd has raised its NOSPACE alarm, so publishes fail. Compact it, defragment it and disarm the alarm.
+      - alert: LacunaTableInConflict
+        expr: max(lacuna_origin_tables_in_conflict) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A table has two histories and is stopped. `lacuna cluster status` shows them.
       - alert: LacunaOriginCannotVouch
         expr: lacuna_origin_catalog_up == 0
         for: 10m

@@ -7,13 +7,13 @@ import subprocess
 
 import pytest
 from publishing import listing
+from tier_support import ask_head, replace_catalog, start_all, wait_for_head
 from tier_table import SQL, Repeating, Ticks
 
 from harness.program import wait_until
 from harness.tier import (
     OriginConnection,
     catalog_leader,
-    etcd_flag,
     etcdctl,
     metric,
     metrics_page,
@@ -32,40 +32,6 @@ def ticks(cluster, tmp_path):
     table = Ticks(cluster, tmp_path / "files")
     table.append()
     return table
-
-
-def ask_head(cluster, origin):
-    """The token that this origin offers, or the reason why it offers none."""
-    reply = OriginConnection(origin, tls_context(cluster.host.config)).post("/v1/tables/ticks/head")
-    return reply["head"]["token"] if "head" in reply else reply["reason"]
-
-
-def wait_for_head(cluster, token):
-    """Fails if any origin offers another one meanwhile."""
-
-    def all_vouch():
-        heads = {ask_head(cluster, origin) for origin in cluster.origins if origin.running()}
-        assert heads <= {token, "catalog_unavailable"}
-        return heads == {token}
-
-    wait_until(all_vouch, "the origins to vouch for the head")
-
-
-def start_all(nodes):
-    for node in nodes:
-        node.start(wait=False)
-    for node in nodes:
-        node.wait_ready()
-
-
-def replace_catalog(cluster, snapshot=None):
-    """With an empty one, or by etcd's own restore, which keeps the cluster's id."""
-    for member in cluster.catalogs:
-        member.destroy()
-    for member in cluster.catalogs if snapshot else []:
-        names = ("name", "data-dir", "initial-cluster", "initial-advertise-peer-urls")
-        etcdctl(member, "snapshot", "restore", snapshot, *(etcd_flag(member, n) for n in names))
-    start_all(cluster.catalogs)
 
 
 def test_without_a_majority_only_named_versions_are_answered(cluster, ticks):

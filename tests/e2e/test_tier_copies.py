@@ -2,17 +2,15 @@
 
 import random
 import shutil
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from publishing import listing, refusal, start
+from tier_support import add_origin
 from tier_table import SQL, Repeating, Ticks
 
-from harness.config import write_config
-from harness.node import Node
-from harness.program import command_line, wait_until
+from harness.program import wait_until
 from harness.tier import (
     OriginConnection,
     blob_paths,
@@ -36,23 +34,6 @@ def make_tier(make_cluster, tmp_path):
 
 def copy_counts(origins):
     return {len(names) for names in holders(origins).values()}
-
-
-def add_origin(cluster, **settings):
-    """It borrows the first origin's certificate."""
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
-    folder = cluster.directory / "joined"
-    shutil.copytree(cluster.origin.config.parent, folder, ignore=lambda *_: ["data", "log"])
-    config = folder / "config.toml"
-    changes = {"listen": address, "metrics_listen": None, **settings}
-    write_config(config, cluster.origin.settings | changes)
-    argv = command_line("origin", config=config)
-    node = Node("joined", "origin", argv, config, folder / "data", folder / "log", address)
-    node.start()
-    cluster.nodes.append(node)
-    cluster.origins.append(node)
-    return node
 
 
 @pytest.mark.parametrize(("origins", "copies"), [(2, 2), (20, 3)])

@@ -20,6 +20,7 @@ constexpr Duration kRetryPause = std::chrono::milliseconds(100);
 constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
 constexpr Duration kWitnessTimeout = std::chrono::seconds(10);
 constexpr int kRosterAttempts = 20;
+constexpr int kConfirmAttempts = 4;
 // A check that waits for origins reads the whole catalog and every ledger each time.
 constexpr Duration kWaitingPause = std::chrono::milliseconds(400);
 constexpr Duration kSurveyInterval = std::chrono::seconds(1);
@@ -177,22 +178,26 @@ Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
   LACUNA_ASSIGN(const auto writes, store_->Changes(session, followed_.revision, position.revision));
   LACUNA_ASSIGN(Contents catalog, writes ? Decode(*writes) : ReadContents(*store_, session));
   LACUNA_TRY(MergeCatalog(ledger_, peers_, *store_, session, catalog));
-  catalog.revision = std::max(catalog.revision, position.revision);
-  NoteRead(catalog);
-  if (!writes) return catalog.summary.Covers(ledger_.Summarize());
-  return std::ranges::all_of(catalog.summary.tables, [&](const auto& table) {
+  const auto has_ours = [&](const auto& table) {
     return Covers(table.second, ledger_.Of(table.first).state());
-  });
+  };
+  const bool agrees = writes ? std::ranges::all_of(catalog.summary.tables, has_ours)
+                             : catalog.summary.Covers(ledger_.Summarize());
+  catalog.revision = std::max(catalog.revision, position.revision);
+  if (agrees) NoteRead(catalog);
+  return agrees;
 }
 
 void Catalog::NoteRead(const Contents& catalog) {
   followed_.revision = catalog.revision;
   const std::scoped_lock lock(mutex_);
+  vouched_roster_.Merge(catalog.summary.roster);
   if (catalog.vouched) vouched_ = *catalog.vouched;
 }
 
 Recovery Catalog::NewRecovery(Session session) {
-  return {{*store_, ledger_, peers_, reading_}, session, /*warm=*/trusted_ != Session::kNone};
+  const std::scoped_lock lock(mutex_);
+  return {{*store_, ledger_, peers_, reading_}, session, vouched_roster_};
 }
 
 Status Catalog::Check(Session session) {
@@ -267,10 +272,19 @@ Result<bool> Catalog::Swap(Session session, const Change& change) {
 LedgerReply Catalog::Testify(const LedgerRequest& request) {
   // A reply from the catalog that was lost may still be on its way into the ledger.
   std::unique_lock reading(reading_, std::defer_lock);
-  if (request.settle) reading.lock();
+  if (request.restoring) reading.lock();
+  // Lost changes may add up to a roster whose majorities don't meet those of the one before.
+  if (request.restoring && !ledger_.roster().Covers(*request.restoring)) {
+    ledger_.Apply({{.roster = *request.restoring}});
+    peers_.SetRoster(ledger_.roster());
+    recovery_wanted_ = true;
+  }
   // Read first: the summary then has all that made them so.
-  LedgerReply reply{
-      .instance = peers_.instance(), .whole = ledger_.whole(), .cold = trusted_ == Session::kNone};
+  LedgerReply reply{.instance = peers_.instance(), .whole = ledger_.whole()};
+  {
+    const std::scoped_lock lock(mutex_);
+    reply.vouched = vouched_roster_;
+  }
   if (request.fingerprint == ledger_.fingerprint()) {
     reply.summary = {.roster = ledger_.roster(), .settled_ms = ledger_.settled_ms()};
   } else {
@@ -320,11 +334,15 @@ Status Catalog::GatherWitnesses(const Mark& mark, const Status& own) {
 }
 
 Status Catalog::Confirm(const Mark& mark) {
-  Status own = Witness(mark);
-  if (peers_.lone()) return own;
-  LACUNA_TRY(GatherWitnesses(mark, own));
-  // A catalog that was restored before the witnesses had the record was rolled forward without it.
-  return Reached(mark);
+  if (peers_.lone()) return Witness(mark);
+  for (int attempt = 0; attempt < kConfirmAttempts; ++attempt) {
+    const Session session = trusted_;
+    LACUNA_TRY(GatherWitnesses(mark, Witness(mark)));
+    // If the catalog was lost meanwhile, it may have been vouched for without what they stored.
+    LACUNA_TRY(Reached(mark));
+    if (session == trusted_) return {};
+  }
+  return Unavailable("the link to it keeps changing");
 }
 
 Status Catalog::SetStanding(const std::string& address, Standing standing) {

@@ -104,7 +104,7 @@ class Catalog {
   Ledger& ledger_;
   Peers& peers_;
 
-  std::atomic<Session> trusted_ = Session::kNone;  // kNone until the first check has passed.
+  std::atomic<Session> trusted_ = Session::kNone;
   std::atomic<bool> recovery_wanted_ = false;
   std::atomic<bool> full_ = false;
   std::atomic<uint64_t> reads_ = 0;
@@ -121,6 +121,7 @@ class Catalog {
   std::string failure_;  // Of the last read, if it failed.
   std::vector<std::string> awaited_;
   Vouched vouched_;
+  Roster vouched_roster_;  // See Testimony.
 
   std::jthread reader_;
   std::jthread watchdog_;  // Answers those who have waited too long for a read that hangs.

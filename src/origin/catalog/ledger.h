@@ -45,8 +45,8 @@ class History {
   std::shared_ptr<const TableState> state_;
 };
 
-// Thread-safe, but only one thread may change it. States change in memory, and only Flush() makes
-// them durable. It is only as fresh as the last Catalog::Refresh().
+// Thread-safe, but only one thread may change its tables. States change in memory, and only Flush()
+// makes them durable. It is only as fresh as the last Catalog::Refresh().
 class Ledger {
  public:
   // The most records that callers should ask for at once.

@@ -36,14 +36,17 @@ inline constexpr std::string_view kVerdictPath = "/v1/admin/verdict";    // Verd
 
 struct LedgerRequest {
   uint64_t fingerprint = 0;  // Of the asker's ledger. If they agree, tables and tags are left out.
-  bool settle = false;       // First finish any read of the catalog that is under way.
+  // Set once the catalog is known to have lost something. The origin then first finishes any read
+  // of the catalog that is under way, and takes this roster in.
+  std::optional<Roster> restoring;
 };
 
 struct LedgerReply {
   std::string instance;
   bool whole = false;
   Summary summary;
-  bool cold = false;  // Not Testimony::warm.
+  // Only an earlier release leaves it out. It is then trusted as that release trusted it.
+  std::optional<Roster> vouched;
 };
 
 struct RecordsRequest {
@@ -137,8 +140,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tag, versions, time_ms, publisher, id, revisi
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, standing, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, seats)
 LACUNA_GROWN_JSON(Summary, (roster, tables), tags, settled_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerRequest, fingerprint, settle)
-LACUNA_GROWN_JSON(LedgerReply, (instance, whole, summary), cold)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerRequest, fingerprint, restoring)
+LACUNA_GROWN_JSON(LedgerReply, (instance, whole, summary), vouched)
 LACUNA_GROWN_JSON(RecordsRequest, (table, first, count), through)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordsReply, records)
 LACUNA_GROWN_JSON(Mark, (table, number, root, retention_revision), roster, settled_ms, tag,

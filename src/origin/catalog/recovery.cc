@@ -18,13 +18,13 @@ constexpr size_t kTablesPerSecond = 2'000;  // That a ledger's reply is expected
 
 bool MayTrim(const Roster& roster) { return roster.With(Standing::kActive).size() >= net::kCopies; }
 
-Recovery::Recovery(const Parts& parts, Session session, bool warm)
+Recovery::Recovery(const Parts& parts, Session session, Roster vouched)
     : store_(parts.store),
       ledger_(parts.ledger),
       peers_(parts.peers),
       reading_(parts.reading),
       session_(session),
-      warm_(warm),
+      vouched_(std::move(vouched)),
       evidence_{.seeds = peers_.seeds()} {}
 
 Status Recovery::Run() {
@@ -34,13 +34,13 @@ Status Recovery::Run() {
       catalog_.vouched && std::ranges::count(catalog_.vouched->processes, process) > 0;
   for (bool heard_enough = false;;) {
     LACUNA_TRY(FileRivals());
-    // A hearing that ended before the loss was known, or among fewer members, does not count.
+    // A hearing that ended before the loss was known, or under another roster, does not count.
     const Summary ours = ledger_.Summarize();
     if (!evidence_.catalog_behind && !catalog_.summary.Covers(ours)) {
       evidence_.catalog_behind = true;
       heard_enough = false;
     }
-    if (heard_enough && evidence_.roster.Covers(ours.roster)) break;
+    if (heard_enough && told_ == ours.roster) break;
     Hear();
     LACUNA_TRY(MergeHeard());
     heard_enough = true;
@@ -63,9 +63,11 @@ Status Recovery::ReadCatalog() {
 void Recovery::Hear() {
   summaries_.clear();
   evidence_.roster = ledger_.roster();
-  evidence_.heard = {{peers_.self(), {peers_.instance(), ledger_.whole(), warm_}}};
-  const std::string request =
-      net::ToJson(LedgerRequest{ledger_.fingerprint(), evidence_.catalog_behind});
+  evidence_.heard = {{peers_.self(), {peers_.instance(), ledger_.whole(), vouched_}}};
+  told_ = evidence_.roster;
+  LedgerRequest ask{ledger_.fingerprint()};
+  if (evidence_.catalog_behind) ask.restoring = told_;
+  const std::string request = net::ToJson(ask);
   const Duration timeout =
       kLedgerTimeout + std::chrono::seconds(ledger_.All().size() / kTablesPerSecond);
   // A ledger may name members that this origin has not heard of.
@@ -78,7 +80,8 @@ void Recovery::Hear() {
     const auto note = [&](size_t i, const Result<std::string>& answer) {
       if (auto reply = ParseReply<LedgerReply>(answer)) {
         evidence_.roster.Merge(reply->summary.roster);
-        evidence_.heard[questions[i].address] = {reply->instance, reply->whole, !reply->cold};
+        evidence_.heard[questions[i].address] = {reply->instance, reply->whole,
+                                                 reply->vouched.value_or(reply->summary.roster)};
         summaries_[questions[i].address] = std::move(reply->summary);
       }
       return Awaited(evidence_).empty();

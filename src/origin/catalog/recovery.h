@@ -27,7 +27,8 @@ class Recovery {
     std::mutex& reading;  // Held from the start of a read of the catalog until the ledger has it.
   };
 
-  Recovery(const Parts& parts, Session session, bool warm);
+  // `vouched` is as in Testimony.
+  Recovery(const Parts& parts, Session session, Roster vouched);
 
   // On success the catalog and the ledger agree, and have every confirmed change that any member
   // still has. A table with two histories is stopped in both. If rule.h says to wait, it fails with
@@ -58,10 +59,11 @@ class Recovery {
   Peers& peers_;
   std::mutex& reading_;
   const Session session_;
-  const bool warm_;
+  const Roster vouched_;
 
   Contents catalog_;
   Evidence evidence_;
+  Roster told_;                               // With which the last hearing began.
   std::map<std::string, Summary> summaries_;  // Of the other origins that were heard.
   std::vector<std::string> awaited_;
   uint64_t restored_ = 0;

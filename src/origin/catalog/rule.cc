@@ -33,9 +33,10 @@ std::vector<std::string> Awaited(const Evidence& evidence) {
   for (const auto& [address, testimony] : evidence.heard) {
     if (!voters.contains(address) || !testimony.whole) continue;
     whole.insert(testimony.instance);
-    if (testimony.warm) warm.insert(testimony.instance);
+    if (testimony.vouched == evidence.roster) warm.insert(testimony.instance);
   }
   // One of any majority stored each confirmed commit, and each roster that another has replaced.
+  // A roster that they have not vouched for could be a lost change, or have been cut down in doubt.
   if (warm.size() >= Majority(voters.size())) return {};
   // A restore has to restart etcd. The count is for members that went back while this one ran on.
   const bool meets_every_witnessing = voters.size() - whole.size() < WitnessesNeeded(voters.size());

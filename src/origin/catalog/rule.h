@@ -16,9 +16,10 @@ namespace lacuna::origin {
 struct Testimony {
   std::string instance;  // Its process, so that an origin with two addresses counts once.
   bool whole = false;    // See Ledger::whole().
-  // This process has vouched for the catalog before. A disk can be an old one and look whole, but
-  // memory can't, so the ledger has every confirmed change that this origin ever stored.
-  bool warm = false;
+  // The roster when this process last vouched for the catalog. Empty if it has yet to. A disk can
+  // be an old one and look whole, but memory can't: once a process has vouched, its ledger has
+  // every confirmed change that this origin ever stored.
+  Roster vouched;
 };
 
 struct Evidence {

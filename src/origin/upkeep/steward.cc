@@ -140,7 +140,8 @@ Result<Steward::Chores> Steward::SurveyTable(const std::string& table, Survey& s
         DutyOf(core_.peers().self(), *placement, blob.digest, survey.circumstances.lost);
     const auto copy = is_sound.find(blob);
     if (duty == Duty::kNone) {
-      if (copy != is_sound.end()) chores.surplus.push_back(blob);
+      // Its owners may follow the table's other history, and not want it.
+      if (copy != is_sound.end() && inventory.state.rivals.empty()) chores.surplus.push_back(blob);
     } else if (copy == is_sound.end() || !copy->second) {
       chores.missing.push_back(blob);
     }

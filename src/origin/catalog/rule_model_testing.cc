@@ -1,0 +1,292 @@
+#include "origin/catalog/rule_model_testing.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <deque>
+#include <format>
+#include <unordered_map>
+
+#include "base/result.h"
+
+namespace lacuna::origin {
+namespace {
+
+using Step = ModelledTier::Step;
+using Origins = unsigned;  // A bit for each.
+
+// What a ledger or the catalog has.
+constexpr uint8_t kFirstChange = 1;  // The second is the next bit.
+constexpr uint8_t kChanges = 3;
+constexpr uint8_t kCommit = 4;
+constexpr uint8_t kFounding = 8;  // The first roster. Without it a ledger is not whole.
+constexpr uint8_t kFacts = 15;
+// An origin is warm, or the catalog has been vouched for since it started.
+constexpr uint8_t kWarm = 16;
+
+struct State {
+  std::array<uint8_t, 7> origins{};
+  uint8_t catalog = 0;
+  uint8_t made = 0;           // The facts so far.
+  uint8_t before_commit = 0;  // Those of them that came before the commit.
+  bool confirmed = false;
+
+  uint64_t Key() const {
+    uint64_t key = (((((confirmed ? 16U : 0U) + before_commit) * 16U) + made) * 32U) + catalog;
+    for (const uint8_t origin : origins) key = (key * 32) + origin;
+    return key;
+  }
+};
+
+// Cheap to keep. It is put into words only for a fault.
+struct Move {
+  const char* what = "";
+  size_t who = 0;
+  Origins heard = 0;
+};
+
+bool Has(Origins origins, size_t origin) { return ((origins >> origin) & 1U) != 0; }
+
+// The origin at index i is the one that change i concerns.
+class Model {
+ public:
+  explicit Model(const ModelledTier& tier) : tier_(tier), everyone_((1U << tier.origins) - 1) {
+    LACUNA_CHECK(tier.origins <= State().origins.size() && tier.changes.size() <= 2);
+    founders_ = everyone_;
+    for (size_t i = 0; i < tier.changes.size(); ++i) {
+      if (tier.changes[i] == Step::kJoin) founders_ &= ~(1U << i);
+    }
+    seeds_ = tier.seeds_name_joiners ? everyone_ : founders_;
+  }
+
+  Finding Run() {
+    State start{.catalog = kFounding | kWarm, .made = kFounding};
+    for (size_t i = 0; i < tier_.origins; ++i)
+      start.origins[i] = Has(founders_, i) ? start.catalog : 0;
+    Reach(start, {});
+    for (; !queue_.empty() && finding_.fault.empty(); queue_.pop_front()) {
+      from_ = queue_.front();
+      Fail();
+      const bool vouched = (from_.catalog & kWarm) != 0;
+      if (vouched) Work();
+      for (size_t i = 0; i < tier_.origins; ++i) {
+        if (!vouched || (from_.origins[i] & ~from_.catalog) != 0) Check(i);
+      }
+      ChangeRoster();
+    }
+    finding_.states = seen_.size();
+    return finding_;
+  }
+
+ private:
+  Origins Voters(uint8_t facts) const {
+    Origins voters = founders_;
+    for (size_t i = 0; i < tier_.changes.size(); ++i) {
+      if (Has(facts, i)) voters ^= 1U << i;
+    }
+    return voters;
+  }
+
+  Origins Forgotten(uint8_t facts) const { return founders_ & ~Voters(facts); }
+
+  Origins Holding(const State& state, uint8_t facts) const {
+    Origins holders = 0;
+    for (size_t i = 0; i < tier_.origins; ++i) {
+      if ((state.origins[i] & facts) == facts) holders |= 1U << i;
+    }
+    return holders;
+  }
+
+  // Follows the rosters from `facts` through those of `willing` that they name, and adds theirs.
+  Origins Ask(const State& state, uint8_t& facts, Origins willing) const {
+    for (Origins asked = 0;;) {
+      const Origins next = (Voters(facts) | seeds_) & ~Forgotten(facts) & willing & ~asked;
+      if (next == 0) return asked;
+      asked |= next;
+      for (size_t i = 0; i < tier_.origins; ++i)
+        facts |= Has(next, i) ? state.origins[i] & kFacts : 0;
+    }
+  }
+
+  bool CommitIsGone(const State& state) const {
+    uint8_t facts = state.catalog & kFacts;
+    Ask(state, facts, everyone_ & ~Forgotten(state.made));
+    return state.confirmed && (facts & kCommit) == 0;
+  }
+
+  void Reach(State state, const Move& move) {
+    if (CommitIsGone(state)) return;
+    // The origins that no change concerns are interchangeable.
+    std::sort(state.origins.begin() + tier_.changes.size(), state.origins.begin() + tier_.origins);
+    if (!seen_.try_emplace(state.Key(), from_.Key(), move).second) return;
+    queue_.push_back(state);
+    if (state.confirmed && (state.catalog & (kWarm | kCommit)) == kWarm) Report(state);
+  }
+
+  void Report(const State& state) {
+    finding_.fault.clear();
+    for (uint64_t key = state.Key(); seen_.contains(seen_.at(key).first);
+         key = seen_.at(key).first) {
+      const Move& move = seen_.at(key).second;
+      const int heard = std::popcount(move.heard);
+      finding_.fault.push_back(std::vformat(move.what, std::make_format_args(move.who, heard)));
+    }
+    std::ranges::reverse(finding_.fault);
+  }
+
+  // What was there at each earlier time.
+  std::vector<uint8_t> Pasts() const {
+    std::vector<uint8_t> pasts = {kFounding};
+    for (const uint8_t changes : {uint8_t{0}, kFirstChange, kChanges}) {
+      const uint8_t before = from_.before_commit & kChanges;
+      if ((changes & before) == changes) pasts.push_back(kFounding | changes);
+      if ((changes & before) == before) pasts.push_back(kFounding | kCommit | changes);
+    }
+    return pasts;
+  }
+
+  void Fail() {
+    const auto set = [&](size_t i, uint8_t value, const char* what) {
+      State to = from_;
+      (i < tier_.origins ? to.origins[i] : to.catalog) = value;
+      Reach(to, {what, i});
+    };
+    const std::vector<uint8_t> pasts = Pasts();
+    set(tier_.origins, 0, "the catalog is emptied");
+    set(tier_.origins, from_.catalog & kFacts, "the catalog restarts");
+    for (const uint8_t past : pasts)
+      set(tier_.origins, from_.catalog & past, "the catalog is restored");
+    // A disk that is lost after the catalog could as well have been lost before it. A plain restart
+    // only makes the rule wait for more, so it is left out.
+    if ((from_.catalog & kWarm) == 0) return;
+    const Origins cold = Voters(from_.made) & ~Holding(from_, kWarm);
+    for (size_t i = 0; i < tier_.origins; ++i) {
+      if (static_cast<size_t>(std::popcount(cold | (1U << i))) > tier_.disks_lost_max) continue;
+      for (const uint8_t past : pasts)
+        set(i, from_.origins[i] & past, "an origin starts on an old disk");
+      set(i, 0, "an origin starts on an empty disk");
+    }
+  }
+
+  // Once one origin has vouched, the model lets any follow. That is more than the rule allows on
+  // the strength of Evidence::catalog_unbroken, so it covers that.
+  void Work() {
+    for (size_t i = 0; i < tier_.origins; ++i) {
+      State to = from_;
+      to.origins[i] = from_.catalog;
+      if ((from_.origins[i] & ~from_.catalog) == 0) Reach(to, {"an origin follows the catalog"});
+    }
+    State to = from_;
+    if ((from_.made & kCommit) == 0) {
+      to.before_commit = from_.made;
+      to.made |= kCommit;
+      to.catalog |= kCommit;
+      Reach(to, {"the commit is made"});
+    } else if ((from_.catalog & kCommit) != 0) {
+      // The roster may have changed since the committer counted its voters.
+      for (const uint8_t past : Pasts()) {
+        const Origins voters = Voters(from_.catalog & past);
+        const auto witnesses =
+            static_cast<size_t>(std::popcount(Holding(from_, kWarm | kCommit) & voters));
+        to.confirmed = true;
+        if ((past & kCommit) != 0 && witnesses >= WitnessesNeeded(std::popcount(voters))) {
+          Reach(to, {"the commit is confirmed"});
+        }
+      }
+    }
+  }
+
+  void ChangeRoster() {
+    const size_t next = std::popcount(static_cast<unsigned>(from_.made & kChanges));
+    if (next == tier_.changes.size()) return;
+    const bool vouched = (from_.catalog & kWarm) != 0;
+    const Origins voters = Voters(from_.catalog);
+    const Origins knowing = Holding(from_, kWarm | (from_.catalog & kChanges)) & voters;
+    const bool confirmed =
+        vouched && (!tier_.rosters_are_confirmed ||
+                    static_cast<size_t>(std::popcount(knowing)) >= Majority(std::popcount(voters)));
+    State to = from_;
+    to.made |= 1U << next;
+    to.catalog |= kFounding | (1U << next);
+    if (tier_.changes[next] == Step::kJoin) {
+      if (confirmed && from_.origins[next] == from_.catalog) Reach(to, {"origin {0} joins", next});
+    } else {
+      // The operator may be wrong that it has stopped, but only about one, and not in doubt.
+      if (!confirmed || (next > 0 && tier_.changes[0] == Step::kForget)) to.origins[next] &= kFacts;
+      Reach(to, {"origin {0} is forgotten", next});
+    }
+  }
+
+  void Check(size_t self) {
+    const size_t first_plain = tier_.changes.size();
+    if (self > first_plain && from_.origins[self] == from_.origins[self - 1]) return;
+    const Origins others = everyone_ & ~(1U << self);
+    Origins twins = 0;  // Those that are just like the one before, which is then heard first.
+    for (size_t i = first_plain + 1; i < tier_.origins; ++i) {
+      if (i - 1 != self && from_.origins[i] == from_.origins[i - 1]) twins |= 1U << i;
+    }
+    for (Origins willing = others;; willing = (willing - 1) & others) {
+      uint8_t facts = (from_.catalog | from_.origins[self]) & kFacts;
+      if ((willing & twins & ~(willing << 1U)) == 0 && Ask(from_, facts, willing) == willing &&
+          MayVouch(self, facts, willing | (1U << self))) {
+        State to = from_;
+        for (size_t i = 0; i < tier_.origins && tier_.rosters_are_told; ++i) {
+          // One that is told of a roster no longer vouches for its own, which is as good as cold.
+          const bool told = Has(willing, i) && facts != (from_.catalog & kFacts);
+          const uint8_t roster = facts & (kFounding | kChanges);
+          if (told && (roster & ~to.origins[i]) != 0) {
+            to.origins[i] = (to.origins[i] | roster) & kFacts;
+          }
+        }
+        to.catalog = to.origins[self] = facts | kFounding | kWarm;
+        if (from_.confirmed && (to.catalog & ~from_.catalog & kCommit) != 0) ++finding_.recoveries;
+        Reach(to, {"an origin hears {1} others, and vouches", self, willing});
+      }
+      if (willing == 0) return;
+    }
+  }
+
+  bool MayVouch(size_t self, uint8_t facts, Origins heard) {
+    const Origins whole = Holding(from_, kFounding) & heard;
+    const Origins warm = Holding(from_, kWarm) & heard;
+    const Origins ahead = Holding(from_, kWarm | (facts & kChanges)) & heard;
+    const bool behind = facts != (from_.catalog & kFacts);
+    uint64_t key = (((self * 2) + (behind ? 1 : 0)) * 16) + facts;
+    for (const Origins origins : {heard, whole, warm, ahead}) key = (key << 8U) | origins;
+    const auto [verdict, is_new] = verdicts_.try_emplace(key);
+    if (!is_new) return verdict->second;
+
+    Evidence evidence{.catalog_behind = behind};
+    for (size_t i = 0; i < tier_.origins; ++i) {
+      const std::string address = std::to_string(i);
+      if (Has(seeds_, i) || i == self) evidence.seeds.insert(address);
+      if ((facts & kFounding) == 0) continue;
+      if (Has(Voters(facts), i)) evidence.roster.seats[address] = {};
+      if (Has(Forgotten(facts), i)) evidence.roster.seats[address] = {Standing::kForgotten, 1};
+    }
+    for (size_t i = 0; i < tier_.origins; ++i) {
+      if (!Has(heard, i)) continue;
+      const Roster earlier = {{{"someone", {}}}};
+      const Roster vouched = Has(ahead, i) ? evidence.roster : earlier;
+      const std::string address = std::to_string(i);
+      evidence.heard[address] = {address, Has(whole, i), Has(warm, i) ? vouched : Roster()};
+    }
+    return verdict->second = tier_.may_vouch(evidence);
+  }
+
+  const ModelledTier& tier_;
+  const Origins everyone_;
+  Origins founders_ = 0;
+  Origins seeds_ = 0;
+  State from_;
+  std::deque<State> queue_;
+  std::unordered_map<uint64_t, std::pair<uint64_t, Move>> seen_;  // With how it was first reached.
+  std::unordered_map<uint64_t, bool> verdicts_;
+  Finding finding_;
+};
+
+}  // namespace
+
+Finding Search(const ModelledTier& tier) { return Model(tier).Run(); }
+
+}  // namespace lacuna::origin

@@ -1,0 +1,42 @@
+// Searches every order of faults in a small tier for one in which a rule of recovery lets an origin
+// vouch for a catalog that lacks a confirmed commit. That is both an old head and a number that the
+// next commit takes again.
+//
+// One commit is followed, among up to two changes of the roster. Any number of times, in any order:
+// an origin restarts, on its own disk, an older one or an empty one; the catalog restarts, goes
+// back or is emptied; and an origin checks the catalog, hearing any subset of the others, which
+// stands for every crash, pause and partition. The only limit is the promise's own: some member
+// that can be found still has the commit. Forgotten origins come back, too.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "origin/catalog/rule.h"
+
+namespace lacuna::origin {
+
+struct ModelledTier {
+  enum class Step : uint8_t { kJoin, kForget };
+
+  std::function<bool(const Evidence&)> may_vouch;
+  size_t origins = 0;         // At most 7, with those that join.
+  std::vector<Step> changes;  // At most 2.
+  size_t disks_lost_max = 7;  // Old or empty ones at a time, until their origins have caught up.
+  bool rosters_are_confirmed = true;  // As Catalog::Join() and SetStanding() do.
+  bool rosters_are_told = true;       // See LedgerRequest::restoring.
+  bool seeds_name_joiners = false;
+};
+
+struct Finding {
+  size_t states = 0;
+  size_t recoveries = 0;           // Checks that put the confirmed commit back into the catalog.
+  std::vector<std::string> fault;  // The shortest way to one. Empty if there is none.
+};
+
+Finding Search(const ModelledTier& tier);
+
+}  // namespace lacuna::origin

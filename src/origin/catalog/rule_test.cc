@@ -1,0 +1,171 @@
+#include "origin/catalog/rule.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <iostream>
+
+#include "origin/catalog/rule_model_testing.h"
+
+namespace lacuna::origin {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+using enum ModelledTier::Step;
+
+bool TheRule(const Evidence& evidence) { return Awaited(evidence).empty(); }
+
+size_t WholeVoters(const Evidence& evidence, const std::set<std::string>& voters) {
+  return std::ranges::count_if(evidence.heard, [&](const auto& heard) {
+    return voters.contains(heard.first) && heard.second.whole;
+  });
+}
+
+// The first release's: enough ledgers to meet every set of witnesses, or an answer from everyone.
+bool AnyWitnessWillDo(const Evidence& evidence) {
+  const auto voters =
+      evidence.roster.seats.empty() ? evidence.seeds : evidence.roster.With(Standing::kActive);
+  return std::ranges::all_of(voters, [&](auto& voter) { return evidence.heard.contains(voter); }) ||
+         voters.size() - WholeVoters(evidence, voters) < WitnessesNeeded(voters.size());
+}
+
+// A majority that has vouched before, for whichever roster.
+bool AnyRosterWillDo(Evidence evidence) {
+  for (auto& [address, testimony] : evidence.heard) {
+    if (!testimony.vouched.seats.empty()) testimony.vouched = evidence.roster;
+  }
+  return TheRule(evidence);
+}
+
+// Everyone once a loss shows, and otherwise any majority.
+bool ColdLedgersCount(Evidence evidence) {
+  for (auto& [address, testimony] : evidence.heard) testimony.vouched = evidence.roster;
+  return TheRule(evidence);
+}
+
+std::vector<std::string> FaultIn(const ModelledTier& tier) {
+  const Finding finding = Search(tier);
+  for (const std::string& step : finding.fault) std::cout << "  " << step << '\n';
+  return finding.fault;
+}
+
+TEST(RuleModel, FindsThatAnOldRosterLetAnOriginVouchAlone) {
+  const auto fault = FaultIn({AnyWitnessWillDo, 4, {kJoin, kForget}, /*disks_lost_max=*/0});
+  EXPECT_THAT(fault, Contains("an origin hears 0 others, and vouches"));
+  EXPECT_THAT(FaultIn({AnyWitnessWillDo, 3, {}, /*disks_lost_max=*/0}), IsEmpty());
+}
+
+TEST(RuleModel, FindsThatOneOldDiskAmongFiveLostACommit) {
+  const auto fault = FaultIn({AnyWitnessWillDo, 5});
+  EXPECT_THAT(fault, Contains("an origin starts on an old disk").Times(1));
+  EXPECT_THAT(fault, Contains("an origin hears 2 others, and vouches"));
+  EXPECT_THAT(FaultIn({AnyWitnessWillDo, 5, {}, /*disks_lost_max=*/0}), IsEmpty());
+}
+
+TEST(RuleModel, FindsThatALossNeedNotShow) {
+  EXPECT_THAT(FaultIn({ColdLedgersCount, 5}), Contains("the catalog is restored"));
+}
+
+TEST(RuleModel, FindsThatTwoJoinsNeedAMajorityBetweenThem) {
+  const auto fault = FaultIn({.may_vouch = TheRule,
+                              .origins = 5,
+                              .changes = {kJoin, kJoin},
+                              .disks_lost_max = 0,
+                              .rosters_are_confirmed = false});
+  EXPECT_THAT(fault, Contains(HasSubstr("joins")).Times(2));
+}
+
+TEST(RuleModel, FindsThatForgettingMustNotMakeAMajority) {
+  EXPECT_THAT(FaultIn({AnyRosterWillDo, 5, {kForget, kForget}, /*disks_lost_max=*/0}),
+              Contains(HasSubstr("is forgotten")));
+}
+
+TEST(RuleModel, FindsThatALostJoinMustNotComeBackUnannounced) {
+  const auto fault = FaultIn({.may_vouch = TheRule,
+                              .origins = 5,
+                              .changes = {kJoin, kJoin},
+                              .disks_lost_max = 0,
+                              .rosters_are_told = false});
+  EXPECT_THAT(fault, Contains("the catalog is restored").Times(2));
+}
+
+// Origins, disks that are lost at a time, and changes of the roster.
+class EveryOrderOfFaults : public ::testing::TestWithParam<std::tuple<size_t, size_t, size_t>> {};
+
+TEST_P(EveryOrderOfFaults, LeavesNoOldHeadToVouchFor) {
+  const auto [origins, disks, changes_max] = GetParam();
+  const std::vector<std::vector<ModelledTier::Step>> plans = {{},
+                                                              {kJoin},
+                                                              {kForget},
+                                                              {kJoin, kJoin},
+                                                              {kJoin, kForget},
+                                                              {kForget, kJoin},
+                                                              {kForget, kForget}};
+  size_t states = 0;
+  for (const auto& changes : plans) {
+    if (changes.size() >= origins || changes.size() > changes_max) continue;
+    for (const bool named : {false, true}) {
+      if (named && std::ranges::count(changes, kJoin) == 0) continue;
+      const Finding finding = Search({.may_vouch = TheRule,
+                                      .origins = origins,
+                                      .changes = changes,
+                                      .disks_lost_max = disks,
+                                      .seeds_name_joiners = named});
+      EXPECT_THAT(finding.fault, IsEmpty()) << ::testing::PrintToString(changes) << named;
+      EXPECT_GT(finding.recoveries, 0);
+      states += finding.states;
+    }
+  }
+  std::cout << states << " states\n";
+}
+
+using std::tuple;
+INSTANTIATE_TEST_SUITE_P(Small, EveryOrderOfFaults,
+                         ::testing::Values(tuple(2, 2, 1), tuple(3, 1, 2), tuple(4, 4, 1),
+                                           tuple(5, 0, 2), tuple(5, 2, 1), tuple(6, 6, 0),
+                                           tuple(7, 7, 0), tuple(7, 1, 1)));
+// For `make model`. They take minutes, and gigabytes.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Large, EveryOrderOfFaults,
+                         ::testing::Values(tuple(3, 3, 2), tuple(7, 7, 1), tuple(4, 4, 2),
+                                           tuple(5, 2, 2), tuple(6, 2, 2), tuple(7, 2, 2)));
+
+Evidence FiveOriginsOfWhichAnswer(const std::string& who, bool warm) {
+  Evidence evidence;
+  for (const char* address : {"a", "b", "c", "d", "e"}) evidence.roster.seats[address] = {};
+  for (const char letter : who) {
+    const std::string address(1, letter);
+    evidence.heard[address] = {address, true, warm ? evidence.roster : Roster()};
+  }
+  return evidence;
+}
+
+TEST(Rule, AnElectionOrARestartOfEitherSideWaitsForNoOriginThatIsDown) {
+  EXPECT_THAT(Awaited(FiveOriginsOfWhichAnswer("abc", /*warm=*/true)), IsEmpty());
+  Evidence restarted = FiveOriginsOfWhichAnswer("abc", /*warm=*/false);
+  EXPECT_THAT(Awaited(restarted), ElementsAre("d", "e"));
+  restarted.catalog_unbroken = true;
+  EXPECT_THAT(Awaited(restarted), IsEmpty());
+}
+
+TEST(Rule, ALossWaitsForRetiringOriginsAndSeedsButNotForTheForgotten) {
+  Evidence evidence = FiveOriginsOfWhichAnswer("abc", /*warm=*/true);
+  evidence.catalog_behind = evidence.catalog_unbroken = true;
+  evidence.roster.seats["d"].standing = Standing::kRetiring;
+  evidence.roster.seats["e"].standing = Standing::kForgotten;
+  evidence.seeds = {"e", "f"};
+  EXPECT_THAT(Awaited(evidence), ElementsAre("d", "f"));
+}
+
+TEST(Rule, AnOriginWithTwoAddressesCountsOnce) {
+  Evidence evidence = FiveOriginsOfWhichAnswer("abc", /*warm=*/true);
+  evidence.heard["c"].instance = "b";
+  EXPECT_THAT(Awaited(evidence), Not(IsEmpty()));
+}
+
+}  // namespace
+}  // namespace lacuna::origin

@@ -1,0 +1,79 @@
+"""Asking origins for heads, and what an operator or a disaster does to a tier."""
+
+import shutil
+import socket
+
+from harness.config import write_config
+from harness.node import Node
+from harness.program import command_line, wait_until
+from harness.tier import OriginConnection, etcd_flag, etcdctl, tls_context
+
+
+def ask_head(cluster, origin, table="ticks"):
+    """The token that this origin offers, or the reason why it offers none."""
+    reply = OriginConnection(origin, tls_context(cluster.host.config)).post(
+        f"/v1/tables/{table}/head"
+    )
+    return reply["head"]["token"] if "head" in reply else reply["reason"]
+
+
+def wait_for_head(cluster, token):
+    """Fails if any origin offers another one meanwhile."""
+    table = token.split("@")[0]
+
+    def all_vouch():
+        heads = {ask_head(cluster, origin, table) for origin in cluster.origins if origin.running()}
+        assert heads <= {token, "catalog_unavailable"}
+        return heads == {token}
+
+    wait_until(all_vouch, "the origins to vouch for the head")
+
+
+def start_all(nodes):
+    for node in nodes:
+        node.start(wait=False)
+    for node in nodes:
+        node.wait_ready()
+
+
+def replace_catalog(cluster, snapshot=None):
+    """With an empty one, or by etcd's own restore, which keeps the cluster's id."""
+    for member in cluster.catalogs:
+        member.destroy()
+    for member in cluster.catalogs if snapshot else []:
+        names = ("name", "data-dir", "initial-cluster", "initial-advertise-peer-urls")
+        etcdctl(member, "snapshot", "restore", snapshot, *(etcd_flag(member, n) for n in names))
+    start_all(cluster.catalogs)
+
+
+def add_origin(cluster, name="joined", **settings):
+    """It borrows the first origin's certificate."""
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    folder = cluster.directory / name
+    shutil.copytree(cluster.origin.config.parent, folder, ignore=lambda *_: ["data", "log"])
+    config = folder / "config.toml"
+    changes = {"listen": address, "metrics_listen": None, **settings}
+    write_config(config, cluster.origin.settings | changes)
+    argv = command_line("origin", config=config)
+    node = Node(name, "origin", argv, config, folder / "data", folder / "log", address)
+    node.start()
+    cluster.nodes.append(node)
+    cluster.origins.append(node)
+    return node
+
+
+def keep_disks(nodes):
+    """Copies the nodes' disks, and returns a function that stops them and puts the copies back."""
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        shutil.copytree(node.data, node.data.with_name("old"))
+    start_all(nodes)
+
+    def put_back():
+        for node in nodes:
+            node.destroy()
+            node.data.with_name("old").rename(node.data)
+
+    return put_back
