@@ -168,13 +168,16 @@ std::vector<format::FileEntry> AdmitFiles(SchemaChange& schema, const Change& ch
                                           Problems& problems) {
   schema.Edit(change.columns, change.files, problems);
   if (change.replace_all && !files.empty()) schema.Clear();
+  if (change.declared_columns) schema.Declare(*change.declared_columns);
   std::erase_if(files, [&](const StagedFile* file) {
     return !problems.Check(file->source.native(), schema.Admit(*file));
   });
   problems.Check("the table's files", schema.CarryBounds([&] { return staying.List(); }));
   Problems folders;
-  schema.FitPartitionColumns(
-      files, change.partition_types, [&] { return staying.List(); }, folders);
+  if (!change.declared_columns) {
+    schema.FitPartitionColumns(
+        files, change.partition_types, [&] { return staying.List(); }, folders);
+  }
   std::vector<format::FileEntry> entries;
   if (problems.Take(folders)) return entries;
   for (const StagedFile* file : files) {
@@ -217,6 +220,7 @@ Status AddSplits(const Change& change, const Removed& removed, const format::Roo
 }
 
 std::string OperationOf(const Change& change, bool adds) {
+  if (!change.operation.empty()) return change.operation;
   if (change.replace_all) return "replace-all";
   if (!change.removals.empty()) return adds ? "replace" : "remove";
   if (adds) return "append";
@@ -307,6 +311,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   root.operation = OperationOf(change, !entries.empty());
   format::TreeEdit edit = EditOf(change, removed.whole, std::move(entries));
   edit.notes = std::move(arrivals.index_notes);
+  edit.notes.insert(change.index_notes.begin(), change.index_notes.end());
   staying.Update(root, first_new_id, removed, edit);
   LACUNA_TRY(AddSplits(change, removed, root, edit));
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));

@@ -42,6 +42,11 @@ struct Change {
   std::optional<format::Root> based_on;
   std::map<std::string, std::string> properties;  // to set in the root; an empty value unsets one
   std::map<std::string, std::string> remarks;
+
+  // For a sync.
+  std::optional<std::vector<DeclaredColumn>> declared_columns;
+  std::map<std::string, std::string> index_notes;  // written only if a version is made
+  std::string operation;                           // in place of the usual name
 };
 
 // A Drafter for `change`. Whatever stands in its way is added to `problems`, which then make up

@@ -45,7 +45,8 @@ class Publication {
     LACUNA_TRY(FindInputs());
     for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
     LACUNA_ASSIGN(head_, table_.Head());
-    if (!head_ && inputs_.empty() && change_.files.empty()) return table_.Resolve("").status();
+    if (!head_ && inputs_.empty() && change_.files.empty() && !request_.amend)
+      return table_.Resolve("").status();
     start_ = DraftAfter(table_, head_).root;
     if (request_.split_compacted) change_.split = std::bind_front(&Publication::Split, this);
     change_.replace_all = request_.replace_all;
@@ -84,7 +85,7 @@ class Publication {
 
   // Fails if the table can't take the file, whatever the command's other files are.
   Status CheckEarly(const StagedFile& file) const {
-    if (change_.replace_all) return {};
+    if (change_.replace_all || request_.amend) return {};
     if (!removed_.contains(file.entry.name)) {
       LACUNA_ASSIGN(const auto found,
                     format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
@@ -119,6 +120,7 @@ class Publication {
       const std::string source = file.source;
       problems.Check(source, Include(std::move(file)));
     }
+    if (request_.amend) request_.amend(change_);
     return {};
   }
 
@@ -182,6 +184,7 @@ class Publication {
     ByteWriter out;
     out.String(table_.name());
     for (const Path& path : request_.paths) out.String(AbsolutePath(path).native());
+    out.Raw(request_.inputs_source);
     return Sha256(out.view());
   }
 
@@ -194,25 +197,13 @@ class Publication {
  private:
   Status FindInputs() {
     LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base));
+    for (const std::string& note : NotesOn(found)) workspace_.note(note);
     inputs_ = std::move(found.files);
     if (!request_.plain_files) {
       TableFormatGuard guard;
       for (const InputFile& input : inputs_) LACUNA_TRY(guard.Check(input.absolute_path));
     }
-    if (!found.ignored.empty()) {
-      workspace_.note(std::format("ignoring {} files that are not named as Parquet, such as {}",
-                                  found.ignored.size(), found.ignored.front().string()));
-    }
-    std::set<Path> taken;
-    for (const InputFile& input : inputs_) taken.insert(input.absolute_path);
-    std::erase_if(found.hidden,
-                  [&](const Path& path) { return taken.contains(AbsolutePath(path)); });
-    if (!found.hidden.empty()) {
-      workspace_.note(std::format(
-          "leaving out {} Parquet files under names that start with '.' or '_', such as {}; name a "
-          "file itself to publish it",
-          found.hidden.size(), found.hidden.front().string()));
-    }
+    inputs_.insert(inputs_.end(), request_.inputs.begin(), request_.inputs.end());
     return {};
   }
 
@@ -291,6 +282,9 @@ class Publication {
   }
 
   Status CheckHead(const std::optional<Snapshot>& head) const {
+    if (request_.if_absent && head) {
+      return Fail(Code::kConflict, "table_changed", "another command has made the table");
+    }
     if (!required_head_ || (head && head->version.token == required_head_->token)) return {};
     return Fail(Code::kConflict, "table_changed",
                 "{} is no longer the latest version, so nothing was committed", request_.if_latest);
@@ -354,7 +348,8 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
   if (receipt.pending.MadeEarlier(receipt.outcome)) {
     LACUNA_TRY(publication.CheckStillApplied(receipt.outcome.version));
   }
-  log.Discard();
+  // A sync has no other record of the files that it found to be unchanged.
+  if (!request.amend || receipt.outcome.kind != Outcome::Kind::kUnchanged) log.Discard();
   return receipt;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 
 #include "base/file.h"
 #include "base/result.h"
+#include "publish/change.h"
 #include "publish/head/commit.h"
 #include "publish/head/table.h"
 #include "publish/input/local_state.h"
@@ -19,6 +21,8 @@ namespace lacuna::publish {
 
 struct PublishRequest {
   std::vector<Path> paths;
+  std::vector<InputFile> inputs;    // more files, which the caller has found
+  std::string inputs_source;        // where, so that an interrupted command can resume
   Path base;                        // see FindInputFiles
   std::vector<Path> staged_lists;   // written by Stage(), perhaps on other machines
   std::vector<std::string> remove;  // a name that ends in '/' stands for every file below it
@@ -33,6 +37,9 @@ struct PublishRequest {
   std::string if_latest;                               // a version that must still be the head
   std::map<std::string, std::string> properties;       // see Change
   std::map<std::string, std::string> remarks;
+  bool if_absent = false;  // the table must still not exist
+  // Completes the change once the files are staged. No file is judged before that.
+  std::function<void(Change&)> amend;
 };
 
 struct Receipt {

@@ -172,6 +172,30 @@ void SchemaChange::Clear() {
   Index();
 }
 
+// Names may be swapped, and an old one used for a new column, all at once.
+void SchemaChange::Declare(std::span<const DeclaredColumn> columns) {
+  const std::vector<Column> before = std::exchange(root_.columns, {});
+  for (const DeclaredColumn& declared : columns) {
+    const Column* old = declared.was ? format::FindColumn(before, *declared.was) : nullptr;
+    if (old == nullptr) {
+      Add(declared.name, declared.type, declared.partition);
+    } else if (Column& column = root_.columns.emplace_back(*old); column.name != declared.name) {
+      if (column.stored_names.empty())
+        column.stored_names.push_back({column.name, column.added_at});
+      for (auto& stored : column.stored_names) stored.until = std::min(stored.until, root_.number);
+      column.stored_names.push_back({declared.name, root_.number});
+      column.name = declared.name;
+    }
+    root_.columns.back().partition = root_.columns.back().type_chosen = declared.partition;
+  }
+  Index();
+  for (size_t place = 0; place < columns.size(); ++place) {
+    const ColumnValues& values = TallyOf(place).values;
+    if (HoldsWithoutLoss(columns[place].type, values.type, values.bounds))
+      Retype(place, columns[place].type);
+  }
+}
+
 // A file, with its folders, must give a renamed column under one name only.
 Status SchemaChange::CheckNames(const StagedFile& file) {
   std::unordered_map<const Column*, std::string> used;
@@ -225,15 +249,29 @@ Result<std::optional<std::string>> SchemaChange::TypeFor(const Tally& tally,
   return int96 ? type : std::nullopt;
 }
 
-Status SchemaChange::AdmitColumn(const std::string& name, const ColumnValues& given) {
-  if (Find(name) == nullptr) Add(name, given.type, false);
-  const size_t place = places_.at(FoldCase(name));
-  Column& column = root_.columns[place];
+SchemaChange::Tally& SchemaChange::TallyOf(size_t place) {
   if (!tallies_.contains(place)) {
+    const Column& column = root_.columns[place];
     const Bounds published = root_.tree.summary.BoundsOf(column);
     tallies_[place] = {column, HasValues(published), {column.type, published, Bounds::NoRows()}};
   }
-  Tally& tally = tallies_[place];
+  return tallies_[place];
+}
+
+void SchemaChange::Retype(size_t place, const std::string& type) {
+  Column& column = root_.columns[place];
+  Tally& tally = TallyOf(place);
+  if (tally.had_values && !format::HoldBoundsAlike(column.type, type))
+    column.id = root_.next_column_id++;
+  tally.values.bounds = format::ConvertBounds(std::move(tally.values.bounds), column.type, type);
+  tally.values.type = column.type = type;
+}
+
+Status SchemaChange::AdmitColumn(const std::string& name, const ColumnValues& given) {
+  if (Find(name) == nullptr) Add(name, given.type, false);
+  const size_t place = places_.at(FoldCase(name));
+  const Column& column = root_.columns[place];
+  Tally& tally = TallyOf(place);
   ColumnValues& values = tally.values;
   if (column.type != given.type) {
     LACUNA_ASSIGN(const std::optional<std::string> type, TypeFor(tally, given));
@@ -245,11 +283,7 @@ Status SchemaChange::AdmitColumn(const std::string& name, const ColumnValues& gi
           "table's older files were misread, `lacuna check` finds them",
           name, given.type, column.type);
     }
-    if (tally.had_values && !format::HoldBoundsAlike(column.type, *type)) {
-      column.id = root_.next_column_id++;
-    }
-    values.bounds = format::ConvertBounds(std::move(values.bounds), column.type, *type);
-    values.type = column.type = *type;
+    Retype(place, *type);
   }
   if (!HasValues(given.bounds)) return {};
   values.bounds =

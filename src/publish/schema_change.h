@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -29,6 +30,14 @@ struct ColumnEdits {
   bool empty() const { return drop.empty() && rename.empty() && add.empty(); }
 };
 
+// A column as the schema of a table format has it.
+struct DeclaredColumn {
+  std::string name;
+  std::string type;
+  bool partition = false;
+  std::optional<std::string> was;  // its name in the table, unless it is new
+};
+
 // Changes the columns of a draft. Call the methods in the order in which they are declared, each
 // for all files before the next.
 class SchemaChange {
@@ -44,6 +53,9 @@ class SchemaChange {
   void Edit(const ColumnEdits& edits, std::span<const StagedFile> incoming, Problems& problems);
   // Starts afresh, for a version that keeps none of the old files. What was dropped stays so.
   void Clear();
+  // Gives the table just these columns, in this order. One keeps its type unless the declared one
+  // holds its values.
+  void Declare(std::span<const DeclaredColumn> columns);
   // Adds and widens columns to suit the file's own. Fails with kInvalid (type_mismatch).
   Status Admit(const StagedFile& file);
   // Gives the files that stay their bounds in the types that were widened, if those need new ones.
@@ -76,6 +88,8 @@ class SchemaChange {
   void Index();
   const format::Column* Find(const std::string& name) const;
   void Add(std::string name, std::string type, bool partition);
+  Tally& TallyOf(size_t place);
+  void Retype(size_t place, const std::string& type);
   Status AdmitColumn(const std::string& name, const ColumnValues& given);
   Result<std::optional<std::string>> TypeFor(const Tally& tally, const ColumnValues& given) const;
 

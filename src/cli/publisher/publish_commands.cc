@@ -10,6 +10,7 @@
 #include "publish/columns/partition.h"
 #include "publish/publish.h"
 #include "publish/rollback.h"
+#include "sync/folder.h"
 
 namespace lacuna::cli {
 namespace {
@@ -119,6 +120,8 @@ Status RunPublish(Session& session, PublishArguments& arguments) {
   for (const std::string& choice : arguments.partition_types) {
     LACUNA_TRY(ReadPartitionType(choice, request.partition_types));
   }
+  sync::Store store(session.workspace().temp_dir, arguments.jobs);
+  LACUNA_TRY(sync::FindObjectsToPublish(store, request, session.workspace()));
   if (arguments.dry_run) return RunDryRun(session, arguments);
   if (!arguments.stage.empty()) return RunStage(session, arguments);
   LACUNA_ASSIGN(const publish::Receipt receipt,
@@ -147,8 +150,8 @@ CLI::Option* AddIdOption(CLI::App& command, std::string& id) {
 
 void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   publish::PublishRequest& request = arguments.request;
-  CLI::Option* paths =
-      command.add_option("PATH", request.paths, "Parquet files, or folders of them");
+  CLI::Option* paths = command.add_option("PATH", request.paths,
+                                          "Parquet files, or folders of them, on disk or at s3://");
   AddValue(command, "--staged", "LIST", request.staged_lists,
            "Also add the files of a list that --stage wrote");
   CLI::Option* remove = AddValue(command, "--remove", "NAME", request.remove,
@@ -163,9 +166,8 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
           ->excludes(remove, remove_list);
   command.add_flag("--split-compacted", request.split_compacted,
                    "Remove even a file that was merged, by writing the merged one again");
-  CLI::Option* drop =
-      AddValue(command, "--drop-column", "NAME", request.columns.drop,
-               "Drop a column, and leave it out of later files too");
+  CLI::Option* drop = AddValue(command, "--drop-column", "NAME", request.columns.drop,
+                               "Drop a column, and leave it out of later files too");
   CLI::Option* add = AddValue(command, "--add-column", "NAME", request.columns.add,
                               "Let a name that was dropped or renamed start a new column");
   CLI::Option* rename = AddValue(command, "--rename-column", "OLD=NEW", arguments.renames,
@@ -174,22 +176,25 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   CLI::Option* duplicates =
       command.add_flag("--allow-duplicates", request.allow_duplicates,
                        "Add a file even if the table has the same bytes under another name");
-  command.add_flag("--plain-files", request.plain_files,
-                   "Take files of a Delta, Iceberg or Hudi table as they are, deleted rows and all");
+  command.add_flag(
+      "--plain-files", request.plain_files,
+      "Take files of a Delta, Iceberg or Hudi table as they are, deleted rows and all");
   CLI::Option* id = AddIdOption(command, request.commit_id);
   CLI::Option* based_on = AddValue(command, "--based-on", "VERSION", request.based_on,
                                    "Fail if what is being replaced has changed since this version");
   CLI::Option* if_latest = AddValue(command, "--if-latest", "VERSION", request.if_latest,
                                     "Fail if anything at all was committed after this version");
   AddValue(command, "--base", "DIR", request.base, "Name files by their paths below this folder");
-  CLI::Option* types = AddValue(command, "--partition-type", "COLUMN=TYPE",
-                                arguments.partition_types, "Choose or change the type of a column from folders");
+  CLI::Option* types =
+      AddValue(command, "--partition-type", "COLUMN=TYPE", arguments.partition_types,
+               "Choose or change the type of a column from folders");
   CLI::Option* dry_run = command.add_flag(
       "--dry-run", arguments.dry_run, "List every bad file and the space needed; change nothing");
   AddValue(command, "--stage", "LIST", arguments.stage,
            "Upload the files and write a list of them, to be committed with --staged")
       ->needs(paths)
-      ->excludes(remove, remove_list, replace_all, drop, add, rename, duplicates, id, based_on, if_latest, types, dry_run);
+      ->excludes(remove, remove_list, replace_all, drop, add, rename, duplicates, id, based_on,
+                 if_latest, types, dry_run);
 }
 
 void AddPublish(CLI::App& app) {

@@ -110,7 +110,7 @@ void AddStateDirSetting(CLI::App& command, TableArguments& arguments) {
 
 void AddTempDirSetting(CLI::App& command, TableArguments& arguments) {
   Setting(command, "temp-dir", arguments.temp_dir,
-          "Where merged files are made (default: $TMPDIR, or /var/tmp)");
+          "Where files are downloaded, mended and merged (default: $TMPDIR, or /var/tmp)");
 }
 
 void AddVersionOption(CLI::App& command, std::string& version) {
@@ -128,6 +128,7 @@ void AddFileFilterOptions(CLI::App& command, FileSelection& selection) {
 
 void AddPublishCommands(CLI::App& app) {
   AddWritingCommands(app);
+  AddSyncCommand(app);
   AddTableUpkeepCommands(app);
   AddListingCommands(app);
   AddCheckCommand(app);

@@ -69,5 +69,6 @@ void AddFileFilterOptions(CLI::App& command, FileSelection& selection);
 void AddWritingCommands(CLI::App& app);
 void AddTableUpkeepCommands(CLI::App& app);
 void AddListingCommands(CLI::App& app);
+void AddSyncCommand(CLI::App& app);
 
 }  // namespace lacuna::cli

@@ -4,9 +4,9 @@
 
 namespace lacuna::format {
 
-Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& source,
-                                                 const std::string& prefix) {
-  std::vector<std::string> names;
+Result<std::vector<Page::Name>> RecordsWithPrefix(const Tree& tree, PageSource& source,
+                                                  const std::string& prefix) {
+  std::vector<Page::Name> records;
   std::vector<Digest> level;
   if (tree.names) level.push_back(*tree.names);
   while (!level.empty()) {
@@ -14,7 +14,7 @@ Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& s
     level.clear();
     for (const PagePtr& page : pages) {
       for (const Page::Name& record : page->names()) {
-        if (record.name.starts_with(prefix)) names.push_back(record.name);
+        if (record.name.starts_with(prefix)) records.push_back(record);
       }
       const std::vector<Page::Child>& children = page->children();
       if (children.empty()) continue;
@@ -25,6 +25,15 @@ Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& s
       }
     }
   }
+  return records;
+}
+
+Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& source,
+                                                 const std::string& prefix) {
+  LACUNA_ASSIGN(std::vector<Page::Name> records, RecordsWithPrefix(tree, source, prefix));
+  std::vector<std::string> names;
+  names.reserve(records.size());
+  for (Page::Name& record : records) names.push_back(std::move(record.name));
   return names;
 }
 

@@ -15,4 +15,8 @@ namespace lacuna::format {
 Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& source,
                                                  const std::string& prefix);
 
+// Their records, likewise.
+Result<std::vector<Page::Name>> RecordsWithPrefix(const Tree& tree, PageSource& source,
+                                                  const std::string& prefix);
+
 }  // namespace lacuna::format

@@ -168,6 +168,11 @@ std::optional<Int128> ParseUnscaled(std::string_view text, const DecimalType& ty
 
 std::optional<format::Value> ParseValue(std::string_view text, std::string_view type) {
   if (type == "DOUBLE") return ParseDouble(text);
+  // These two come only from a table format's schema.
+  if (type == "FLOAT" && ParseDouble(text)) return std::optional<double>(Number<float>(text));
+  if (type == "TIMESTAMP WITH TIME ZONE" && text.size() > 19 && text.ends_with("+00")) {
+    return ParseNanos(text.substr(0, text.size() - 3));
+  }
   if (const auto decimal = ParseDecimalType(type)) return ParseUnscaled(text, *decimal);
   if (type == "VARCHAR") return std::string(text);
   if (type == "DATE") return ParseDays(text);
@@ -261,7 +266,8 @@ Result<format::TypedPartitionValue> ReadPartitionValue(format::PartitionValue va
                 "or choose another type with --partition-type",
                 *value.text, value.column, type);
   }
-  if (const double* number = std::get_if<double>(&*parsed); number != nullptr && std::isnan(*number)) {
+  if (const double* number = std::get_if<double>(&*parsed);
+      number != nullptr && std::isnan(*number)) {
     return format::TypedPartitionValue{std::move(value), {{}, {}, false, true, false}};
   }
   return format::TypedPartitionValue{std::move(value), {parsed, parsed, false, false, true}};

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <set>
 #include <unordered_map>
 #include <utility>
 
@@ -31,23 +32,16 @@ Result<struct stat> StatOf(const Path& path) {
   return info;
 }
 
-bool IsNamedAsParquet(const Path& path) {
-  const std::string name = ToLower(path.filename().string());
-  const auto ends_name = [&](std::string_view extension) { return name.ends_with(extension); };
-  return std::ranges::any_of(kParquetExtensions, ends_name);
-}
-
-Result<bool> StartsAsParquet(const Path& path) {
+Result<bool> FileStartsAsParquet(const Path& path) {
   LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(path, OpenMode::kRead));
-  LACUNA_ASSIGN(const std::string magic, file->ReadString(0, 4));
-  return magic == "PAR1" || magic == "PARE";
+  return StartsAsParquet(*file);
 }
 
 // Hive and Athena write files with no extension at all. One with another extension, such as
 // "a.parquet.tmp" or "a.parquet.bak", is someone's working copy.
 Result<bool> LooksLikeParquet(const Path& path, uint64_t size) {
   if (IsNamedAsParquet(path)) return true;
-  return path.has_extension() || size < 4 ? false : StartsAsParquet(path);
+  return path.has_extension() || size < 4 ? false : FileStartsAsParquet(path);
 }
 
 // Summaries of other files' footers have no rows to miss. macOS's "._a.parquet" is not Parquet.
@@ -58,8 +52,15 @@ bool HasRowsToMiss(const Path& path) {
       !std::filesystem::is_regular_file(path, ignored)) {
     return false;
   }
-  const Result<bool> parquet = StartsAsParquet(path);
+  const Result<bool> parquet = FileStartsAsParquet(path);
   return parquet.ok() && *parquet;
+}
+
+Status CheckUnchanged(const InputFile& input) {
+  const Result<struct stat> now = StatOf(input.path);
+  if (now.ok() && StampOf(*now) == input.stamp) return {};
+  return Fail(Code::kInvalid, "file_changed",
+              "it changed while it was being published; publish it once its writer has finished");
 }
 
 class Finder {
@@ -100,11 +101,10 @@ class Finder {
 
   Status AddEntry(const Path& path, const Path& name) {
     const std::string last = path.filename().string();
-    const bool hidden = last.starts_with('_');
-    if (last.starts_with('.') || (hidden && !ParsePartitionFolder(last))) return PassOver(path);
+    if (IsHidden(last, true)) return PassOver(path);
     LACUNA_ASSIGN(const struct stat info, StatOf(path));
     if (S_ISDIR(info.st_mode)) return AddFolder(path, name, info);
-    if (hidden || !S_ISREG(info.st_mode)) return PassOver(path);
+    if (IsHidden(last, false) || !S_ISREG(info.st_mode)) return PassOver(path);
     LACUNA_ASSIGN(const bool parquet, LooksLikeParquet(path, static_cast<uint64_t>(info.st_size)));
     if (parquet) return AddFile(path, name, info);
     found_.ignored.push_back(path);
@@ -162,11 +162,46 @@ Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base)
   return finder.Take();
 }
 
-Status CheckUnchanged(const InputFile& input) {
-  const Result<struct stat> now = StatOf(input.path);
-  if (now.ok() && StampOf(*now) == input.stamp) return {};
-  return Fail(Code::kInvalid, "file_changed",
-              "it changed while it was being published; publish it once its writer has finished");
+std::vector<std::string> NotesOn(const FoundFiles& found) {
+  std::vector<std::string> notes;
+  if (!found.ignored.empty()) {
+    notes.push_back(std::format("ignoring {} files that are not named as Parquet, such as {}",
+                                found.ignored.size(), found.ignored.front().string()));
+  }
+  std::set<Path> taken;
+  for (const InputFile& input : found.files) taken.insert(input.absolute_path);
+  std::vector<Path> hidden = found.hidden;
+  std::erase_if(hidden, [&](const Path& path) { return taken.contains(AbsolutePath(path)); });
+  if (!hidden.empty()) {
+    notes.push_back(std::format(
+        "leaving out {} Parquet files under names that start with '.' or '_', such as {}; name a "
+        "file itself to publish it",
+        hidden.size(), hidden.front().string()));
+  }
+  return notes;
+}
+
+bool IsHidden(std::string_view name, bool is_folder) {
+  return name.starts_with('.') ||
+         (name.starts_with('_') && !(is_folder && ParsePartitionFolder(name)));
+}
+
+bool IsNamedAsParquet(const Path& path) {
+  const std::string name = ToLower(path.filename().string());
+  const auto ends_name = [&](std::string_view extension) { return name.ends_with(extension); };
+  return std::ranges::any_of(kParquetExtensions, ends_name);
+}
+
+Result<bool> StartsAsParquet(const File& file) {
+  LACUNA_ASSIGN(const std::string magic, file.ReadString(0, 4));
+  return magic == "PAR1" || magic == "PARE";
+}
+
+Result<FetchedFile> Fetch(const InputFile& input) {
+  if (input.fetch) return input.fetch();
+  LACUNA_TRY(CheckUnchanged(input));
+  LACUNA_ASSIGN(auto file, PosixFileSystem().Open(input.path, OpenMode::kRead));
+  return FetchedFile{nullptr, std::move(file), [&input] { return CheckUnchanged(input); }};
 }
 
 }  // namespace lacuna::publish

@@ -2,12 +2,17 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/file.h"
 #include "base/result.h"
+#include "format/file_entry.h"
+#include "mend/edits.h"
 
 namespace lacuna::publish {
 
@@ -21,11 +26,21 @@ struct FileStamp {
   bool operator==(const FileStamp&) const = default;
 };
 
+struct FetchedFile {
+  std::shared_ptr<void> room;  // its share of the temporary space
+  std::unique_ptr<File> file;  // null if it turns out not to be Parquet, and is to be passed over
+  std::function<Status()> check_unchanged = [] { return Status(); };
+  mend::Edits edits;
+};
+
 struct InputFile {
   Path path;  // as the user would write it
   Path absolute_path;
   std::string name;  // in the table
   FileStamp stamp;   // when it was found
+  // If given, this takes the place of opening `path`, and `stamp` also changes with the edits.
+  std::function<Result<FetchedFile>()> fetch;
+  std::optional<std::vector<format::PartitionValue>> partition;  // in place of its folders' values
 };
 
 struct FoundFiles {
@@ -45,7 +60,15 @@ Path AbsolutePath(const Path& path);
 // path is absent, a folder has no Parquet file, or two different files would share a name.
 Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base);
 
-// Fails with kInvalid (file_changed) if the file is no longer as it was found.
-Status CheckUnchanged(const InputFile& input);
+// What the user should know of the files that were passed over.
+std::vector<std::string> NotesOn(const FoundFiles& found);
+
+// The rules for what is taken from a folder, by one part of a path.
+bool IsHidden(std::string_view name, bool is_folder);
+bool IsNamedAsParquet(const Path& path);
+Result<bool> StartsAsParquet(const File& file);
+
+// Its check fails with kInvalid (file_changed) if a file on disk is no longer as it was found.
+Result<FetchedFile> Fetch(const InputFile& input);
 
 }  // namespace lacuna::publish

@@ -27,8 +27,9 @@ constexpr size_t kNotesMax = 20;
 // Other folders above the name are not the table's business.
 Result<std::vector<format::PartitionValue>> PartitionOfInput(
     const InputFile& input, const FileSchema& schema, std::span<const format::Column> columns) {
-  LACUNA_ASSIGN(std::vector<format::PartitionValue> values, PartitionOf(input.name));
-  for (Path folder = input.absolute_path.parent_path(); folder.has_filename();
+  LACUNA_ASSIGN(std::vector<format::PartitionValue> values,
+                input.partition ? *input.partition : PartitionOf(input.name));
+  for (Path folder = input.absolute_path.parent_path(); !input.partition && folder.has_filename();
        folder = folder.parent_path()) {
     const auto value = ParsePartitionFolder(folder.filename().native());
     if (!value) continue;
@@ -115,15 +116,15 @@ class Stager {
   }
 
   Status StageOne(const InputFile& input, std::optional<StagedFile>& result) {
+    const Result<FetchedFile> fetched = Fetch(input);
+    if (!problems_.Check(input.path.native(), fetched.status()) || !fetched->file) return {};
     const auto accepted = [&](const Status& status) {
       // Whatever went wrong with a file that was changing, the change is the cause to report.
-      return problems_.Check(input.path.native(), CheckUnchanged(input)) &&
+      return problems_.Check(input.path.native(), fetched->check_unchanged()) &&
              problems_.Check(input.path.native(), status);
     };
-    const auto file = PosixFileSystem().Open(input.path, OpenMode::kRead);
-    if (!accepted(file.status())) return {};
-    format::ByteSource data = Counted(**file, input.stamp.size);
-    const Result<mend::Mended> mended = Mend(input, data);
+    format::ByteSource data = Counted(*fetched->file, input.stamp.size);
+    const Result<mend::Mended> mended = Mend(input, data, fetched->edits);
     if (!accepted(mended.status()) || mended->is_blank) return {};
     if (mended->file) {
       LACUNA_ASSIGN(const FileInfo info, mended->file->Stat());
@@ -157,17 +158,17 @@ class Stager {
     return std::max<size_t>(static_cast<size_t>(share * static_cast<double>(workspace_.jobs)), 1);
   }
 
-  Result<mend::Mended> Mend(const InputFile& input, const format::ByteSource& data) {
+  Result<mend::Mended> Mend(const InputFile& input, const format::ByteSource& data,
+                            const mend::Edits& edits) {
     LACUNA_TRY(format::CheckFileName(input.name));
     LACUNA_TRY(format::CheckSealable(data));
-    LACUNA_ASSIGN(mend::Mended mended, mend::Mend(data, ThreadsFor(input), [this] {
-                    return OpenTemporary(workspace_.temp_dir);
-                  }));
+    const auto create = [this] { return OpenTemporary(workspace_.temp_dir); };
+    LACUNA_ASSIGN(mend::Mended mended, mend::Mend(data, ThreadsFor(input), create, edits));
     if (mended.is_blank)
       mended.notes.emplace_back("it has no columns and no rows, and is left out");
     // A lake has thousands of files of each kind, and the first speaks for the rest.
     const std::scoped_lock lock(notes_mutex_);
-    rewritten_ += static_cast<size_t>(mended.file != nullptr);
+    rewritten_ += static_cast<size_t>(mended.file && !mended.notes.empty());
     for (const std::string& note : mended.notes) {
       if (noted_.size() < kNotesMax && noted_.insert(note).second) {
         workspace_.note(std::format("{}: {}", input.path.string(), note));

@@ -44,6 +44,19 @@ Error Refusal(const Path& folder, const Sign& sign) {
 
 }  // namespace
 
+Status RefuseSignOfTableFormat(std::string_view url) {
+  const std::string_view name = url.substr(url.rfind('/') + 1);
+  const std::string metadata = IsIcebergMetadata(name) ? "metadata/" + std::string(name) : "";
+  const std::string ducklake(name.starts_with("ducklake-") ? name : "");
+  for (const Sign& sign : {Sign{"a Delta", "_delta_log/"}, Sign{"a Hudi", ".hoodie/"},
+                           Sign{"a Paimon", "schema/schema-0"}, Sign{"an Iceberg", metadata},
+                           Sign{"a DuckLake", ducklake}}) {
+    const size_t place = sign.seen.empty() ? url.npos : url.find("/" + sign.seen);
+    if (place != url.npos) return Refusal(url.substr(0, place), sign);
+  }
+  return {};
+}
+
 Status TableFormatGuard::Check(const Path& file) {
   // DuckLake's log is a database that may be anywhere, so only the files' names give it away.
   if (const std::string name = file.filename(); name.starts_with("ducklake-")) {

@@ -3,12 +3,16 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <unordered_set>
 
 #include "base/file.h"
 #include "base/result.h"
 
 namespace lacuna::publish {
+
+// Fails likewise if an object of this name shows that a folder above it is such a one.
+Status RefuseSignOfTableFormat(std::string_view url);
 
 // Not thread-safe.
 class TableFormatGuard {

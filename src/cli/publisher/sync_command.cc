@@ -1,0 +1,101 @@
+// `sync`.
+#include <cstdlib>
+#include <mutex>
+#include <set>
+#include <stop_token>
+
+#include "cli/command.h"
+#include "cli/publisher/output.h"
+#include "sync/sync.h"
+
+namespace lacuna::cli {
+namespace {
+
+using publish::Outcome;
+
+constexpr size_t kNotesRememberedMax = 1000;
+
+struct SyncArguments : TableArguments {
+  std::string source;
+  publish::PublishRequest settings;
+  bool watch = false;
+  Duration interval = std::chrono::seconds(5);
+};
+
+// A fault of the command itself shows in its first round. Any later one may pass.
+bool IsWorthWaitingOut(const Error& error, bool first_round) {
+  const bool is_lasting =
+      error.code == Code::kInvalid || error.code == Code::kDenied || error.code == Code::kNotFound;
+  return error.reason != "output_failed" && !(first_round && is_lasting);
+}
+
+Status Watch(Session& session, sync::Store& store, const std::string& url,
+             const SyncArguments& arguments) {
+  // A sync may be cut off anywhere, and the next one resumes it.
+  const std::stop_callback on_stop(StopOnSignal(), [] { std::_Exit(0); });
+  std::mutex mutex;
+  std::set<std::string> told;
+  publish::Workspace workspace = session.workspace();
+  workspace.note = [&](const std::string& note) {
+    const std::scoped_lock lock(mutex);
+    if (told.size() > kNotesRememberedMax) told.clear();
+    if (told.insert(note).second) session.Tell(note);
+  };
+  std::optional<format::Token> shown;
+  std::string fault;
+  for (bool first_round = true;; first_round = false) {
+    const Deadline next = After(arguments.interval);
+    const Result<Outcome> outcome =
+        sync::Sync(session.table(), store, url, arguments.settings, workspace);
+    if (!outcome.ok()) {
+      if (!IsWorthWaitingOut(outcome.error(), first_round)) return outcome.error();
+      if (fault != outcome.error().message)
+        session.Tell(outcome.error().message + "; trying again");
+      fault = outcome.error().message;
+    } else {
+      if (!std::exchange(fault, "").empty()) session.Tell("the table follows its source again");
+      if (std::exchange(shown, outcome->version.token) != outcome->version.token) {
+        LACUNA_TRY(PrintOutcome(session, *outcome, arguments.json));
+      }
+    }
+    SleepFor(next - Clock::now(), {});
+  }
+}
+
+Status RunSync(Session& session, const SyncArguments& arguments) {
+  if (arguments.source.empty()) throw CLI::RequiredError("SOURCE");
+  LACUNA_ASSIGN(const std::string url, sync::NormalUrl(arguments.source));
+  sync::Store store(session.workspace().temp_dir, arguments.jobs);
+  if (arguments.watch) return Watch(session, store, url, arguments);
+  LACUNA_ASSIGN(const Outcome outcome,
+                sync::Sync(session.table(), store, url, arguments.settings, session.workspace()));
+  if (outcome.kind == Outcome::Kind::kUnchanged) {
+    session.Tell("the table already equals its source, so no version was made");
+  }
+  return PrintOutcome(session, outcome, arguments.json);
+}
+
+}  // namespace
+
+void AddSyncCommand(CLI::App& app) {
+  auto arguments = std::make_shared<SyncArguments>();
+  CLI::App& command = AddTableCommand(
+      app, "sync", "Make a table equal to a Delta table, an Iceberg table or a Parquet folder",
+      "lacuna sync ticks s3://lake/ticks\n"
+      "lacuna sync ticks /mnt/lake/ticks --watch --interval 30s",
+      *arguments, [arguments](Session& session) { return RunSync(session, *arguments); });
+  command
+      .add_option("SOURCE", arguments->source,
+                  "A folder on disk or at s3://, or an Iceberg metadata file")
+      ->required();
+  CLI::Option* watch = command.add_flag("--watch", arguments->watch,
+                                        "Keep running, and print each new version's token");
+  DurationOption(command, "--interval", arguments->interval,
+                 "How often --watch looks (default: 5s)")
+      ->needs(watch);
+  AddJobsSetting(command, *arguments);
+  AddTempDirSetting(command, *arguments);
+  AddStateDirSetting(command, *arguments);
+}
+
+}  // namespace lacuna::cli

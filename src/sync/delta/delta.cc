@@ -1,0 +1,148 @@
+#include "sync/delta/delta.h"
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+#include "format/schema.h"
+#include "sync/delta/deletion_vector.h"
+#include "sync/delta/log.h"
+#include "sync/source_schema.h"
+
+namespace lacuna::sync {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kReaderVersionMax = 3;
+// A table that has variants may have no such column, and one that does is refused by its type.
+constexpr auto kReaderFeatures = std::to_array<std::string_view>(
+    {"columnMapping", "deletionVectors", "timestampNtz", "typeWidening", "typeWidening-preview",
+     "v2Checkpoint", "vacuumProtocolCheck", "variantType", "variantType-preview"});
+
+Status CheckReadable(const DeltaState& state) {
+  const int version = state.protocol.at("minReaderVersion");
+  if (version > kReaderVersionMax) {
+    return Unsupported(std::format("Delta's reader version {}", version), "upgrade Lacuna");
+  }
+  for (const Json& feature : state.protocol.value("readerFeatures", Json())) {
+    if (std::ranges::find(kReaderFeatures, feature.get<std::string>()) != kReaderFeatures.end())
+      continue;
+    return Unsupported("the Delta feature " + feature.dump(),
+                       "drop the feature from the table, or upgrade Lacuna");
+  }
+  const std::string provider = state.metadata.at("format").value("provider", "parquet");
+  if (provider == "parquet") return {};
+  return Unsupported("files in the format '" + provider + "'", "write the table as Parquet");
+}
+
+Result<std::vector<SourceColumn>> ColumnsOf(const Json& metadata) {
+  const Json settings = metadata.value("configuration", Json());
+  const std::string mode =
+      settings.is_object() ? settings.value("delta.columnMapping.mode", "none") : "none";
+  if (mode != "none" && mode != "name" && mode != "id") {
+    return Unsupported("the column mapping mode '" + mode + "'", "upgrade Lacuna");
+  }
+  const auto identify = [&](const Json& json, mend::Field& field) {
+    field.stored_names = {field.name};
+    if (mode == "none") return Status();
+    field.stored_names = {json.at("metadata").at("delta.columnMapping.physicalName")};
+    field.id = json["metadata"].at("delta.columnMapping.id");
+    field.is_found_by_id = mode == "id";
+    return Status();
+  };
+  const SchemaDialect dialect{{{"boolean", "BOOLEAN"},
+                               {"byte", "TINYINT"},
+                               {"short", "SMALLINT"},
+                               {"integer", "INTEGER"},
+                               {"long", "BIGINT"},
+                               {"float", "FLOAT"},
+                               {"double", "DOUBLE"},
+                               {"string", "VARCHAR"},
+                               {"binary", "BLOB"},
+                               {"date", "DATE"},
+                               {"timestamp", "TIMESTAMPTZ"},
+                               {"timestamp_ntz", "TIMESTAMP"},
+                               {"void", "\"NULL\""}},
+                              "elementType",
+                              "keyType",
+                              "valueType",
+                              identify};
+  LACUNA_ASSIGN(std::vector<SourceColumn> columns,
+                ReadColumns(Json::parse(metadata.at("schemaString").get<std::string>()), dialect));
+  for (const Json& name : metadata.value("partitionColumns", Json())) {
+    const auto column = std::ranges::find_if(columns, [&](const SourceColumn& known) {
+      return format::SameColumnName(known.field.name, name.get<std::string>());
+    });
+    if (column == columns.end()) throw std::runtime_error("its schema lacks " + name.dump());
+    column->partition = true;
+  }
+  return columns;
+}
+
+// Delta has no empty partition value: that is null.
+std::vector<format::PartitionValue> PartitionOf(const Json& add,
+                                                std::span<const SourceColumn> columns) {
+  std::vector<format::PartitionValue> partition;
+  for (const SourceColumn& column : columns) {
+    if (!column.partition) continue;
+    std::optional<std::string> text;
+    for (const auto& [name, value] : add.at("partitionValues").items()) {
+      if (!format::SameColumnName(name, column.field.stored_names.front())) continue;
+      if (!value.is_null() && value != "") text = value.get<std::string>();
+    }
+    partition.push_back(PartitionValueOf(column, std::move(text)));
+  }
+  return partition;
+}
+
+Result<SourceFile> FileOf(Store& store, const std::string& root, const Json& add,
+                          std::span<const SourceColumn> columns) {
+  LACUNA_ASSIGN(std::string url, DeltaUrl(root, add.at("path")));
+  const std::string deletes = DeletionVectorId(add);
+  SourceFile file{NameOf(root, url, deletes), {url, add.at("size")}, PartitionOf(add, columns)};
+  if (deletes.empty()) return file;
+  file.deleted_rows = [&store, root,
+                       descriptor = add["deletionVector"]]() -> Result<std::vector<uint64_t>> {
+    std::vector<uint64_t> rows;
+    LACUNA_TRY(CatchBadMetadata("its deletion vector", [&]() -> Status {
+      LACUNA_ASSIGN(rows, ReadDeletionVector(store, root, descriptor));
+      return {};
+    }));
+    return rows;
+  };
+  return file;
+}
+
+Status Describe(Store& store, const std::string& root, const DeltaState& state,
+                SourceSnapshot& snapshot) {
+  LACUNA_TRY(CheckReadable(state));
+  snapshot.identity = "delta " + state.metadata.at("id").get<std::string>();
+  snapshot.description = std::format("Delta version {} of {}", state.version, root);
+  LACUNA_ASSIGN(snapshot.columns, ColumnsOf(state.metadata));
+  std::vector<std::tuple<int64_t, std::string_view, const Json*>> in_order;
+  in_order.reserve(state.adds.size());
+  for (const Json& add : state.adds) {
+    in_order.emplace_back(add.value("modificationTime", int64_t{0}),
+                          add.at("path").get_ref<const std::string&>(), &add);
+  }
+  std::ranges::sort(in_order);
+  for (const auto& [time, path, add] : in_order) {
+    LACUNA_ASSIGN(SourceFile file, FileOf(store, root, *add, snapshot.columns));
+    snapshot.files.push_back(std::move(file));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::optional<SourceSnapshot>> ReadDelta(Store& store, const std::string& root) {
+  LACUNA_ASSIGN(const std::optional<DeltaState> state, ReplayDeltaLog(store, root));
+  if (!state) return std::nullopt;
+  SourceSnapshot snapshot;
+  LACUNA_TRY(CatchBadMetadata(root + "/_delta_log",
+                              [&] { return Describe(store, root, *state, snapshot); }));
+  return snapshot;
+}
+
+}  // namespace lacuna::sync

@@ -1,0 +1,203 @@
+#include "sync/delta/log.h"
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+#include <ranges>
+#include <unordered_map>
+
+#include "base/parallel.h"
+#include "base/text.h"
+#include "sync/delta/deletion_vector.h"
+#include "sync/snapshot.h"
+#include "sync/store/parquet_rows.h"
+
+namespace lacuna::sync {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kVersionDigits = 20;
+constexpr size_t kPartDigits = 10;
+constexpr size_t kFilesAtOnce = 256;
+
+std::optional<uint64_t> Number(std::string_view digits) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+  return error == std::errc() && end == digits.end() ? std::optional(number) : std::nullopt;
+}
+
+// The files that make up the latest version.
+struct Segment {
+  uint64_t version = 0;
+  std::vector<Object> checkpoint;
+  std::vector<Object> commits;
+};
+
+// A checkpoint is one file, or N.checkpoint.PART.PARTS.parquet. It counts once all its parts exist.
+Result<std::optional<Segment>> SegmentOf(const std::vector<Object>& listing) {
+  std::map<uint64_t, Object> commits;
+  std::map<std::pair<uint64_t, uint64_t>, std::vector<Object>> parts;
+  std::optional<Segment> segment;
+  for (const Object& object : listing) {
+    const std::string_view name = object.base_name();
+    const std::optional<uint64_t> version = Number(name.substr(0, kVersionDigits));
+    if (!version || name.size() < kVersionDigits || object.size == 0) continue;
+    const std::string_view rest = name.substr(kVersionDigits);
+    if (rest == ".json") commits[*version] = object;
+    if (!rest.starts_with(".checkpoint.") ||
+        !(rest.ends_with(".parquet") || rest.ends_with(".json"))) {
+      continue;
+    }
+    const bool is_part =
+        rest.size() == std::string_view(".checkpoint...parquet").size() + (2 * kPartDigits);
+    const uint64_t count =
+        is_part ? Number(rest.substr(13 + kPartDigits, kPartDigits)).value_or(0) : 1;
+    std::vector<Object>& found = parts[{*version, count}];
+    found.push_back(object);
+    if (found.size() == count) segment = {*version, found};
+  }
+  for (const auto& [version, commit] : commits) {
+    const uint64_t next = segment ? segment->version + 1 : 0;
+    if (version < next) continue;
+    if (version > next) {
+      return Fail(
+          Code::kNotFound, "bad_source",
+          "its Delta log has version {}, but neither version {} nor a checkpoint after that",
+          version, next);
+    }
+    if (!segment) segment.emplace();
+    segment->version = version;
+    segment->commits.push_back(commit);
+  }
+  return segment;
+}
+
+// `_last_checkpoint` saves listing a long log, but is only a hint, and may be damaged or wrong.
+Result<std::optional<Segment>> FindSegment(Store& store, const std::string& log) {
+  const Result<Object> pointer = store.Stat(log + "/_last_checkpoint");
+  const Result<std::string> text = pointer.ok() ? store.Read(*pointer) : pointer.error();
+  const Json hint = Json::parse(text.ok() ? *text : "", nullptr, false);
+  if (hint.is_object() && hint.value("version", Json()).is_number_unsigned()) {
+    LACUNA_ASSIGN(const auto tail,
+                  store.List({log, std::format("{:020}", hint["version"].get<uint64_t>())}));
+    if (auto segment = SegmentOf(tail); segment.ok() && *segment) return segment;
+  }
+  LACUNA_ASSIGN(const std::vector<Object> listing, store.List({log}));
+  return SegmentOf(listing);
+}
+
+// A checkpoint's removals are of files that it does not add, so they are not read.
+Result<std::vector<Json>> ReadActions(Store& store, const Object& object) {
+  std::vector<Json> actions;
+  LACUNA_TRY(CatchBadMetadata(object.url, [&]() -> Status {
+    if (object.url.ends_with(".parquet")) {
+      return ForEachParquetRow(
+          store, object,
+          {"add.path", "add.partitionValues", "add.size", "add.modificationTime",
+           "add.deletionVector", "metaData", "protocol", "sidecar.path", "sidecar.sizeInBytes"},
+          [&](Json row) { actions.push_back(std::move(row)); });
+    }
+    LACUNA_ASSIGN(const std::string text, store.Read(object));
+    for (const auto line : std::views::split(text, '\n')) {
+      if (std::string_view(line.begin(), line.end()).find_first_not_of(" \r") == text.npos)
+        continue;
+      Json& action = actions.emplace_back(Json::parse(line.begin(), line.end()));
+      if (action.contains("add") && action["add"].is_object()) action["add"].erase("stats");
+    }
+    return {};
+  }));
+  return actions;
+}
+
+class Replay {
+ public:
+  Replay(Store& store, const std::string& root) : store_(store), root_(root) {}
+
+  // They are read side by side, and applied in order.
+  Status Apply(std::span<const Object> files) {
+    for (; !files.empty(); files = files.subspan(std::min(files.size(), kFilesAtOnce))) {
+      std::vector<std::vector<Json>> read(std::min(files.size(), kFilesAtOnce));
+      LACUNA_TRY(ParallelFor(read.size(), store_.jobs(), [&](size_t i) -> Status {
+        LACUNA_ASSIGN(read[i], ReadActions(store_, files[i]));
+        return {};
+      }));
+      for (size_t i = 0; i < read.size(); ++i) {
+        LACUNA_TRY(CatchBadMetadata(files[i].url, [&] { return ApplyFile(read[i]); }));
+      }
+    }
+    return {};
+  }
+
+  Status ApplySidecars() { return Apply(std::exchange(sidecars_, {})); }
+
+  DeltaState Finish(uint64_t version) && {
+    state_.version = version;
+    for (auto& [key, add] : live_) state_.adds.push_back(std::move(add));
+    return std::move(state_);
+  }
+
+ private:
+  static Json* Find(Json& action, const char* kind) {
+    const auto found = action.find(kind);
+    return found == action.end() || found->is_null() ? nullptr : &*found;
+  }
+
+  // One path may be escaped in several ways.
+  Result<std::string> KeyOf(const Json& action) const {
+    LACUNA_ASSIGN(const std::string url, DeltaUrl(root_, action.at("path")));
+    return url + '\0' + DeletionVectorId(action);
+  }
+
+  // A commit's actions have no order, and one that adds and removes a file leaves it in.
+  Status ApplyFile(std::vector<Json>& actions) {
+    for (Json& action : actions) {
+      if (const Json* remove = Find(action, "remove")) {
+        LACUNA_ASSIGN(const std::string key, KeyOf(*remove));
+        live_.erase(key);
+      }
+    }
+    for (Json& action : actions) {
+      if (Json* protocol = Find(action, "protocol")) state_.protocol = std::move(*protocol);
+      if (Json* metadata = Find(action, "metaData")) state_.metadata = std::move(*metadata);
+      if (Json* add = Find(action, "add")) {
+        LACUNA_ASSIGN(std::string key, KeyOf(*add));
+        live_[std::move(key)] = std::move(*add);
+      }
+      if (const Json* sidecar = Find(action, "sidecar")) {
+        LACUNA_ASSIGN(std::string url,
+                      DeltaUrl(root_ + "/_delta_log/_sidecars", sidecar->at("path")));
+        sidecars_.push_back({std::move(url), sidecar->at("sizeInBytes")});
+      }
+    }
+    return {};
+  }
+
+  Store& store_;
+  const std::string& root_;
+  DeltaState state_;
+  std::unordered_map<std::string, Json> live_;
+  std::vector<Object> sidecars_;
+};
+
+}  // namespace
+
+std::string DeletionVectorId(const Json& action) {
+  const auto vector = action.find("deletionVector");
+  if (vector == action.end() || vector->is_null()) return "";
+  return std::format("{}{}@{}", vector->at("storageType").get<std::string>(),
+                     vector->at("pathOrInlineDv").get<std::string>(),
+                     vector->value("offset", Json()).dump());
+}
+
+Result<std::optional<DeltaState>> ReplayDeltaLog(Store& store, const std::string& root) {
+  LACUNA_ASSIGN(const std::optional<Segment> segment, FindSegment(store, root + "/_delta_log"));
+  if (!segment) return std::nullopt;
+  Replay replay(store, root);
+  LACUNA_TRY(replay.Apply(segment->checkpoint));
+  LACUNA_TRY(replay.ApplySidecars());
+  LACUNA_TRY(replay.Apply(segment->commits));
+  return std::move(replay).Finish(segment->version);
+}
+
+}  // namespace lacuna::sync

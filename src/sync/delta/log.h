@@ -1,0 +1,29 @@
+// A Delta table's log (PROTOCOL.md of delta-io/delta), replayed up to its latest version.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "sync/store/store.h"
+
+namespace lacuna::sync {
+
+// The actions that are in force. Each `add` lacks its statistics.
+struct DeltaState {
+  uint64_t version = 0;
+  nlohmann::json protocol;
+  nlohmann::json metadata;
+  std::vector<nlohmann::json> adds;
+};
+
+// Empty if `root` has no log. Fails with kInvalid (bad_source) if a version is missing from it.
+Result<std::optional<DeltaState>> ReplayDeltaLog(Store& store, const std::string& root);
+
+// Empty for an action whose file has lost no rows.
+std::string DeletionVectorId(const nlohmann::json& action);
+
+}  // namespace lacuna::sync

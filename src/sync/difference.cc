@@ -1,0 +1,104 @@
+#include "sync/difference.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "base/bytes.h"
+#include "format/tree/name_prefix.h"
+#include "format/tree/notes.h"
+#include "format/tree/page_search.h"
+
+namespace lacuna::sync {
+namespace {
+
+using Record = format::Page::Name;
+
+constexpr std::string_view kNotePrefix = "sync/";
+constexpr size_t kNoteBytes = 12;
+constexpr int kMergesMax = 1000;
+
+// With the id in it, a note says nothing of a file that was published under the name by hand.
+std::string NoteOn(const publish::FileStamp& stamp, const Digest& id) {
+  ByteWriter out;
+  out.U64(stamp.inode);
+  out.U64(stamp.size);
+  out.U64(static_cast<uint64_t>(stamp.modified_nanos));
+  out.U64(static_cast<uint64_t>(stamp.changed_nanos));
+  out.Hash(id);
+  return Base64Encode(Sha256(out.view()).view().substr(0, kNoteBytes));
+}
+
+}  // namespace
+
+Result<Difference> Difference::Load(publish::Table& table, const format::Tree& tree) {
+  LACUNA_ASSIGN(const std::vector<Record> records, format::RecordsWithPrefix(tree, table, ""));
+  std::unordered_map<std::string_view, const Record*> by_name;
+  by_name.reserve(records.size());
+  for (const Record& record : records) by_name[record.name] = &record;
+  const auto absorber_of = [&](const Record& record) -> const Record* {
+    const auto found = by_name.find(record.absorber_name);
+    return found != by_name.end() && found->second->id == record.absorber_id ? found->second
+                                                                             : nullptr;
+  };
+  std::unordered_set<const Record*> merged;
+  for (const Record& record : records) merged.insert(absorber_of(record));
+
+  Difference difference;
+  for (const Record& record : records) {
+    if (format::IsNoteName(record.name) || merged.contains(&record)) continue;
+    const Record* holder = &record;
+    for (int merges = 0; holder != nullptr && !holder->absorber_name.empty(); ++merges) {
+      if (merges > kMergesMax) return format::BadTree("files have absorbed each other");
+      holder = absorber_of(*holder);
+    }
+    if (holder == nullptr) continue;
+    const auto note = by_name.find(format::NoteName(std::string(kNotePrefix) + record.name));
+    difference.files_[record.name] = {record.id, holder->name, holder->id,
+                                      note == by_name.end() ? "" : note->second->absorber_name};
+  }
+  return difference;
+}
+
+std::map<std::string, Digest> Difference::Leaving() const {
+  std::map<std::string, Digest> holders;
+  for (const auto& [name, file] : files_) {
+    if (!file.stays) holders[file.holder] = file.holder_id;
+  }
+  return holders;
+}
+
+std::vector<publish::InputFile> Difference::Compare(std::vector<publish::InputFile> wanted,
+                                                    bool trust_notes) {
+  for (const publish::InputFile& input : wanted) {
+    if (const auto known = files_.find(input.name); known != files_.end() && trust_notes) {
+      known->second.stays = known->second.note == NoteOn(input.stamp, known->second.id);
+    }
+  }
+  const std::map<std::string, Digest> leaving = Leaving();
+  std::erase_if(wanted, [&](const publish::InputFile& input) {
+    const auto known = files_.find(input.name);
+    return known != files_.end() && !leaving.contains(known->second.holder);
+  });
+  return wanted;
+}
+
+bool Difference::Complete(publish::Change& change, bool keep_equal) {
+  for (const publish::StagedFile& file : change.files) {
+    const std::string& name = file.entry.name;
+    const Digest& id = file.entry.id;
+    change.index_notes[std::string(kNotePrefix) + name] = NoteOn(file.stamp, id);
+    if (const auto known = files_.find(name); known != files_.end() && keep_equal) {
+      known->second.stays = known->second.id == id;
+    }
+  }
+  const std::map<std::string, Digest> leaving = Leaving();
+  const auto is_kept = [&](const File& file) { return !leaving.contains(file.holder); };
+  std::erase_if(change.files, [&](const publish::StagedFile& file) {
+    const auto known = files_.find(file.entry.name);
+    return known != files_.end() && is_kept(known->second);
+  });
+  for (const auto& [name, id] : leaving) change.removals.push_back({name, id});
+  return std::ranges::any_of(files_, [&](const auto& known) { return is_kept(known.second); });
+}
+
+}  // namespace lacuna::sync

@@ -1,0 +1,44 @@
+// What must go into a table, and out of it, to make its files those of a source.
+#pragma once
+
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/change.h"
+
+namespace lacuna::sync {
+
+// A table notes, beside each name, which state of the source's file it was copied from. So any
+// machine can go on where another left off, and a rollback takes the notes back with the files.
+class Difference {
+ public:
+  // Reads the tree's name index, and none of its pages of files.
+  static Result<Difference> Load(publish::Table& table, const format::Tree& tree);
+
+  // Call once. `wanted` are all the source's files, each with a stamp that differs if its bytes
+  // may. Returns those that must be read. A file that was merged with one that leaves is among
+  // them.
+  std::vector<publish::InputFile> Compare(std::vector<publish::InputFile> wanted, bool trust_notes);
+
+  // Gives `change`, whose files are those, its removals and notes. With `keep_equal`, files that
+  // turn out to be as the table has them are taken out of it. Returns whether any file stays.
+  bool Complete(publish::Change& change, bool keep_equal);
+
+ private:
+  struct File {
+    Digest id;
+    std::string holder;  // the file that has its rows: itself, or one that it was merged into
+    Digest holder_id;
+    std::string note;
+    bool stays = false;
+  };
+
+  std::map<std::string, Digest> Leaving() const;
+
+  std::unordered_map<std::string, File> files_;
+};
+
+}  // namespace lacuna::sync

@@ -1,0 +1,20 @@
+// Plain Parquet in S3, taken by the same rules as on disk.
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "publish/publish.h"
+#include "sync/store/store.h"
+
+namespace lacuna::sync {
+
+// The files of a folder on disk or in S3, as publish::FindInputFiles gives them. Fails with
+// kInvalid (table_format) if any belongs to a table format. `store` must outlive the result.
+Result<publish::FoundFiles> FindPlainFiles(Store& store, const std::string& url);
+
+// Turns the request's s3:// paths into inputs.
+Status FindObjectsToPublish(Store& store, publish::PublishRequest& request,
+                            const publish::Workspace& workspace);
+
+}  // namespace lacuna::sync

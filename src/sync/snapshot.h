@@ -1,0 +1,57 @@
+// One state of a Delta or Iceberg table.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "format/file_entry.h"
+#include "mend/edits.h"
+#include "sync/store/object.h"
+
+namespace lacuna::sync {
+
+struct SourceColumn {
+  mend::Field field;       // its id, if it has one, outlives a rename
+  std::string type;        // in SQL
+  bool partition = false;  // the files' partition values give it, whatever they store
+};
+
+// A table format never gives one name two meanings: a file that has lost rows has another name.
+struct SourceFile {
+  std::string name;
+  Object object;
+  std::vector<format::PartitionValue> partition;
+  std::function<Result<std::vector<uint64_t>>()> deleted_rows;  // may be empty
+};
+
+struct SourceSnapshot {
+  std::string identity;     // of the source, for as long as it lives
+  std::string description;  // for `lacuna log`
+  std::vector<SourceColumn> columns;
+  std::vector<SourceFile> files;  // oldest first
+};
+
+// The name in the table of a file of the source at `root`. `deletes` identifies the rows that it
+// has lost, if any.
+std::string NameOf(std::string_view root, std::string_view url, std::string_view deletes);
+
+// Both formats give a zoned column's value in UTC, and seldom say so.
+format::PartitionValue PartitionValueOf(const SourceColumn& column,
+                                        std::optional<std::string> text);
+
+// The address of a file that the metadata at `root` names by an absolute one. A table in a bucket
+// may not name files of this machine.
+Result<std::string> FollowUrl(std::string_view root, std::string_view target);
+
+// Readers of metadata report by exception, as their JSON library does. This turns any into an
+// error.
+Status CatchBadMetadata(std::string_view where, const std::function<Status()>& read);
+
+[[nodiscard]] Error Unsupported(std::string_view what, std::string_view advice);
+
+}  // namespace lacuna::sync

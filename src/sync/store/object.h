@@ -1,0 +1,27 @@
+// A file on disk or an object in S3.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace lacuna::sync {
+
+inline constexpr std::string_view kS3Scheme = "s3://";
+
+struct Object {
+  std::string url;  // s3://BUCKET/KEY with nothing escaped, or an absolute path
+  uint64_t size = 0;
+  std::string tag;  // changes with the bytes; empty if it is not known
+
+  std::string_view base_name() const { return std::string_view(url).substr(url.rfind('/') + 1); }
+};
+
+struct ListRequest {
+  std::string folder;  // with no final '/'
+  std::string after;   // only names that sort after this one
+  bool deep = false;   // at every depth; only for S3
+  bool first_page_only = false;
+};
+
+}  // namespace lacuna::sync

@@ -1,0 +1,33 @@
+// Reading from S3, with the AWS SDK's usual sources for credentials, region and endpoint.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "sync/store/object.h"
+
+namespace lacuna::sync {
+
+// Thread-safe. Errors name the object and never a credential: kNotFound (source_missing), kDenied
+// (source_denied), kConflict (source_changed) or kUnavailable (source_unreachable).
+class S3 {
+ public:
+  explicit S3(size_t connections_max);
+  ~S3();
+
+  // In order of key.
+  Result<std::vector<Object>> List(const ListRequest& request) const;
+  Result<Object> Stat(const std::string& url) const;
+  // All of one writing of the object: the one with its tag, if it has one.
+  Status Download(const Object& object, File& out) const;
+
+ private:
+  class Client;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace lacuna::sync

@@ -1,0 +1,111 @@
+#include "sync/store/store.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "publish/temporary.h"
+
+namespace lacuna::sync {
+namespace {
+
+constexpr uint64_t kTemporaryBytesMax = uint64_t{4} << 30;
+
+Result<publish::FetchedFile> OpenLocal(const Object& object) {
+  publish::FetchedFile opened;
+  LACUNA_ASSIGN(opened.file, PosixFileSystem().Open(object.url, OpenMode::kRead));
+  LACUNA_ASSIGN(const FileInfo before, opened.file->Stat());
+  opened.check_unchanged = [&file = *opened.file, before, object]() -> Status {
+    LACUNA_ASSIGN(const FileInfo now, file.Stat());
+    if (now.size == object.size && now.modified_nanos == before.modified_nanos) return {};
+    return Fail(Code::kConflict, "source_changed",
+                "{} is not the file of {} bytes that its table describes", Printable(object.url),
+                object.size);
+  };
+  LACUNA_TRY(opened.check_unchanged());
+  return opened;
+}
+
+}  // namespace
+
+bool IsS3(std::string_view url) { return url.starts_with(kS3Scheme); }
+
+Result<std::string> NormalUrl(std::string_view text) {
+  while (text.size() > 1 && text.ends_with('/')) text.remove_suffix(1);
+  for (const std::string_view scheme : {"file://", "file:"}) {
+    if (text.starts_with(scheme)) text.remove_prefix(scheme.size());
+  }
+  const size_t end = text.find("://");
+  if (end == std::string_view::npos || text.find('/') < end) {
+    return publish::AbsolutePath(text).string();
+  }
+  const std::string scheme = ToLower(text.substr(0, end));
+  const std::string_view rest = text.substr(end + 3);
+  if (scheme != "s3" && scheme != "s3a" && scheme != "s3n") {
+    return Fail(Code::kInvalid, "unsupported_source",
+                "{}:// addresses can't be read; give a path, or s3://BUCKET/FOLDER",
+                Printable(scheme));
+  }
+  const std::string_view bucket = rest.substr(0, rest.find('/'));
+  if (bucket.empty() || bucket.find_first_of(":@") != std::string_view::npos) {
+    return Fail(Code::kInvalid, "bad_source",
+                "an address is s3://BUCKET/FOLDER; give credentials as for any AWS tool, and a "
+                "server in AWS_ENDPOINT_URL");
+  }
+  return std::string(kS3Scheme) += rest;
+}
+
+const S3& Store::s3() {
+  std::call_once(s3_made_, [this] { s3_ = std::make_unique<S3>(jobs_); });
+  return *s3_;
+}
+
+Result<std::vector<Object>> Store::List(const ListRequest& request) {
+  if (IsS3(request.folder)) return s3().List(request);
+  std::vector<Object> objects;
+  const Result<FileInfo> folder = PosixFileSystem().Stat(request.folder);
+  if (folder.ok() ? !folder->is_directory : folder.error().code == Code::kNotFound) return objects;
+  LACUNA_ASSIGN(std::vector<std::string> names, PosixFileSystem().List(request.folder));
+  std::ranges::sort(names);
+  for (const std::string& name : names) {
+    if (name <= request.after) continue;
+    const std::string url = request.folder + "/" + name;
+    const Result<FileInfo> info = PosixFileSystem().Stat(url);
+    if (!info.ok() && info.error().code != Code::kNotFound) return info.error();
+    if (info.ok() && !info->is_directory) objects.push_back({url, info->size});
+  }
+  return objects;
+}
+
+Result<Object> Store::Stat(const std::string& url) {
+  if (IsS3(url)) return s3().Stat(url);
+  LACUNA_ASSIGN(const FileInfo info, PosixFileSystem().Stat(url));
+  return Object{url, info.size};
+}
+
+std::shared_ptr<void> Store::Reserve(uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  released_.wait(
+      lock, [&] { return reserved_bytes_ == 0 || reserved_bytes_ + bytes <= kTemporaryBytesMax; });
+  reserved_bytes_ += bytes;
+  return {nullptr, [this, bytes](void*) {
+            const std::scoped_lock guard(mutex_);
+            reserved_bytes_ -= bytes;
+            released_.notify_all();
+          }};
+}
+
+Result<publish::FetchedFile> Store::Fetch(const Object& object) {
+  if (!IsS3(object.url)) return OpenLocal(object);
+  publish::FetchedFile copy;
+  copy.room = Reserve(object.size);
+  LACUNA_ASSIGN(copy.file, publish::OpenTemporary(temp_dir_));
+  LACUNA_TRY(s3().Download(object, *copy.file));
+  return copy;
+}
+
+Result<std::string> Store::Read(const Object& object) {
+  LACUNA_ASSIGN(const publish::FetchedFile fetched, Fetch(object));
+  return fetched.file->ReadString(0, object.size);
+}
+
+}  // namespace lacuna::sync

@@ -1,0 +1,54 @@
+// The user's lake, on disk or in S3. It is only ever read.
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "publish/input/input_files.h"
+#include "sync/store/object.h"
+#include "sync/store/s3.h"
+
+namespace lacuna::sync {
+
+bool IsS3(std::string_view url);
+
+// An address as a user or a table's metadata writes it (s3, s3a, s3n, file or a path), in the form
+// of Object::url. Fails with kInvalid for any other scheme, and if it holds a password.
+Result<std::string> NormalUrl(std::string_view text);
+
+// Thread-safe. Fails as S3 and FileSystem do. Nothing of the AWS SDK starts until S3 is needed.
+class Store {
+ public:
+  Store(Path temp_dir, size_t jobs) : temp_dir_(std::move(temp_dir)), jobs_(jobs) {}
+
+  size_t jobs() const { return jobs_; }
+
+  // The files, in order of name. An absent folder has none.
+  Result<std::vector<Object>> List(const ListRequest& request);
+  Result<Object> Stat(const std::string& url);
+  // An object in S3 is downloaded into a file that has no name. Such files take 4 GiB in all, or
+  // one takes more alone: a call waits for its room, so a thread may hold only one at a time.
+  Result<publish::FetchedFile> Fetch(const Object& object);
+  Result<std::string> Read(const Object& object);
+
+ private:
+  const S3& s3();
+  std::shared_ptr<void> Reserve(uint64_t bytes);
+
+  const Path temp_dir_;
+  const size_t jobs_;
+  std::once_flag s3_made_;
+  std::unique_ptr<S3> s3_;
+  std::mutex mutex_;
+  std::condition_variable released_;
+  uint64_t reserved_bytes_ = 0;
+};
+
+}  // namespace lacuna::sync
