@@ -79,7 +79,7 @@ Status ForEachParquetRow(Store& store, const Object& object,
   parquet::ArrowReaderProperties properties;
   properties.set_pre_buffer(false);
   parquet::arrow::FileReaderBuilder builder;
-  PARQUET_THROW_NOT_OK(builder.Open(mend::ArrowFile(bytes), {}, metadata));
+  PARQUET_THROW_NOT_OK(builder.Open(mend::ArrowFile(bytes), parquet::ReaderProperties(), metadata));
   PARQUET_ASSIGN_OR_THROW(const auto reader, builder.properties(properties)->Build());
   std::vector<int> leaves;
   for (int leaf = 0; leaf < metadata->num_columns(); ++leaf) {

@@ -1,6 +1,7 @@
 #include "sync/store/s3.h"
 
 #include <aws/core/Aws.h>
+#include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/s3/S3Client.h>
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
