@@ -30,6 +30,8 @@ class HostLink {
   // Adds the setting `socket`. The link must not move afterwards.
   void AddSettings(CLI::App& command);
 
+  bool has_socket() const { return !socket_.empty(); }
+
   // Returns the payload of the reply's last frame. A null `request` makes it a GET.
   Result<Json> Call(std::string_view name, Json request, const ReplyHandlers& handlers = {}) const;
 

@@ -3,222 +3,196 @@
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/publisher/listing_source.h"
 #include "cli/publisher/output.h"
-#include "cli/tier_options.h"
 
 namespace lacuna::cli {
 namespace {
 
 using Rows = std::vector<std::vector<std::string>>;
 
-struct TablesArguments {
-  ConnectionSettings connection;
+struct Arguments {
+  ListingSource source;
+  std::string table;
   bool json = false;
-};
-
-struct LogArguments : TableArguments {
   uint64_t limit = 20;
   bool all = false;
-};
-
-struct FilesArguments : TableArguments {
   FileSelection selection;
   bool names_only = false;
 };
 
-struct SchemaArguments : TableArguments {
-  std::string version;
-};
+void Tell(const std::string& text) { std::cerr << std::format("lacuna: {}\n", Printable(text)); }
 
-Json SnapshotJson(const net::Version& version, const format::Root& root) {
-  const format::Summary& total = root.tree.summary;
-  Json json = VersionJson(version);
-  json.update({{"files", total.files},
-               {"row_groups", total.row_groups},
-               {"rows", total.rows},
-               {"bytes", total.bytes},
-               {"columns", root.columns.size()},
-               {"files_added", root.files_added},
-               {"files_removed", root.files_removed},
-               {"remarks", root.remarks}});
-  return json;
+Status Print(const std::string& text) {
+  if (std::cout << text << '\n' << std::flush) return {};
+  return Fail(Code::kIo, "output_failed", "can't write to standard output");
 }
 
-std::string TimeOf(const net::Version& version) { return FormatWallMicros(version.time_ms * 1000); }
+// Empty for what an expired version lacks.
+std::string Commas(const Json& object, const char* key) {
+  return object.contains(key) ? WithCommas(object.at(key)) : "";
+}
 
-Status RunTables(const TablesArguments& arguments) {
-  LACUNA_ASSIGN(const net::TierOptions options, LoadTierOptions(arguments.connection));
-  net::Tier tier(options);
-  LACUNA_ASSIGN(const net::TableList tables, tier.Tables());
-  Json json = Json::array();
-  Rows rows = {{"TABLE", "VERSION", "FILES", "ROWS", "SIZE", "COLUMNS", "PUBLISHED"}};
-  for (const net::Version& head : tables.heads) {
-    LACUNA_ASSIGN(const auto snapshot, publish::Table(tier, head.token.table, "").Open(head));
-    const format::Summary& total = snapshot.root.tree.summary;
-    json.push_back(SnapshotJson(head, snapshot.root));
-    rows.push_back({head.token.table, std::to_string(head.token.number), WithCommas(total.files),
-                    WithCommas(total.rows), FormatSize(total.bytes),
-                    std::to_string(snapshot.root.columns.size()), TimeOf(head)});
-  }
-  if (!arguments.json && tables.heads.empty()) {
-    std::cerr << "lacuna: there are no tables yet; make one with `lacuna publish TABLE PATH`\n";
+std::string AgeOf(const Json& object) {
+  const Json& age = object.at("confirmed_age_seconds");
+  if (age.is_null()) return "never";
+  const std::chrono::duration<double> seconds(age.get<double>());
+  return FormatDuration(std::chrono::duration_cast<Duration>(seconds)) + " ago";
+}
+
+void TellIfOffline(const Json& reply) {
+  if (!reply.value("offline", false)) return;
+  Tell("no origin answers, so this is only what the host knows" +
+       (reply.contains("confirmed_age_seconds") ? "; last confirmed: " + AgeOf(reply) : ""));
+}
+
+Status RunTables(const Arguments& arguments) {
+  LACUNA_ASSIGN(const Json reply, arguments.source.Tables());
+  TellIfOffline(reply);
+  const Json& tables = reply.at("tables");
+  if (arguments.json) return Print(JsonText(tables));
+  if (tables.empty()) {
+    Tell("there are no tables yet; make one with `lacuna publish TABLE PATH`");
     return {};
   }
-  std::cout << (arguments.json ? JsonText(json) : LayOut(rows, "lrrrrrl")) << '\n';
-  return {};
+  const bool offline = reply.value("offline", false);
+  Rows rows = {{"TABLE", "VERSION", "FILES", "ROWS", "SIZE", "COLUMNS", "PUBLISHED",
+                offline ? "CONFIRMED" : ""}};
+  for (const Json& head : tables) {
+    rows.push_back({head.at("table"), head.at("number").dump(), Commas(head, "files"),
+                    Commas(head, "rows"), FormatSize(head.at("bytes")), head.at("columns").dump(),
+                    head.at("time"), offline ? AgeOf(head) : ""});
+  }
+  return Print(LayOut(rows, "lrrrrrll"));
 }
 
-Status RunLog(Session& session, const LogArguments& arguments) {
-  publish::Table& table = session.table();
-  LACUNA_ASSIGN(const net::Version head, table.Resolve(""));
-  const uint64_t count = arguments.all ? head.token.number : arguments.limit;
-  LACUNA_ASSIGN(const auto versions,
-                table.tier().History(table.name(), {head.token.number, count}));
-  std::vector<format::Token> readable;
-  for (const net::Version& version : versions) {
-    if (!version.expired) readable.push_back(version.token);
-  }
-  LACUNA_ASSIGN(const std::vector<format::Root> roots, table.Roots(readable));
-  Json json = Json::array();
+std::string StateOf(const Json& version) {
+  if (version.at("dropped") == true) return "dropped";
+  if (version.at("expired") == true) return "expired";
+  std::string state = version.at("kept") == true ? "kept" : "";
+  for (const std::string tag : version.at("tags")) state += (state.empty() ? "" : ",") + tag;
+  return state;
+}
+
+Status RunLog(const Arguments& arguments) {
+  LACUNA_ASSIGN(const Json reply,
+                arguments.source.Log(arguments.table, arguments.all ? 0 : arguments.limit));
+  TellIfOffline(reply);
+  const Json& versions = reply.at("versions");
   Rows rows = {{"TIME", "OPERATION", "FILES", "ROWS", "PUBLISHER", "STATE", "TOKEN"}};
-  auto root = roots.begin();
-  for (const net::Version& version : versions) {
-    rows.push_back({TimeOf(version), version.operation, "", "", version.publisher, "expired",
-                    version.token.ToString()});
-    json.push_back(version.expired ? VersionJson(version) : SnapshotJson(version, *root));
-    if (version.expired) continue;
-    rows.back()[2] = WithCommas(root->tree.summary.files);
-    rows.back()[3] = WithCommas(root->tree.summary.rows);
-    for (const auto& [key, value] : root->remarks)
-      rows.back()[1] += std::format(", {} {}", key, value);
-    rows.back()[5] = version.kept ? "kept" : "";
-    ++root;
+  for (const Json& version : versions) {
+    std::string operation = version.at("operation");
+    const Json remarks = version.value("remarks", Json::object());
+    for (const auto& [key, value] : remarks.items()) {
+      operation += std::format(", {} {}", key, value.get<std::string>());
+    }
+    rows.push_back({version.at("time"), operation, Commas(version, "files"),
+                    Commas(version, "rows"), version.at("publisher"), StateOf(version),
+                    version.at("token")});
   }
-  LACUNA_TRY(session.Print(arguments.json ? JsonText(json) : LayOut(rows, "llrrlll")));
-  if (versions.size() < head.token.number) {
-    session.Tell(std::format("add --all for {}",
-                             Count(head.token.number - versions.size(), "older version")));
+  LACUNA_TRY(Print(arguments.json ? JsonText(versions) : LayOut(rows, "llrrlll")));
+  const uint64_t older = versions.back().at("number").get<uint64_t>() - 1;
+  if (older > 0 && !arguments.all && !reply.value("offline", false)) {
+    Tell(std::format("add --all for {}", Count(older, "older version")));
   }
   return {};
 }
 
-Json FileJson(const format::FileEntry& file) {
-  Json partition = Json::object();
-  for (const format::PartitionValue& value : file.partition) {
-    partition[value.column] = value.text ? Json(*value.text) : Json();
-  }
-  return {{"name", file.name},     {"id", file.id.Hex()},
-          {"rows", file.rows},     {"row_groups", file.row_groups},
-          {"bytes", file.size},    {"footer_bytes", file.footer_size},
-          {"partition", partition}};
-}
-
-Status RunFiles(Session& session, const FilesArguments& arguments) {
-  LACUNA_ASSIGN(const publish::Snapshot snapshot,
-                session.table().Open(arguments.selection.version));
-  LACUNA_ASSIGN(const auto files, session.Select(snapshot.root, arguments.selection));
-  const std::string token = snapshot.version.token.ToString();
-  if (arguments.json) {
-    Json list = Json::array();
-    for (const format::FileEntry& file : files) list.push_back(FileJson(file));
-    return session.Print(JsonText({{"token", token}, {"files", std::move(list)}}));
-  }
+Status RunFiles(const Arguments& arguments) {
+  LACUNA_ASSIGN(const Json reply, arguments.source.Files(arguments.table, arguments.selection));
+  TellIfOffline(reply);
+  if (arguments.json) return Print(JsonText(reply));
   Rows rows = {{"ROWS", "ROW GROUPS", "SIZE", "NAME"}};
-  for (const format::FileEntry& file : files) {
+  for (const Json& file : reply.at("files")) {
     if (arguments.names_only) {
-      std::cout << file.name << '\n';  // Names have no control characters.
+      std::cout << file.at("name").get<std::string>() << '\n';  // Names have no control characters.
     } else {
-      rows.push_back(
-          {WithCommas(file.rows), WithCommas(file.row_groups), FormatSize(file.size), file.name});
+      rows.push_back({Commas(file, "rows"), Commas(file, "row_groups"),
+                      FormatSize(file.at("bytes")), file.at("name")});
     }
   }
   if (rows.size() > 1) {
-    LACUNA_TRY(session.Print(LayOut(rows, "rrrl")));
+    LACUNA_TRY(Print(LayOut(rows, "rrrl")));
   }
-  session.Tell(std::format("{} of {} in {}", WithCommas(files.size()),
-                           Count(snapshot.root.tree.summary.files, "file"), token));
+  Tell(std::format("{} of {} in {}", WithCommas(reply.at("files").size()),
+                   Count(reply.at("files_in_version"), "file"),
+                   reply.at("token").get<std::string>()));
   return {};
 }
 
-Status RunSchema(Session& session, const SchemaArguments& arguments) {
-  LACUNA_ASSIGN(const publish::Snapshot snapshot, session.table().Open(arguments.version));
-  Json columns = Json::array();
+Status RunSchema(const Arguments& arguments) {
+  LACUNA_ASSIGN(const Json reply,
+                arguments.source.Schema(arguments.table, arguments.selection.version));
+  TellIfOffline(reply);
+  if (arguments.json) return Print(JsonText(reply));
   Rows rows = {{"COLUMN", "TYPE", "SINCE", ""}};
-  for (const format::Column& column : snapshot.root.columns) {
-    std::string remark = column.partition ? "from folders" : "";
-    std::vector<std::string> former;
-    for (const format::StoredColumnName& stored : column.stored_names) {
-      if (format::SameColumnName(stored.name, column.name)) continue;
-      former.push_back(stored.name);
-      remark += std::format("{}was {}", remark.empty() ? "" : ", ", stored.name);
+  for (const Json& column : reply.at("columns")) {
+    std::string remark = column.at("partition") == true ? "from folders" : "";
+    for (const std::string former : column.at("former_names")) {
+      remark += std::format("{}was {}", remark.empty() ? "" : ", ", former);
     }
-    columns.push_back({{"name", column.name},
-                       {"type", column.type},
-                       {"since", column.added_at},
-                       {"partition", column.partition},
-                       {"former_names", former}});
-    rows.push_back({column.name, column.type, std::to_string(column.added_at), remark});
+    rows.push_back({column.at("name"), column.at("type"), column.at("since").dump(), remark});
   }
-  const format::Root& root = snapshot.root;
-  if (arguments.json) {
-    return session.Print(JsonText({{"token", snapshot.version.token.ToString()},
-                                   {"columns", columns},
-                                   {"dropped", root.dropped_columns},
-                                   {"properties", root.properties}}));
+  LACUNA_TRY(Print(LayOut(rows, "llrl")));
+  for (const std::string name : reply.at("dropped")) Tell("dropped: " + name);
+  for (const auto& [key, value] : reply.at("properties").items()) {
+    Tell(key + ": " + value.get<std::string>());
   }
-  LACUNA_TRY(session.Print(LayOut(rows, "llrl")));
-  for (const std::string& name : root.dropped_columns) session.Tell("dropped: " + name);
-  for (const auto& [key, value] : root.properties) session.Tell(key + ": " + value);
   return {};
 }
 
-void AddTables(CLI::App& app) {
-  auto arguments = std::make_shared<TablesArguments>();
-  CLI::App& command = AddCommand(app, "tables", "List the tables that this certificate may read",
-                                 "lacuna tables\nlacuna tables --json",
-                                 [arguments] { return RunTables(*arguments); });
+struct Listing {
+  CLI::App& command;
+  Arguments& arguments;
+};
+
+Listing AddListing(CLI::App& app, const std::string& name, const std::string& summary,
+                   const std::string& examples, Status (*run)(const Arguments&)) {
+  auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      AddCommand(app, name, summary, examples, [arguments, run] { return run(*arguments); });
+  if (run != RunTables) {
+    command.add_option("TABLE", arguments->table, "The table's name")->required();
+  }
   command.add_flag("--json", arguments->json, "Print the result as JSON");
-  AddConnectionSettings(command, arguments->connection);
+  arguments->source.AddSettings(command);
+  return {command, *arguments};
 }
 
 void AddLog(CLI::App& app) {
-  auto arguments = std::make_shared<LogArguments>();
-  CLI::App& command =
-      AddTableCommand(app, "log", "List a table's versions, newest first",
-                      "lacuna log ticks\nlacuna log ticks --all --json", *arguments,
-                      [arguments](Session& session) { return RunLog(session, *arguments); });
-  CLI::Option* limit = command.add_option("-n,--limit", arguments->limit, "How many to show")
+  const auto [command, arguments] =
+      AddListing(app, "log", "List a table's versions, newest first",
+                 "lacuna log ticks\nlacuna log ticks --all --json", RunLog);
+  CLI::Option* limit = command.add_option("-n,--limit", arguments.limit, "How many to show")
                            ->capture_default_str()
                            ->check(CLI::Range(1, 1'000'000'000));
-  command.add_flag("--all", arguments->all, "Show them all")->excludes(limit);
+  command.add_flag("--all", arguments.all, "Show them all")->excludes(limit);
 }
 
 void AddFiles(CLI::App& app) {
-  auto arguments = std::make_shared<FilesArguments>();
-  CLI::App& command = AddTableCommand(
-      app, "files", "List the files of a version",
-      "lacuna files ticks\n"
-      "lacuna files ticks --at 41 --names --where \"ts::DATE = '2027-01-05'\" > old.txt",
-      *arguments, [arguments](Session& session) { return RunFiles(session, *arguments); });
-  AddVersionOption(command, arguments->selection.version);
-  AddFileFilterOptions(command, arguments->selection);
-  command.add_flag("--names", arguments->names_only, "Print only names, one a line")
+  const auto [command, arguments] =
+      AddListing(app, "files", "List the files of a version",
+                 "lacuna files ticks\n"
+                 "lacuna files ticks --at 41 --names --where \"ts::DATE = '2027-01-05'\" > old.txt",
+                 RunFiles);
+  AddVersionOption(command, arguments.selection.version);
+  AddFileFilterOptions(command, arguments.selection);
+  command.add_flag("--names", arguments.names_only, "Print only names, one a line")
       ->excludes("--json");
 }
 
 void AddSchema(CLI::App& app) {
-  auto arguments = std::make_shared<SchemaArguments>();
-  CLI::App& command =
-      AddTableCommand(app, "schema", "List the columns of a version",
-                      "lacuna schema ticks\nlacuna schema ticks --at 41 --json", *arguments,
-                      [arguments](Session& session) { return RunSchema(session, *arguments); });
-  AddVersionOption(command, arguments->version);
+  const auto [command, arguments] =
+      AddListing(app, "schema", "List the columns of a version",
+                 "lacuna schema ticks\nlacuna schema ticks --at 41 --json", RunSchema);
+  AddVersionOption(command, arguments.selection.version);
 }
 
 }  // namespace
 
 void AddListingCommands(CLI::App& app) {
-  AddTables(app);
+  AddListing(app, "tables", "List the tables that you may read",
+             "lacuna tables\nlacuna tables --json", RunTables);
   AddLog(app);
   AddFiles(app);
   AddSchema(app);

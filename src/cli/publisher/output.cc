@@ -11,18 +11,6 @@ std::string JsonText(const Json& value) {
   return value.dump(2, ' ', true, Json::error_handler_t::replace);
 }
 
-Json VersionJson(const net::Version& version) {
-  return {{"table", version.token.table},
-          {"number", version.token.number},
-          {"token", version.token.ToString()},
-          {"time", FormatWallMicros(version.time_ms * 1000)},
-          {"operation", version.operation},
-          {"publisher", version.publisher},
-          {"commit_id", version.commit_id},
-          {"expired", version.expired},
-          {"kept", version.kept}};
-}
-
 std::string WithCommas(uint64_t number) {
   if (number < 1000) return std::to_string(number);
   return std::format("{},{:03}", WithCommas(number / 1000), number % 1000);

@@ -9,6 +9,7 @@
 
 #include "cli/publisher/session.h"
 #include "publish/head/commit.h"
+#include "publish/listing.h"
 
 namespace lacuna::cli {
 
@@ -16,7 +17,7 @@ using Json = nlohmann::ordered_json;
 
 // Names in files are not always UTF-8; such bytes become U+FFFD.
 std::string JsonText(const Json& value);
-Json VersionJson(const net::Version& version);
+using publish::VersionJson;
 
 // "1 file", "37,500 files".
 std::string Count(uint64_t count, std::string_view noun);

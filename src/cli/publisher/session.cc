@@ -67,11 +67,17 @@ Status Session::Print(const std::string& text) {
 
 Result<std::vector<format::FileEntry>> Session::Select(const format::Root& root,
                                                        const FileSelection& selection) {
+  return SelectFiles(root, table_, selection);
+}
+
+Result<std::vector<format::FileEntry>> SelectFiles(const format::Root& root,
+                                                   format::PageSource& pages,
+                                                   const FileSelection& selection) {
   format::NodeFilter keep;
   if (!selection.where.empty()) {
     LACUNA_ASSIGN(keep, query::CompileFileFilter(selection.where, root.columns));
   }
-  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(root.tree, table_, keep));
+  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(root.tree, pages, keep));
   std::erase_if(files, [&](const auto& file) { return !file.name.starts_with(selection.prefix); });
   return files;
 }
@@ -114,7 +120,7 @@ void AddTempDirSetting(CLI::App& command, TableArguments& arguments) {
 }
 
 void AddVersionOption(CLI::App& command, std::string& version) {
-  command.add_option("--at", version, "A token, TABLE@NUMBER or NUMBER (default: the latest)")
+  command.add_option("--at", version, "A token, number, tag or time (default: the latest)")
       ->type_name("VERSION");
 }
 

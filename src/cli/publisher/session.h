@@ -32,6 +32,11 @@ struct FileSelection {
   std::string prefix;
 };
 
+// In the version's order.
+Result<std::vector<format::FileEntry>> SelectFiles(const format::Root& root,
+                                                   format::PageSource& pages,
+                                                   const FileSelection& selection);
+
 // Neither copied nor moved, since its parts refer to each other.
 class Session {
  public:

@@ -55,6 +55,8 @@ class Heads final : public mirror::VersionSource {
   Heads& operator=(const Heads&) = delete;
   ~Heads() override;
 
+  net::Tier& tier() const { return tier_; }
+
   // Asks an origin, every time, for the heads of one moment. Refuses as stale without a reply by
   // the deadline, or if a head is not the floor or one of its descendants. The deadline does not
   // cover fetching the roots.

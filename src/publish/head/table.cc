@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "format/token.h"
+#include "net/moment_wire.h"
 
 namespace lacuna::publish {
 namespace {
@@ -28,6 +29,16 @@ bool IsNoSuchTable(const Status& status) {
   return !status.ok() && status.error().reason == net::reason::kNoSuchTable;
 }
 
+Result<net::Version> ResolveTagOrTime(net::Tier& tier, const format::VersionName& name) {
+  net::HeadsRequest request{.tables = {{name.table}}, .time_ms = name.time_ms};
+  if (!name.time_ms) request.tag = name.tag;
+  LACUNA_ASSIGN(const net::HeadsReply reply, tier.Heads(request, {After(kHeadPatience)}));
+  if (const auto& version = reply.tables.front().version) return *version;
+  if (name.time_ms) return NoSuchTable(tier, name.table);
+  return Fail(Code::kNotFound, net::reason::kNoSuchVersion, "the tag '{}' names no version of '{}'",
+              name.tag, name.table);
+}
+
 }  // namespace
 
 Result<std::optional<Snapshot>> Table::Head() {
@@ -45,13 +56,13 @@ Result<net::Version> Table::Resolve(std::string_view version) {
     LACUNA_TRY(reply);
     return reply->head;
   }
-  const bool bare_number = version.find_first_not_of("0123456789") == std::string_view::npos;
-  LACUNA_ASSIGN(
-      const auto wanted,
-      format::VersionName::Parse(bare_number ? std::format("{}@{}", name_, version) : version));
+  const bool bare = version.find('@') == std::string_view::npos;
+  LACUNA_ASSIGN(const auto wanted,
+                format::VersionName::Parse(bare ? std::format("{}@{}", name_, version) : version));
   if (wanted.table != name_) {
     return Fail(Code::kInvalid, "other_table", "{} is not a version of '{}'", version, name_);
   }
+  if (wanted.number == 0) return ResolveTagOrTime(tier_, wanted);
   LACUNA_ASSIGN(net::Version found, tier_.Resolve(name_, wanted.number));
   if (wanted.root && *wanted.root != found.token.root) {
     return Fail(Code::kNotFound, net::reason::kNoSuchVersion,

@@ -1,0 +1,121 @@
+#include "cli/publisher/listing_source.h"
+
+#include "base/bytes.h"
+#include "cli/tier_options.h"
+#include "net/tls/authority.h"
+#include "publish/listing.h"
+
+namespace lacuna::cli {
+namespace {
+
+std::string Decoded(const Json& base64) {
+  return Base64Decode(base64.get<std::string>()).value_or("");
+}
+
+class HostsPages final : public format::PageSource {
+ public:
+  HostsPages(const HostLink& link, const std::string& table) : link_(link), table_(table) {}
+
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
+    Json request = {{"table", table_}};
+    for (const Digest& id : ids) request["ids"].push_back(id.Hex());
+    LACUNA_ASSIGN(const Json reply, link_.Call("pages", request));
+    std::vector<format::PagePtr> pages(ids.size());
+    for (size_t i = 0; i < ids.size(); ++i) {
+      LACUNA_ASSIGN(pages[i], format::Page::Parse(Decoded(reply.at("pages").at(i)), ids[i]));
+    }
+    return pages;
+  }
+
+ private:
+  const HostLink& link_;
+  const std::string& table_;
+};
+
+}  // namespace
+
+void ListingSource::AddSettings(CLI::App& command) {
+  AddConnectionSettings(command, connection_);
+  link_.AddSettings(command);
+}
+
+Result<Json> ListingSource::Ask(const FromHost& from_host,
+                                const std::function<Result<Json>(net::Tier&)>& from_origins) const {
+  const Result<net::IssuedCertificate> own = net::ReadCertificate(connection_.cert);
+  const bool publishes = own.ok() && own->identity.role == net::Role::kPublisher;
+  if (!publishes && (link_.has_socket() || connection_.cert.empty())) {
+    Result<Json> reply = from_host();
+    const bool no_host = !reply.ok() && (reply.error().reason == "no_host" ||
+                                         reply.error().reason == "no_such_call");
+    if (!no_host || !own.ok()) return reply;
+  }
+  LACUNA_ASSIGN(const net::TierOptions options, LoadTierOptions(connection_));
+  net::Tier tier(options);
+  return from_origins(tier);
+}
+
+Result<Json> ListingSource::AskAbout(
+    const std::string& table, const FromHost& from_host,
+    const std::function<Result<Json>(publish::Table&)>& from_origins) const {
+  const std::string name = format::FoldCase(table);
+  LACUNA_TRY(format::CheckTableName(name));
+  return Ask(from_host, [&](net::Tier& tier) {
+    publish::Table opened(tier, name, "");
+    return from_origins(opened);
+  });
+}
+
+Result<Json> ListingSource::Tables() const {
+  return Ask([&] { return link_.Call("tables", Json::object()); },
+             [](net::Tier& tier) -> Result<Json> {
+               LACUNA_ASSIGN(Json tables, publish::TablesJson(tier));
+               return Json{{"tables", std::move(tables)}};
+             });
+}
+
+Result<Json> ListingSource::Log(const std::string& table, uint64_t limit) const {
+  return AskAbout(
+      table, [&] { return link_.Call("log", {{"table", table}, {"limit", limit}}); },
+      [&](publish::Table& opened) -> Result<Json> {
+        LACUNA_ASSIGN(const net::Version latest, opened.Resolve(""));
+        LACUNA_ASSIGN(Json versions, publish::LogJson(opened, latest, limit));
+        return Json{{"versions", std::move(versions)}};
+      });
+}
+
+Result<Json> ListingSource::Schema(const std::string& table, const std::string& version) const {
+  return AskAbout(
+      table, [&] { return link_.Call("schema", {{"table", table}, {"at", version}}); },
+      [&](publish::Table& opened) -> Result<Json> {
+        LACUNA_ASSIGN(const publish::Snapshot snapshot, opened.Open(version));
+        return publish::SchemaJson(snapshot.root);
+      });
+}
+
+Result<Json> ListingSource::Files(const std::string& table, const FileSelection& selection) const {
+  const auto from_host = [&] {
+    if (!selection.where.empty()) return PruneHostsFiles(table, selection);
+    return link_.Call("files",
+                      {{"table", table}, {"at", selection.version}, {"prefix", selection.prefix}});
+  };
+  return AskAbout(table, from_host, [&](publish::Table& opened) -> Result<Json> {
+    LACUNA_ASSIGN(const publish::Snapshot snapshot, opened.Open(selection.version));
+    LACUNA_ASSIGN(const auto files, SelectFiles(snapshot.root, opened, selection));
+    return publish::FilesJson(snapshot.root, files);
+  });
+}
+
+// The condition is SQL, which a host's own process never runs.
+Result<Json> ListingSource::PruneHostsFiles(const std::string& table,
+                                            const FileSelection& selection) const {
+  LACUNA_ASSIGN(Json label, link_.Call("pages", {{"table", table}, {"at", selection.version}}));
+  LACUNA_ASSIGN(const format::Root root, format::Root::Parse(Decoded(label.at("root"))));
+  HostsPages pages(link_, root.table);
+  LACUNA_ASSIGN(const auto files, SelectFiles(root, pages, selection));
+  Json reply = publish::FilesJson(root, files);
+  label.erase("root");
+  reply.update(label);
+  return reply;
+}
+
+}  // namespace lacuna::cli

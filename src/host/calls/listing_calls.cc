@@ -1,0 +1,217 @@
+#include "host/calls/listing_calls.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/bytes.h"
+#include "base/text.h"
+#include "format/tree/tree.h"
+#include "host/freshness/versions.h"
+#include "publish/listing.h"
+
+namespace lacuna::host {
+namespace {
+
+constexpr uint64_t kLogLinesDefault = 20;
+// For origins, where there is something to show without them.
+constexpr Duration kOriginPatience = std::chrono::seconds(2);
+constexpr uint64_t kNumbersTriedMax = 100'000;
+
+// What this host knows of a table without asking.
+struct Known {
+  std::shared_ptr<const format::Root> root;
+  std::optional<Duration> age;  // Since it was confirmed as the latest, if it ever was.
+
+  Json Label() const {
+    return {{"offline", true}, {"confirmed_age_seconds", age ? Json(Seconds(*age)) : Json()}};
+  }
+};
+
+std::optional<Known> Recollect(const Parts& parts, const std::string& table) {
+  std::vector<format::Token> tokens;
+  const std::optional<Heads::Confirmed> confirmed = parts.heads.LastConfirmed(table);
+  if (confirmed) tokens.push_back(confirmed->token);
+  if (const auto newest = parts.heads.NewestKnown(table)) tokens.push_back(*newest);
+  for (const auto& [name, token] : parts.heads.PinsOf(table)) tokens.push_back(token);
+  std::ranges::stable_sort(tokens, std::greater(), &format::Token::number);
+  for (const format::Token& token : tokens) {
+    if (auto root = parts.mirror.GetRoot(table, token.root)) {
+      const bool was_latest = confirmed && confirmed->token == token;
+      return Known{std::move(root), was_latest ? std::optional(confirmed->age) : std::nullopt};
+    }
+  }
+  return std::nullopt;
+}
+
+bool IsSilence(const Error& error) {
+  return error.code == Code::kUnavailable || error.code == Code::kOverloaded ||
+         error.reason == "latest_unconfirmed";
+}
+
+net::Limit LimitFor(const Call& call, bool knows_something) {
+  return {After(knows_something ? kOriginPatience : kConfirmTimeout), call.stop};
+}
+
+Error AsRefusal(const Error& error) {
+  if (!IsSilence(error) || error.code == Code::kStale) return error;
+  return Fail(Code::kStale, "latest_unconfirmed",
+              "no origin answered ({}), and this host knows nothing to show instead",
+              error.message);
+}
+
+// Only the catalog knows of expiry and tags. The time is the publisher's.
+Json HeldVersionJson(const format::Root& root, const Known& known) {
+  const net::Version version{.token = root.token(),
+                             .time_ms = root.time_unix_us / 1000,
+                             .operation = root.operation,
+                             .publisher = root.publisher,
+                             .commit_id = root.commit_id};
+  Json json = publish::SnapshotJson(version, root);
+  for (const char* key : {"expired", "kept", "dropped", "tags"}) json[key] = nullptr;
+  json.update(known.Label());
+  return json;
+}
+
+Json HeldLog(mirror::Mirror& mirror, const Known& known, uint64_t count) {
+  const format::Root& newest = *known.root;
+  Json log = Json::array({HeldVersionJson(newest, known)});
+  const uint64_t oldest = newest.number - std::min(newest.number, kNumbersTriedMax);
+  for (uint64_t number = newest.number - 1; number > oldest && log.size() < count; --number) {
+    const std::optional<format::Token> token = mirror.Recall(newest.table, number);
+    if (const auto root = token ? mirror.GetRoot(token->table, token->root) : nullptr) {
+      log.push_back(HeldVersionJson(*root, known));
+    }
+  }
+  return log;
+}
+
+Result<std::string> TableOf(const Call& call) {
+  const std::string table = format::FoldCase(call.request.Text("table"));
+  LACUNA_TRY(call.request.Check());
+  LACUNA_TRY(format::CheckTableName(table));
+  return table;
+}
+
+struct Opened {
+  std::shared_ptr<const format::Root> root;
+  Json label = {{"offline", false}};
+};
+
+// `at` is as for a query, or a bare number.
+Result<Opened> Open(const Call& call, const std::string& table, std::string at) {
+  if (at.empty()) {
+    const std::optional<Known> known = Recollect(call.parts, table);
+    const auto heads = call.parts.heads.PinLatest({&table, 1}, LimitFor(call, known.has_value()));
+    if (heads.ok()) return Opened{heads->front().root};
+    if (known && IsSilence(heads.error())) return Opened{known->root, known->Label()};
+    return heads.error();
+  }
+  if (at.find_first_not_of("0123456789") == std::string::npos) at = table + '@' + at;
+  LACUNA_ASSIGN(const NamedVersions named, ParseNamedVersions({&at, 1}));
+  if (!named.For(table)) {
+    return Fail(Code::kInvalid, "other_table", "{} is not a version of '{}'", Printable(at), table);
+  }
+  Hindsight hindsight;
+  LACUNA_ASSIGN(const auto pinned,
+                Versions(call.parts.heads, named, hindsight, call.stop).Pin({&table, 1}));
+  return Opened{pinned.front().root};
+}
+
+class FilledPages final : public format::PageSource {
+ public:
+  FilledPages(const Call& call, std::string table) : call_(call), table_(std::move(table)) {}
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
+    return call_.parts.filler.Pages(table_, ids, call_.stop);
+  }
+
+ private:
+  const Call& call_;
+  const std::string table_;
+};
+
+}  // namespace
+
+Status ListTables(const Call& call) {
+  LACUNA_TRY(call.request.Check());
+  std::set<std::string> names;
+  LACUNA_ASSIGN(const std::vector<mirror::TableUsage> held, call.parts.mirror.Tables());
+  for (const mirror::TableUsage& usage : held) names.insert(usage.table);
+  for (const mirror::Head& floor : call.parts.mirror.floor().List())
+    names.insert(floor.token.table);
+
+  const auto tables = publish::TablesJson(call.parts.heads.tier(), LimitFor(call, !names.empty()));
+  if (tables.ok()) return call.reply.EndWith({{"offline", false}, {"tables", *tables}});
+  Json known_tables = Json::array();
+  for (const std::string& name : names) {
+    if (const std::optional<Known> known = Recollect(call.parts, name)) {
+      known_tables.push_back(HeldVersionJson(*known->root, *known));
+    }
+  }
+  if (!IsSilence(tables.error()) || known_tables.empty()) return AsRefusal(tables.error());
+  return call.reply.EndWith({{"offline", true}, {"tables", known_tables}});
+}
+
+Status ListLog(const Call& call) {
+  const uint64_t count = call.request.Count("limit", kLogLinesDefault);
+  LACUNA_ASSIGN(const std::string name, TableOf(call));
+  const std::optional<Known> known = Recollect(call.parts, name);
+  // The floor is not asked, since the log is how a user finds out why it refuses.
+  publish::Table table(call.parts.heads.tier(), name, "");
+  const auto latest = table.tier().Latest(name, std::nullopt, LimitFor(call, known.has_value()));
+  if (!latest.ok() && latest.error().code == Code::kNotFound) LACUNA_TRY(table.Resolve(""));
+  const Result<Json> log =
+      latest.ok() ? publish::LogJson(table, latest->head, count) : latest.error();
+  if (log.ok()) return call.reply.EndWith({{"offline", false}, {"versions", *log}});
+  if (!known || !IsSilence(log.error())) return AsRefusal(log.error());
+  Json reply = known->Label();
+  reply["versions"] = HeldLog(call.parts.mirror, *known, count == 0 ? kNumbersTriedMax : count);
+  return call.reply.EndWith(reply);
+}
+
+Status ListSchema(const Call& call) {
+  const std::string at = call.request.Text("at");
+  LACUNA_ASSIGN(const std::string table, TableOf(call));
+  LACUNA_ASSIGN(const Opened opened, Open(call, table, at));
+  Json reply = publish::SchemaJson(*opened.root);
+  reply.update(opened.label);
+  return call.reply.EndWith(reply);
+}
+
+Status ListFiles(const Call& call) {
+  const std::string at = call.request.Text("at");
+  const std::string prefix = call.request.Text("prefix");
+  LACUNA_ASSIGN(const std::string table, TableOf(call));
+  LACUNA_ASSIGN(const Opened opened, Open(call, table, at));
+  FilledPages pages(call, table);
+  auto files = format::ListFiles(opened.root->tree, pages);
+  if (!files.ok()) return call.parts.heads.Diagnose(opened.root->token(), files.error(), call.stop);
+  std::erase_if(*files, [&](const auto& file) { return !file.name.starts_with(prefix); });
+  Json reply = publish::FilesJson(*opened.root, *files);
+  reply.update(opened.label);
+  return call.reply.EndWith(reply);
+}
+
+Status ReadPages(const Call& call) {
+  const std::string at = call.request.Text("at");
+  const std::vector<std::string> wanted = call.request.Texts("ids");
+  LACUNA_ASSIGN(const std::string table, TableOf(call));
+  if (wanted.empty()) {
+    LACUNA_ASSIGN(Opened opened, Open(call, table, at));
+    opened.label["root"] = Base64Encode(opened.root->Encode());
+    return call.reply.EndWith(opened.label);
+  }
+  std::vector<Digest> ids;
+  for (const std::string& text : wanted) {
+    const std::optional<Digest> id = Digest::FromHex(text);
+    if (!id || wanted.size() > format::PageSource::kPageBatchMax) {
+      return BadRequest("'ids' takes up to {} hashes in hex", format::PageSource::kPageBatchMax);
+    }
+    ids.push_back(*id);
+  }
+  LACUNA_ASSIGN(const auto pages, FilledPages(call, table).Load(ids));
+  Json encoded = Json::array();
+  for (const format::PagePtr& page : pages) encoded.push_back(Base64Encode(page->bytes()));
+  return call.reply.EndWith({{"pages", encoded}});
+}
+
+}  // namespace lacuna::host
