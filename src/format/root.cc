@@ -105,8 +105,13 @@ Result<Root> Root::Parse(std::string_view bytes) {
   root.tree.next_position = in.Varint();
   if (version > 1) ReadAdditions(in, root);
 
+  // A later column would take over such an id's bounds, and later files would read as null.
+  const auto is_possible = [&](const Column& column) {
+    return column.id < root.next_column_id && column.added_at <= root.number;
+  };
   if (!in.done() || root.Encode() != bytes || !CheckTableName(root.table).ok() ||
-      root.number == 0 || root.number > kVersionNumberMax || !HasDistinctIds(root.columns)) {
+      root.number == 0 || root.number > kVersionNumberMax || !HasDistinctIds(root.columns) ||
+      !std::ranges::all_of(root.columns, is_possible)) {
     return kMagic.Malformed();
   }
   return root;

@@ -245,8 +245,36 @@ TEST(Root, SurvivesEncodingAndIsBoundToItsToken) {
   }
 }
 
+TEST(Root, RefusesAColumnThatNoPublishCouldHaveMade) {
+  const auto parses = [](uint32_t id, uint64_t added_at) {
+    const Root root{
+        .table = "t", .number = 3, .columns = {{id, "x", "DATE", added_at}}, .next_column_id = 2};
+    return Root::Parse(root.Encode()).ok();
+  };
+  EXPECT_TRUE(parses(1, 3));
+  EXPECT_FALSE(parses(2, 3));
+  EXPECT_FALSE(parses(1, 4));
+}
+
+TEST(Tree, RefusesCountsThatThePagesDoNotBearOut) {
+  const PagePtr leaf =
+      Page::Make(std::vector<Page::File>{{0, {.name = "a", .rows = 5, .row_groups = 1}}});
+  struct OnePage : PageSource {
+    PagePtr page;
+    Result<std::vector<PagePtr>> Load(std::span<const Digest> /*ids*/) override {
+      return std::vector{page};
+    }
+  } source;
+  source.page = leaf;
+  Tree tree{.files = leaf->id(), .summary = {.files = 1, .rows = 5, .row_groups = 1}};
+  EXPECT_OK(ListFiles(tree, source));
+  tree.summary.rows = 6;
+  EXPECT_FALSE(ListFiles(tree, source).ok());
+}
+
 TEST(Root, TakesFormatTwoOnlyForWhatFormatOneLacks) {
-  const Root plain{.table = "ticks", .number = 3, .columns = {{0, "px", "DOUBLE", 1}}};
+  const Root plain{
+      .table = "ticks", .number = 3, .columns = {{0, "px", "DOUBLE", 1}}, .next_column_id = 1};
   EXPECT_EQ(plain.Encode()[4], 1);
   std::vector<Root> richer(5, plain);
   richer[0].columns[0].stored_names = {{"p", 1, 3}, {"px", 2}};
