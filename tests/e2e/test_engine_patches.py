@@ -70,6 +70,9 @@ CASES = {
     ],
     "json-paths": [("""SELECT '{"a.b": 1}' -> fullkey FROM json_each('{"a.b": 1}')""", ["1"])],
     "like-with-nul": [("SELECT v ILIKE v FROM unnest(['é' || chr(0) || 'b']) t(v)", ["true"])],
+    "mode-window-of-nan": [
+        ("SELECT mode(v) OVER (ORDER BY n ROWS 2 PRECEDING) FROM (SELECT range AS n, if(range < 2, 'nan'::DOUBLE, 1) AS v FROM range(4)) ORDER BY n", ["nan", "nan", "nan", "1.0"]),
+    ],
     "printf-negative": [("SELECT printf('%,.0f', -5)", ["-5"])],
     "quantiles": [
         ("SELECT percentile_cont([0, 0.5]) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["[4.0, 2.0]"]),
@@ -144,6 +147,7 @@ TESTED_ELSEWHERE = {
     "zone-names": "test_nanoseconds.py",
     "join-filter-below-limit": "test_second_oracle.py",
     "semi-join-sides": "test_second_oracle.py",
+    "window-range-hints": "test_second_oracle.py",
     "parquet-zstd-speed": "test_publish_files.py",
     "scheduler-per-query": "test_small_queries.py",
 }
