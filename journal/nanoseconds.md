@@ -22,7 +22,7 @@ literals are cast up to nanoseconds and the column is never cast down. And an al
 registered for it, so we choose what each function sees. Columns without a zone get an alias too, for the first rule.
 
 Every cast splits a value into microseconds and three digits, lets DuckDB convert the microseconds, and puts the digits
-back. `+`, `-` and `AT TIME ZONE` bind to the same calls on microseconds. We have no calendar code of our own.
+back.
 
 Casting up has a cost: `DATE '9999-12-31'` does not fit in nanoseconds. It becomes infinity, which keeps every comparison
 right, where an error would break a common idiom.
@@ -41,6 +41,61 @@ A later audit, with some 70 functions and aggregates on both types, found three 
 
 The differential test can't check the last three digits, since its oracle drops them. It uses nanosecond columns that hold
 whole microseconds, which checks that they otherwise behave exactly as DuckDB's own types do.
+
+## From rewritten expressions to functions
+
+At first `ts + interval` was bound as `with_digits(micros(ts) + interval, ts)`. That names `ts` twice. A random choice in
+it was made twice, a chain of n additions had 2^n leaves, a subquery could not be copied at all, and `strftime` recursed
+once for each `%n` until the host died. Each is now a function of its own (`query/types/time/`), and one that needs a
+calendar runs DuckDB's function of microseconds on a vector inside it.
+
+Overloads are chosen by the cost of implicit casts: 300 up to nanoseconds and 1000 down, both above DuckDB's own. So a call
+with no nanoseconds binds as before, and a mixed one keeps its digits. Quoted text and NULL fit every type at one cost,
+which made `ts + '1 hour'` ambiguous until they got costs too.
+
+The sweep (`test_time_sweep.py`) has two halves. One checks some 80 expressions and 14 aggregates against Python's integers,
+on pairs of times that lie a few nanoseconds from a whole unit apart. The other calls every function in the catalogue that
+can take a timestamp, on whole microseconds in both types, which finds those that take the count for microseconds. Their
+first runs found these, all in code that we had thought right:
+
+| Fault | Cause |
+|---|---|
+| `histogram` with bins lost the rows above its last bin | DuckDB has no such bin for a type under an alias |
+| `strftime(local, '%n!')` overwrote three digits and ended in NULs | DuckDB's writer returned the wrong end for an odd width |
+| `date_sub('hour', a, b)` was 24 for 23:59:59.999999999 | With a zone, DuckDB counts between whole milliseconds |
+| `date_part([...], local)` and `equi_width_bins` failed | They look at the argument's type before it is cast |
+
+Reading the source found three more. The binder casts the inner side of `IN` and the default of `lag` without the query,
+so with no zone and none of our casts; we bind those again. The optimizer casts a range's ends in the same way and drops
+filters by the result. And the zone `UTC+10` lost its zero.
+
+## A type for durations
+
+| Option | Trouble |
+|---|---|
+| Keep `INTERVAL` | It has no room for the digits, so `b.ts - a.ts > INTERVAL 0 SECOND` was false for two distinct times |
+| `BIGINT` under an alias | The binder takes a constant of it for an integer literal, and an integer literal fits it as well as `BIGINT`, so `x * 5` would be ambiguous |
+| `TIME_NS` under an alias | DuckDB prints values in errors and plans by the underlying type, and its time printer assumes under 100 hours |
+| **`TIMESTAMP_NS` under an alias** | Casts to and from dates must be forbidden one by one |
+
+These too were settled by reading. A difference of microsecond timestamps is still DuckDB's interval, which with a zone
+counts days on the calendar. Ours is elapsed time, so across a change of the clocks the two differ by an hour, and the
+differential test's oracle was given our definition for nanosecond columns.
+
+DuckDB interpolates quantiles in doubles, which hold today's times to 256 ns. Widening to `DECIMAL(38)` would have needed
+a second expression above the aggregate, so `median`, `quantile_cont` and `mad` are our own, with a ranked tree for windows.
+
+## Offsets
+
+PostgreSQL and DuckDB drop the offset from text that is cast to a type without a zone. We could refuse such text, or
+read it as the instant that it names. The second gives what `TIMESTAMPTZ '...'` gives against the same column, so there
+is one rule. A time of day with an offset has no instant, and is refused.
+
+We left one rounding: text that is compared with a `DATE` is still cut to its day. Programs pass one start time to both a
+date partition and a timestamp, and an exact comparison would silently lose the first day.
+
+Output used the machine's zone files and SQL used DuckDB's copy, which can differ for any zone whose rules have changed.
+Both now read a table of offsets made from DuckDB's.
 
 ## INT96
 

@@ -17,6 +17,7 @@
 #include "format/token.h"
 #include "query/query_state.h"
 #include "query/scan/version_syntax.h"
+#include "query/types/time/literals.h"
 
 namespace lacuna::query {
 namespace {
@@ -182,6 +183,7 @@ Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
     if (values) TakeOutAtClauses(context, *values->Cast<duck::SelectStatement>().node);
   }
   TakeOutAtClauses(context, *read->Cast<duck::SelectStatement>().node);
+  KeepDigitsOfLiterals(*read->Cast<duck::SelectStatement>().node);
   NameFinder finder(query);
   finder.Visit(*read->Cast<duck::SelectStatement>().node);
   query.PinTables(finder.Names());

@@ -71,6 +71,8 @@ class Shapes(Queries):
         column = pick([*TIMES, "millis"])
         ends = [column, f"({self.sample(column)})::{pick(['TIMESTAMP', 'TIMESTAMPTZ'])}"]
         self.rng.shuffle(ends)
+        if column.startswith("ns"):  # See plain_duckdb.
+            return f"subtract({', '.join(ends)})"
         return f"({' - '.join(ends)})"
 
     def odd_expression(self):

@@ -31,6 +31,12 @@ def plain_duckdb(time_zone="UTC"):
     """With no optimizer it skips no row, so it shares no pruning mistake with a host."""
     connection = duckdb.connect(config={"threads": 1})
     connection.execute(f"SET TimeZone = '{time_zone}'; PRAGMA disable_optimizer")
+    # A difference of nanoseconds is the time that has passed. DuckDB's counts days on the calendar.
+    connection.execute(
+        "CREATE MACRO subtract(a, b) AS CASE WHEN contains(typeof(a) || typeof(b), 'ZONE')"
+        " THEN timezone('UTC', a::TIMESTAMPTZ) - timezone('UTC', b::TIMESTAMPTZ)"
+        " ELSE a::TIMESTAMP - b::TIMESTAMP END"
+    )
     return connection
 
 

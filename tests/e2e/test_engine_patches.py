@@ -143,8 +143,9 @@ CASES = {
 }  # fmt: skip
 TESTED_ELSEWHERE = {
     "arrow-unions": "test_user_inputs.py",
-    "cast-time-statistics": "test_nanoseconds.py",
-    "zone-names": "test_nanoseconds.py",
+    "cast-time-statistics": "test_time_zones.py",
+    "nanosecond-bins-and-text": "test_time_sweep.py",
+    "zone-names": "test_time_zones.py",
     "join-filter-below-limit": "test_second_oracle.py",
     "semi-join-sides": "test_second_oracle.py",
     "window-range-hints": "test_second_oracle.py",

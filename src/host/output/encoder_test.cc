@@ -83,8 +83,6 @@ TEST(Cell, ZonedTimestampsFollowSummerTime) {
   EXPECT_EQ(Bare(arrow::timestamp(arrow::TimeUnit::SECOND, "America/New_York"),
                  R"(["2027-01-05T14:30:00Z", "2027-07-05T13:30:00Z"])"),
             "2027-01-05T09:30:00-05:00|2027-07-05T09:30:00-04:00");
-  EXPECT_EQ(Bare(arrow::timestamp(arrow::TimeUnit::SECOND, "No/Such_Zone"), "[60]"),
-            "1970-01-01T00:01:00Z");
 }
 
 TEST(Cell, RealsAreShortestAndStayReal) {

@@ -1,20 +1,17 @@
 #include "host/output/time_text.h"
 
-#include <algorithm>
 #include <array>
 #include <charconv>
+#include <chrono>
 #include <cstdlib>
 #include <format>
 #include <limits>
-#include <stdexcept>
 
 namespace lacuna::host {
 namespace {
 
 constexpr int64_t kSecondsPerDay = 86'400;
 constexpr int64_t kDaysPer400Years = 146'097;
-// About the year 8300. Zone rules are not defined for every year that a timestamp can hold.
-constexpr int64_t kZoneRuleSecondsMax = 200'000'000'000;
 
 struct Division {
   int64_t quotient;
@@ -104,19 +101,13 @@ void AppendInterval(std::string& out, int32_t months, int32_t days, int64_t nano
   AppendTime(out, {nanoseconds, 9});
 }
 
-ZonedTimeWriter::ZonedTimeWriter(const std::string& zone) {
-  if (zone == "UTC") return;  // Spares loading the zone database.
-  try {
-    zone_ = std::chrono::locate_zone(zone);
-  } catch (const std::runtime_error&) {
-    zone_ = nullptr;
-  }
-}
+ZonedTimeWriter::ZonedTimeWriter(const std::string& zone) : clock_(query::Zone::Named(zone)) {}
 
 void ZonedTimeWriter::Append(std::string& out, Ticks since_1970) {
   if (AppendIfInfinite(out, since_1970.count)) return;
-  const int64_t offset =
-      OffsetSeconds(FloorDivide(since_1970.count, TicksPerSecond(since_1970.digits)).quotient);
+  const int64_t seconds = FloorDivide(since_1970.count, TicksPerSecond(since_1970.digits)).quotient;
+  // ISO 8601 offsets have no seconds, which local mean times before about 1900 do.
+  const int64_t offset = clock_.OffsetAt(seconds) / 60 * 60;
   AppendShifted(out, since_1970, offset);
   if (offset == 0) {
     out += 'Z';
@@ -126,15 +117,6 @@ void ZonedTimeWriter::Append(std::string& out, Ticks since_1970) {
   AppendPadded(out, std::abs(offset) / 3600, 2);
   out += ':';
   AppendPadded(out, std::abs(offset) / 60 % 60, 2);
-}
-
-int64_t ZonedTimeWriter::OffsetSeconds(int64_t seconds) {
-  if (zone_ == nullptr) return 0;
-  const std::chrono::sys_seconds time{
-      std::chrono::seconds{std::clamp(seconds, -kZoneRuleSecondsMax, kZoneRuleSecondsMax)}};
-  if (time < rule_.begin || time >= rule_.end) rule_ = zone_->get_info(time);
-  // ISO 8601 offsets have no seconds, which local mean times before about 1900 do.
-  return rule_.offset.count() / 60 * 60;
 }
 
 }  // namespace lacuna::host

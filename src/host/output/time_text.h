@@ -1,9 +1,10 @@
 // Dates and times as ISO 8601 text, with every digit of their unit.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <string>
+
+#include "query/types/time/zone.h"
 
 namespace lacuna::host {
 
@@ -24,15 +25,12 @@ void AppendInterval(std::string& out, int32_t months, int32_t days, int64_t nano
 // Writes instants as the local time of one zone, with its offset.
 class ZonedTimeWriter {
  public:
-  // A zone that this machine does not know is written as UTC, which is the same instant.
+  // `zone` is one that the engine has accepted.
   explicit ZonedTimeWriter(const std::string& zone);
   void Append(std::string& out, Ticks since_1970);
 
  private:
-  int64_t OffsetSeconds(int64_t seconds);
-
-  const std::chrono::time_zone* zone_ = nullptr;
-  std::chrono::sys_info rule_{};  // The last one used; neighbouring rows nearly always share it.
+  query::WallClock clock_;
 };
 
 }  // namespace lacuna::host

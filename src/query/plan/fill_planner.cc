@@ -13,7 +13,7 @@
 #include "query/plan/plain_ctes.h"
 #include "query/plan/plan_analysis.h"
 #include "query/scan/table_scan.h"
-#include "query/types/nanoseconds.h"
+#include "query/types/time/bound_casts.h"
 
 namespace lacuna::query {
 namespace {
@@ -121,7 +121,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   duck::OptimizerExtension extension;
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
-    ExpandNanosecondCalls(input.context, *plan);
+    MendTimeCasts(input.context, *plan);
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
   };

@@ -14,7 +14,7 @@
 #include "query/prune/monotone_rules.h"
 #include "query/types/bound_values.h"
 #include "query/types/expressions.h"
-#include "query/types/nanoseconds.h"
+#include "query/types/file_types.h"
 #include "query/types/zone_shifts.h"
 
 namespace lacuna::query {
@@ -137,22 +137,6 @@ BoundsFunction CompileCast(duck::ClientContext& context, const duck::BoundCastEx
   };
 }
 
-// Microseconds, to which up to 999 nanoseconds are then added.
-BoundsFunction CompileWithNanos(duck::ClientContext& context, const duck::Expression& micros) {
-  BoundsFunction inner = CompileBounds(context, micros);
-  if (!inner) return {};
-  return [inner = std::move(inner)](SlotBounds slots) {
-    constexpr Int128 kLimit = std::numeric_limits<int64_t>::max() - kNanosPerMicro;
-    Bounds bounds = inner(slots);
-    if (!bounds.may_have_value) return bounds;
-    if (!bounds.min || !bounds.max) return Bounds{};
-    auto& max = std::get<Int128>(*bounds.max);
-    if (std::get<Int128>(*bounds.min) < -kLimit || max > kLimit) return Bounds{};
-    max += kNanosPerMicro - 1;
-    return bounds;
-  };
-}
-
 // abs falls until 0 and then rises, so its extremes are at the ends or at 0. NaN stays NaN.
 template <typename Number>
 void FoldAtZero(Number& min, Number& max) {
@@ -163,7 +147,8 @@ void FoldAtZero(Number& min, Number& max) {
 
 BoundsFunction CompileAbs(duck::ClientContext& context, const duck::Expression& number) {
   BoundsFunction inner = CompileBounds(context, number);
-  if (!inner || !number.return_type.IsNumeric()) return {};
+  if (!inner || (!number.return_type.IsNumeric() && number.return_type != DurationType()))
+    return {};
   return [inner = std::move(inner)](SlotBounds slots) {
     Bounds bounds = inner(slots);
     if (!bounds.may_have_value) return bounds;
@@ -181,7 +166,6 @@ BoundsFunction CompileAbs(duck::ClientContext& context, const duck::Expression& 
 
 BoundsFunction CompileCall(duck::ClientContext& context,
                            const duck::BoundFunctionExpression& call) {
-  if (call.function.name == kWithNanosFunction) return CompileWithNanos(context, *call.children[0]);
   // The binder puts this around intervals that are compared. It keeps their length and sign.
   if (call.function.name == "normalized_interval") return CompileBounds(context, *call.children[0]);
   if (call.function.name == "abs") return CompileAbs(context, *call.children[0]);

@@ -151,7 +151,7 @@ std::optional<Rule> LengthRule(const std::string& name, const Arguments& argumen
 
 bool IsTimestamp(const LogicalType& type) {
   return type.id() == LogicalTypeId::TIMESTAMP || type.id() == LogicalTypeId::TIMESTAMP_TZ ||
-         type.id() == LogicalTypeId::TIMESTAMP_NS;
+         (type.id() == LogicalTypeId::TIMESTAMP_NS && type != DurationType());
 }
 
 bool IsOnCalendar(const LogicalType& type) {
@@ -169,11 +169,13 @@ std::optional<Rule> CastRule(const LogicalType& from, const LogicalType& to) {
   }
   if (IsTimestamp(from) && IsTime(to)) return Rule{.span_nanos_max = kWithinOneDayNanos};
   if (IsTime(from) && IsTime(to)) return Rule{};
+  if (from == DurationType() && to.id() == LogicalTypeId::BIGINT) return Rule{};
   return std::nullopt;
 }
 
 std::optional<Rule> FunctionRule(duck::ClientContext& context,
                                  const duck::BoundFunctionExpression& call) {
+  static const std::set<std::string_view> kSums = {"+", "-", "add", "subtract"};
   Arguments arguments;
   size_t varying_count = 0;
   for (size_t i = 0; i < call.children.size(); ++i) {
@@ -193,7 +195,9 @@ std::optional<Rule> FunctionRule(duck::ClientContext& context,
                ? DifferenceRule(call.function.name, input, arguments)
                : CalendarRule(call.function.name, arguments);
   }
-  if (IsDifference(*call.children[arguments.varying])) {
+  if (call.return_type == DurationType() && kSums.contains(call.function.name)) {
+    rule = Rule{.ignores_zone = true};
+  } else if (input == DurationType() || IsDifference(*call.children[arguments.varying])) {
     rule = LengthRule(call.function.name, arguments);
   }
   if (rule) rule->argument = arguments.varying;

@@ -36,6 +36,11 @@ ExpressionPtr Call(duck::ClientContext& context, const std::string& function, Ex
   duck::vector<ExpressionPtr> arguments;
   arguments.push_back(std::move(first));
   if (second) arguments.push_back(std::move(second));
+  return Call(context, function, std::move(arguments));
+}
+
+ExpressionPtr Call(duck::ClientContext& context, const std::string& function,
+                   duck::vector<ExpressionPtr> arguments) {
   duck::ErrorData error;
   auto call = duck::FunctionBinder(context).BindScalarFunction(DEFAULT_SCHEMA, function,
                                                                std::move(arguments), error);

@@ -16,6 +16,8 @@ ExpressionPtr Constant(duck::Value value);
 ExpressionPtr Reference(const duck::LogicalType& type, size_t index);
 ExpressionPtr Call(duck::ClientContext& context, const std::string& function, ExpressionPtr first,
                    ExpressionPtr second = nullptr);
+ExpressionPtr Call(duck::ClientContext& context, const std::string& function,
+                   duck::vector<ExpressionPtr> arguments);
 ExpressionPtr IsIn(ExpressionPtr value, const duck::vector<duck::Value>& list);
 ExpressionPtr IsNotNull(ExpressionPtr value);
 // AND and OR. Of no part, they are true and false.

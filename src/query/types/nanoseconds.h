@@ -1,20 +1,17 @@
-// Casts and functions for TIMESTAMP_NS, TIMESTAMPTZ_NS and TIME_NS.
+// Casts, functions and aggregates for TIMESTAMP_NS, TIMESTAMPTZ_NS, TIME_NS and DURATION.
 //
-// A value is split into microseconds and the last three digits. DuckDB's own code handles the
-// microseconds, time zone and all, and the digits are put back wherever the result can hold them.
+// Each is a vectorised function of its own. One that needs a calendar splits a value into
+// microseconds and the last three digits, and lets DuckDB's code handle the microseconds. A
+// function that has no version here sees the value rounded down, so every one whose result the last
+// digits can change must have one.
 #pragma once
 
 #include "query/duck.h"
 
 namespace lacuna::query {
 
-// f(micros, nanos): the first argument, with the last three digits of the second.
-inline constexpr const char* kWithNanosFunction = "lacuna_with_nanos";
-
+// Each query must also go through time/literals.h before it is bound, and through
+// time/bound_casts.h after.
 void RegisterNanoseconds(duck::DatabaseInstance& database);
-
-// Finishes binding the calls on nanoseconds whose arguments had subqueries, and their casts to
-// JSON. Call it on each plan before it is optimized.
-void ExpandNanosecondCalls(duck::ClientContext& context, duck::LogicalOperator& plan);
 
 }  // namespace lacuna::query

@@ -8,11 +8,9 @@
 #include "duckdb/execution/expression_executor.hpp"
 #include "format/bounds.h"
 #include "query/duck.h"
+#include "query/types/time/digits.h"
 
 namespace lacuna::query {
-
-inline constexpr int64_t kHourNanos = int64_t{3600} * 1'000'000'000;
-inline constexpr int64_t kDayNanos = 24 * kHourNanos;
 
 // Times are nanoseconds since 1970, and results are the size of the change in nanoseconds, or 0.
 // It asks the engine's own calendar, so it agrees with the query. Not thread-safe.

@@ -1,0 +1,138 @@
+#include "query/types/time/bound_casts.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "duckdb/common/type_visitor.hpp"
+#include "duckdb/planner/expression/bound_cast_expression.hpp"
+#include "duckdb/planner/expression/bound_constant_expression.hpp"
+#include "duckdb/planner/expression/bound_window_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "duckdb/planner/logical_operator_visitor.hpp"
+#include "duckdb/planner/operator/logical_comparison_join.hpp"
+#include "query/types/expressions.h"
+#include "query/types/time/digits.h"
+#include "query/types/time/parts.h"
+#include "query/types/time/text.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::BoundCastExpression;
+using duck::ExpressionClass;
+using duck::LogicalType;
+using duck::LogicalTypeId;
+
+BoundCastExpression* AsCast(duck::Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return nullptr;
+  return &expression.Cast<BoundCastExpression>();
+}
+
+// Quoted text or a parameter, in a cast that drops its last digits.
+bool IsRoundedConstant(duck::Expression& expression) {
+  const BoundCastExpression* cast = AsCast(expression);
+  if (cast == nullptr || cast->try_cast ||
+      cast->child->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
+    return false;
+  }
+  const LogicalType* nanos = NanoType(cast->return_type);
+  const duck::Value& value = cast->child->Cast<duck::BoundConstantExpression>().value;
+  if (nanos == nullptr || cast->return_type != MicroType(*nanos) || value.IsNull()) return false;
+  if (IsNanos(value.type())) return LastDigits(value.GetValueUnsafe<int64_t>()) != 0;
+  return value.type() == LogicalType::VARCHAR &&
+         IsFinerThan(duck::StringValue::Get(value), cast->return_type);
+}
+
+bool Compares(const duck::Expression& expression) {
+  return expression.GetExpressionClass() == ExpressionClass::BOUND_COMPARISON ||
+         expression.GetExpressionClass() == ExpressionClass::BOUND_BETWEEN ||
+         expression.GetExpressionType() == duck::ExpressionType::COMPARE_IN ||
+         expression.GetExpressionType() == duck::ExpressionType::COMPARE_NOT_IN;
+}
+
+class Mender : public duck::LogicalOperatorVisitor {
+ public:
+  explicit Mender(duck::ClientContext& context) : context_(context) {}
+
+  void VisitOperator(duck::LogicalOperator& op) override {
+    if (auto* join = dynamic_cast<duck::LogicalComparisonJoin*>(&op)) {
+      for (duck::JoinCondition& condition : join->conditions) {
+        BindAgain(condition.right);
+        CompareExactly({&condition.left, &condition.right});
+      }
+    }
+    LogicalOperatorVisitor::VisitOperator(op);
+  }
+
+  void VisitExpression(ExpressionPtr* place) override {
+    duck::Expression& expression = **place;
+    VisitExpressionChildren(expression);
+    if (BoundCastExpression* cast = AsCast(expression)) {
+      MendCast(*cast, *place);
+    } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_WINDOW) {
+      BindAgain(expression.Cast<duck::BoundWindowExpression>().default_expr);
+    } else if (Compares(expression)) {
+      std::vector<ExpressionPtr*> sides;
+      duck::ExpressionIterator::EnumerateChildren(
+          expression, [&](ExpressionPtr& side) { sides.push_back(&side); });
+      CompareExactly(sides);
+    }
+  }
+
+ private:
+  // The binder makes these two casts without the query, and so with no zone and none of our own.
+  void BindAgain(ExpressionPtr& expression) {
+    BoundCastExpression* cast = expression ? AsCast(*expression) : nullptr;
+    if (cast == nullptr) return;
+    const auto is_time = [](const LogicalType& type) { return type.IsTemporal() || IsNanos(type); };
+    const LogicalType type = cast->return_type;
+    if (!duck::TypeVisitor::Contains(type, is_time) &&
+        !duck::TypeVisitor::Contains(cast->child->return_type, is_time)) {
+      return;
+    }
+    expression =
+        BoundCastExpression::AddCastToType(context_, std::move(cast->child), type, cast->try_cast);
+  }
+
+  void CastUp(ExpressionPtr& time, const LogicalType& type) {
+    if (IsRoundedConstant(*time)) {
+      const LogicalType& nanos = *NanoType(time->return_type);
+      time = BoundCastExpression::AddCastToType(context_, std::move(AsCast(*time)->child), nanos);
+    }
+    time = BoundCastExpression::AddCastToType(context_, std::move(time), type);
+  }
+
+  void CompareExactly(const std::vector<ExpressionPtr*>& sides) {
+    if (std::ranges::none_of(sides, [](ExpressionPtr* side) { return IsRoundedConstant(**side); }))
+      return;
+    const LogicalType& nanos = *NanoType((*sides[0])->return_type);
+    for (ExpressionPtr* side : sides) CastUp(*side, nanos);
+  }
+
+  void MendCast(BoundCastExpression& cast, ExpressionPtr& place) {
+    const LogicalType type = cast.return_type;
+    if (IsNanos(type) && IsRoundedConstant(*cast.child)) {
+      CastUp(cast.child, type);
+      place = std::move(cast.child);
+    } else if (!duck::TypeVisitor::Contains(cast.child->return_type, IsNanos)) {
+      return;
+    } else if (type.IsJSONType()) {
+      // DuckDB has no such cast for a type under an alias, and would give the bare text.
+      place = Call(context_, "to_json", std::move(cast.child));
+    } else if (type.id() == LogicalTypeId::VARIANT) {
+      place = BoundCastExpression::AddCastToType(
+          context_, WithAliasesAsText(context_, std::move(cast.child)), type);
+    }
+  }
+
+  duck::ClientContext& context_;
+};
+
+}  // namespace
+
+void MendTimeCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
+  Mender(context).VisitOperator(plan);
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,12 @@
+// Mends the casts of times that DuckDB's binder has put into a plan.
+#pragma once
+
+#include "query/duck.h"
+
+namespace lacuna::query {
+
+// Call it on each plan before it is optimized. Afterwards no comparison rounds a constant, and the
+// casts in IN, ANY and lag know the query's zone and our types.
+void MendTimeCasts(duck::ClientContext& context, duck::LogicalOperator& plan);
+
+}  // namespace lacuna::query

@@ -1,0 +1,286 @@
+#include <string_view>
+#include <utility>
+
+#include "duckdb/common/operator/cast_operators.hpp"
+#include "duckdb/common/vector_operations/binary_executor.hpp"
+#include "duckdb/common/vector_operations/unary_executor.hpp"
+#include "duckdb/function/cast/cast_function_set.hpp"
+#include "query/types/file_types.h"
+#include "query/types/time/digits.h"
+#include "query/types/time/parts.h"
+#include "query/types/time/text.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::BinaryExecutor;
+using duck::BindCastInput;
+using duck::BoundCastInfo;
+using duck::CastParameters;
+using duck::idx_t;
+using duck::LogicalType;
+using duck::LogicalTypeId;
+using duck::string_t;
+using duck::UnaryExecutor;
+using duck::Vector;
+
+// The costs of implicit casts, all above those between DuckDB's own types. A call that has no
+// nanoseconds is thus bound as it always was, and one that has some keeps them if it can.
+constexpr int64_t kNever = -1;
+constexpr int64_t kUpToNanos = 300;
+constexpr int64_t kGainsZone = 10;
+constexpr int64_t kToDuckDbNanos = 900;
+constexpr int64_t kDownToMicros = 1000;
+
+std::string_view View(const string_t& text) { return {text.GetData(), text.GetSize()}; }
+
+// A cast that does part of its work through another.
+struct Staged : duck::BoundCastData {
+  Staged(BoundCastInfo cast, const Zone* query_zone) : inner(std::move(cast)), zone(query_zone) {}
+  duck::unique_ptr<BoundCastData> Copy() const override {
+    return duck::make_uniq<Staged>(inner.Copy(), zone);
+  }
+  BoundCastInfo inner;
+  const Zone* zone;
+};
+
+bool CastInner(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  const BoundCastInfo& inner = parameters.cast_data->Cast<Staged>().inner;
+  CastParameters inner_parameters(parameters, inner.cast_data.get(), nullptr);
+  return inner.function(source, result, count, inner_parameters);
+}
+
+bool CastInstant(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  constexpr int64_t kSecond = duck::Interval::MICROS_PER_SEC;
+  WallClock clock(*parameters.cast_data->Cast<Staged>().zone);
+  Vector local(LogicalType::TIMESTAMP, count);
+  UnaryExecutor::Execute<int64_t, int64_t>(source, local, count, [&](int64_t micros) {
+    return Shifted(micros, format::Int128{clock.OffsetAt(FloorDivide(micros, kSecond)) * kSecond});
+  });
+  return CastInner(local, result, count, parameters);
+}
+
+// TIMESTAMPTZ to a type without a zone. DuckDB has none to TIME, and its others are slow.
+BoundCastInfo BindInstant(BindCastInput& input, const LogicalType&, const LogicalType& target) {
+  return {CastInstant,
+          duck::make_uniq<Staged>(input.GetCastFunction(LogicalType::TIMESTAMP, target),
+                                  &ZoneOf(input.context))};
+}
+
+bool CastTextToLocal(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  const Zone& zone = *parameters.cast_data->Cast<Staged>().zone;
+  bool all_converted = true;
+  Vector local(LogicalType::VARCHAR, count);
+  UnaryExecutor::ExecuteWithNulls<string_t, string_t>(
+      source, local, count, [&](const string_t& text, duck::ValidityMask& valid, idx_t row) {
+        try {
+          const auto shown = OnWallClock(View(text), zone);
+          return shown ? duck::StringVector::AddString(local, *shown) : text;
+        } catch (const duck::Exception& exception) {
+          duck::HandleCastError::AssignError(duck::ErrorData(exception).RawMessage(), parameters);
+          all_converted = false;
+          valid.SetInvalid(row);
+          return text;
+        }
+      });
+  return CastInner(local, result, count, parameters) && all_converted;
+}
+
+// Text to a type without a zone. DuckDB's own cast would ignore an offset.
+BoundCastInfo BindTextToLocal(BindCastInput& input, const LogicalType& source,
+                              const LogicalType& target) {
+  return {CastTextToLocal,
+          duck::make_uniq<Staged>(duck::DefaultCasts::GetDefaultCastFunction(input, source, target),
+                                  &ZoneOf(input.context))};
+}
+
+// `converted` is `source` as MicroType(result), less its last digits.
+void RestoreDigits(Vector& source, Vector& converted, Vector& result, idx_t count) {
+  if (!IsNanos(result.GetType())) {
+    BinaryExecutor::Execute<string_t, int64_t, string_t>(
+        converted, source, result, count, [&](string_t text, int64_t nanos) {
+          const int64_t digits = LastDigits(nanos);
+          if (digits == 0) return duck::StringVector::AddString(result, text);
+          return duck::StringVector::AddString(result, WithLastDigits(View(text), digits));
+        });
+  } else if (IsNanos(source.GetType())) {
+    JoinVectors(converted, source, result, count);
+  } else if (source.GetType().id() == LogicalTypeId::VARCHAR) {
+    BinaryExecutor::Execute<int64_t, string_t, int64_t>(
+        converted, source, result, count, [](int64_t micros, const string_t& text) {
+          return JoinDigits(micros, LastDigitsOfText(View(text)));
+        });
+  } else {
+    UnaryExecutor::Execute<int64_t, int64_t>(converted, result, count,
+                                             [](int64_t micros) { return JoinDigits(micros, 0); });
+  }
+}
+
+bool CastThroughMicros(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  Vector micros(MicroType(source.GetType()), count);
+  if (IsNanos(source.GetType())) {
+    UnaryExecutor::Execute<int64_t, int64_t>(source, micros, count,
+                                             [](int64_t nanos) { return FloorToMicros(nanos); });
+  } else {
+    micros.Reference(source);
+  }
+  if (!IsNanos(result.GetType()) && result.GetType().id() != LogicalTypeId::VARCHAR) {
+    return CastInner(micros, result, count, parameters);
+  }
+  Vector converted(MicroType(result.GetType()), count);
+  const bool all_converted = CastInner(micros, converted, count, parameters);
+  RestoreDigits(source, converted, result, count);
+  return all_converted;
+}
+
+BoundCastInfo BindNanos(BindCastInput& input, const LogicalType& source,
+                        const LogicalType& target) {
+  const LogicalType from = MicroType(source);
+  const LogicalType to = MicroType(target);
+  if (IsNanos(source) && IsNanos(target) && from == to) return duck::DefaultCasts::ReinterpretCast;
+  const bool to_wall_clock =
+      from.id() == LogicalTypeId::TIMESTAMP_TZ &&
+      (to.id() == LogicalTypeId::TIMESTAMP || to.id() == LogicalTypeId::DATE);
+  return {
+      CastThroughMicros,
+      duck::make_uniq<Staged>(
+          to_wall_clock ? BindInstant(input, from, to) : input.GetCastFunction(from, to), nullptr)};
+}
+
+// A time in JSON is a string, with nothing in it to escape.
+bool CastFromJson(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  Vector bare(LogicalType::VARCHAR, count);
+  UnaryExecutor::ExecuteWithNulls<string_t, string_t>(
+      source, bare, count, [](const string_t& json, duck::ValidityMask& valid, idx_t row) {
+        if (View(json) == "null") valid.SetInvalid(row);
+        if (json.GetSize() < 2 || !View(json).starts_with('"')) return json;
+        return string_t(json.GetData() + 1, static_cast<uint32_t>(json.GetSize() - 2));
+      });
+  return CastInner(bare, result, count, parameters);
+}
+
+BoundCastInfo BindFromJson(BindCastInput& input, const LogicalType&, const LogicalType& target) {
+  return {CastFromJson,
+          duck::make_uniq<Staged>(input.GetCastFunction(LogicalType::VARCHAR, target), nullptr)};
+}
+
+int64_t ImplicitCost(const LogicalType& from, const LogicalType& to) {
+  if (from.id() == LogicalTypeId::VARCHAR || to.id() == LogicalTypeId::VARCHAR) return kNever;
+  const LogicalType* own = from.id() == LogicalTypeId::DATE ? &LocalNanosType() : NanoType(from);
+  if (own == nullptr || NanoType(to) == nullptr) return kNever;
+  const bool gains_zone = *own == LocalNanosType() && *NanoType(to) == ZonedNanosType();
+  if (*own != *NanoType(to) && !gains_zone) return kNever;
+  const int64_t extra = gains_zone ? kGainsZone : 0;
+  if (to.HasAlias()) return (IsNanos(from) && !gains_zone ? 1 : kUpToNanos) + extra;
+  if (IsNanos(to)) return kToDuckDbNanos;
+  return to == MicroType(*NanoType(to)) ? kDownToMicros + extra : kNever;
+}
+
+void RegisterBothWays(duck::ExtensionLoader& loader, const LogicalType& nanos,
+                      const LogicalType& other) {
+  loader.RegisterCastFunction(nanos, other, BindNanos, ImplicitCost(nanos, other));
+  loader.RegisterCastFunction(other, nanos, BindNanos, ImplicitCost(other, nanos));
+}
+
+bool DurationToText(Vector& source, Vector& result, idx_t count, CastParameters&) {
+  UnaryExecutor::Execute<int64_t, string_t>(source, result, count, [&](int64_t nanos) {
+    return duck::StringVector::AddString(result, DurationText(nanos));
+  });
+  return true;
+}
+
+bool TextToDuration(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  bool all_converted = true;
+  UnaryExecutor::ExecuteWithNulls<string_t, int64_t>(
+      source, result, count, [&](const string_t& text, duck::ValidityMask& valid, idx_t row) {
+        const auto nanos = ParseDuration(text.GetString());
+        if (nanos) return Saturate(*nanos);
+        duck::HandleCastError::AssignError(
+            "'" + text.GetString() + "' is not a duration, such as '1.5 ms' or '00:00:01'",
+            parameters);
+        all_converted = false;
+        valid.SetInvalid(row);
+        return int64_t{0};
+      });
+  return all_converted;
+}
+
+bool DurationToInterval(Vector& source, Vector& result, idx_t count, CastParameters&) {
+  UnaryExecutor::Execute<int64_t, duck::interval_t>(source, result, count, [](int64_t nanos) {
+    return duck::interval_t{0, static_cast<int32_t>(nanos / kDayNanos),
+                            nanos % kDayNanos / kNanosPerMicro};
+  });
+  return true;
+}
+
+bool IntervalToDuration(Vector& source, Vector& result, idx_t count, CastParameters&) {
+  UnaryExecutor::Execute<duck::interval_t, int64_t>(
+      source, result, count, [](const duck::interval_t& span) { return Saturate(NanosOf(span)); });
+  return true;
+}
+
+void RegisterDurationCasts(duck::ExtensionLoader& loader) {
+  const LogicalType& duration = DurationType();
+  loader.RegisterCastFunction(duration, LogicalType::VARCHAR, DurationToText);
+  loader.RegisterCastFunction(LogicalType::VARCHAR, duration, TextToDuration);
+  loader.RegisterCastFunction(duration, LogicalType::INTERVAL, DurationToInterval, kDownToMicros);
+  loader.RegisterCastFunction(LogicalType::INTERVAL, duration, IntervalToDuration, kUpToNanos);
+  loader.RegisterCastFunction(duration, LogicalType::BIGINT, duck::DefaultCasts::ReinterpretCast);
+  // DuckDB's own casts would take a duration for the timestamp that lies under its alias.
+  duck::vector<LogicalType> others = LogicalType::AllTypes();
+  others.insert(others.end(),
+                {LogicalType::TIMESTAMP_NS, LogicalType::TIMESTAMP_MS, LogicalType::TIMESTAMP_S,
+                 LogicalType::TIME_NS, LocalNanosType(), ZonedNanosType(), TimeNanosType()});
+  for (const LogicalType& other : others) {
+    if (!other.IsTemporal() && !IsNanos(other)) continue;
+    loader.RegisterCastFunction(duration, other, duck::DefaultCasts::TryVectorNullCast);
+    loader.RegisterCastFunction(other, duration, duck::DefaultCasts::TryVectorNullCast);
+  }
+}
+
+// Quoted text and NULL fit any type. They must go on choosing DuckDB's own version of a function.
+void RegisterLiteralCosts(duck::ExtensionLoader& loader) {
+  constexpr int64_t kTextToOwnType = 20;
+  const auto text = [](BindCastInput& input, const LogicalType&, const LogicalType& target) {
+    return input.GetCastFunction(LogicalType::VARCHAR, target);
+  };
+  int64_t rank = 0;
+  for (const LogicalType& nanos : NanoTypes()) {
+    ++rank;
+    loader.RegisterCastFunction(LogicalTypeId::STRING_LITERAL, nanos, text, kTextToOwnType + rank);
+    loader.RegisterCastFunction(LogicalType::SQLNULL, nanos, duck::DefaultCasts::TryVectorNullCast,
+                                kUpToNanos + rank);
+  }
+}
+
+}  // namespace
+
+void RegisterTimeCasts(duck::ExtensionLoader& loader) {
+  using Id = LogicalTypeId;
+  for (const Id local : {Id::DATE, Id::TIME, Id::TIMESTAMP_SEC, Id::TIMESTAMP_MS, Id::TIMESTAMP}) {
+    loader.RegisterCastFunction(LogicalType::VARCHAR, local, BindTextToLocal);
+  }
+  loader.RegisterCastFunction(LogicalType::TIMESTAMP_TZ, LogicalType::TIME, BindInstant);
+  for (const LogicalType& nanos : NanoTimestampTypes()) {
+    for (const Id other : {Id::VARCHAR, Id::DATE, Id::TIMESTAMP_SEC, Id::TIMESTAMP_MS,
+                           Id::TIMESTAMP, Id::TIMESTAMP_TZ, Id::TIMESTAMP_NS}) {
+      RegisterBothWays(loader, nanos, other);
+    }
+    for (const LogicalType& time : {LogicalType(Id::TIME), LogicalType(Id::TIME_TZ),
+                                    LogicalType(Id::TIME_NS), TimeNanosType()}) {
+      loader.RegisterCastFunction(nanos, time, BindNanos);
+    }
+  }
+  RegisterBothWays(loader, LocalNanosType(), ZonedNanosType());
+  for (const Id other : {Id::VARCHAR, Id::TIME_NS, Id::TIME, Id::TIME_TZ}) {
+    RegisterBothWays(loader, TimeNanosType(), other);
+  }
+  loader.RegisterCastFunction(LogicalType::TIMESTAMP, TimeNanosType(), BindNanos);
+  loader.RegisterCastFunction(LogicalType::TIMESTAMP_TZ, TimeNanosType(), BindNanos);
+  for (const LogicalType& nanos : NanoTypes())
+    loader.RegisterCastFunction(LogicalType::JSON(), nanos, BindFromJson);
+  RegisterDurationCasts(loader);
+  RegisterLiteralCosts(loader);
+}
+
+}  // namespace lacuna::query
