@@ -1,0 +1,43 @@
+"""Checks a host's answer against DuckDB's."""
+
+import re
+from collections import Counter
+
+import duckdb
+import pyarrow as pa
+
+from bench.ticks import same_rows
+
+LIMITED = re.compile(
+    r"(?P<body>.*?)(?: ORDER BY (?P<order>.*))? LIMIT (?P<limit>\d+)(?: OFFSET (?P<offset>\d+))?;?"
+)
+Row = tuple[object, ...]
+
+
+def _rows(table: pa.Table) -> list[Row]:
+    """In one order, with floats last so that their last digits don't decide it."""
+    columns = [
+        column.cast(pa.timestamp("ns", column.type.tz)).cast(pa.int64())
+        if pa.types.is_timestamp(column.type)
+        else column
+        for column in table.columns
+    ]
+    columns.sort(key=lambda column: pa.types.is_floating(column.type))
+    plain = pa.table(columns, names=[str(i) for i in range(len(columns))])
+    ordered = plain.sort_by([(name, "ascending") for name in plain.column_names])
+    return list(zip(*(column.to_pylist() for column in ordered.columns), strict=True))
+
+
+def check(sql: str, got: pa.Table, expected: pa.Table, rival: duckdb.DuckDBPyConnection) -> None:
+    """Where a LIMIT cuts through a tie, any of the rows that tie will do."""
+    rows = _rows(got)
+    if same_rows(rows, _rows(expected)):
+        return
+    parts = LIMITED.fullmatch(sql)
+    assert parts and len(rows) == len(expected), f"wrong answer to {sql}"
+    window, offset = f"OVER (ORDER BY {parts['order'] or 'NULL'})", int(parts["offset"] or 0)
+    allowed = rival.execute(
+        f"{parts['body']} QUALIFY rank() {window} <= {offset + int(parts['limit'])}"
+        f" AND count(*) {window} > {offset}"
+    )
+    assert not Counter(rows) - Counter(_rows(allowed.fetch_arrow_table())), f"wrong answer to {sql}"
