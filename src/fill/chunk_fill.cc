@@ -39,6 +39,18 @@ class Chunks final : public Waiter {
     return files_[groups_[slots_[slot].group].ref.file];
   }
 
+  std::vector<BorrowedChunk> Borrowed() const {
+    std::vector<BorrowedChunk> borrowed;
+    if (admission_->coverage().elsewhere.chunks == 0) return borrowed;
+    for (size_t file = 0; file < files_.size(); ++file) {
+      for (const uint32_t chunk : files_[file].chunks) {
+        auto place = admission_->Borrowed(*files_[file].footer, chunk);
+        if (place) borrowed.push_back({file, chunk, std::move(place->file_name), place->offset});
+      }
+    }
+    return borrowed;
+  }
+
   Result<size_t> SlotOf(size_t file, uint32_t chunk) const {
     if (file < files_.size()) {
       const std::vector<uint32_t>& listed = files_[file].chunks;
@@ -245,6 +257,7 @@ class ChunkFill final : public Fill {
   }
 
   FillProgress Progress() const override { return chunks_->progress(); }
+  std::vector<BorrowedChunk> Borrowed() const override { return chunks_->Borrowed(); }
 
   void CheckRefetchesWith(const RefetchCheck& check) override { may_refetch_ = check; }
 

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -36,6 +37,14 @@ struct RowGroupRef {
   bool operator==(const RowGroupRef&) const = default;
 };
 
+// A held chunk that is read from another file's copy, as after a compaction.
+struct BorrowedChunk {
+  size_t file = 0;
+  uint32_t chunk = 0;
+  std::string lender;  // a name in the mirror's folder
+  uint64_t offset = 0;
+};
+
 // Thread-safe. It pins its chunks while it exists. Destroying it before Finish() has succeeded
 // gives up its transfers and leaves nothing newly held.
 //
@@ -60,6 +69,8 @@ class Fill {
   }
 
   virtual FillProgress Progress() const = 0;
+  // For a reader that opens the mirror's files itself. Other chunks lie at their own offsets.
+  virtual std::vector<BorrowedChunk> Borrowed() const { return {}; }
 
   // Before damaged chunks are fetched again, `check` is given their size, and its error ends the
   // fill. Call this before any other method.

@@ -72,6 +72,8 @@ class Sink {
   virtual Status Begin(ArrowSchema* schema) = 0;
   // A struct array of at least one row, and of about 64,000 rows or 4 MB at most.
   virtual Status Write(ArrowArray* batch) = 0;
+  // The answer is whole. The engine then only frees what it used, and ends its fills.
+  virtual Status End(uint64_t /*rows*/) { return {}; }
 };
 
 // How the chunks given to Source::Explain relate to those that a run would need.

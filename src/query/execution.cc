@@ -122,6 +122,7 @@ class Sender {
   uint64_t Finish() {
     SendLooseRows();
     Release();
+    query_.Check(sink_.End(rows_));
     return rows_;
   }
 

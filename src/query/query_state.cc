@@ -65,10 +65,33 @@ std::shared_ptr<const Table> QueryState::FindTable(const std::string& name) {
   return tables_.at(name);
 }
 
-std::shared_ptr<SharedFill> QueryState::StartFill(std::vector<format::FileChunks> needs) {
+bool QueryState::BeginSeries() {
+  // A fetch is meant to leave all its chunks held.
+  if (series_fill_bytes_ == 0 && mode == Mode::kRun) series_fill_bytes_ = Take(source_.BeginSeries());
+  return series_fill_bytes_ > 0;
+}
+
+Status QueryState::CheckSize(const ScanSize& size) {
+  const Status status = source_.CheckSize(size);
+  return IsOverBudget(status) && BeginSeries() ? source_.CheckSize(size) : status;
+}
+
+std::optional<std::shared_ptr<SharedFill>> QueryState::StartFillIfItFits(
+    const std::vector<format::FileChunks>& needs) {
   if (needs.empty()) return nullptr;
-  auto shared =
-      std::make_shared<SharedFill>(Take(source_.StartFill(std::move(needs), stop_.get_token())));
+  if (series_fill_bytes_ == 0) {
+    auto fill = TryStartFill(needs);
+    if (!IsOverBudget(fill.status()) || !BeginSeries()) return Take(std::move(fill));
+  }
+  Check(source_.CheckSize(
+      {.table = needs.front().table, .bytes_missing = Take(source_.MissingBytes(needs))}));
+  return std::nullopt;
+}
+
+Result<std::shared_ptr<SharedFill>> QueryState::TryStartFill(std::vector<format::FileChunks> needs) {
+  if (needs.empty()) return nullptr;
+  LACUNA_ASSIGN(auto fill, source_.StartFill(std::move(needs), stop_.get_token()));
+  auto shared = std::make_shared<SharedFill>(std::move(fill));
   const std::lock_guard lock(mutex_);
   std::erase_if(fills_, [](const auto& fill) { return fill.expired(); });
   fills_.push_back(shared);
@@ -76,15 +99,21 @@ std::shared_ptr<SharedFill> QueryState::StartFill(std::vector<format::FileChunks
   return shared;
 }
 
+void QueryState::FinishFill(const std::shared_ptr<SharedFill>& shared) {
+  std::unique_lock lock(mutex_);
+  if (std::ranges::find(unfinished_, shared) == unfinished_.end()) return;
+  lock.unlock();
+  // A fill stays listed until it is durable, so that a second caller waits for it too.
+  Check(shared->fill->Finish());
+  lock.lock();
+  std::erase(unfinished_, shared);
+}
+
 void QueryState::FinishFills() {
   std::unique_lock lock(mutex_);
-  // A fill stays listed until it is durable, so that a second caller waits for it too.
-  for (const auto& shared : std::vector(unfinished_)) {
-    lock.unlock();
-    Check(shared->fill->Finish());
-    lock.lock();
-    std::erase(unfinished_, shared);
-  }
+  std::vector<std::shared_ptr<SharedFill>> fills = unfinished_;
+  lock.unlock();
+  for (auto& shared : fills) FinishFill(std::exchange(shared, nullptr));
 }
 
 void QueryState::Close() {

@@ -33,7 +33,11 @@ struct SharedFill {
   std::unique_ptr<fill::Fill> fill;
 };
 
-// Thread-safe, except for the public members, which only the thread that called Run may touch.
+inline bool IsOverBudget(const Status& status) {
+  return !status.ok() && status.error().reason == "over_budget";
+}
+
+// Thread-safe, except for the public members, which only the thread that called Run may change.
 class QueryState : public duck::ClientContextState {
  public:
   QueryState(const EngineOptions& options, Source& source) : options_(options), source_(source) {}
@@ -63,8 +67,17 @@ class QueryState : public duck::ClientContextState {
   void PinTables(std::vector<std::string> names);
   std::shared_ptr<const Table> FindTable(const std::string& name);
 
-  // Null if `needs` is empty.
-  std::shared_ptr<SharedFill> StartFill(std::vector<format::FileChunks> needs);
+  // A query whose chunks don't fit the disk budget together runs as a *series*: its scans make many
+  // small fills, of about this size. It is 0 until then.
+  uint64_t series_fill_bytes() const { return series_fill_bytes_; }
+  // As the source's, but a scan that is too large for the budget begins a series.
+  Status CheckSize(const ScanSize& size);
+
+  // The fill is null if `needs` is empty.
+  Result<std::shared_ptr<SharedFill>> TryStartFill(std::vector<format::FileChunks> needs);
+  // Empty if the query runs as a series, perhaps from now on. The fetch limit then allows `needs`.
+  std::optional<std::shared_ptr<SharedFill>> StartFillIfItFits(const std::vector<format::FileChunks>& needs);
+  void FinishFill(const std::shared_ptr<SharedFill>& shared);
   // Returns once every fill started so far is durable.
   void FinishFills();
   // Gives up all fills. No scan may be running.
@@ -77,10 +90,13 @@ class QueryState : public duck::ClientContextState {
   std::map<std::string, duck::unique_ptr<duck::TableRef>> scans_at_versions;  // version_syntax.h
 
  private:
+  bool BeginSeries();
+
   const EngineOptions& options_;
   Source& source_;
   std::stop_source stop_;
   std::atomic<uint64_t> serial_ = 0;
+  std::atomic<uint64_t> series_fill_bytes_ = 0;
 
   std::mutex tables_mutex_;
   std::map<std::string, std::shared_ptr<const Table>> tables_;

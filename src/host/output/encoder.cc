@@ -19,10 +19,10 @@ constexpr int64_t kCellsPerSlice = 16'384;
 constexpr size_t kPrintThreadsMax = 16;
 
 constexpr std::array<Format, 6> kFormats = {{
-    {"table", "text/plain; charset=utf-8", OpenTable},
+    {"table", "text/plain; charset=utf-8", OpenTable, true},
     {"csv", "text/csv; charset=utf-8", OpenCsv},
     {"spreadsheet", "text/csv; charset=utf-8", OpenSpreadsheetCsv},
-    {"json", "application/json", OpenJson},
+    {"json", "application/json", OpenJson, false, EndJson},
     {"arrow", "application/vnd.apache.arrow.stream", OpenArrow},
     {"parquet", "application/vnd.apache.parquet", OpenParquet},
 }};

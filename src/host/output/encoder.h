@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "base/result.h"
@@ -44,6 +45,10 @@ struct Format {
   std::string_view name;
   std::string_view content_type;
   Result<std::unique_ptr<Encoder>> (*open)(const Answer&, const EncoderOptions&, Output);
+  // Whether Finish() needs the stats. Otherwise they may be null, and must then be sent after its
+  // last piece as `stats_ending` writes them, if the format has that.
+  bool needs_stats = false;
+  std::string (*stats_ending)(const Json& stats) = nullptr;
 };
 
 Result<const Format*> FindFormat(std::string_view name);

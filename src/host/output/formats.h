@@ -21,6 +21,7 @@ Result<std::unique_ptr<Encoder>> OpenSpreadsheetCsv(const Answer& answer, const 
                                                     Output output);
 Result<std::unique_ptr<Encoder>> OpenJson(const Answer& answer, const EncoderOptions&,
                                           Output output);
+std::string EndJson(const Json& stats);
 Result<std::unique_ptr<Encoder>> OpenTable(const Answer& answer, const EncoderOptions& options,
                                            Output output);
 

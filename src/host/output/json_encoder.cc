@@ -46,7 +46,7 @@ class JsonEncoder final : public Encoder {
   }
 
   Status Finish(const Json& stats) override {
-    buffer_.bytes() += std::format("\n],\"stats\":{}}}\n", Dump(stats));
+    if (!stats.is_null()) buffer_.bytes() += EndJson(stats);
     return buffer_.Send();
   }
 
@@ -57,6 +57,8 @@ class JsonEncoder final : public Encoder {
 };
 
 }  // namespace
+
+std::string EndJson(const Json& stats) { return std::format("\n],\"stats\":{}}}\n", Dump(stats)); }
 
 Result<std::unique_ptr<Encoder>> OpenJson(const Answer& answer, const EncoderOptions& options,
                                           Output output) {

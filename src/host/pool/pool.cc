@@ -17,9 +17,12 @@ constexpr Duration kSpillLookInterval = milliseconds(50);
 // The supervisor goes on looking for this long after a query, so the next need not wake it.
 constexpr Duration kWatchLinger = milliseconds(250);
 constexpr Duration kIdleLookInterval = seconds(5);
-// One idle worker stays for good, unless it has grown by more than its cache and this much.
+// One idle worker stays for good, unless it is worn.
 constexpr Duration kIdleTimeMax = seconds(30);
-constexpr uint64_t kIdleGrowthBytesMax = 64'000'000;
+// The engine's allocator keeps more with every thread that has worked. A worker that holds this
+// much beyond its cache is worn, and is replaced once it has been idle, or is this old.
+constexpr uint64_t kWornBytes = 64'000'000;
+constexpr Duration kWornAgeMax = std::chrono::minutes(5);
 constexpr size_t kRootsMax = 256;
 // A worker's page tables, and the template's pages that it has written and so copied.
 constexpr uint64_t kUnseenWorkerBytes = 4'000'000;
@@ -139,7 +142,8 @@ size_t WorkerPool::busy() const {
 
 uint64_t WorkerPool::MemoryOf(int pid) const {
   const std::scoped_lock lock(mutex_);
-  const auto found = std::ranges::find(busy_, pid, [](auto& worker) { return worker->process->pid(); });
+  const auto found =
+      std::ranges::find(busy_, pid, [](auto& worker) { return worker->process->pid(); });
   return found != busy_.end() ? (*found)->memory_bytes.load() : 0;
 }
 
@@ -209,9 +213,11 @@ void WorkerPool::EnforceMemoryLocked() {
   uint64_t total_bytes = usage_.total_bytes;
   while (!idle_.empty()) {
     const Worker& oldest = *idle_.front();
-    const bool worn = oldest.memory_bytes > settings_.cache_bytes + kIdleGrowthBytesMax;
+    const bool worn =
+        oldest.memory_bytes > std::min(oldest.cached_bytes, settings_.cache_bytes) + kWornBytes;
+    const bool rested = Clock::now() > oldest.idle_since + kIdleTimeMax;
     const bool unwanted =
-        (idle_.size() > 1 || worn) && Clock::now() > oldest.idle_since + kIdleTimeMax;
+        worn ? rested || Clock::now() > oldest.born + kWornAgeMax : rested && idle_.size() > 1;
     if (!unwanted && !plan_.IsNearLimit(total_bytes)) break;
     total_bytes -= oldest.memory_bytes;
     RetireLocked(std::move(idle_.front()));

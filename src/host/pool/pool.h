@@ -26,8 +26,10 @@ namespace lacuna::host {
 // Only the holder of its lease touches it, unless a member says otherwise.
 struct Worker {
   std::unique_ptr<Child> process;
+  const Clock::time_point born = Clock::now();
   uint64_t jobs_done = 0;
-  bool reusable = false;  // It is between jobs.
+  uint64_t cached_bytes = 0;  // of all the pages and footers that it was sent, once parsed
+  bool reusable = false;      // It is between jobs.
   // As in the worker's ParsedMetadata.
   std::map<std::string, std::shared_ptr<const format::Root>> roots;
 

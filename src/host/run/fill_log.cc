@@ -38,6 +38,7 @@ class FillLog::LoggedFill final : public fill::Fill {
   Result<std::optional<fill::RowGroupRef>> NextComplete() override { return fill_->NextComplete(); }
   Result<std::vector<fill::RowGroupRef>> TakeComplete() override { return fill_->TakeComplete(); }
   fill::FillProgress Progress() const override { return fill_->Progress(); }
+  std::vector<fill::BorrowedChunk> Borrowed() const override { return fill_->Borrowed(); }
   Status Finish() override {
     LACUNA_TRY(fill_->Finish());
     const std::scoped_lock lock(mutex_);

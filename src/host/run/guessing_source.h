@@ -41,6 +41,7 @@ class GuessingSource final : public query::Source {
                                                 std::stop_token stop) override;
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override;
+  Result<uint64_t> BeginSeries() override { return inner_.BeginSeries(); }
   Status Explain(std::span<const format::FileChunks> needs) override;
 
  private:

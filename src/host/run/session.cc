@@ -1,12 +1,15 @@
 #include "host/run/session.h"
 
 #include <csignal>
+#include <atomic>
 #include <condition_variable>
 #include <cstring>
 #include <mutex>
 #include <utility>
 
 #include "base/text.h"
+#include "host/freshness/heads.h"
+#include "host/output/encoder.h"
 #include "host/run/worker_calls.h"
 
 namespace lacuna::host {
@@ -27,19 +30,26 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() {
-    if (!worker_.reusable) worker_.process->Kill();
+    if (killed_) worker_.reusable = false;
+    if (!worker_.reusable) {
+      worker_.process->Kill();
+      stop_.request_stop();
+    }
     std::unique_lock lock(mutex_);
-    if (calls_aside_ == 0) return;
+    // A helper may have sent its last reply and not yet have said so. A sound worker leaves no other.
+    const auto all_ended = [this] { return calls_aside_ == 0; };
+    if (call_ended_.wait_for(lock, std::chrono::seconds(1), all_ended)) return;
     lock.unlock();
-    stop_.request_stop();
     worker_.reusable = false;
     worker_.process->Kill();
+    stop_.request_stop();
     lock.lock();
-    call_ended_.wait(lock, [this] { return calls_aside_ == 0; });
+    call_ended_.wait(lock, all_ended);
   }
 
   Result<query::Outcome> Run(const Job& job, std::span<const std::string_view> inputs) {
     const std::stop_callback cancel(parts_.activity.stop(), [this] {
+      killed_ = true;
       worker_.process->Kill();
       End();
     });
@@ -50,7 +60,7 @@ class Session {
     }
     link_.Send(Kind::kInput, 0, inputs.back());
     while (auto message = link_.Receive(pool_.memory_bytes_max() / kMessagePartsOfMemory)) {
-      if (message->kind == Kind::kDone) return Done(ByteReader(message->body));
+      if (message->kind == Kind::kDone) return Done(job, ByteReader(message->body));
       const Status taken = Take(*std::move(message));
       if (ended_.stop_requested()) break;
       LACUNA_TRY(taken);
@@ -69,15 +79,16 @@ class Session {
     if (message.kind == Kind::kData) {
       LACUNA_TRY(noted_);
       if (!worker_.answering) return Garbled();
-      return parts_.answer->outbox.Add(std::move(message.body), message.tag,
-                                       {parts_.activity, ended_.get_token(),
-                                        [this](bool stalled) { worker_.stalled = stalled; }});
+      return Send(std::move(message.body), message.tag);
     }
     if (message.kind == Kind::kAbandon) {
       stop_.request_stop();
     } else if (message.tag == 0) {
       CallReply unused;
-      if (noted_.ok()) noted_ = calls_.Answer(message.kind, message.body, unused);
+      if (noted_.ok() && !stop_.stop_requested()) noted_ = calls_.Answer(message.kind, message.body, unused);
+      // The worker would learn of it only at its next call, which may be far off. But after a
+      // publish, a wrong guess must not cost each host its warm worker.
+      if (!noted_.ok() && noted_.error().reason != kOvertaken) return noted_;
     } else if (!noted_.ok()) {
       Reply(message.tag, noted_, {});
     } else if (calls_.MayWait(message.kind)) {
@@ -132,7 +143,7 @@ class Session {
     link_.Send(Kind::kReply, tag, parts);
   }
 
-  Result<query::Outcome> Done(ByteReader in) {
+  Result<query::Outcome> Done(const Job& job, ByteReader in) {
     const Status status = ReadStatus(in);
     query::Outcome outcome;
     if (status.ok()) outcome = {in.U64(), static_cast<query::Foresight>(in.U8())};
@@ -141,13 +152,27 @@ class Session {
     // A worker that has met one of the engine's bugs, or its limit, may be in any state.
     worker_.reusable = status.ok() || (status.error().reason != "engine_bug" &&
                                        status.error().reason != kOutOfMemory);
-    // A helper may have sent its last reply, and not yet have said so.
-    std::unique_lock lock(mutex_);
-    call_ended_.wait_for(lock, std::chrono::seconds(1), [this] { return calls_aside_ == 0; });
     LACUNA_TRY(noted_);
     LACUNA_TRY(status);
-    if (parts_.answer != nullptr && !worker_.answering) return Garbled();
+    if (parts_.answer != nullptr) LACUNA_TRY(EndAnswer(job.format, outcome.rows));
     return outcome;
+  }
+
+  Status EndAnswer(std::string_view format_name, uint64_t rows) {
+    if (!worker_.answering) return Garbled();
+    LACUNA_ASSIGN(const Format* format, FindFormat(format_name));
+    if (format->needs_stats) return {};
+    LACUNA_ASSIGN(const Json stats, parts_.answer->stats(rows));
+    if (format->stats_ending == nullptr) return {};
+    std::string ending = format->stats_ending(stats);
+    const size_t piece_bytes = ending.size();
+    return Send(std::move(ending), piece_bytes);
+  }
+
+  Status Send(std::string block, uint64_t piece_bytes) {
+    return parts_.answer->outbox.Add(std::move(block), piece_bytes,
+                                     {parts_.activity, ended_.get_token(),
+                                      [this](bool stalled) { worker_.stalled = stalled; }});
   }
 
   Error WhyLost() const {
@@ -177,6 +202,7 @@ class Session {
   Link& link_;
   std::stop_source ended_;  // The worker has been killed.
   std::stop_source stop_;   // That, or the query has failed in it.
+  std::atomic<bool> killed_ = false;
   WorkerCalls calls_;
   Status noted_;  // The first failure of a call that has no reply.
 

@@ -7,16 +7,19 @@
 namespace lacuna::host {
 namespace {
 
-// The sizes first, then the bytes.
+// The sizes first, then the bytes. Returns the memory that they take once parsed.
 template <typename T>
-void AddWanted(const std::vector<std::shared_ptr<const T>>& items, const std::vector<bool>& wanted,
-               CallReply& reply) {
+uint64_t AddWanted(const std::vector<std::shared_ptr<const T>>& items,
+                   const std::vector<bool>& wanted, CallReply& reply) {
+  uint64_t memory_bytes = 0;
   for (size_t i = 0; i < items.size(); ++i) {
     if (!wanted[i]) continue;
     reply.head.U64(items[i]->bytes().size());
     reply.tail.emplace_back(items[i]->bytes());
     reply.owners.push_back(items[i]);
+    memory_bytes += items[i]->memory_bytes();
   }
+  return memory_bytes;
 }
 
 }  // namespace
@@ -63,6 +66,11 @@ Status WorkerCalls::Answer(Kind kind, std::string_view body, CallReply& reply) {
       return AboutNeeds(kind, in, reply);
     case Kind::kCheckSize:
       return source_.CheckSize({std::string(in.String()), in.U64(), in.U64()});
+    case Kind::kBeginSeries: {
+      LACUNA_ASSIGN(const uint64_t bytes, source_.BeginSeries());
+      reply.head.U64(bytes);
+      return {};
+    }
     case Kind::kTakeComplete:
     case Kind::kRead:
     case Kind::kFinish:
@@ -97,12 +105,12 @@ Status WorkerCalls::Metadata(Kind kind, ByteReader& in, CallReply& reply) {
   if (!in.done() || !format::CheckTableName(table).ok()) return Garbled();
   if (kind == Kind::kFooters) {
     LACUNA_ASSIGN(const auto footers, Footers(table, files));
-    AddWanted(footers, wanted, reply);
+    worker_.cached_bytes += AddWanted(footers, wanted, reply);
     return {};
   }
   const Timeline::Wait wait(timeline_, Phase::kMetadata);
   LACUNA_ASSIGN(const auto pages, source_.Pages(table, ids));
-  AddWanted(pages, wanted, reply);
+  worker_.cached_bytes += AddWanted(pages, wanted, reply);
   return {};
 }
 
@@ -158,10 +166,17 @@ Status WorkerCalls::AboutNeeds(Kind kind, ByteReader& in, CallReply& reply) {
   for (const format::FileChunks& file : needs) open->footers.push_back(file.footer);
   LACUNA_ASSIGN(open->fill, source_.StartFill(std::move(needs), stop_));
   const uint64_t chunks_missing = open->fill->Progress().chunks_missing;
+  const std::vector<fill::BorrowedChunk> borrowed = open->fill->Borrowed();
   const std::scoped_lock lock(mutex_);
   fills_[++last_fill_] = std::move(open);
   reply.head.U64(last_fill_);
   reply.head.U64(chunks_missing);
+  for (const auto& [file, chunk, lender, offset] : borrowed) {
+    reply.head.U64(file);
+    reply.head.U32(chunk);
+    reply.head.String(lender);
+    reply.head.U64(offset);
+  }
   return {};
 }
 
@@ -192,7 +207,8 @@ Status WorkerCalls::Read(OpenFill& open, ByteReader& in, CallReply& reply) {
   const uint64_t file = in.U64();
   const uint32_t chunk = in.U32();
   if (file >= open.footers.size() || chunk >= open.footers[file]->chunk_count()) return Garbled();
-  const auto bytes = std::make_shared<std::string>(open.footers[file]->chunk_range(chunk).length, '\0');
+  const auto bytes =
+      std::make_shared<std::string>(open.footers[file]->chunk_range(chunk).length, '\0');
   LACUNA_TRY(open.fill->Read(file, chunk, *bytes));
   reply.tail.emplace_back(*bytes);
   reply.owners.push_back(bytes);

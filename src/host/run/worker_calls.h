@@ -29,7 +29,7 @@ struct CallReply {
 // For a message that no sound worker sends.
 [[nodiscard]] Error Garbled();
 
-// Thread-safe, but for kResolve. `stop` ends its waits for chunks.
+// Thread-safe, but for kResolve, kPages and kFooters. `stop` ends its waits for chunks.
 class WorkerCalls {
  public:
   WorkerCalls(query::Source& source, Timeline& timeline, Worker& worker, uint64_t footer_bytes_max,

@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/lru_map.h"
 #include "format/footer.h"
+#include "mirror/types.h"
 
 namespace lacuna::host {
 
@@ -22,18 +23,17 @@ class ChunkReader {
   explicit ChunkReader(Path folder) : folder_(std::move(folder)) {}
 
   // For a chunk that the daemon has called readable. Fills `buffer` and checks it there. False if
-  // the chunk is damaged or lies in another file, which only the daemon can deal with.
-  bool Read(const format::FileChunks& file, uint32_t index, std::span<char> buffer);
+  // the chunk is damaged or gone, which only the daemon can deal with.
+  bool Read(const mirror::Location& place, const format::Chunk& chunk, std::span<char> buffer);
 
  private:
   static constexpr uint64_t kOpenFilesMax = 128;
-  using Name = std::pair<Digest, std::string>;
 
-  std::shared_ptr<File> Open(const Name& name);
+  std::shared_ptr<File> Open(const std::string& name);
 
   const Path folder_;
   std::mutex mutex_;
-  LruMap<Name, std::shared_ptr<File>> open_{kOpenFilesMax};
+  LruMap<std::string, std::shared_ptr<File>> open_{kOpenFilesMax};
 };
 
 }  // namespace lacuna::host

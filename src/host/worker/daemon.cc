@@ -33,11 +33,21 @@ Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
 }
 
 void Daemon::Note(Kind kind, std::string_view body, uint64_t tag) {
-  if (!link_.Queue(kind, tag, body)) EndWithoutDaemon();
+  if (in_job_ && !link_.Queue(kind, tag, body)) EndWithoutDaemon();
 }
 
 void Daemon::Tell(Kind kind, std::string_view body) {
-  if (!link_.Send(kind, 0, body)) EndWithoutDaemon();
+  if (in_job_ && !link_.Send(kind, 0, body)) EndWithoutDaemon();
+}
+
+Job Daemon::BeginJob() {
+  Job job = Job::Decode(Receive().body);
+  in_job_ = true;
+  return job;
+}
+
+void Daemon::EndJob(std::string_view body) {
+  if (in_job_.exchange(false) && !link_.Send(Kind::kDone, 0, body)) EndWithoutDaemon();
 }
 
 Message Daemon::Receive() {

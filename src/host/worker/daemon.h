@@ -1,6 +1,7 @@
 // The daemon, as a worker's threads see it.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <map>
@@ -24,11 +25,16 @@ class Daemon {
   void Note(Kind kind, std::string_view body, uint64_t tag = 0);
   // The same, but it leaves at once.
   void Tell(Kind kind, std::string_view body = {});
+  // Waits for the next job. Its inputs are yet to be received.
+  Job BeginJob();
+  // Sends kDone, unless that has been done. Until the next job, notes are then dropped.
+  void EndJob(std::string_view body);
   // The next message. No call may be running.
   Message Receive();
 
  private:
   Link& link_;
+  std::atomic<bool> in_job_ = false;
   std::mutex mutex_;
   std::condition_variable replied_;
   uint64_t last_tag_ = 0;

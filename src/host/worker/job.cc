@@ -15,6 +15,16 @@
 namespace lacuna::host {
 namespace {
 
+void SayDone(Daemon& daemon, const Result<query::Outcome>& outcome) {
+  ByteWriter out;
+  WriteStatus(outcome.status(), out);
+  if (outcome.ok()) {
+    out.U64(outcome->rows);
+    out.U8(static_cast<uint8_t>(outcome->foresight));
+  }
+  daemon.EndJob(out.view());
+}
+
 // Has the daemon release the answer when the engine has its first rows, and sends them encoded.
 class AnswerSink final : public query::Sink {
  public:
@@ -23,6 +33,7 @@ class AnswerSink final : public query::Sink {
 
   Status Begin(ArrowSchema* schema) override {
     LACUNA_ASSIGN(const Format* format, FindFormat(format_));
+    needs_stats_ = format->needs_stats;
     LACUNA_ASSIGN(answer_.schema, FromArrow(arrow::ImportSchema(schema)));
     LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kRelease));
     ByteReader in(reply);
@@ -40,11 +51,18 @@ class AnswerSink final : public query::Sink {
     return encoder_->Write(*batch);
   }
 
-  Status Finish(uint64_t rows) {
-    ByteWriter out;
-    out.U64(rows);
-    LACUNA_ASSIGN(const std::string stats, daemon_.Call(Kind::kStats, out.view()));
-    return encoder_->Finish(Json::parse(stats));
+  // The client need not wait while the engine cleans up.
+  Status End(uint64_t rows) override {
+    Json stats;
+    if (needs_stats_) {
+      ByteWriter out;
+      out.U64(rows);
+      LACUNA_ASSIGN(const std::string text, daemon_.Call(Kind::kStats, out.view()));
+      stats = Json::parse(text);
+    }
+    LACUNA_TRY(encoder_->Finish(stats));
+    SayDone(daemon_, query::Outcome{.rows = rows});
+    return {};
   }
 
  private:
@@ -57,6 +75,7 @@ class AnswerSink final : public query::Sink {
   Daemon& daemon_;
   const std::string format_;
   const EncoderOptions options_;
+  bool needs_stats_ = false;
   Answer answer_;
   std::unique_ptr<Encoder> encoder_;
 };
@@ -97,9 +116,7 @@ Result<query::Outcome> Execute(const Job& job, Inputs inputs, query::Engine& eng
     request.tables.push_back({name, streams.back().get()});
   }
   // The daemon cancels a query by ending the process.
-  LACUNA_ASSIGN(const query::Outcome outcome, engine.Run(request, source, sink, {}));
-  if (job.mode == query::Mode::kRun) LACUNA_TRY(sink.Finish(outcome.rows));
-  return outcome;
+  return engine.Run(request, source, sink, {});
 }
 
 }  // namespace
@@ -111,14 +128,7 @@ void RunJob(const Job& job, Daemon& daemon, query::Engine& engine, query::Source
     inputs.tables.push_back(daemon.Receive().body);
   }
   AnswerSink sink(daemon, job, threads);
-  const Result<query::Outcome> outcome = Execute(job, std::move(inputs), engine, source, sink);
-  ByteWriter out;
-  WriteStatus(outcome.status(), out);
-  if (outcome.ok()) {
-    out.U64(outcome->rows);
-    out.U8(static_cast<uint8_t>(outcome->foresight));
-  }
-  daemon.Tell(Kind::kDone, out.view());
+  SayDone(daemon, Execute(job, std::move(inputs), engine, source, sink));
 }
 
 }  // namespace lacuna::host

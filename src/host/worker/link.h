@@ -43,7 +43,6 @@ class Link {
   std::optional<net::Socket> ReceiveSocket() const;
 
   int fd() const { return socket_.fd(); }
-  bool has_unread_bytes() const { return !unread_.empty(); }
 
  private:
   bool ReadExactly(std::span<char> bytes);

@@ -40,6 +40,7 @@ enum class Kind : uint8_t {
   kStartFill,
   kMissingBytes,
   kCheckSize,
+  kBeginSeries,
   kExplain,
   kTakeComplete,
   kRead,

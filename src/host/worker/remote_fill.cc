@@ -4,12 +4,19 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <set>
 #include <utility>
 
+#include "mirror/store/presence.h"
+
 namespace lacuna::host {
 namespace {
+
+mirror::Location OwnPlace(const format::FileChunks& file, const format::Chunk& chunk) {
+  return {mirror::FileName{file.table, file.footer->id()}.ToString(), chunk.offset};
+}
 
 class RemoteFill final : public fill::Fill {
  public:
@@ -21,7 +28,12 @@ class RemoteFill final : public fill::Fill {
         name_(started.Raw(sizeof(uint64_t))),
         progress_{.chunks_missing = started.U64()},
         all_arrived_(progress_.chunks_missing == 0),
-        abandon_(stop, [this] { daemon_.Tell(Kind::kAbandon); }) {}
+        abandon_(stop, [this] { daemon_.Tell(Kind::kAbandon); }) {
+    while (!started.rest().empty()) {
+      const std::pair chunk{started.U64(), started.U32()};
+      borrowed_[chunk] = {std::string(started.String()), started.U64()};
+    }
+  }
   RemoteFill(const RemoteFill&) = delete;
   RemoteFill& operator=(const RemoteFill&) = delete;
   ~RemoteFill() override {
@@ -41,7 +53,11 @@ class RemoteFill final : public fill::Fill {
       std::unique_lock lock(mutex_);
       LACUNA_TRY(Await(lock, [&] { return all_arrived_ || complete_.contains(row_group); }));
     }
-    return chunks_.Read(need, chunk, buffer) ? Status() : ReadThroughDaemon(file, chunk, buffer);
+    const format::Chunk wanted = need.footer->chunk(chunk);
+    const auto lender = borrowed_.find({file, chunk});
+    const bool read = chunks_.Read(
+        lender != borrowed_.end() ? lender->second : OwnPlace(need, wanted), wanted, buffer);
+    return read ? Status() : ReadThroughDaemon(file, chunk, buffer);
   }
 
   Result<std::optional<fill::RowGroupRef>> NextComplete() override {
@@ -108,6 +124,7 @@ class RemoteFill final : public fill::Fill {
   const std::vector<format::FileChunks> needs_;
   const std::string name_;  // in messages
   const fill::FillProgress progress_;
+  std::map<std::pair<size_t, uint32_t>, mirror::Location> borrowed_;
 
   std::mutex mutex_;
   std::condition_variable answered_;

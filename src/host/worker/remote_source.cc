@@ -38,10 +38,9 @@ Result<std::vector<std::shared_ptr<const format::Root>>> RemoteSource::Resolve(
   return roots;
 }
 
+// The engine need not wait: if the guess was wrong, the daemon fails the call that releases.
 Status RemoteSource::Confirm() {
-  if (!unconfirmed_) return {};
-  LACUNA_TRY(daemon_.Call(Kind::kConfirm));
-  unconfirmed_ = false;
+  if (unconfirmed_.exchange(false)) daemon_.Tell(Kind::kConfirm);
   return {};
 }
 
@@ -123,6 +122,11 @@ Status RemoteSource::CheckSize(const query::ScanSize& size) {
   out.U64(size.bytes_needed);
   out.U64(size.bytes_missing);
   return daemon_.Call(Kind::kCheckSize, out.view()).status();
+}
+
+Result<uint64_t> RemoteSource::BeginSeries() {
+  LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kBeginSeries));
+  return ByteReader(reply).U64();
 }
 
 Status RemoteSource::Explain(std::span<const format::FileChunks> needs) {

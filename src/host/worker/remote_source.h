@@ -46,6 +46,7 @@ class RemoteSource final : public query::Source {
                                                 std::stop_token stop) override;
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override;
+  Result<uint64_t> BeginSeries() override;
   Status Explain(std::span<const format::FileChunks> needs) override;
 
  private:

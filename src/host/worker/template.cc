@@ -54,7 +54,7 @@ void EndWithDaemon(int link_fd) {
   Daemon daemon(link);
   ParsedMetadata parsed(settings.cache_bytes);
   while (true) {
-    const Job job = Job::Decode(daemon.Receive().body);
+    const Job job = daemon.BeginJob();
     {
       RemoteSource source(daemon, parsed, settings.mirror_folder);
       RunJob(job, daemon, engine, source, settings.engine.threads);

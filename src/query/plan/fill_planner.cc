@@ -84,9 +84,10 @@ bool StartKnownFill(QueryState& query, std::deque<Foreseen>& scans) {
   std::vector<ScanPart> parts;
   parts.reserve(scans.size());
   for (Foreseen& scan : scans) parts.push_back({&scan.shape, scan.row_groups});
-  const auto fill = query.StartFill(ListNeeds(parts));
+  const auto fill = query.StartFillIfItFits(ListNeeds(parts));
+  if (!fill) return false;  // Each scan then makes its own series of fills.
   for (Foreseen& scan : scans) {
-    scan.plan->wave = std::make_shared<Wave>(std::move(scan.row_groups), fill, scans.size() > 1);
+    scan.plan->wave = std::make_shared<Wave>(std::move(scan.row_groups), *fill, scans.size() > 1);
   }
   return unknown == 0;
 }

@@ -11,7 +11,7 @@
 #include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/parallel/task_scheduler.hpp"
 #include "query/scan/row_group_reader.h"
-#include "query/scan/wave.h"
+#include "query/scan/wave_queue.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -34,9 +34,8 @@ class MatchReader {
     if (!types.empty()) values_.Initialize(context, types);
   }
 
-  void Read(const Wave& wave, size_t place, const Examiner::Visitor& visit) {
-    const RowGroup& row_group = wave.row_groups[place];
-    reader_.Open(row_group, wave.fill);
+  void Read(const RowGroup& row_group, std::shared_ptr<SharedFill> fill, size_t place, const Examiner::Visitor& visit) {
+    reader_.Open(row_group, std::move(fill));
     while (duck::DataChunk* rows = reader_.Next()) {
       if (!row_group.all_match) DropFailures(*rows);
       if (rows->size() == 0) continue;
@@ -76,7 +75,17 @@ Examiner::Examiner(duck::ClientContext& context, ScanShape shape, std::vector<Co
 
 void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit) const {
   QueryState& query = QueryState::Of(context_);
-  const Wave wave = StartWave(query, shape_, std::move(row_groups));
+  WaveQueue waves(query, shape_);
+  waves.Add(std::move(row_groups));
+  for (size_t first_place = 0; !waves.empty();) {
+    const std::shared_ptr<const Wave> wave = waves.Next();
+    ExamineWave(*wave, first_place, visit);
+    first_place += wave->row_groups.size();
+  }
+  query.FinishFills();
+}
+
+void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& visit) const {
   const size_t count = wave.row_groups.size();
   const size_t threads =
       std::min<size_t>(count, duck::TaskScheduler::GetScheduler(context_).NumberOfThreads());
@@ -86,7 +95,7 @@ void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit) c
   const Status status = ParallelFor(threads, threads, [&](size_t) {
     try {
       MatchReader reader(context_, shape_, values_);
-      for (size_t i = next++; i < count; i = next++) reader.Read(wave, i, visit);
+      for (size_t i = next++; i < count; i = next++) { reader.Read(wave.row_groups[i], wave.fill, first_place + i, visit); }
     } catch (const std::exception&) {
       next = count;
       const std::lock_guard lock(mutex);
@@ -94,9 +103,8 @@ void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit) c
     }
     return Status();
   });
-  query.Check(status);
+  QueryState::Of(context_).Check(status);
   if (failure) std::rethrow_exception(failure);
-  query.FinishFills();
 }
 
 }  // namespace lacuna::query

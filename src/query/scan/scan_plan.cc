@@ -23,21 +23,25 @@ constexpr size_t kRowGroupsSampled = 16;
 
 RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
                            const ScanPlan& plan)
-    : query_(QueryState::Of(context)), shape_(shape), plan_(plan) {
+    : query_(QueryState::Of(context)), shape_(shape), plan_(plan), waves_(query_, shape) {
   std::optional<std::vector<RowGroup>> all;
   if (!plan.wave && !plan.on_demand && !plan.many_waves) {
     all = plan.goals.empty() ? ListRowGroups(context, shape)
                              : DecidingRowGroups(context, shape, plan.goals);
   }
   if (plan.wave) {
+    threads_ = UsefulThreads(plan.wave->row_groups);
     Adopt(plan.wave);
   } else if (all) {
-    Adopt(std::make_shared<Wave>(StartWave(query_, shape, *std::move(all))));
+    threads_ = UsefulThreads(*all);
+    waves_.Add(*std::move(all));
+    Adopt(waves_.Next());
   } else {
     walk_.emplace(context, shape, plan.on_demand ? plan.on_demand->key : std::nullopt);
     NextWave();
   }
-  threads_ = plan.on_demand ? OnDemandThreads(context) : UsefulThreads(wave_->row_groups);
+  if (plan.on_demand) threads_ = OnDemandThreads(context);
+  threads_ = std::min(threads_, waves_.threads_max());
 }
 
 size_t RowGroupFeed::OnDemandThreads(duck::ClientContext& context) const {
@@ -68,16 +72,22 @@ void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
 }
 
 bool RowGroupFeed::NextWave() {
-  if (!walk_) return false;
-  wave_.reset();
+  if (!walk_ && waves_.empty() && query_.series_fill_bytes() == 0) return false;
   // The last wave's footers and pins go when its fill is finished and its last row group is read.
-  query_.FinishFills();
-  TreeWalk::Amount amount = {.footer_bytes = query_.options().scan_footer_bytes_max / 2};
-  if (plan_.on_demand) {
-    ApplyCutOff();
-    amount.row_groups = std::exchange(wave_size_, std::min(2 * wave_size_, kOnDemandWaveMax));
+  const bool is_first = !wave_;
+  wave_.reset();
+  if (walk_ && waves_.empty()) {
+    waves_.FinishLast();
+    TreeWalk::Amount amount = {.footer_bytes = query_.options().scan_footer_bytes_max / 2};
+    if (plan_.on_demand) {
+      ApplyCutOff();
+      amount.row_groups = std::exchange(wave_size_, std::min(2 * wave_size_, kOnDemandWaveMax));
+    }
+    std::vector<RowGroup> row_groups = walk_->Next(amount).row_groups;
+    if (is_first) threads_ = UsefulThreads(row_groups);
+    waves_.Add(std::move(row_groups));
   }
-  Adopt(std::make_shared<Wave>(StartWave(query_, shape_, walk_->Next(amount).row_groups)));
+  Adopt(waves_.Next());
   return !wave_->row_groups.empty();
 }
 

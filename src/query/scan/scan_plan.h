@@ -12,7 +12,7 @@
 #include "duckdb/planner/filter/dynamic_filter.hpp"
 #include "query/scan/probe.h"
 #include "query/scan/watch.h"
-#include "query/scan/wave.h"
+#include "query/scan/wave_queue.h"
 
 namespace lacuna::query {
 
@@ -76,6 +76,7 @@ class RowGroupFeed {
   std::mutex mutex_;
   std::optional<TreeWalk> walk_;  // if there can be further waves
   uint64_t wave_size_ = 1;
+  WaveQueue waves_;
   std::shared_ptr<const Wave> wave_;
   size_t given_ = 0;  // of the wave's row groups
   uint64_t sequence_ = 0;

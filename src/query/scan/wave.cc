@@ -36,9 +36,9 @@ class SizeCheck {
 
     const double growth = 1 + (static_cast<double>(certain_rows_left) / static_cast<double>(rows_));
     const double safe_growth = std::max(1.0, growth / kEstimateMargin);
-    if (query_.source().CheckSize(Scaled(size_, safe_growth)).ok()) return;
+    if (query_.CheckSize(Scaled(size_, safe_growth)).ok()) return;
     // Refuse with the best estimate of the whole, which is no smaller.
-    query_.Check(query_.source().CheckSize(Scaled(size_, growth)));
+    query_.Check(query_.CheckSize(Scaled(size_, growth)));
   }
 
  private:
@@ -78,11 +78,6 @@ std::vector<format::FileChunks> ListNeeds(std::span<const ScanPart> parts) {
 std::vector<format::FileChunks> ListNeeds(const ScanShape& shape, std::span<RowGroup> row_groups) {
   const ScanPart part = {&shape, row_groups};
   return ListNeeds({&part, 1});
-}
-
-Wave StartWave(QueryState& query, const ScanShape& shape, std::vector<RowGroup> row_groups) {
-  auto fill = query.StartFill(ListNeeds(shape, row_groups));
-  return {std::move(row_groups), std::move(fill)};
 }
 
 std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,

@@ -28,8 +28,6 @@ struct ScanPart {
 std::vector<format::FileChunks> ListNeeds(std::span<const ScanPart> parts);
 std::vector<format::FileChunks> ListNeeds(const ScanShape& shape, std::span<RowGroup> row_groups);
 
-Wave StartWave(QueryState& query, const ScanShape& shape, std::vector<RowGroup> row_groups);
-
 // All the scan's row groups, in order, or nothing if their footers are too many to keep at once.
 // Before it returns, the source has had the chance to refuse a large scan for its size.
 std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
