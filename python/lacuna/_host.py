@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
@@ -12,6 +12,7 @@ from lacuna._progress import Progress, ProgressCallback, showing
 from lacuna._result import Result
 from lacuna._snapshot import Snapshot, read_versions
 from lacuna._transport import Frame, Json, Reply, call_json
+from lacuna._watch import watch_table
 
 At = str | Iterable[str] | Mapping[str, str] | Snapshot | None
 Tables = Mapping[str, Any] | None
@@ -56,7 +57,9 @@ class Host:
             QueryError: The query is wrong.
             Cancelled: Its time ran out, or somebody cancelled it.
         """
-        request = self._request(query, at, time_zone, timeout, format="arrow", fetch_limit=fetch_limit)
+        request = self._request(
+            query, at, time_zone, timeout, format="arrow", fetch_limit=fetch_limit
+        )
         with showing(progress) as callback:
             return Result(self._start("query", request, params, tables, callback))
 
@@ -99,6 +102,27 @@ class Host:
         """Lets the chunks that `fetch` pinned under this name be evicted again."""
         call_json(self.socket, "unpin", {"pin": pin})
 
+    def watch(
+        self, table: str, *, after: str | None = None, timeout: float | None = None
+    ) -> Iterator[str]:
+        """Yields the table's latest token, and then each new one. A slow reader skips some.
+
+        Args:
+            table: Its name.
+            after: A token that has been seen already, and is not yielded.
+            timeout: The iterator ends once about so many seconds pass with no new version.
+        """
+        return watch_table(self.socket, table, after, timeout)
+
+    def follow(self, query: str, *, name: str | None = None, time_zone: str | None = None) -> str:
+        """Has the host fetch what `query` needs of each new version. Returns its name."""
+        request = {"sql": query, "name": name, "time_zone": time_zone or self.time_zone}
+        return str(call_json(self.socket, "follow", request)["name"])
+
+    def unfollow(self, name: str) -> None:
+        """Ends a `follow`, given its name or its query."""
+        call_json(self.socket, "unfollow", {"name": name})
+
     def status(self) -> Json:
         """What the host holds, as `lacuna status --json` prints it."""
         return call_json(self.socket, "status")
@@ -123,7 +147,9 @@ class Host:
     def __repr__(self) -> str:
         return f"<lacuna.Host at {self.socket}>"
 
-    def _request(self, query: str, at: At, time_zone: str | None, timeout: Timeout, **options: object) -> Json:
+    def _request(
+        self, query: str, at: At, time_zone: str | None, timeout: Timeout, **options: object
+    ) -> Json:
         options["timeout"] = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
         return {
             "sql": query,

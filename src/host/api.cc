@@ -18,11 +18,14 @@ struct Route {
   Status (*run)(const Call&);
 };
 
-constexpr std::array<Route, 12> kRoutes = {{
+constexpr std::array<Route, 15> kRoutes = {{
     {"POST", "/v1/query", Query},
     {"POST", "/v1/explain", Explain},
     {"POST", "/v1/fetch", Fetch},
     {"POST", "/v1/resolve", Resolve},
+    {"POST", "/v1/follow", Follow},
+    {"POST", "/v1/unfollow", Unfollow},
+    {"POST", "/v1/watch", Watch},
     {"POST", "/v1/ps", ListQueries},
     {"POST", "/v1/cancel", CancelQuery},
     {"GET", "/v1/status", ReportStatus},

@@ -27,6 +27,13 @@ Status Explain(const Call& call);
 Status Fetch(const Call& call);
 Status Resolve(const Call& call);
 
+// follow_calls.cc
+inline constexpr size_t kWatchersMax = 64;  // Each has a thread.
+Status Follow(const Call& call);
+Status Unfollow(const Call& call);
+Status Watch(const Call& call);
+Json DescribeFollowing(const Parts& parts, const User& user);
+
 // ps_calls.cc
 Status ListQueries(const Call& call);
 Status CancelQuery(const Call& call);

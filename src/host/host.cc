@@ -11,11 +11,15 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "host/api.h"
+#include "host/calls.h"
+#include "host/follow/follower.h"
+#include "host/follow/notices.h"
 #include "host/freshness/drop_watch.h"
 #include "host/memory_trimmer.h"
 #include "host/metrics.h"
 #include "host/pool/pool.h"
 #include "host/run/board.h"
+#include "host/run/queries.h"
 #include "host/spill_account.h"
 #include "host/wire/request_memory.h"
 #include "host/worker/confinement.h"
@@ -62,6 +66,7 @@ class RunningHost final : public Host {
   ~RunningHost() override {
     // A query may be waiting for an eviction that is waiting for an origin.
     if (heads_) heads_->Stop();
+    if (follower_) follower_->Stop();
   }
 
   Status Open(FileSystem& file_system, HostOptions options) {
@@ -82,12 +87,14 @@ class RunningHost final : public Host {
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
     heads_.emplace(*mirror_, *tier_, *filler_);
     drop_watch_.emplace(*mirror_, *tier_, *heads_, options.tier.tls);
+    LACUNA_TRY(OpenFollower(file_system, options));
     LACUNA_TRY(StartWorkers(options, memory));
     spill_.emplace(*mirror_, *workers_);
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
-    parts_.emplace(Parts{*mirror_, *filler_, *workers_, board_, *heads_, helpers_, metrics_,
-                         *spill_, *request_memory_, *trimmer_, options.fetch_limit_bytes,
-                         options.query_timeout});
+    parts_.emplace(Parts{*mirror_, *filler_, *workers_, board_, *heads_, *notices_, *follower_,
+                         helpers_, metrics_, *spill_, *request_memory_, *trimmer_,
+                         options.fetch_limit_bytes, options.query_timeout});
+    follower_->Start();
     LACUNA_TRY(Listen(file_system, options));
     spdlog::info("host ready on {}, with a disk budget of {} and {} of memory",
                  options.socket.string(), FormatSize(mirror_->usage().budget_bytes),
@@ -120,6 +127,24 @@ class RunningHost final : public Host {
     learning_origins_ = std::jthread([this](std::stop_token stop) {
       static_cast<void>(tier_->GetMembership({After(kConfirmTimeout), std::move(stop)}));
     });
+  }
+
+  Status OpenFollower(FileSystem& file_system, const HostOptions& options) {
+    notices_.emplace(*tier_);
+    const auto heard_of = [this](const format::Token& token, const std::stop_token& stop) {
+      const format::VersionName name{token.table, token.number, token.root};
+      static_cast<void>(heads_->PinNamed(name, {After(kConfirmTimeout), stop}));
+    };
+    const auto fetch = [this](const follow::Statement& statement, const std::stop_token& stop) {
+      Listener quiet;
+      return FetchAhead(*parts_, {.sql = statement.sql, .time_zone = statement.time_zone},
+                        {quiet, stop, {statement.user}});
+    };
+    LACUNA_ASSIGN(follower_,
+                  follow::Follower::Open(file_system, *mirror_, filler_->Ahead(), *notices_,
+                                         {options.follow, options.fetch_limit_bytes,
+                                          options.data / "follows", heard_of, fetch}));
+    return {};
   }
 
   Status StartWorkers(const HostOptions& options, uint64_t memory) {
@@ -157,9 +182,10 @@ class RunningHost final : public Host {
     }
     LACUNA_TRY(
         file_system.MakeDirectories(std::filesystem::absolute(options.socket).parent_path()));
-    net::ServerOptions settings{.socket_path = options.socket,
-                                .blocking_threads_max = kQueriesMax + kThreadsBesideQueries,
-                                .stall_timeout = kClientStallTimeout};
+    net::ServerOptions settings{
+        .socket_path = options.socket,
+        .blocking_threads_max = kQueriesMax + kWatchersMax + kThreadsBesideQueries,
+        .stall_timeout = kClientStallTimeout};
     if (options.socket_for_group) {
       using std::filesystem::perms;
       settings.socket_mode |= perms::group_read | perms::group_write;
@@ -178,6 +204,8 @@ class RunningHost final : public Host {
   std::unique_ptr<fill::Filler> filler_;
   std::optional<Heads> heads_;
   std::optional<DropWatch> drop_watch_;
+  std::optional<follow::Notices> notices_;
+  std::unique_ptr<follow::Follower> follower_;
   ThreadPool helpers_{kQueriesMax * kHelpersPerQuery};
   QueryBoard board_;
   std::optional<WorkerPool> workers_;

@@ -32,6 +32,7 @@ struct HostOptions {
   std::optional<uint64_t> memory_bytes;
   size_t threads = 0;        // For each query. 0 means one for each core that the host may use.
   Duration query_timeout{};  // For queries that name none. Zero means none.
+  bool follow = true;
   uint64_t fetch_limit_bytes = 100'000'000'000;
 };
 

@@ -11,6 +11,11 @@
 
 namespace lacuna::host {
 
+namespace follow {
+class Follower;
+class Notices;
+}  // namespace follow
+
 class HostMetrics;
 class MemoryTrimmer;
 class QueryBoard;
@@ -24,6 +29,8 @@ struct Parts {
   WorkerPool& workers;
   QueryBoard& board;
   Heads& heads;
+  follow::Notices& notices;
+  follow::Follower& follower;
   ThreadPool& helpers;  // For what a query does beside its own thread. No job waits for a turn.
   HostMetrics& metrics;
   SpillAccount& spill;

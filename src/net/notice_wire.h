@@ -44,7 +44,8 @@ struct SpreadNews {
 struct SpreadRequest {
   std::string table;
   SpreadNews news;
-  uint64_t lasts_s = 0;  // unless it is renewed. Zero ends it.
+  uint64_t lasts_s = 0;    // unless it is renewed. Zero ends it.
+  bool left_open = false;  // Its publisher has gone, so the table's next commit ends it.
 };
 
 struct SpreadReply {
@@ -82,7 +83,7 @@ struct NoticeReply {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadFile, id, footer_size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadNews, id, first, files, replaces, replaces_all, held)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadRequest, table, news, lasts_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadRequest, table, news, lasts_s, left_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadReply, files, hosts_fetching)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadProgress, known, done, held)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableCursor, head, follows, spreads)

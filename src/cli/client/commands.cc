@@ -5,6 +5,7 @@ namespace lacuna::cli {
 void AddClientCommands(CLI::App& app) {
   AddQueryCommands(app);
   AddPsCommands(app);
+  AddFollowCommands(app);
   AddStatusCommand(app);
   AddUpkeepCommands(app);
 }

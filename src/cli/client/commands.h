@@ -1,6 +1,9 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <string>
+
+#include "host/json.h"
 
 namespace lacuna::cli {
 
@@ -10,7 +13,11 @@ void AddClientCommands(CLI::App& app);
 // Its parts.
 void AddQueryCommands(CLI::App& app);
 void AddPsCommands(CLI::App& app);
+void AddFollowCommands(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddUpkeepCommands(CLI::App& app);
+
+// The lines of `status` on following.
+std::string DescribeFollowing(const host::Json& status);
 
 }  // namespace lacuna::cli

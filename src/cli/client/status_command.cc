@@ -50,6 +50,7 @@ std::string DescribeStatus(const Json& status) {
     if (!table.at("floor").is_null()) text += "\n         floor " + TextAt(table, "floor");
     text += '\n';
   }
+  text += DescribeFollowing(status);
   if (CountAt(status, "floor_damaged") > 0) {
     text +=
         "The version floor is lost, so latest is refused. See `lacuna accept-history --help`.\n";

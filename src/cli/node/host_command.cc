@@ -62,6 +62,8 @@ void AddHostCommands(CLI::App& app) {
       ->transform(AsSize());
   Setting(command, "query-timeout", options.query_timeout,
           "How long a query may run unless it asks for longer (default: no limit)");
+  Setting(command, "follow", options.follow,
+          "Fetch new data before it is asked for, by habit or `lacuna follow` (default: true)");
   Setting(command, "metrics-listen", arguments->metrics_listen,
           "HOST:PORT for /metrics and /health");
   AddPeerSettings(command, arguments->options.filler.peers);

@@ -96,6 +96,7 @@ Status ReportStatus(const Call& call) {
   status["queries"] = call.parts.metrics.QueryCounts();
   LACUNA_ASSIGN(status["tables"], DescribeTables(call.parts));
   LACUNA_ASSIGN(status["pins"], DescribePins(call.parts.mirror));
+  status["following"] = DescribeFollowing(call.parts, call.user);
   return call.reply.EndWith(status);
 }
 

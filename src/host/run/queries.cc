@@ -76,6 +76,15 @@ Result<Json> FetchQuery(const Parts& parts, const QuerySpec& spec, const std::st
   });
 }
 
+Status FetchAhead(const Parts& parts, QuerySpec spec, const Asker& asker) {
+  spec.ahead = true;
+  const auto fetch = [](Attempt& attempt) -> Result<Json> {
+    LACUNA_TRY(attempt.Execute(query::Mode::kFetch));
+    return Json();
+  };
+  return RunAttempts({"follow", parts, spec, asker}, fetch).status();
+}
+
 Result<Json> ResolveVersions(const Parts& parts, std::vector<std::string> tables,
                              const NamedVersions& named, const Asker& asker) {
   std::ranges::transform(tables, tables.begin(), format::FoldCase);

@@ -32,6 +32,7 @@ struct QuerySpec {
   std::optional<uint64_t> fetch_limit_bytes;  // The default is the host's.
   std::optional<Duration> timeout;            // Likewise. Zero means none.
   bool progress = false;
+  bool ahead = false;  // Nobody waits for it: see FetchAhead.
 };
 
 struct AnswerFormat {
@@ -57,6 +58,8 @@ Result<Json> ExplainQuery(const Parts& parts, const QuerySpec& spec, const Asker
 // Pins what it fetched, unless `pin` is empty.
 Result<Json> FetchQuery(const Parts& parts, const QuerySpec& spec, const std::string& pin,
                         const Asker& asker);
+// For `lacuna follow`. Its fills give way to queries, it raises no floor, and no metric counts it.
+Status FetchAhead(const Parts& parts, QuerySpec spec, const Asker& asker);
 // Of every table, if `tables` is empty.
 Result<Json> ResolveVersions(const Parts& parts, std::vector<std::string> tables,
                              const NamedVersions& named, const Asker& asker);

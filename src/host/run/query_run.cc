@@ -73,7 +73,7 @@ Attempt::Attempt(const Run& run, Activity& activity, Hindsight& hindsight, int n
       versions_(run.parts.heads, run.spec.named, hindsight, run.asker.stop),
       source_(run.parts, versions_, activity.fills,
               {run.spec.fetch_limit_bytes.value_or(run.parts.fetch_limit_bytes), run.will_pin,
-               run.asker.stop}),
+               run.asker.stop, run.spec.ahead ? mirror::Purpose::kAhead : mirror::Purpose::kQuery}),
       guessing_(run.parts, run.spec.named, source_) {}
 
 Result<query::Outcome> Attempt::Execute(query::Mode mode, const AnswerFormat& format,
@@ -172,9 +172,10 @@ Result<Json> RunUntilCancelled(const Run& run, const std::shared_ptr<Activity>& 
 
 Result<Json> RunAttempts(const Run& run, const AttemptTask& task) {
   const auto activity = std::make_shared<Activity>(run.call, run.spec.sql, run.asker.user);
-  run.parts.metrics.QueryBegan();
+  if (!run.spec.ahead) run.parts.metrics.QueryBegan();
   Result<Json> reply = RunUntilCancelled(run, activity, task);
   run.parts.board.Leave(*activity, reply.status());
+  if (run.spec.ahead) return reply;
   run.parts.metrics.QueryEnded(reply.status(), activity->timeline.Read().total);
   if (!reply.ok() && (reply.error().code == Code::kMissing || reply.error().code == Code::kStale)) {
     spdlog::warn("refused a query ({}): {}", reply.error().reason, reply.error().message);

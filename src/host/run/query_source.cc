@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "host/follow/follower.h"
 #include "host/memory_trimmer.h"
 
 namespace lacuna::host {
@@ -53,6 +54,7 @@ Result<std::vector<std::shared_ptr<const format::Root>>> QuerySource::Resolve(
   std::vector<std::shared_ptr<const format::Root>> roots;
   for (const Pinned& version : pinned) {
     NoteMetadata({&version.token.root, 1});
+    NoteRoot(version.root);
     roots.push_back(version.root);
   }
   return roots;
@@ -65,12 +67,13 @@ Result<std::shared_ptr<const format::Root>> QuerySource::RowsAddedSince(
   std::vector<Digest> roots = {ends[0].token.root, ends[1].token.root};
   LACUNA_ASSIGN(auto root, added_rows_.Between(ends[0], ends[1], LoaderOf(table), roots));
   NoteMetadata(roots);
+  NoteRoot(ends[1].root);
   return root;
 }
 
 AddedRows::PageLoader QuerySource::LoaderOf(const std::string& table) {
   return [this, &table](std::span<const Digest> ids) -> Result<std::vector<format::PagePtr>> {
-    LACUNA_ASSIGN(auto pages, parts_.filler.Pages(table, ids, options_.stop));
+    LACUNA_ASSIGN(auto pages, filler_.Pages(table, ids, options_.stop));
     NoteMetadata(ids);
     return pages;
   };
@@ -84,7 +87,7 @@ Result<std::vector<format::PagePtr>> QuerySource::Pages(const std::string& table
 Result<std::vector<format::FooterPtr>> QuerySource::Footers(
     const std::string& table, std::span<const format::FileEntry> files) {
   parts_.trimmer.TrimIfNearLimit();
-  LACUNA_ASSIGN(auto footers, parts_.filler.Footers(table, files, options_.stop));
+  LACUNA_ASSIGN(auto footers, filler_.Footers(table, files, options_.stop));
   for (const format::FileEntry& file : files) NoteMetadata({&file.id, 1});
   return footers;
 }
@@ -94,12 +97,13 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   parts_.trimmer.TrimIfNearLimit();
   LACUNA_TRY(CheckFill(needs));
   const std::set<std::string> tables = TablesOf(needs);
-  if (options_.will_pin) {
+  {
     const std::scoped_lock lock(mutex_);
-    chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
+    if (options_.will_pin) chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
+    parts_.follower.Observe(newest_roots_, needs, options_.purpose);
   }
   LACUNA_ASSIGN(std::shared_ptr<fill::Fill> fill,
-                parts_.filler.Start(std::move(needs), std::move(stop), tenant_));
+                filler_.Start(std::move(needs), std::move(stop), tenant_));
   // The mirror may find damage as it opens the files, and whenever it reads them.
   const auto may_fetch = [this, names = Listed(tables)](uint64_t bytes) {
     return CheckSize({.table = names, .bytes_missing = bytes});
@@ -190,6 +194,16 @@ Json QuerySource::Explanation() const {
                      {"bytes_to_fetch", need.lacking.bytes}};
   }
   return tables;
+}
+
+void QuerySource::NoteRoot(const std::shared_ptr<const format::Root>& root) {
+  const std::scoped_lock lock(mutex_);
+  const auto known = std::ranges::find(newest_roots_, root->table, &format::Root::table);
+  if (known == newest_roots_.end()) {
+    newest_roots_.push_back(root);
+  } else if ((*known)->number < root->number) {
+    *known = root;
+  }
 }
 
 void QuerySource::NoteMetadata(std::span<const Digest> ids) {

@@ -24,6 +24,7 @@ struct SourceOptions {
   // Keeps every fill, and so its chunks, for Pin().
   bool will_pin = false;
   std::stop_token stop;
+  mirror::Purpose purpose = mirror::Purpose::kQuery;
 };
 
 // Thread-safe. Its arguments must outlive it.
@@ -63,6 +64,7 @@ class QuerySource final : public query::Source {
 
   Result<std::shared_ptr<const format::Root>> RowsAddedSince(const std::string& version);
   AddedRows::PageLoader LoaderOf(const std::string& table);
+  void NoteRoot(const std::shared_ptr<const format::Root>& root);
   void NoteMetadata(std::span<const Digest> ids);
   Status CheckFill(std::span<const format::FileChunks> needs);
 
@@ -71,9 +73,12 @@ class QuerySource final : public query::Source {
   FillLog& fills_;
   const SourceOptions options_;
   AddedRows added_rows_{parts_.heads, options_.stop};
-  const mirror::Tenant tenant_;
+  const mirror::Tenant tenant_{options_.purpose};
+  fill::Filler& filler_ =
+      options_.purpose == mirror::Purpose::kQuery ? parts_.filler : parts_.filler.Ahead();
 
   mutable std::mutex mutex_;
+  std::vector<std::shared_ptr<const format::Root>> newest_roots_;  // one for each table
   std::vector<Digest> metadata_;
   size_t metadata_flushed_ = 0;
   std::vector<format::FileChunks> chunks_to_pin_;

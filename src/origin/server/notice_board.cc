@@ -81,6 +81,7 @@ class NoticeBoard::Tables {
   Result<net::SpreadReply> Spread(const net::SpreadRequest& request) {
     const std::scoped_lock lock(mutex_);
     Table& table = tables_[request.table];
+    LookLocked(request.table, table);
     const std::string& id = request.news.id;
     if (request.lasts_s == 0) {
       if (table.spreads.erase(id) > 0) Wake(table);
@@ -91,7 +92,8 @@ class NoticeBoard::Tables {
       return Fail(Code::kOverloaded, "overloaded", "{} publishes of {} are spreading already",
                   kSpreadsMax, request.table);
     }
-    auto& [news, ends_at] = table.spreads[id];
+    auto& [news, ends_at, left_open] = table.spreads[id];
+    left_open = request.left_open;
     const std::pair before(news.files.size(), news.held);
     Extend(news, request.news);
     ends_at =
@@ -129,6 +131,7 @@ class NoticeBoard::Tables {
   struct OpenSpread {
     net::SpreadNews news;
     Deadline ends_at;
+    bool left_open = false;
   };
   struct Follower {
     Deadline ends_at;
@@ -157,7 +160,9 @@ class NoticeBoard::Tables {
 
   void LookLocked(const std::string& name, Table& table) {
     const std::optional<format::Token> head = HeadOf(ledger_, name);
-    if (std::exchange(table.head, head) != head) Wake(table);
+    if (std::exchange(table.head, head) == head) return;
+    std::erase_if(table.spreads, [](const auto& entry) { return entry.second.left_open; });
+    Wake(table);
   }
 
   const Ledger& ledger_;
@@ -233,9 +238,12 @@ net::Task<Status> NoticeBoard::Listen(net::AsyncExchange& exchange) {
     const std::stop_token gone = exchange.stop_token();
     const std::stop_callback on_gone(gone, [&woken] { woken.Notify(); });
     const Deadline deadline = After(net::kNoticeWait);
-    do {
+    // GCC evaluates a co_await in a loop's condition even where && should skip it.
+    for (bool in_time = true; in_time;) {
       reply = tables_->NewsFor(request);
-    } while (reply.tables.empty() && !gone.stop_requested() && co_await woken.Wait(deadline));
+      if (!reply.tables.empty() || gone.stop_requested()) break;
+      in_time = co_await woken.Wait(deadline);
+    }
   }
   co_return co_await Send(exchange, net::ToJson(reply));
 }

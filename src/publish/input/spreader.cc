@@ -52,7 +52,6 @@ struct Spreader::State {
   std::optional<std::vector<Origin>> origins;
   size_t uploads = 0;
   uint64_t uploading_bytes = 0;
-  bool left_open = false;
 };
 
 Spreader::Spreader(net::Tier& tier, std::string table, Replaced replaced)
@@ -69,7 +68,7 @@ Spreader::Spreader(net::Tier& tier, std::string table, Replaced replaced)
 
 Spreader::~Spreader() {
   std::unique_lock lock(mutex_);
-  state_->request.lasts_s = state_->left_open ? kLastsLeftOpen.count() : 0;
+  state_->request.lasts_s = state_->request.left_open ? kLastsLeftOpen.count() : 0;
   ++state_->revision;
   changed_.notify_all();
   changed_.wait_for(lock, kFarewellWaitMax, [&] { return state_->AllTold(); });
@@ -113,7 +112,7 @@ uint64_t Spreader::Hold(Duration wait_max) {
 
 void Spreader::LeaveOpen() {
   const std::scoped_lock lock(mutex_);
-  state_->left_open = true;
+  state_->request.left_open = true;
 }
 
 void Spreader::Run(const std::stop_token& stop) {
@@ -138,7 +137,8 @@ void Spreader::Tell(const net::Address& origin, size_t place, const std::stop_to
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
     const net::SpreadRequest& whole = state_->request;
-    const net::SpreadRequest part{whole.table, PartAfter(whole.news, known), whole.lasts_s};
+    const net::SpreadRequest part{whole.table, PartAfter(whole.news, known), whole.lasts_s,
+                                  whole.left_open};
     const uint64_t revision = state_->revision;
     lock.unlock();
     const Result<net::SpreadReply> reply = state_->link.Spread(origin, part, stop);

@@ -39,7 +39,7 @@ class Spreader {
   void Add(const format::FileEntry& file);
   // Waits until the followers have what they want of the files. Returns how many still don't.
   uint64_t Hold(Duration wait_max);
-  // Another command will commit, so the spread outlasts this one, by an hour at most.
+  // Another command will commit, so the spread lasts until the table's next commit, or an hour.
   void LeaveOpen();
 
  private:

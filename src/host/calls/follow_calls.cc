@@ -1,0 +1,113 @@
+#include <algorithm>
+#include <atomic>
+#include <memory>
+#include <utility>
+
+#include "host/calls.h"
+#include "host/follow/follower.h"
+#include "host/follow/notices.h"
+#include "host/run/queries.h"
+
+namespace lacuna::host {
+namespace {
+
+constexpr uint64_t kWatchSecondsDefault = 20;
+constexpr uint64_t kWatchSecondsMax = 60;
+constexpr Duration kWatchRetryPause = std::chrono::seconds(1);
+
+Json Describe(const follow::Statement& statement) {
+  return {{"name", statement.name},
+          {"user", User{statement.user}.Name()},
+          {"sql", statement.sql},
+          {"tables", statement.tables}};
+}
+
+Result<format::Token> ConfirmLatest(const Call& call, const std::string& table) {
+  LACUNA_ASSIGN(const std::vector<Pinned> latest,
+                call.parts.heads.PinLatest({&table, 1}, {After(kConfirmTimeout), call.stop}));
+  return latest.front().token;
+}
+
+Result<std::shared_ptr<void>> CountWatcher() {
+  static std::atomic<size_t> watchers = 0;
+  std::shared_ptr<void> counted(nullptr, [](void*) { --watchers; });
+  if (++watchers <= kWatchersMax) return counted;
+  return Fail(Code::kMissing, "host_busy", "this host has {} watchers already; end some",
+              kWatchersMax);
+}
+
+}  // namespace
+
+Status Follow(const Call& call) {
+  follow::Statement statement{.user = call.user.id,
+                              .name = call.request.Text("name"),
+                              .sql = call.request.Text("sql"),
+                              .time_zone = call.request.Text("time_zone", "UTC")};
+  LACUNA_TRY(call.request.Check());
+  if (statement.sql.empty()) return BadRequest("there is no SQL; give one statement");
+  const QuerySpec spec{.sql = statement.sql, .time_zone = statement.time_zone};
+  LACUNA_ASSIGN(const Json explained,
+                ExplainQuery(call.parts, spec, {call.reply, call.stop, call.user}));
+  for (const auto& [table, need] : explained.at("tables").items())
+    statement.tables.push_back(table);
+  LACUNA_ASSIGN(statement.name, call.parts.follower.Follow(statement));
+  return call.reply.EndWith(Describe(statement));
+}
+
+Status Unfollow(const Call& call) {
+  const std::string name = call.request.Text("name");
+  LACUNA_TRY(call.request.Check());
+  LACUNA_ASSIGN(const follow::Statement gone,
+                call.parts.follower.Unfollow(name, call.user.id, call.user.is_owner()));
+  return call.reply.EndWith(Describe(gone));
+}
+
+Status Watch(const Call& call) {
+  const std::string table = format::FoldCase(call.request.Text("table"));
+  const std::string after = call.request.Text("after");
+  const std::chrono::seconds wait(
+      std::min(call.request.Count("wait_seconds", kWatchSecondsDefault), kWatchSecondsMax));
+  LACUNA_TRY(call.request.Check());
+  if (table.empty()) return BadRequest("name the table to watch");
+  if (!after.empty()) LACUNA_TRY(format::Token::Parse(after));
+  LACUNA_ASSIGN(const std::shared_ptr<void> counted, CountWatcher());
+  const Deadline deadline = After(wait);
+  while (true) {
+    // A notice only says when to ask: what is reported has been confirmed as the latest.
+    const std::optional<format::Token> notice = call.parts.notices.Head(table);
+    const Result<format::Token> latest = ConfirmLatest(call, table);
+    const bool refused = !latest.ok() && latest.error().code != Code::kNotFound &&
+                         latest.error().code != Code::kDenied;
+    if (!latest.ok() && (!refused || after.empty())) return latest.error();
+    if (latest.ok() && latest->ToString() != after) {
+      return call.reply.EndWith({{"version", latest->ToString()}, {"problem", nullptr}});
+    }
+    call.parts.notices.AwaitHead(
+        table, notice, refused ? std::min(deadline, After(kWatchRetryPause)) : deadline, call.stop);
+    if (call.stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "the watch ended");
+    if (Clock::now() < deadline) continue;
+    return call.reply.EndWith(
+        {{"version", after}, {"problem", refused ? Json(latest.error().message) : Json()}});
+  }
+}
+
+Json DescribeFollowing(const Parts& parts, const User& user) {
+  const follow::Report report = parts.follower.report();
+  Json described = {{"busy", report.busy}, {"tables", Json::array()}, {"queries", Json::array()}};
+  for (const follow::TableReport& table : report.tables) {
+    described["tables"].push_back({{"name", table.table},
+                                   {"version", table.version},
+                                   {"columns", table.columns},
+                                   {"filtered_by", table.filtered_by},
+                                   {"bytes_fetched", table.bytes_fetched},
+                                   {"bytes_read", table.bytes_read}});
+  }
+  for (const auto& [statement, problem] : report.statements) {
+    if (!user.MaySee({statement.user})) continue;
+    described["queries"].push_back(Describe(statement));
+    described["queries"].back()["problem"] = problem.empty() ? Json() : Json(problem);
+  }
+  return described;
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,370 @@
+#include "host/follow/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+#include <utility>
+
+#include "base/text.h"
+#include "host/follow/table_follower.h"
+
+namespace lacuna::host::follow {
+namespace {
+
+// A host listens for a table from its second fill until this long after the last: a long weekend.
+constexpr std::chrono::hours kInterest{4 * 24};
+constexpr size_t kNotedChunksMax = size_t{1} << 20U;
+constexpr size_t kStatementsMax = 256;
+constexpr size_t kStatementNameBytesMax = 256;
+constexpr Duration kStatementRetryPause = std::chrono::seconds(30);
+
+// What one fill read of one table.
+struct Note {
+  RootPtr root;
+  std::vector<ChunksRead> reads;
+};
+
+Note NoteOf(const RootPtr& root, std::span<const format::FileChunks> needs) {
+  Note note{root, {}};
+  for (const format::FileChunks& file : needs) {
+    if (file.table == root->table) note.reads.push_back({file.footer->id(), file.chunks});
+  }
+  return note;
+}
+
+using StatementKey = std::pair<uint32_t, std::string>;
+
+StatementKey KeyOf(const Statement& statement) { return {statement.user, statement.name}; }
+
+class ThreadedFollower final : public Follower {
+ public:
+  ThreadedFollower(FileSystem& file_system, mirror::Mirror& mirror, fill::Filler& filler,
+                   Notices& notices, FollowerOptions options, std::vector<Statement> statements)
+      : file_system_(file_system),
+        options_(std::move(options)),
+        means_{mirror, filler, notices, options_, stop_.get_token()},
+        statements_(std::move(statements)) {}
+  ThreadedFollower(const ThreadedFollower&) = delete;
+  ThreadedFollower& operator=(const ThreadedFollower&) = delete;
+  ~ThreadedFollower() override { Stop(); }
+
+  void Start() override {
+    if (!options_.enabled) return;
+    means_.notices.SetFollower([this] { Wake(); });
+    thread_ = std::jthread([this] { Run(); });
+  }
+
+  void Stop() override {
+    means_.notices.SetFollower(nullptr);
+    stop_.request_stop();
+    thread_ = {};
+  }
+
+  void Observe(std::span<const RootPtr> roots, std::span<const format::FileChunks> needs,
+               mirror::Purpose purpose) override {
+    if (!options_.enabled) return;
+    for (const RootPtr& root : roots) {
+      Note note = NoteOf(root, needs);
+      if (note.reads.empty()) continue;
+      const std::scoped_lock lock(mutex_);
+      if (purpose != mirror::Purpose::kQuery) {
+        stated_notes_.push_back(std::move(note));
+      } else if (noted_chunks_ < kNotedChunksMax) {
+        for (const ChunksRead& read : note.reads) noted_chunks_ += read.chunks.size() + 1;
+        notes_.push_back(std::move(note));
+        WakeLocked();
+      }
+    }
+    if (purpose != mirror::Purpose::kQuery) CountStatedFill(roots, needs);
+  }
+
+  void Forget(const std::string& table) override {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(notes_, [&](const Note& note) { return note.root->table == table; });
+    to_forget_.insert(table);
+    WakeLocked();
+  }
+
+  Result<std::string> Follow(Statement statement) override {
+    if (!options_.enabled) {
+      return Fail(Code::kInvalid, "following_off",
+                  "this host has `follow = false`; remove that setting and restart it");
+    }
+    if (statement.name.size() > kStatementNameBytesMax || statement.tables.empty()) {
+      return Fail(Code::kInvalid, "bad_request",
+                  "what is followed must read a table, and its name may have {} bytes",
+                  kStatementNameBytesMax);
+    }
+    const std::scoped_lock one_change(change_mutex_);
+    std::vector<Statement> statements = Statements();
+    const auto same = std::ranges::find_if(statements, [&](const Statement& other) {
+      return other.user == statement.user &&
+             (statement.name.empty() ? other.sql == statement.sql : other.name == statement.name);
+    });
+    if (same != statements.end()) {
+      statement.name = same->name;
+      statements.erase(same);
+    }
+    for (int number = 1; statement.name.empty(); ++number) {
+      const std::string name = std::to_string(number);
+      if (std::ranges::count(statements, name, &Statement::name) == 0) statement.name = name;
+    }
+    if (statements.size() == kStatementsMax) {
+      return Fail(Code::kInvalid, "too_many_follows",
+                  "this host follows {} queries already; `lacuna unfollow` some", kStatementsMax);
+    }
+    statements.push_back(statement);
+    LACUNA_TRY(Replace(std::move(statements)));
+    return statement.name;
+  }
+
+  Result<Statement> Unfollow(const std::string& name, uint32_t user, bool anyones) override {
+    const std::scoped_lock one_change(change_mutex_);
+    std::vector<Statement> statements = Statements();
+    const auto named = [&](const Statement& of) { return of.name == name || of.sql == name; };
+    auto found =
+        std::ranges::find_if(statements, [&](auto& of) { return of.user == user && named(of); });
+    if (found == statements.end() && anyones) found = std::ranges::find_if(statements, named);
+    if (found == statements.end()) {
+      return Fail(Code::kNotFound, "no_such_follow",
+                  "nothing is followed as '{:.100}'; `lacuna status` lists the names",
+                  Printable(name));
+    }
+    Statement gone = std::move(*found);
+    statements.erase(found);
+    LACUNA_TRY(Replace(std::move(statements)));
+    return gone;
+  }
+
+  Report report() const override {
+    const std::scoped_lock lock(mutex_);
+    Report report{options_.enabled && (awake_ || working_), table_reports_, {}};
+    for (const Statement& statement : statements_) {
+      const auto problem = problems_.find(KeyOf(statement));
+      report.statements.push_back({statement, problem == problems_.end() ? "" : problem->second});
+    }
+    return report;
+  }
+
+ private:
+  struct Table {
+    Table(const Means& means, const RootPtr& root) : follower(means, root) {}
+
+    TableFollower follower;
+    uint64_t fills = 0;
+    Deadline interest_ends = After(kInterest);
+  };
+
+  // The heads at which a statement was last fetched, and when to try again if that failed.
+  struct Fetched {
+    std::vector<std::optional<format::Token>> heads;
+    Deadline retry_at;
+  };
+
+  std::vector<Statement> Statements() const {
+    const std::scoped_lock lock(mutex_);
+    return statements_;
+  }
+
+  Status Replace(std::vector<Statement> statements) {
+    LACUNA_TRY(SaveStatements(file_system_, options_.statements_file, statements));
+    const std::scoped_lock lock(mutex_);
+    statements_ = std::move(statements);
+    problems_.clear();
+    WakeLocked();
+    return {};
+  }
+
+  void Wake() {
+    const std::scoped_lock lock(mutex_);
+    WakeLocked();
+  }
+
+  void WakeLocked() {
+    if (!std::exchange(awake_, true)) woken_.notify_one();
+  }
+
+  // The follower's thread is waiting for the statement meanwhile, but a scan has several threads.
+  void CountStatedFill(std::span<const RootPtr> roots, std::span<const format::FileChunks> needs) {
+    const std::scoped_lock lock(stated_fill_mutex_);
+    for (const RootPtr& root : roots) {
+      for (const format::FileChunks& file : needs) {
+        if (file.table != root->table) continue;
+        stated_fetches_.push_back(TableOf(root).follower.usefulness().Fetching({&file, 1}).front());
+      }
+    }
+  }
+
+  // The rest runs on the follower's thread.
+
+  void Run() {
+    ResumeAfterRestart();
+    while (!stop_.stop_requested()) {
+      TakeNotes();
+      const Deadline retry_at = StepStatements();
+      Deadline next = Deadline::max();
+      for (auto& [name, table] : tables_) next = std::min(next, table.follower.Step());
+      std::erase_if(tables_, [&](const auto& entry) {
+        return entry.second.interest_ends < Clock::now() && !IsStated(entry.first);
+      });
+      PublishReports();
+      std::unique_lock lock(mutex_);
+      working_ = next != Deadline::max();
+      next = std::min({next, retry_at, After(kInterest)});
+      woken_.wait_until(lock, means_.stop, next, [&] { return awake_; });
+      awake_ = false;
+      working_ = true;
+    }
+  }
+
+  // Habits are learnt afresh, but what is hot is on the disk, and a rewrite may come tonight.
+  void ResumeAfterRestart() {
+    for (const mirror::Head& floor : means_.mirror.floor().List()) {
+      const std::chrono::microseconds age(WallMicros() - floor.released_unix_us);
+      const RootPtr root = means_.mirror.GetRoot(floor.token.table, floor.token.root);
+      if (!root || age > kInterest) continue;
+      TableOf(root).fills = 1;
+      means_.notices.Follow(root->table, After(kInterest - age));
+    }
+  }
+
+  Table& TableOf(const RootPtr& root) {
+    const auto known = tables_.find(root->table);
+    if (known != tables_.end() && known->second.follower.root().uuid != root->uuid) {
+      tables_.erase(known);
+    }
+    return tables_.try_emplace(root->table, means_, root).first->second;
+  }
+
+  bool IsStated(const std::string& table) const {
+    return std::ranges::any_of(running_, [&](const Statement& statement) {
+      return std::ranges::count(statement.tables, table) > 0;
+    });
+  }
+
+  void TakeNotes() {
+    std::unique_lock lock(mutex_);
+    const std::deque<Note> notes = std::exchange(notes_, {});
+    const std::set<std::string> to_forget = std::exchange(to_forget_, {});
+    noted_chunks_ = 0;
+    lock.unlock();
+    for (const std::string& name : to_forget) tables_.erase(name);
+    for (const Note& note : notes) {
+      Table& table = TableOf(note.root);
+      table.interest_ends = After(kInterest);
+      if (++table.fills > 1 && !IsStated(note.root->table)) {
+        means_.notices.Follow(note.root->table, table.interest_ends);
+      }
+      table.follower.Observe(note.root, note.reads, Predictor::Trust::kLearned);
+    }
+  }
+
+  void AdoptStatements() {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (statements_ == running_) return;
+    }
+    for (const Statement& statement : std::exchange(running_, Statements())) {
+      for (const std::string& name : statement.tables) {
+        const auto table = tables_.find(name);
+        const bool queried = table != tables_.end() && table->second.fills > 1;
+        means_.notices.Follow(name, queried ? table->second.interest_ends : Deadline());
+      }
+    }
+    for (auto& [name, table] : tables_) table.follower.ForgetStated();
+    fetched_.clear();
+    for (const Statement& statement : running_) {
+      for (const std::string& name : statement.tables) means_.notices.Follow(name, Deadline::max());
+    }
+  }
+
+  Deadline StepStatements() {
+    AdoptStatements();
+    Deadline next = Deadline::max();
+    for (const Statement& statement : running_) {
+      std::vector<std::optional<format::Token>> heads;
+      heads.reserve(statement.tables.size());
+      for (const std::string& name : statement.tables) heads.push_back(means_.notices.Head(name));
+      Fetched& last = fetched_[KeyOf(statement)];
+      if (heads != last.heads || Clock::now() >= last.retry_at) {
+        last = {heads, Fetch(statement) ? Deadline::max() : After(kStatementRetryPause)};
+      }
+      next = std::min(next, last.retry_at);
+    }
+    return next;
+  }
+
+  bool Fetch(const Statement& statement) {
+    const Status status = options_.fetch(statement, means_.stop);
+    std::unique_lock lock(mutex_);
+    problems_[KeyOf(statement)] = status.ok() ? "" : status.error().message;
+    const std::deque<Note> notes = std::exchange(stated_notes_, {});
+    lock.unlock();
+    for (const format::FileChunks& file : std::exchange(stated_fetches_, {})) {
+      if (!status.ok()) tables_.at(file.table).follower.usefulness().Failed({&file, 1});
+    }
+    for (const Note& note : notes) {
+      TableOf(note.root).follower.Observe(note.root, note.reads, Predictor::Trust::kStated);
+    }
+    return status.ok();
+  }
+
+  void PublishReports() {
+    std::vector<TableReport> reports;
+    for (auto& [name, table] : tables_) {
+      TableReport report = table.follower.Report();
+      if (!report.columns.empty() || report.bytes_fetched > 0) reports.push_back(std::move(report));
+    }
+    const std::scoped_lock lock(mutex_);
+    table_reports_ = std::move(reports);
+  }
+
+  FileSystem& file_system_;
+  const FollowerOptions options_;
+  std::stop_source stop_;
+  const Means means_;
+
+  std::mutex change_mutex_;  // held while the statements are saved
+  mutable std::mutex mutex_;
+  std::condition_variable_any woken_;
+  bool awake_ = false;
+  bool working_ = true;
+  std::deque<Note> notes_;
+  size_t noted_chunks_ = 0;
+  std::deque<Note> stated_notes_;
+  std::set<std::string> to_forget_;
+  std::vector<Statement> statements_;
+  std::map<StatementKey, std::string> problems_;
+  std::vector<TableReport> table_reports_;
+
+  // Only for the follower's thread, and for the statement that it is waiting for.
+  std::mutex stated_fill_mutex_;
+  std::map<std::string, Table> tables_;
+  std::vector<format::FileChunks> stated_fetches_;
+  std::vector<Statement> running_;
+  std::map<StatementKey, Fetched> fetched_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Follower>> Follower::Open(FileSystem& file_system, mirror::Mirror& mirror,
+                                                 fill::Filler& filler, Notices& notices,
+                                                 FollowerOptions options) {
+  Result<std::vector<Statement>> statements = LoadStatements(file_system, options.statements_file);
+  if (!statements.ok() && statements.error().code == Code::kCorrupt) {
+    spdlog::warn("{}", statements.error().message);
+    statements = std::vector<Statement>();
+  }
+  LACUNA_TRY(statements);
+  return std::make_unique<ThreadedFollower>(file_system, mirror, filler, notices,
+                                            std::move(options), *std::move(statements));
+}
+
+}  // namespace lacuna::host::follow

@@ -1,0 +1,47 @@
+// Whether a host will read one column of a table's next publish.
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <limits>
+#include <optional>
+
+#include "base/clock.h"
+
+namespace lacuna::host::follow {
+
+// How many of a table's publishes are remembered. It is over a week of hourly ones.
+inline constexpr size_t kPublishesRemembered = 200;
+
+// Time is counted in publishes, so that it works alike for any rate of them. A *visit* is a publish
+// during which some query read the column. The next publish is expected to be read if those that
+// came equally long after a visit nearly always were. Not thread-safe.
+class Habit {
+ public:
+  static constexpr size_t kUnbounded = std::numeric_limits<size_t>::max();
+
+  void Published();
+  // A query read the publish that is `back` before the newest. kUnbounded stands for older data.
+  void Read(size_t back, Deadline now);
+
+  bool ExpectsNext(Deadline now) const;
+  bool ReadNewest() const { return publishes_.back().read; }
+  // Whether it has had a few visits.
+  bool established() const;
+  // The furthest back that recent visits have read.
+  size_t Reach() const;
+
+ private:
+  struct Publish {
+    bool read = false;
+    bool visited = false;
+    size_t reach = 0;
+  };
+
+  std::optional<size_t> LastVisit(size_t before) const;
+
+  std::deque<Publish> publishes_{1};  // oldest first
+  Deadline visited_at_;
+};
+
+}  // namespace lacuna::host::follow

@@ -1,0 +1,166 @@
+#include "host/follow/notices.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <utility>
+
+#include "base/bytes.h"
+#include "net/notice_link.h"
+
+namespace lacuna::host::follow {
+namespace {
+
+// So that a watcher's next call finds the host listening still.
+constexpr Duration kWatchLinger = std::chrono::minutes(1);
+constexpr Duration kRetryPauseFirst = std::chrono::milliseconds(100);
+constexpr Duration kRetryPauseMax = std::chrono::seconds(10);
+
+struct Table {
+  Deadline followed_until;
+  Deadline watched_until;
+  std::optional<format::Token> head;
+  std::map<std::string, net::SpreadNews> spreads;
+  std::map<std::string, uint64_t> done;  // by spread
+};
+
+net::TableCursor CursorOf(const Table& table) {
+  net::TableCursor cursor{.head = table.head, .follows = table.followed_until > Clock::now()};
+  for (const auto& [id, news] : table.spreads) {
+    const auto done = table.done.find(id);
+    cursor.spreads[id] = {news.files.size(), done == table.done.end() ? 0 : done->second,
+                          news.held};
+  }
+  return cursor;
+}
+
+void Apply(const net::TableNews& news, Table& table) {
+  table.head = news.head;
+  std::map<std::string, net::SpreadNews> before = std::exchange(table.spreads, {});
+  for (const net::SpreadNews& part : news.spreads) {
+    Extend(table.spreads[part.id] = std::move(before[part.id]), part);
+  }
+  std::erase_if(table.done, [&](const auto& done) { return !table.spreads.contains(done.first); });
+}
+
+}  // namespace
+
+struct Notices::State {
+  explicit State(net::Tier& tier) : link(tier) {}
+
+  // Drops the tables that are no longer of interest.
+  bool AnyInterest() {
+    std::erase_if(tables, [now = Clock::now()](const auto& entry) {
+      return std::max(entry.second.followed_until, entry.second.watched_until) <= now;
+    });
+    return !tables.empty();
+  }
+
+  net::NoticeLink link;
+  const std::string listener = HexEncode(RandomBytes(8));
+  // The rest is guarded by the mutex.
+  std::function<void()> on_news;
+  std::map<std::string, Table> tables;
+  std::stop_source outdated;  // ends the request that is waiting
+};
+
+Notices::Notices(net::Tier& tier)
+    : state_(std::make_unique<State>(tier)),
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+Notices::~Notices() = default;
+
+void Notices::SetFollower(std::function<void()> on_news) {
+  const std::scoped_lock lock(mutex_);
+  state_->on_news = std::move(on_news);
+}
+
+void Notices::Follow(const std::string& table, Deadline until) {
+  const std::scoped_lock lock(mutex_);
+  const Deadline before = std::exchange(state_->tables[table].followed_until, until);
+  if (before > Clock::now() || until <= Clock::now()) return;
+  state_->outdated.request_stop();
+  changed_.notify_all();
+}
+
+std::optional<format::Token> Notices::Head(const std::string& table) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = state_->tables.find(table);
+  return found == state_->tables.end() ? std::nullopt : found->second.head;
+}
+
+void Notices::AwaitHead(const std::string& table, const std::optional<format::Token>& seen,
+                        Deadline deadline, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  const auto [entry, is_new] = state_->tables.try_emplace(table);
+  entry->second.watched_until = std::max(entry->second.watched_until, deadline + kWatchLinger);
+  if (is_new) {
+    state_->outdated.request_stop();
+    changed_.notify_all();
+  }
+  changed_.wait_until(lock, stop, deadline, [&] { return state_->tables[table].head != seen; });
+}
+
+std::vector<net::SpreadNews> Notices::Spreads(const std::string& table) const {
+  std::vector<net::SpreadNews> spreads;
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = state_->tables.find(table); found != state_->tables.end()) {
+    for (const auto& [id, news] : found->second.spreads) spreads.push_back(news);
+  }
+  return spreads;
+}
+
+void Notices::ReportDone(const std::string& table, const std::string& spread, uint64_t files) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = state_->tables.find(table);
+  if (found == state_->tables.end() || !found->second.spreads.contains(spread)) return;
+  if (std::exchange(found->second.done[spread], files) == files) return;
+  // Asking anew costs a handshake, so it is done only for a publisher that is waiting.
+  const net::SpreadNews& news = found->second.spreads.at(spread);
+  if (news.held && files >= news.files.size()) state_->outdated.request_stop();
+}
+
+void Notices::Run(const std::stop_token& stop) {
+  std::minstd_rand random(std::random_device{}());
+  for (Duration pause = kRetryPauseFirst;; pause = std::min(2 * pause, kRetryPauseMax)) {
+    {
+      std::unique_lock lock(mutex_);
+      if (!changed_.wait(lock, stop, [&] { return state_->AnyInterest(); })) return;
+    }
+    const Clock::time_point start = Clock::now();
+    const Result<std::vector<net::Address>> origins = state_->link.Origins(stop);
+    const Status ended =
+        origins.ok() ? ListenAt(origins->at(random() % origins->size()), stop) : origins.status();
+    if (!ended.ok()) spdlog::debug("listening for publishes: {}", ended.error().message);
+    if (ended.ok() || Clock::now() - start > kRetryPauseMax) pause = kRetryPauseFirst;
+    if (!SleepFor(Jitter(pause), stop)) return;
+  }
+}
+
+Status Notices::ListenAt(const net::Address& origin, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (state_->AnyInterest() && !stop.stop_requested()) {
+    net::NoticeRequest request{.listener = state_->listener};
+    for (const auto& [name, table] : state_->tables) {
+      if (request.tables.size() < net::kNoticeTablesMax) request.tables[name] = CursorOf(table);
+    }
+    std::stop_source outdated = state_->outdated = {};
+    lock.unlock();
+    const std::stop_callback on_stop(stop, [&outdated] { outdated.request_stop(); });
+    const Result<net::NoticeReply> reply =
+        state_->link.AwaitNews(origin, request, outdated.get_token());
+    lock.lock();
+    if (!reply.ok() && outdated.stop_requested()) continue;
+    LACUNA_TRY(reply);
+    for (const auto& [name, news] : reply->tables) {
+      if (state_->tables.contains(name)) Apply(news, state_->tables.at(name));
+    }
+    changed_.notify_all();
+    if (!reply->tables.empty() && state_->on_news) state_->on_news();
+  }
+  return {};
+}
+
+}  // namespace lacuna::host::follow

@@ -1,0 +1,60 @@
+// What one origin has lately said of the tables that this host listens to.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "format/token.h"
+#include "net/tier.h"
+
+namespace lacuna::net {
+struct SpreadNews;
+}
+
+namespace lacuna::host::follow {
+
+// Keeps one request waiting at an origin, chosen at random, for as long as any table is of
+// interest. Notices can be late, lost or behind the head. Thread-safe.
+class Notices {
+ public:
+  explicit Notices(net::Tier& tier);
+  Notices(const Notices&) = delete;
+  Notices& operator=(const Notices&) = delete;
+  ~Notices();
+
+  // `on_news` must be brief, and must not call back. Null takes it away.
+  void SetFollower(std::function<void()> on_news);
+  // Listens for heads and spreads until `until`, instead of any earlier time given here.
+  void Follow(const std::string& table, Deadline until);
+
+  std::optional<format::Token> Head(const std::string& table) const;
+  // Listens, and returns once Head() is not `seen`, or at the deadline.
+  void AwaitHead(const std::string& table, const std::optional<format::Token>& seen,
+                 Deadline deadline, const std::stop_token& stop);
+
+  std::vector<net::SpreadNews> Spreads(const std::string& table) const;
+  // This host has what it wants of the spread's first `files`.
+  void ReportDone(const std::string& table, const std::string& spread, uint64_t files);
+
+ private:
+  struct State;
+
+  void Run(const std::stop_token& stop);
+  Status ListenAt(const net::Address& origin, const std::stop_token& stop);
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  const std::unique_ptr<State> state_;
+  std::jthread thread_;
+};
+
+}  // namespace lacuna::host::follow

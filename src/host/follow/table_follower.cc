@@ -1,0 +1,316 @@
+#include "host/follow/table_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "net/notice_wire.h"
+
+namespace lacuna::host::follow {
+namespace {
+
+using mirror::Purpose;
+
+// One publish, spread or rewrite may take this share of the disk budget.
+constexpr uint64_t kBudgetShare = 3;
+constexpr uint64_t kFooterBytesMax = uint64_t{64} << 20U;  // in hand at once
+constexpr size_t kPublishesWaitingMax = 64;
+constexpr Duration kRetryPause = std::chrono::seconds(5);
+// After a rewrite, a host rests twice as long as each step of this size took.
+constexpr uint64_t kRewarmStepBytes = uint64_t{64} << 20U;
+constexpr int kRewarmRest = 2;
+// A host that has fallen behind a spread takes small files several at a time.
+constexpr size_t kStagedFilesAtOnceMax = 64;
+constexpr uint64_t kStagedFooterBytesAtOnce = uint64_t{256} << 10U;
+
+class FetchedPages final : public format::PageSource {
+ public:
+  FetchedPages(const Means& means, const std::string& table) : means_(means), table_(table) {}
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
+    return means_.filler.Pages(table_, ids, means_.stop);
+  }
+
+ private:
+  const Means& means_;
+  const std::string& table_;
+};
+
+class HeldPages final : public format::PageSource {
+ public:
+  HeldPages(mirror::Mirror& mirror, const std::string& table) : mirror_(mirror), table_(table) {}
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
+    std::vector<format::PagePtr> pages;
+    for (const Digest& id : ids) pages.push_back(mirror_.GetPage(table_, id));
+    return pages;
+  }
+
+ private:
+  mirror::Mirror& mirror_;
+  const std::string& table_;
+};
+
+// A page that is not held has no file that a query has read.
+Predictor StartPredictor(mirror::Mirror& mirror, Predictor::Trust trust, const RootPtr& root) {
+  HeldPages pages(mirror, root->table);
+  return {trust, root, NewestFiles(root->tree, pages).value(),
+          [&mirror, table = root->table](const Digest& id) { return mirror.GetFooter(table, id); }};
+}
+
+std::vector<format::FileEntry> ReplacedFiles(mirror::Mirror& mirror, const format::Root& root,
+                                             const net::SpreadNews& news) {
+  std::vector<format::FileEntry> files;
+  for (const Digest& id : news.replaces) files.push_back({.id = id, .written_at = root.number});
+  if (!news.replaces_all) return files;
+  if (const auto held = mirror.Presence(root.table); held.ok()) {
+    for (const mirror::FilePresence& file : *held) {
+      files.push_back({.id = file.id, .written_at = root.number});
+    }
+  }
+  return files;
+}
+
+}  // namespace
+
+TableFollower::TableFollower(const Means& means, const RootPtr& root)
+    : means_(means),
+      table_(root->table),
+      learned_(StartPredictor(means.mirror, Predictor::Trust::kLearned, root)),
+      usefulness_(means.mirror),
+      heard_number_(root->number) {}
+
+void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> reads,
+                            Predictor::Trust trust) {
+  if (root->number > this->root().number && Clock::now() >= retry_at_) {
+    const Status advanced = Advance(root);
+    if (!advanced.ok()) retry_at_ = After(kRetryPause);
+    Log("comparing versions", advanced);
+  }
+  if (trust == Predictor::Trust::kStated) {
+    if (!stated_) stated_.emplace(StartPredictor(means_.mirror, trust, learned_.root()));
+    stated_->Observe(reads, Clock::now());
+    return;
+  }
+  learned_.Observe(reads, Clock::now());
+  for (const ChunksRead& read : reads) usefulness_.Read(read.file, read.chunks);
+}
+
+Deadline TableFollower::Step() {
+  const std::optional<format::Token> head = means_.notices.Head(table_);
+  const bool behind = head && head->number > heard_number_;
+  if (behind && Clock::now() >= retry_at_) {
+    const Status caught_up = CatchUp(*head);
+    if (!caught_up.ok()) retry_at_ = After(Jitter(kRetryPause));
+    Log("reading a new version", caught_up);
+  } else if (!publishes_.empty()) {
+    Log("fetching a publish", FetchPublish(publishes_.front()));
+    publishes_.pop_front();
+  } else if (!StepSpreads()) {
+    const Deadline retry_at = behind ? retry_at_ : Deadline::max();
+    if (to_rewarm_.empty()) return retry_at;
+    if (Clock::now() < rewarm_at_) return std::min(retry_at, rewarm_at_);
+    Rewarm();
+  }
+  return {};
+}
+
+Status TableFollower::CatchUp(const format::Token& head) {
+  LACUNA_ASSIGN(format::Root fetched, means_.filler.Root(head, means_.stop));
+  // A new table of the same name is left for the next query to introduce.
+  const bool same_table = fetched.uuid == root().uuid;
+  const bool appended = fetched.files_removed == 0 && head.number == heard_number_ + 1;
+  // Most hosts follow nothing, and leave an append's pages to the query that wants them.
+  if (same_table && (!appended || stated_ || learned_.has_habits())) {
+    LACUNA_TRY(Advance(std::make_shared<const format::Root>(std::move(fetched))));
+  }
+  heard_number_ = head.number;
+  return {};
+}
+
+Status TableFollower::Advance(const RootPtr& root) {
+  FetchedPages pages(means_, table_);
+  Result<TreeDiff> diff = DiffTrees(this->root().tree, root->tree, pages);
+  if (!diff.ok()) {
+    // The old version may have expired, so its pages are not tried again.
+    LACUNA_ASSIGN(std::vector<format::FileEntry> newest, NewestFiles(root->tree, pages));
+    if (root->files_removed > 0 || root->files_added == 0) newest.clear();
+    diff = TreeDiff{std::move(newest), {}};
+  }
+  means_.options.heard_of(root->token(), means_.stop);
+  heard_number_ = std::max(heard_number_, root->number);
+  HotRows hot(means_.mirror, learned_, diff->removed);
+  if (stated_) stated_->Advance(root, *diff, Clock::now());
+  Predictor::Change change = learned_.Advance(root, *diff, Clock::now());
+  for (Predictor::Publish& publish : change.publishes) publishes_.push_back(std::move(publish));
+  while (publishes_.size() > kPublishesWaitingMax) publishes_.pop_front();
+
+  // What was spread is now alive, and what a rewrite has removed is no longer wanted.
+  for (const format::FileEntry& file : diff->added) means_.mirror.Revive(table_, file.id);
+  std::set<Digest> removed;
+  for (const format::FileEntry& file : diff->removed) removed.insert(file.id);
+  std::erase_if(to_rewarm_, [&](auto& file) { return removed.contains(file.footer->id()); });
+  if (change.rewritten.empty()) return {};
+  Log("planning after a rewrite", PlanRewarm(hot, std::move(change.rewritten)));
+  return {};
+}
+
+Status TableFollower::FetchPublish(const Predictor::Publish& publish) {
+  std::vector<format::FileEntry> entries = publish.files;
+  std::erase_if(entries, [&](const auto& entry) { return !MayWant(publish.forecast, entry); });
+  LACUNA_ASSIGN(const std::vector<NewFile> files, WithFooters(std::move(entries)));
+  std::vector<format::FileChunks> needs;
+  for (const auto& [entry, footer] : files) {
+    std::vector<uint32_t> chunks = WantedChunks(publish.forecast, root(), entry, *footer);
+    if (!chunks.empty()) needs.push_back({table_, footer, std::move(chunks)});
+  }
+  if (needs.empty() || BytesOf(needs) > BytesMax()) return {};
+  return Fetch(std::move(needs), Purpose::kAhead).status();
+}
+
+Status TableFollower::PlanRewarm(HotRows& hot, std::vector<format::FileEntry> files) {
+  std::erase_if(files, [&](const auto& entry) { return !hot.MayBeIn(root(), entry); });
+  LACUNA_ASSIGN(const std::vector<NewFile> opened, WithFooters(std::move(files)));
+  const uint64_t bytes_max = BytesMax();
+  uint64_t bytes = 0;
+  for (const format::FileChunks& file : hot.FindIn(root(), opened)) {
+    // A merged file may be far larger than a step.
+    uint64_t part_bytes = kRewarmStepBytes;
+    for (const uint32_t index : file.chunks) {
+      const uint64_t length = file.footer->chunk_range(index).length;
+      if (bytes += length; bytes > bytes_max) return {};
+      if (part_bytes >= kRewarmStepBytes) {
+        to_rewarm_.push_back({table_, file.footer, {}});
+        part_bytes = 0;
+      }
+      to_rewarm_.back().chunks.push_back(index);
+      part_bytes += length;
+    }
+  }
+  return {};
+}
+
+void TableFollower::Rewarm() {
+  std::vector<format::FileChunks> needs;
+  for (uint64_t bytes = 0; bytes < kRewarmStepBytes && !to_rewarm_.empty();
+       to_rewarm_.pop_front()) {
+    needs.push_back(std::move(to_rewarm_.front()));
+    bytes += BytesOf({&needs.back(), 1});
+  }
+  const Clock::time_point start = Clock::now();
+  Log("fetching after a rewrite", Fetch(std::move(needs), Purpose::kAhead).status());
+  rewarm_at_ = After(kRewarmRest * (Clock::now() - start));
+}
+
+bool TableFollower::StepSpreads() {
+  const std::vector<net::SpreadNews> open = means_.notices.Spreads(table_);
+  std::erase_if(spreads_, [&](const auto& entry) {
+    return std::ranges::find(open, entry.first, &net::SpreadNews::id) == open.end();
+  });
+  return std::ranges::any_of(open, [&](const net::SpreadNews& news) {
+    Spread& spread = spreads_[news.id];
+    const bool more = spread.files_done < news.files.size();
+    if (more) Log("fetching staged files", FetchStaged(news, spread));
+    means_.notices.ReportDone(table_, news.id, spread.files_done);
+    return more;
+  });
+}
+
+Status TableFollower::FetchStaged(const net::SpreadNews& news, Spread& spread) {
+  if (!spread.hot) {
+    spread.hot.emplace(means_.mirror, learned_, ReplacedFiles(means_.mirror, root(), news));
+  }
+  std::vector<format::FileEntry> entries;
+  for (uint64_t bytes = 0; bytes < kStagedFooterBytesAtOnce &&
+                           entries.size() < kStagedFilesAtOnceMax &&
+                           spread.files_done < news.files.size();) {
+    const net::SpreadFile& file = news.files[spread.files_done++];
+    entries.push_back({.id = file.id, .footer_size = file.footer_size});
+    bytes += file.footer_size;
+  }
+  const bool follows =
+      !learned_.Expect(Clock::now()).empty() || (stated_ && !stated_->Expect(Clock::now()).empty());
+  if ((!follows && spread.hot->empty()) || spread.fetched_bytes > BytesMax()) return {};
+
+  LACUNA_ASSIGN(std::vector<NewFile> files, WithFooters(std::move(entries)));
+  std::vector<format::FileChunks> needs;
+  for (NewFile& file : files) {
+    file.entry = format::DescribeFile("", *file.footer, root().columns, root().number + 1);
+    std::vector<uint32_t> chunks = WantedOfStaged(news, spread, file);
+    if (!chunks.empty()) needs.push_back({table_, file.footer, std::move(chunks)});
+  }
+  spread.fetched_bytes += BytesOf(needs);
+  if (needs.empty() || spread.fetched_bytes > BytesMax()) return {};
+  LACUNA_ASSIGN(std::unique_ptr<fill::Fill> fill, Fetch(std::move(needs), Purpose::kStaged));
+  spread.fills.push_back(std::move(fill));
+  return {};
+}
+
+std::vector<uint32_t> TableFollower::WantedOfStaged(const net::SpreadNews& news, Spread& spread,
+                                                    const NewFile& file) {
+  const format::Column& time = TimeColumn(root());
+  Region old_times;
+  old_times.Add(root().tree.summary.BoundsOf(time));
+  const bool replaces = news.replaces_all || !news.replaces.empty();
+  if (replaces && old_times.MayOverlap(file.entry.BoundsOf(time))) {
+    std::vector<format::FileChunks> found = spread.hot->FindIn(root(), {&file, 1});
+    return found.empty() ? std::vector<uint32_t>() : std::move(found.front().chunks);
+  }
+  spread.file_bytes += file.entry.size;
+  if (!learned_.IsUsualSize(spread.file_bytes)) return {};
+  const auto wanted_by = [&](Predictor& predictor) {
+    return WantedChunks(predictor.Expect(Clock::now()), root(), file.entry, *file.footer);
+  };
+  std::vector<uint32_t> chunks = wanted_by(learned_);
+  if (stated_) AddChunks(wanted_by(*stated_), chunks);
+  return chunks;
+}
+
+Result<std::vector<NewFile>> TableFollower::WithFooters(
+    std::vector<format::FileEntry> files) const {
+  uint64_t bytes = 0;
+  std::erase_if(files,
+                [&](const auto& file) { return (bytes += file.footer_size) > kFooterBytesMax; });
+  LACUNA_ASSIGN(const auto footers, means_.filler.Footers(table_, files, means_.stop));
+  std::vector<NewFile> opened;
+  opened.reserve(files.size());
+  for (size_t i = 0; i < files.size(); ++i) opened.push_back({std::move(files[i]), footers[i]});
+  return opened;
+}
+
+Result<std::unique_ptr<fill::Fill>> TableFollower::Fetch(std::vector<format::FileChunks> needs,
+                                                         Purpose purpose) {
+  const std::vector<format::FileChunks> lacking = usefulness_.Fetching(needs);
+  auto fill = means_.filler.Start(std::move(needs), means_.stop, {purpose});
+  const Status finished = fill.ok() ? (*fill)->Finish() : fill.status();
+  if (finished.ok()) return fill;
+  usefulness_.Failed(lacking);
+  return finished.error();
+}
+
+uint64_t TableFollower::BytesMax() const {
+  return std::min(means_.options.fetch_limit_bytes,
+                  means_.mirror.usage().budget_bytes / kBudgetShare);
+}
+
+void TableFollower::Log(std::string_view what, const Status& status) const {
+  if (status.ok() || means_.stop.stop_requested()) return;
+  spdlog::info("following {}, {}: {}", table_, what, status.error().message);
+}
+
+TableReport TableFollower::Report() {
+  std::set<std::string> columns;
+  std::set<std::string> keys;
+  for (const auto& [leaf, filters] : learned_.Expect(Clock::now())) {
+    columns.insert(leaf.column);
+    for (const Filter& filter : filters) keys.insert(filter.key.name);
+  }
+  return {table_,
+          root().number,
+          {columns.begin(), columns.end()},
+          {keys.begin(), keys.end()},
+          usefulness_.fetched_bytes(),
+          usefulness_.read_bytes()};
+}
+
+}  // namespace lacuna::host::follow

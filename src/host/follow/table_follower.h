@@ -1,0 +1,90 @@
+// Fetches ahead for one table: its new publishes, its spreads, and its hot rows after a rewrite.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "fill/filler.h"
+#include "host/follow/follower.h"
+#include "host/follow/hot_rows.h"
+#include "host/follow/notices.h"
+#include "host/follow/predictor.h"
+#include "host/follow/usefulness.h"
+#include "mirror/mirror.h"
+
+namespace lacuna::host::follow {
+
+// What all tables share.
+struct Means {
+  mirror::Mirror& mirror;
+  fill::Filler& filler;  // one that fetches ahead
+  Notices& notices;
+  const FollowerOptions& options;
+  std::stop_token stop;
+};
+
+// Its calls block, and one thread makes them all. A failure only means that a query will wait.
+class TableFollower {
+ public:
+  // Uses no network.
+  TableFollower(const Means& means, const RootPtr& root);
+
+  const format::Root& root() const { return *learned_.root(); }
+
+  // Of a fill, for a query or for a statement of `lacuna follow`.
+  void Observe(const RootPtr& root, std::span<const ChunksRead> reads, Predictor::Trust trust);
+  Usefulness& usefulness() { return usefulness_; }
+  // For when the statements have changed.
+  void ForgetStated() { stated_.reset(); }
+
+  // Does the most urgent piece of work. Returns when there will be more, short of news.
+  Deadline Step();
+  TableReport Report();
+
+ private:
+  struct Spread {
+    uint64_t files_done = 0;
+    uint64_t file_bytes = 0;
+    uint64_t fetched_bytes = 0;
+    std::optional<HotRows> hot;
+    // These keep their chunks, which are dead until a version has them.
+    std::vector<std::unique_ptr<fill::Fill>> fills;
+  };
+
+  Status CatchUp(const format::Token& head);
+  Status Advance(const RootPtr& root);
+  Status FetchPublish(const Predictor::Publish& publish);
+  Status PlanRewarm(HotRows& hot, std::vector<format::FileEntry> files);
+  void Rewarm();
+  bool StepSpreads();
+  Status FetchStaged(const net::SpreadNews& news, Spread& spread);
+  std::vector<uint32_t> WantedOfStaged(const net::SpreadNews& news, Spread& spread,
+                                       const NewFile& file);
+  Result<std::vector<NewFile>> WithFooters(std::vector<format::FileEntry> files) const;
+  Result<std::unique_ptr<fill::Fill>> Fetch(std::vector<format::FileChunks> needs,
+                                            mirror::Purpose purpose);
+  uint64_t BytesMax() const;
+  void Log(std::string_view what, const Status& status) const;
+
+  const Means& means_;
+  const std::string table_;
+  Predictor learned_;
+  std::optional<Predictor> stated_;
+  Usefulness usefulness_;
+
+  uint64_t heard_number_;  // of the last version that has been looked at
+  Deadline retry_at_;
+  std::deque<Predictor::Publish> publishes_;
+  std::map<std::string, Spread> spreads_;
+  std::deque<format::FileChunks> to_rewarm_;
+  Deadline rewarm_at_;
+};
+
+}  // namespace lacuna::host::follow
