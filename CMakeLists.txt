@@ -30,8 +30,9 @@ lacuna_folder(query lacuna_fill lacuna_publish duckdb Arrow::arrow_shared)
 lacuna_folder(host lacuna_query Parquet::parquet_shared)
 find_package(AWSSDK REQUIRED COMPONENTS s3)
 lacuna_folder(sync lacuna_query aws-cpp-sdk-s3 aws-cpp-sdk-core)
+lacuna_folder(postgres lacuna_host)
 lacuna_folder(generate lacuna_base Parquet::parquet_shared)
-lacuna_folder(cli lacuna_sync lacuna_host lacuna_origin lacuna_generate tomlplusplus::tomlplusplus)
+lacuna_folder(cli lacuna_sync lacuna_postgres lacuna_origin lacuna_generate tomlplusplus::tomlplusplus)
 target_compile_definitions(lacuna_cli PUBLIC CLI11_COMPILE) # See src/cli/cli11.cc.
 # Tests only: the power-cut simulator.
 lacuna_folder(sim lacuna_mirror lacuna_origin)

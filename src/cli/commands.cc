@@ -9,6 +9,7 @@ void AddAllCommands(CLI::App& app) {
   AddPublishCommands(app);
   AddGenerateCommand(app);
   AddHostCommands(app);
+  AddPostgresCommand(app);
   AddClusterCommands(app);
   AddOriginCommands(app);
   AddCertCommands(app);

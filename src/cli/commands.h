@@ -14,6 +14,7 @@ void AddGenerateCommand(CLI::App& app);
 void AddHostCommands(CLI::App& app);
 void AddOriginCommands(CLI::App& app);
 void AddPlanCommand(CLI::App& app);
+void AddPostgresCommand(CLI::App& app);
 void AddPublishCommands(CLI::App& app);
 
 }  // namespace lacuna::cli

@@ -149,6 +149,7 @@ TESTED_ELSEWHERE = {
     "join-filter-below-limit": "test_second_oracle.py",
     "semi-join-sides": "test_second_oracle.py",
     "window-range-hints": "test_second_oracle.py",
+    "information-schema": "test_postgres.py",
     "parquet-zstd-speed": "test_publish_files.py",
     "scheduler-per-query": "test_small_queries.py",
 }

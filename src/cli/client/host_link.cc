@@ -105,13 +105,13 @@ Result<Json> HostLink::Call(std::string_view name, Json request,
     return Fail(Code::kInvalid, "bad_request", "the SQL or an argument is not UTF-8 text");
   }
   ReplyReader reader(handlers);
-  const Status transfer =
-      net::CallUnix(socket_,
-                    {.method = request.is_null() ? "GET" : "POST",
-                     .target = std::format("/v1/{}", name),
-                     .headers = {{"Accept", std::string(host::kFramesType)}},
-                     .body = body},
-                    reader.Sink(), {.stall_timeout = std::chrono::milliseconds::max()});
+  const Status transfer = net::CallUnix(
+      socket_,
+      {.method = request.is_null() ? "GET" : "POST",
+       .target = std::format("/v1/{}", name),
+       .headers = {{"Accept", std::string(host::kFramesType)}},
+       .body = body},
+      reader.Sink(), {.stall_timeout = std::chrono::milliseconds::max(), .stop = handlers.stop});
   return reader.Outcome(transfer);
 }
 

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,8 @@ struct ReplyHandlers {
   std::function<Status(std::string_view piece)> on_data;
   // Gets the host's own description of an error or refusal.
   std::function<void(const Json& failure)> on_failure;
+  // Ends the call, and with it the host's work.
+  std::stop_token stop;
 };
 
 class HostLink {

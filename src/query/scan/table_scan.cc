@@ -15,6 +15,7 @@
 #include "duckdb/parser/tableref/subqueryref.hpp"
 #include "duckdb/parser/tableref/table_function_ref.hpp"
 #include "format/token.h"
+#include "query/scan/information_schema.h"
 #include "query/scan/row_group_reader.h"
 #include "query/scan/version_syntax.h"
 #include "query/schedulers.h"
@@ -210,9 +211,9 @@ unique_ptr<duck::TableRef> SelectAll(const std::string& name, const InputTable& 
 
 unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementScanInput& input,
                                       duck::optional_ptr<duck::ReplacementScanData> /*data*/) {
-  if (!input.schema_name.empty() && !duck::StringUtil::CIEquals(input.schema_name, "main")) {
-    return nullptr;
-  }
+  const std::string schema = duck::StringUtil::Lower(input.schema_name);
+  if (schema == "information_schema") return InformationSchema(context, input.table_name);
+  if (!schema.empty() && schema != "main" && schema != "public") return nullptr;
   if (auto scan = ScanAtVersion(context, input.table_name)) return scan;
   auto& user_tables = QueryState::Of(context).user_tables;
   if (const auto own = user_tables.find(input.table_name); own != user_tables.end()) {

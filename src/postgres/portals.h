@@ -1,0 +1,75 @@
+// A session's open statements: each is started, described, and read in one piece or several.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "postgres/answer.h"
+#include "postgres/connection.h"
+#include "postgres/parameters.h"
+#include "postgres/rows.h"
+#include "postgres/session_state.h"
+
+namespace lacuna::postgres {
+
+struct Portal {
+  BoundSql bound;
+  Formats formats;
+  // The types that the client was last told of, shared with the statement that it was bound from.
+  std::shared_ptr<std::vector<Oid>> told_types;
+
+  // Once it has started, it has an answer or it is done and has a tag.
+  bool started = false;
+  std::shared_ptr<Answer> answer;
+  std::vector<Column> columns;
+  std::string tag;
+  int64_t rows_left = INT64_MAX;  // of a FETCH
+  bool held = false;              // by DECLARE ... WITH HOLD
+};
+
+class Portals {
+ public:
+  Portals(Connection& connection, SessionState& state, const CallHost& call_host,
+          std::atomic<bool>& cancelled);
+
+  Result<Portal*> Open(const std::string& name, BoundSql bound, Formats formats);
+  Result<Portal*> Find(const std::string& name);
+  void Close(const std::string& name) { portals_.erase(name); }
+  // As a transaction's end does.
+  void CloseUnheld();
+
+  // Starts the clock of statement_timeout, and forgets a cancellation that came too late.
+  void BeginRequest();
+
+  // Both start the portal if need be. Describe sends its columns, or else that it has none.
+  Status Start(Portal& portal);
+  Status Describe(Portal& portal);
+  // Sends at most `rows_max` rows, and then says whether that was all.
+  Status Execute(Portal& portal, int64_t rows_max);
+
+  // The columns that `bound` would have, without running it.
+  Result<Portal> Foresee(BoundSql bound);
+
+ private:
+  Status Wait() const;
+  Result<std::shared_ptr<Answer>> Ask(const BoundSql& bound);
+  Result<host::Json> NamedVersions();
+  Status Attach(Portal& portal, std::shared_ptr<Answer> answer);
+  // DECLARE, FETCH and CLOSE. Returns whether it was one of them.
+  Result<bool> RunCursorCommand(Portal& portal, Words words);
+
+  Connection& connection_;
+  SessionState& state_;
+  const CallHost& call_host_;
+  std::atomic<bool>& cancelled_;
+  const Patience patience_;
+  Deadline deadline_ = Deadline::max();
+  std::map<std::string, Portal> portals_;
+};
+
+}  // namespace lacuna::postgres

@@ -1,0 +1,27 @@
+// Serves a host to PostgreSQL's clients. docs/postgres.md is the manual.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <stop_token>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "net/address.h"
+#include "postgres/answer.h"
+#include "postgres/login.h"
+
+namespace lacuna::postgres {
+
+struct ServerOptions {
+  Path socket;
+  std::optional<net::Address> listen;
+  Door door;  // for `listen`
+  size_t connections_max = 100;
+  CallHost call_host;
+};
+
+// Returns after `stop`, once every session has ended and the socket is gone.
+Status Serve(const ServerOptions& options, const std::stop_token& stop);
+
+}  // namespace lacuna::postgres

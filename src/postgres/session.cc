@@ -1,0 +1,216 @@
+#include "postgres/session.h"
+
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "postgres/portals.h"
+
+namespace lacuna::postgres {
+namespace {
+
+constexpr size_t kStatementBytesMax = size_t{64} << 20;
+constexpr size_t kUnsentBytesMax = size_t{64} << 10;
+
+struct Statement {
+  std::string sql;
+  std::vector<uint32_t> parameter_types;
+  std::shared_ptr<std::vector<Oid>> told_types = std::make_shared<std::vector<Oid>>();
+};
+
+class Session {
+ public:
+  Session(Connection& connection, const Settings& settings, const CallHost& call_host,
+          std::atomic<bool>& cancelled)
+      : connection_(connection),
+        out_(connection.out()),
+        state_(settings),
+        portals_(connection, state_, call_host, cancelled) {}
+
+  Status Run() {
+    LACUNA_TRY(Ready());
+    bool skipping = false;  // After an error in the extended protocol, until its Sync.
+    while (true) {
+      LACUNA_ASSIGN(const Received message, connection_.Read(kMessageBytesMax));
+      if (message.kind == 'X') return {};
+      if (std::string_view("QPBDECHS").find(message.kind) == std::string_view::npos) {
+        return SqlError("08P01", "messages of kind {} are not supported", int{message.kind});
+      }
+      if (message.kind == 'S') skipping = false;
+      if (skipping) continue;
+      portals_.BeginRequest();
+      if (const Status status = Handle(message); !status.ok()) {
+        // Rows may have been cut off in the middle.
+        if (status.error().reason == net::Closed().reason) return status;
+        AppendError(out_, "ERROR", status.error());
+        state_.NoteError();
+        portals_.Close("");
+        skipping = message.kind != 'Q';
+      }
+      if (message.kind == 'Q' || message.kind == 'S') LACUNA_TRY(Ready());
+      if (skipping || message.kind == 'H' || out_.size() > kUnsentBytesMax)
+        LACUNA_TRY(connection_.Flush());
+    }
+  }
+
+ private:
+  Status Handle(const Received& message) {
+    Reader reader(message.body);
+    switch (message.kind) {
+      case 'Q':
+        return Query(reader);
+      case 'P':
+        return Parse(message.body);
+      case 'B':
+        return Bind(message.body);
+      case 'D':
+        return Describe(reader);
+      case 'E':
+        return Execute(reader);
+      case 'C':
+        return Close(reader);
+      default:
+        return {};
+    }
+  }
+
+  Status Ready() {
+    if (!state_.in_transaction()) portals_.CloseUnheld();
+    state_.settings().AppendChanges(out_, told_settings_);
+    Message(out_, 'Z').Int(state_.status());
+    return connection_.Flush();
+  }
+
+  // DEALLOCATE, and the part of DISCARD ALL that concerns statements.
+  void ForgetStatements(Portal& portal) {
+    const std::vector<Word> words = CutIntoWords(portal.bound.sql);
+    WordReader reader(words);
+    if (reader.Take("discard all")) statements_.clear();
+    if (!reader.Take("deallocate")) return;
+    reader.Take("prepare");
+    portal.started = true;
+    portal.tag = reader.Take("all") ? "DEALLOCATE ALL" : "DEALLOCATE";
+    if (reader.rest().empty()) {
+      statements_.clear();
+    } else {
+      statements_.erase(reader.Next());
+    }
+  }
+
+  Status Query(Reader& reader) {
+    std::vector<std::string_view> statements = CutIntoStatements(reader.Text());
+    if (!reader.done()) return Malformed("Query message");
+    if (statements.empty()) statements.emplace_back();
+    for (const std::string_view sql : statements) {
+      LACUNA_ASSIGN(Portal * portal, portals_.Open("", {.sql = std::string(sql)}, {}));
+      ForgetStatements(*portal);
+      LACUNA_TRY(portals_.Start(*portal));
+      if (portal->answer) LACUNA_TRY(portals_.Describe(*portal));
+      LACUNA_TRY(portals_.Execute(*portal, INT64_MAX));
+    }
+    return {};
+  }
+
+  Status Parse(std::string_view body) {
+    LACUNA_ASSIGN(ParseRequest request, DecodeParse(body));
+    const std::string name(request.name);
+    if (!name.empty() && statements_.contains(name))
+      return SqlError("42P05", "prepared statement \"{}\" already exists", name);
+    const std::vector<std::string_view> parts = CutIntoStatements(request.sql);
+    if (parts.size() > 1)
+      return SqlError("42601", "cannot insert multiple commands into a prepared statement");
+    size_t bytes = body.size();
+    for (const auto& [other, statement] : statements_)
+      bytes += other.size() + statement.sql.size() + 4 * statement.parameter_types.size() + 1024;
+    if (bytes > kStatementBytesMax)
+      return SqlError("54000", "the session has too many prepared statements; deallocate some");
+    LACUNA_ASSIGN(const size_t count, CountParameters(request.sql));
+    request.types.resize(std::max(count, request.types.size()), kUnspecified);
+    statements_[name] = {std::string(parts.empty() ? "" : parts[0]), std::move(request.types)};
+    Message(out_, '1');
+    return {};
+  }
+
+  Result<const Statement*> FindStatement(std::string_view name) const {
+    const auto found = statements_.find(std::string(name));
+    if (found == statements_.end())
+      return SqlError("26000", "prepared statement \"{}\" does not exist", name);
+    return &found->second;
+  }
+
+  Status Bind(std::string_view body) {
+    LACUNA_ASSIGN(BindRequest request, DecodeBind(body));
+    LACUNA_ASSIGN(const Statement* statement, FindStatement(request.statement));
+    LACUNA_ASSIGN(BoundSql bound,
+                  BindParameters(statement->sql, statement->parameter_types, request));
+    LACUNA_ASSIGN(Portal * portal, portals_.Open(std::string(request.portal), std::move(bound),
+                                                 std::move(request.result_formats)));
+    portal->told_types = statement->told_types;
+    ForgetStatements(*portal);
+    Message(out_, '2');
+    return {};
+  }
+
+  Status Describe(Reader& reader) {
+    const char kind = reader.Int<char>();
+    const std::string name(reader.Text());
+    if (!reader.done()) return Malformed("Describe message");
+    if (kind == 'P') {
+      LACUNA_ASSIGN(Portal * portal, portals_.Find(name));
+      return portals_.Describe(*portal);
+    }
+    LACUNA_ASSIGN(const Statement* statement, FindStatement(name));
+    const std::vector<uint32_t>& types = statement->parameter_types;
+    BindRequest nulls;
+    nulls.values.resize(types.size());
+    LACUNA_ASSIGN(BoundSql bound, BindParameters(statement->sql, types, nulls));
+    LACUNA_ASSIGN(Portal portal, portals_.Foresee(std::move(bound)));
+    {
+      Message description(out_, 't');
+      description.Int(static_cast<uint16_t>(types.size()));
+      for (const uint32_t type : types)
+        description.Int(type == kUnspecified ? uint32_t{kText} : type);
+    }
+    portal.told_types = statement->told_types;
+    return portals_.Describe(portal);
+  }
+
+  Status Execute(Reader& reader) {
+    const std::string name(reader.Text());
+    const auto rows_max = reader.Int<int32_t>();
+    if (!reader.done()) return Malformed("Execute message");
+    LACUNA_ASSIGN(Portal * portal, portals_.Find(name));
+    return portals_.Execute(*portal, rows_max > 0 ? rows_max : INT64_MAX);
+  }
+
+  Status Close(Reader& reader) {
+    const char kind = reader.Int<char>();
+    const std::string name(reader.Text());
+    if (!reader.done()) return Malformed("Close message");
+    if (kind == 'P') {
+      portals_.Close(name);
+    } else {
+      statements_.erase(name);
+    }
+    Message(out_, '3');
+    return {};
+  }
+
+  Connection& connection_;
+  std::string& out_;
+  SessionState state_;
+  Portals portals_;
+  std::map<std::string, Statement> statements_;
+  std::map<std::string, std::string> told_settings_;
+};
+
+}  // namespace
+
+Status RunSession(Connection& connection, const Settings& settings, const CallHost& call_host,
+                  std::atomic<bool>& cancelled) {
+  return Session(connection, settings, call_host, cancelled).Run();
+}
+
+}  // namespace lacuna::postgres

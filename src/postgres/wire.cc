@@ -1,0 +1,122 @@
+#include "postgres/wire.h"
+
+#include <algorithm>
+#include <cctype>
+#include <map>
+
+namespace lacuna::postgres {
+namespace {
+
+std::string_view StateOf(const Error& error) {
+  static const std::map<std::string_view, std::string_view> kStates = {
+      {"bad_parameters", "22023"}, {"bad_sql", "42000"},       {"bad_time_zone", "22023"},
+      {"bad_version", "22023"},    {"cancelled", "57014"},     {"cut_short", "08006"},
+      {"forbidden", "42501"},      {"no_grant", "42501"},      {"no_host", "08001"},
+      {"no_such_table", "42P01"},  {"not_read_only", "25006"}, {"timed_out", "57014"}};
+  // The numbers are those of the command line's exit codes.
+  if (error.code == Code::kMissing) return "LA003";
+  if (error.code == Code::kStale) return "LA004";
+  if (error.message.starts_with("Parser Error")) return "42601";
+  const auto known = kStates.find(error.reason);
+  if (known != kStates.end()) return known->second;
+  return error.reason.size() == 5 && std::isdigit(error.reason[0]) != 0
+             ? std::string_view(error.reason)
+             : "XX000";
+}
+
+void AppendFields(Message& message, std::string_view severity, std::string_view state,
+                  std::string_view text) {
+  message.Int('S').Text(severity).Int('V').Text(severity).Int('C').Text(state).Int('M').Text(text);
+}
+
+Formats ReadFormats(Reader& reader) {
+  Formats formats;
+  for (auto count = reader.Int<uint16_t>(); count > 0 && reader.ok(); --count) {
+    formats.codes.push_back(reader.Int<int16_t>());
+  }
+  return formats;
+}
+
+}  // namespace
+
+Error Malformed(std::string_view what) { return SqlError("08P01", "malformed {}", what); }
+
+std::string_view Reader::Bytes(size_t count) {
+  ok_ = ok_ && count <= rest_.size();
+  if (!ok_) return {};
+  const std::string_view bytes = rest_.substr(0, count);
+  rest_.remove_prefix(count);
+  return bytes;
+}
+
+std::string_view Reader::Text() {
+  const std::string_view text = Bytes(rest_.find('\0'));
+  Bytes(1);
+  return text;
+}
+
+std::optional<std::string_view> Reader::Value() {
+  const auto length = Int<int32_t>();
+  if (length == -1) return std::nullopt;
+  return Bytes(static_cast<uint32_t>(length));
+}
+
+void SetLength(std::string& out, size_t position, size_t length) {
+  for (size_t i = 0; i < 4; ++i) out[position + i] = static_cast<char>(length >> (24 - 8 * i));
+}
+
+Message::Message(std::string& out, char kind) : out_(out), start_(out.size() + 1) {
+  out += kind;
+  out.append(4, '\0');
+}
+
+Message& Message::Bytes(std::string_view bytes) {
+  out_ += bytes;
+  return *this;
+}
+
+Message& Message::Text(std::string_view text) {
+  std::ranges::replace_copy(text, std::back_inserter(out_), '\0', ' ');
+  out_ += '\0';
+  return *this;
+}
+
+void AppendError(std::string& out, std::string_view severity, const Error& error) {
+  const std::string_view state = StateOf(error);
+  Message message(out, 'E');
+  AppendFields(message, severity, state, error.message);
+  if (state != error.reason) message.Int('D').Text(error.reason);
+  message.Int('\0');
+}
+
+void AppendNotice(std::string& out, std::string_view text) {
+  Message message(out, 'N');
+  AppendFields(message, "NOTICE", "00000", text);
+  message.Int('\0');
+}
+
+Result<ParseRequest> DecodeParse(std::string_view body) {
+  Reader reader(body);
+  ParseRequest request{.name = reader.Text(), .sql = reader.Text()};
+  for (auto count = reader.Int<uint16_t>(); count > 0 && reader.ok(); --count) {
+    request.types.push_back(reader.Int<uint32_t>());
+  }
+  if (!reader.done()) return Malformed("Parse message");
+  return request;
+}
+
+Result<BindRequest> DecodeBind(std::string_view body) {
+  Reader reader(body);
+  BindRequest request{
+      .portal = reader.Text(), .statement = reader.Text(), .value_formats = ReadFormats(reader)};
+  for (auto count = reader.Int<uint16_t>(); count > 0 && reader.ok(); --count) {
+    request.values.push_back(reader.Value());
+  }
+  request.result_formats = ReadFormats(reader);
+  if (!reader.done() || !request.value_formats.Fits(request.values.size())) {
+    return Malformed("Bind message");
+  }
+  return request;
+}
+
+}  // namespace lacuna::postgres
