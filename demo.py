@@ -4,16 +4,18 @@ import argparse
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 from harness.cluster import Cluster
 from harness.node import Node
-from harness.program import run
+from harness.program import run, wait_until
+from harness.tokens import number_of
 
 QUERY = """SELECT symbol, count(*) AS trades, sum(size) AS shares, max(price) AS high
 FROM ticks GROUP BY symbol ORDER BY trades DESC, symbol LIMIT 3"""
 
 
-def ask(host: Node, title: str, at: tuple[str, ...] = ()) -> dict[str, object]:
+def ask(host: Node, title: str, at: tuple[str, ...] = ()) -> dict[str, Any]:
     chunk_bytes, metadata_bytes = (
         host.chunk_bytes_fetched(),
         host.status()["metadata_bytes_fetched"],
@@ -42,6 +44,12 @@ def generate(folder: Path, first_hour: int, hours: int) -> Path:
     return folder
 
 
+def has_followed(host: Node, token: str) -> bool:
+    following = host.status()["following"]
+    versions = [table["version"] for table in following["tables"]]
+    return not following["busy"] and versions == [number_of(token)]
+
+
 def show(cluster: Cluster, scratch: Path) -> None:
     host = cluster.host
     history = generate(scratch / "history", first_hour=0, hours=6)
@@ -53,17 +61,24 @@ def show(cluster: Cluster, scratch: Path) -> None:
     assert warm["rows"] == cold["rows"]
 
     cluster.publish("ticks", generate(scratch / "hour", first_hour=6, hours=1))
-    appended = ask(host, "3. After an append: it fetches only the new hour")
+    ask(host, "3. After an append: it fetches only the new hour")
+
+    cluster.publish("ticks", generate(scratch / "next-hour", first_hour=7, hours=1))
+    host.query(QUERY)
+    token = cluster.publish("ticks", generate(scratch / "last-hour", first_hour=8, hours=1))
+    wait_until(lambda: has_followed(host, token), "the host to fetch ahead")
+    appended = ask(host, "4. Two appends later it knows the habit, and the query waits for nothing")
+    assert appended["stats"]["bytes_fetched"] == 0
 
     token = cluster.run("compact", "ticks").stdout.strip()
-    compacted = ask(host, "4. After a compaction: every offset moved, and no chunk is fetched")
+    compacted = ask(host, "5. After a compaction: every offset moved, and no chunk is fetched")
     assert compacted["rows"] == appended["rows"] != cold["rows"]
 
     for origin in cluster.origins:
         origin.stop()
-    named = ask(host, "5. With the origins stopped, a named version is still answered", (token,))
+    named = ask(host, "6. With the origins stopped, a named version is still answered", (token,))
     assert named["rows"] == compacted["rows"]
-    latest = ask(host, "6. But nobody can vouch for the latest one")
+    latest = ask(host, "7. But nobody can vouch for the latest one")
     assert latest["refused"] == "stale"
 
 
