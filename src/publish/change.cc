@@ -5,9 +5,12 @@
 #include <unordered_set>
 #include <utility>
 
+#include "format/tree/name_prefix.h"
+#include "format/tree/notes.h"
 #include "format/tree/tree_edit.h"
 #include "publish/columns/second_reading.h"
 #include "publish/merge/merge_files.h"
+#include "publish/rows/deletion.h"
 #include "publish/sift.h"
 
 namespace lacuna::publish {
@@ -15,6 +18,8 @@ namespace {
 
 using format::NamedFile;
 using Lookups = std::vector<std::optional<NamedFile>>;
+
+const char* const kDeleteOperation = "delete";
 
 std::vector<std::string> NamesOf(std::span<const Removal> removals) {
   std::vector<std::string> names;
@@ -47,13 +52,21 @@ Result<bool> WasApplied(Table& table, const format::Root& head, const Change& ch
   if (change.files.empty() || change.removals.empty()) return false;
   LACUNA_ASSIGN(const bool has_files, HasFiles(table, head, change));
   if (!has_files) return false;
-  const std::unordered_set<std::string> added = AddedNames(change);
-  std::vector<std::string> gone = NamesOf(change.removals);
-  std::erase_if(gone, [&](const std::string& name) { return added.contains(name); });
-  if (gone.empty()) return true;
-
-  LACUNA_ASSIGN(const Lookups ours,
-                format::FindFiles(head.tree, table, std::vector(added.begin(), added.end())));
+  std::vector<std::string> names;
+  for (const StagedFile& file : change.files) names.push_back(file.entry.name);
+  LACUNA_ASSIGN(const Lookups ours, format::FindFiles(head.tree, table, names));
+  const std::vector<std::string> removed = NamesOf(change.removals);
+  std::set<std::string> others(removed.begin(), removed.end());
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto& named = ours[i];
+    // Replacing a file with itself is no retry if that sorts it, or brings deleted rows back.
+    if (others.erase(names[i]) > 0 && named && !named->absorbed &&
+        named->entry.id != change.files[i].entry.id) {
+      return false;
+    }
+  }
+  if (others.empty()) return true;
+  const std::vector<std::string> gone(others.begin(), others.end());
   uint64_t came_at = 0;
   for (const auto& named : ours) came_at = std::max(came_at, named ? named->entry.written_at : 0);
   if (came_at <= 1) return false;
@@ -89,6 +102,10 @@ struct Removed {
   };
   std::vector<std::string> whole;
   std::map<std::string, Split> splits;  // by the merged file's name
+  // For a deletion of rows.
+  std::map<std::string, format::FileEntry> thinned;  // by name
+  std::vector<std::string> emptied_parts;
+  uint64_t rows = 0;
 };
 
 Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& named) {
@@ -130,6 +147,71 @@ Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change
   return removed;
 }
 
+// A deletion that is repeated beside its files would take their rows out, and then skip them.
+Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Change& change) {
+  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, head.tree, change, {}));
+  if (arrivals.files.size() + arrivals.refused.size() == change.files.size()) return false;
+  if (arrivals.present.size() == change.files.size()) {
+    LACUNA_ASSIGN(const Lookups found,
+                  format::FindFiles(head.tree, table, {&*arrivals.present.begin(), 1}));
+    const Result<Snapshot> came =
+        table.Open(std::to_string(found.front().value_or(NamedFile()).entry.written_at));
+    if (came.ok() && came->root.remarks.contains(kWhereRemark) &&
+        came->root.remarks.at(kWhereRemark) == change.delete_where) {
+      return true;
+    }
+  }
+  return Fail(Code::kConflict, "already_published",
+              "some of these files would be left out as published already, and --delete-where "
+              "might take their rows away; give only new files, or none");
+}
+
+// Adds to `removals` the names that no row is left under.
+Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change& change,
+                           std::vector<Removal>& removals) {
+  // A sync goes by names and ids, which stay, so it would call the table equal to its source.
+  LACUNA_ASSIGN(const bool synced, IsSynced(table, root.tree));
+  if (synced) {
+    return Fail(Code::kInvalid, "synced_table",
+                "'{}' is a copy that `lacuna sync` keeps; delete the rows at its source",
+                root.table);
+  }
+  LACUNA_ASSIGN(Deletion deletion, change.remover->DeleteWhere(root, change.delete_where));
+  Removed removed{.whole = std::move(deletion.emptied),
+                  .emptied_parts = std::move(deletion.emptied_parts),
+                  .rows = deletion.rows};
+  for (format::FileEntry& file : deletion.updated) removed.thinned[file.name] = std::move(file);
+  for (const std::string& name : removed.whole) removals.push_back({name});
+  for (const std::string& name : removed.emptied_parts) removals.push_back({name});
+  return removed;
+}
+
+// A file keeps its name and id when it loses rows, so only the history tells that it has.
+Status CheckNoRowsDeleted(Table& table, const format::Root& basis, const format::Root& head,
+                          std::span<const Removal> removals) {
+  const uint64_t last = head.number - 1;
+  if (last <= basis.number || removals.empty()) return {};
+  LACUNA_ASSIGN(const auto since, table.tier().History(table.name(), {last, last - basis.number}));
+  if (std::ranges::none_of(since, [](const net::Version& version) {
+        return version.operation == kDeleteOperation || version.operation.starts_with("rollback");
+      })) {
+    return {};
+  }
+  const std::vector<std::string> names = NamesOf(removals);
+  LACUNA_ASSIGN(const Lookups then, format::FindFiles(basis.tree, table, names));
+  LACUNA_ASSIGN(const Lookups now, format::FindFiles(head.tree, table, names));
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto& before = then[i];
+    const auto& after = now[i];
+    if (!before || !after || before->id != after->id || before->entry.id == after->entry.id)
+      continue;
+    return Fail(Code::kConflict, "file_replaced",
+                "the rows of '{}' may have changed since; start again from the latest version",
+                names[i]);
+  }
+  return {};
+}
+
 // The entries of the files that a change leaves alone, listed only if they are asked for.
 class Staying {
  public:
@@ -141,14 +223,21 @@ class Staying {
       LACUNA_ASSIGN(files_, format::ListFiles(tree_, table_));
       const std::set<std::string> gone(removed_.whole.begin(), removed_.whole.end());
       std::erase_if(*files_, [&](const auto& file) { return gone.contains(file.name); });
+      for (format::FileEntry& file : *files_) {
+        if (removed_.thinned.contains(file.name)) file = removed_.thinned.at(file.name);
+      }
     }
     return std::span(*files_);
   }
 
-  // Hands the entries to the edit if a column's id has changed, and so their bounds have.
+  // Hands the edit the entries that have lost rows, or all if a column's id has changed, and so
+  // their bounds have.
   void Update(const format::Root& root, uint32_t first_new_id, Removed& removed,
               format::TreeEdit& edit) {
-    if (!files_ || root.next_column_id == first_new_id) return;
+    if (!files_ || root.next_column_id == first_new_id) {
+      for (const auto& [name, file] : removed.thinned) edit.update.push_back(file);
+      return;
+    }
     for (format::FileEntry& file : *files_) {
       const auto split = removed.splits.find(file.name);
       (split == removed.splits.end() ? edit.update.emplace_back() : split->second.merged) =
@@ -221,6 +310,7 @@ Status AddSplits(const Change& change, const Removed& removed, const format::Roo
 
 std::string OperationOf(const Change& change, bool adds) {
   if (!change.operation.empty()) return change.operation;
+  if (!change.delete_where.empty()) return kDeleteOperation;
   if (change.replace_all) return "replace-all";
   if (!change.removals.empty()) return adds ? "replace" : "remove";
   if (adds) return "append";
@@ -234,6 +324,7 @@ void SetProperties(const Change& change, format::Root& root) {
     if (value.empty()) root.properties.erase(key);
   }
   root.remarks = change.remarks;
+  if (!change.delete_where.empty()) root.remarks[kWhereRemark] = change.delete_where;
 }
 
 bool SameSettings(const format::Root& a, const format::Root& b) {
@@ -247,10 +338,21 @@ Status CheckColumns(const format::Root& root, const std::optional<Snapshot>& hea
     return Fail(Code::kInvalid, "no_columns",
                 "that would leave '{}' with no column; publish a file, or drop fewer", root.table);
   }
-  return head && head->root.columns == root.columns ? Status() : workspace.bind(root.columns);
+  if (!head || head->root.columns != root.columns) LACUNA_TRY(workspace.bind(root.columns));
+  const SortOrder order = SortOrder::Of(root.properties);
+  if (order.keys.empty() || (head && order == SortOrder::Of(head->root.properties))) return {};
+  return workspace.evaluator
+      ->ColumnsUsed({Clause::Kind::kOrder, order.keys, KeyColumns(root, {}, {})})
+      .status();
 }
 
 }  // namespace
+
+Result<bool> IsSynced(Table& table, const format::Tree& tree) {
+  LACUNA_ASSIGN(const auto notes,
+                format::NamesWithPrefix(tree, table, format::NoteName(kSyncNotePrefix)));
+  return !notes.empty();
+}
 
 Result<bool> Reflects(Table& table, const format::Root& root, const Change& change) {
   const auto has = [&](const std::string& name) {
@@ -269,22 +371,25 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
                                          Problems& problems) {
   Draft draft = DraftAfter(table, head);
   format::Root& root = draft.root;
-  LACUNA_ASSIGN(const bool applied, WasApplied(table, root, change));
-  if (change.replace_all) {
-    root.files_removed = root.tree.summary.files;
-  } else if (!applied) {
-    root.files_removed = change.removals.size();
+  const bool deletes = !change.delete_where.empty();
+  LACUNA_ASSIGN(const bool applied,
+                (deletes ? DeletionWasApplied : WasApplied)(table, root, change));
+  std::vector<Removal> removals = applied ? std::vector<Removal>() : change.removals;
+  Status basis;
+  if (change.based_on && !applied) {
+    basis = CheckBasis(*change.based_on, root, change.replace_all);
+    if (basis.ok()) basis = CheckNoRowsDeleted(table, *change.based_on, root, removals);
   }
-  const Status basis = change.based_on && !applied
-                           ? CheckBasis(*change.based_on, root, change.replace_all)
-                           : Status();
+  const uint64_t files_before = root.tree.summary.files;
   if (change.replace_all) root.tree = {};
-  const std::span<const Removal> removals =
-      applied ? std::span<const Removal>() : std::span(change.removals);
-  LACUNA_ASSIGN(Removed removed, FindRemoved(table, root.tree, change, removals, problems));
+  LACUNA_ASSIGN(Removed removed, deletes && !applied
+                                     ? DeleteRows(table, root, change, removals)
+                                     : FindRemoved(table, root.tree, change, removals, problems));
+  root.files_removed = change.replace_all ? files_before : removals.size();
   LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table, root.tree, change, removals));
   for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
-  const bool same_files = arrivals.files.empty() && removals.empty() && !change.replace_all;
+  const bool same_files =
+      arrivals.files.empty() && removals.empty() && removed.rows == 0 && !change.replace_all;
   if (change.based_on && (!same_files || change.files.empty())) {
     problems.Check(std::format("--based-on {}", change.based_on->number), basis);
   }
@@ -305,6 +410,9 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   LACUNA_TRY(CheckColumns(root, head, workspace));
   for (const std::string& note : arrivals.notes) workspace.note(note);
   for (const std::string& note : schema.Notes()) workspace.note(note);
+  if (deletes && !applied) {
+    workspace.note(std::format("rows that match --delete-where: {}", removed.rows));
+  }
   if (head && same_files && SameSettings(root, head->root)) return std::nullopt;
 
   root.files_added = entries.size();
@@ -312,6 +420,9 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   format::TreeEdit edit = EditOf(change, removed.whole, std::move(entries));
   edit.notes = std::move(arrivals.index_notes);
   edit.notes.insert(change.index_notes.begin(), change.index_notes.end());
+  edit.forget = removed.emptied_parts;
+  for (const StagedFile* file : arrivals.files)
+    edit.published_ids[file->entry.name] = file->published_id();
   staying.Update(root, first_new_id, removed, edit);
   LACUNA_TRY(AddSplits(change, removed, root, edit));
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));

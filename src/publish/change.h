@@ -19,6 +19,11 @@
 
 namespace lacuna::publish {
 
+class RowRemover;
+
+// The key in a root's remarks for the condition of a deletion.
+inline constexpr const char* kWhereRemark = "where";
+
 struct Removal {
   std::string name;
   // Of the file that the publisher saw under that name, if it saw one. No other is removed.
@@ -34,6 +39,9 @@ struct Change {
   std::vector<StagedFile> files;  // with distinct names
   std::vector<Removal> removals;  // likewise
   Splitter split;                 // if empty, a file that was merged can't be removed
+  // Rows to delete before the files are added. It goes with no removal, and needs `remover`.
+  std::string delete_where;
+  RowRemover* remover = nullptr;
   bool replace_all = false;
   bool allow_duplicates = false;  // add a file even if the table has its bytes under another name
   ColumnEdits columns;
@@ -54,6 +62,11 @@ struct Change {
 Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
                                          const Change& change, const Workspace& workspace,
                                          Problems& problems);
+
+// Whether `lacuna sync` has copied files into the tree. It leaves a note on each, under this
+// prefix.
+inline constexpr std::string_view kSyncNotePrefix = "sync/";
+Result<bool> IsSynced(Table& table, const format::Tree& tree);
 
 // Whether a version has all that the change adds, and nothing that it takes away.
 Result<bool> Reflects(Table& table, const format::Root& root, const Change& change);

@@ -9,6 +9,7 @@
 #include "format/tree/tree_edit.h"
 #include "publish/merge/merge_files.h"
 #include "publish/merge/parts.h"
+#include "publish/merge/sort_files.h"
 
 namespace lacuna::publish {
 namespace {
@@ -16,23 +17,32 @@ namespace {
 using format::FileEntry;
 
 constexpr size_t kFooterBatchMax = 32;
-// Merges run side by side only while their temporary files fit in this.
-constexpr uint64_t kTemporaryBytesMax = uint64_t{4} << 30;
+// A sort makes its own row groups, so those of its inputs only have to fit in one footer.
+constexpr uint64_t kSortedInputRowGroupsMax = 4096;
 
 struct Merge {
   std::vector<FileEntry> inputs;
   uint64_t bytes = 0;
+  bool sorts = false;
   FileEntry output;
 };
 
-Result<std::vector<Digest>> KeysOfSmallFiles(Table& table, const format::Root& root,
-                                             std::span<const FileEntry> files,
-                                             const CompactionLimits& limits, size_t jobs) {
+struct Candidates {
+  std::vector<std::optional<Digest>> keys;
+  std::vector<uint8_t> sorted;  // by place: whether the file is in the wanted order already
+};
+
+Result<Candidates> FindCandidates(Table& table, const format::Root& root,
+                                  std::span<const FileEntry> files, const CompactOptions& options,
+                                  size_t jobs) {
   std::vector<size_t> places;
   for (size_t i = 0; i < files.size(); ++i) {
-    if (IsSmall(files[i], limits)) places.push_back(i);
+    const bool wanted = options.order.keys.empty() ? IsSmall(files[i], options.limits)
+                                                   : !IsNamedAsSorted(files[i], options.order);
+    if (wanted) places.push_back(i);
   }
-  std::vector<Digest> keys(files.size());
+  Candidates found{std::vector<std::optional<Digest>>(files.size()),
+                   std::vector<uint8_t>(files.size())};
   const size_t batches = (places.size() + kFooterBatchMax - 1) / kFooterBatchMax;
   LACUNA_TRY(ParallelFor(batches, jobs, [&](size_t batch) -> Status {
     const size_t first = batch * kFooterBatchMax;
@@ -42,24 +52,64 @@ Result<std::vector<Digest>> KeysOfSmallFiles(Table& table, const format::Root& r
     }
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(some));
     for (size_t i = 0; i < some.size(); ++i) {
-      keys[places[first + i]] = CompatibilityKey(some[i], *footers[i], root.columns);
+      found.keys[places[first + i]] = CompatibilityKey(some[i], *footers[i], root.columns);
+      found.sorted[places[first + i]] = IsSorted(*footers[i], options.order) ? 1 : 0;
     }
     return {};
   }));
-  return keys;
+  return found;
+}
+
+Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
+                                      std::span<const FileEntry> files,
+                                      const CompactOptions& options, size_t jobs) {
+  const bool sorting = !options.order.keys.empty();
+  LACUNA_ASSIGN(const Candidates found, FindCandidates(table, root, files, options, jobs));
+  CompactionLimits limits = options.limits;
+  if (sorting) limits.row_groups_max = kSortedInputRowGroupsMax;
+  std::vector<Merge> merges;
+  for (const std::vector<size_t>& group : PlanCompaction(files, found.keys, limits)) {
+    Merge merge;
+    for (const size_t place : group) {
+      merge.inputs.push_back(files[place]);
+      merge.bytes += files[place].size;
+      merge.sorts = merge.sorts || (sorting && files[place].rows > 0);
+    }
+    if (group.size() > 1 || (merge.sorts && found.sorted[group.front()] == 0))
+      merges.push_back(std::move(merge));
+  }
+  return merges;
+}
+
+// Parts go by the ids of the user's files, which differ from those of files that were sorted or
+// have lost rows.
+Result<std::vector<FileEntry>> AsPublished(Table& table, const format::Tree& tree,
+                                           std::vector<FileEntry> files) {
+  std::vector<std::string> names;
+  names.reserve(files.size());
+  for (const FileEntry& file : files) names.push_back(file.name);
+  LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, names));
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (const auto& named = found[i]) files[i].id = named->id;
+  }
+  return files;
 }
 
 Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& merges,
-                 uint64_t total_bytes, const Workspace& workspace) {
+                 uint64_t total_bytes, const SortOrder& order, const Workspace& workspace) {
   const uint64_t largest = std::ranges::max_element(merges, {}, &Merge::bytes)->bytes;
   const size_t at_once =
-      std::clamp<size_t>(kTemporaryBytesMax / largest, 1, std::min(workspace.jobs, merges.size()));
+      FilesAtOnce(merges.size(), largest * (order.keys.empty() ? 1 : 2), workspace.jobs);
+  RowEditor editor(workspace);
   std::atomic<uint64_t> done_bytes = 0;
   return ParallelFor(merges.size(), at_once, [&](size_t i) -> Status {
     Merge& merge = merges[i];
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(merge.inputs));
-    const auto merged = MergeFiles(table, footers, JoinParts(merge.inputs, footers),
-                                   workspace.jobs / at_once, workspace);
+    LACUNA_ASSIGN(const std::vector<FileEntry> parts, AsPublished(table, root.tree, merge.inputs));
+    const size_t threads = workspace.jobs / at_once;
+    const auto merged =
+        merge.sorts ? SortFiles(table, root, parts, footers, order, editor, threads, workspace)
+                    : MergeFiles(table, footers, JoinParts(parts, footers), threads, workspace);
     if (!merged.ok()) {
       return WithContext(
           std::format("merging {} to {}", merge.inputs.front().name, merge.inputs.back().name),
@@ -74,7 +124,8 @@ Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& mer
 // A rollback can bring back a dropped column, which the inputs might not have agreed on.
 bool OldColumnReturned(const format::Root& read, const format::Root& head) {
   return std::ranges::any_of(head.columns, [&](const format::Column& column) {
-    return column.added_at <= read.number && format::FindSameColumn(read.columns, column) == nullptr;
+    return column.added_at <= read.number &&
+           format::FindSameColumn(read.columns, column) == nullptr;
   });
 }
 
@@ -131,22 +182,21 @@ Result<std::optional<Draft>> DraftMerges(Table& table, const Snapshot& read,
 
 Result<Compacted> Compact(Table& table, const Snapshot& snapshot, std::span<const FileEntry> files,
                           const CompactOptions& options, const Workspace& workspace) {
-  LACUNA_ASSIGN(const std::vector<Digest> keys,
-                KeysOfSmallFiles(table, snapshot.root, files, options.limits, workspace.jobs));
+  if (!options.order.keys.empty()) {
+    LACUNA_TRY(
+        workspace.evaluator->ColumnsUsed({Clause::Kind::kOrder, options.order.keys,
+                                          ColumnsOfFile(snapshot.root.columns, {}, nullptr)}));
+  }
+  LACUNA_ASSIGN(std::vector<Merge> merges,
+                PlanMerges(table, snapshot.root, files, options, workspace.jobs));
   Compacted result{.outcome = {Outcome::Kind::kUnchanged, snapshot.version}};
-  std::vector<Merge> merges;
-  for (const std::vector<size_t>& group : PlanCompaction(files, keys, options.limits)) {
-    Merge& merge = merges.emplace_back();
-    for (const size_t place : group) {
-      merge.inputs.push_back(files[place]);
-      merge.bytes += files[place].size;
-    }
-    result.inputs += group.size();
+  for (const Merge& merge : merges) {
+    result.inputs += merge.inputs.size();
     result.outputs += 1;
     result.bytes += merge.bytes;
   }
   if (merges.empty() || options.dry_run) return result;
-  LACUNA_TRY(RunMerges(table, snapshot.root, merges, result.bytes, workspace));
+  LACUNA_TRY(RunMerges(table, snapshot.root, merges, result.bytes, options.order, workspace));
   LACUNA_ASSIGN(result.outcome,
                 Commit(table, NewCommitId(), [&](const std::optional<Snapshot>& head) {
                   return DraftMerges(table, snapshot, head, merges, result);

@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "publish/head/commit.h"
 #include "publish/merge/compaction_plan.h"
+#include "publish/rows/row_editor.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {
@@ -21,6 +22,7 @@ struct Compacted {
 
 struct CompactOptions {
   CompactionLimits limits;
+  SortOrder order;       // if it has keys, the rows of each output are sorted together
   bool dry_run = false;  // only count
 };
 

@@ -75,7 +75,8 @@ bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) 
       if (!text || text->empty() || ToLower(*text) == "null") return false;
       texts.emplace_back(*text);
     }
-    const bool agreed = column->type == "BIGINT" || column->type == "DATE" || column->type == "VARCHAR";
+    const bool agreed =
+        column->type == "BIGINT" || column->type == "DATE" || column->type == "VARCHAR";
     if (!agreed || InferPartitionType(texts) != column->type) return false;
   }
   return true;
@@ -126,17 +127,10 @@ class Exporter {
   }
 
   std::vector<ExportColumn> ColumnsOf(const FileEntry& file, const format::Footer* footer) const {
-    std::vector<ExportColumn> columns;
-    for (const Column& column : root_.columns) {
-      const format::PartitionValue* value = file.PartitionValueOf(column);
-      const bool from_folder = value != nullptr;
-      if (from_folder && keep_folders_) continue;
-      columns.push_back({column.name, column.type});
-      if (from_folder) columns.back().constant = value->text;
-      if (footer == nullptr) continue;
-      const auto source = columns.back().source = format::SupplyingColumn(file, *footer, column);
-      if (source) columns.back().source_type = footer->columns()[*source].type;
-    }
+    std::vector<ExportColumn> columns = ColumnsOfFile(root_.columns, file, footer);
+    // Folders are kept only if none is null.
+    if (keep_folders_)
+      std::erase_if(columns, [](const auto& column) { return column.constant.has_value(); });
     return columns;
   }
 
@@ -182,6 +176,19 @@ Status WriteAll(const Exporter& exporter, std::span<const FileEntry> files,
 }
 
 }  // namespace
+
+std::vector<ExportColumn> ColumnsOfFile(std::span<const Column> columns, const FileEntry& file,
+                                        const format::Footer* footer) {
+  std::vector<ExportColumn> found;
+  for (const Column& column : columns) {
+    ExportColumn& own = found.emplace_back(column.name, column.type);
+    if (const format::PartitionValue* value = file.PartitionValueOf(column))
+      own.constant = value->text;
+    if (footer != nullptr) own.source = format::SupplyingColumn(file, *footer, column);
+    if (own.source) own.source_type = footer->columns()[*own.source].type;
+  }
+  return found;
+}
 
 Status Export(Table& table, const format::Root& root, std::span<const FileEntry> files,
               const Path& folder, const Rewriter& rewrite, const Workspace& workspace) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/file.h"
 #include "base/result.h"
@@ -25,6 +26,11 @@ struct ExportColumn {
   std::optional<std::string> constant;  // a folder's value
   std::string source_type;              // as the input's seal has it
 };
+
+// Where a file has each of a version's columns. With no footer, none has a source.
+std::vector<ExportColumn> ColumnsOfFile(std::span<const format::Column> columns,
+                                        const format::FileEntry& file,
+                                        const format::Footer* footer);
 
 // Writes the rows of `input` as these columns: see query/inspect/rewrite.h. No input means no rows.
 using Rewriter = std::function<Status(const format::ByteSource* input,

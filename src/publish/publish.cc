@@ -15,6 +15,7 @@
 #include "publish/input/stage.h"
 #include "publish/input/table_formats.h"
 #include "publish/merge/merge_files.h"
+#include "publish/rows/deletion.h"
 #include "publish/sift.h"
 
 namespace lacuna::publish {
@@ -54,6 +55,9 @@ class Publication {
     change_.columns = request_.columns;
     change_.properties = request_.properties;
     change_.remarks = request_.remarks;
+    change_.delete_where = request_.delete_where;
+    change_.remover = &remover_;
+    LACUNA_TRY(ChooseOrder());
     change_.partition_types = request_.partition_types;
     if (!request_.if_latest.empty()) {
       LACUNA_ASSIGN(required_head_, table_.Resolve(request_.if_latest));
@@ -83,9 +87,10 @@ class Publication {
     return problems.ToStatus();
   }
 
-  // Fails if the table can't take the file, whatever the command's other files are.
-  Status CheckEarly(const StagedFile& file) const {
-    if (change_.replace_all || request_.amend) return {};
+  // Fails if the table can't take the file, whatever the command's other files are. False if the
+  // table is sure to have it.
+  Result<bool> CheckEarly(const StagedFile& file) const {
+    if (change_.replace_all || request_.amend || !change_.delete_where.empty()) return true;
     if (!removed_.contains(file.entry.name)) {
       LACUNA_ASSIGN(const auto found,
                     format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
@@ -94,15 +99,16 @@ class Publication {
         LACUNA_ASSIGN(const Arrivals arrivals,
                       SiftFiles(table_, start_.tree, alone, change_.removals));
         if (!arrivals.refused.empty()) return arrivals.refused.front().second;
-        if (arrivals.files.empty()) return {};
+        if (arrivals.files.empty()) return false;
       }
     }
-    if (!removed_.empty()) return {};  // The values that stand in its way may be leaving.
+    if (!removed_.empty()) return true;  // The values that stand in its way may be leaving.
     format::Root root = start_;
     SchemaChange schema(root, [](const format::Column&) { return true; });
     Problems judged_later;
     schema.Edit(change_.columns, {&file, 1}, judged_later);
-    return schema.Admit(file);
+    LACUNA_TRY(schema.Admit(file));
+    return true;
   }
 
   // The files that a commit on the head would add.
@@ -114,7 +120,11 @@ class Publication {
   }
 
   Status StageInputs(StageOptions options, Problems& problems) {
-    options.columns = start_.columns;
+    format::Root renamed = start_;
+    Problems judged_later;
+    SchemaChange(renamed, {}).Edit({.rename = change_.columns.rename}, {}, judged_later);
+    options.root = &renamed;
+    options.order = order_;
     LACUNA_ASSIGN(auto files, StageFiles(table_, inputs_, options, workspace_, problems));
     for (StagedFile& file : files) {
       const std::string source = file.source;
@@ -139,7 +149,10 @@ class Publication {
     if (earlier.expired) return {};
     LACUNA_ASSIGN(const Snapshot snapshot, table_.Open(earlier));
     LACUNA_ASSIGN(const bool same, Reflects(table_, snapshot.root, change_));
-    return same ? Status() : CommitIdInUse(earlier);
+    const auto where = snapshot.root.remarks.find(kWhereRemark);
+    const bool same_rows =
+        (where == snapshot.root.remarks.end() ? "" : where->second) == change_.delete_where;
+    return same && same_rows ? Status() : CommitIdInUse(earlier);
   }
 
   Status CheckStillApplied(const net::Version& earlier) const {
@@ -160,10 +173,13 @@ class Publication {
     for (const auto& [from, to] : request_.columns.rename) {
       out.String(std::format("--rename-column={}={}", from, to));
     }
+    if (!request_.delete_where.empty()) out.String("--delete-where=" + request_.delete_where);
     // With no files, these are all that tells one command from another.
     if (inputs_.empty() && request_.staged_lists.empty()) {
       for (const auto& [name, type] : request_.partition_types) out.String(name + "=" + type);
       for (const auto& [key, value] : request_.properties) out.String(key + "=" + value);
+      if (request_.sort_by || request_.row_group_rows != 0)
+        out.String("--sort-by=" + order_.Text());
     }
     out.U8(request_.replace_all ? 1 : 0);
     return Sha256(out.view());
@@ -173,7 +189,7 @@ class Publication {
     ByteWriter out;
     for (const StagedFile& file : change_.files) {
       out.String(file.entry.name);
-      out.Hash(file.entry.id);
+      out.Hash(file.published_id());
       for (const auto& value : file.entry.partition) out.String(value.text.value_or(""));
     }
     return Sha256(out.view());
@@ -185,16 +201,39 @@ class Publication {
     out.String(table_.name());
     for (const Path& path : request_.paths) out.String(AbsolutePath(path).native());
     out.Raw(request_.inputs_source);
+    out.Raw(order_.Text());
     return Sha256(out.view());
   }
 
   // Until this is called, drafts name split files that nobody has written.
-  void StartWriting() { writing_ = true; }
+  void StartWriting() {
+    writing_ = true;
+    remover_.StartWriting();
+  }
 
+  bool sorts() const { return !order_.keys.empty(); }
   const std::optional<Snapshot>& head() const { return head_; }
   const std::vector<StagedFile>& files() const { return change_.files; }
 
  private:
+  Status ChooseOrder() {
+    const SortOrder known = SortOrder::Of(start_.properties);
+    order_ = known;
+    // A list that was staged with --sort-by speaks for the command that staged it.
+    for (const StagedFile& file : change_.files) {
+      if (!file.order.keys.empty()) order_ = file.order;
+    }
+    order_.keys = request_.sort_by.value_or(order_.keys);
+    if (order_.keys.empty() && request_.row_group_rows != 0) {
+      return Fail(Code::kInvalid, "no_order",
+                  "the table has no order, so --row-group-rows needs --sort-by");
+    }
+    if (order_.keys.empty() || request_.row_group_rows != 0)
+      order_.row_group_rows = request_.row_group_rows;
+    if (order_ != known) change_.properties.merge(order_.Properties());
+    return {};
+  }
+
   Status FindInputs() {
     LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base));
     for (const std::string& note : NotesOn(found)) workspace_.note(note);
@@ -229,8 +268,8 @@ class Publication {
   }
 
   Status Include(StagedFile file) {
-    const auto [earlier, first] = included_.emplace(file.entry.name, file.entry.id);
-    if (earlier->second != file.entry.id) {
+    const auto [earlier, first] = included_.emplace(file.entry.name, file.published_id());
+    if (earlier->second != file.published_id()) {
       return Fail(Code::kInvalid, "duplicate_name",
                   "two different files are staged under the name '{}'; stage them with --base",
                   file.entry.name);
@@ -270,6 +309,17 @@ class Publication {
   // Results are kept, since a commit may be drafted many times.
   Result<format::FooterPtr> Split(const format::FileEntry& merged, std::span<const Part> parts) {
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers({&merged, 1}));
+    if (IsMixed(*footers.front())) {
+      if (!writing_) return remover_.RemoveParts(footers.front(), parts);
+      ByteWriter key;
+      key.Hash(merged.id);
+      for (const Part& part : parts) key.String(part.name);
+      format::FooterPtr& written = splits_[Sha256(key.view())];
+      if (!written) {
+        LACUNA_ASSIGN(written, remover_.RemoveParts(footers.front(), parts));
+      }
+      return written;
+    }
     LACUNA_ASSIGN(const format::MergeOptions options, LeaveOutParts(*footers.front(), parts));
     if (options.omitted.size() == merged.row_groups) return format::FooterPtr();
     LACUNA_ASSIGN(format::FooterPtr planned, format::MergeFooters(footers, options));
@@ -300,7 +350,9 @@ class Publication {
   std::set<std::string> removed_;
   std::unordered_map<std::string, Digest> included_;
   bool writing_ = false;
-  std::unordered_map<Digest, format::FooterPtr> splits_;  // by the id that was planned
+  std::unordered_map<Digest, format::FooterPtr> splits_;  // by what was planned
+  RowRemover remover_{table_, workspace_};
+  SortOrder order_;
   Change change_;
 };
 
@@ -325,9 +377,10 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
   ResumeLog log(workspace, table.name(), publication.PathsDigest());
   const auto should_upload = [&](const StagedFile& file) -> Result<bool> {
     if (retry) return !earlier;
-    LACUNA_TRY(publication.CheckEarly(file));
-    // Even if the table has it: it may be removed and freed before the commit.
-    return true;
+    LACUNA_ASSIGN(const bool is_new, publication.CheckEarly(file));
+    // Even if the table has it: it may be removed and freed before the commit. That is too rare to
+    // pay for sorting a whole lake again, and an origin then refuses the commit.
+    return is_new || !publication.sorts();
   };
   Problems bad_files;
   LACUNA_TRY(publication.StageInputs({.should_upload = should_upload, .log = &log}, bad_files));

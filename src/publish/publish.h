@@ -27,6 +27,10 @@ struct PublishRequest {
   std::vector<Path> staged_lists;   // written by Stage(), perhaps on other machines
   std::vector<std::string> remove;  // a name that ends in '/' stands for every file below it
   bool split_compacted = false;     // remove a merged file's rows by copying the rest
+  std::string delete_where;         // see Change
+  // In place of the table's order, which it then becomes. With no keys, the table has none.
+  std::optional<std::string> sort_by;
+  uint64_t row_group_rows = 0;  // likewise, unless it is 0
   bool replace_all = false;
   bool allow_duplicates = false;  // see Change
   bool plain_files = false;       // take files even from a table format's folder

@@ -14,7 +14,7 @@ using format::NamedFile;
 
 constexpr size_t kDoublesNamedMax = 5;
 
-Published PublishedAs(const StagedFile& file) { return {file.entry.name, file.entry.id}; }
+Published PublishedAs(const StagedFile& file) { return {file.entry.name, file.published_id()}; }
 
 bool SameFile(const StagedFile& file, const NamedFile& named) {
   const auto contradicted = [&](const format::PartitionValue& ours) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -13,6 +14,8 @@
 
 namespace lacuna::publish {
 
+class Evaluator;
+
 // The functions may be called from several threads at once.
 struct Workspace {
   // Decodes a whole file with the engine: see query/inspect/inspect.h.
@@ -21,13 +24,15 @@ struct Workspace {
       inspect;
   // Fails unless hosts can query a table with these columns: see query/inspect/bind.h.
   std::function<Status(std::span<const format::Column>)> bind;
+  std::shared_ptr<Evaluator> evaluator;  // see rows/evaluator.h
   std::function<void(uint64_t done_bytes, uint64_t total_bytes)> progress = [](uint64_t, uint64_t) {
   };
   // Something that the user should know, though nothing has failed.
   std::function<void(const std::string&)> note = [](const std::string&) {};
-  size_t jobs = 1;  // files in hand at once
-  Path state_dir;   // for local_state.h; one for each tier
-  Path temp_dir;    // for the files that a compaction makes
+  size_t jobs = 1;           // files in hand at once
+  Path state_dir;            // for local_state.h; one for each tier
+  Path temp_dir;             // for the files that a command makes
+  uint64_t sort_memory = 0;  // bytes, for all the rows that are being moved at once
 };
 
 }  // namespace lacuna::publish

@@ -13,7 +13,6 @@ namespace {
 
 using Record = format::Page::Name;
 
-constexpr std::string_view kNotePrefix = "sync/";
 constexpr size_t kNoteBytes = 12;
 constexpr int kMergesMax = 1000;
 
@@ -52,7 +51,8 @@ Result<Difference> Difference::Load(publish::Table& table, const format::Tree& t
       holder = absorber_of(*holder);
     }
     if (holder == nullptr) continue;
-    const auto note = by_name.find(format::NoteName(std::string(kNotePrefix) + record.name));
+    const auto note =
+        by_name.find(format::NoteName(std::string(publish::kSyncNotePrefix) + record.name));
     difference.files_[record.name] = {record.id, holder->name, holder->id,
                                       note == by_name.end() ? "" : note->second->absorber_name};
   }
@@ -85,8 +85,8 @@ std::vector<publish::InputFile> Difference::Compare(std::vector<publish::InputFi
 bool Difference::Complete(publish::Change& change, bool keep_equal) {
   for (const publish::StagedFile& file : change.files) {
     const std::string& name = file.entry.name;
-    const Digest& id = file.entry.id;
-    change.index_notes[std::string(kNotePrefix) + name] = NoteOn(file.stamp, id);
+    const Digest& id = file.published_id();
+    change.index_notes[std::string(publish::kSyncNotePrefix) + name] = NoteOn(file.stamp, id);
     if (const auto known = files_.find(name); known != files_.end() && keep_equal) {
       known->second.stays = known->second.id == id;
     }

@@ -125,7 +125,7 @@ def test_a_flag_beats_the_named_file_which_beats_the_default_one(tmp_path):
 )
 def test_a_remove_list_is_read_however_it_was_saved(shared_cluster, tmp_path, encoding, end):
     table = encoding.replace("-", "_")
-    files = [write(tmp_path / name, x=[1]) for name in ("é 1.parquet", "b.parquet", "c.parquet")]
+    files = [write(tmp_path / name, x=[name]) for name in ("é 1.parquet", "b.parquet", "c.parquet")]
     shared_cluster.publish(table, *files)
     listed = tmp_path / "old.txt"
     listed.write_bytes(end.join(["é 1.parquet", " ", "b.parquet \t", ""]).encode(encoding))

@@ -106,7 +106,7 @@ def test_a_query_ahead_of_a_floor_that_moved_under_it_is_not_run_again(cluster):
         relay.spoil["ranges"] = wait_at_a_gate
         behind = pool.submit(cluster.host.query, f"SELECT ({COUNT}), sum(a) FROM u")
         behind_gate = gates.get(timeout=30)
-        tokens = [publish(cluster, part, table="t") for _ in range(3)]
+        tokens = [publish(cluster, part, "--allow-duplicates") for _ in range(3)]
         ahead = pool.submit(cluster.host.query, SUM)
         ahead_gate = gates.get(timeout=30)
         relay.spoil.clear()
@@ -144,7 +144,9 @@ def test_a_server_with_a_hosts_certificate_cannot_vouch_for_a_head(cluster):
 def test_releases_stay_in_order_while_publishes_race_with_queries(cluster):
     publish(cluster, numbers(1))
     with ThreadPoolExecutor() as pool:
-        publishing = pool.submit(lambda: [publish(cluster, numbers(1)) for _ in range(12)])
+        publishing = pool.submit(
+            lambda: [publish(cluster, numbers(1, seed=n + 1)) for n in range(12)]
+        )
 
         def ask():
             replies = []
@@ -231,7 +233,7 @@ def test_origins_that_go_back_in_time_are_stale_until_a_user_accepts(cluster, tm
     assert refusal(host.query(SUM)) == ("stale", "head_behind")
     second = publish(cluster, other)
     assert refusal(host.query(SUM)) == ("stale", "history_diverged")
-    third = publish(cluster, other)
+    third = publish(cluster, other, "--allow-duplicates")
     assert refusal(host.query(SUM)) == ("stale", "history_diverged")
     assert host.rows(SUM, at=floor) == sum_of(base, lost)
 
@@ -250,7 +252,7 @@ def test_another_table_of_the_same_name_is_stale(cluster):
     cluster.origin.start()
     assert refusal(cluster.host.query(COUNT)) == ("stale", "head_behind")
     for _ in range(2):
-        publish(cluster, numbers(2))
+        publish(cluster, numbers(2), "--allow-duplicates")
     assert refusal(cluster.host.query(COUNT)) == ("stale", "table_replaced")
     cluster.host.run("accept-history", "t")
     assert cluster.host.rows(COUNT) == [[40_000]]

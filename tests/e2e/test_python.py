@@ -179,7 +179,7 @@ def test_a_snapshot_pins_nests_and_travels(shared_cluster, host, tmp_path):
 
     first = publish(shared_cluster, numbers(1), table="study")
     with host.snapshot("Study") as snapshot:
-        publish(shared_cluster, numbers(1), table="study")
+        publish(shared_cluster, numbers(1, seed=1), table="study")
         assert snapshot.versions == {"study": first}
         assert (count(), count(at="study@2")) == (1, 2)
         with ThreadPoolExecutor() as pool:

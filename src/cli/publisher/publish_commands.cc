@@ -23,6 +23,8 @@ struct PublishArguments : TableArguments {
   std::vector<std::string> partition_types;
   std::vector<std::string> renames;
   Path stage;
+  publish::SortOrder sort;
+  bool no_sort = false;
   bool dry_run = false;
 };
 
@@ -36,7 +38,7 @@ Status Deliver(Session& session, const publish::Receipt& receipt, bool json) {
     session.Tell(std::format("an earlier attempt already made this commit, as version {}",
                              receipt.outcome.version.token.number));
   } else if (receipt.outcome.kind == Outcome::Kind::kUnchanged) {
-    session.Tell("the table already has these files and columns, so no version was made");
+    session.Tell("the table is already as asked, so no version was made");
   }
   LACUNA_TRY(PrintOutcome(session, receipt.outcome, json));
   receipt.pending.Settle(session.table(), session.workspace(), receipt.outcome);
@@ -111,9 +113,12 @@ Status RunPublish(Session& session, PublishArguments& arguments) {
   for (const std::string& text : arguments.renames) {
     LACUNA_ASSIGN(request.columns.rename.emplace_back(), ReadRename(text));
   }
+  if (arguments.no_sort || !arguments.sort.keys.empty()) request.sort_by = arguments.sort.keys;
+  request.row_group_rows = arguments.sort.row_group_rows;
   const bool needs_no_file =
       !request.replace_all &&
-      !(request.remove.empty() && request.columns.empty() && arguments.partition_types.empty());
+      !(request.remove.empty() && request.columns.empty() && arguments.partition_types.empty() &&
+        request.delete_where.empty() && !request.sort_by && request.row_group_rows == 0);
   if (request.paths.empty() && request.staged_lists.empty() && !needs_no_file) {
     throw CLI::RequiredError("PATH");  // CLI11 turns this into a usage error.
   }
@@ -179,9 +184,20 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   command.add_flag(
       "--plain-files", request.plain_files,
       "Take files of a Delta, Iceberg or Hudi table as they are, deleted rows and all");
+  CLI::Option* sort_by = AddSortOptions(command, arguments.sort,
+                                        "Sort each file's rows, in this publish and later ones");
+  command
+      .add_flag("--no-sort", arguments.no_sort,
+                "Stop sorting files, in this publish and later ones")
+      ->excludes(sort_by);
+  CLI::Option* delete_where =
+      AddValue(command, "--delete-where", "SQL", request.delete_where,
+               "Delete the rows for which this condition holds, before adding any file")
+          ->excludes(remove, remove_list, replace_all);
   CLI::Option* id = AddIdOption(command, request.commit_id);
   CLI::Option* based_on = AddValue(command, "--based-on", "VERSION", request.based_on,
-                                   "Fail if what is being replaced has changed since this version");
+                                   "Fail if what is being replaced has changed since this version")
+                              ->excludes(delete_where);
   CLI::Option* if_latest = AddValue(command, "--if-latest", "VERSION", request.if_latest,
                                     "Fail if anything at all was committed after this version");
   AddValue(command, "--base", "DIR", request.base, "Name files by their paths below this folder");
@@ -194,7 +210,7 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
            "Upload the files and write a list of them, to be committed with --staged")
       ->needs(paths)
       ->excludes(remove, remove_list, replace_all, drop, add, rename, duplicates, id, based_on,
-                 if_latest, types, dry_run);
+                 if_latest, types, delete_where, dry_run);
 }
 
 void AddPublish(CLI::App& app) {
@@ -204,6 +220,8 @@ void AddPublish(CLI::App& app) {
       "lacuna publish ticks 2027-01-05T09.parquet\n"
       "lacuna publish ticks lake/ --dry-run\n"
       "lacuna publish ticks fixed/09.parquet --remove 09.parquet\n"
+      "lacuna publish ticks 2027-01-05T10.parquet --sort-by sym,ts\n"
+      "lacuna publish ticks --delete-where \"sym = 'TEST'\"\n"
       "lacuna publish ticks sorted/ --remove-list old.txt --based-on ticks@41\n"
       "lacuna publish ticks lake/2026 --base lake --stage 2026.staged\n"
       "lacuna publish ticks --staged 2025.staged --staged 2026.staged --id import-1",
@@ -211,6 +229,7 @@ void AddPublish(CLI::App& app) {
   AddPublishOptions(command, *arguments);
   AddJobsSetting(command, *arguments);
   AddTempDirSetting(command, *arguments);
+  AddSortMemorySetting(command, *arguments);
   AddStateDirSetting(command, *arguments);
 }
 

@@ -13,6 +13,7 @@
 #include "format/token.h"
 #include "format/tree/tree.h"
 #include "query/inspect/bind.h"
+#include "query/inspect/evaluator.h"
 #include "query/inspect/filter.h"
 #include "query/inspect/inspect.h"
 
@@ -52,6 +53,10 @@ Session::Session(const TableArguments& arguments, const net::TierOptions& option
   workspace_.jobs = arguments.jobs;
   workspace_.state_dir = arguments.state_dir;
   workspace_.temp_dir = arguments.temp_dir.empty() ? DefaultTempDir() : arguments.temp_dir;
+  // The engine sorts the keys while the rows are moved, and each gets half.
+  workspace_.sort_memory = arguments.sort_memory / 2;
+  workspace_.evaluator =
+      query::MakeEvaluator(arguments.jobs, arguments.sort_memory / 2, workspace_.temp_dir);
 }
 
 void Session::Tell(const std::string& text) {
@@ -117,6 +122,27 @@ void AddStateDirSetting(CLI::App& command, TableArguments& arguments) {
 void AddTempDirSetting(CLI::App& command, TableArguments& arguments) {
   Setting(command, "temp-dir", arguments.temp_dir,
           "Where files are downloaded, mended and merged (default: $TMPDIR, or /var/tmp)");
+}
+
+void AddSortMemorySetting(CLI::App& command, TableArguments& arguments) {
+  Setting(command, "sort-memory", arguments.sort_memory,
+          "Memory for sorting, beyond which it uses the disk (default: 1 GiB)")
+      ->transform(AsSize())
+      ->check(CLI::Range(uint64_t{64'000'000}, uint64_t{1} << 50).description("at least 64M"));
+}
+
+CLI::Option* AddSortOptions(CLI::App& command, publish::SortOrder& order, const std::string& help) {
+  CLI::Option* keys =
+      command
+          .add_option("--sort-by", order.keys,
+                      help + ". A key is a column or an expression, as in ORDER BY")
+          ->type_name("KEY,KEY")
+          ->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; });
+  command
+      .add_option("--row-group-rows", order.row_group_rows,
+                  "In a sorted file (default: chosen for each file)")
+      ->check(CLI::Range(1, 100'000'000));
+  return keys;
 }
 
 void AddVersionOption(CLI::App& command, std::string& version) {

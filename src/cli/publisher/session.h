@@ -11,6 +11,7 @@
 #include "cli/connection.h"
 #include "cli/progress.h"
 #include "publish/head/table.h"
+#include "publish/rows/sort_order.h"
 #include "publish/workspace.h"
 
 namespace lacuna::cli {
@@ -23,6 +24,7 @@ struct TableArguments {
   size_t jobs = CoreCount();
   Path state_dir;
   Path temp_dir;
+  uint64_t sort_memory = uint64_t{1} << 30;
 };
 
 // Some of the files of one version.
@@ -68,6 +70,9 @@ CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::str
 void AddJobsSetting(CLI::App& command, TableArguments& arguments);
 void AddStateDirSetting(CLI::App& command, TableArguments& arguments);
 void AddTempDirSetting(CLI::App& command, TableArguments& arguments);
+void AddSortMemorySetting(CLI::App& command, TableArguments& arguments);
+// --sort-by, which it returns, and --row-group-rows.
+CLI::Option* AddSortOptions(CLI::App& command, publish::SortOrder& order, const std::string& help);
 void AddVersionOption(CLI::App& command, std::string& version);
 void AddFileFilterOptions(CLI::App& command, FileSelection& selection);
 

@@ -39,7 +39,9 @@ Status RunCompact(Session& session, const CompactArguments& arguments) {
       const publish::Compacted done,
       publish::Compact(session.table(), head, files, arguments.options, session.workspace()));
   if (done.outputs == 0) {
-    session.Tell("there are no small files to merge, so no version was made");
+    session.Tell(std::format(
+        "there are no {}, so no version was made",
+        arguments.options.order.keys.empty() ? "small files to merge" : "files left to sort"));
   } else {
     session.Tell(std::format("{} {} ({}) into {}",
                              arguments.options.dry_run ? "would merge" : "merged",
@@ -112,6 +114,7 @@ void AddCompact(CLI::App& app) {
       app, "compact", "Merge small files, so that hosts keep the chunks they hold; print the token",
       "lacuna compact ticks\n"
       "lacuna compact ticks --where \"ts >= '2027-01-05' AND ts < '2027-01-06'\"\n"
+      "lacuna compact ticks --sort-by sym,ts --max-size 8G\n"
       "lacuna compact ticks --prefix date=2027-01-05/ --dry-run",
       *arguments, [arguments](Session& session) { return RunCompact(session, *arguments); });
   AddFileFilterOptions(command, arguments->selection);
@@ -121,9 +124,14 @@ void AddCompact(CLI::App& app) {
       ->check(CLI::Range(2, 32767));
   command.add_option("--max-size", limits.bytes_max, "Of a merged file (default: 1 GiB)")
       ->transform(AsSize());
+  CLI::Option* sort_by =
+      AddSortOptions(command, arguments->options.order,
+                     "Sort the rows of each merged file together; hosts then fetch them again");
+  command.get_option("--row-group-rows")->needs(sort_by);
   command.add_flag("--dry-run", arguments->options.dry_run, "Only say what would be merged");
   AddJobsSetting(command, *arguments);
   AddTempDirSetting(command, *arguments);
+  AddSortMemorySetting(command, *arguments);
 }
 
 void AddExpire(CLI::App& app) {

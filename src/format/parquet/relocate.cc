@@ -43,13 +43,18 @@ void WriteMovedMetadata(std::string_view encoded, const ByteRange& range, uint64
 }  // namespace
 
 void AppendMovedChunk(const Footer& footer, uint32_t index, uint64_t offset, std::string& out) {
+  AppendMovedChunk(footer.chunk_thrift(index), footer.chunk_range(index), offset, out);
+}
+
+void AppendMovedChunk(std::string_view encoded, const ByteRange& range, uint64_t offset,
+                      std::string& out) {
   thrift::Writer writer(out);
-  thrift::Reader reader(footer.chunk_thrift(index));
+  thrift::Reader reader(encoded);
   for (Field field; reader.NextWholeField(field);) {
     if (field.id == column_chunk::kFileOffset) {
       writer.I64(field.id, 0);  // Deprecated: the format now asks for 0.
     } else if (field.id == column_chunk::kMetadata && field.type == thrift::Type::kStruct) {
-      WriteMovedMetadata(field.value, footer.chunk_range(index), offset, writer.Struct(field.id));
+      WriteMovedMetadata(field.value, range, offset, writer.Struct(field.id));
     } else if (field.id < column_chunk::kOffsetIndexOffset ||
                (field.id > column_chunk::kColumnIndexLength && field.id != kExtensionField)) {
       writer.Copy(field);

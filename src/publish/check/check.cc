@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "mend/mend.h"
+#include "publish/change.h"
 #include "publish/check/doubles.h"
 #include "publish/columns/case_twins.h"
 #include "publish/columns/partition.h"
@@ -54,7 +55,8 @@ std::optional<std::string_view> TableFormatOf(const format::Footer& footer) {
   return std::nullopt;
 }
 
-std::vector<Suspicion> SuspectFooter(const format::Root& root, const format::Footer& footer) {
+std::vector<Suspicion> SuspectFooter(const format::Root& root, const format::Footer& footer,
+                                     bool synced) {
   std::vector<Suspicion> found;
   if (const std::optional<std::string> twins = FindCaseTwins(footer)) {
     found.push_back({"case_twins", "",
@@ -63,8 +65,6 @@ std::vector<Suspicion> SuspectFooter(const format::Root& root, const format::Foo
                                  *twins),
                      "rename one of them in the originals, and publish those again with --remove"});
   }
-  const bool synced = std::ranges::any_of(
-      root.properties, [](const auto& property) { return property.first.starts_with("sync"); });
   if (const auto format = TableFormatOf(footer); format && !synced) {
     found.push_back({"table_format", "",
                      std::format("it comes from a {} table, which may have deleted or replaced "
@@ -94,6 +94,7 @@ format::ByteSource BytesOf(Table& table, const format::Footer& footer) {
 
 Status CheckFiles(Table& table, const format::Root& root, std::span<const FileEntry> files,
                   const Workspace& workspace, std::vector<Finding>& findings) {
+  LACUNA_ASSIGN(const bool synced, IsSynced(table, root.tree));
   uint64_t total_bytes = 0;
   for (const FileEntry& file : files) total_bytes += file.footer_size;
   std::atomic<uint64_t> done_bytes = 0;
@@ -108,7 +109,7 @@ Status CheckFiles(Table& table, const format::Root& root, std::span<const FileEn
           const auto misread = mend::FindMisreadings(BytesOf(table, *footers[i]), *footers[i]);
           if (!misread.ok()) return WithContext(some[i].name, misread.error());
           std::vector<Suspicion>& all = found[(batch * step) + i] =
-              SuspectFooter(root, *footers[i]);
+              SuspectFooter(root, *footers[i], synced);
           for (const std::string& what : *misread) {
             all.push_back({"misread_values", "", what, PublishAgain(table, some[i], *footers[i])});
           }

@@ -86,6 +86,7 @@ Result<bool> HasRows(Table& table, const std::string& name, const format::NamedF
   const std::vector<Part> parts = PartsOf(*footers.front());
   const auto part = std::ranges::find(parts, name, &Part::name);
   if (part == parts.end()) return true;
+  if (IsMixed(*footers.front())) return part->row_groups > 0;
   for (uint32_t i = 0; i < part->row_groups; ++i) {
     if (footers.front()->rows(part->first_row_group + i) > 0) return true;
   }

@@ -14,6 +14,8 @@
 #include "publish/columns/case_twins.h"
 #include "publish/columns/partition.h"
 #include "publish/columns/second_reading.h"
+#include "publish/merge/parts.h"
+#include "publish/rows/row_editor.h"
 #include "publish/temporary.h"
 
 namespace lacuna::publish {
@@ -142,14 +144,36 @@ class Stager {
     if (!accepted(Name(input, staged))) return {};
     const Result<bool> upload = options_.should_upload(staged);
     if (!accepted(upload.status())) return {};
+    SealedFile sealed{data, *footer};
+    const Result<EditedFile> sorted = Sort(sealed, *upload, staged);
+    if (!accepted(sorted.status())) return {};
+    if (sorted->file) sealed = sorted->sealed;
     if (*upload) {
-      const Status sent = Upload(table_, data, **footer);
+      const Status sent = Upload(table_, sealed.bytes, *sealed.footer);
       if (!accepted({})) return {};
       if (!sent.ok()) return WithContext(input.path.native(), sent.error());
       if (options_.log != nullptr) options_.log->Add(staged);
     }
     result = std::move(staged);
     return {};
+  }
+
+  // Has no file if there is nothing to do. Otherwise `staged` comes to describe the sorted one.
+  Result<EditedFile> Sort(const SealedFile& input, bool wanted, StagedFile& staged) {
+    if (options_.order.keys.empty() || input.footer->rows() == 0) return EditedFile();
+    auto columns = KeyColumns(*options_.root, input.footer->columns(), staged.entry.partition);
+    LACUNA_TRY(
+        workspace_.evaluator->ColumnsUsed({Clause::Kind::kOrder, options_.order.keys, columns}));
+    if (!wanted) return EditedFile();
+    LACUNA_ASSIGN(EditedFile sorted,
+                  editor_.Sort(input, options_.order, std::move(columns), {{kPartsKey, ""}}));
+    format::FileEntry entry = DescribeByPlace(*sorted.sealed.footer);
+    entry.name = std::move(staged.entry.name);
+    entry.partition = std::move(staged.entry.partition);
+    staged.order = options_.order;
+    staged.unsorted_id = std::exchange(staged.entry, std::move(entry)).id;
+    AddSecondReadings(*sorted.sealed.footer, sorted.facts, staged);
+    return sorted;
   }
 
   // Threads go to files in proportion to their size, so that one huge file uses them all.
@@ -186,7 +210,8 @@ class Stager {
   Status Name(const InputFile& input, StagedFile& file) const {
     LACUNA_TRY(format::CheckFileName(input.name));
     file.entry.name = input.name;
-    LACUNA_ASSIGN(file.entry.partition, PartitionOfInput(input, *file.schema, options_.columns));
+    LACUNA_ASSIGN(file.entry.partition,
+                  PartitionOfInput(input, *file.schema, options_.root->columns));
     return {};
   }
 
@@ -212,6 +237,7 @@ class Stager {
   Problems& problems_;
   std::vector<std::optional<StagedFile>> staged_;
   SchemaPool schemas_;
+  RowEditor editor_{workspace_};
   uint64_t total_bytes_ = 0;
   std::atomic<uint64_t> read_bytes_ = 0;
   std::mutex notes_mutex_;

@@ -17,8 +17,9 @@
 namespace lacuna::publish {
 
 struct StageOptions {
-  // The table's columns, whose `column=value` folders count even above a file's name.
-  std::span<const format::Column> columns;
+  // The table, whose `column=value` folders count even above a file's name.
+  const format::Root* root = nullptr;
+  SortOrder order;  // for the files that are uploaded
   // Says whether to upload a sealed file, or refuses it. Called from several threads.
   std::function<Result<bool>(const StagedFile&)> should_upload;
   // Look at every file, rather than stop at the first bad one.

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::string_view kMagic = "LCNSTG01";
 
-enum class Record : uint8_t { kTable = 1, kSchema = 2, kFile = 3, kEnd = 4 };
+enum class Record : uint8_t { kTable = 1, kSchema = 2, kFile = 3, kEnd = 4, kSortedFile = 5 };
 
 std::string Frame(Record kind, std::string_view payload) {
   ByteWriter out;
@@ -41,6 +41,11 @@ std::string EncodeFile(const StagedFile& file) {
   out.U64(file.stamp.size);
   out.U64(static_cast<uint64_t>(file.stamp.modified_nanos));
   out.U64(static_cast<uint64_t>(file.stamp.changed_nanos));
+  if (!file.order.keys.empty()) {
+    out.String(file.order.keys);
+    out.Varint(file.order.row_group_rows);
+    out.Hash(file.unsorted_id);
+  }
   return out.Take();
 }
 
@@ -69,7 +74,8 @@ class Decoder {
       case Record::kSchema:
         return TakeSchema(payload);
       case Record::kFile:
-        return TakeFile(payload);
+      case Record::kSortedFile:
+        return TakeFile(kind, payload);
       case Record::kEnd:
         list_.complete = true;
         return true;
@@ -89,7 +95,7 @@ class Decoder {
     return in.done();
   }
 
-  bool TakeFile(std::string_view payload) {
+  bool TakeFile(Record kind, std::string_view payload) {
     ByteReader in(payload);
     StagedFile file;
     file.schema = schemas_[in.Hash()];
@@ -97,6 +103,10 @@ class Decoder {
     file.source = in.String();
     file.stamp = {in.U64(), in.U64(), static_cast<int64_t>(in.U64()),
                   static_cast<int64_t>(in.U64())};
+    if (kind == Record::kSortedFile) {
+      file.order = {std::string(in.String()), in.Varint()};
+      file.unsorted_id = in.Hash();
+    }
     if (!in.done() || !file.schema) return false;
     list_.files.push_back(std::move(file));
     return true;
@@ -124,7 +134,7 @@ std::string StagedListEncoder::Begin(std::string_view table) {
 std::string StagedListEncoder::Add(const StagedFile& file) {
   const bool first = schemas_written_.insert(file.schema->digest).second;
   return (first ? Frame(Record::kSchema, EncodeColumns(file.schema->columns)) : "") +
-         Frame(Record::kFile, EncodeFile(file));
+         Frame(file.order.keys.empty() ? Record::kFile : Record::kSortedFile, EncodeFile(file));
 }
 
 std::string StagedListEncoder::End() { return Frame(Record::kEnd, ""); }

@@ -14,6 +14,7 @@
 #include "format/file_entry.h"
 #include "format/seal.h"
 #include "publish/input/input_files.h"
+#include "publish/rows/sort_order.h"
 
 namespace lacuna::publish {
 
@@ -41,6 +42,12 @@ struct StagedFile {
   std::shared_ptr<const FileSchema> schema;
   Path source;  // absolute
   FileStamp stamp;
+  // If its rows were sorted: how, and the id that the user's file would have had as it was.
+  SortOrder order;
+  Digest unsorted_id;
+
+  // Names, retries and duplicates go by this.
+  const Digest& published_id() const { return order.keys.empty() ? entry.id : unsorted_id; }
 };
 
 // A list is Begin(), then Add() for each file, then End(). Not thread-safe.

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "format/merge.h"
+#include "publish/merge/parts.h"
 
 namespace lacuna::publish {
 namespace {
@@ -37,6 +38,7 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
   ByteWriter out;
   out.Hash(format::MergeKey(footer));
   out.String(PartitionKey(file));
+  out.String(IsMixed(footer) ? file.name : "");
   // An output has one `written_at`, so each of its columns must mean the same in all of its rows.
   for (const format::Column& column : columns) {
     const std::optional<uint32_t> supplier = format::SupplyingColumn(file, footer, column);
@@ -48,19 +50,20 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
 }
 
 std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntry> files,
-                                                std::span<const Digest> keys,
+                                                std::span<const std::optional<Digest>> keys,
                                                 const CompactionLimits& limits) {
   std::vector<std::vector<size_t>> groups;
   std::map<std::string, std::map<Digest, OpenGroup>> open_by_partition;
   for (size_t place = 0; place < files.size(); ++place) {
     const format::FileEntry& file = files[place];
     std::map<Digest, OpenGroup>& open = open_by_partition[PartitionKey(file)];
-    if (!IsSmall(file, limits)) {
+    const std::optional<Digest>& key = keys[place];
+    if (!key) {
       open.clear();
       continue;
     }
-    const bool first = !open.contains(keys[place]);
-    OpenGroup& group = open[keys[place]];
+    const bool first = !open.contains(*key);
+    OpenGroup& group = open[*key];
     if (first || group.row_groups + file.row_groups > limits.row_groups_max ||
         group.bytes + file.size > limits.bytes_max) {
       group = {.index = groups.size()};
@@ -70,7 +73,6 @@ std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntr
     group.row_groups += file.row_groups;
     group.bytes += file.size;
   }
-  std::erase_if(groups, [](const std::vector<size_t>& group) { return group.size() < 2; });
   return groups;
 }
 

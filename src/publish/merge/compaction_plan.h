@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -22,15 +23,16 @@ struct CompactionLimits {
 bool IsSmall(const format::FileEntry& file, const CompactionLimits& limits);
 
 // Equal for files that can be merged without changing any answer: their Parquet schemas and
-// folder values are the same, and the same ones of their columns are in the table.
+// folder values are the same, and the same ones of their columns are in the table. A file whose
+// parts' rows are mixed merges with no other.
 Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& footer,
                         std::span<const format::Column> columns);
 
-// Groups of two or more small files with equal keys, as ascending places in `files`. No group
-// spans a large file of its own partition, so that each covers a narrow range of time. Only the
-// keys of small files are looked at.
+// Groups of candidates with equal keys, as ascending places in `files`. A file with no key is no
+// candidate, and no group spans one of its own partition, so that each covers a narrow range of
+// time.
 std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntry> files,
-                                                std::span<const Digest> keys,
+                                                std::span<const std::optional<Digest>> keys,
                                                 const CompactionLimits& limits);
 
 }  // namespace lacuna::publish

@@ -14,20 +14,20 @@ using Groups = std::vector<std::vector<size_t>>;
 // One letter a file: its key, or '#' for a large one.
 Groups Plan(std::string_view letters, uint64_t row_groups_max) {
   std::vector<format::FileEntry> files;
-  std::vector<Digest> keys;
+  std::vector<std::optional<Digest>> keys;
   for (const char letter : letters) {
     files.push_back({.size = 100, .row_groups = letter == '#' ? row_groups_max : 2});
-    keys.push_back(Sha256({&letter, 1}));
+    keys.push_back(letter == '#' ? std::nullopt : std::optional(Sha256({&letter, 1})));
   }
   return PlanCompaction(files, keys, {.row_groups_max = row_groups_max});
 }
 
 TEST(CompactionPlan, FillsGroupsUpToTheLimit) {
-  EXPECT_EQ(Plan("aaaaaaa", 6), (Groups{{0, 1, 2}, {3, 4, 5}}));
+  EXPECT_EQ(Plan("aaaaaaa", 6), (Groups{{0, 1, 2}, {3, 4, 5}, {6}}));
 }
 
 TEST(CompactionPlan, KeepsKeysApartAndNeverSpansALargeFile) {
-  EXPECT_EQ(Plan("abab#aa#a", 100), (Groups{{0, 2}, {1, 3}, {5, 6}}));
+  EXPECT_EQ(Plan("abab#aa#a", 100), (Groups{{0, 2}, {1, 3}, {5, 6}, {8}}));
 }
 
 TEST(CompactionPlan, FilesThatDisagreeOnADroppedColumnStayApart) {

@@ -7,12 +7,15 @@
 #include "base/bytes.h"
 #include "format/seal.h"
 #include "publish/input/stage.h"
+#include "publish/merge/parts.h"
 #include "publish/temporary.h"
 
 namespace lacuna::publish {
 namespace {
 
 using format::FileEntry;
+
+constexpr uint64_t kTemporaryBytesMax = uint64_t{4} << 30;
 
 // For each input, the row group of the output that each of its own becomes, if any.
 using Places = std::vector<std::vector<std::optional<uint32_t>>>;
@@ -45,7 +48,8 @@ Status Assemble(Table& table, std::span<const format::FooterPtr> inputs,
 }
 
 // In the deepest folder that has all the inputs, so that a folder never gains rows from outside it.
-std::string OutputName(std::span<const FileEntry> inputs, uint64_t number) {
+std::string OutputName(std::span<const FileEntry> inputs, const format::Footer& footer,
+                       uint64_t number) {
   ByteWriter identity;
   identity.Varint(number);
   std::string_view common = inputs.front().name;
@@ -53,8 +57,10 @@ std::string OutputName(std::span<const FileEntry> inputs, uint64_t number) {
     identity.String(input.name);
     common = {common.begin(), std::ranges::mismatch(common, input.name).in1};
   }
-  return std::format("{}compacted-{}.parquet", common.substr(0, common.rfind('/') + 1),
-                     Sha256(identity.view()).Hex().substr(0, 16));
+  return std::format(
+      "{}{}{}.parquet", common.substr(0, common.rfind('/') + 1),
+      IsMixed(footer) ? SortedNamePrefix(FindKeyValue(footer, kOrderKey)) : "compacted-",
+      Sha256(identity.view()).Hex().substr(0, 16));
 }
 
 Error Mismatch(std::string_view what) {
@@ -112,22 +118,39 @@ FileEntry DescribeMerged(std::span<const FileEntry> inputs, const format::Footer
     partition.push_back(
         {value, column == root.columns.end() ? format::Bounds() : newest.BoundsOf(*column)});
   }
-  return format::DescribeFile(OutputName(inputs, root.number), footer, root.columns,
+  return format::DescribeFile(OutputName(inputs, footer, root.number), footer, root.columns,
                               newest.written_at, partition);
+}
+
+size_t FilesAtOnce(size_t count, uint64_t bytes_each, size_t jobs) {
+  return std::max<size_t>(std::min({kTemporaryBytesMax / bytes_each, jobs, count}), 1);
+}
+
+std::string SortedNamePrefix(std::string_view order) {
+  return std::format("sorted-{}-", Sha256(order).Hex().substr(0, 8));
+}
+
+Result<EditedFile> MakeMerged(Table& table, std::span<const format::FooterPtr> inputs,
+                              const format::MergeOptions& options, size_t threads_max,
+                              const Workspace& workspace) {
+  EditedFile merged;
+  LACUNA_ASSIGN(merged.file, OpenTemporary(workspace.temp_dir));
+  LACUNA_TRY(Assemble(table, inputs, options, *merged.file));
+  LACUNA_ASSIGN(merged.sealed.bytes, format::ByteSource::Of(*merged.file));
+  LACUNA_ASSIGN(merged.facts,
+                workspace.inspect(merged.sealed.bytes, threads_max, inputs.front()->columns()));
+  LACUNA_ASSIGN(merged.sealed.footer, format::Seal(merged.sealed.bytes, merged.facts));
+  LACUNA_TRY(CheckMerged(inputs, options, *merged.sealed.footer));
+  return merged;
 }
 
 Result<format::FooterPtr> MergeFiles(Table& table, std::span<const format::FooterPtr> inputs,
                                      const format::MergeOptions& options, size_t threads_max,
                                      const Workspace& workspace) {
-  LACUNA_ASSIGN(const std::unique_ptr<File> file, OpenTemporary(workspace.temp_dir));
-  LACUNA_TRY(Assemble(table, inputs, options, *file));
-  LACUNA_ASSIGN(const format::ByteSource data, format::ByteSource::Of(*file));
-  LACUNA_ASSIGN(const format::FileFacts facts,
-                workspace.inspect(data, threads_max, inputs.front()->columns()));
-  LACUNA_ASSIGN(format::FooterPtr sealed, format::Seal(data, facts));
-  LACUNA_TRY(CheckMerged(inputs, options, *sealed));
-  LACUNA_TRY(Upload(table, data, *sealed));
-  return sealed;
+  LACUNA_ASSIGN(const EditedFile merged,
+                MakeMerged(table, inputs, options, threads_max, workspace));
+  LACUNA_TRY(Upload(table, merged.sealed.bytes, *merged.sealed.footer));
+  return merged.sealed.footer;
 }
 
 }  // namespace lacuna::publish

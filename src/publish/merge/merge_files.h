@@ -10,6 +10,7 @@
 #include "format/merge.h"
 #include "format/root.h"
 #include "publish/head/table.h"
+#include "publish/rows/row_editor.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {
@@ -19,6 +20,17 @@ namespace lacuna::publish {
 Result<format::FooterPtr> MergeFiles(Table& table, std::span<const format::FooterPtr> inputs,
                                      const format::MergeOptions& options, size_t threads_max,
                                      const Workspace& workspace);
+
+// The same, but for the upload.
+Result<EditedFile> MakeMerged(Table& table, std::span<const format::FooterPtr> inputs,
+                              const format::MergeOptions& options, size_t threads_max,
+                              const Workspace& workspace);
+
+// How many of `count` files to work on side by side, if each may take that much temporary space.
+size_t FilesAtOnce(size_t count, uint64_t bytes_each, size_t jobs);
+
+// How the names of files that were merged and sorted start, given SortOrder::Text().
+std::string SortedNamePrefix(std::string_view order);
 
 // Fails with kCorrupt (compaction_mismatch) unless `output` has exactly the inputs' columns, and in
 // order their row groups that are not omitted, with the same rows, chunk hashes and decoded bounds.

@@ -10,12 +10,21 @@
 namespace lacuna::publish {
 namespace {
 
-constexpr std::string_view kPartsKey = "lacuna.parts";
-constexpr uint8_t kPartsVersion = 1;
+constexpr uint64_t kMixedRowGroupsMax = uint64_t{1} << 20;
 
 void StoreParts(std::span<const Part> parts, format::MergeOptions& options) {
+  options.key_values[kPartsKey] = EncodeParts(parts, PartLayout::kRowGroups);
+}
+
+std::string StoredParts(const format::Footer& footer) {
+  return Base64Decode(FindKeyValue(footer, kPartsKey)).value_or("");
+}
+
+}  // namespace
+
+std::string EncodeParts(std::span<const Part> parts, PartLayout layout) {
   ByteWriter out;
-  out.U8(kPartsVersion);
+  out.U8(static_cast<uint8_t>(layout));
   out.Varint(parts.size());
   for (const Part& part : parts) {
     out.String(part.name);
@@ -23,24 +32,33 @@ void StoreParts(std::span<const Part> parts, format::MergeOptions& options) {
     out.Varint(part.first_row_group);
     out.Varint(part.row_groups);
   }
-  options.key_values[std::string(kPartsKey)] = Base64Encode(out.view());
+  return Base64Encode(out.view());
 }
 
-}  // namespace
+std::string_view FindKeyValue(const format::Footer& footer, std::string_view key) {
+  const auto pair = std::ranges::find(footer.key_values(), key, &format::Footer::KeyValue::key);
+  if (pair == footer.key_values().end()) return {};
+  return format::thrift::Binary(format::thrift::Fields(pair->thrift).back());
+}
+
+bool IsMixed(const format::Footer& footer) {
+  return !footer.columns().empty() && footer.columns().back().name == kPartColumn &&
+         footer.columns().back().type == "INTEGER" &&
+         StoredParts(footer).starts_with(static_cast<char>(PartLayout::kMixed));
+}
 
 std::vector<Part> PartsOf(const format::Footer& footer) {
-  const auto pair =
-      std::ranges::find(footer.key_values(), kPartsKey, &format::Footer::KeyValue::key);
-  if (pair == footer.key_values().end()) return {};
-  const format::thrift::Field value = format::thrift::Fields(pair->thrift).back();
-  const std::string bytes = Base64Decode(format::thrift::Binary(value)).value_or("");
+  const bool mixed = IsMixed(footer);
+  const uint64_t end = mixed ? kMixedRowGroupsMax : footer.row_group_count();
+  const std::string bytes = StoredParts(footer);
   ByteReader in(bytes);
-  if (in.U8() != kPartsVersion) return {};
+  if (in.U8() != static_cast<uint8_t>(mixed ? PartLayout::kMixed : PartLayout::kRowGroups))
+    return {};
   std::vector<Part> parts(in.Count(Digest::kSize));
   for (Part& part : parts) {
     part = {std::string(in.String()), in.Hash(), format::ReadVarint32(in),
             format::ReadVarint32(in)};
-    if (uint64_t{part.first_row_group} + part.row_groups > footer.row_group_count()) in.Reject();
+    if (uint64_t{part.first_row_group} + part.row_groups > end) in.Reject();
   }
   return in.done() ? parts : std::vector<Part>();
 }
@@ -62,26 +80,26 @@ format::MergeOptions JoinParts(std::span<const format::FileEntry> files,
   return options;
 }
 
-Result<format::MergeOptions> LeaveOutParts(const format::Footer& merged,
-                                           std::span<const Part> unwanted) {
-  format::MergeOptions options;
-  std::vector<Part> parts = PartsOf(merged);
-  for (const Part& named : unwanted) {
-    const auto part = std::ranges::find_if(
-        parts, [&](const Part& other) { return other.name == named.name && other.id == named.id; });
+Result<std::vector<Part>> FindParts(const format::Footer& merged, std::span<const Part> named) {
+  const std::vector<Part> parts = PartsOf(merged);
+  std::vector<Part> found;
+  for (const Part& wanted : named) {
+    const auto part = std::ranges::find_if(parts, [&](const Part& other) {
+      return other.name == wanted.name && other.id == wanted.id;
+    });
     if (part == parts.end()) {
       return Fail(Code::kNotFound, "no_such_part", "it does not record where the rows of '{}' are",
-                  named.name);
+                  wanted.name);
     }
-    for (uint32_t i = 0; i < part->row_groups; ++i) {
-      options.omitted.emplace(0, part->first_row_group + i);
-    }
-    parts.erase(part);
+    found.push_back(*part);
   }
+  return found;
+}
+
+std::vector<Part> PartsWithout(std::span<const Part> parts, const std::set<uint32_t>& gone) {
   const auto kept_before = [&](uint32_t row_group) {
-    const auto omitted =
-        std::distance(options.omitted.begin(), options.omitted.lower_bound({0, row_group}));
-    return row_group - static_cast<uint32_t>(omitted);
+    return row_group -
+           static_cast<uint32_t>(std::distance(gone.begin(), gone.lower_bound(row_group)));
   };
   std::vector<Part> kept;
   for (const Part& part : parts) {
@@ -89,7 +107,22 @@ Result<format::MergeOptions> LeaveOutParts(const format::Footer& merged,
     const uint32_t count = kept_before(part.first_row_group + part.row_groups) - first;
     if (count > 0 || part.row_groups == 0) kept.push_back({part.name, part.id, first, count});
   }
-  StoreParts(kept, options);
+  return kept;
+}
+
+Result<format::MergeOptions> LeaveOutParts(const format::Footer& merged,
+                                           std::span<const Part> unwanted) {
+  LACUNA_ASSIGN(const std::vector<Part> found, FindParts(merged, unwanted));
+  std::vector<Part> parts = PartsOf(merged);
+  std::set<uint32_t> gone;
+  for (const Part& part : found) {
+    for (uint32_t i = 0; i < part.row_groups; ++i) gone.insert(part.first_row_group + i);
+    std::erase_if(
+        parts, [&](const Part& other) { return other.name == part.name && other.id == part.id; });
+  }
+  format::MergeOptions options;
+  for (const uint32_t row_group : gone) options.omitted.emplace(0, row_group);
+  StoreParts(PartsWithout(parts, gone), options);
   return options;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,6 +14,16 @@
 #include "format/merge.h"
 
 namespace lacuna::publish {
+
+inline constexpr const char* kPartsKey = "lacuna.parts";
+// The last column of a file whose parts' rows are mixed. No version has it as a column.
+inline constexpr const char* kPartColumn = "__lacuna_part";
+
+enum class PartLayout : uint8_t {
+  kRowGroups = 1,
+  // The rows were sorted together. A part's range is then one of values in kPartColumn.
+  kMixed = 2,
+};
 
 // A part that was itself merged contains other parts.
 struct Part {
@@ -25,7 +36,18 @@ struct Part {
 // Empty if the file is not a merged one.
 std::vector<Part> PartsOf(const format::Footer& footer);
 
-// For merging these files whole.
+bool IsMixed(const format::Footer& footer);
+// The value for kPartsKey.
+std::string EncodeParts(std::span<const Part> parts, PartLayout layout);
+// Empty if the footer has no such key.
+std::string_view FindKeyValue(const format::Footer& footer, std::string_view key);
+
+// The file's own records of parts that are given by name and id. Fails with kNotFound.
+Result<std::vector<Part>> FindParts(const format::Footer& merged, std::span<const Part> named);
+// The parts that have a row group left, or never had one, once some row groups are gone.
+std::vector<Part> PartsWithout(std::span<const Part> parts, const std::set<uint32_t>& gone);
+
+// For merging these files whole. Each entry's id is the one that it was published under.
 format::MergeOptions JoinParts(std::span<const format::FileEntry> files,
                                std::span<const format::FooterPtr> footers);
 

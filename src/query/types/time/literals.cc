@@ -94,6 +94,8 @@ void KeepDigitsOfLiterals(duck::QueryNode& query) {
       });
 }
 
+void KeepDigitsOfLiterals(ParsedPtr& expression) { Mend(expression); }
+
 void KeepDigitsInQueryFunction(duck::ExtensionLoader& loader) {
   for (duck::TableFunction& function : loader.GetTableFunction("query").functions.functions) {
     function.function_info = duck::make_shared_ptr<OriginalReplace>(function.bind_replace);

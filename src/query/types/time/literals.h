@@ -9,6 +9,7 @@ namespace lacuna::query {
 // A typed literal with digits past the microsecond gets the type that holds them, and a cast to
 // TIMESTAMP_NS or TIME_NS gets ours. Call it on each query before it is bound.
 void KeepDigitsOfLiterals(duck::QueryNode& query);
+void KeepDigitsOfLiterals(duck::unique_ptr<duck::ParsedExpression>& expression);
 
 // Does the same for the SQL that the table function `query` is given.
 void KeepDigitsInQueryFunction(duck::ExtensionLoader& loader);

@@ -1,0 +1,69 @@
+#include "publish/merge/sort_files.h"
+
+#include <algorithm>
+
+#include "publish/input/stage.h"
+#include "publish/merge/merge_files.h"
+#include "publish/merge/parts.h"
+
+namespace lacuna::publish {
+namespace {
+
+// Numbers each row group by the first row group of the innermost part that has it, so that a
+// part's rows share one number, which its range and those of the parts around it contain.
+AddedColumn NumberParts(const format::Footer& merged, std::vector<Part>& parts) {
+  AddedColumn column{kPartColumn, std::vector<int32_t>(merged.row_group_count())};
+  for (Part& part : parts) {
+    uint64_t rows = 0;
+    for (uint32_t i = part.first_row_group; i < part.first_row_group + part.row_groups; ++i) {
+      column.values[i] = static_cast<int32_t>(part.first_row_group);
+      rows += merged.rows(i);
+    }
+    if (rows == 0) part.row_groups = 0;
+  }
+  return column;
+}
+
+}  // namespace
+
+bool IsNamedAsSorted(const format::FileEntry& file, const SortOrder& order) {
+  return Path(file.name).filename().native().starts_with(SortedNamePrefix(order.Text()));
+}
+
+bool IsSorted(const format::Footer& footer, const SortOrder& order) {
+  return FindKeyValue(footer, kOrderKey) == order.Text() &&
+         (IsMixed(footer) || PartsOf(footer).empty());
+}
+
+Result<format::FooterPtr> SortFiles(Table& table, const format::Root& root,
+                                    std::span<const format::FileEntry> files,
+                                    std::span<const format::FooterPtr> footers,
+                                    const SortOrder& order, RowEditor& editor, size_t threads_max,
+                                    const Workspace& workspace) {
+  const format::Footer& first = *footers.front();
+  const bool mixed = IsMixed(first);
+  if (!mixed && first.FindColumn(kPartColumn)) {
+    return Fail(Code::kInvalid, "reserved_column", "a re-sort needs the name '{}' for itself",
+                kPartColumn);
+  }
+  const format::MergeOptions options = mixed ? format::MergeOptions() : JoinParts(files, footers);
+  LACUNA_ASSIGN(const EditedFile merged,
+                MakeMerged(table, footers, options, threads_max, workspace));
+  std::vector<Part> parts = PartsOf(*merged.sealed.footer);
+  AddedColumn added;
+  if (mixed) {
+    uint32_t end = 0;
+    for (const Part& part : parts) end = std::max(end, part.first_row_group + part.row_groups);
+    parts.insert(parts.begin(), {files.front().name, files.front().id, 0, end});
+  } else {
+    added = NumberParts(*merged.sealed.footer, parts);
+  }
+  LACUNA_ASSIGN(
+      const EditedFile sorted,
+      editor.Sort(merged.sealed, order, ColumnsOfFile(root.columns, files.front(), &first),
+                  {{kPartsKey, EncodeParts(parts, PartLayout::kMixed)}}, added));
+  LACUNA_TRY(Upload(table, sorted.sealed.bytes, *sorted.sealed.footer));
+  return sorted.sealed.footer;
+}
+
+}  // namespace lacuna::publish

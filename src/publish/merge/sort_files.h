@@ -1,0 +1,25 @@
+// Making one file of the rows of others, sorted together.
+#pragma once
+
+#include <span>
+
+#include "base/result.h"
+#include "publish/head/table.h"
+#include "publish/rows/row_editor.h"
+
+namespace lacuna::publish {
+
+// Whether a compaction made the file in that order. It reads only the name.
+bool IsNamedAsSorted(const format::FileEntry& file, const SortOrder& order);
+// Whether all the file's rows are in that order, as far as its footer says.
+bool IsSorted(const format::Footer& footer, const SortOrder& order);
+
+// The files' compatibility keys are equal, they have some rows, and each entry's id is the one that
+// it was published under. The output, which is uploaded, knows which part each row came from.
+Result<format::FooterPtr> SortFiles(Table& table, const format::Root& root,
+                                    std::span<const format::FileEntry> files,
+                                    std::span<const format::FooterPtr> footers,
+                                    const SortOrder& order, RowEditor& editor, size_t threads_max,
+                                    const Workspace& workspace);
+
+}  // namespace lacuna::publish

@@ -1,0 +1,314 @@
+#include "publish/rows/leaf_rows.h"
+
+#include <arrow/buffer.h>
+#include <arrow/io/memory.h>
+#include <parquet/column_writer.h>
+#include <parquet/metadata.h>
+
+#include <algorithm>
+#include <bitset>
+#include <cstring>
+#include <memory>
+
+#include "base/bytes.h"
+#include "mend/cells.h"
+
+namespace lacuna::publish {
+namespace {
+
+using parquet::ByteArray;
+
+constexpr size_t kCellsAtOnce = 4096;
+constexpr size_t kTextBlockBytes = size_t{64} << 10;
+constexpr size_t kSampleMax = 8192;
+
+bool IsText(const parquet::ColumnDescriptor& leaf) {
+  return leaf.physical_type() == parquet::Type::BYTE_ARRAY;
+}
+
+size_t WidthOf(const parquet::ColumnDescriptor& leaf) {
+  return leaf.physical_type() == parquet::Type::FIXED_LEN_BYTE_ARRAY
+             ? std::max<size_t>(static_cast<size_t>(leaf.type_length()), 1)
+             : static_cast<size_t>(parquet::GetTypeByteSize(leaf.physical_type()));
+}
+
+template <typename T>
+T At(const std::vector<char>& slots, size_t place) {
+  T value{};
+  std::memcpy(&value, slots.data() + (place * sizeof value), sizeof value);
+  return value;
+}
+
+template <typename T>
+std::string_view BytesOf(const std::vector<T>& items) {
+  return {reinterpret_cast<const char*>(items.data()), items.size() * sizeof(T)};
+}
+
+template <typename T>
+void Assign(std::vector<T>& items, std::string_view bytes) {
+  items.resize(bytes.size() / sizeof(T));
+  bytes.copy(reinterpret_cast<char*>(items.data()), bytes.size());
+}
+
+// A width that is known here makes each copy one instruction.
+template <size_t kWidth>
+void GatherSlots(std::span<const char* const> groups, std::span<const RowRef> refs, size_t width,
+                 char* out) {
+  if (kWidth != 0) width = kWidth;
+  for (const RowRef ref : refs) {
+    std::memcpy(out, groups[GroupOf(ref)] + (RowOf(ref) * width), width);
+    out += width;
+  }
+}
+
+// A dictionary pays where values repeat. Rising integers, such as times, take a few bits each as
+// differences.
+void ChooseEncoding(const parquet::ColumnDescriptor& leaf, const std::vector<char>& values,
+                    size_t width, parquet::WriterProperties::Builder& builder) {
+  const size_t count = values.size() / width;
+  const size_t sampled = std::min(count, kSampleMax);
+  std::bitset<kSampleMax * 8> seen;
+  size_t rises = 0;
+  for (size_t i = 0; i < sampled; ++i) {
+    const size_t place = i * count / sampled;
+    const std::string_view value = IsText(leaf) ? std::string_view(At<ByteArray>(values, place))
+                                                : BytesOf(values).substr(place * width, width);
+    seen.set(FastHash(value) % seen.size());
+    if (place > 0 && leaf.physical_type() == parquet::Type::INT64) {
+      rises += static_cast<size_t>(At<int64_t>(values, place) >= At<int64_t>(values, place - 1));
+    }
+  }
+  if (seen.count() * 3 < sampled) return;
+  builder.disable_dictionary();
+  if (rises * 4 > sampled * 3) builder.encoding(parquet::Encoding::DELTA_BINARY_PACKED);
+}
+
+std::string Contents(arrow::io::BufferOutputStream& stream) {
+  PARQUET_ASSIGN_OR_THROW(const auto buffer, stream.Finish());
+  return buffer->ToString();
+}
+
+}  // namespace
+
+// Copies text, but a recent value only once, so that a dictionary is not expanded.
+class LeafRows::Interner {
+ public:
+  explicit Interner(std::deque<std::string>& blocks) : blocks_(blocks) {}
+
+  ByteArray Keep(std::string_view text) {
+    std::string_view& known = recent_[FastHash(text) % recent_.size()];
+    if (known.data() == nullptr || known != text) {
+      if (blocks_.empty() || blocks_.back().size() + text.size() > blocks_.back().capacity()) {
+        blocks_.emplace_back().reserve(std::max(text.size(), kTextBlockBytes));
+      }
+      std::string& block = blocks_.back();
+      known = std::string_view(block.append(text)).substr(block.size() - text.size());
+    }
+    return {known};
+  }
+
+ private:
+  std::deque<std::string>& blocks_;
+  std::vector<std::string_view> recent_ = std::vector<std::string_view>(kSampleMax);
+};
+
+LeafRows::LeafRows(const parquet::ColumnDescriptor& leaf) : leaf_(&leaf), width_(WidthOf(leaf)) {}
+
+uint64_t LeafRows::MemoryFor(const parquet::ColumnDescriptor& leaf, uint64_t cells,
+                             uint64_t bytes) {
+  const uint64_t levels = leaf.max_repetition_level() > 0 ? 12 : 2;
+  return (cells * (WidthOf(leaf) + levels)) + (IsText(leaf) ? bytes : 0);
+}
+
+bool LeafRows::HasValue(size_t cell) const {
+  return definitions_.empty() || definitions_[cell] == leaf_->max_definition_level();
+}
+
+void LeafRows::FindRows() {
+  const int16_t full = leaf_->max_definition_level();
+  if (std::ranges::all_of(definitions_, [&](int16_t level) { return level == full; })) {
+    definitions_ = std::vector<int16_t>();
+  }
+  if (leaf_->max_repetition_level() == 0) return;
+  for (size_t cell = 0; cell < repetitions_.size(); ++cell) {
+    if (repetitions_[cell] == 0) row_starts_.push_back(cell);
+  }
+  row_starts_.push_back(repetitions_.size());
+}
+
+template <typename Type>
+void LeafRows::ReadAll(parquet::TypedColumnReader<Type>& reader) {
+  using Value = Type::c_type;
+  const auto values = std::make_unique<std::array<Value, kCellsAtOnce>>();
+  std::optional<Interner> interner;
+  if (IsText(*leaf_)) interner.emplace(texts_);
+  for (size_t first = 0; first < cells();) {
+    const auto from = [&](std::vector<int16_t>& levels) {
+      return levels.empty() ? nullptr : levels.data() + first;
+    };
+    int64_t value_count = 0;
+    const auto count = static_cast<size_t>(
+        reader.ReadBatch(static_cast<int64_t>(std::min(kCellsAtOnce, cells() - first)),
+                         from(definitions_), from(repetitions_), values->data(), &value_count));
+    if (count == 0) throw parquet::ParquetException("a chunk has fewer values than it claims");
+    const Value* value = values->data();
+    for (size_t cell = first; cell < first + count; ++cell) {
+      if (!HasValue(cell)) continue;
+      char* slot = slots_.data() + (cell * width_);
+      if constexpr (std::is_same_v<Value, parquet::FLBA>) {
+        std::memcpy(slot, value->ptr, static_cast<size_t>(leaf_->type_length()));
+      } else if constexpr (std::is_same_v<Value, ByteArray>) {
+        const ByteArray kept = interner->Keep(std::string_view(*value));
+        std::memcpy(slot, &kept, sizeof kept);
+      } else {
+        std::memcpy(slot, value, sizeof(Value));
+      }
+      ++value;
+    }
+    first += count;
+  }
+}
+
+LeafRows LeafRows::Read(parquet::ColumnReader& reader, size_t cells) {
+  LeafRows rows(*reader.descr());
+  rows.slots_.resize(cells * rows.width_);
+  if (rows.leaf_->max_definition_level() > 0) rows.definitions_.resize(cells);
+  if (rows.leaf_->max_repetition_level() > 0) rows.repetitions_.resize(cells);
+  mend::WithPhysicalType(reader.type(), [&]<typename Type>(Type) {
+    rows.ReadAll(static_cast<parquet::TypedColumnReader<Type>&>(reader));
+  });
+  rows.FindRows();
+  return rows;
+}
+
+LeafRows LeafRows::Repeat(const parquet::ColumnDescriptor& leaf, int32_t value, size_t rows) {
+  LeafRows repeated(leaf);
+  Assign(repeated.slots_, BytesOf(std::vector(rows, value)));
+  return repeated;
+}
+
+void LeafRows::GatherRepeated(std::span<const LeafRows> groups, std::span<const RowRef> refs) {
+  for (const RowRef ref : refs) {
+    const LeafRows& group = groups[GroupOf(ref)];
+    const size_t end = group.row_starts_.at(RowOf(ref) + 1);
+    for (size_t cell = group.row_starts_[RowOf(ref)]; cell < end; ++cell) {
+      const char* slot = group.slots_.data() + (cell * width_);
+      slots_.insert(slots_.end(), slot, slot + width_);
+      repetitions_.push_back(group.repetitions_[cell]);
+      definitions_.push_back(group.definitions_.empty() ? leaf_->max_definition_level()
+                                                        : group.definitions_[cell]);
+    }
+  }
+}
+
+LeafRows LeafRows::Gather(std::span<const LeafRows> groups, std::span<const RowRef> refs) {
+  LeafRows rows(*groups.front().leaf_);
+  if (rows.leaf_->max_repetition_level() > 0) {
+    rows.GatherRepeated(groups, refs);
+    return rows;
+  }
+  std::vector<const char*> slots;
+  for (const LeafRows& group : groups) slots.push_back(group.slots_.data());
+  rows.slots_.resize(refs.size() * rows.width_);
+  const auto gather = rows.width_ == 4    ? GatherSlots<4>
+                      : rows.width_ == 8  ? GatherSlots<8>
+                      : rows.width_ == 16 ? GatherSlots<16>
+                                          : GatherSlots<0>;
+  gather(slots, refs, rows.width_, rows.slots_.data());
+  if (std::ranges::all_of(groups,
+                          [](const LeafRows& group) { return group.definitions_.empty(); })) {
+    return rows;
+  }
+  rows.definitions_.resize(refs.size(), rows.leaf_->max_definition_level());
+  for (size_t i = 0; i < refs.size(); ++i) {
+    const std::vector<int16_t>& levels = groups[GroupOf(refs[i])].definitions_;
+    if (!levels.empty()) rows.definitions_[i] = levels[RowOf(refs[i])];
+  }
+  return rows;
+}
+
+std::string LeafRows::Serialize() const {
+  ByteWriter out;
+  out.String(BytesOf(definitions_));
+  out.String(BytesOf(repetitions_));
+  if (!IsText(*leaf_)) {
+    out.String(BytesOf(slots_));
+    return out.Take();
+  }
+  out.Varint(cells());
+  for (size_t cell = 0; cell < cells(); ++cell) {
+    if (HasValue(cell)) out.String(std::string_view(At<ByteArray>(slots_, cell)));
+  }
+  return out.Take();
+}
+
+LeafRows LeafRows::Deserialize(const parquet::ColumnDescriptor& leaf, std::string_view bytes) {
+  LeafRows rows(leaf);
+  ByteReader in(bytes);
+  Assign(rows.definitions_, in.String());
+  Assign(rows.repetitions_, in.String());
+  if (IsText(leaf)) {
+    rows.slots_.resize(in.Varint() * rows.width_);
+    Interner interner(rows.texts_);
+    for (size_t cell = 0; cell < rows.cells(); ++cell) {
+      if (!rows.HasValue(cell)) continue;
+      const ByteArray kept = interner.Keep(in.String());
+      std::memcpy(rows.slots_.data() + (cell * sizeof kept), &kept, sizeof kept);
+    }
+  } else {
+    Assign(rows.slots_, in.String());
+  }
+  if (!in.done()) throw parquet::ParquetException("a temporary file is damaged");
+  rows.FindRows();
+  return rows;
+}
+
+EncodedChunk LeafRows::Encode() && {
+  const size_t count = cells();
+  if (definitions_.empty()) {
+    if (leaf_->max_definition_level() > 0)
+      definitions_.resize(count, leaf_->max_definition_level());
+  } else {
+    size_t values = 0;
+    for (size_t cell = 0; cell < count; ++cell) {
+      if (!HasValue(cell)) continue;
+      std::memmove(slots_.data() + (values++ * width_), slots_.data() + (cell * width_), width_);
+    }
+    slots_.resize(values * width_);
+  }
+
+  parquet::WriterProperties::Builder builder;
+  // Every byte that describes a chunk is in the footer, which hosts fetch whole.
+  builder.disable_write_page_index()->set_size_statistics_level(parquet::SizeStatisticsLevel::None);
+  builder.compression(arrow::Compression::ZSTD)->max_statistics_size(64);
+  ChooseEncoding(*leaf_, slots_, width_, builder);
+  const auto properties = builder.build();
+  const auto metadata = parquet::ColumnChunkMetaDataBuilder::Make(properties, leaf_);
+  PARQUET_ASSIGN_OR_THROW(const auto pages, arrow::io::BufferOutputStream::Create());
+  // Arrow takes an offset of 0 to mean that there is no dictionary.
+  PARQUET_THROW_NOT_OK(pages->Write(format::kParquetMagic));
+  const auto writer = parquet::ColumnWriter::Make(
+      metadata.get(), parquet::PageWriter::Open(pages, arrow::Compression::ZSTD, metadata.get()),
+      properties.get());
+  mend::WithPhysicalType(leaf_->physical_type(), [&]<typename Type>(Type) {
+    using Value = Type::c_type;
+    std::vector<parquet::FLBA> pointers;
+    const void* values = slots_.data();
+    if constexpr (std::is_same_v<Value, parquet::FLBA>) {
+      for (size_t at = 0; at < slots_.size(); at += width_) {
+        pointers.emplace_back(reinterpret_cast<const uint8_t*>(slots_.data() + at));
+      }
+      values = pointers.data();
+    }
+    const Value none{};  // Arrow wants a pointer even for no values.
+    static_cast<parquet::TypedColumnWriter<Type>&>(*writer).WriteBatch(
+        static_cast<int64_t>(count), definitions_.data(), repetitions_.data(),
+        slots_.empty() ? &none : static_cast<const Value*>(values));
+  });
+  writer->Close();
+  PARQUET_ASSIGN_OR_THROW(const auto thrift, arrow::io::BufferOutputStream::Create());
+  metadata->WriteTo(thrift.get());
+  return {Contents(*pages).erase(0, format::kParquetMagic.size()), Contents(*thrift)};
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,95 @@
+#include "publish/rows/row_editor.h"
+
+#include <algorithm>
+#include <future>
+
+#include "publish/temporary.h"
+
+namespace lacuna::publish {
+namespace {
+
+constexpr uint64_t kFileRowGroupsMax = 32767;
+constexpr uint64_t kBytesPerThread = uint64_t{1} << 20;
+
+}  // namespace
+
+Result<EditedFile> RowEditor::Sort(const SealedFile& input, const SortOrder& order,
+                                   std::vector<ExportColumn> columns, KeyValues key_values,
+                                   const AddedColumn& added) {
+  const uint64_t rows = input.footer->rows();
+  const uint64_t group_rows = order.row_group_rows != 0
+                                  ? order.row_group_rows
+                                  : DefaultRowGroupRows(rows, input.footer->leaf_count());
+  if (rows / group_rows >= kFileRowGroupsMax) {
+    return Fail(Code::kInvalid, "too_many_row_groups",
+                "its {} rows would make over {} row groups; raise --row-group-rows", rows,
+                kFileRowGroupsMax);
+  }
+  const Clause clause{Clause::Kind::kOrder, order.keys, std::move(columns)};
+  key_values[kOrderKey] = order.Text();
+  return InTurn(input, {}, std::move(key_values), [&](const MoveOptions& options, File& out) {
+    const auto in_order = [&](const auto& sink) {
+      return workspace_.evaluator->Order(input, clause, sink);
+    };
+    return WriteInOrder(input, in_order, group_rows, added, options, out);
+  });
+}
+
+Result<EditedFile> RowEditor::LeaveOut(const SealedFile& input, const RowMarks& marks,
+                                       KeyValues key_values) {
+  return InTurn(input, marks, std::move(key_values), [&](const MoveOptions& options, File& out) {
+    return WriteWithout(input, marks, options, out);
+  });
+}
+
+Result<EditedFile> RowEditor::InTurn(const SealedFile& input, const RowMarks& left_out,
+                                     KeyValues key_values, const Writer& write) {
+  // The engine's sort takes about as much as eight more columns.
+  const uint64_t wanted =
+      input.bytes.size + (input.footer->rows() * (input.footer->leaf_count() + 8) * 16);
+  const uint64_t memory = std::min(wanted, workspace_.sort_memory);
+  {
+    std::unique_lock lock(mutex_);
+    turn_ended_.wait(lock, [&] { return memory_in_use_ + memory <= workspace_.sort_memory; });
+    memory_in_use_ += memory;
+  }
+  const size_t threads = std::clamp<size_t>(memory / kBytesPerThread, 1, workspace_.jobs);
+  Result<EditedFile> edited = WriteAndCheck(
+      input, left_out,
+      {std::move(key_values), threads, workspace_.sort_memory, workspace_.temp_dir}, write);
+  const std::scoped_lock lock(mutex_);
+  memory_in_use_ -= memory;
+  turn_ended_.notify_all();
+  return edited;
+}
+
+Result<EditedFile> RowEditor::WriteAndCheck(const SealedFile& input, const RowMarks& left_out,
+                                            const MoveOptions& options, const Writer& write) const {
+  const auto fingerprint = [&](const SealedFile& file, const RowMarks& marks) {
+    return workspace_.evaluator->Fingerprint(file, input.footer->columns().size(), marks,
+                                             options.threads_max);
+  };
+  auto before = std::async(std::launch::async, fingerprint, std::cref(input), std::cref(left_out));
+  EditedFile edited;
+  LACUNA_ASSIGN(edited.file, OpenTemporary(workspace_.temp_dir));
+  LACUNA_TRY(write(options, *edited.file));
+  LACUNA_ASSIGN(edited.sealed.bytes, format::ByteSource::Of(*edited.file));
+  LACUNA_ASSIGN(edited.facts, workspace_.inspect(edited.sealed.bytes, options.threads_max,
+                                                 input.footer->columns()));
+  LACUNA_ASSIGN(edited.sealed.footer, format::Seal(edited.sealed.bytes, edited.facts));
+  LACUNA_ASSIGN(const uint64_t found, fingerprint(edited.sealed, {}));
+  LACUNA_ASSIGN(const uint64_t expected, before.get());
+  const auto& own = input.footer->columns();
+  const auto same_column = [](const format::FileColumn& a, const format::FileColumn& b) {
+    return a.name == b.name && a.type == b.type;
+  };
+  if (found != expected ||
+      !std::ranges::equal(own, std::span(edited.sealed.footer->columns()).first(own.size()),
+                          same_column)) {
+    return Fail(Code::kCorrupt, "rewrite_mismatch",
+                "the file that was made of it does not read as the same rows, so it was not used");
+  }
+  return edited;
+}
+
+}  // namespace lacuna::publish

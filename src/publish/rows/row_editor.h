@@ -1,0 +1,54 @@
+// Making a sealed file of another's rows, sorted or with some left out. The engine then reads the
+// result, which other code wrote, and it must have just the rows that it should.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/result.h"
+#include "format/seal.h"
+#include "publish/rows/evaluator.h"
+#include "publish/rows/move_rows.h"
+#include "publish/rows/sort_order.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+struct EditedFile {
+  std::unique_ptr<File> file;  // temporary
+  SealedFile sealed;           // reads `file`
+  format::FileFacts facts;
+};
+
+// Thread-safe. Calls wait their turn for the workspace's `sort_memory`, so large files go one at a
+// time with every thread, and small ones side by side. They fail with kCorrupt (rewrite_mismatch)
+// if the check does.
+class RowEditor {
+ public:
+  explicit RowEditor(const Workspace& workspace) : workspace_(workspace) {}
+
+  using KeyValues = std::map<std::string, std::string>;  // see FileBuilder::Finish
+  // The input has at least one row. `columns` are those that the keys may name.
+  Result<EditedFile> Sort(const SealedFile& input, const SortOrder& order,
+                          std::vector<ExportColumn> columns, KeyValues key_values,
+                          const AddedColumn& added = {});
+  Result<EditedFile> LeaveOut(const SealedFile& input, const RowMarks& marks, KeyValues key_values);
+
+ private:
+  using Writer = std::function<Status(const MoveOptions& options, File& out)>;
+  Result<EditedFile> InTurn(const SealedFile& input, const RowMarks& left_out, KeyValues key_values,
+                            const Writer& write);
+  Result<EditedFile> WriteAndCheck(const SealedFile& input, const RowMarks& left_out,
+                                   const MoveOptions& options, const Writer& write) const;
+
+  const Workspace& workspace_;
+  std::mutex mutex_;
+  std::condition_variable turn_ended_;
+  uint64_t memory_in_use_ = 0;
+};
+
+}  // namespace lacuna::publish

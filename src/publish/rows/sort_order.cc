@@ -1,0 +1,76 @@
+#include "publish/rows/sort_order.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <format>
+#include <set>
+
+#include "format/token.h"
+
+namespace lacuna::publish {
+namespace {
+
+const char* const kKeysProperty = "sort_by";
+const char* const kRowsProperty = "row_group_rows";
+constexpr uint64_t kRowGroupRowsMin = 2048;
+constexpr uint64_t kRowGroupRowsMax = uint64_t{1} << 18;
+// Compaction merges files of up to this many row groups, unless it is told otherwise.
+constexpr double kRowGroupsMax = 64;
+
+}  // namespace
+
+SortOrder SortOrder::Of(const std::map<std::string, std::string>& properties) {
+  SortOrder order;
+  if (const auto keys = properties.find(kKeysProperty); keys != properties.end())
+    order.keys = keys->second;
+  if (const auto rows = properties.find(kRowsProperty); rows != properties.end()) {
+    const std::string_view text = rows->second;
+    std::from_chars(text.begin(), text.end(), order.row_group_rows);
+  }
+  return order;
+}
+
+std::map<std::string, std::string> SortOrder::Properties() const {
+  return {{kKeysProperty, keys},
+          {kRowsProperty, row_group_rows == 0 ? "" : std::to_string(row_group_rows)}};
+}
+
+std::string SortOrder::Text() const {
+  return row_group_rows == 0 ? keys : std::format("{}; {} rows a group", keys, row_group_rows);
+}
+
+std::vector<ExportColumn> KeyColumns(const format::Root& root,
+                                     std::span<const format::FileColumn> own,
+                                     std::span<const format::PartitionValue> folders) {
+  std::vector<ExportColumn> columns;
+  std::set<std::string> names;
+  const auto add = [&](const std::string& name, ExportColumn column) {
+    column.name = name;
+    if (names.insert(format::FoldCase(name)).second) columns.push_back(std::move(column));
+  };
+  for (uint32_t i = 0; i < own.size(); ++i) add(own[i].name, {.type = own[i].type, .source = i});
+  for (const format::Column& column : root.columns) {
+    // A folder's value is the same in every row, so null sorts them just as well.
+    ExportColumn given{.type = column.type};
+    for (uint32_t i = 0; i < own.size() && !column.stored_names.empty(); ++i) {
+      if (column.IsStoredAs(own[i].name, root.number)) given = {.type = own[i].type, .source = i};
+    }
+    add(column.name, given);
+    for (const format::StoredColumnName& stored : column.stored_names) add(stored.name, given);
+  }
+  const ExportColumn null{.type = "\"NULL\""};
+  for (const format::PartitionValue& value : folders) add(value.column, null);
+  for (const std::string& name : root.dropped_columns) add(name, null);
+  return columns;
+}
+
+// A query for one key fetches the footer, which is about 80 bytes a chunk, and some 16 bytes a row
+// of one row group. This many row groups make the sum least.
+uint64_t DefaultRowGroupRows(uint64_t rows, uint32_t leaves) {
+  const double groups = std::sqrt(16.0 * static_cast<double>(rows) / (80.0 * leaves));
+  const auto count = static_cast<uint64_t>(std::clamp(groups, 1.0, kRowGroupsMax));
+  return std::clamp((rows + count - 1) / count, kRowGroupRowsMin, kRowGroupRowsMax);
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,38 @@
+// The order into which rows are sorted, and where it is remembered.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "format/root.h"
+#include "publish/export.h"
+
+namespace lacuna::publish {
+
+// The key in a footer whose value is SortOrder::Text().
+inline constexpr const char* kOrderKey = "lacuna.order";
+
+struct SortOrder {
+  std::string keys;             // as after ORDER BY; empty for none
+  uint64_t row_group_rows = 0;  // 0 leaves it to DefaultRowGroupRows
+
+  // To and from the properties of a root. An empty value stands for none.
+  static SortOrder Of(const std::map<std::string, std::string>& properties);
+  std::map<std::string, std::string> Properties() const;
+  std::string Text() const;
+  bool operator==(const SortOrder&) const = default;
+};
+
+// What keys may name in a file that is not in the table yet: its own columns, and the table's under
+// any name that they have had. One that the file lacks is null.
+std::vector<ExportColumn> KeyColumns(const format::Root& root,
+                                     std::span<const format::FileColumn> own,
+                                     std::span<const format::PartitionValue> folders);
+
+// Small row groups prune better, but each adds to a footer that hosts fetch whole.
+uint64_t DefaultRowGroupRows(uint64_t rows, uint32_t leaves);
+
+}  // namespace lacuna::publish

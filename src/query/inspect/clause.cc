@@ -1,0 +1,121 @@
+#include "query/inspect/clause.h"
+
+#include <algorithm>
+
+#include "duckdb/parser/parser.hpp"
+#include "duckdb/planner/binder.hpp"
+#include "duckdb/planner/expression/bound_columnref_expression.hpp"
+#include "duckdb/planner/expression_binder/where_binder.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "query/types/expressions.h"
+#include "query/types/file_types.h"
+#include "query/types/stored_values.h"
+#include "query/types/time/literals.h"
+
+namespace lacuna::query {
+
+BoundClause::BoundClause(const publish::Clause& clause)
+    : clause_(clause), connection_(*InputParquet::Context().db) {
+  connection_.BeginTransaction();
+  const bool is_order = clause.kind == publish::Clause::Kind::kOrder;
+  duck::vector<duck::unique_ptr<duck::ParsedExpression>> parsed;
+  if (is_order) {
+    for (duck::OrderByNode& key : duck::Parser::ParseOrderList(clause.text)) {
+      parsed.push_back(std::move(key.expression));
+      directions_.push_back(
+          std::format(" {} NULLS {}", key.type == duck::OrderType::DESCENDING ? "DESC" : "ASC",
+                      key.null_order == duck::OrderByNullType::NULLS_FIRST ? "FIRST" : "LAST"));
+    }
+  } else {
+    parsed = duck::Parser::ParseExpressionList(clause.text);
+    if (parsed.size() != 1) throw duck::ParserException("give one condition");
+  }
+  duck::vector<std::string> names;
+  duck::vector<duck::LogicalType> types;
+  for (const publish::ExportColumn& column : clause.columns) {
+    names.push_back(column.name);
+    types.push_back(ParseType(column.type));
+  }
+  const auto binder = duck::Binder::CreateBinder(context());
+  binder->bind_context.AddGenericBinding(0, "table", names, types);
+  for (auto& expression : parsed) {
+    if (expression->HasSubquery() || expression->HasParameter()) {
+      throw duck::ParserException("it can't have a subquery or a parameter");
+    }
+    KeepDigitsOfLiterals(expression);
+    duck::WhereBinder expression_binder(*binder, context());
+    if (is_order) expression_binder.target_type = duck::LogicalType::INVALID;
+    ExpressionPtr bound = expression_binder.Bind(expression);
+    if (is_order && (bound->IsScalar() || !bound->IsConsistent())) {
+      throw duck::BinderException(
+          "the key %s must depend on the row's columns, and on nothing else", bound->ToString());
+    }
+    ReferToUsed(bound);
+    expressions_.push_back(std::move(bound));
+  }
+}
+
+void BoundClause::ReferToUsed(ExpressionPtr& expression) {
+  if (expression->GetExpressionClass() != duck::ExpressionClass::BOUND_COLUMN_REF) {
+    duck::ExpressionIterator::EnumerateChildren(*expression,
+                                                [&](ExpressionPtr& child) { ReferToUsed(child); });
+    return;
+  }
+  const size_t column = expression->Cast<duck::BoundColumnRefExpression>().binding.column_index;
+  const auto place = static_cast<size_t>(std::ranges::find(used_, column) - used_.begin());
+  if (place == used_.size()) used_.push_back(column);
+  expression = Reference(expression->return_type, place);
+}
+
+InputParquet OpenSealed(const publish::SealedFile& file) {
+  InputParquet parquet(file.bytes);
+  for (size_t i = 0; i < file.footer->columns().size(); ++i) {
+    parquet.ReadAs(i, ParseType(file.footer->columns()[i].type));
+  }
+  return parquet;
+}
+
+ClauseScan::ClauseScan(const BoundClause& bound, const InputParquet& file, size_t row_group)
+    : bound_(bound),
+      executor_(bound.context(), bound.expressions()),
+      rows_left_(static_cast<size_t>(file.metadata().row_groups[row_group].num_rows)) {
+  duck::vector<duck::LogicalType> types;
+  for (const size_t place : bound.used()) {
+    const publish::ExportColumn& column = bound.clause().columns[place];
+    types.push_back(ParseType(column.type));
+    scans_.push_back(column.source ? std::make_unique<InputScan>(
+                                         file, ScanArea{row_group, row_group + 1, *column.source,
+                                                        *column.source + 1})
+                                   : nullptr);
+  }
+  if (!types.empty()) columns_.Initialize(bound.context(), types);
+  types.clear();
+  for (const ExpressionPtr& expression : bound.expressions())
+    types.push_back(expression->return_type);
+  values_.Initialize(bound.context(), types);
+}
+
+size_t ClauseScan::Next() {
+  const size_t count = std::min<size_t>(rows_left_, STANDARD_VECTOR_SIZE);
+  if (count == 0) return 0;
+  rows_left_ -= count;
+  columns_.Reset();
+  for (size_t i = 0; i < scans_.size(); ++i) {
+    duck::Vector& values = columns_.data[i];
+    if (!scans_[i]) {
+      const auto& text = bound_.clause().columns[bound_.used()[i]].constant;
+      values.Reference(
+          (text ? duck::Value(*text) : duck::Value()).CastAs(bound_.context(), values.GetType()));
+    } else if (scans_[i]->Next() && scans_[i]->batch().size() == count) {
+      ConvertStored(bound_.context(), scans_[i]->batch().data[0], values, count);
+    } else {
+      throw duck::IOException("a column has fewer values than its row group has rows");
+    }
+  }
+  columns_.SetCardinality(count);
+  values_.Reset();
+  executor_.Execute(columns_, values_);
+  return count;
+}
+
+}  // namespace lacuna::query
