@@ -449,6 +449,16 @@ Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::st
   return reply;
 }
 
+Status Tier::PostInTurn(std::string_view path, std::string_view body, const Limit& limit) {
+  LACUNA_ASSIGN(const auto roster, state_->directory.Current(limit));
+  const Question question{.request = {.method = "POST", .target = std::string(path), .body = body},
+                          .accept = [](const Address&, std::string_view) { return Status(); }};
+  return state_->Patiently(limit, [&] {
+    return RunHere(
+        AskInTurn(state_->origins, state_->directory.RankOrder(*roster, {}), question, limit));
+  });
+}
+
 const TierOptions& Tier::options() const { return state_->origins.options(); }
 
 uint32_t Tier::Crowd() const { return state_->origins.Crowd(); }

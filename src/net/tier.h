@@ -150,6 +150,9 @@ class Tier {
   // the body of the first 200.
   Result<std::string> Post(const Digest& key, std::string_view path, std::string_view body,
                            const Limit& limit = {});
+  // The same for one that may take long, with no reply. It leaves the origin that answered last
+  // only if that fails, and is repeated as Commit() is.
+  Status PostInTurn(std::string_view path, std::string_view body, const Limit& limit = {});
 
   // How many other hosts had just come to the origin that last vouched for a head. It is zero again
   // a second later.

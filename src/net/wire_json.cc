@@ -4,6 +4,7 @@
 #include <array>
 
 #include "net/moment_wire.h"
+#include "net/restore_wire.h"
 #include "net/wire.h"
 
 namespace lacuna::net {
@@ -136,5 +137,8 @@ LACUNA_MESSAGE(TagRequest, name, tables, id);
 LACUNA_MESSAGE(TagList, tags);
 LACUNA_MESSAGE(DropRequest, number, grace_s, force, undo);
 LACUNA_MESSAGE(DropReply, last, ends_ms, followed);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreRequest::Table, head, expired_below, spared, kept,
+                                   dropped_through)
+LACUNA_MESSAGE(RestoreRequest, tables, tags);
 
 }  // namespace lacuna::net

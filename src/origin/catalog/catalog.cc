@@ -253,6 +253,18 @@ Result<format::Token> Catalog::Resolve(const format::Token& keep) {
   return head;
 }
 
+Status Catalog::Stage(const std::string& table, const std::vector<Record>& records) {
+  const std::scoped_lock changing(changing_);
+  return ledger_.Of(table).state().head > 0 ? Status() : ledger_.Stage(table, records);
+}
+
+Status Catalog::Import(const Summary& summary) {
+  LACUNA_ASSIGN(const Session session, Begin());
+  const std::scoped_lock changing(changing_);
+  followed_ = {};
+  return NewRecovery(session).Import(summary);
+}
+
 Result<Session> Catalog::Begin() {
   LACUNA_TRY(Refresh());
   return trusted_.load();

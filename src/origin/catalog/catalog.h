@@ -50,6 +50,10 @@ class Catalog {
   Status Recover();
   // See Recovery::Resolve().
   Result<format::Token> Resolve(const format::Token& keep);
+  // Keeps records for Import(), unless the table has versions.
+  Status Stage(const std::string& table, const std::vector<Record>& records);
+  // See Recovery::Import().
+  Status Import(const Summary& summary);
 
   // Refresh(), then the session in which to change what the ledger says from now on.
   Result<Session> Begin();

@@ -222,6 +222,19 @@ Status Ledger::Stage(const std::string& table, const std::vector<Record>& record
   return store_->Put(entries);
 }
 
+Result<std::vector<Record>> Ledger::Staged(const std::string& table, uint64_t first,
+                                           uint64_t last) const {
+  Result<std::vector<Record>> records = ReadDisk(table, std::max<uint64_t>(first - 1, 1), last);
+  if (!records) {
+    return Fail(Code::kConflict, "history_not_staged",
+                "this origin was not given all of the history of {}; run the command again", table);
+  }
+  Digest parent;
+  for (Record& record : *records) record.parent = std::exchange(parent, record.root);
+  if (first > 1) records->erase(records->begin());
+  return records;
+}
+
 void Ledger::SetStateLocked(const std::string& name, TableState state) {
   Table& table = tables_[name];
   const TableState& old = *table.state;

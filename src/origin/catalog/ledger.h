@@ -82,6 +82,8 @@ class Ledger {
 
   // Writes records beyond the head to disk, where they mean nothing until a head reaches them.
   Status Stage(const std::string& table, const std::vector<Record>& records);
+  // Reads them back, each with the root of the one before it as its parent.
+  Result<std::vector<Record>> Staged(const std::string& table, uint64_t first, uint64_t last) const;
   void Apply(Update update);
   // Moves the records after `state`'s head to keys that nothing reads, durably, and takes `state`.
   Status SetAside(const std::string& table, const TableState& state);

@@ -248,6 +248,14 @@ Status MergeLedger(Ledger& ledger, Peers& peers, const std::string& address,
   return Merger(ledger, peers, address, sources).Run(summary);
 }
 
+Status MergeStaged(Ledger& ledger, Peers& peers, const Summary& summary) {
+  const auto sources = [&](const std::string& table, const Tip& /*tip*/) {
+    return std::vector<Source>{
+        [&, table](uint64_t first, uint64_t last) { return ledger.Staged(table, first, last); }};
+  };
+  return Merger(ledger, peers, "the backup", sources).Run(summary);
+}
+
 Result<std::vector<Record>> FetchRecords(Peers& peers, const std::string& address,
                                          const std::string& table, const Tip& through,
                                          uint64_t first, uint64_t last) {

@@ -13,7 +13,7 @@ namespace lacuna::origin {
 // The catalog's name in TableState::rivals.
 inline constexpr std::string_view kCatalogsName = "the catalog";
 
-// Both change the ledger in one step or not at all, and only ever add to it. A history that does
+// Each changes the ledger in one step or not at all, and only ever add to it. A history that does
 // not continue the ledger's is left out, and both are noted as rivals. Only one that has had more
 // verdicts replaces the ledger's, whose records are then set aside.
 //
@@ -22,6 +22,8 @@ Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, Session s
                     const Contents& catalog);
 Status MergeLedger(Ledger& ledger, Peers& peers, const std::string& address,
                    const Summary& summary);
+// Of tables whose records are staged in the ledger.
+Status MergeStaged(Ledger& ledger, Peers& peers, const Summary& summary);
 
 // Fails with kNotFound unless that origin's history of the table has the version `through`.
 Result<std::vector<Record>> FetchRecords(Peers& peers, const std::string& address,

@@ -239,6 +239,36 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
   return format::Token{keep.table, state.head, state.root};
 }
 
+Status Recovery::Import(Summary summary) {
+  LACUNA_TRY(ReadCatalog());
+  const auto in_use = [](std::string_view kind, const std::string& name) {
+    return Fail(Code::kConflict, "table_exists",
+                "the tier has another {} {}, so nothing was restored", kind, name);
+  };
+  for (auto& [table, state] : summary.tables) {
+    const History ours = ledger_.Of(table);
+    if (ours.state().head == 0 && ours.state().rivals.empty()) continue;
+    LACUNA_ASSIGN(const bool restored, ours.Contains(state.tip()));
+    if (!restored) return in_use("table", table);
+    state = ours.state();
+  }
+  for (auto& [name, tag] : summary.tags) {
+    // Its other tables may have been restored by an earlier command.
+    const Tag ours = ledger_.TagOf(name);
+    for (const auto& [table, tip] : ours.versions) {
+      if (tag.versions.try_emplace(table, tip).first->second != tip ||
+          tag.time_ms != ours.time_ms) {
+        return in_use("tag", name);
+      }
+    }
+    tag.removed = ours.removed;
+    tag.revision = ours.revision + (tag.versions == ours.versions ? 0 : 1);
+  }
+  LACUNA_TRY(MergeStaged(ledger_, peers_, summary));
+  LACUNA_TRY(ledger_.Flush());  // No other origin has the older records yet.
+  return RollForward();
+}
+
 Result<TableState> Recovery::LongestWith(const format::Token& keep) {
   const Tip tip{keep.number, keep.root};
   std::vector<TableState> with;

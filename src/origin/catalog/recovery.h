@@ -37,6 +37,9 @@ class Recovery {
   // Ends a table's conflict in favour of the history that has `keep`, and returns its head. It
   // needs every member, since one that is silent may have more of that history.
   Result<format::Token> Resolve(const format::Token& keep);
+  // Adds tables whose records are staged in the ledger, and their tags, leaving out those that are
+  // there already. Fails with kConflict, having added nothing, if one has other versions.
+  Status Import(Summary summary);
 
   const Contents& catalog() const { return catalog_; }  // As last read.
   const std::vector<std::string>& awaited() const { return awaited_; }

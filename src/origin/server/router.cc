@@ -6,6 +6,7 @@
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/grants.h"
+#include "origin/restorer.h"
 #include "origin/server/catalog_calls.h"
 #include "origin/server/operations.h"
 #include "origin/server/replies.h"
@@ -23,7 +24,7 @@ constexpr size_t kQueueMax = 1024;
 constexpr Duration kQueueWaitMax = std::chrono::seconds(2);
 constexpr auto kStallTimeout = std::chrono::seconds(10);
 constexpr uint64_t kQuestionBytesMax = 64 << 10;  // Read without a turn.
-constexpr uint64_t kHeadsBytesMax = 256 << 10;    // Likewise. A thousand tables, with floors.
+constexpr uint64_t kHeadsBytesMax = 4 << 20;      // Likewise. 30,000 tables, with floors.
 constexpr uint64_t kControlBytesMax = 4 << 20;
 
 Task<Status> Refuse(Error error) { co_return error; }
@@ -323,6 +324,20 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
     return InTurn(exchange, commits_, [this, &client](auto) -> Reply {
       LACUNA_TRY(core_.catalog().Recover());
       return Encoded(ListTables(core_.ledger(), client));
+    });
+  }
+  if (path == net::kStageHistoryPath) {
+    return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto history, net::Decode<net::HistoryReply>(body));
+      LACUNA_TRY(StageHistory(core_, history));
+      return "";
+    });
+  }
+  if (path == net::kRestorePath) {
+    return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto request, net::Decode<net::RestoreRequest>(body));
+      LACUNA_TRY(Restore(core_, request));
+      return "";
     });
   }
   if (path == kVerdictPath) {
