@@ -17,8 +17,8 @@ namespace {
 
 // A host is starved once, for this long, new pieces have been offered at under an eighth of its
 // speed so far. The wait doubles each time, and is longer where the rendezvous is slow to answer.
-constexpr Duration kPatienceMin = std::chrono::milliseconds(500);
-constexpr Duration kPatienceMax = std::chrono::seconds(8);
+constexpr Duration kPatienceMin = std::chrono::milliseconds(20);
+constexpr Duration kPatienceMax = std::chrono::milliseconds(500);
 constexpr int kPatiencePerRoundTrip = 4;
 // Where this host's lease was slow to come, other hosts' leases are as slow.
 constexpr int kLeaseTimePerPatience = 8;
@@ -38,7 +38,7 @@ constexpr size_t kLeaseOverlapParts = 64;
 
 // After this, leased pieces may be taken from a neighbour too: the origin may be slow, or busy with
 // the chunks of hosts that have overtaken this one.
-constexpr Duration kLeaseWait = std::chrono::seconds(1);
+constexpr Duration kLeaseWait = std::chrono::milliseconds(100);
 
 // Nothing waits for a solo host's announcement, so it leaves the open connection to the read.
 constexpr Duration kSoloHeadStart = std::chrono::milliseconds(2);

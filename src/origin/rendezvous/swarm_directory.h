@@ -45,6 +45,8 @@ struct Swarm {
   std::unordered_map<net::HostId, size_t> member_places;
   std::map<net::Address, size_t> address_places;
   Deadline used_at;
+  Deadline period_start;
+  uint32_t period_askers = 0;
 
   SwarmMember* FindMember(net::HostId host);
 };

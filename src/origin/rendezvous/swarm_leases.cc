@@ -22,14 +22,9 @@ constexpr uint32_t kAskersPerMetadataCopy = 4;
 constexpr size_t kMetadataSeeds = 40;
 constexpr size_t kMetadataCopiesMax = 6;
 
-// The wait before a starved host gets a piece's nth extra lease is this over n. While peers keep
-// failing, the origins' load then grows by a factor of e in each such period.
-constexpr Duration kReliefPeriod = std::chrono::milliseconds(1500);
-// After this many announcements, what others can find no longer counts against a starved host.
-constexpr uint32_t kRoundsOnHearsay = 5;
-// Two recent lessees of a chunk are likelier to be slow than both dead, until after this many.
-constexpr uint32_t kChunkRoundsOnTrust = 3;
-constexpr Duration kLeaseTrustedFor = std::chrono::minutes(1);
+// The origins count as idle until this many hosts have wanted a list in one such period.
+constexpr uint32_t kIdleAskersMax = 4;
+constexpr Duration kIdlePeriod = std::chrono::seconds(1);
 
 size_t DivideUp(size_t total, size_t parts) { return (total + parts - 1) / parts; }
 
@@ -38,36 +33,6 @@ uint32_t CopiesAllowed(const SwarmPiece& piece, const Swarm& swarm, bool metadat
   const size_t most =
       std::clamp<size_t>(kMetadataSeeds / swarm.pieces.size(), kChunkCopiesMax, kMetadataCopiesMax);
   return std::min(static_cast<uint32_t>(most), 1 + (piece.askers / kAskersPerMetadataCopy));
-}
-
-// A piece needs more hops to cross a larger swarm, so its far end starves for longer with nothing
-// amiss: one round for each fourfold size. A host without links is not waiting for hops.
-uint32_t RoundsOnTrust(const SwarmPiece& piece, const net::Announcement& announcement) {
-  const auto for_size = static_cast<uint32_t>(std::bit_width(piece.askers / 2)) / 2;
-  return std::max(announcement.metadata ? 0 : kChunkRoundsOnTrust,
-                  announcement.linked.empty() ? 0 : for_size);
-}
-
-// A piece that other hosts are finding is only slow to spread, and new contacts are the cure.
-bool ReliefIsDue(const SwarmPiece& piece, const net::Announcement& announcement, Deadline now) {
-  const uint32_t round = announcement.round;
-  if (piece.leases >= kChunkCopiesMax && round < RoundsOnTrust(piece, announcement) &&
-      now - piece.leased_at < kLeaseTrustedFor) {
-    return false;
-  }
-  if (round < kRoundsOnHearsay && now - piece.sourced_at < kReliefPeriod) return false;
-  return now - piece.leased_at >= kReliefPeriod / (1 + piece.reliefs);
-}
-
-void NoteSourced(Swarm& swarm, const net::PieceSet& unsourced, Deadline now) {
-  auto next = unsourced.begin();
-  for (uint32_t place = 0; place < swarm.pieces.size(); ++place) {
-    if (next != unsourced.end() && *next == place) {
-      ++next;
-    } else {
-      swarm.pieces[place]->sourced_at = now;
-    }
-  }
 }
 
 // Taken from all along the list, so that the leases of many hosts together arrive in its order.
@@ -110,14 +75,18 @@ net::PieceSet TakeShare(const Swarm& swarm, const net::Announcement& announcemen
 Lease GrantLease(Swarm& swarm, const net::Announcement& announcement,
                  const std::vector<bool>& covered, Deadline now) {
   const bool serves = announcement.address.port != 0;
-  NoteSourced(swarm, announcement.unsourced, now);
+  if (now - swarm.period_start > kIdlePeriod) {
+    swarm.period_start = now;
+    swarm.period_askers = 0;
+  }
+  if (announcement.round == 0) ++swarm.period_askers;
+  const bool idle = swarm.period_askers <= kIdleAskersMax;
   net::PieceSet due;
   net::PieceSet spare;
   for (size_t at = 0; at < announcement.unsourced.size(); ++at) {
     const uint32_t place = announcement.unsourced[at];
     const SwarmPiece& piece = *swarm.pieces[place];
-    if (piece.leases == 0 || !covered[at] ||
-        (announcement.starved && ReliefIsDue(piece, announcement, now))) {
+    if (piece.leases == 0 || !covered[at] || idle || announcement.starved) {
       due.push_back(place);
     } else if (serves && announcement.round == 0 &&
                piece.leases < CopiesAllowed(piece, swarm, announcement.metadata)) {
@@ -126,14 +95,12 @@ Lease GrantLease(Swarm& swarm, const net::Announcement& announcement,
   }
   // Others want parts of this list, and nobody the same: interests are uneven.
   const bool own_list = swarm.members.size() <= 1 && std::ranges::count(covered, true) > 0;
-  Lease lease{.pieces = TakeShare(swarm, announcement, due.empty() ? spare : due, own_list)};
+  Lease lease{
+      .pieces = idle ? due : TakeShare(swarm, announcement, due.empty() ? spare : due, own_list)};
   lease.more = lease.pieces.size() < due.size();
 
   for (const uint32_t place : lease.pieces) {
     SwarmPiece& piece = *swarm.pieces[place];
-    const bool relief = announcement.starved && piece.leases > 0;
-    if (relief) ++piece.reliefs;
-    if (relief || serves) piece.leased_at = now;
     // A copy that nobody else can have does not count.
     if (!serves) continue;
     ++piece.leases;
