@@ -34,8 +34,10 @@ lacuna_folder(postgres lacuna_host)
 lacuna_folder(generate lacuna_base Parquet::parquet_shared)
 lacuna_folder(cli lacuna_sync lacuna_postgres lacuna_origin lacuna_generate tomlplusplus::tomlplusplus)
 target_compile_definitions(lacuna_cli PUBLIC CLI11_COMPILE) # See src/cli/cli11.cc.
-# Tests only: the power-cut simulator.
-lacuna_folder(sim lacuna_mirror lacuna_origin)
+# Tests only: the simulators of power cuts and of the herd.
+lacuna_folder(sim lacuna_fill lacuna_origin)
+add_executable(herd_sim src/sim/herd/main.cc)
+target_link_libraries(herd_sim PRIVATE lacuna_sim)
 add_executable(power_cuts src/sim/main.cc)
 target_link_libraries(power_cuts PRIVATE lacuna_sim_testing)
 

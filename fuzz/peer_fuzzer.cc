@@ -23,7 +23,7 @@ void CheckRendezvous(std::string_view input) {
   }
   if (const auto introduction = DecodeIntroduction(input); introduction.ok()) {
     LACUNA_CHECK(DecodeIntroduction(EncodeIntroduction(*introduction)).value() == *introduction);
-    LACUNA_CHECK(introduction->lease.empty() || introduction->lease.back() < kSwarmPiecesMax);
+    LACUNA_CHECK(introduction->contacts.size() <= kContactsMax);
   }
 }
 

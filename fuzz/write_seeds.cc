@@ -106,9 +106,9 @@ class Seeds {
       AppendMessage(all, message);
     }
     Add("peer", all);
-    Add("peer", net::EncodeAnnouncement(
-                    {.address = {"10.0.0.1", 1}, .linked = {2}, .keys = {3}, .unsourced = {0}}));
-    Add("peer", net::EncodeIntroduction({.contacts = {{1, {"host-1", 1}}}, .lease = {0, 1, 5}}));
+    Add("peer",
+        net::EncodeAnnouncement({.self = {2, {"10.0.0.1", 1}}, .site = "rack", .keys = {3}}));
+    Add("peer", net::EncodeIntroduction({.rank = 5, .contacts = {{1, {"host-1", 1}}}}));
   }
 
   void AddTierMessages() const {

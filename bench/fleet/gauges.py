@@ -31,7 +31,7 @@ def _counters(node: Node) -> dict[str, Any]:
         for name in ("requests", "sent_bytes")
     } | {
         name: metric_sum(page, f"lacuna_origin_{name}_total")
-        for name in ("announcements_forwarded", "leased_pieces", "relieved_pieces")
+        for name in ("announcements", "announcements_forwarded")
     }
 
 

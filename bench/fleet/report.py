@@ -51,9 +51,7 @@ def _costs(history: History, samples: list[Record], load: str) -> dict[str, obje
         "origins counted": len(spent["origin requests"]),
         "origin requests": int(sum(spent["origin requests"])),
         "forwarded": int(sum(spent["origin announcements_forwarded"])),
-        "origins that leased": sum(map(bool, spent["origin leased_pieces"])),
-        "leased": int(sum(spent["origin leased_pieces"])),
-        "relieved": int(sum(spent["origin relieved_pieces"])),
+        "announcements": int(sum(spent["origin announcements"])),
         "origin MB": origin_bytes / 1e6,
         "origin copies": origin_bytes / herd_bytes if herd_bytes else None,
         # With handshakes, headers and the origins' traffic among themselves.

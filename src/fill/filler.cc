@@ -4,7 +4,6 @@
 
 #include "fill/chunk_fill.h"
 #include "fill/metadata_fetch.h"
-#include "fill/origin_supplier.h"
 #include "fill/peer/mesh.h"
 #include "fill/transfers.h"
 #include "mirror/mirror.h"
@@ -17,8 +16,7 @@ struct Shared {
   net::Tier& tier;
   FillTally tally;
   Transfers transfers;
-  peer::Mesh* mesh = nullptr;          // The supplier, if peers are on.
-  std::unique_ptr<Supplier> supplier;  // Last, so that its work ends first.
+  std::unique_ptr<peer::Mesh> mesh;  // Last, so that its work ends first.
 };
 
 class MirrorFiller final : public Filler {
@@ -37,7 +35,6 @@ class MirrorFiller final : public Filler {
                   "{} names the root of version {}; copy the token again", token.ToString(),
                   roots[0].number);
     }
-    if (shared_->mesh != nullptr) shared_->mesh->NoteRoot(roots[0]);
     return std::move(roots[0]);
   }
 
@@ -66,7 +63,7 @@ class MirrorFiller final : public Filler {
 
   FillCounters counters() const override {
     const Shared& shared = *shared_;
-    const peer::Traffic peers = shared.mesh != nullptr ? shared.mesh->traffic() : peer::Traffic();
+    const peer::Traffic peers = shared.mesh->traffic();
     return {.chunk_bytes_from_origins = shared.transfers.chunk_bytes_from_origins(),
             .chunk_bytes_from_peers = peers.chunk_bytes_received,
             .chunk_bytes_carried = shared.mirror.usage().carried.bytes,
@@ -101,14 +98,8 @@ class MirrorFiller final : public Filler {
 Result<std::unique_ptr<Filler>> Filler::Create(mirror::Mirror& mirror, net::Tier& tier,
                                                const FillerOptions& options) {
   auto shared = std::make_shared<Shared>(mirror, tier);
-  if (options.tls && options.peers.enabled) {
-    LACUNA_ASSIGN(auto mesh, peer::Mesh::Start(mirror, tier, options.tls, options.peers));
-    shared->mesh = mesh.get();
-    shared->supplier = std::move(mesh);
-  } else {
-    shared->supplier = std::make_unique<OriginSupplier>(tier);
-  }
-  shared->transfers.SetSupplier(*shared->supplier);
+  LACUNA_ASSIGN(shared->mesh, peer::Mesh::Start(mirror, tier, options.tls, options.peers));
+  shared->transfers.SetSupplier(*shared->mesh);
   return std::make_unique<MirrorFiller>(std::move(shared), Urgency::kQuery);
 }
 

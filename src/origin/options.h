@@ -27,9 +27,10 @@ struct Options {
   // The first members of a new tier. Later, only where to look for the others.
   std::vector<std::string> origins;
 
-  size_t threads = 0;        // For TLS. 0: one a core, up to 8.
-  size_t transfers_max = 0;  // Reads served at once. 0: 16 a thread.
-  size_t queue_max = 0;      // Reads waiting for a turn. 0: 128 a thread.
+  size_t threads = 0;             // For TLS. 0: one a core, up to 8.
+  size_t transfers_max = 0;       // Reads served at once. 0: 16 a thread.
+  size_t queue_max = 0;           // Reads waiting for a turn. 0: 128 a thread.
+  uint64_t send_bytes_per_s = 0;  // To all hosts together. 0: no limit.
   uint64_t metadata_cache_bytes = uint64_t{256} << 20;
   // Uploads leave this much free, so that the catalog can still record an expiry.
   // Absent: 2% of the disk, up to 1 GB.

@@ -13,6 +13,7 @@ import pytest
 from harness.lying_peer import LyingPeer
 from harness.peer_protocol import Message, dial, encode, peer_address, take
 from harness.program import run, wait_until
+from harness.tier import metric
 
 ROWS = 4000
 ROW_GROUPS = 40
@@ -49,8 +50,10 @@ class Ticks:
 
 @pytest.fixture
 def start(make_cluster, tmp_path):
-    def start(**options):
-        cluster = make_cluster(**options)
+    """Hosts turn to each other only while an origin keeps them waiting, so this one is slow."""
+
+    def start(send_rate="2M", **options):
+        cluster = make_cluster(origin_settings={"send_rate": send_rate}, **options)
         return cluster, Ticks(cluster, tmp_path)
 
     return start
@@ -64,7 +67,12 @@ def all_from(status, source):
     )
 
 
-def test_a_herd_takes_at_most_three_copies_from_the_origins(start):
+def mostly_from_peers(status):
+    """An origin is never left idle, so it brings what it can meanwhile."""
+    return status["chunk_bytes_from_peers"] > status["held_bytes"] // 2
+
+
+def test_a_herd_takes_from_peers_what_the_origin_is_too_slow_to_send(start):
     cluster, ticks = start(hosts=12)
     statuses = ticks.ask_all(cluster.hosts)
     needed = statuses[0]["held_bytes"]
@@ -72,26 +80,40 @@ def test_a_herd_takes_at_most_three_copies_from_the_origins(start):
     assert max(s["bytes_served_to_peers"] for s in statuses) <= 2 * needed
 
 
-def test_late_arrivals_take_everything_from_hosts_that_have_finished(start):
-    cluster, ticks = start(hosts=4)
+def test_late_arrivals_take_from_hosts_that_have_finished(start):
+    cluster, ticks = start(hosts=4, send_rate="1M")
     assert all_from(ticks.ask(cluster.host), "origins")
     for host in cluster.hosts[1:]:
-        assert all_from(ticks.ask(host), "peers")
+        assert mostly_from_peers(ticks.ask(host))
 
 
 def test_hosts_with_different_queries_share_the_columns_they_have_in_common(start):
-    cluster, ticks = start(hosts=3)
+    cluster, ticks = start(hosts=3, send_rate="1M")
     ticks.ask(cluster.hosts[0], "ab")
     second = ticks.ask(cluster.hosts[1], "bc")
-    assert second["chunk_bytes_from_origins"] == second["held_bytes"] // 2
-    assert all_from(ticks.ask(cluster.hosts[2], "ac"), "peers")
+    assert second["held_bytes"] // 4 < second["chunk_bytes_from_peers"] <= second["held_bytes"] // 2
+    assert mostly_from_peers(ticks.ask(cluster.hosts[2], "ac"))
 
 
 def test_a_peer_serves_a_chunk_that_it_holds_in_an_older_layout(start):
-    cluster, ticks = start(hosts=2)
+    cluster, ticks = start(hosts=2, send_rate="1M")
     ticks.ask(cluster.hosts[0])
     assert cluster.run("compact", "ticks").stdout.strip() != ticks.token
-    assert all_from(ticks.ask(cluster.hosts[1]), "peers")
+    assert mostly_from_peers(ticks.ask(cluster.hosts[1]))
+
+
+@pytest.mark.parametrize("state", ["evicted", "paused", "killed"])
+def test_an_earlier_reader_that_cannot_help_costs_no_second_read(start, state):
+    cluster, ticks = start(hosts=2, send_rate="4M")
+    earlier, later = cluster.hosts
+    ticks.ask(earlier)
+    {"paused": earlier.pause, "killed": earlier.kill}.get(
+        state, lambda: earlier.run("evict", "--all")
+    )()
+    announced = metric(cluster.origin, "announcements_total")
+    status = ticks.ask(later)
+    assert metric(cluster.origin, "announcements_total") > announced
+    assert status["chunk_bytes_from_origins"] == status["held_bytes"]
 
 
 def test_a_lying_peer_is_avoided_and_its_bytes_are_not_passed_on(start):
@@ -100,21 +122,27 @@ def test_a_lying_peer_is_avoided_and_its_bytes_are_not_passed_on(start):
     with contextlib.closing(LyingPeer(liar, lying=False)) as relay:
         ticks.ask(liar)
         # The victim has its metadata already, so that the lie is in a chunk.
-        ticks.ask(victim, "a")
+        before = ticks.ask(victim, "a")
         relay.lying = True
         status = ticks.ask(victim)
         assert status["bad_transfers"] > 0
         assert "avoiding peer" in victim.log.read_text()
-        assert status["chunk_bytes_from_origins"] == status["held_bytes"] * 3 // 4
-    assert ticks.ask(next_in_line)["bad_transfers"] == 0
+        from_origins = status["chunk_bytes_from_origins"] - before["chunk_bytes_from_origins"]
+        assert from_origins == status["held_bytes"] * 3 // 4
+    status = ticks.ask(next_in_line)
+    assert status["chunk_bytes_from_peers"] > 0 and status["bad_transfers"] == 0
 
 
 def test_a_peer_that_lies_about_metadata_costs_a_refetch(start):
-    cluster, ticks = start(hosts=2)
+    # So slow that the neighbour is asked even for footers.
+    cluster, ticks = start(hosts=2, send_rate="4K")
     with contextlib.closing(LyingPeer(cluster.hosts[0])) as relay:
-        ticks.ask(cluster.hosts[0])
-        assert all_from(ticks.ask(cluster.hosts[1]), "origins")
+        for host in cluster.hosts:
+            host.run("explain", "SELECT sum(a) FROM ticks")
         assert relay.lies > 0
+        assert "avoiding peer" in cluster.hosts[1].log.read_text()
+        cluster.origin.restart(send_rate="1G")
+        assert all_from(ticks.ask(cluster.hosts[1]), "origins")
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
@@ -129,6 +157,17 @@ def test_the_only_holder_fails_in_the_middle_of_serving(start, fault):
         assert answer.result()["chunk_bytes_from_origins"] > 0
 
 
+def test_a_neighbour_finishes_a_fill_whose_origin_has_died(start):
+    cluster, ticks = start(hosts=2, peer_upload_rate="4M")
+    holder, taker = cluster.hosts
+    ticks.ask(holder)
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(ticks.ask, taker)
+        wait_until(lambda: taker.status()["chunk_bytes_from_peers"], "the first chunk")
+        cluster.origin.kill()
+        assert mostly_from_peers(answer.result())
+
+
 def test_a_herd_gets_past_a_holder_that_was_paused_before_it_came(start):
     cluster, ticks = start(hosts=7)
     needed = ticks.ask(cluster.host)["held_bytes"]
@@ -138,7 +177,7 @@ def test_a_herd_gets_past_a_holder_that_was_paused_before_it_came(start):
 
 
 def test_a_host_that_nobody_can_dial_still_takes_from_peers_and_blocks_nobody(start):
-    cluster, ticks = start(hosts=2)
+    cluster, ticks = start(hosts=2, send_rate="1M")
     hidden, other = cluster.hosts
     with socket.socket() as never_listens:
         never_listens.bind(("127.0.0.1", 0))
@@ -149,7 +188,7 @@ def test_a_host_that_nobody_can_dial_still_takes_from_peers_and_blocks_nobody(st
 
 
 def test_a_host_with_serving_off_opens_no_port_and_still_takes(start):
-    cluster, ticks = start(hosts=2)
+    cluster, ticks = start(hosts=2, send_rate="1M")
     taker, other = cluster.hosts
     taker.restart(peer_serve=False)
     with pytest.raises(ConnectionRefusedError):
@@ -170,15 +209,15 @@ def test_with_peers_off_everything_comes_from_the_origins(start):
 
 
 def test_hosts_meet_again_after_the_origin_restarts(start):
-    cluster, ticks = start(hosts=3)
+    cluster, ticks = start(hosts=3, send_rate="1M")
     ticks.ask(cluster.hosts[0], "a")
     cluster.origin.restart()
     ticks.ask(cluster.hosts[1])
-    assert all_from(ticks.ask(cluster.hosts[2]), "peers")
+    assert mostly_from_peers(ticks.ask(cluster.hosts[2]))
 
 
 def test_a_peer_cannot_vouch_for_latest(start):
-    cluster, ticks = start(hosts=2)
+    cluster, ticks = start(hosts=2, send_rate="1G")
     ticks.ask_all(cluster.hosts)
     cluster.origin.kill()
     assert cluster.host.query("SELECT sum(a) FROM ticks")["refused"] == "stale"
@@ -211,7 +250,7 @@ def ask_as(caller, host, chunk, claimed_table=b"ticks"):
 
 
 def test_bytes_go_only_to_hosts_that_may_read_the_table(start, tmp_path):
-    cluster, ticks = start(hosts=3)
+    cluster, ticks = start(hosts=3, send_rate="1G")
     holder, allowed, outsider = cluster.hosts
     flags = [f"--authority={cluster.directory / 'authority'}", f"--out={tmp_path / 'outsider'}"]
     run("cert", "issue", "outsider", "--role=host", "--read=other", *flags)

@@ -1,50 +1,51 @@
-"""Hosts meet at one rendezvous, whichever origins they talk to."""
+"""Hosts meet, whichever origins they talk to, and need no one origin for it."""
 
 import pytest
 from tier_table import SQL, Ticks
 
+from harness.program import wait_until
 from harness.tier import metric
+
+ROWS = 20_000
 
 
 @pytest.fixture
 def ticks(make_cluster, tmp_path):
-    cluster = make_cluster(origins=3, hosts=3)
+    # Hosts look for each other only while the origins keep them waiting.
+    cluster = make_cluster(origins=3, hosts=3, origin_settings={"send_rate": "200K"})
     for host, origin in zip(cluster.hosts, cluster.origins, strict=True):
         host.restart(origins=[origin.address])
     return Ticks(cluster, tmp_path)
 
 
 def ask_in_turn(ticks, hosts):
-    """Returns the chunk bytes that each took from the origins."""
+    """Returns the chunk bytes that each took from other hosts."""
     taken = []
     for host in hosts:
-        before = host.status()["chunk_bytes_from_origins"]
+        before = host.status()["chunk_bytes_from_peers"]
         assert host.rows(SQL) == [ticks.answers[ticks.head]]
-        taken.append(host.status()["chunk_bytes_from_origins"] - before)
+        taken.append(host.status()["chunk_bytes_from_peers"] - before)
     return taken
 
 
-def leasing(origins):
-    return [origin for origin in origins if metric(origin, "leased_pieces_total") > 0]
-
-
-def test_hosts_that_know_different_origins_share_one_swarm(ticks):
+def test_hosts_that_know_different_origins_meet(ticks):
     cluster = ticks.cluster
-    ticks.append(files=3)
+    ticks.append(files=6, rows=ROWS)
     first, *others = ask_in_turn(ticks, cluster.hosts)
-    assert first > 0 and others == [0, 0]
-    assert len(leasing(cluster.origins)) == 1
+    assert first == 0 and all(others)
     assert sum(metric(origin, "announcements_forwarded_total") for origin in cluster.origins) > 0
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
-def test_hosts_move_together_when_the_rendezvous_fails(ticks, fault):
+@pytest.mark.parametrize("victim", range(3))
+def test_hosts_meet_whichever_origin_fails(ticks, fault, victim):
     cluster = ticks.cluster
     ticks.append()
     ask_in_turn(ticks, cluster.hosts)
-    (rendezvous,) = leasing(cluster.origins)
-    ticks.append(files=3)
-    getattr(rendezvous, fault)()
+    ticks.append(files=6, rows=ROWS)
+    lost = cluster.origins[victim]
+    getattr(lost, fault)()
+    rest = [origin for origin in cluster.origins if origin is not lost]
+    wait_until(lambda: all(metric(origin, "origins_down") for origin in rest), "the loss to show")
     first, *others = ask_in_turn(ticks, cluster.hosts)
-    assert first > 0 and others == [0, 0]
-    assert len(leasing(origin for origin in cluster.origins if origin is not rendezvous)) == 1
+    assert first == 0 and all(others)

@@ -57,6 +57,9 @@ void AddUpkeepSettings(CLI::App& command, origin::Options& options) {
   Setting(command, "disk-reserve", options.disk_reserve_bytes,
           "Space that uploads leave free (default: 2% of the disk, up to 1 GB)")
       ->transform(AsSize());
+  Setting(command, "send-rate", options.send_bytes_per_s,
+          "Most bytes a second to send to all hosts together (default: no limit)")
+      ->transform(AsSize());
   Setting(command, "repair-rate", options.repair_bytes_per_s,
           "Most bytes a second to copy from other origins (default: 100 MB)")
       ->transform(AsSize());

@@ -1,121 +1,98 @@
-// Gets one run of an order's pieces: announces it at the rendezvous, fetches what it is leased
-// from the origins, and leaves the rest to the exchange with its neighbours.
+// Gets one errand's pieces, each from whoever delivers it: the origins or a neighbour.
 //
-// A host that seems to be alone goes *solo*: it reads the whole run from the origins without
-// waiting for a lease, as it would with peers off. If company turns up, it stops and takes its
-// share.
+// It starts as it would with peers off, and looks for other hosts only if that takes a while, or if
+// an origin has just said that there is a crowd. Nothing that another host says can make it wait
+// for long: it relies only on what has arrived.
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
-#include <set>
-#include <span>
-#include <stop_token>
+#include <random>
+#include <string>
+#include <vector>
 
 #include "fill/peer/exchange.h"
-#include "fill/peer/link_pool.h"
-#include "fill/peer/loop.h"
-#include "fill/peer/shelf.h"
-#include "fill/peer/trail.h"
+#include "fill/peer/origin_reads.h"
 #include "fill/peer/uploader.h"
-#include "fill/transfers.h"
-#include "net/rendezvous_wire.h"
-#include "net/tier.h"
+#include "fill/peer/wants.h"
+#include "fill/peer/world.h"
 
 namespace lacuna::fill::peer {
 
-// What the downloads of a host share.
-struct Surroundings {
-  Loop& loop;
-  net::Tier& tier;
-  Shelf& shelf;
-  LinkPool& links;
-  Uploader& uploader;
-  net::Announcement self;  // With only the host, its address and its site.
-  std::stop_token closing;
+// A query fetches a root, pages, footers and chunks, one step after another. The company that one
+// step had is the best guess at the next one's, and is known a round trip sooner.
+struct Trail {
+  uint32_t rank = 0;
+  std::vector<std::weak_ptr<Link>> neighbours;
 };
 
-// It lives on the loop.
 class Download : public std::enable_shared_from_this<Download> {
  public:
-  // Covers as many of the order's pieces, from `first`, as one swarm may have.
-  Download(const Surroundings& around, uint32_t stream, std::shared_ptr<Order> order,
-           uint32_t first, Trail before);
+  // With no `trail`, it never turns to other hosts.
+  Download(World& world, Uploader& uploader, uint32_t stream, std::shared_ptr<Errand> errand,
+           std::optional<Trail> trail, uint32_t seed);
 
-  // `on_end` is called once: when every piece is stored, or the order has failed or stopped.
-  void Start(std::function<void()> on_end);
-  void Tick(Deadline now);
-  void End();
-  // The host at `link` wants a list that overlaps this one.
-  void OnInterest(const LinkPtr& link, const Listing& wanted);
-  // Announces a download that was following its neighbours, once they prove to be no help.
-  void WatchFollowing(Deadline now);
+  // Call it at once, and then every few milliseconds until it has ended. While it `yields`, it asks
+  // nobody for anything.
+  void Tick(bool yields);
+  void End(const Status& status);
+
+  template <typename Message>
+    requires requires(Exchange& exchange, Link& link, Message m) { exchange.On(link, m); }
+  Status On(Link& link, const Message& message) {
+    LACUNA_TRY(exchange_.On(link, message));
+    if (!yields_) exchange_.Ask();
+    return {};
+  }
+  // As in Trader.
+  Result<uint64_t> ParcelBytesMax(const Link& link, uint32_t piece) const;
+  void OnParcel(const LinkPtr& link, uint32_t piece, std::string bytes);
+  // The host at `link` is fetching a list that overlaps this one.
+  void OnInterest(const LinkPtr& link);
+
+  bool ended() const { return state_ == State::kEnded; }
+  const Errand& errand() const { return *errand_; }
+  const Exchange& exchange() const { return exchange_; }
+  uint64_t bytes() const { return wants_.total_cost(); }
   // For the next step. Complete once the download has ended.
   const Trail& trail() const { return trail_; }
 
-  Exchange& exchange() { return exchange_; }
-  const Listing& listing() const { return *listing_; }
-  uint64_t bytes() const;
-
  private:
-  // A time over which the host watches whether its neighbours get more of what it lacks.
-  struct Spell {
-    Deadline since;
-    size_t unsourced = 0;
-    bool hungry = false;
+  enum class State : uint8_t { kPrivate, kUnannounced, kAnnouncing, kIntroduced, kEnded };
+  struct Failure {
+    Error error;
+    Deadline at;
   };
 
-  std::span<const Piece> pieces() const;
-  bool FollowNeighbours();
-  void GoSolo();
-  void LeaveSolo();
-  void ReportSolo();
-  net::Announcement Describe(net::PieceSet unsourced, bool starved) const;
-  void Announce(bool starved);
+  OriginReads::Company company() const;
+  bool ShouldAnnounce() const;
+  void Announce();
   void OnIntroduction(const net::Introduction& introduction);
-  void OnNoRendezvous(const Error& error, bool starved);
-  void Meet(const net::Contact& contact);
-  void Fetch(const net::PieceSet& lease);
-  void OnFetchFailed(const Error& error, const std::set<uint32_t>& undelivered);
-  void AskForMore();
-  void Check(const LinkPtr& link, uint32_t piece, std::string bytes);
+  void Ask();
+  void OnReadEnded(uint64_t id, const Status& status);
   void Stored(uint32_t piece);
-  void WatchLease(Deadline now);
-  void WatchSupply(Deadline now);
-  bool LooksAhead() const;
-  bool SupplyFailed(const Spell& last, const Spell& next) const;
-  void BePatientFor(Duration wait);
-  void Starve();
+  void WatchFailure();
 
-  const Surroundings& around_;
-  const std::shared_ptr<Order> order_;
-  const uint32_t first_;
-  const ListingPtr listing_;
-  const Trail before_;
-  Trail trail_{.alone = true};
+  World& world_;
+  Uploader& uploader_;
+  const std::shared_ptr<Errand> errand_;
+  const Deadline started_at_;
+  std::minstd_rand random_;
+  Wants wants_;
   Exchange exchange_;
-  std::function<void()> on_end_;
-  std::stop_source ended_;
-  const Deadline started_at_ = Clock::now();
+  OriginReads reads_;
 
-  std::optional<Deadline> following_until_;  // It has not announced yet.
-  bool solo_ = false;
-  net::PieceSet lease_after_solo_;
-  bool announcing_ = false;
-  uint32_t round_ = 0;
-  bool more_to_lease_ = false;
-  bool starved_ = false;  // And nothing has come from a peer since.
+  State state_;
+  Trail trail_;
+  bool yields_ = false;
+  bool ahead_ = false;
+  Deadline announced_at_;
+  bool ranked_ = false;  // By an introduction, and not only by a guess.
   size_t dialling_ = 0;
-  size_t leased_ = 0;  // Pieces still to come from the origins.
-  size_t last_lease_ = 0;
-  Deadline leased_at_;
-  std::stop_source leases_dropped_;
-  std::optional<Error> origin_error_;
-
-  std::optional<Spell> spell_;
-  Duration patience_;
+  bool accompanied_ = false;           // A neighbour is fetching the same pieces.
+  std::optional<Deadline> helped_at_;  // When a neighbour last delivered.
+  std::optional<Failure> failure_;     // Of the origins. Neighbours may yet make up for it.
 };
 
 }  // namespace lacuna::fill::peer

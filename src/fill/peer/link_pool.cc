@@ -14,13 +14,9 @@ constexpr auto kAvoidFor = std::chrono::minutes(10);
 
 }  // namespace
 
-LinkPool::LinkPool(net::Executor executor, std::shared_ptr<net::TlsContext> tls, Hello self,
-                   LinkHandler& handler, std::function<bool(const Link&)> in_use)
-    : executor_(std::move(executor)),
-      tls_(std::move(tls)),
-      self_(std::move(self)),
-      handler_(handler),
-      in_use_(std::move(in_use)) {}
+LinkPool::LinkPool(net::Executor executor, std::shared_ptr<net::TlsContext> tls,
+                   TlsLink::Home& home)
+    : executor_(std::move(executor)), tls_(std::move(tls)), home_(home) {}
 
 void LinkPool::Listen(net::Socket socket) {
   listener_ = std::make_unique<net::Listener>(executor_, std::move(socket));
@@ -29,7 +25,7 @@ void LinkPool::Listen(net::Socket socket) {
 
 void LinkPool::Connect(const net::Contact& contact, std::function<void(const LinkPtr&)> then) {
   const auto open = std::ranges::find_if(
-      links_, [&](const LinkPtr& link) { return link->host() == contact.host && !link->closed(); });
+      links_, [&](const auto& link) { return link->host() == contact.host && !link->closed(); });
   if (open != links_.end()) {
     then(*open);
   } else if (dialling_.contains(contact.host)) {
@@ -42,37 +38,29 @@ void LinkPool::Connect(const net::Contact& contact, std::function<void(const Lin
   }
 }
 
-void LinkPool::Avoid(Link& link, const Error& why) {
-  if (avoided_until_.insert_or_assign(link.name(), After(kAvoidFor)).second) {
-    spdlog::warn("avoiding peer {} for {} minutes: {}", link.name(), kAvoidFor.count(),
-                 why.message);
+void LinkPool::Avoid(const std::string& name, const Error& why) {
+  if (avoided_until_.insert_or_assign(name, After(kAvoidFor)).second) {
+    spdlog::warn("avoiding peer {} for {} minutes: {}", name, kAvoidFor.count(), why.message);
   }
-  for (const LinkPtr& other : links_) {
-    if (other->name() == link.name()) other->Close();
+  for (const auto& other : links_) {
+    if (other->name() == name) other->Close();
   }
 }
 
 void LinkPool::CloseIdle(Deadline now) {
   std::erase_if(avoided_until_, [&](const auto& entry) { return entry.second <= now; });
-  for (const LinkPtr& link : links_) {
+  for (const auto& link : links_) {
     const Duration quiet = now - link->heard_at();
     // A host that lost power mid-stream never says that it is done.
-    if (quiet > kIdleTimeout && (!in_use_(*link) || quiet > 5 * kIdleTimeout)) link->Close();
+    if (quiet > kIdleTimeout && (!home_.trader.Uses(*link) || quiet > 5 * kIdleTimeout))
+      link->Close();
   }
 }
 
 void LinkPool::Shutdown() {
   stop_.request_stop();
   if (listener_) listener_->Shutdown();
-  for (const LinkPtr& link : links_) link->Close();
-}
-
-std::vector<net::HostId> LinkPool::hosts() const {
-  std::vector<net::HostId> hosts;
-  for (const LinkPtr& link : links_) {
-    if (!link->closed()) hosts.push_back(link->host());
-  }
-  return hosts;
+  for (const auto& link : links_) link->Close();
 }
 
 net::Task<> LinkPool::AcceptAll() {
@@ -104,29 +92,29 @@ net::Task<> LinkPool::Dial(net::Contact contact) {
 }
 
 LinkPtr LinkPool::Adopt(std::unique_ptr<net::Stream> stream, net::HostId host) {
-  auto link = std::make_shared<Link>(executor_, std::move(stream), host, handler_);
+  auto link = std::make_shared<TlsLink>(executor_, std::move(stream), host, home_);
   if (stop_.stop_requested() || avoided_until_.contains(link->name()) || !MakeRoom()) {
     return nullptr;
   }
-  link->Send(self_);
+  link->on_shunned = [this, name = link->name()](const Error& why) { Avoid(name, why); };
   links_.push_back(link);
   size_ = links_.size();
   net::Spawn(executor_, Run(link));
   return link;
 }
 
-net::Task<> LinkPool::Run(LinkPtr link) {
-  const Status status = co_await link->Run();
-  if (!status.ok()) Avoid(*link, status.error());
+net::Task<> LinkPool::Run(std::shared_ptr<TlsLink> link) {
+  co_await link->Run();
   std::erase(links_, link);
   size_ = links_.size();
 }
 
 bool LinkPool::MakeRoom() {
-  if (hosts().size() < kLinksMax) return true;
+  const auto closed = static_cast<size_t>(std::ranges::count_if(links_, &TlsLink::closed));
+  if (links_.size() - closed < kLinksMax) return true;
   Link* quietest = nullptr;
-  for (const LinkPtr& link : links_) {
-    if (link->closed() || in_use_(*link)) continue;
+  for (const auto& link : links_) {
+    if (link->closed() || home_.trader.Uses(*link)) continue;
     if (quietest == nullptr || link->heard_at() < quietest->heard_at()) quietest = link.get();
   }
   if (quietest != nullptr) quietest->Close();

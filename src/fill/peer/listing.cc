@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "fill/peer/message.h"
@@ -13,8 +14,7 @@ Listing::Listing(std::string table, PieceKind kind, std::vector<Digest> hashes)
       kind_(kind),
       hashes_(std::move(hashes)),
       id_(ListId(table_, kind_, hashes_)),
-      by_hash_(hashes_.size()),
-      has_(hashes_.size()) {
+      by_hash_(hashes_.size()) {
   std::iota(by_hash_.begin(), by_hash_.end(), 0);
   std::ranges::sort(by_hash_, {}, [this](uint32_t place) { return hashes_[place].Prefix(); });
 }
@@ -28,15 +28,17 @@ std::optional<uint32_t> Listing::Find(const Digest& hash) const {
   return std::nullopt;
 }
 
-void Listing::SetHas(uint32_t piece, bool has) {
-  if (has_[piece] == has) return;
-  has_[piece] = has;
-  had_ = has ? had_ + 1 : had_ - 1;
-}
-
 bool Listing::Overlaps(const Listing& other) const {
   return table_ == other.table_ && kind_ == other.kind_ &&
          std::ranges::any_of(other.hashes_, [&](const Digest& h) { return Find(h).has_value(); });
+}
+
+std::vector<uint64_t> Listing::SampleKeys() const {
+  std::vector<uint64_t> keys;
+  for (const uint32_t place : by_hash_ | std::views::take(net::kKeysMax)) {
+    keys.push_back(hashes_[place].Prefix());
+  }
+  return keys;
 }
 
 }  // namespace lacuna::fill::peer

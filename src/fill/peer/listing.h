@@ -1,4 +1,4 @@
-// A list of pieces that this host or a neighbour wants, and which of them this host can serve.
+// A list of pieces that this host or a neighbour wants.
 #pragma once
 
 #include <cstdint>
@@ -12,24 +12,22 @@
 
 namespace lacuna::fill::peer {
 
+// Immutable.
 class Listing {
  public:
   Listing(std::string table, PieceKind kind, std::vector<Digest> hashes);
 
   const std::string& table() const { return table_; }
   PieceKind kind() const { return kind_; }
+  bool chunks() const { return kind_ == PieceKind::kChunk; }
   const std::vector<Digest>& hashes() const { return hashes_; }
+  uint32_t size() const { return static_cast<uint32_t>(hashes_.size()); }
   const Digest& id() const { return id_; }
 
   std::optional<uint32_t> Find(const Digest& hash) const;
   bool Overlaps(const Listing& other) const;
-
-  // The rest belongs to the loop.
-  bool Has(uint32_t piece) const { return has_[piece]; }
-  void SetHas(uint32_t piece, bool has);
-  bool complete() const { return had_ == hashes_.size(); }
-  // Stands in for the size of a piece until it has been read.
-  uint64_t typical_bytes = 0;
+  // For an announcement: the lowest keys, so that lists which overlap are sampled alike.
+  std::vector<uint64_t> SampleKeys() const;
 
  private:
   const std::string table_;
@@ -37,10 +35,8 @@ class Listing {
   const std::vector<Digest> hashes_;
   const Digest id_;
   std::vector<uint32_t> by_hash_;
-  std::vector<bool> has_;
-  size_t had_ = 0;
 };
 
-using ListingPtr = std::shared_ptr<Listing>;
+using ListingPtr = std::shared_ptr<const Listing>;
 
 }  // namespace lacuna::fill::peer

@@ -1,4 +1,5 @@
-// Supplies orders from other hosts where it can, and serves them in turn.
+// Runs a Trader in the real world: supplies orders from the origins and other hosts, and serves
+// those in turn.
 #pragma once
 
 #include <cstdint>
@@ -24,14 +25,12 @@ struct Traffic {
 // Thread-safe.
 class Mesh : public Supplier {
  public:
-  // Fails if an address is malformed or can't be listened on. `mirror` and `tier` must
-  // outlive the mesh.
+  // A null `tls` turns peers off. Fails if an address is malformed or can't be listened on.
+  // `mirror` and `tier` must outlive the mesh.
   static Result<std::unique_ptr<Mesh>> Start(mirror::Mirror& mirror, net::Tier& tier,
                                              std::shared_ptr<net::TlsContext> tls,
-                                             const PeerOptions& options);
+                                             PeerOptions options);
 
-  // A hint about the orders that will follow.
-  virtual void NoteRoot(const format::Root& root) = 0;
   virtual Traffic traffic() const = 0;
 };
 

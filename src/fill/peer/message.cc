@@ -14,6 +14,37 @@ constexpr std::string_view kMagic = "LPP1";
 // The low byte is the type, and the rest the length of the body.
 constexpr size_t kHeadBytes = sizeof(uint32_t);
 
+// Runs of neighbouring pieces. Each is its distance from the last run, doubled; the low bit says
+// that a count of further pieces follows.
+void WritePieceSet(ByteWriter& writer, const PieceSet& pieces) {
+  writer.Varint(pieces.size());
+  uint32_t next = 0;
+  for (size_t at = 0; at < pieces.size();) {
+    uint32_t run = 1;
+    while (at + run < pieces.size() && pieces[at + run] == pieces[at] + run) ++run;
+    writer.Varint((uint64_t{pieces[at] - next} * 2) + (run > 1 ? 1 : 0));
+    if (run > 1) writer.Varint(run - 1);
+    next = pieces[at] + run;
+    at += run;
+  }
+}
+
+PieceSet ReadPieceSet(ByteReader& reader) {
+  const uint64_t count = reader.Varint();
+  PieceSet pieces;
+  for (uint64_t next = 0; reader.ok() && pieces.size() < count;) {
+    const uint64_t head = reader.Varint();
+    const uint64_t further = head % 2 == 1 ? reader.Varint() : 0;
+    next += head / 2;
+    if (further >= kListPiecesMax || next + further >= kListPiecesMax) reader.Reject();
+    for (uint64_t i = 0; reader.ok() && i <= further; ++i) {
+      pieces.push_back(static_cast<uint32_t>(next++));
+    }
+  }
+  if (pieces.size() != count) reader.Reject();
+  return pieces;
+}
+
 // Each message lists its fields once, for both directions.
 void Fields(auto& visit, Hello& m) { visit(kMagic, m.host, m.site); }
 void Fields(auto& visit, Want& m) { visit(m.stream, m.table, m.kind, m.list); }
@@ -36,7 +67,7 @@ struct FieldWriter {
   void Put(PieceKind kind) { out.U8(static_cast<uint8_t>(kind)); }
   void Put(std::string_view bytes) { out.String(bytes); }
   void Put(const Digest& digest) { out.Hash(digest); }
-  void Put(const net::PieceSet& pieces) { net::WritePieceSet(out, pieces); }
+  void Put(const PieceSet& pieces) { WritePieceSet(out, pieces); }
   void Put(const std::vector<Digest>& hashes) {
     out.Varint(hashes.size());
     for (const Digest& hash : hashes) out.Hash(hash);
@@ -70,7 +101,7 @@ struct FieldReader {
   void Get(std::string_view& bytes) { bytes = in.String(); }
   void Get(std::string& text) { text = in.String(); }
   void Get(Digest& digest) { digest = in.Hash(); }
-  void Get(net::PieceSet& pieces) { pieces = net::ReadPieceSet(in); }
+  void Get(PieceSet& pieces) { pieces = ReadPieceSet(in); }
   void Get(std::vector<Digest>& hashes) {
     hashes.resize(in.Count(Digest::kSize));
     for (Digest& hash : hashes) hash = in.Hash();
@@ -86,6 +117,13 @@ Message EmptyMessage(size_t type, std::index_sequence<kTypes...> /*types*/) {
   return message;
 }
 
+void AppendFramed(std::string& out, size_t type, std::string_view body, size_t bytes_to_follow) {
+  LACUNA_CHECK(body.size() + bytes_to_follow <= kMessageBytesMax);
+  ByteWriter head;
+  head.U32(static_cast<uint32_t>(((body.size() + bytes_to_follow) << 8U) | type));
+  out.append(head.view()).append(body);
+}
+
 bool IsSound(const Message& message) {
   if (const auto* hello = std::get_if<Hello>(&message)) {
     return hello->site.size() <= net::kSiteBytesMax;
@@ -94,7 +132,7 @@ bool IsSound(const Message& message) {
     return format::CheckTableName(want->table).ok();
   }
   const auto* list = std::get_if<List>(&message);
-  return list == nullptr || list->hashes.size() <= net::kSwarmPiecesMax;
+  return list == nullptr || list->hashes.size() <= kListPiecesMax;
 }
 
 }  // namespace
@@ -108,10 +146,13 @@ Digest ListId(std::string_view table, PieceKind kind, const std::vector<Digest>&
 void AppendMessage(std::string& out, Message message) {
   FieldWriter body;
   std::visit([&](auto& typed) { Fields(body, typed); }, message);
-  LACUNA_CHECK(body.out.size() <= kMessageBytesMax);
-  ByteWriter head;
-  head.U32(static_cast<uint32_t>((body.out.size() << 8U) | message.index()));
-  out.append(head.view()).append(body.out.view());
+  AppendFramed(out, message.index(), body.out.view(), 0);
+}
+
+void AppendDataHead(std::string& out, const Data& data) {
+  FieldWriter body;
+  body(data.stream, data.piece, data.bytes_after, uint64_t{data.bytes.size()});
+  AppendFramed(out, Message(data).index(), body.out.view(), data.bytes.size());
 }
 
 Result<std::optional<Message>> TakeMessage(std::string_view& bytes) {

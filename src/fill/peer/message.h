@@ -19,7 +19,11 @@
 
 namespace lacuna::fill::peer {
 
-inline constexpr size_t kMessageBytesMax = (net::kSwarmPiecesMax * Digest::kSize) + 64;
+inline constexpr uint32_t kListPiecesMax = 16'384;
+inline constexpr size_t kMessageBytesMax = (kListPiecesMax * Digest::kSize) + 64;
+
+// Places in a list of pieces, ascending.
+using PieceSet = std::vector<uint32_t>;
 
 // The first message each way.
 struct Hello {
@@ -63,7 +67,7 @@ struct AskList {
 // Pieces that are verified and stored. Nothing is ever promised, so waits can't form a cycle.
 struct Offer {
   uint32_t stream = 0;
-  net::PieceSet pieces;
+  PieceSet pieces;
   bool operator==(const Offer&) const = default;
 };
 // The next part of a piece. Metadata is compressed. `bytes` points into what was decoded.
@@ -97,6 +101,8 @@ using Message =
 Digest ListId(std::string_view table, PieceKind kind, const std::vector<Digest>& hashes);
 
 void AppendMessage(std::string& out, Message message);
+// All of the message but `data.bytes`, which must follow. It spares them a copy.
+void AppendDataHead(std::string& out, const Data& data);
 
 // Takes the first message off `bytes`, or returns nothing if it is not all there yet. Fails with
 // kCorrupt.

@@ -13,7 +13,7 @@ std::vector<Message> OneOfEach() {
           Request{7, 1},
           Done{7},
           AskList{7},
-          Offer{7, {0, 1, 2, 9, 11, 12, net::kSwarmPiecesMax - 1}},
+          Offer{7, {0, 1, 2, 9, 11, 12, kListPiecesMax - 1}},
           Data{7, 1, 100, "bytes"},
           Decline{7, 1, true},
           Ready{7},
@@ -35,6 +35,14 @@ TEST(PeerMessage, EveryTypeSurvivesARoundTrip) {
   EXPECT_TRUE(rest.empty());
 }
 
+TEST(PeerMessage, ADataHeadAndItsBytesMakeTheSameMessage) {
+  const std::string bytes(300, 'x');
+  const Data data{7, 200, 70'000, bytes};
+  std::string head;
+  AppendDataHead(head, data);
+  EXPECT_EQ(head + bytes, Encoded(data));
+}
+
 TEST(PeerMessage, APartOfAMessageIsLeftForLater) {
   for (const Message& message : OneOfEach()) {
     const std::string bytes = Encoded(message);
@@ -51,7 +59,7 @@ TEST(PeerMessage, UnsoundMessagesAreRejected) {
   other_version.replace(other_version.find("LPP1"), 4, "LPP9");
   for (const std::string& bytes :
        {other_version, Encoded(Want{.table = "../etc"}), Encoded(Hello{1, std::string(129, 's')}),
-        Encoded(Offer{1, {net::kSwarmPiecesMax}}), std::string("\x63\0\0\0", 4),
+        Encoded(Offer{1, {kListPiecesMax}}), std::string("\x63\0\0\0", 4),
         std::string("\x07\xff\xff\xff")}) {
     std::string_view rest = bytes;
     EXPECT_FALSE(TakeMessage(rest).ok());

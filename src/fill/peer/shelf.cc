@@ -41,20 +41,32 @@ SharedBytes Shelf::FindCompressed(const std::string& table, const Digest& hash) 
   return kept ? *kept : nullptr;
 }
 
-std::vector<bool> Shelf::Has(const std::string& table, PieceKind kind,
-                             const std::vector<Digest>& hashes) {
-  const bool chunks = kind == PieceKind::kChunk;
+std::vector<bool> Shelf::Has(const Listing& listing) {
+  const std::string& table = listing.table();
+  const std::vector<Digest>& hashes = listing.hashes();
+  const bool chunks = listing.chunks();
   std::vector<bool> has =
       chunks ? mirror_.HasByHash(table, hashes) : std::vector<bool>(hashes.size());
   for (size_t at = 0; at < hashes.size(); ++at) {
     if (has[at]) continue;
     has[at] = chunks ? FindPlace(table, hashes[at]).has_value()
-                     : FindMetadata(mirror_, table, kind, hashes[at]).has_value();
+                     : FindMetadata(mirror_, table, listing.kind(), hashes[at]).has_value();
   }
   return has;
 }
 
-SharedBytes Shelf::Load(const std::string& table, PieceKind kind, const Digest& hash) {
+std::optional<Parcel> Shelf::Load(const Listing& listing, uint32_t piece) {
+  if (*loaded_bytes_ >= memory_bytes_max_) return std::nullopt;
+  const SharedBytes bytes = Read(listing.table(), listing.kind(), listing.hashes()[piece]);
+  if (!bytes) return Parcel();
+  *loaded_bytes_ += bytes->size();
+  const auto release = [bytes, loaded = loaded_bytes_](const std::string* /*same*/) {
+    *loaded -= bytes->size();
+  };
+  return Parcel{bytes->size(), SharedBytes(bytes.get(), release)};
+}
+
+SharedBytes Shelf::Read(const std::string& table, PieceKind kind, const Digest& hash) {
   if (kind == PieceKind::kChunk) {
     const Place place = FindPlace(table, hash).value_or(Place{});
     auto bytes = mirror_.ReadByHash(table, hash, place.file, place.index);

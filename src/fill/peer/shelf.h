@@ -1,6 +1,7 @@
 // The mirror as other hosts see it: pieces by table and hash, in the form in which they travel.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -11,6 +12,7 @@
 
 #include "base/hash.h"
 #include "base/lru_map.h"
+#include "fill/peer/world.h"
 #include "fill/piece.h"
 #include "mirror/mirror.h"
 
@@ -21,17 +23,17 @@ using SharedBytes = std::shared_ptr<const std::string>;
 // Thread-safe. Has() and Load() may wait for the disk.
 class Shelf {
  public:
-  explicit Shelf(mirror::Mirror& mirror) : mirror_(mirror) {}
+  Shelf(mirror::Mirror& mirror, uint64_t memory_bytes_max)
+      : mirror_(mirror), memory_bytes_max_(memory_bytes_max) {}
 
   // The mirror finds a chunk by hash only some time after it is held. Until then, this is how.
   void NoteChunk(const std::string& table, const Piece& chunk);
   // Spares compressing metadata again. It must have been verified.
   void NoteCompressed(const std::string& table, const Digest& hash, SharedBytes compressed);
 
-  std::vector<bool> Has(const std::string& table, PieceKind kind,
-                        const std::vector<Digest>& hashes);
-  // Checked as it is read. Null if the piece is absent or damaged.
-  SharedBytes Load(const std::string& table, PieceKind kind, const Digest& hash);
+  std::vector<bool> Has(const Listing& listing);
+  // As World::Load(). The piece is checked as it is read, and counts as gone if it is damaged.
+  std::optional<Parcel> Load(const Listing& listing, uint32_t piece);
 
  private:
   using Key = std::pair<Digest, std::string>;  // Hash and table.
@@ -42,10 +44,15 @@ class Shelf {
   static constexpr uint64_t kPlacesMax = 65'536;
   static constexpr uint64_t kCompressedBytesMax = uint64_t{16} << 20U;
 
+  SharedBytes Read(const std::string& table, PieceKind kind, const Digest& hash);
   std::optional<Place> FindPlace(const std::string& table, const Digest& hash);
   SharedBytes FindCompressed(const std::string& table, const Digest& hash);
 
   mirror::Mirror& mirror_;
+  const uint64_t memory_bytes_max_;
+  // Shared, since parcels that are queued on links may outlive the shelf.
+  const std::shared_ptr<std::atomic<uint64_t>> loaded_bytes_ =
+      std::make_shared<std::atomic<uint64_t>>(0);
   std::mutex mutex_;
   LruMap<Key, Place> places_{kPlacesMax};
   LruMap<Key, SharedBytes> compressed_{kCompressedBytesMax};

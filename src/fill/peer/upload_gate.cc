@@ -17,23 +17,11 @@ constexpr Duration kRateBurst = std::chrono::milliseconds(50);
 // could pass one on until all had it. So the others are turned away, and ask those who have it by
 // then. An upload that drags on is to a slow host, and stops counting.
 constexpr uint64_t kMetadataBytesAtOnce = uint64_t{256} << 10U;
-constexpr Duration kMetadataPatience = std::chrono::milliseconds(100);
-constexpr double kMetadataBytesPerSecondMin = 2e6;
+constexpr Duration kMetadataPatience = std::chrono::milliseconds(250);
 
 uint64_t AllowanceFor(uint64_t need_bytes) {
   return std::max(kAllowanceBytesMin, static_cast<uint64_t>(kAllowancePerByteFetched *
                                                             static_cast<double>(need_bytes)));
-}
-
-Duration TimeToSend(uint64_t bytes, double bytes_per_second) {
-  return std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(static_cast<double>(bytes) / bytes_per_second));
-}
-
-// The more that drag on, the likelier it is that the slow link is our own.
-bool HoldsMetadataSlot(const UploadGate::Upload& upload, ptrdiff_t sharing, Deadline now) {
-  const Duration alone = kMetadataPatience + TimeToSend(upload.bytes, kMetadataBytesPerSecondMin);
-  return upload.metadata && now < upload.started_at + (sharing * alone);
 }
 
 }  // namespace
@@ -51,10 +39,11 @@ bool UploadGate::Admits(const Link& link, bool metadata, Deadline now) const {
   uint64_t link_bytes = 0;
   uint64_t metadata_bytes = 0;
   size_t link_uploads = 0;
-  const ptrdiff_t sharing = std::ranges::count_if(uploads_, &Upload::metadata);
   for (const Upload& upload : uploads_) {
     all_bytes += upload.bytes;
-    if (HoldsMetadataSlot(upload, sharing, now)) metadata_bytes += upload.bytes;
+    if (upload.metadata && now < upload.started_at + kMetadataPatience) {
+      metadata_bytes += upload.bytes;
+    }
     if (upload.link != &link) continue;
     link_bytes += upload.bytes;
     ++link_uploads;
@@ -64,23 +53,18 @@ bool UploadGate::Admits(const Link& link, bool metadata, Deadline now) const {
          (!metadata || metadata_bytes < kMetadataBytesAtOnce);
 }
 
-std::optional<SharedBytes> UploadGate::LoadIfRoom(const std::function<SharedBytes()>& load) {
-  if (*loaded_bytes_ >= memory_bytes_max_) return std::nullopt;
-  SharedBytes bytes = load();
-  if (!bytes) return bytes;
-  *loaded_bytes_ += bytes->size();
-  return SharedBytes(bytes.get(), [bytes, loaded = loaded_bytes_](const std::string* /*same*/) {
-    *loaded -= bytes->size();
-  });
+void UploadGate::Begin(const Upload& upload, Deadline now) {
+  uploads_.push_back(upload);
+  paid_until_ = std::max(paid_until_, now);
+  Pay(static_cast<double>(upload.bytes));
 }
 
-void UploadGate::Loaded(const Link& link, uint32_t stream, uint32_t piece, uint64_t bytes,
-                        Deadline now) {
+void UploadGate::Loaded(const Link& link, uint32_t stream, uint32_t piece, uint64_t bytes) {
   const auto upload = Find(link, stream, piece);
   if (upload == uploads_.end()) return;
+  Pay(static_cast<double>(bytes) - static_cast<double>(upload->bytes));
   upload->bytes = bytes;
   if (!upload->metadata) sent_bytes_ += bytes;
-  if (rate_ > 0) paid_until_ = std::max(paid_until_, now) + TimeToSend(bytes, rate_);
 }
 
 void UploadGate::End(const Link& link, uint32_t stream, uint32_t piece) {
@@ -98,6 +82,11 @@ std::vector<UploadGate::Upload>::iterator UploadGate::Find(const Link& link, uin
   return std::ranges::find_if(uploads_, [&](const Upload& u) {
     return u.link == &link && u.stream == stream && u.piece == piece;
   });
+}
+
+void UploadGate::Pay(double bytes) {
+  if (rate_ == 0) return;
+  paid_until_ += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(bytes / rate_));
 }
 
 }  // namespace lacuna::fill::peer

@@ -3,86 +3,83 @@
 
 #include <atomic>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <list>
-#include <map>
 #include <memory>
 #include <optional>
-#include <utility>
+#include <vector>
 
-#include "fill/peer/link.h"
 #include "fill/peer/listing.h"
-#include "fill/peer/loop.h"
-#include "fill/peer/shelf.h"
 #include "fill/peer/upload_gate.h"
+#include "fill/peer/world.h"
 #include "fill/peer_options.h"
 
 namespace lacuna::fill::peer {
 
-// It lives on the loop, except for bytes_served().
 class Uploader {
  public:
   // Told what a neighbour wants, since it may have what this host wants.
   using InterestHandler = std::function<void(const LinkPtr&, const Listing&)>;
 
-  Uploader(Loop& loop, Shelf& shelf, const PeerOptions& options, InterestHandler on_interest);
+  Uploader(World& world, const PeerOptions& options, InterestHandler on_interest);
 
-  // For a list that this host is about to fetch, and so has none of.
-  ListingPtr Expect(std::string table, PieceKind kind, std::vector<Digest> hashes);
+  // For a list that this host is about to fetch, and so has none of. `fetching_bytes` is as in
+  // UploadGate::Earn().
+  void Expect(const ListingPtr& listing, uint64_t piece_bytes, uint64_t fetching_bytes);
   // Offers a piece that has been verified and stored to everyone who wants it.
   void Arrived(const Listing& listing, uint32_t piece);
-  UploadGate& gate() { return gate_; }
 
+  // An error means that the neighbour broke the protocol.
   Status On(const LinkPtr& link, const Want& want);
   Status On(const LinkPtr& link, const List& list);
   Status On(const LinkPtr& link, const Request& request);
   Status On(const LinkPtr& link, const Done& done);
-  void OnWriting(Link& link);
-  void OnSent(Link& link, uint32_t stream, uint32_t piece);
+  void OnSent(const Link& link, uint32_t stream, uint32_t piece);
   void OnClosed(Link& link);
-  // Returns whether it needs another tick soon.
-  bool Tick(Deadline now);
+  void Tick();
 
+  bool busy() const { return !streams_.empty(); }
   bool Serves(const Link& link) const;
-  uint64_t bytes_served() const { return bytes_served_; }
+  uint64_t bytes_served() const { return bytes_served_; }  // Thread-safe.
 
  private:
-  using Key = std::pair<const Link*, uint32_t>;
+  // Which pieces of a list this host can serve.
+  struct Stock {
+    ListingPtr listing;
+    std::vector<bool> has;
+    uint64_t piece_bytes = 0;  // Stands in for the size of a piece until it has been read.
+  };
   struct Stream {
     LinkPtr link;
     Want want;
     Deadline opened_at;
-    ListingPtr listing;  // Null until the list has come.
-    net::PieceSet unoffered;
+    std::shared_ptr<Stock> stock;  // Null until the list has come.
+    PieceSet unoffered;
     Deadline offer_at;
-    bool turned_away = false;
+    std::optional<Deadline> turned_away_at;
   };
 
   Stream* Find(const Link& link, uint32_t stream);
-  auto StreamsOf(const Link& link);
-  ListingPtr FindListing(const Digest& id);
-  // Returns whether all that is remembered is within the limits.
-  bool Remember(const ListingPtr& listing);
-  void Attach(Stream& stream, ListingPtr listing);
-  void MarkHad(Listing& listing, uint32_t piece);
+  std::shared_ptr<Stock> FindStock(const Digest& id);
+  // Null if the lists in use leave no room for it.
+  std::shared_ptr<Stock> AddStock(const ListingPtr& listing);
+  void Attach(Stream& stream, std::shared_ptr<Stock> stock);
+  void MarkHad(Stock& stock, uint32_t piece);
   static void Offer(Stream& stream);
   void Upload(Stream& stream, uint32_t piece);
-  void Send(Stream& stream, uint32_t piece, const std::optional<SharedBytes>& loaded);
+  void Send(Stream& stream, uint32_t piece, const std::optional<Parcel>& parcel);
   // Returns whether the host has passed on its share of chunks, and so has closed the stream.
   bool CloseIfSpent(Stream& stream);
   void TurnAway(Stream& stream, uint32_t piece);
-  void InviteTurnedAway(Deadline now);
+  void InviteTurnedAway();
   void Drop(Link& link, uint32_t stream);
 
-  Loop& loop_;
-  Shelf& shelf_;
+  World& world_;
   const bool serve_;
   const InterestHandler on_interest_;
   UploadGate gate_;
-  std::map<Key, Stream> streams_;
-  std::list<ListingPtr> listings_;  // Least recently used first.
-  std::deque<Key> turned_away_;
+  std::vector<Stream> streams_;
+  std::list<std::shared_ptr<Stock>> stocks_;  // Least recently used first.
   std::atomic<uint64_t> bytes_served_ = 0;
 };
 

@@ -25,8 +25,8 @@ Sources::Sources(Origins& origins, const Roster& roster, const Batch& batch)
     if (added) entry->second = roster.placement.Rank(entry->first);
     items_.push_back({.rank = &entry->second});
   }
-  // Chance spreads the fleet over the copies. An open connection saves a handshake, but every host
-  // has one to the rendezvous, so only roots and pages, which are small, prefer it.
+  // Chance spreads the fleet over the copies. An open connection saves a handshake, but hosts may
+  // all have theirs to one origin, so only roots and pages, which are small, prefer it.
   std::iota(preference_.begin(), preference_.end(), 0);
   std::ranges::shuffle(preference_, std::minstd_rand(std::random_device()()));
   if (batch.size() > 0 && batch.BlobOf(0).kind != BlobKind::kPage) return;

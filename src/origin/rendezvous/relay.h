@@ -1,12 +1,9 @@
-// Takes an announcement from the origin that a host chose to the table's rendezvous.
-//
-// Hosts can't agree on a rendezvous by themselves. A busy host takes a slow answer for a dead
-// origin, and each further origin that acts as rendezvous leases every piece again. Origins are
-// few, and ping each other. They also spare the rendezvous a handshake with every host.
+// Gives an origin's Rendezvous the clock, and the way to each table's common origin.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <random>
 #include <string>
 
 #include "net/transport/task.h"
@@ -15,23 +12,29 @@
 
 namespace lacuna::origin {
 
-// Thread-safe. Both calls return the encoded introduction.
+// Thread-safe.
 class Relay {
  public:
   explicit Relay(Peers& peers) : peers_(peers) {}
 
-  // Asks the first origin in the table's ranking that answers pings, which may be this one.
-  net::Task<Result<std::string>> Forward(std::string table, net::Announcement announcement);
-  // For an announcement that another origin has forwarded, and that must go no further.
-  Result<std::string> AnswerHere(const std::string& table, const net::Announcement& announcement);
+  // For a host's announcement. If the common origin is slow or fails, it goes without.
+  net::Task<net::Introduction> Introduce(std::string table, net::Announcement announcement);
+  // For an announcement that another origin has forwarded.
+  net::Introduction IntroduceInCommon(const std::string& table,
+                                      const net::Announcement& announcement);
 
+  uint64_t announcements() const { return announcements_; }
   uint64_t forwarded() const { return forwarded_; }
-  const Rendezvous& rendezvous() const { return rendezvous_; }
 
  private:
+  // The first origin in the table's ranking that answers pings, or empty if that is this one.
+  std::string CommonOrigin(const std::string& table) const;
+
   Peers& peers_;
-  Rendezvous rendezvous_;
+  Rendezvous rendezvous_{std::random_device()()};
+  std::atomic<uint64_t> announcements_ = 0;
   std::atomic<uint64_t> forwarded_ = 0;
+  std::atomic<uint32_t> forwarding_ = 0;
 };
 
 }  // namespace lacuna::origin

@@ -1,50 +1,39 @@
-// Where hosts that want the same pieces meet. Any origin can be the rendezvous of any table, and
-// one that restarts or takes over relearns all that it needs from the next announcements.
+// An origin's side of the exchange between hosts: it introduces them to each other. It has
+// no clock or socket of its own, and one that restarts relearns all that it needs.
+//
+// Each origin introduces its own askers, so the work grows with the tier. The first few for any
+// pieces are also introduced at the table's *common* origin, which joins the origins' herds into
+// one.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
-#include <deque>
 #include <mutex>
 #include <string>
 
 #include "base/clock.h"
-#include "base/result.h"
 #include "net/rendezvous_wire.h"
-#include "origin/rendezvous/swarm_directory.h"
+#include "origin/rendezvous/directory.h"
 
 namespace lacuna::origin {
 
-// Thread-safe. It waits for neither disk nor network.
+// Thread-safe. The caller has checked that the host may read the table, and has filled in its
+// announcement's address and client.
 class Rendezvous {
  public:
-  explicit Rendezvous(DirectoryLimits limits = {}, uint64_t seed = std::random_device()())
-      : directory_(limits, seed) {}
+  explicit Rendezvous(uint64_t seed) : own_(seed), common_(seed + 1) {}
 
-  // The caller has checked that the host may read the table, and filled in its address. Fails with
-  // kInvalid if the announcement contradicts itself. One that is sent again gets the same lease.
-  Result<net::Introduction> Announce(const std::string& table,
+  net::Introduction Announce(const std::string& table, const net::Announcement& announcement,
+                             Deadline now);
+  // Whether the host that got this should be announced at the common origin too.
+  static bool NeedsCommon(const net::Introduction& own);
+  net::Introduction AnnounceInCommon(const std::string& table,
                                      const net::Announcement& announcement, Deadline now);
-
-  uint64_t pieces_leased() const { return pieces_leased_; }
-  uint64_t pieces_relieved() const { return pieces_relieved_; }  // Leased to starved hosts.
+  static net::Introduction Mix(const net::Introduction& own, net::Introduction common);
 
  private:
-  struct Grant {
-    std::string table;
-    net::Announcement announcement;
-    net::Introduction introduction;
-    Deadline at;
-  };
-
-  Result<net::Introduction> IntroduceLocked(const std::string& table,
-                                            const net::Announcement& announcement, Deadline now);
-
   std::mutex mutex_;
-  SwarmDirectory directory_;
-  std::deque<Grant> recent_grants_;  // Oldest first.
-  std::atomic<uint64_t> pieces_leased_ = 0;
-  std::atomic<uint64_t> pieces_relieved_ = 0;
+  Directory own_;
+  Directory common_;
 };
 
 }  // namespace lacuna::origin

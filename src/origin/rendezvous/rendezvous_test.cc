@@ -1,225 +1,159 @@
 #include "origin/rendezvous/rendezvous.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
-#include <map>
 #include <numeric>
-#include <set>
+
+#include "origin/rendezvous/crowd.h"
 
 namespace lacuna::origin {
 namespace {
 
-using std::chrono::milliseconds;
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
 
-net::Announcement Wanting(net::HostId host, uint64_t first_key, uint32_t pieces) {
-  net::Announcement announcement{.host = host,
-                                 .address = {"10.0.0.1", static_cast<uint16_t>(host)},
-                                 .keys = std::vector<uint64_t>(pieces),
-                                 .unsourced = net::PieceSet(pieces)};
-  std::iota(announcement.keys.begin(), announcement.keys.end(), first_key);
-  std::iota(announcement.unsourced.begin(), announcement.unsourced.end(), 0);
-  announcement.swarm = net::SwarmKey(announcement.keys);
-  return announcement;
+net::Announcement From(net::HostId host, std::vector<uint64_t> keys, std::string site = "") {
+  const std::string name = std::format("host-{}", host);
+  return {{host, {name, 7000}}, std::move(site), name, std::move(keys)};
 }
 
-class RendezvousTest : public ::testing::Test {
+std::vector<net::HostId> HostsOf(const net::Introduction& introduction) {
+  std::vector<net::HostId> hosts;
+  hosts.reserve(introduction.contacts.size());
+  for (const net::Contact& contact : introduction.contacts) hosts.push_back(contact.host);
+  return hosts;
+}
+
+class DirectoryTest : public testing::Test {
  protected:
-  // Through the wire format, both ways.
-  net::Introduction Announce(const net::Announcement& sent, const std::string& table = "ticks") {
-    const auto received = *net::DecodeAnnouncement(net::EncodeAnnouncement(sent));
-    EXPECT_EQ(received, sent);
-    return *net::DecodeIntroduction(
-        net::EncodeIntroduction(*rendezvous_.Announce(table, received, now_)));
+  net::Introduction Announce(const net::Announcement& announcement,
+                             const std::string& table = "ticks") {
+    return directory_.Announce(table, announcement, now_);
   }
 
-  // Asks until nothing more is to be had, and returns the size of each lease.
-  std::vector<size_t> LeaseAll(net::Announcement announcement) {
-    std::vector<size_t> sizes;
-    for (bool more = true; more; ++announcement.round) {
-      const net::Introduction reply = Announce(announcement);
-      sizes.push_back(reply.lease.size());
-      std::erase_if(announcement.unsourced,
-                    [&](uint32_t piece) { return std::ranges::binary_search(reply.lease, piece); });
-      more = reply.more;
-    }
-    return sizes;
-  }
-
-  Rendezvous rendezvous_{{}, 1};
-  Deadline now_ = Clock::now();
+  Directory directory_{1, 2000};
+  Deadline now_;
 };
 
-TEST_F(RendezvousTest, AHerdOfAnySizeIsLeasedEachChunkOnceOrTwiceOnAnEvenGraph) {
-  constexpr net::HostId kHosts = 4000;
-  std::vector<int> leases(2000);
-  std::map<net::HostId, int> degrees;
-  for (net::HostId host = 1; host <= kHosts; ++host) {
-    const net::Introduction reply = Announce(Wanting(host, 0, 2000));
-    for (const uint32_t piece : reply.lease) ++leases[piece];
-    for (const net::Contact& contact : reply.contacts) ++degrees[contact.host];
-    degrees[host] += static_cast<int>(reply.contacts.size());
-    if (host > 100) {
-      ASSERT_GE(reply.contacts.size(), 8);
+TEST_F(DirectoryTest, HostsMeetThoseThatWantedAnyOfTheSamePiecesOfTheSameTable) {
+  EXPECT_THAT(HostsOf(Announce(From(1, {10, 11}))), IsEmpty());
+  EXPECT_THAT(HostsOf(Announce(From(2, {12, 13}))), IsEmpty());
+  EXPECT_THAT(HostsOf(Announce(From(3, {10, 11}), "other")), IsEmpty());
+  EXPECT_THAT(HostsOf(Announce(From(4, {11, 12, 14}))), UnorderedElementsAre(1, 2));
+}
+
+TEST_F(DirectoryTest, TheRankCountsRecentAskersOfTheLeastWantedPiece) {
+  for (net::HostId host = 0; host < 20; ++host) EXPECT_EQ(Announce(From(host, {1, 2})).rank, host);
+  EXPECT_EQ(Announce(From(20, {1, 2, 3})).rank, 0);
+  now_ += 1min;
+  const net::Introduction late = Announce(From(21, {1, 2}));
+  EXPECT_EQ(late.rank, 0);
+  EXPECT_FALSE(late.contacts.empty());
+  now_ += 1h;
+  EXPECT_THAT(HostsOf(Announce(From(22, {1, 2}))), IsEmpty());
+  EXPECT_EQ(directory_.entries(), 1);
+}
+
+TEST_F(DirectoryTest, AHostThatAsksAgainOrRestartsCountsOnceAndNeverMeetsItself) {
+  net::Announcement again = From(1, {5, 5});
+  for (; again.self.host < 10; ++again.self.host) EXPECT_EQ(Announce(again), net::Introduction());
+  const net::Introduction next = Announce(From(20, {5}));
+  EXPECT_EQ(next.rank, 1);
+  EXPECT_THAT(HostsOf(next), ElementsAre(9));
+}
+
+TEST_F(DirectoryTest, AHostThatServesNobodyIsIntroducedToOthersAndNotTheyToIt) {
+  Announce(From(1, {5}));
+  net::Announcement taker = From(2, {5});
+  taker.self.address.port = 0;
+  EXPECT_THAT(HostsOf(Announce(taker)), ElementsAre(1));
+  EXPECT_THAT(HostsOf(Announce(From(3, {5}))), ElementsAre(1));
+}
+
+TEST_F(DirectoryTest, NoHostOfALargeHerdGetsMoreLinksThanItCanKeep) {
+  std::vector<int> links(1900);
+  for (net::HostId host = 0; host < links.size(); ++host) {
+    const std::vector<net::HostId> contacts = HostsOf(Announce(From(host, {1, 2, 3})));
+    EXPECT_EQ(contacts.size(), std::min<size_t>(host, 8));
+    links[host] += static_cast<int>(contacts.size());
+    for (const net::HostId other : contacts) ++links[other];
+  }
+  EXPECT_LT(std::ranges::max(links), 40);
+}
+
+TEST_F(DirectoryTest, MostContactsAreAtTheHostsOwnSiteAndSomeAreNot) {
+  size_t near = 0;
+  size_t far = 0;
+  for (net::HostId host = 0; host < 400; ++host) {
+    const net::Introduction met = Announce(From(host, {1}, std::to_string(host % 4)));
+    for (const net::HostId other : HostsOf(met)) ++(other % 4 == host % 4 ? near : far);
+  }
+  EXPECT_GT(near, 2 * far);
+  EXPECT_GT(far, 400);
+}
+
+TEST_F(DirectoryTest, OneHostsAnnouncementsPushOutOnlyItsOwn) {
+  Announce(From(1, {0}));
+  for (uint64_t key = 1; key < 5000; ++key) Announce(From(2, {key}));
+  EXPECT_EQ(directory_.entries(), 1 + Directory::kEntriesPerClientMax);
+  EXPECT_THAT(HostsOf(Announce(From(3, {0}))), ElementsAre(1));
+}
+
+TEST_F(DirectoryTest, OneTablesAnnouncementsPushOutOnlyItsOwn) {
+  Announce(From(1, {0}));
+  for (net::HostId host = 2; host < 5000; ++host) Announce(From(host, {host}), "busy");
+  EXPECT_LE(directory_.entries(), 2000);
+  EXPECT_THAT(HostsOf(Announce(From(3, {0}))), ElementsAre(1));
+}
+
+TEST(Rendezvous, TheCommonOriginHearsOfOnlyTheFirstFewOfEachOriginsHerd) {
+  Rendezvous own(1);
+  Rendezvous common(2);
+  common.AnnounceInCommon("ticks", From(9999, {1}), {});
+  size_t forwarded = 0;
+  for (net::HostId host = 0; host < 2000; ++host) {
+    const net::Introduction here = own.Announce("ticks", From(host, {1}), {});
+    if (!Rendezvous::NeedsCommon(here)) continue;
+    ++forwarded;
+    const net::Introduction mixed =
+        Rendezvous::Mix(here, common.AnnounceInCommon("ticks", From(host, {1}), {}));
+    EXPECT_EQ(mixed.rank, host);
+    if (host == 0) {
+      EXPECT_THAT(HostsOf(mixed), ElementsAre(9999));
     }
   }
-  EXPECT_GE(std::ranges::min(leases), 1);
-  EXPECT_LE(std::ranges::max(leases), 2);
-  for (const auto& [host, degree] : degrees) EXPECT_LE(degree, 40) << host;
+  EXPECT_EQ(forwarded, 32);
 }
 
-TEST_F(RendezvousTest, AHostThatIsAloneGetsEverythingInThreeLeases) {
-  EXPECT_EQ(LeaseAll(Wanting(1, 0, 2048)), (std::vector<size_t>{64, 512, 1472}));
+TEST(Crowd, CountsEachOtherClientOfTheLastSecondOnce) {
+  Crowd crowd;
+  const Deadline start;
+  EXPECT_EQ(crowd.CountIn("a", start), 0);
+  EXPECT_EQ(crowd.CountIn("a", start), 0);
+  EXPECT_EQ(crowd.CountIn("b", start + 600ms), 1);
+  EXPECT_EQ(crowd.CountIn("c", start + 700ms), 2);
+  EXPECT_EQ(crowd.CountIn("c", start + 1100ms), 1);
+  EXPECT_EQ(crowd.CountIn("a", start + 3s), 0);
 }
 
-TEST_F(RendezvousTest, AnAnnouncementThatArrivesTwiceIsLeasedOnce) {
-  const net::Introduction first = Announce(Wanting(1, 0, 2048));
-  EXPECT_EQ(Announce(Wanting(1, 0, 2048)), first);
-  EXPECT_EQ(rendezvous_.pieces_leased(), 64);
-  EXPECT_NE(Announce(Wanting(2, 0, 2048)).lease, first.lease);
-}
-
-TEST_F(RendezvousTest, HostsThatOverlapMeetAndAreLeasedOnlyTheDifference) {
-  LeaseAll(Wanting(1, 0, 100));
-  LeaseAll(Wanting(2, 1000, 100));
-  const auto sizes = LeaseAll(Wanting(3, 70, 100));
-  EXPECT_EQ(std::reduce(sizes.begin(), sizes.end()), 70);
-  std::set<net::HostId> met;
-  for (const auto& contact : Announce(Wanting(4, 50, 100)).contacts) met.insert(contact.host);
-  EXPECT_EQ(met, (std::set<net::HostId>{1, 3}));
-}
-
-TEST_F(RendezvousTest, AHostThatSharesOnlyPartOfItsListGetsTheRestInTwoLeases) {
-  LeaseAll(Wanting(1, 0, 48));
-  EXPECT_EQ(LeaseAll(Wanting(2, 0, 2048)), (std::vector<size_t>{64, 1936}));
-}
-
-TEST_F(RendezvousTest, WhatAHostFetchedWithoutALeaseIsNotLeasedToTheNext) {
-  net::Announcement first = Wanting(1, 0, 640);
-  Announce(first);
-  first.round = 1;
-  first.unsourced.clear();
-  Announce(first);
-  EXPECT_TRUE(Announce(Wanting(2, 0, 640)).lease.empty());
-}
-
-TEST_F(RendezvousTest, HostsOfAnotherTableAreNeverNamed) {
-  Announce(Wanting(1, 0, 10), "secret");
-  EXPECT_TRUE(Announce(Wanting(2, 0, 10)).contacts.empty());
-}
-
-TEST_F(RendezvousTest, ReliefForStarvedHostsOpensGradually) {
-  Announce(Wanting(1, 0, 1));
-  std::vector<size_t> leases_by_second;
-  for (uint32_t second = 0; second < 12; ++second) {
-    size_t leases = 0;
-    for (net::HostId host = 2; host < 1002; ++host) {
-      net::Announcement starved = Wanting(host, 0, 1);
-      starved.round = 1 + second;
-      starved.starved = true;
-      now_ += milliseconds(1);
-      leases += Announce(starved).lease.size();
-    }
-    leases_by_second.push_back(leases);
+TEST(RendezvousWire, MessagesSurviveARoundTripAndNoPartOfOneIsTaken) {
+  const net::Announcement announcement = From(7, {1, UINT64_MAX}, "rack");
+  const net::Introduction introduction{3, {announcement.self, {8, {"::1", 1}}}};
+  const std::string asked = net::EncodeAnnouncement(announcement);
+  const std::string answered = net::EncodeIntroduction(introduction);
+  EXPECT_EQ(*net::DecodeAnnouncement(asked), announcement);
+  EXPECT_EQ(*net::DecodeIntroduction(answered), introduction);
+  for (size_t size = 0; size < asked.size(); ++size) {
+    EXPECT_FALSE(net::DecodeAnnouncement(asked.substr(0, size)).ok());
   }
-  EXPECT_EQ(leases_by_second[0], 0);
-  EXPECT_LE(leases_by_second[1] + leases_by_second[2], 4);
-  EXPECT_GT(leases_by_second.back(), 100);
-}
-
-TEST_F(RendezvousTest, APieceThatOthersAreFindingIsNotRelievedUntilAHostHasStarvedForLong) {
-  Announce(Wanting(1, 0, 1));
-  now_ += milliseconds(5000);
-  net::Announcement fed = Wanting(2, 0, 1);
-  fed.unsourced.clear();
-  Announce(fed);
-  net::Announcement starved = Wanting(3, 0, 1);
-  starved.starved = true;
-  starved.round = 1;
-  EXPECT_TRUE(Announce(starved).lease.empty());
-  starved.round = 5;
-  EXPECT_EQ(Announce(starved).lease.size(), 1);
-}
-
-TEST_F(RendezvousTest, TheLargerTheSwarmTheLongerItsMetadataIsLeftToSpread) {
-  const auto first_relieved_round = [&](uint64_t key, net::HostId hosts, bool linked) {
-    net::Announcement announcement;
-    for (net::HostId host = 1; host <= hosts; ++host) {
-      announcement = Wanting(host, key, 1);
-      announcement.metadata = true;
-      Announce(announcement);
-    }
-    now_ += milliseconds(5000);
-    announcement.starved = true;
-    if (linked) announcement.linked = {1};
-    for (announcement.round = 1; Announce(announcement).lease.empty();) ++announcement.round;
-    return announcement.round;
-  };
-  EXPECT_EQ(first_relieved_round(0, 8, true), 1);
-  EXPECT_EQ(first_relieved_round(1, 400, true), 4);
-  EXPECT_EQ(first_relieved_round(2, 4000, true), 5);
-  EXPECT_EQ(first_relieved_round(3, 4000, false), 1);
-}
-
-TEST_F(RendezvousTest, AHostThatDoesNotServeIsNeitherNamedNorCountedAsACopy) {
-  net::Announcement taker = Wanting(1, 0, 1);
-  taker.address = {};
-  EXPECT_EQ(Announce(taker).lease.size(), 1);
-  const net::Introduction reply = Announce(Wanting(2, 0, 1));
-  EXPECT_TRUE(reply.contacts.empty());
-  EXPECT_EQ(reply.lease.size(), 1);
-}
-
-TEST_F(RendezvousTest, ARestartedHostIsNotSentToItsOldSelf) {
-  Announce(Wanting(1, 0, 1));
-  net::Announcement again = Wanting(1, 0, 1);
-  again.host = 99;
-  const net::Introduction reply = Announce(again);
-  EXPECT_TRUE(reply.contacts.empty());
-  EXPECT_EQ(reply.lease.size(), 1);
-}
-
-TEST_F(RendezvousTest, MostContactsAreAtTheSameSite) {
-  net::Introduction last;
-  for (net::HostId host = 1; host <= 400; ++host) {
-    net::Announcement announcement = Wanting(host, 0, 10);
-    announcement.site = std::to_string(host % 10);
-    last = Announce(announcement);
+  for (size_t size = 0; size < answered.size(); ++size) {
+    EXPECT_FALSE(net::DecodeIntroduction(answered.substr(0, size)).ok());
   }
-  EXPECT_GE(std::ranges::count_if(last.contacts, [](const auto& c) { return c.host % 10 == 0; }),
-            6);
-}
-
-TEST_F(RendezvousTest, AnUnknownSwarmAsksForItsKeysAndAnOldOneIsForgotten) {
-  net::Announcement brief = Wanting(2, 0, 10);
-  brief.keys.clear();
-  EXPECT_TRUE(Announce(brief).send_keys);
-  Announce(Wanting(1, 0, 10));
-  EXPECT_EQ(Announce(brief).contacts.size(), 1);
-  now_ += std::chrono::hours(1);
-  EXPECT_TRUE(Announce(brief).send_keys);
-}
-
-TEST_F(RendezvousTest, AnAnnouncementThatContradictsItselfIsRefused) {
-  net::Announcement wrong_keys = Wanting(1, 0, 10);
-  ++wrong_keys.swarm;
-  EXPECT_FALSE(rendezvous_.Announce("ticks", wrong_keys, now_).ok());
-  net::Announcement past_the_end = Wanting(1, 0, 10);
-  past_the_end.unsourced.push_back(10);
-  EXPECT_FALSE(rendezvous_.Announce("ticks", past_the_end, now_).ok());
-}
-
-TEST(SwarmDirectory, StaysWithinItsLimits) {
-  SwarmDirectory directory({.entries_max = 1000, .members_max = 4}, 1);
-  for (uint64_t key = 0; key < 100; ++key) {
-    Swarm& swarm = directory.Add("ticks", key, Wanting(1, key * 10, 100).keys, Clock::now());
-    for (uint16_t port = 1; port <= 10; ++port) {
-      directory.Enrol(swarm, {.contact = {port, {"10.0.0.1", port}}});
-    }
-    EXPECT_EQ(swarm.members.size(), 4);
-    directory.Trim(Clock::now());
-    EXPECT_LE(directory.entries(), 1000);
-  }
+  const net::Announcement long_list = From(7, std::vector<uint64_t>(net::kKeysMax + 1));
+  EXPECT_FALSE(net::DecodeAnnouncement(net::EncodeAnnouncement(long_list)).ok());
 }
 
 }  // namespace

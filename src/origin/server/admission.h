@@ -11,7 +11,7 @@
 namespace lacuna::origin {
 
 // Reads that are marked as spare have these turns of their own, so no other read waits behind them.
-constexpr size_t SpareTurns(size_t read_turns) { return (read_turns + 3) / 4; }
+constexpr size_t SpareTurns(size_t read_turns) { return (read_turns + 7) / 8; }
 
 // Thread-safe. A free turn goes to the waiting client that has fewest, and among those to the one
 // that has waited longest. No client gets another while it has twice as many as are free, so one

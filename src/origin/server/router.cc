@@ -18,7 +18,6 @@ using net::Call;
 using net::Task;
 
 constexpr size_t kTurns = 32;         // For each kind of work but reads.
-constexpr size_t kRelayTurns = 16;    // Each is a connection to the rendezvous.
 constexpr size_t kSettlingTurns = 4;  // One turn settles the time for all who wait.
 constexpr size_t kQueueMax = 1024;
 constexpr Duration kQueueWaitMax = std::chrono::seconds(2);
@@ -71,7 +70,7 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       core_(core),
       steward_(steward),
       scrubber_(scrubber),
-      transfers_(core, options.metadata_cache_bytes),
+      transfers_(core, options),
       relay_(core.peers()),
       notices_(core.ledger(), core.catalog()),
       reads_(options.transfers_max, options.queue_max),
@@ -82,8 +81,7 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       holds_(kTurns, kQueueMax),
       witnessing_(kTurns, kQueueMax),
       settling_(kSettlingTurns, kQueueMax),
-      reports_(kTurns, kQueueMax),
-      relays_(kRelayTurns, kQueueMax) {}
+      reports_(kTurns, kQueueMax) {}
 
 Admission::Load Router::read_load() const {
   const Admission::Load usual = reads_.load();
@@ -259,13 +257,15 @@ Task<Status> Router::Introduce(net::AsyncExchange& exchange, std::string table) 
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(net::kAnnouncementBytesMax));
   LACUNA_CO_ASSIGN(net::Announcement announcement, net::DecodeAnnouncement(body));
   if (exchange.peer()->role == net::Role::kOrigin) {
-    co_return co_await Send(exchange, relay_.AnswerHere(table, announcement));
+    const net::Introduction common = relay_.IntroduceInCommon(table, announcement);
+    co_return co_await Send(exchange, net::EncodeIntroduction(common));
   }
-  if (announcement.address.host.empty()) announcement.address.host = exchange.remote_address().host;
-  Turn turn;
-  LACUNA_CO_TRY(co_await turn.Wait(exchange, relays_));
-  Result<std::string> reply = co_await relay_.Forward(std::move(table), std::move(announcement));
-  co_return co_await Send(exchange, std::move(reply));
+  const std::string from = exchange.remote_address().host;
+  if (announcement.self.address.host.empty()) announcement.self.address.host = from;
+  announcement.client = std::format("{} at {}", exchange.peer()->name, from);
+  const net::Introduction introduction =
+      co_await relay_.Introduce(std::move(table), std::move(announcement));
+  co_return co_await Send(exchange, net::EncodeIntroduction(introduction));
 }
 
 Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {

@@ -79,7 +79,6 @@ class Router {
   Admission witnessing_;
   Admission settling_;
   Admission reports_;
-  Admission relays_;  // These wait without a thread.
 
   std::atomic<uint64_t> head_checks_ = 0;
   Counts requests_;

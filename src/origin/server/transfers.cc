@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kSendBytes = 128 << 10;
 constexpr size_t kWriteBytes = 1 << 20;
+constexpr Duration kPaceSlice = std::chrono::milliseconds(5);
 constexpr size_t kStageBytesMax = 64;
 constexpr uint64_t kBatchBytesMax = 64 * net::kBatchItemsMax;
 
@@ -68,7 +69,25 @@ Status CheckStage(std::string_view stage) {
 
 net::Task<Status> Transfers::Write(net::AsyncExchange& exchange, std::string_view bytes) {
   sent_bytes_.Add(net::RoleName(exchange.peer()->role), bytes.size());
-  return exchange.Write(bytes);
+  const bool paced = send_bytes_per_s_ > 0 && exchange.peer()->role == net::Role::kHost;
+  return paced ? WritePaced(exchange, bytes) : exchange.Write(bytes);
+}
+
+// In slices, so that no host hears nothing for long.
+net::Task<Status> Transfers::WritePaced(net::AsyncExchange& exchange, std::string_view bytes) {
+  const auto reserve = [this](size_t count) {
+    const std::chrono::duration<double> time(static_cast<double>(count) / send_bytes_per_s_);
+    const std::scoped_lock lock(pace_mutex_);
+    return paid_until_ = std::max(paid_until_, Clock::now() - kPaceSlice) +
+                         std::chrono::duration_cast<Duration>(time);
+  };
+  const auto slice_bytes = 1 + static_cast<size_t>(send_bytes_per_s_ * Seconds(kPaceSlice));
+  for (std::string_view slice; !bytes.empty(); bytes.remove_prefix(slice.size())) {
+    slice = bytes.substr(0, slice_bytes);
+    co_await net::SleepUntil(reserve(slice.size()), exchange.stop_token());
+    LACUNA_CO_TRY(co_await exchange.Write(slice));
+  }
+  co_return Status();
 }
 
 net::Task<Status> Transfers::GetMetadata(net::AsyncExchange& exchange, const net::Route& route) {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <mutex>
 #include <string>
 
 #include "net/http/async_exchange.h"
@@ -20,8 +21,10 @@ Status CheckStage(std::string_view stage);
 // reply that fails after it has begun is cut short. No call waits for the disk on an I/O thread.
 class Transfers {
  public:
-  Transfers(Core& core, uint64_t metadata_cache_bytes)
-      : core_(core), cache_(core.store(), metadata_cache_bytes) {}
+  Transfers(Core& core, const Options& options)
+      : core_(core),
+        cache_(core.store(), options.metadata_cache_bytes),
+        send_bytes_per_s_(static_cast<double>(options.send_bytes_per_s)) {}
 
   net::Task<Status> GetMetadata(net::AsyncExchange& exchange, const net::Route& route);
   net::Task<Status> ReadRanges(net::AsyncExchange& exchange, const net::Route& route);
@@ -41,6 +44,7 @@ class Transfers {
   net::Task<std::vector<bool>> FindRanges(net::AsyncExchange& exchange, const std::string& table,
                                           const std::vector<net::FileRange>& ranges);
   net::Task<Status> Write(net::AsyncExchange& exchange, std::string_view bytes);
+  net::Task<Status> WritePaced(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
                                   const std::vector<BlobId>& blobs);
   net::Task<Status> WriteRanges(net::AsyncExchange& exchange, const std::string& table,
@@ -48,6 +52,9 @@ class Transfers {
 
   Core& core_;
   MetadataCache cache_;
+  const double send_bytes_per_s_;
+  std::mutex pace_mutex_;
+  Deadline paid_until_;  // When what has been sent to hosts would have left at that rate.
   Counts sent_bytes_;
   std::atomic<uint64_t> bytes_received_ = 0;
 };

@@ -1,9 +1,8 @@
-#include "fill/origin_supplier.h"
+#include "fill/origin_fetch.h"
 
 #include <algorithm>
 #include <deque>
 #include <future>
-#include <numeric>
 #include <string>
 #include <utility>
 #include <vector>
@@ -26,7 +25,7 @@ using Delivered = std::function<void(uint32_t)>;
 net::ItemSink SinkFor(Order& order, std::span<const uint32_t> places, const Delivered& delivered) {
   return [&order, places, &delivered](size_t at, std::string bytes) -> Status {
     LACUNA_TRY(order.Deliver(places[at], std::move(bytes), Source::kOrigin));
-    if (delivered) delivered(places[at]);
+    delivered(places[at]);
     return {};
   };
 }
@@ -81,7 +80,7 @@ Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t>
   for (const uint32_t place : places) bytes += order.pieces()[place].length;
   const size_t streams =
       std::min({bytes / kStreamBytesMin, kStreamsMax, CoreCount(), places.size()});
-  if (limit.crowded || streams <= 1) return FetchChunks(tier, order, places, limit, delivered);
+  if (streams <= 1) return FetchChunks(tier, order, places, limit, delivered);
 
   // In blocks: the scan wants pieces roughly in order, and writes to one file take turns.
   const size_t block = std::min(kBlockPiecesMax, places.size() / streams);
@@ -89,17 +88,6 @@ Status FetchFromOrigins(net::Tier& tier, Order& order, std::span<const uint32_t>
   for (size_t i = 0; i < places.size(); ++i) shares[i / block % streams].push_back(places[i]);
   return ParallelFor(streams, streams, [&](size_t stream) {
     return FetchChunks(tier, order, shares[stream], limit, delivered);
-  });
-}
-
-void OriginSupplier::Supply(std::shared_ptr<Order> order) {
-  workers_.Run([this, order = std::move(order)] {
-    std::vector<uint32_t> places(order->pieces().size());
-    std::iota(places.begin(), places.end(), 0);
-    if (const Status status = FetchFromOrigins(tier_, *order, places, {.stop = order->stop()});
-        !status.ok()) {
-      order->Fail(status.error());
-    }
   });
 }
 

@@ -1,10 +1,11 @@
-#include "fill/peer/link.h"
+#include "fill/peer/tls_link.h"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <utility>
 #include <vector>
@@ -14,8 +15,8 @@ namespace {
 
 // A message waits for at most one slice, and for what the kernel has not yet sent.
 constexpr size_t kSliceBytesMin = 16'000;
-constexpr size_t kSliceBytesMax = 8 * kSliceBytesMin;
-constexpr uint64_t kSliceMicroseconds = 4'000;
+constexpr size_t kSliceBytesMax = 16 * kSliceBytesMin;
+constexpr uint64_t kSliceMicroseconds = 16'000;
 constexpr int kUnsentBytesMax = 16'384;
 // A link's buffer grows to the larger while reads fill it.
 constexpr size_t kReadBytesMin = size_t{4} << 10U;
@@ -40,53 +41,58 @@ size_t SliceBytes(int socket) {
   if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return kSliceBytesMin;
   const uint64_t window = uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
   const uint64_t in_time = window * kSliceMicroseconds / std::max(info.tcpi_rtt, 1U);
-  return std::clamp<uint64_t>(std::min(window, in_time), kSliceBytesMin, kSliceBytesMax);
+  return std::clamp<uint64_t>(in_time, kSliceBytesMin, kSliceBytesMax);
 }
 
 }  // namespace
 
-Link::Link(const net::Executor& executor, std::unique_ptr<net::Stream> stream, net::HostId host,
-           LinkHandler& handler)
+TlsLink::TlsLink(const net::Executor& executor, std::unique_ptr<net::Stream> stream,
+                 net::HostId host, Home& home)
     : stream_(std::move(stream)),
-      handler_(handler),
-      name_(std::format("{} at {}", identity().name, stream_->socket().RemoteAddress().host)),
+      home_(home),
+      name_(std::format("{} at {}", stream_->peer()->name, stream_->socket().RemoteAddress().host)),
       host_(host),
       writable_(executor) {
   TuneSocket(stream_->socket().fd());
+  Send(home.self);
 }
 
-net::Task<Status> Link::Run() {
+net::Task<> TlsLink::Run() {
   std::vector<net::Task<>> halves;
   halves.push_back(Read());
   halves.push_back(Write());
   co_await net::All(std::move(halves));
-  handler_.OnClosed(*this);
-  co_return fault_;
+  home_.trader.OnClosed(*this);
 }
 
-void Link::Close() {
+void TlsLink::Shun(const Error& why) {
+  Close();
+  on_shunned(why);
+}
+
+void TlsLink::Close() {
   if (std::exchange(closed_, true)) return;
   stream_->Shutdown();
   writable_.Notify();
 }
 
-void Link::Send(Message message) {
+void TlsLink::Send(Message message) {
   if (closed_) return;
   AppendMessage(messages_, std::move(message));
   if (messages_.size() > kMessageBacklogBytesMax) Close();
   if (std::exchange(writer_waits_, false)) writable_.Notify();
 }
 
-void Link::SendPiece(uint32_t stream, uint32_t piece, std::shared_ptr<const std::string> bytes) {
-  pieces_.push_back({stream, piece, std::move(bytes)});
+void TlsLink::SendParcel(uint32_t stream, uint32_t piece, Parcel parcel) {
+  parcels_.push_back({stream, piece, std::move(parcel.bytes)});
   if (std::exchange(writer_waits_, false)) writable_.Notify();
 }
 
-void Link::DropPieces(uint32_t stream) {
-  std::erase_if(pieces_, [&](const Outgoing& outgoing) { return outgoing.stream == stream; });
+void TlsLink::DropParcels(uint32_t stream) {
+  std::erase_if(parcels_, [&](const Outgoing& outgoing) { return outgoing.stream == stream; });
 }
 
-net::Task<> Link::Read() {
+net::Task<> TlsLink::Read() {
   std::string buffer;
   size_t filled = 0;
   size_t room = kReadBytesMin;
@@ -98,8 +104,7 @@ net::Task<> Link::Read() {
     heard_at_ = Clock::now();
     const bool drained = filled + *count < buffer.size();
     std::string_view rest(buffer.data(), filled + *count);
-    fault_ = Dispatch(rest);
-    if (!fault_.ok()) break;
+    if (const Status sound = Dispatch(rest); !sound.ok()) Shun(sound.error());
     if (rest.data() != buffer.data()) std::memmove(buffer.data(), rest.data(), rest.size());
     filled = rest.size();
     if (!drained) {
@@ -111,7 +116,7 @@ net::Task<> Link::Read() {
   Close();
 }
 
-Status Link::Dispatch(std::string_view& bytes) {
+Status TlsLink::Dispatch(std::string_view& bytes) {
   while (!closed_) {
     LACUNA_ASSIGN(const auto message, TakeMessage(bytes));
     if (!message) break;
@@ -121,37 +126,68 @@ Status Link::Dispatch(std::string_view& bytes) {
     }
     if (hello != nullptr) {
       host_ = hello->host;
-      site_ = hello->site;
+      same_site_ = hello->site == home_.self.site;
+    } else if (const auto* data = std::get_if<Data>(&*message)) {
+      LACUNA_TRY(Assemble(*data));
     } else {
-      LACUNA_TRY(handler_.OnMessage(shared_from_this(), *message));
+      LACUNA_TRY(home_.trader.OnMessage(shared_from_this(), *message));
+      home_.wake();
     }
   }
   return {};
 }
 
-net::Task<> Link::Write() {
+// A parcel that the sender dropped half way is simply followed by another.
+Status TlsLink::Assemble(const Data& data) {
+  (Trader::CarriesChunks(data.stream) ? home_.chunk_bytes_received
+                                      : home_.metadata_bytes_received) += data.bytes.size();
+  LACUNA_ASSIGN(const uint64_t bytes_max,
+                home_.trader.ParcelBytesMax(*this, data.stream, data.piece));
+  if (!incoming_ || incoming_->stream != data.stream || incoming_->piece != data.piece) {
+    incoming_ = {data.stream, data.piece};
+  }
+  if (bytes_max == 0) return {};
+  std::string& bytes = incoming_->bytes;
+  const uint64_t so_far = bytes.size() + data.bytes.size();
+  if (so_far > bytes_max || data.bytes_after > bytes_max - so_far) {
+    return Fail(Code::kCorrupt, "bad_message", "it sent too many bytes for piece {}", data.piece);
+  }
+  if (bytes.empty() && Trader::CarriesChunks(data.stream)) bytes.reserve(bytes_max);
+  bytes.append(data.bytes);
+  if (data.bytes_after == 0) {
+    home_.trader.OnParcel(shared_from_this(), data.stream, data.piece, std::exchange(bytes, {}));
+  }
+  return {};
+}
+
+net::Task<> TlsLink::Write() {
   while (!closed_) {
-    if (messages_.empty() && pieces_.empty()) {
+    if (messages_.empty() && parcels_.empty()) {
       writer_waits_ = true;
       co_await writable_.Wait();
       continue;
     }
-    handler_.OnWriting(*this);
     std::string packet = std::exchange(messages_, {});
     std::vector<Outgoing> finished;
-    const size_t bytes_max = pieces_.empty() ? 0 : SliceBytes(stream_->socket().fd());
-    while (!pieces_.empty() && packet.size() < bytes_max) {
-      Outgoing& next = pieces_.front();
-      const auto slice = std::string_view(*next.bytes).substr(next.sent, bytes_max - packet.size());
+    // Small parcels share a packet. The last slice is sent from where it lies.
+    std::shared_ptr<const std::string> last;
+    std::string_view slice;
+    const size_t bytes_max = parcels_.empty() ? 0 : SliceBytes(stream_->socket().fd());
+    while (!parcels_.empty() && packet.size() + slice.size() < bytes_max) {
+      packet += slice;
+      Outgoing& next = parcels_.front();
+      last = next.bytes;
+      slice = std::string_view(*last).substr(next.sent, bytes_max - packet.size());
       next.sent += slice.size();
-      AppendMessage(packet, Data{next.stream, next.piece, next.bytes->size() - next.sent, slice});
-      if (next.sent < next.bytes->size()) break;
+      AppendDataHead(packet, Data{next.stream, next.piece, last->size() - next.sent, slice});
+      if (next.sent < last->size()) break;
       finished.push_back({.stream = next.stream, .piece = next.piece});
-      pieces_.pop_front();
+      parcels_.pop_front();
     }
-    const Status written = co_await stream_->Write(packet, kWriteStall);
+    const std::array<std::string_view, 2> parts{packet, slice};
+    const Status written = co_await stream_->Write(parts, kWriteStall);
     if (!written.ok()) break;
-    for (const Outgoing& sent : finished) handler_.OnSent(*this, sent.stream, sent.piece);
+    for (const Outgoing& sent : finished) home_.trader.OnSent(*this, sent.stream, sent.piece);
   }
   Close();
 }

@@ -1,0 +1,86 @@
+// A real link to another host. It lives on the loop.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "fill/peer/trader.h"
+#include "net/transport/stream.h"
+#include "net/transport/task.h"
+
+namespace lacuna::fill::peer {
+
+class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> {
+ public:
+  // What all of a host's links share.
+  struct Home {
+    Trader& trader;
+    Hello self;
+    std::function<void()> wake;  // The trader may have become busy.
+    // Even what was bad or no longer wanted.
+    std::atomic<uint64_t> chunk_bytes_received = 0;
+    std::atomic<uint64_t> metadata_bytes_received = 0;
+  };
+
+  // `host` is whom we dialled, or zero if the other side did.
+  TlsLink(const net::Executor& executor, std::unique_ptr<net::Stream> stream, net::HostId host,
+          Home& home);
+
+  // Returns once the link has closed.
+  net::Task<> Run();
+
+  void Send(Message message) override;
+  void SendParcel(uint32_t stream, uint32_t piece, Parcel parcel) override;
+  void DropParcels(uint32_t stream) override;
+  void Close() override;
+  void Shun(const Error& why) override;
+
+  bool closed() const override { return closed_; }
+  bool MayRead(const std::string& table) const override { return stream_->peer()->MayRead(table); }
+  net::HostId host() const override { return host_; }
+  bool same_site() const override { return same_site_; }
+  Deadline heard_at() const override { return heard_at_; }
+  // The name in its certificate, and its network address without the port.
+  const std::string& name() const { return name_; }
+
+  std::function<void(const Error& why)> on_shunned;
+
+ private:
+  struct Outgoing {
+    uint32_t stream;
+    uint32_t piece;
+    std::shared_ptr<const std::string> bytes;
+    size_t sent = 0;
+  };
+  struct Incoming {
+    uint32_t stream;
+    uint32_t piece;
+    std::string bytes;
+  };
+
+  net::Task<> Read();
+  Status Dispatch(std::string_view& bytes);
+  Status Assemble(const Data& data);
+  net::Task<> Write();
+
+  const std::unique_ptr<net::Stream> stream_;
+  Home& home_;
+  const std::string name_;
+  net::HostId host_;
+  bool same_site_ = false;
+  bool greeted_ = false;
+  bool closed_ = false;
+  Deadline heard_at_ = Clock::now();
+  std::optional<Incoming> incoming_;
+  net::Signal writable_;
+  bool writer_waits_ = false;
+  std::string messages_;
+  std::deque<Outgoing> parcels_;
+};
+
+}  // namespace lacuna::fill::peer

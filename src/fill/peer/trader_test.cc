@@ -1,0 +1,304 @@
+// One host's exchange, in a world that the test moves by hand.
+#include "fill/peer/trader.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/result_testing.h"
+
+namespace lacuna::fill::peer {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kPieces = 400;
+constexpr uint64_t kPieceBytes = 100'000;
+
+struct FakeLink final : Link {
+  void Send(Message message) override { sent.push_back(std::move(message)); }
+  void SendParcel(uint32_t /*stream*/, uint32_t /*piece*/, Parcel /*parcel*/) override {}
+  void DropParcels(uint32_t /*stream*/) override {}
+  void Close() override {}
+  void Shun(const Error& /*why*/) override { shunned = true; }
+  bool closed() const override { return false; }
+  bool MayRead(const std::string& /*table*/) const override { return granted; }
+  net::HostId host() const override { return 1; }
+  bool same_site() const override { return true; }
+  Deadline heard_at() const override { return {}; }
+
+  template <typename Typed>
+  std::vector<Typed> Take() {
+    std::vector<Typed> taken;
+    std::erase_if(sent, [&](const Message& message) {
+      if (std::holds_alternative<Typed>(message)) taken.push_back(std::get<Typed>(message));
+      return std::holds_alternative<Typed>(message);
+    });
+    return taken;
+  }
+
+  std::vector<Message> sent;
+  bool granted = true;
+  bool shunned = false;
+};
+
+struct FakeErrand final : Errand {
+  explicit FakeErrand(std::string_view name) {
+    std::vector<Digest> hashes;
+    while (hashes.size() < kPieces)
+      hashes.push_back(Sha256(std::format("{}{}", name, hashes.size())));
+    list = std::make_shared<const Listing>("ticks", PieceKind::kChunk, std::move(hashes));
+  }
+
+  const ListingPtr& listing() const override { return list; }
+  uint64_t length(uint32_t /*piece*/) const override { return kPieceBytes; }
+  bool ahead() const override { return is_ahead; }
+  bool abandoned() const override { return false; }
+  void ReadFromOrigins(Read read) override { reads.push_back(std::move(read)); }
+  void Store(uint32_t /*piece*/, std::string /*bytes*/,
+             std::function<void(const Status&)> then) override {
+    checks.push_back(std::move(then));
+  }
+  void End(const Status& status) override { outcome = status; }
+
+  Read TakeRead() {
+    Read read = std::move(reads.front());
+    reads.pop_front();
+    return read;
+  }
+  void CompleteRead() {
+    const Read read = TakeRead();
+    if (!read.stop.stop_requested()) std::ranges::for_each(read.pieces, read.on_stored);
+    read.on_end({});
+  }
+
+  ListingPtr list;
+  bool is_ahead = false;
+  std::deque<Read> reads;
+  std::vector<std::function<void(const Status&)>> checks;
+  std::optional<Status> outcome;
+};
+
+class TraderTest : public testing::Test, protected World {
+ protected:
+  void TearDown() override {
+    for (const auto& errand : errands_) {
+      errand->reads.clear();
+      errand->checks.clear();
+    }
+  }
+
+  Deadline now() const override { return now_; }
+  uint32_t Crowd() const override { return crowd_; }
+  void Announce(const std::string& /*table*/, std::vector<uint64_t> /*keys*/,
+                std::function<void(const Result<net::Introduction>&)> then) override {
+    announcements_.push_back(std::move(then));
+  }
+  void Connect(const net::Contact& /*contact*/, std::function<void(const LinkPtr&)> then) override {
+    if (answers_dials_) then(link_);
+  }
+  void Look(const ListingPtr& /*listing*/,
+            std::function<void(const std::vector<bool>&)> /*then*/) override {}
+  void Load(const ListingPtr& /*listing*/, uint32_t /*piece*/, uint64_t /*size_guess*/,
+            std::function<void(const std::optional<Parcel>&)> /*then*/) override {}
+
+  FakeErrand& Start(std::string_view name = "a", bool ahead = false) {
+    errands_.push_back(std::make_shared<FakeErrand>(name));
+    errands_.back()->is_ahead = ahead;
+    trader_.Start(errands_.back());
+    return *errands_.back();
+  }
+
+  void Pass(Duration time) {
+    for (const Deadline end = now_ + time; now_ < end; trader_.Tick()) now_ += Trader::kTick;
+  }
+
+  void Answer(const Result<net::Introduction>& reply) {
+    ASSERT_FALSE(announcements_.empty());
+    std::exchange(announcements_, {}).front()(reply);
+  }
+
+  // Introduces the one neighbour, which offers everything.
+  void MeetHolder(uint32_t rank = 0) {
+    Answer(net::Introduction{rank, {{1, {"holder", 1}}}});
+    stream_ = link_->Take<Want>().at(0).stream;
+    PieceSet all;
+    while (all.size() < kPieces) all.push_back(static_cast<uint32_t>(all.size()));
+    ASSERT_OK(trader_.OnMessage(link_, Offer{stream_, all}));
+  }
+
+  void DeliverRequested(FakeErrand& errand, const Status& check = {}) {
+    for (const Request& request : link_->Take<Request>()) {
+      trader_.OnParcel(link_, stream_, request.piece, "");
+    }
+    for (const auto& then : std::exchange(errand.checks, {})) then(check);
+  }
+
+  Deadline now_;
+  uint32_t crowd_ = 0;
+  bool answers_dials_ = true;
+  uint32_t stream_ = 0;
+  std::vector<std::function<void(const Result<net::Introduction>&)>> announcements_;
+  const std::shared_ptr<FakeLink> link_ = std::make_shared<FakeLink>();
+  std::vector<std::shared_ptr<FakeErrand>> errands_;
+  Trader trader_{*this, {}, 1};
+};
+
+TEST_F(TraderTest, AQuickFillIsOneReadAndTellsNobody) {
+  FakeErrand& errand = Start();
+  ASSERT_EQ(errand.reads.size(), 1);
+  EXPECT_EQ(errand.reads[0].pieces.size(), kPieces);
+  Pass(10ms);
+  errand.CompleteRead();
+  EXPECT_TRUE(errand.outcome.value().ok());
+  Pass(1s);
+  EXPECT_TRUE(announcements_.empty());
+  EXPECT_FALSE(trader_.busy());
+}
+
+TEST_F(TraderTest, AnOfferThatIsNotKeptLeavesTheOriginsReadAlone) {
+  FakeErrand& errand = Start();
+  Pass(30ms);
+  MeetHolder();
+  for (int round = 0; round < 100; ++round) {
+    Pass(20ms);
+    for (const Request& request : link_->Take<Request>()) {
+      ASSERT_OK(trader_.OnMessage(link_, Decline{stream_, request.piece, false}));
+    }
+  }
+  ASSERT_EQ(errand.reads.size(), 1);
+  errand.CompleteRead();
+  EXPECT_TRUE(errand.outcome.value().ok());
+}
+
+TEST_F(TraderTest, ANeighbourThatDeliversTakesOverFromASlowOrigin) {
+  FakeErrand& errand = Start();
+  Pass(30ms);
+  MeetHolder();
+  for (int round = 0; round < 100 && !errand.outcome; ++round) {
+    Pass(20ms);
+    DeliverRequested(errand);
+  }
+  EXPECT_TRUE(errand.outcome.value().ok());
+  for (const Errand::Read& read : errand.reads) EXPECT_TRUE(read.stop.stop_requested());
+}
+
+TEST_F(TraderTest, InACrowdAHostAsksFirstAndReadsAtOnceIfNobodySharesItsPieces) {
+  crowd_ = 200;
+  FakeErrand& errand = Start();
+  EXPECT_TRUE(errand.reads.empty());
+  Answer(net::Introduction());
+  EXPECT_EQ(errand.reads.at(0).pieces.size(), kPieces);
+  EXPECT_FALSE(errand.reads[0].spare);
+}
+
+TEST_F(TraderTest, AnOriginOfAnotherReleaseCostsOnlyTheIntroduction) {
+  crowd_ = 200;
+  FakeErrand& errand = Start();
+  Answer(Fail(Code::kInvalid, "unknown_format", "upgrade"));
+  errand.CompleteRead();
+  EXPECT_TRUE(errand.outcome.value().ok());
+}
+
+TEST_F(TraderTest, InACrowdAnOriginThatNeverIntroducesCostsAMoment) {
+  crowd_ = 2000;
+  FakeErrand& errand = Start();
+  Pass(600ms);
+  EXPECT_EQ(errand.reads.at(0).pieces.size(), kPieces);
+}
+
+TEST_F(TraderTest, InACrowdContactsThatNeverAnswerCostAMoment) {
+  crowd_ = 200;
+  answers_dials_ = false;
+  FakeErrand& errand = Start();
+  Answer(net::Introduction{200, {{1, {"paused", 1}}}});
+  Pass(600ms);
+  EXPECT_EQ(errand.reads.at(0).pieces.size(), kPieces);
+}
+
+TEST_F(TraderTest, InACrowdANeighbourThatFallsSilentCostsAMoment) {
+  crowd_ = 200;
+  FakeErrand& errand = Start();
+  MeetHolder(200);
+  EXPECT_FALSE(link_->Take<Request>().empty());
+  Pass(50ms);
+  while (!errand.outcome) errand.CompleteRead();
+  EXPECT_TRUE(errand.outcome->ok());
+}
+
+TEST_F(TraderTest, ALiarIsShunnedAndItsPiecesComeFromTheOrigins) {
+  crowd_ = 200;
+  FakeErrand& errand = Start();
+  MeetHolder(200);
+  DeliverRequested(errand, Fail(Code::kCorrupt, "hash_mismatch", "no"));
+  EXPECT_TRUE(link_->shunned);
+  Pass(10ms);
+  EXPECT_EQ(errand.reads.at(0).pieces.size(), kPieces);
+}
+
+TEST_F(TraderTest, PiecesThatNobodyAskedForBreakTheProtocol) {
+  Start();
+  Pass(30ms);
+  MeetHolder();
+  EXPECT_FALSE(trader_.ParcelBytesMax(*link_, stream_, 0).ok());
+  EXPECT_FALSE(trader_.OnMessage(link_, Decline{stream_, 0, false}).ok());
+  EXPECT_FALSE(trader_.OnMessage(link_, Offer{stream_, {kPieces}}).ok());
+}
+
+TEST_F(TraderTest, AHostWithoutAGrantHearsNothingOfTheTable) {
+  link_->granted = false;
+  const FakeErrand& errand = Start();
+  Pass(30ms);
+  Answer(net::Introduction{0, {{1, {"outsider", 1}}}});
+  EXPECT_TRUE(link_->sent.empty());
+  ASSERT_OK(trader_.OnMessage(link_, Want{1, "ticks", PieceKind::kChunk, errand.list->id()}));
+  EXPECT_TRUE(link_->sent == std::vector<Message>{Closed{1}});
+}
+
+TEST_F(TraderTest, AFillFailsWithTheOriginsErrorOnceNoNeighbourHelps) {
+  FakeErrand& errand = Start();
+  errand.TakeRead().on_end(Fail(Code::kUnavailable, "origins_unreachable", "down"));
+  Pass(10ms);
+  MeetHolder();
+  DeliverRequested(errand);
+  Pass(1500ms);
+  EXPECT_FALSE(errand.outcome);
+  errand.TakeRead().on_end(Fail(Code::kUnavailable, "origins_unreachable", "still down"));
+  Pass(1500ms);
+  EXPECT_EQ(errand.outcome.value().error().message, "still down");
+}
+
+TEST_F(TraderTest, AFillAheadGivesWayToAQueryUntilThatEndsOrItIsPromoted) {
+  FakeErrand& ahead = Start("ahead", true);
+  Answer(net::Introduction());
+  EXPECT_TRUE(ahead.reads.at(0).spare);
+  FakeErrand& query = Start("query");
+  Pass(10ms);
+  EXPECT_TRUE(ahead.TakeRead().stop.stop_requested());
+  Pass(100ms);
+  EXPECT_TRUE(ahead.reads.empty());
+  query.CompleteRead();
+  Pass(10ms);
+  EXPECT_EQ(ahead.reads.at(0).pieces.size(), kPieces);
+
+  ahead.is_ahead = false;
+  Pass(10ms);
+  EXPECT_TRUE(ahead.TakeRead().stop.stop_requested());
+  EXPECT_FALSE(ahead.reads.at(0).spare);
+}
+
+TEST_F(TraderTest, WithPeersOffNothingIsAnnouncedEvenInACrowd) {
+  crowd_ = 200;
+  Trader alone(*this, {.enabled = false}, 1);
+  const auto errand = errands_.emplace_back(std::make_shared<FakeErrand>("a"));
+  alone.Start(errand);
+  now_ += 1s;
+  alone.Tick();
+  EXPECT_TRUE(announcements_.empty());
+  errand->TakeRead().on_end(Fail(Code::kOverloaded, "overloaded", "busy"));
+  EXPECT_EQ(errand->outcome.value().error().reason, "overloaded");
+}
+
+}  // namespace
+}  // namespace lacuna::fill::peer

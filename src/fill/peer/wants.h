@@ -1,0 +1,68 @@
+// Which pieces of a download are still wanted, and which to ask a neighbour for next.
+//
+// A scan overlaps its fill only if pieces arrive roughly in order. But hosts that fetch in the same
+// order have nothing to give each other. So each host has an order of its own, near the true one.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "fill/peer/message.h"
+
+namespace lacuna::fill::peer {
+
+// A set of pieces, held in the order of the Wants that made it.
+class PieceBits {
+ public:
+  void operator|=(const PieceBits& other);
+
+ private:
+  friend class Wants;
+  std::vector<uint64_t> words_;
+};
+
+// A piece is wanted while it is neither stored nor expected from anywhere.
+class Wants {
+ public:
+  // `costs` has the bytes that each piece should take on a link, and is not empty.
+  Wants(std::vector<uint64_t> costs, std::minstd_rand& random);
+
+  uint32_t size() const { return static_cast<uint32_t>(costs_.size()); }
+  uint64_t cost(uint32_t piece) const { return costs_[piece]; }
+  uint64_t total_cost() const { return total_cost_; }
+  uint64_t mean_cost() const { return total_cost_ / size(); }
+  uint32_t missing() const { return missing_; }
+  bool stored(uint32_t piece) const { return states_[piece].stored; }
+
+  // These two come in pairs.
+  void Expect(uint32_t piece);
+  void GiveUp(uint32_t piece);
+  // Returns false if it was stored already.
+  bool Store(uint32_t piece);
+
+  PieceBits NoPieces() const;
+  void Mark(PieceBits& bits, uint32_t piece, bool present) const;
+  // The first wanted piece among `offered`.
+  std::optional<uint32_t> Pick(const PieceBits& offered) const;
+  PieceSet WantedExcept(const PieceBits& offered) const;
+
+ private:
+  struct State {
+    uint16_t rank = 0;
+    uint8_t expected = 0;
+    bool stored = false;
+  };
+
+  void Update(uint32_t piece);
+
+  const std::vector<uint64_t> costs_;
+  const uint64_t total_cost_;
+  std::vector<State> states_;
+  std::vector<uint16_t> by_rank_;
+  PieceBits wanted_;
+  uint32_t missing_;
+};
+
+}  // namespace lacuna::fill::peer

@@ -1,0 +1,82 @@
+// Simulated time is exact, so these can assert waits.
+#include <gtest/gtest.h>
+
+#include "sim/herd/scenario.h"
+
+namespace lacuna::sim::herd {
+namespace {
+
+// The origins alone would need ten floors.
+Scenario Small(uint32_t seed) {
+  return {.seed = seed,
+          .hosts = 60,
+          .origins = 3,
+          .origin_mbit_s = 2000,
+          .delay_ms = 2,
+          .files = 5,
+          .row_groups = 50,
+          .footer_bytes = 100'000};
+}
+
+class SimulatedHerd : public testing::TestWithParam<uint32_t> {
+ protected:
+  static void ExpectNoSlowerThanWithPeersOff(Scenario scenario) {
+    const Outcome with = Simulate(scenario);
+    scenario.peers = false;
+    const Outcome without = Simulate(scenario);
+    const double slack = 0.05 / scenario.floor_s();
+    EXPECT_LE(with.p50, (1.1 * without.p50) + slack);
+    EXPECT_LE(with.p99, (1.1 * without.p99) + slack);
+  }
+
+  Scenario scenario_ = Small(GetParam());
+};
+
+TEST_P(SimulatedHerd, ASeedReplaysARunOnAnyNumberOfThreads) {
+  scenario_.hosts = 24;
+  scenario_.killed = 0.1;
+  const Outcome first = Simulate(scenario_);
+  scenario_.threads = 2;
+  EXPECT_TRUE(Simulate(scenario_) == first);
+  ++scenario_.seed;
+  EXPECT_FALSE(Simulate(scenario_) == first);
+}
+
+TEST_P(SimulatedHerd, EndsNearTheFloorWithFewSecondCopies) {
+  const Outcome outcome = Simulate(scenario_);
+  EXPECT_LT(outcome.max, 1.4);
+  EXPECT_LT(outcome.received_over_needed, 1.05);
+}
+
+TEST_P(SimulatedHerd, GetsPastFaultsOfEveryKindAtOnce) {
+  scenario_.paused = scenario_.killed = scenario_.slow = scenario_.capped = 0.05;
+  scenario_.evicting = 0.5;
+  scenario_.spread_floors = 1;
+  scenario_.origins_lost = 1;
+  EXPECT_LT(Simulate(scenario_).max, 2);
+}
+
+TEST_P(SimulatedHerd, HostsThatHaveEvictedSlowNobody) {
+  scenario_.hosts = 20;
+  scenario_.spread_floors = 20;
+  scenario_.evicting = 1;
+  ExpectNoSlowerThanWithPeersOff(scenario_);
+}
+
+TEST_P(SimulatedHerd, HostsThatHardlyUploadSlowNobody) {
+  scenario_.origin_mbit_s = 10'000;
+  scenario_.capped = 1;
+  ExpectNoSlowerThanWithPeersOff(scenario_);
+}
+
+TEST_P(SimulatedHerd, PausedHostsSlowNobodyWhereTheOriginsHaveRoom) {
+  scenario_.hosts = 16;
+  scenario_.origin_mbit_s = 10'000;
+  scenario_.paused = 0.3;
+  ExpectNoSlowerThanWithPeersOff(scenario_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedHerd, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace lacuna::sim::herd

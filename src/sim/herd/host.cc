@@ -1,0 +1,257 @@
+#include "sim/herd/host.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lacuna::sim::herd {
+namespace {
+
+using fill::peer::LinkPtr;
+using fill::peer::ListingPtr;
+using fill::peer::Message;
+using fill::peer::Parcel;
+
+constexpr size_t kLinksMax = 64;
+// Processor time to decrypt, hash and write a byte, and to read, check and encrypt one.
+constexpr double kStoreSecondsPerByte = 2e-9;
+constexpr double kLoadSecondsPerByte = 1e-9;
+// The sync and the rest that follows the last chunk.
+constexpr Duration kFinishTime = std::chrono::milliseconds(20);
+
+uint64_t WireBytes(const Message& message) {
+  if (const auto* offer = std::get_if<fill::peer::Offer>(&message)) {
+    return 8 + (2 * offer->pieces.size());
+  }
+  return std::holds_alternative<fill::peer::Want>(message) ? 48 : 8;
+}
+
+}  // namespace
+
+// One end of a link. The other end is touched only by what arrives there.
+class Host::Link final : public fill::peer::Link, public std::enable_shared_from_this<Link> {
+ public:
+  Link(Host& owner, Host& other)
+      : owner_(owner),
+        other_(other.number_),
+        out_(std::make_shared<Pipe>(owner.machine_, other.machine_)) {}
+
+  // Both ends last as long as the run, in their hosts' lists or in each other's.
+  static void Join(const std::shared_ptr<Link>& near, const std::shared_ptr<Link>& far) {
+    near->far_ = far.get();
+    far->far_ = near.get();
+    near->kept_ = far;
+  }
+
+  void Send(Message message) override {
+    if (closed_) return;
+    const auto* list = std::get_if<fill::peer::List>(&message);
+    const uint64_t bytes = list ? list->hashes.size() * Digest::kSize : WireBytes(message);
+    Action deliver = [far = far_, message = std::move(message)] {
+      if (far->closed_) return;
+      LACUNA_CHECK(far->owner_.trader_.OnMessage(far->shared_from_this(), message).ok());
+      far->owner_.KeepTime();
+    };
+    out_->Say(bytes, std::move(deliver));
+  }
+
+  void SendParcel(uint32_t stream, uint32_t piece, Parcel parcel) override {
+    if (closed_) return;
+    out_->Send({.bytes = parcel.size,
+                .tag = stream,
+                .on_arrival = [far = far_, stream, piece] { far->Receive(stream, piece); },
+                .on_sent = [this, stream, piece] { owner_.trader_.OnSent(*this, stream, piece); }});
+  }
+
+  void DropParcels(uint32_t stream) override { out_->Drop(stream); }
+
+  void Close() override {
+    if (std::exchange(closed_, true)) return;
+    out_->Clear();
+    out_->Say(0, [far = far_] { far->Close(); });
+    owner_.machine_.At(owner_.now(), [this] { owner_.trader_.OnClosed(*this); });
+  }
+
+  void Shun(const Error& why) override { Abort(why.message); }  // Nobody lies here.
+  bool closed() const override { return closed_; }
+  bool MayRead(const std::string& /*table*/) const override { return true; }
+  net::HostId host() const override { return other_; }
+  bool same_site() const override { return true; }
+  Deadline heard_at() const override { return far_->out_->heard_at(); }
+
+  const std::shared_ptr<Pipe>& out() const { return out_; }
+
+ private:
+  void Receive(uint32_t stream, uint32_t piece) {
+    if (closed_) return;
+    LACUNA_CHECK(owner_.trader_.ParcelBytesMax(*this, stream, piece).ok());
+    owner_.trader_.OnParcel(shared_from_this(), stream, piece, {});
+  }
+
+  Host& owner_;
+  const net::HostId other_;
+  const std::shared_ptr<Pipe> out_;
+  Link* far_ = nullptr;
+  std::shared_ptr<Link> kept_;
+  bool closed_ = false;
+};
+
+class Host::Errand final : public fill::peer::Errand {
+ public:
+  Errand(Host& host, size_t step) : host_(host), step_(step) {}
+
+  const ListingPtr& listing() const override { return host_.query_[step_]; }
+  uint64_t length(uint32_t piece) const override { return Find(piece).length; }
+  bool ahead() const override { return false; }
+  bool abandoned() const override { return host_.killed_; }
+
+  // Work ends in the order in which it was begun, so a read ends after its pieces are stored.
+  void ReadFromOrigins(Read read) override {
+    read.on_stored = [host = &host_, step = step_, then = std::move(read.on_stored)](uint32_t at) {
+      Errand(*host, step).Store(at, {}, [=](const Status& /*stored*/) { then(at); });
+    };
+    read.on_end = [host = &host_, then = std::move(read.on_end)](const Status& status) {
+      host->machine_.Work(0, [=] { then(status); });
+    };
+    host_.tier_.Read(listing(), std::move(read));
+  }
+
+  void Store(uint32_t piece, std::string /*bytes*/,
+             std::function<void(const Status&)> then) override {
+    host_.machine_.Work(static_cast<double>(Find(piece).wire_bytes) * kStoreSecondsPerByte,
+                        [host = &host_, step = step_, piece, then = std::move(then)] {
+                          host->Keep(*host->query_[step], piece);
+                          then({});
+                        });
+  }
+
+  void End(const Status& status) override {
+    if (!status.ok()) return;
+    host_.machine_.At(host_.now(), [host = &host_, next = step_ + 1] { host->StartStep(next); });
+  }
+
+ private:
+  const Table::Piece& Find(uint32_t piece) const {
+    return host_.fleet_.table.Find(listing()->hashes()[piece]);
+  }
+
+  Host& host_;
+  const size_t step_;
+};
+
+Host::Host(const Fleet& fleet, Machine& machine, uint32_t number, const fill::PeerOptions& options)
+    : fleet_(fleet),
+      machine_(machine),
+      number_(number),
+      tier_(machine, fleet.origins, fleet.table, std::to_string(number),
+            FastHash("tier", (uint64_t{fleet.scenario.seed} << 32U) + number)),
+      trader_(*this, options, FastHash("trader", (uint64_t{fleet.scenario.seed} << 32U) + number)) {
+}
+
+Host::~Host() = default;
+
+void Host::Ask(Table::Query query, bool evicts) {
+  query_ = std::move(query);
+  evicts_ = evicts;
+  held_.resize(fleet_.table.size());
+  chunks_held_.resize(query_.back()->size() / kColumnsAsked);
+  times_.asked = now();
+  KeepTime();
+  tier_.CheckHead([this](uint32_t crowd) {
+    times_.head_checked = now();
+    head_crowd_ = crowd;
+    StartStep(0);
+  });
+}
+
+void Host::Kill() {
+  killed_ = true;
+  for (const auto& link : links_) link->Close();
+}
+
+void Host::KeepTime() {
+  if (std::exchange(ticking_, true)) return;
+  machine_.At(now() + fill::peer::Trader::kTick, [this] {
+    ticking_ = false;
+    trader_.Tick();
+    tier_.Tick();
+    if (trader_.busy() || (!times_.answered && !killed_)) KeepTime();
+  });
+}
+
+void Host::StartStep(size_t step) {
+  if (step + 1 == query_.size()) times_.metadata_in = now();
+  if (step < query_.size()) {
+    trader_.Start(std::make_shared<Errand>(*this, step));
+    return;
+  }
+  times_.chunks_in = now();
+  machine_.At(std::max(scanned_at_, now()) + kFinishTime, [this] { Answer(); });
+}
+
+// The scan takes each row group once it is whole.
+void Host::Keep(const fill::peer::Listing& listing, uint32_t piece) {
+  const uint32_t number = Table::NumberOf(listing.hashes()[piece]);
+  if (held_[number]) return;
+  held_[number] = true;
+  if (!listing.chunks() || ++chunks_held_[piece / kColumnsAsked] < kColumnsAsked) return;
+  const auto bytes = static_cast<double>(kColumnsAsked * fleet_.scenario.chunk_bytes);
+  scanned_at_ = std::max(scanned_at_, now()) + DurationOf(bytes / fleet_.scenario.scan_mb_s / 1e6);
+}
+
+void Host::Answer() {
+  times_.answered = now();
+  if (evicts_) held_.assign(held_.size(), false);
+}
+
+void Host::Announce(const std::string& /*table*/, std::vector<uint64_t> keys,
+                    std::function<void(const Result<net::Introduction>&)> then) {
+  tier_.Announce({.self = {number_, {std::to_string(number_), 1}}, .keys = std::move(keys)},
+                 std::move(then));
+}
+
+void Host::Connect(const net::Contact& contact, std::function<void(const LinkPtr&)> then) {
+  const auto open = std::ranges::find_if(
+      links_, [&](const auto& link) { return link->host() == contact.host && !link->closed(); });
+  if (open != links_.end()) {
+    then(*open);
+    return;
+  }
+  Host& other = *fleet_.hosts[contact.host];
+  const auto near = std::make_shared<Link>(*this, other);
+  const auto far = std::make_shared<Link>(other, *this);
+  Link::Join(near, far);
+  Handshake(near->out(), far->out(), [=, this, &other] {
+    near->out()->Say(0, [=, &other] { other.Adopt(far); });
+    then(Adopt(near) ? near : nullptr);
+  });
+}
+
+bool Host::Adopt(const std::shared_ptr<Link>& link) {
+  links_.push_back(link);
+  if (killed_) link->Close();
+  const auto is_open = [](const auto& other) { return !other->closed(); };
+  if (static_cast<size_t>(std::ranges::count_if(links_, is_open)) > kLinksMax) {
+    const auto unused = std::ranges::find_if(
+        links_, [&](const auto& other) { return is_open(other) && !trader_.Uses(*other); });
+    (*unused)->Close();
+  }
+  return !link->closed();
+}
+
+void Host::Look(const ListingPtr& listing, std::function<void(const std::vector<bool>&)> then) {
+  machine_.Work(0, [this, listing, then = std::move(then)] {
+    std::vector<bool> has;
+    for (const Digest& hash : listing->hashes()) has.push_back(held_[Table::NumberOf(hash)]);
+    then(has);
+  });
+}
+
+void Host::Load(const ListingPtr& listing, uint32_t piece, uint64_t /*size_guess*/,
+                std::function<void(const std::optional<Parcel>&)> then) {
+  const Digest& hash = listing->hashes()[piece];
+  const uint64_t bytes = held_[Table::NumberOf(hash)] ? fleet_.table.Find(hash).wire_bytes : 0;
+  machine_.Work(static_cast<double>(bytes) * kLoadSecondsPerByte,
+                [bytes, then = std::move(then)] { then(Parcel{.size = bytes}); });
+}
+
+}  // namespace lacuna::sim::herd

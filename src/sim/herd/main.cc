@@ -1,0 +1,75 @@
+// Simulates a herd with the shipped exchange, and prints one line of JSON for each seed.
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "sim/herd/scenario.h"
+
+int main(int argc, char** argv) {
+  using lacuna::sim::herd::Outcome;
+  lacuna::sim::herd::Scenario s;
+  uint32_t runs = 1;
+  CLI::App app("Simulates a cold herd. Waits are multiples of the link floor.");
+  app.option_defaults()->always_capture_default()->take_last();
+  const auto positive = [&](const char* name, auto& value, const char* help = "") {
+    app.add_option(name, value, help)->check(CLI::PositiveNumber);
+  };
+  const auto share = [&](const char* name, double& value, const char* help) {
+    app.add_option(name, value, help)->check(CLI::Range(0.0, 1.0));
+  };
+  app.add_option("--seed", s.seed, "The same seed replays a run, with any number of threads");
+  positive("--runs", runs, "With one seed after another");
+  positive("--threads", s.threads);
+  positive("--hosts", s.hosts);
+  positive("--origins", s.origins);
+  positive("--link", s.host_mbit_s, "A host's, in Mbit/s");
+  positive("--origin-link", s.origin_mbit_s);
+  positive("--delay", s.delay_ms, "One way, in ms; also the length of a step");
+  app.add_option("--queue", s.queue_ms, "What a full link adds to the delay");
+  positive("--framing", s.framing, "Bytes on the wire for each byte of data");
+  app.add_option("--peers", s.peers);
+  positive("--files", s.files);
+  positive("--row-groups", s.row_groups);
+  app.add_option("--columns", s.columns, "Each host draws 8")->check(CLI::Range(8, 120));
+  positive("--chunk-bytes", s.chunk_bytes);
+  positive("--footer-bytes", s.footer_bytes);
+  positive("--scan", s.scan_mb_s, "The query's speed, in MB/s");
+  app.add_option("--spread", s.spread_floors, "The queries come over this many floors");
+  share("--paused", s.paused, "Share of hosts that freeze at the fault");
+  share("--killed", s.killed, "Share of hosts that die at the fault");
+  share("--slow", s.slow, "Share of hosts with a tenth of the link");
+  share("--capped", s.capped, "Share of hosts that upload at a hundredth of the link");
+  share("--evicting", s.evicting, "Share of hosts that evict all once they have answered");
+  app.add_option("--origins-lost", s.origins_lost, "At the fault")->check(CLI::Range(0, 2));
+  app.add_option("--fault-at", s.fault_floors, "In floors");
+  app.add_option("--loners", s.loners, "Further hosts that each read a file of their own");
+  CLI11_PARSE(app, argc, argv);
+  if (s.origins_lost >= s.origins || s.row_groups < s.files || s.row_groups > 2048) {
+    std::cerr << "leave an origin, and give each file a row group, with at most 2,048 in all\n";
+    return 2;
+  }
+
+  for (; runs > 0; --runs, ++s.seed) {
+    const Outcome o = Simulate(s);
+    nlohmann::ordered_json line{{"seed", s.seed}};
+    const auto put = [&](const char* name, double value) {
+      line[name] = std::round(value * 1000) / 1000;
+    };
+    put("floor s", s.floor_s());
+    put("p50", o.p50);
+    put("p99", o.p99);
+    put("max", o.max);
+    put("metadata p50", o.metadata_p50);
+    put("fill p50", o.fill_p50);
+    put("origin copies", o.origin_copies);
+    put("sent over needed", o.received_over_needed);
+    put("origin link mean", o.origin_link_mean);
+    put("origin link max", o.origin_link_max);
+    put("busiest origin's requests over mean", o.origin_requests_max_over_mean);
+    put("requests a host", o.requests_a_host);
+    put("head check p99 ms", o.head_check_p99_ms);
+    put("loner max", o.loner_max);
+    std::cout << line.dump() << '\n' << std::flush;
+  }
+}
