@@ -9,8 +9,9 @@
 namespace lacuna::fill::peer {
 namespace {
 
-// What the origins deliver within this time is not worth a word to anyone.
-constexpr Duration kAloneFor = std::chrono::milliseconds(20);
+// If a crowd's chunks come to less than this at each origin, a good origin has sent them before the
+// hosts could have met. They try that first.
+constexpr uint64_t kSmallCrowdBytes = uint64_t{320} << 20U;
 // An introduction and its handshakes are not waited for past this.
 constexpr Duration kMeetingMax = std::chrono::milliseconds(500);
 // Once the origins have failed, how long neighbours may deliver nothing.
@@ -49,7 +50,11 @@ Download::Download(World& world, Uploader& uploader, uint32_t stream,
       exchange_(world, stream, errand_->listing(), wants_, random_),
       reads_(world, wants_, exchange_, random_),
       state_(trail ? State::kUnannounced : State::kPrivate),
-      trail_(std::move(trail).value_or(Trail())) {}
+      trail_(std::move(trail).value_or(Trail())),
+      small_(errand_->listing()->chunks() && !errand_->ahead() &&
+             std::max(trail_.rank, kFrontRanks) * bytes() < kSmallCrowdBytes) {
+  if (small_) trail_.rank = 0;
+}
 
 void Download::Tick(bool yields) {
   if (errand_->abandoned()) End(Fail(Code::kCancelled, "cancelled", "the fill was cancelled"));
@@ -108,7 +113,11 @@ void Download::OnParcel(const LinkPtr& link, uint32_t piece, std::string bytes) 
 void Download::OnInterest(const LinkPtr& link) {
   if (ended()) return;
   accompanied_ = true;
-  exchange_.Add(link);
+  if (small_ && state_ == State::kUnannounced) {
+    trail_.neighbours.push_back(link);
+  } else {
+    exchange_.Add(link);
+  }
 }
 
 OriginReads::Company Download::company() const {
@@ -122,7 +131,7 @@ OriginReads::Company Download::company() const {
 bool Download::ShouldAnnounce() const {
   const Deadline now = world_.now();
   if (state_ == State::kUnannounced) {
-    return trail_.rank >= kFrontRanks || failure_ || now - started_at_ >= kAloneFor;
+    return trail_.rank >= kFrontRanks || (accompanied_ && !small_) || failure_ || reads_.slow();
   }
   // An uplink is shared by connection, so the last hosts to come, with the fewest links, fall
   // behind.

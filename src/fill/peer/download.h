@@ -85,6 +85,7 @@ class Download : public std::enable_shared_from_this<Download> {
 
   State state_;
   Trail trail_;
+  const bool small_;  // It ignores other hosts unless the origins prove slow.
   bool yields_ = false;
   bool ahead_ = false;
   Deadline announced_at_;

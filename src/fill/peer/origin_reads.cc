@@ -10,6 +10,8 @@ namespace {
 // A batch is sized to take this long. Two at a time keep the link busy between them.
 constexpr double kBatchSeconds = 0.25;
 constexpr size_t kReadsMax = 2;
+// Until then, handshakes and slow starts hide how fast a read is.
+constexpr double kJudgedAfterSeconds = 0.06;
 constexpr uint64_t kFirstBatchBytes = uint64_t{256} << 10U;
 constexpr uint64_t kBatchGrowthMax = 8;
 
@@ -124,16 +126,14 @@ void OriginReads::Tick(const Company& company) {
   for (auto next = reads_.begin(); next != reads_.end();) {
     const auto read = next++;
     // Hosts that read the whole list read it in the same order, and have nothing to trade.
-    const bool too_long = read->whole && company.proven && read->owed.size() > 1 &&
-                          SecondsLeft(*read) > 2 * kBatchSeconds;
+    const bool too_long = read->whole && company.proven && IsLong(*read);
     const auto stored = [&](uint32_t piece) { return wants_.stored(piece); };
     const bool overtaken =
         read->raced && 2 * std::ranges::count_if(read->owed, stored) > std::ssize(read->owed);
     if (too_long || overtaken) {
       read->stop.request_stop();
       Finish(read);
-    } else if (exchange_.neighbours() > 0 && exchange_.hungry() &&
-               Seconds(world_.now() - read->started_at) > kBatchSeconds) {
+    } else if (exchange_.neighbours() > 0 && exchange_.hungry() && Age(*read) > kBatchSeconds) {
       Race(*read);
     }
   }
@@ -148,10 +148,17 @@ void OriginReads::Drop(Which which) {
   }
 }
 
-// As if the next piece were about to arrive.
-double OriginReads::SecondsLeft(const Read& read) const {
-  return Seconds(world_.now() - read.started_at) * static_cast<double>(read.owed_bytes) /
-         static_cast<double>(read.delivered_bytes + wants_.mean_cost());
+bool OriginReads::slow() const {
+  return std::ranges::any_of(
+      reads_, [&](const Read& read) { return IsLong(read) || Age(read) > kBatchSeconds; });
+}
+
+// It counts the next piece as about to arrive.
+bool OriginReads::IsLong(const Read& read) const {
+  const double seconds_left = Age(read) * static_cast<double>(read.owed_bytes) /
+                              static_cast<double>(read.delivered_bytes + wants_.mean_cost());
+  return read.owed.size() > 1 && Age(read) >= kJudgedAfterSeconds &&
+         seconds_left > kReadsMax * kBatchSeconds;
 }
 
 void OriginReads::Race(Read& read) {

@@ -47,6 +47,8 @@ class OriginReads {
   bool Ended(uint64_t id);
   // Drops reads that do more harm than good, and lets neighbours race those that are slow.
   void Tick(const Company& company);
+  // Whether a read is taking so long that other hosts might do better.
+  bool slow() const;
   enum class Which : uint8_t { kAll, kWaiting };
   void Drop(Which which = Which::kAll);
 
@@ -67,7 +69,8 @@ class OriginReads {
   double NeighboursWorth() const;
   PieceSet Choose(bool whole);
   PieceSet Unread(const PieceBits& except) const;
-  double SecondsLeft(const Read& read) const;
+  double Age(const Read& read) const { return Seconds(world_.now() - read.started_at); }
+  bool IsLong(const Read& read) const;
   void Race(Read& read);
   void Finish(std::list<Read>::iterator read);
 

@@ -157,9 +157,22 @@ TEST_F(TraderTest, AQuickFillIsOneReadAndTellsNobody) {
   EXPECT_FALSE(trader_.busy());
 }
 
+TEST_F(TraderTest, ASmallCrowdTriesTheOriginsFirstAndIgnoresCompanyWhileTheyKeepUp) {
+  crowd_ = 6;
+  FakeErrand& errand = Start();
+  ASSERT_OK(trader_.OnMessage(link_, Want{1, "ticks", PieceKind::kChunk, errand.list->id()}));
+  for (const uint32_t piece : errand.reads.at(0).pieces) {
+    if (piece % 20 == 0) Pass(10ms);
+    errand.reads[0].on_stored(piece);
+  }
+  EXPECT_TRUE(errand.outcome.value().ok());
+  EXPECT_TRUE(announcements_.empty());
+  EXPECT_TRUE(link_->Take<Want>().empty());
+}
+
 TEST_F(TraderTest, AnOfferThatIsNotKeptLeavesTheOriginsReadAlone) {
   FakeErrand& errand = Start();
-  Pass(30ms);
+  Pass(60ms);
   MeetHolder();
   for (int round = 0; round < 100; ++round) {
     Pass(20ms);
@@ -174,7 +187,7 @@ TEST_F(TraderTest, AnOfferThatIsNotKeptLeavesTheOriginsReadAlone) {
 
 TEST_F(TraderTest, ANeighbourThatDeliversTakesOverFromASlowOrigin) {
   FakeErrand& errand = Start();
-  Pass(30ms);
+  Pass(60ms);
   MeetHolder();
   for (int round = 0; round < 100 && !errand.outcome; ++round) {
     Pass(20ms);
@@ -239,7 +252,7 @@ TEST_F(TraderTest, ALiarIsShunnedAndItsPiecesComeFromTheOrigins) {
 
 TEST_F(TraderTest, PiecesThatNobodyAskedForBreakTheProtocol) {
   Start();
-  Pass(30ms);
+  Pass(60ms);
   MeetHolder();
   EXPECT_FALSE(trader_.ParcelBytesMax(*link_, stream_, 0).ok());
   EXPECT_FALSE(trader_.OnMessage(link_, Decline{stream_, 0, false}).ok());
@@ -249,7 +262,7 @@ TEST_F(TraderTest, PiecesThatNobodyAskedForBreakTheProtocol) {
 TEST_F(TraderTest, AHostWithoutAGrantHearsNothingOfTheTable) {
   link_->granted = false;
   const FakeErrand& errand = Start();
-  Pass(30ms);
+  Pass(60ms);
   Answer(net::Introduction{0, {{1, {"outsider", 1}}}});
   EXPECT_TRUE(link_->sent.empty());
   ASSERT_OK(trader_.OnMessage(link_, Want{1, "ticks", PieceKind::kChunk, errand.list->id()}));
