@@ -9,7 +9,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); pri
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 CXX_FILES = $(shell find src bench fuzz engine -name '*.cc' -o -name '*.h')
 
-.PHONY: build program env demo test build-asan build-tsan test-asan test-tsan lint format package \
+.PHONY: build program env lakes demo test build-asan build-tsan test-asan test-tsan lint format package \
         install torture build-fuzz fuzz bench bench-herd bench-origin bench-query power-cuts model clean
 
 # `program` leaves out the unit tests and the benchmarks.
@@ -30,7 +30,14 @@ $(ENV)/.ready: environment.yml scripts/create-environment
 demo: program
 	$(PYTHON) -m demo
 
-test: build
+# An S3 server, and the libraries that write Delta and Iceberg tables, for the tests of `sync`.
+lakes: $(foreach name,minio delta iceberg,.conda-$(name)/.ready)
+
+.conda-%/.ready: tests/lakes/%-environment.yml
+	@scripts/conda-create "$(CURDIR)/.conda-$*" $<
+	@touch "$@"
+
+test: build lakes
 	ctest --test-dir build --parallel $(TEST_JOBS) --output-on-failure
 	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
 
@@ -38,7 +45,7 @@ build-asan build-tsan: build-%: env
 	cmake --preset $* --log-level=WARNING
 	cmake --build $@ --parallel $(JOBS)
 
-test-asan test-tsan: test-%: build-%
+test-asan test-tsan: test-%: build-% lakes
 	scripts/test-sanitized $* $(TEST_JOBS)
 
 lint: env

@@ -62,8 +62,8 @@ const S3& Store::s3() {
 Result<std::vector<Object>> Store::List(const ListRequest& request) {
   if (IsS3(request.folder)) return s3().List(request);
   std::vector<Object> objects;
-  const Result<FileInfo> folder = PosixFileSystem().Stat(request.folder);
-  if (folder.ok() ? !folder->is_directory : folder.error().code == Code::kNotFound) return objects;
+  if (std::error_code absent; !std::filesystem::is_directory(request.folder, absent))
+    return objects;
   LACUNA_ASSIGN(std::vector<std::string> names, PosixFileSystem().List(request.folder));
   std::ranges::sort(names);
   for (const std::string& name : names) {

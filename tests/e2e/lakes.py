@@ -1,0 +1,132 @@
+"""What the tests of `lacuna sync` share: an S3 server, the formats' own writers, and a spy."""
+
+import contextlib
+import http.client
+import http.server
+import io
+import threading
+import urllib.parse
+from collections import Counter
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from publishing import heads, listing
+from sql_support import ask
+
+from harness.lake_writer import LakeWriter, python_of
+from harness.minio import BUCKET, MINIO, Minio
+
+
+def require(program):
+    if not program.exists():
+        pytest.skip(f"{program} is absent; `make lakes` installs it")
+
+
+@contextlib.contextmanager
+def running_minio(directory):
+    require(MINIO)
+    with Minio(directory) as minio:
+        yield minio
+
+
+def parquet(columns=None, **named):
+    sink = io.BytesIO()
+    pq.write_table(pa.table(columns or named), sink)
+    return sink.getvalue()
+
+
+@contextlib.contextmanager
+def running_writer(name, minio, scratch, prelude):
+    require(python_of(name))
+    with contextlib.closing(LakeWriter(name, minio, scratch)) as writer:
+        writer.run(prelude)
+        yield writer
+
+
+class Spy:
+    """Relays requests to the server. `before(key)` is called ahead of each read of an object."""
+
+    def __init__(self, target):
+        self.reads = []
+        self.before = lambda key: None
+        spy = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def relay(self):
+                key = urllib.parse.unquote(self.path)
+                if self.command == "GET" and "?" not in self.path:
+                    spy.reads.append(key)
+                    spy.before(key)
+                with contextlib.closing(http.client.HTTPConnection(target)) as server:
+                    server.request(self.command, self.path, headers=dict(self.headers))
+                    reply = server.getresponse()
+                    body = reply.read()
+                with contextlib.suppress(OSError):
+                    self.send_response_only(reply.status)
+                    for name, value in reply.getheaders():
+                        self.send_header(name, value)
+                    self.send_header("Connection", "close")
+                    self.end_headers()
+                    self.wfile.write(body)
+
+            do_GET = do_HEAD = relay
+
+        class Server(http.server.ThreadingHTTPServer):
+            request_queue_size = 256
+
+        self._server = Server(("127.0.0.1", 0), Handler)
+        self.address = f"127.0.0.1:{self._server.server_port}"
+        threading.Thread(target=self._server.serve_forever, args=[0.01], daemon=True).start()
+
+    def take_data_reads(self):
+        """The data files that have been read since the last call."""
+        reads, self.reads = self.reads, []
+        return sorted(key for key in reads if not ("/_delta_log/" in key or "/metadata/" in key))
+
+    def close(self):
+        self._server.shutdown()
+        self._server.server_close()
+
+
+class Lake:
+    """One source, and the table that follows it."""
+
+    def __init__(self, cluster, minio, spy, name, folder):
+        self.cluster, self.minio, self.spy, self.name = cluster, minio, spy, name
+        self.url = str(folder / "source") if folder else f"s3://{BUCKET}/tests/{name}"
+        self.env = minio.environment(spy.address)
+
+    def sync(self, *flags):
+        done = self.cluster.run("sync", self.name, self.url, *flags, env=self.env)
+        assert done.stdout.strip() == heads(self.cluster)[self.name]
+        return done.stdout.strip()
+
+    def refusal(self, command="sync", url=None):
+        before = heads(self.cluster)
+        done = self.cluster.run(command, self.name, url or self.url, env=self.env, check=False)
+        assert done.returncode != 0 and done.stdout == "", done.stderr
+        assert heads(self.cluster) == before
+        assert self.minio.secret not in done.stderr and self.minio.key not in done.stderr
+        return done.stderr
+
+    def rows(self, **options):
+        return ask(self.cluster.host, f"FROM {self.name}", **options)
+
+    def assert_equals(self, expected):
+        found = self.rows()
+        assert found.column_names == expected.column_names
+        found = found.cast(pa.schema([(field.name, field.type) for field in expected.schema]))
+        ours, theirs = (Counter(map(repr, rows.to_pylist())) for rows in (found, expected))
+        assert ours == theirs, (list(ours - theirs)[:5], list(theirs - ours)[:5])
+
+    def logged_source(self):
+        return listing(self.cluster, "log", self.name)[0]["remarks"]["source"]
+
+
+def lake_of(request, cluster, minio, tmp_path):
+    """For a fixture whose parameter, if it has one, is "s3" or "disk"."""
+    name = "".join(filter(str.isalnum, request.node.name.lower()))[:120]
+    on_disk = getattr(request, "param", "s3") == "disk"
+    with contextlib.closing(Spy(minio.address)) as spy:
+        yield Lake(cluster, minio, spy, name, tmp_path if on_disk else None)

@@ -1,0 +1,236 @@
+"""`lacuna sync` from plain folders, `publish` from S3, and what can go wrong on the way."""
+
+import concurrent.futures
+import signal
+import subprocess
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+from lakes import lake_of, parquet, running_minio
+from publishing import columns, heads, names, values
+
+from harness.program import command_line, wait_until
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with running_minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture
+def lake(request, shared_cluster, minio, tmp_path):
+    yield from lake_of(request, shared_cluster, minio, tmp_path)
+
+
+both = pytest.mark.parametrize("lake", ["s3", "disk"], indirect=True)
+
+
+def put(lake, name, data=None, **columns):
+    data = parquet(columns) if data is None else data
+    if lake.url.startswith("s3:"):
+        lake.minio.put(f"{lake.url}/{name}", data)
+    else:
+        Path(lake.url, name).parent.mkdir(parents=True, exist_ok=True)
+        Path(lake.url, name).write_bytes(data)
+
+
+def delete(lake, name):
+    url = f"{lake.url}/{name}"
+    lake.minio.delete(url) if url.startswith("s3:") else Path(url).unlink()
+
+
+def xs(lake):
+    return values(lake.cluster, lake.name)
+
+
+def start(lake, *flags):
+    line = command_line("sync", lake.name, lake.url, *flags, config=lake.cluster.publisher_config)
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    return subprocess.Popen(line, env=lake.env, **pipes)
+
+
+@both
+def test_a_table_follows_a_folder(lake):
+    put(lake, "day=1/a b+c%20é.parquet", x=[1])
+    put(lake, "day=1/000000_0", x=[2])
+    put(lake, "day=2/same.parquet", x=[2])
+    put(lake, "day=2/twin.parquet", x=[2])
+    put(lake, "_temporary/a.parquet", x=[-1])
+    put(lake, "README", b"This is not Parquet.")
+    put(lake, "_SUCCESS", b"")
+    first = lake.sync()
+    assert xs(lake) == [1, 2, 2, 2] and values(lake.cluster, lake.name, "day") == [1, 1, 2, 2]
+    assert lake.sync() == first and lake.url in lake.logged_source()
+
+    put(lake, "day=2/same.parquet", x=[2])
+    assert lake.sync() == first
+    put(lake, "day=1/000000_0", x=[3])
+    put(lake, "day=3/new.parquet", x=[4])
+    delete(lake, "day=2/twin.parquet")
+    assert lake.sync().startswith(f"{lake.name}@2-") and xs(lake) == [1, 2, 3, 4]
+    lake.cluster.run("rollback", lake.name, 1)
+    lake.sync()
+    assert xs(lake) == [1, 2, 3, 4]
+
+
+def test_only_what_changed_is_read_from_any_machine_and_after_compactions(lake, tmp_path):
+    for i in range(4):
+        put(lake, f"{i}.parquet", x=[i])
+        lake.sync()
+        assert [Path(key).name for key in lake.spy.take_data_reads()] == [f"{i}.parquet"]
+        compacted = lake.cluster.run("compact", lake.name).stdout.strip()
+    assert len(names(lake.cluster, lake.name)) == 1
+    assert lake.sync("--state-dir", tmp_path) == compacted and not lake.spy.take_data_reads()
+    delete(lake, "1.parquet")
+    lake.sync()
+    assert xs(lake) == [0, 2, 3]
+
+
+def test_a_listing_of_several_pages(lake):
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda i: put(lake, f"p={i % 3}/{i}.parquet", x=[i]), range(1050)))
+    lake.env = lake.minio.environment()
+    lake.sync()
+    assert xs(lake) == list(range(1050))
+
+
+@pytest.mark.parametrize("lake", ["disk"], indirect=True)
+def test_sync_takes_over_from_publish(lake, tmp_path):
+    put(lake, "a.parquet", x=[1], old=[1])
+    assert lake.cluster.publish(lake.name, lake.url) == lake.sync()
+    (tmp_path / "a.parquet").write_bytes(parquet(x=[9]))
+    lake.cluster.publish(lake.name, tmp_path / "a.parquet", "--remove", "a.parquet")
+    lake.sync()
+    assert xs(lake) == [1]
+    put(lake, "a.parquet", x=["text"])
+    lake.sync()
+    assert columns(lake.cluster, lake.name) == [("x", "VARCHAR")]
+
+
+@both
+def test_a_folder_that_has_gone_does_not_empty_the_table(lake):
+    put(lake, "a.parquet", x=[1])
+    lake.sync()
+    delete(lake, "a.parquet")
+    assert "no Parquet file" in lake.refusal()
+
+
+def test_an_object_that_is_overwritten_between_its_parts_is_copied_again(lake):
+    def large(seed):
+        return parquet(
+            x=np.random.default_rng(seed).integers(0, 2**62, 4_500_000),
+            seed=np.full(4_500_000, seed),
+        )
+
+    put(lake, "a.parquet", large(1))
+    replacements, lock = [large(2)], threading.Lock()
+
+    def overwrite(key):
+        with lock:
+            if len(lake.spy.reads) > 1 and replacements:
+                put(lake, "a.parquet", replacements.pop())
+
+    lake.spy.before = overwrite
+    lake.sync()
+    expected = int(np.bitwise_xor.reduce(np.random.default_rng(2).integers(0, 2**62, 4_500_000)))
+    assert lake.cluster.host.rows(f"SELECT bit_xor(x), max(seed) FROM {lake.name}") == [
+        [expected, 2]
+    ]
+
+
+def test_a_killed_sync_shows_nothing_and_resumes(lake, tmp_path):
+    for i in range(4):
+        put(lake, f"{i}.parquet", x=[i])
+    flags = ("--jobs", "1", "--state-dir", tmp_path)
+    with start(lake, *flags) as process:
+        lake.spy.before = lambda key: key.endswith("2.parquet") and process.kill()
+        assert process.wait() == -signal.SIGKILL
+    assert lake.name not in heads(lake.cluster)
+    lake.spy.before = lambda key: None
+    lake.spy.take_data_reads()
+    lake.sync(*flags)
+    assert [Path(key).name for key in lake.spy.take_data_reads()] == ["2.parquet", "3.parquet"]
+    assert xs(lake) == [0, 1, 2, 3]
+
+
+def test_a_commit_during_a_sync_never_mixes_in(lake, tmp_path):
+    put(lake, "a.parquet", x=[1])
+    (tmp_path / "stray.parquet").write_bytes(parquet(x=[9]))
+    strays = [tmp_path / "stray.parquet"]
+    lake.spy.before = lambda key: strays and lake.cluster.publish(lake.name, strays.pop())
+    lake.sync()
+    assert xs(lake) == [1]
+
+
+def test_watch_outlasts_a_bad_file(lake):
+    put(lake, "a.parquet", x=[1])
+    with start(lake, "--watch", "--interval", "50ms") as process:
+        try:
+            assert process.stdout.readline().startswith(f"{lake.name}@1-")
+            put(lake, "b.parquet", parquet(x=[2])[:50])
+            assert "b.parquet" in process.stderr.readline()
+            put(lake, "b.parquet", x=[2])
+            assert process.stdout.readline().startswith(f"{lake.name}@2-")
+            wait_until(lambda: xs(lake) == [1, 2], "the rows")
+        finally:
+            process.terminate()
+        assert process.wait() == 0
+
+
+def test_errors_name_the_cause_and_no_secret(lake):
+    put(lake, "a.parquet", x=[1])
+    assert "NoSuchBucket" in lake.refusal(url="s3://absent/ticks")
+    assert "gs://" in lake.refusal(url="gs://lake/ticks")
+    for command in ("sync", "publish"):
+        with_keys = f"s3://{lake.minio.key}:{lake.minio.secret}@lake/ticks"
+        assert "credentials" in lake.refusal(command, with_keys)
+    lake.env["AWS_SECRET_ACCESS_KEY"] = "wrong-secret"
+    message = lake.refusal()
+    assert "credentials" in message and "wrong-secret" not in message
+
+
+def test_credentials_from_a_profile(lake, tmp_path):
+    put(lake, "a.parquet", x=[1])
+    keys = [
+        f"{name.lower()} = {lake.env.pop(name)}"
+        for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+    ]
+    (tmp_path / "credentials").write_text("\n".join(["[lake]", *keys]))
+    lake.env |= {
+        "AWS_PROFILE": "lake",
+        "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "credentials"),
+    }
+    lake.sync()
+    assert xs(lake) == [1]
+
+
+def test_publish_takes_objects_and_folders(lake):
+    def publish(*arguments):
+        return lake.cluster.run("publish", lake.name, *arguments, env=lake.env).stdout
+
+    put(lake, "old/day=1/a.parquet", x=[1])
+    put(lake, "old/day=2/a.parquet", x=[2])
+    put(lake, "older/day=0/a.parquet", x=[0])
+    assert publish(f"{lake.url}/old/") == publish(f"{lake.url}/old")
+    publish(f"{lake.url}/older/day=0/a.parquet", "--base", f"{lake.url}/older")
+    assert names(lake.cluster, lake.name) == [f"day={day}/a.parquet" for day in (1, 2, 0)]
+    assert values(lake.cluster, lake.name, "day") == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("sign", "word"),
+    [
+        ("_delta_log/0.json", "Delta"),
+        (".hoodie/x", "Hudi"),
+        ("metadata/v1.metadata.json", "Iceberg"),
+    ],
+)
+def test_a_table_format_in_s3_is_never_taken_for_plain_files(lake, sign, word):
+    put(lake, f"t/{sign}", b"{}")
+    put(lake, "t/data/a.parquet", x=[1])
+    for below in ("", "/t/data", "/t/data/a.parquet"):
+        assert word in lake.refusal("publish", lake.url + below)
+        assert word in lake.refusal("sync", lake.url + below)

@@ -1,0 +1,181 @@
+"""`lacuna sync` from Iceberg tables, with pyiceberg as the writer and the oracle."""
+
+import gzip
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from lakes import lake_of, running_minio, running_writer
+from publishing import values
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with running_minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture
+def lake(request, shared_cluster, minio, tmp_path):
+    yield from lake_of(request, shared_cluster, minio, tmp_path)
+
+
+both = pytest.mark.parametrize("lake", ["s3", "disk"], indirect=True)
+on_disk = pytest.mark.parametrize("lake", ["disk"], indirect=True)
+
+PRELUDE = """
+import uuid
+from pyiceberg import manifest, types
+from pyiceberg.typedef import Record
+
+def ticks(first, count=6):
+    ids = range(first, first + count)
+    return pa.table({
+        "id": pa.array(ids, pa.int64()),
+        "sym": [["A", "BRK/B", "a b%20+é", None][i % 4] for i in ids],
+        "ts": pa.array(ids, pa.timestamp("us", "UTC")),
+        "price": pa.array(ids, pa.int32()),
+        "quotes": [[{"bid": i, "ask": -i}] for i in ids],
+    })
+
+def create(schema=ticks(0).schema, **properties):
+    return catalog.create_table(f"n.{uuid.uuid4().hex}", schema, location=url, properties=properties)
+
+def add_deletes(content, rows):
+    '''pyiceberg reads delete files, but has no call that writes one.'''
+    path = f"{url}/data/{uuid.uuid4()}.parquet"
+    pq.write_table(rows, path)
+    file = manifest.DataFile.from_args(
+        content=manifest.DataFileContent(content), file_path=path, partition=Record(),
+        file_format=manifest.FileFormat.PARQUET, record_count=len(rows),
+        file_size_in_bytes=os.path.getsize(path))
+    file.spec_id = 0
+    writer = manifest.ManifestWriterV2
+    plain, writer.content = writer.content, lambda self: manifest.ManifestContent.DELETES
+    with t.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+    writer.content = plain
+"""
+
+
+@pytest.fixture(scope="module")
+def writer(minio, tmp_path_factory):
+    with running_writer("iceberg", minio, tmp_path_factory.mktemp("out"), PRELUDE) as made:
+        yield made
+
+
+@pytest.fixture
+def step(writer, lake):
+    """Runs pyiceberg's statements and then a sync, and compares the two tables."""
+    writer.run(f"url = '{lake.url}'")
+
+    def run(code=""):
+        writer.run(code)
+        token = lake.sync()
+        lake.assert_equals(writer.table("t.scan().to_arrow()"))
+        return token
+
+    return run
+
+
+@both
+def test_the_life_of_a_table(lake, step, writer):
+    step("t = create()")
+    step("t.append(ticks(0))")
+    (snapshot,) = writer.table("{'id': [t.current_snapshot().snapshot_id]}")["id"].to_pylist()
+    assert f"Iceberg snapshot {snapshot}" in lake.logged_source()
+    step("t.update_spec().add_identity('sym').commit(); t.append(ticks(10))")
+    step("t.delete('id = 11 or id = 2')")
+    lake.cluster.run("compact", lake.name)
+    step("t.overwrite(t.scan().to_arrow())")
+    latest = step("t.append(ticks(20))")
+    assert step("t.transaction().set_properties(a='b').commit_transaction()") == latest
+    step(f"t.manage_snapshots().rollback_to_snapshot({snapshot}).commit()")
+    step("t.delete()")
+
+
+def test_columns_go_by_id(lake, step):
+    step("t = create(); t.append(ticks(0))")
+    lake.spy.take_data_reads()
+    step("""
+        t.update_schema().update_column("price", types.LongType()).commit()
+        t.update_schema().rename_column("price", "old").commit()
+        t.update_schema().add_column("price", types.IntegerType()).commit()
+    """)
+    assert not lake.spy.take_data_reads()
+    step("t.append(ticks(10))")
+    step(
+        "t.update_schema().delete_column('sym').commit(); t.update_schema().move_first('ts').commit()"
+    )
+    step("t.update_schema().add_column('sym', types.StringType()).commit()")
+    step("t.update_schema().add_column(('quotes', 'mid'), types.LongType()).commit()")
+    assert len(lake.spy.take_data_reads()) == 1
+    step("t.update_schema().rename_column(('quotes', 'bid'), 'best').commit()")
+    # A new table gets the same from the old files.
+    lake.name += "2"
+    step()
+
+
+@on_disk
+@pytest.mark.parametrize(
+    "properties",
+    [{"format-version": "1"}]
+    + [{"write.avro.compression-codec": codec} for codec in ("null", "zstd")],
+    ids=str,
+)
+def test_other_forms_of_metadata(lake, step, properties):
+    step(f"t = create(**{properties}); t.append(ticks(0)); t.append(ticks(10)); t.delete('id < 3')")
+
+
+@on_disk
+def test_files_that_were_added_without_ids(lake, step):
+    step("""
+        t = create()
+        pq.write_table(ticks(0), f"{url}-elsewhere.parquet")
+        t.add_files([f"{url}-elsewhere.parquet"])
+        t.update_schema().rename_column("price", "px").commit()
+    """)
+
+
+@on_disk
+def test_delete_files(lake, step, writer):
+    step("t = create(); t.append(ticks(0)); t.append(ticks(10))")
+    writer.run("path = next(iter(t.scan(row_filter='id = 0').plan_files())).file.file_path")
+    step("add_deletes(1, pa.table({'file_path': [path] * 2, 'pos': [1, 4]}))")
+    assert step("add_deletes(1, pa.table({'file_path': [path] * 2, 'pos': [0, 4]}))") == lake.sync()
+    assert values(lake.cluster, lake.name, "id") == [2, 3, 5, *range(10, 16)]
+    writer.run("add_deletes(2, pa.table({'id': [2]}))")
+    assert "equality delete" in lake.refusal()
+
+
+@on_disk
+def test_which_metadata_file_counts(lake, step, tmp_path):
+    step("t = create(); t.append(ticks(0)); t.append(ticks(10))")
+    lake.url = shutil.move(lake.url, tmp_path / "moved")
+    lake.name += "2"
+    _, older, newest = sorted(Path(lake.url, "metadata").glob("*.json"))
+    rival = newest.with_name("00002-rival.gz.metadata.json")
+    rival.write_bytes(gzip.compress(older.read_bytes()))
+    assert "only the table's catalog knows" in lake.refusal()
+    for lake.url, rows in ((newest, 12), (rival, 6)):
+        lake.sync()
+        assert lake.rows().num_rows == rows
+
+
+@on_disk
+def test_what_cannot_be_read_rightly_is_refused_by_name(lake, step):
+    step("t = create(); t.append(ticks(0))")
+    for avro in Path(lake.url, "metadata").glob("*.avro"):
+        whole = avro.read_bytes()
+        for damaged in (whole[:-20], whole[:-40] + bytes(24) + whole[-16:], b""):
+            avro.write_bytes(damaged)
+            assert avro.name in lake.refusal()
+        avro.write_bytes(whole)
+    newest = max(Path(lake.url, "metadata").glob("*.json"))
+    metadata = json.loads(newest.read_text())
+    newest.write_text(json.dumps(metadata | {"format-version": 3}))
+    assert "format version 3" in lake.refusal()
+    metadata["schemas"][0]["fields"][0]["initial-default"] = 5
+    newest.write_text(json.dumps(metadata))
+    assert "default value for the column 'id'" in lake.refusal()
