@@ -1,0 +1,56 @@
+# Following a lake
+
+## The problem
+
+Tried as a new user would, Lacuna needed a copy job before it could be piloted, since the lake is in a bucket. Pointing
+`publish` at a Delta or Iceberg folder was worse than nothing: it took deleted and superseded rows too. No C++ reader of
+either format can be installed, so the metadata is read here: a log replay for Delta, and 250 lines of Avro for Iceberg.
+
+## How a table knows what it has
+
+| Option | Why not |
+|---|---|
+| The last snapshot's id, and the source's changes since | Logs are cleaned up, folders have none, and a rollback or a publish by hand breaks the chain unnoticed |
+| Names alone | A folder's objects are overwritten, and a file can be replaced by hand |
+| A ledger in the publisher's state folder | A job in a fresh container would read 40 TB again, and a rollback would not take it back |
+| One digest of the listing in the root | It says that something changed, but not what |
+| **A note beside each name in the name index** | Chosen. It doubles the index, which only publishers read. |
+
+A note is a hash of the source file's state and the id that it was sealed to. Every sync compares the whole snapshot with
+the whole index. So there is no incremental state to go wrong, and a rollback, a stray publish and a lost reply all mend
+themselves on the next run. The pages of files, which are ten times larger, are not read. The commit requires the head
+that was compared, and that head is read before the source, so an older snapshot can't land on a newer.
+
+A file that is touched but has the same bytes must make no version, so its note can't be written. The resume log is kept
+in that case, which spares the next round the download.
+
+## Deletes and column mapping: apply or refuse
+
+Refusing was the plan. But Databricks turns deletion vectors on by default, so a refusal would turn away most Delta
+tables, and [mending](mending.md) already had a stream of cells from which rows or leaves can be left out. A file that
+has lost rows gets a new name, from the vector's id or the positions, so the comparison needs no special case.
+Equality deletes need a join, and are refused.
+
+A file is stored under the names that its columns had when it was copied, and a later rename uses the table's own
+renames, so it copies nothing. The trap is a column that is dropped and then restored: the files that were copied in
+between lack it, and would read as null. Ids only rise, so an id that is new to the table but not above the highest seen
+gives that away, and everything is copied again. A renamed struct field does the same, since renames stop at columns.
+
+When the source removes a file that Lacuna has merged, the merged file could be split. Reading its other parts from the
+source again is slower, but works for sorted merges too and needs no code.
+
+## Objects that change
+
+Each part of an object is asked for with `If-Match`, and the reply's tag and size are checked as well, since some servers
+ignore that header. A table format gives sizes but no tags, so the first part's tag pins the others. Arrow's own S3 file
+system was not used, because it returns the new bytes after an overwrite.
+
+## What the oracles got wrong
+
+deltalake 1.5.0 reads a hand-made deletion vector rightly with `deletion_vectors()`, but its SQL applied the mask to the
+wrong rows of a file with three row groups. The test takes the mask from deltalake and applies it with pyarrow.
+
+## Left open
+
+Without a catalog, the highest Iceberg metadata file may be one whose commit never happened. Two of one number are
+refused, but a lone one can't be told from a real one. A REST catalog client would close that.
