@@ -108,6 +108,7 @@ class Client:
             self._latest: 45,
             self._named: 18,
             self._look: 10,
+            self._look_at_all: 25,
             self._recall: 8,
             self._probe: 3,
             self._overlap: 2,
@@ -183,8 +184,11 @@ class Client:
 
     def _look(self, table: str) -> None:
         reply = self.caller.ask(queries.newest_hour(table))
-        if reply.get("rows") and reply["rows"][0][0] is not None:
+        if reply.get("rows") and (reply["rows"][0][0] or 0) > 0:
             self._sightings.add(table, reply["versions"][table], reply["rows"][0][0])
+
+    def _look_at_all(self, table: str) -> None:
+        self.caller.ask(queries.counts_of_all(self._draw.random() < 0.5, table))
 
     def _herd(self, table: str) -> None:
         self._herded[table] = self._newest(table)

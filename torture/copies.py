@@ -14,9 +14,10 @@ from torture.sources import Source, file_name
 def record_copies(origins: list[Node], publisher: Publisher, intent: Record, token: str) -> None:
     # Twice, since a copy that moves between origins can slip through one listing.
     listings = [holders(origins) for _ in range(2)]
-    table = intent["table"]
+    table = token.split("@")[0]
     if version := publisher.command("files", table, f"--at={token}")[0]:
-        added = {file_name(Source.parse(source).hour) for source in intent["add"]}
+        sources = map(Source.parse, intent["add"])
+        added = {file_name(source.hour) for source in sources if source.table == table}
         blobs = [f"{file['id']}.file" for file in version["files"] if file["name"] in added]
         copies = {
             blob: len(set().union(*(listing.get(f"{table}/{blob}", ()) for listing in listings)))

@@ -10,7 +10,7 @@ from harness.program import LACUNA
 from torture.clients import Caller, Client, Sightings
 from torture.publishers import Notebook, Publisher
 from torture.records import FORMAT, Record, Recorder
-from torture.sources import SourceFolder
+from torture.sources import BALLAST_FILES, SourceFolder
 
 AUDITOR = "host-audit"  # Starts empty when the faults are over, and has no peers.
 TIGHT_BUDGET_BYTES = 6_000_000
@@ -45,6 +45,7 @@ def description(seed: int, machines: dict[str, str], skew_s: float) -> Record:
         "machines": machines,
         "skew_s": skew_s,
         "tight": budgets,
+        "ballast_files": BALLAST_FILES,
     }
 
 

@@ -4,11 +4,17 @@ Only the order of commits is taken from the product. A compaction must change no
 """
 
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from torture.records import Record
-from torture.sources import Source
+from torture.sources import Source, extra_column
 
-Contents = Mapping[int, Source]  # By hour.
+
+@dataclass(frozen=True)
+class Contents:
+    sources: Mapping[int, Source] = field(default_factory=dict)  # By hour.
+    # The columns beyond those that every file has, in order: each one's name, and that in files.
+    extras: tuple[tuple[str, str], ...] = ()
 
 
 def next_contents(
@@ -20,5 +26,9 @@ def next_contents(
         return parent
     if intent["command"] == "rollback":
         return earlier[intent["target"]]
-    kept = {hour: source for hour, source in parent.items() if hour not in intent["remove"]}
-    return kept | {source.hour: source for source in map(Source.parse, intent["add"])}
+    added = [s for s in map(Source.parse, intent["add"]) if s.table == entry["table"]]
+    kept = {hour: source for hour, source in parent.sources.items() if hour not in intent["remove"]}
+    renamed = intent.get("rename", {})
+    extras = [(renamed.get(n, n), stored) for n, stored in parent.extras if n != intent.get("drop")]
+    extras += [(extra_column(source.hour),) * 2 for source in added if source.wide]
+    return Contents(kept | {source.hour: source for source in added}, tuple(extras))

@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -17,7 +17,7 @@ from harness.program import Argument, command_line
 from torture.model import Contents, next_contents
 from torture.queries import HOURS_KEPT
 from torture.records import Record, Recorder
-from torture.sources import TABLES, Source, SourceFolder, file_name
+from torture.sources import MERGED_ROW_GROUPS, TABLES, Source, SourceFolder, file_name
 
 KEEP_LAST = 20
 ATTEMPTS = 3
@@ -33,7 +33,7 @@ class Notebook:
         self._lock = threading.Lock()
         self._intents: dict[str, Record] = {}
         self._noted: set[str] = set()
-        self.versions: dict[str, dict[int, Contents]] = {table: {0: {}} for table in TABLES}
+        self.versions: dict[str, dict[int, Contents]] = {table: {0: Contents()} for table in TABLES}
         self._next_hour = dict.fromkeys(TABLES, 0)
         for record in recorder.so_far():
             if record["kind"] == "intent":
@@ -91,7 +91,11 @@ class Publisher:
     def run(self, stop: threading.Event, think_s: float) -> None:
         steps: dict[Callable[[str], object], float] = {
             self.append: 10,
+            self._append_to_all: 8,
             self._correct: 4,
+            self._add_column: 1,
+            self._drop_column: 1,
+            self._rename_column: 0.7,
             self._resort: 2,
             self._compact: 2,
             self._rollback: 0.7,
@@ -132,7 +136,8 @@ class Publisher:
 
     def create(self, table: str) -> bool:
         hours = [self.notebook.new_hour(table) for _ in range(HOURS_KEPT // 2)]
-        return self._publish(table, "append", [Source(table, hour) for hour in hours], [])
+        first = [Source(table, hour) for hour in hours]
+        return self._publish(table, "append", first, [], self.sources.ballast())
 
     def append(self, table: str) -> bool:
         """The oldest hours go, a few at a time."""
@@ -140,72 +145,126 @@ class Publisher:
         old = hours[: -HOURS_KEPT + 4] if len(hours) >= HOURS_KEPT else []
         return self._publish(table, "append", [Source(table, self.notebook.new_hour(table))], old)
 
+    def _new_id(self) -> str:
+        return f"{self.name}-{uuid.uuid4().hex[:12]}"
+
+    def _state_flag(self) -> str:
+        return f"--state-dir={self.bundle / 'disk/state'}"
+
     def _change(self, table: str, step: str, command: str, *flags: Argument, **notes: Any) -> bool:
-        """Tries again with the same id, as a user should, while the outcome is unknown."""
-        commit_id = f"{self.name}-{uuid.uuid4().hex[:12]}"
+        commit_id = self._new_id()
         intent = self.notebook.intend(
             id=commit_id, table=table, step=step, command=command, **notes
         )
         if command in ("publish", "rollback"):
-            flags += (f"--id={commit_id}", f"--state-dir={self.bundle / 'disk/state'}")
+            flags += (f"--id={commit_id}", self._state_flag())
+        return self._send(intent, table, *flags)
+
+    def _send(self, intent: Record, *arguments: Argument) -> bool:
+        """Tries again with the same id, as a user should, while the outcome is unknown."""
         for _ in range(ATTEMPTS):
             sent = time.time()
             self.started.set()
-            reply, error = self.command(command, table, *flags)
-            self.notebook.recorder.write(
-                "outcome", id=commit_id, publisher=self.name, sent=sent, reply=reply, error=error
-            )
-            if reply is not None and notes.get("add"):
+            reply, error = self.command(intent["command"], *arguments)
+            # A commit across tables has an outcome for each.
+            parts = reply if isinstance(reply, list) else [reply]
+            for part in parts:
+                outcome = {"publisher": self.name, "sent": sent, "reply": part, "error": error}
+                self.notebook.recorder.write("outcome", id=intent["id"], **outcome)
+            if reply is not None and intent.get("add"):
                 self.confirmed.set()
-                if self.on_confirmed and reply["outcome"] == "committed":
-                    self.on_confirmed(self, intent, reply["token"])
+                for part in parts:
+                    if self.on_confirmed and part["outcome"] == "committed":
+                        self.on_confirmed(self, intent, part["token"])
             if reply is not None or NOTHING_COMMITTED in error or "version_expired" in error:
                 break
         return reply is not None
 
     def _publish(
-        self, table: str, step: str, add: list[Source], remove: list[int], based_on: int = 0
+        self,
+        table: str,
+        step: str,
+        add: list[Source],
+        remove: list[int],
+        *more: Argument,
+        **notes: Any,
     ) -> bool:
-        flags: list[Argument] = [self.sources.path(source) for source in add]
+        flags: list[Argument] = [*map(self.sources.path, add), *more]
         flags += [f"--remove={file_name(hour)}" for hour in remove]
         flags += ["--split-compacted"] if remove else []
-        flags += [f"--based-on={based_on}"] if based_on else []
         digests = {str(source): self.sources.digest(source) for source in add}
-        return self._change(
-            table, step, "publish", *flags, add=digests, remove=remove, based_on=based_on
-        )
+        return self._change(table, step, "publish", *flags, add=digests, remove=remove, **notes)
 
-    def _latest(self, table: str) -> Contents:
+    def _append_to_all(self, table: str) -> None:
+        """One commit across the tables."""
+        add = [Source(each, self.notebook.new_hour(each)) for each in TABLES]
+        commit_id = self._new_id()
+        lists = [self.bundle / f"disk/{source.table}.staged" for source in add]
+        for source, staged in zip(add, lists, strict=True):
+            flags = (self.sources.path(source), f"--stage={staged}", self._state_flag())
+            if self.command("publish", source.table, *flags)[1]:
+                return
+        digests = {str(source): self.sources.digest(source) for source in add}
+        change = {"step": "together", "command": "commit", "add": digests, "remove": []}
+        intent = self.notebook.intend(id=commit_id, table=table, tables=TABLES, **change)
+        self._send(intent, *lists, f"--id={commit_id}", self._state_flag())
+
+    def _add_column(self, table: str) -> None:
+        source = Source(table, self.notebook.new_hour(table), wide=True)
+        self._publish(table, "add column", [source], [])
+
+    def _drop_column(self, table: str) -> None:
+        for name, _ in self._head_contents(table).extras[:-1][:1]:
+            self._publish(table, "drop column", [], [], f"--drop-column={name}", drop=name)
+
+    def _rename_column(self, table: str) -> None:
+        names = [name for name, stored in self._head_contents(table).extras if name == stored]
+        for old in names[:1]:
+            new = old.replace("x", "y")
+            flag = f"--rename-column={old}={new}"
+            self._publish(table, "rename column", [], [], flag, rename={old: new})
+
+    def _head_contents(self, table: str) -> Contents:
         return self.notebook.versions[table][self.notebook.head(table)]
+
+    def _latest(self, table: str) -> Mapping[int, Source]:
+        return self._head_contents(table).sources
 
     def _earlier(self, table: str, steps: int) -> int:
         return max(1, self.notebook.head(table) - steps)
 
     def _correct(self, table: str) -> None:
         old = zipf(self.draw, sorted(self._latest(table).values(), reverse=True))
-        new = dataclasses.replace(old, revision=self.draw.randrange(1, 10**6))
+        new = dataclasses.replace(old, revision=self.draw.randrange(1, 10**6), wide=False)
         self._publish(table, "correct", [new], [old.hour])
 
     def _resort(self, table: str) -> None:
         head = self.notebook.head(table)
-        old = sorted(self.notebook.versions[table][head].values())[-self.draw.randint(1, 3) :]
-        new = [dataclasses.replace(source, by_symbol=not source.by_symbol) for source in old]
-        self._publish(table, "resort", new, [source.hour for source in old], based_on=head)
+        old = sorted(self.notebook.versions[table][head].sources.values())[
+            -self.draw.randint(1, 3) :
+        ]
+        new = [
+            dataclasses.replace(source, by_symbol=not source.by_symbol, wide=False)
+            for source in old
+        ]
+        self._publish(
+            table, "resort", new, [s.hour for s in old], f"--based-on={head}", based_on=head
+        )
 
     def _reuse(self, table: str) -> None:
         """Publishes a file again just as the last version that had it expires."""
-        versions = self.notebook.versions[table]
+        versions = {n: each.sources for n, each in list(self.notebook.versions[table].items())}
         edge = self._earlier(table, KEEP_LAST)
         alive = {s for n in range(edge + 1, len(versions)) for s in versions[n].values()}
         dying = {s for n in range(max(1, edge - 6), edge + 1) for s in versions[n].values()} - alive
-        if dying:
-            source = self.draw.choice(sorted(dying))
+        if narrow := sorted(source for source in dying if not source.wide):
+            source = self.draw.choice(narrow)
             replaced = [source.hour] if source.hour in self._latest(table) else []
             self._publish(table, "reuse", [source], replaced)
 
     def _compact(self, table: str) -> None:
         scratch = f"--temp-dir={self.bundle / 'disk'}"
-        self._change(table, "compact", "compact", "--max-row-groups=16", scratch)
+        self._change(table, "compact", "compact", f"--max-row-groups={MERGED_ROW_GROUPS}", scratch)
 
     def _rollback(self, table: str, steps: int = 0) -> None:
         target = self._earlier(table, steps or self.draw.randint(1, 4))

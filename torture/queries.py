@@ -9,6 +9,7 @@ from harness.draws import zipf
 from torture.sources import GROUP_ROWS, ROW_GROUPS, TABLES, VALUES
 
 HOURS_KEPT = 16
+EXTRAS = "COLUMNS('^(hour|[xy].*)$')"  # Whichever of the columns that come and go a version has.
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,14 @@ def newest_hour(table: str) -> Query:
 def count(table: str) -> Query:
     """It needs no chunk."""
     return Query("count", (table,), f"SELECT count(*) FROM {table}")
+
+
+def counts_of_all(late: bool, first: str) -> Query:
+    """It needs no chunk either. If `late`, the host can't tell the second table from the text."""
+    second = next(name for name in TABLES if name != first)
+    source = f"query_table('{second}')" if late else second
+    sql = f"SELECT (SELECT count(*) FROM {first}), (SELECT count(*) FROM {source})"
+    return Query("counts", (first, second), sql)
 
 
 def totals(table: str, columns: Sequence[str], first: int, last: int) -> Query:
@@ -65,7 +74,7 @@ def usual(draw: random.Random, table: str, newest: int) -> Query:
     within = f"FROM {table} WHERE hour BETWEEN {first} AND {last}"
     seq = last * ROW_GROUPS * GROUP_ROWS + draw.randrange(ROW_GROUPS * GROUP_ROWS)
     listed = ", ".join(columns)
-    shape = zipf(draw, ["totals", "groups", "rows", "top", "join"])
+    shape = zipf(draw, ["totals", "groups", "rows", "top", "join", "extras"])
     if shape == "totals":
         return totals(table, columns, first, last)
     if shape == "join":
@@ -81,6 +90,7 @@ def usual(draw: random.Random, table: str, newest: int) -> Query:
         "GROUP BY 1 ORDER BY 1",
         "rows": f"SELECT seq, symbol, {listed} FROM {table} "
         f"WHERE seq BETWEEN {seq} AND {seq + 2} ORDER BY seq",
+        "extras": f"SELECT any_value(alias({EXTRAS})), {_mix(['seq', EXTRAS])} {within}",
         "top": f"SELECT seq, {listed} {within} ORDER BY {columns[0]}, seq LIMIT 3",
     }[shape]
     return Query(shape, (table,), sql, (first, last), len(columns) + 2)

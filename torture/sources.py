@@ -17,6 +17,25 @@ VALUES = [f"v{number}" for number in range(8)]
 ROW_GROUPS = 4
 GROUP_ROWS = 600
 COLUMN_BYTES = ROW_GROUPS * GROUP_ROWS * 8  # Of one column of one file.
+# Each table starts with this many tiny files that never change, so that its tree has three levels.
+# They have too many row groups to be merged, and their hour is far before all others.
+BALLAST_FILES = 270
+MERGED_ROW_GROUPS = 16
+BALLAST_HOUR = -1000
+
+
+def extra_column(hour: int) -> str:
+    return f"x{hour}"
+
+
+def ballast_rows(file: int) -> dict[str, Any]:
+    numbers = range(-(file + 1) * MERGED_ROW_GROUPS - 10**9, -file * MERGED_ROW_GROUPS - 10**9)
+    return {
+        "hour": [BALLAST_HOUR] * len(numbers),
+        "seq": numbers,
+        "symbol": ["S000"] * len(numbers),
+        **dict.fromkeys(VALUES, numbers),
+    }
 
 
 def file_name(hour: int) -> str:
@@ -29,14 +48,15 @@ class Source:
     hour: int
     revision: int = 0
     by_symbol: bool = False
+    wide: bool = False  # It has a column that no other file has.
 
     def __str__(self) -> str:
-        return f"{self.table}-{self.hour}-{self.revision}-{int(self.by_symbol)}"
+        return f"{self.table}-{self.hour}-{self.revision}-{int(self.by_symbol)}-{int(self.wide)}"
 
     @staticmethod
     def parse(text: str) -> "Source":
-        table, hour, revision, by_symbol = text.split("-")
-        return Source(table, int(hour), int(revision), by_symbol == "1")
+        table, hour, revision, by_symbol, wide = text.split("-")
+        return Source(table, int(hour), int(revision), by_symbol == "1", wide == "1")
 
 
 @dataclass(frozen=True)
@@ -53,6 +73,17 @@ class SourceFolder:
                 self._write(source, Path(scratch, path.name))
                 Path(scratch, path.name).rename(path)
         return path
+
+    def ballast(self) -> Path:
+        """A folder of files. Not thread-safe."""
+        import pyarrow.parquet
+
+        folder = self.folder / "ballast"
+        folder.mkdir(parents=True, exist_ok=True)
+        for file in range(BALLAST_FILES):
+            rows = pyarrow.table(ballast_rows(file))
+            pyarrow.parquet.write_table(rows, folder / f"ballast{file}.parquet", row_group_size=1)
+        return folder
 
     def digest(self, source: Source) -> str:
         return hashlib.sha256(self.path(source).read_bytes()).hexdigest()[:16]
@@ -77,6 +108,8 @@ class SourceFolder:
             "symbol": [f"S{number % 12:03}" for number in self._numbers(source, "symbol")],
             **{name: self._numbers(source, name) for name in VALUES},
         }
+        if source.wide:
+            columns[extra_column(source.hour)] = self._numbers(source, "extra")
         table = pyarrow.table(columns)
         pyarrow.parquet.write_table(
             table.sort_by("symbol") if source.by_symbol else table,

@@ -53,7 +53,9 @@ class Story:
         self.sources = sources
         self.records = []
         nodes = [*names("host", 2), *names("origin", 5), *names("catalog", 3)]
-        self.add("run", 0, **description(SEED, dict.fromkeys(nodes, "here"), 0))
+        self.add("run", 0, **description(SEED, dict.fromkeys(nodes, "here"), 0))[
+            "ballast_files"
+        ] = 0
         self.commit(1, Source("quotes", 0), 1)
         self.commit(1, ORIGINAL, 1)
         self.commit(20, CORRECTED, 2)
@@ -78,6 +80,26 @@ class Story:
         self.add("intent", time - 1, id=name, **change)
         self.add("outcome", time, id=name, sent=time - 1, reply={"token": token(number, table)})
         self.version(time, table, number, token(number, table), name)
+
+    def commit_together(self, time, in_logs=TABLES):
+        """Makes trades@3 and quotes@2, which no query of the story's sees but `counts`."""
+        add = {str(s): self.sources.digest(s) for s in (Source(table, 1) for table in TABLES)}
+        change = {"step": "together", "command": "commit", "add": add, "remove": []}
+        self.add("intent", time - 1, id="both", table="trades", tables=TABLES, **change)
+        for table, number in zip(in_logs, (3, 2), strict=False):
+            self.version(time, table, number, token(number, table), "both")
+
+    def counts(self, sent, release, took=0.1, **numbers):
+        first = next(iter(numbers))
+        query = queries.counts_of_all(False, first) if len(numbers) > 1 else queries.count(first)
+        rows = [
+            [
+                4800 if token(n, t) in (token(3), token(2, "quotes")) else 2400
+                for t, n in numbers.items()
+            ]
+        ]
+        reply = self.reply({table: token(n, table) for table, n in numbers.items()}, rows)
+        self.ask(sent, reply | {"releases": dict.fromkeys(numbers, release)}, took, query)
 
     def version(self, time, table, number, token, commit_id):
         entry = {"table": table, "number": number, "token": token, "operation": "append"}
@@ -136,6 +158,30 @@ def test_refusals_and_losses_with_a_cause_pass(story):
     story.add("stall", 104, machine="here", began=100)
     story.refusal(100)
     assert story.broken_rules() == []
+
+
+def test_whole_commits_across_tables_pass(story):
+    story.commit_together(30)
+    story.counts(29, 1, trades=2, quotes=1)
+    story.counts(30, 2, quotes=1)
+    story.counts(31, 3, trades=3)
+    story.counts(32, 4, quotes=2, trades=3)
+    assert story.broken_rules() == []
+
+
+def half_of_a_commit_in_one_answer(story):
+    story.commit_together(30)
+    story.counts(30, 1, trades=3, quotes=1)
+
+
+def the_other_half_from_before_the_commit(story):
+    story.commit_together(30)
+    story.counts(30, 1, trades=3)
+    story.counts(29.9, 2, took=0.5, quotes=1)
+
+
+def half_of_a_commit_in_the_logs(story):
+    story.commit_together(30, in_logs=["trades"])
 
 
 def rows_of_another_version(story):
@@ -297,6 +343,9 @@ def a_node_that_crashes(story):
         (an_answer_that_leaves_holes, "8: an answered query"),
         (held_chunks_that_are_gone_after_a_crash, "4, 8: what was answered"),
         (held_chunks_that_are_fetched_again, "8: held chunks are not fetched"),
+        (half_of_a_commit_in_one_answer, "9: an answer has all"),
+        (the_other_half_from_before_the_commit, "9: having shown part"),
+        (half_of_a_commit_in_the_logs, "9: a commit across tables"),
         (a_refusal_with_three_origins_to_ask, "progress: a query is answered"),
         (a_refusal_while_two_origins_are_repaired, "progress: a query is answered"),
         (a_refusal_long_after_the_fault, "progress: a query is answered"),

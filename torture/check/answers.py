@@ -1,32 +1,50 @@
 """Promises 1 and 7: every answer names its version, and equals plain DuckDB's on its sources."""
 
+import functools
 import multiprocessing
 import os
 import tempfile
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 from pathlib import Path
 from typing import Any
 
 import duckdb
+import pyarrow
 
 from torture.check.history import History
 from torture.check.verdict import Verdict
+from torture.model import Contents
 from torture.records import Record
-from torture.sources import Source, SourceFolder
+from torture.sources import VALUES, Source, SourceFolder, ballast_rows, extra_column
 
-Files = tuple[tuple[Source, ...], ...]  # Of each table that a query reads.
+Table = tuple[tuple[Source, ...], tuple[tuple[str, str], ...]]  # Its files and extra columns.
+Files = tuple[Table, ...]  # Of each table that a query reads.
 QUERIES_PER_PROCESS = 2000
 
 
-def _expected(folder: SourceFolder, work: tuple[Files, list[str]]) -> list[list[list[Any]]]:
+@functools.cache
+def _ballast(files: int) -> pyarrow.Table:
+    parts = [pyarrow.table(ballast_rows(file)) for file in range(max(files, 1))]
+    return pyarrow.concat_tables(parts).combine_chunks().slice(0, None if files else 0)
+
+
+def _expected(
+    folder: SourceFolder, ballast_files: int, work: tuple[Files, list[str]]
+) -> list[list[list[Any]]]:
     files, statements = work
     with duckdb.connect(config={"threads": 1}) as connection:
         connection.execute("SET enable_progress_bar = false")
-        for sources in files:
+        connection.register("ballast", _ballast(ballast_files))
+        for sources, extras in files:
             paths = [str(folder.path(source)) for source in sources]
-            connection.execute(f"CREATE TABLE {sources[0].table} AS FROM read_parquet({paths})")
+            present = {extra_column(source.hour) for source in sources if source.wide}
+            columns = ["hour", "seq", "symbol", *VALUES]
+            columns += [f"{s if s in present else 'NULL::BIGINT'} AS {name}" for name, s in extras]
+            connection.execute(
+                f"CREATE TABLE {sources[0].table} AS SELECT {', '.join(columns)} FROM (FROM "
+                f"read_parquet({paths}, union_by_name = true) UNION ALL BY NAME FROM ballast)"
+            )
         return [list(map(list, connection.execute(sql).fetchall())) for sql in statements]
 
 
@@ -52,7 +70,9 @@ def _compare(history: History, verdict: Verdict, groups: dict[Files, list[Record
         folder = SourceFolder(Path(scratch), history.run["seed"])
         if list(pool.map(folder.digest, map(Source.parse, digests))) != list(digests.values()):
             raise ValueError("the source files came out differently: use the publishers' pyarrow")
-        results = pool.map(partial(_expected, folder), work, chunksize=4)
+        results = pool.map(
+            functools.partial(_expected, folder, history.run["ballast_files"]), work, chunksize=4
+        )
         for (files, statements), rows in zip(work, results, strict=True):
             expected = dict(zip(statements, rows, strict=True))
             for answer in groups[files]:
@@ -70,6 +90,8 @@ def check(history: History, verdict: Verdict) -> None:
         if verdict.require(rule, named, answer, answer["reply"]["versions"]):
             by_tokens[tuple(sorted(answer["reply"]["versions"].values()))].append(answer)
     for tokens, answers in by_tokens.items():
-        contents = (history.contents(token) or {} for token in tokens)
-        groups[tuple(tuple(sorted(each.values())) for each in contents)] += answers
+        contents = (history.contents(token) or Contents() for token in tokens)
+        groups[tuple((tuple(sorted(each.sources.values())), each.extras) for each in contents)] += (
+            answers
+        )
     _compare(history, verdict, groups)

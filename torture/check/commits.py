@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from harness.tokens import number_of
 from torture.check.history import HighWater, History, is_answer
 from torture.check.verdict import Verdict
+from torture.model import Contents
 from torture.publishers import NOTHING_COMMITTED
 from torture.records import Record
 from torture.sources import TABLES, Source
@@ -39,16 +40,21 @@ class Expiry:
 
 
 def _check_log(history: History, verdict: Verdict) -> None:
-    uses = Counter(entry["commit_id"] for entry in history["version"])
+    uses = Counter((entry["table"], entry["commit_id"]) for entry in history["version"])
     for entry in history["version"]:
         first = history.entries[entry["table"]][entry["number"]]
         verdict.require("6: a number names one version for good", first is entry, entry, first)
         intent = history.intents.get(entry["commit_id"])
-        asked = uses[entry["commit_id"]] == 1 and (intent or entry["operation"] == "compact")
+        asked = uses[entry["table"], entry["commit_id"]] == 1 and (
+            intent or entry["operation"] == "compact"
+        )
         verdict.require("publishing: a version is one request, applied once", asked, entry, entry)
         versions = history.versions[entry["table"]]
         if intent and intent.get("based_on") and entry["number"] in versions:
-            read, replaced = versions[intent["based_on"]], versions[entry["number"] - 1]
+            read, replaced = (
+                versions[intent["based_on"]].sources,
+                versions[entry["number"] - 1].sources,
+            )
             same = all(read.get(hour) == replaced.get(hour) for hour in intent["remove"])
             verdict.require("publishing: a re-sort never undoes a correction", same, entry, intent)
 
@@ -64,8 +70,10 @@ def _check_outcomes(history: History, verdict: Verdict, surviving: set[str]) -> 
             continue
         if last["reply"] and last["time"] < history["final_log"][0]["time"]:
             token = last["reply"]["token"]
-            contents = history.contents(token) or {}
-            done = set(map(Source.parse, intent.get("add", ()))) <= set(contents.values())
+            contents = history.contents(token) or Contents()
+            added = map(Source.parse, intent.get("add", ()))
+            own = {source for source in added if token.startswith(f"{source.table}@")}
+            done = own <= set(contents.sources.values())
             if intent["command"] == "rollback":
                 done = contents == history.versions[intent["table"]][intent["target"]]
             rule = "6: a confirmed commit is in the log at the end, with its files"

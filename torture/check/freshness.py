@@ -19,7 +19,7 @@ def _number(answer: Record, table: str) -> int:
     return number_of(answer["reply"]["versions"][table])
 
 
-def _latest_answers(history: History) -> dict[tuple[str, int, str], list[Record]]:
+def latest_answers(history: History) -> dict[tuple[str, int, str], list[Record]]:
     """By host, life of its disk and table. An answer that may be of either life is left out."""
     groups = defaultdict(list)
     for answer in history.answers:
@@ -94,7 +94,7 @@ def _check_confirmed_are_seen(history: History, verdict: Verdict, table: str) ->
 
 
 def check(history: History, verdict: Verdict) -> None:
-    for (_, _, table), answers in _latest_answers(history).items():
+    for (_, _, table), answers in latest_answers(history).items():
         _check_floor(history, verdict, table, answers)
     if history.rewind:
         _check_rewind(history, verdict, history.rewind)

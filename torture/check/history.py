@@ -56,7 +56,7 @@ class History:
             for target in fault["targets"]:
                 self._faults[target].append(fault)
         self.entries: dict[str, dict[int, Record]] = {table: {} for table in TABLES}
-        self.versions: dict[str, dict[int, Contents]] = {table: {0: {}} for table in TABLES}
+        self.versions: dict[str, dict[int, Contents]] = {table: {0: Contents()} for table in TABLES}
         for entry in self["version"]:
             self.entries[entry["table"]].setdefault(entry["number"], entry)
         for table, versions in self.versions.items():

@@ -6,6 +6,7 @@ from collections import defaultdict
 from torture.check.freshness import CUTS, LOSES_FLOOR
 from torture.check.history import History, is_answer
 from torture.check.verdict import Verdict
+from torture.model import Contents
 from torture.records import Record
 from torture.sources import Source
 
@@ -71,7 +72,7 @@ def _check_probe(verdict: Verdict, losses: Losses, steps: dict[str, Record]) -> 
 
 def _sources_read(history: History, query: Record, token: str) -> tuple[Source, ...]:
     first, last = query["hours"]
-    contents = history.contents(token) or {}
+    contents = (history.contents(token) or Contents()).sources
     return tuple(sorted(source for hour, source in contents.items() if first <= hour <= last))
 
 
