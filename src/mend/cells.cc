@@ -9,6 +9,7 @@
 #include <limits>
 #include <vector>
 
+#include "base/text.h"
 #include "format/footer.h"
 
 namespace lacuna::mend {
@@ -225,6 +226,17 @@ class Batch {
 };
 
 }  // namespace
+
+Status Catch(const std::function<Status()>& work) {
+  try {
+    return work();
+  } catch (const Failure& failure) {
+    return failure.error;
+  } catch (const std::exception& exception) {
+    return Fail(Code::kInvalid, "unreadable", "Arrow can't read it ({})",
+                Printable(exception.what()));
+  }
+}
 
 std::unique_ptr<Cells> Converted(std::unique_ptr<Cells> cells, Conversion conversion) {
   return std::make_unique<ConvertedCells>(std::move(cells), std::move(conversion));

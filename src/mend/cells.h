@@ -27,6 +27,9 @@ struct Failure : std::runtime_error {
   Error error;
 };
 
+// Gives a Failure's error, or turns what else `work` throws into kInvalid (unreadable).
+Status Catch(const std::function<Status()>& work);
+
 template <typename T>
 T Load(std::string_view bytes) {
   T value{};

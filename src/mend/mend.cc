@@ -3,9 +3,7 @@
 #include <arrow/util/crc32.h>
 
 #include <algorithm>
-#include <exception>
 
-#include "base/text.h"
 #include "format/parquet/chunk_ranges.h"
 #include "mend/plan.h"
 #include "mend/write.h"
@@ -16,17 +14,6 @@ namespace {
 using Kind = Finding::Kind;
 
 constexpr std::string_view kDurationType = "DURATION";
-
-Status Catch(const std::function<Status()>& work) {
-  try {
-    return work();
-  } catch (const Failure& failure) {
-    return failure.error;
-  } catch (const std::exception& exception) {
-    return Fail(Code::kInvalid, "unreadable", "Arrow can't read it ({})",
-                Printable(exception.what()));
-  }
-}
 
 // Returns where the chunks are. A `sample` stops after one chunk if that has no checksums, since a
 // writer gives them to all pages or to none.

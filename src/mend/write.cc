@@ -5,7 +5,6 @@
 #include <parquet/file_writer.h>
 
 #include <algorithm>
-#include <exception>
 #include <map>
 #include <vector>
 
@@ -65,19 +64,23 @@ class Writer {
       const int64_t pieces = plan_.row_groups[row_group].pieces;
       if (pieces == 0) continue;
       Readers readers(plan_.leaves.size());
-      for (size_t leaf = 0; leaf < readers.size(); ++leaf) {
-        if (!CanCopy(row_group, leaf)) readers[leaf] = plan_.leaves[leaf].read(row_group);
-      }
       for (int64_t i = 0; i < pieces; ++i) {
-        WriteRowGroup(row_group, readers,
-                      (rows / pieces) + static_cast<int64_t>(i < rows % pieces));
+        const int64_t share = (rows / pieces) + static_cast<int64_t>(i < rows % pieces);
+        WriteRowGroup({row_group, share, i + 1 == pieces}, readers);
       }
     }
     parquet::WriteFileMetaData(*footer_->Finish(KeyValues()), sink_.get());
   }
 
  private:
-  using Readers = std::vector<std::unique_ptr<Cells>>;  // by leaf; null if the chunk is copied
+  using Readers = std::vector<std::unique_ptr<Cells>>;  // by leaf; null unless it is being read
+
+  // The rows that make one new row group.
+  struct Piece {
+    int row_group = 0;  // of the input
+    int64_t rows = 0;
+    bool is_last = false;  // of that row group
+  };
 
   // A leaf has one codec for the whole file, which for copies must be the input's.
   std::shared_ptr<parquet::WriterProperties> Properties() const {
@@ -105,36 +108,48 @@ class Writer {
                CodecOf(leaf);
   }
 
-  // Chunks are encoded in memory side by side, and then go to the file in order.
-  void WriteRowGroup(int row_group, const Readers& readers, int64_t rows) {
+  void WriteRowGroup(const Piece& piece, Readers& readers) {
     parquet::RowGroupMetaDataBuilder& group = *footer_->AppendRowGroup();
-    group.set_num_rows(rows);
-    std::vector<parquet::ColumnChunkMetaDataBuilder*> chunks;
-    std::vector<std::shared_ptr<parquet::ColumnWriter>> writers(readers.size());
-    for (size_t leaf = 0; leaf < readers.size(); ++leaf) {
-      chunks.push_back(group.NextColumnChunk());
-      if (!readers[leaf]) continue;
-      auto pages = parquet::PageWriter::Open(sink_, CodecOf(leaf), chunks.back(), -1, -1,
-                                             arrow::default_memory_pool(), true);
-      writers[leaf] = parquet::ColumnWriter::Make(chunks.back(), std::move(pages), &*properties_);
-    }
-    std::vector<std::exception_ptr> failures(readers.size());
-    Require(ParallelFor(readers.size(), threads_max_, [&](size_t leaf) {
-      try {
-        if (readers[leaf]) WriteRows(*readers[leaf], rows, *writers[leaf]);
-      } catch (...) {
-        failures[leaf] = std::current_exception();
-      }
-      return Status();
-    }));
+    group.set_num_rows(piece.rows);
     int64_t bytes = 0;
-    for (size_t leaf = 0; leaf < readers.size(); ++leaf) {
-      if (failures[leaf]) std::rethrow_exception(failures[leaf]);
-      bytes += writers[leaf]
-                   ? writers[leaf]->Close()
-                   : Copy(row_group, plan_.leaves[leaf].copy_of.value_or(0), *chunks[leaf]);
+    for (size_t first = 0; first < readers.size(); first += threads_max_) {
+      const size_t count = std::min(threads_max_, readers.size() - first);
+      bytes += WriteChunks(piece, first, std::span(readers).subspan(first, count), group);
     }
     group.Finish(bytes);
+  }
+
+  // They are encoded in memory side by side, and then go to the file in order. Returns their size
+  // before compression.
+  int64_t WriteChunks(const Piece& piece, size_t first_leaf,
+                      std::span<std::unique_ptr<Cells>> readers,
+                      parquet::RowGroupMetaDataBuilder& group) {
+    std::vector<parquet::ColumnChunkMetaDataBuilder*> chunks;
+    std::vector<std::shared_ptr<parquet::ColumnWriter>> writers(readers.size());
+    std::vector<size_t> encoded;
+    for (size_t i = 0; i < readers.size(); ++i) {
+      const size_t leaf = first_leaf + i;
+      chunks.push_back(group.NextColumnChunk());
+      if (CanCopy(piece.row_group, leaf)) continue;
+      if (!readers[i]) readers[i] = plan_.leaves[leaf].read(piece.row_group);
+      auto pages = parquet::PageWriter::Open(sink_, CodecOf(leaf), chunks.back(), -1, -1,
+                                             arrow::default_memory_pool(), true);
+      writers[i] = parquet::ColumnWriter::Make(chunks.back(), std::move(pages), &*properties_);
+      encoded.push_back(i);
+    }
+    Require(ParallelFor(encoded.size(), threads_max_, [&](size_t task) {
+      return Catch([&, i = encoded[task]] {
+        WriteRows(*readers[i], piece.rows, *writers[i]);
+        if (piece.is_last) readers[i].reset();
+        return Status();
+      });
+    }));
+    int64_t bytes = 0;
+    for (size_t i = 0; i < readers.size(); ++i) {
+      const int source = plan_.leaves[first_leaf + i].copy_of.value_or(0);
+      bytes += writers[i] ? writers[i]->Close() : Copy(piece.row_group, source, *chunks[i]);
+    }
+    return bytes;
   }
 
   // Returns the chunk's size before compression.

@@ -10,8 +10,8 @@
 
 namespace lacuna::mend {
 
-// `chunks` are where the input's chunks truly lie. Holds the changed chunks of one new row group at
-// a time. Throws Failure, and what Arrow throws.
+// `chunks` are where the input's chunks truly lie. Holds one new chunk for each thread.
+// Throws Failure, and what Arrow throws.
 void WriteMended(const Input& input, const Plan& plan, std::span<const format::ByteRange> chunks,
                  size_t threads_max, File& output);
 

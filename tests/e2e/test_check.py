@@ -72,7 +72,10 @@ def test_a_misread_file_is_published_again(cluster, kept):
     (finding,) = findings(cluster, "lags")
     assert finding["reason"] == "misread_values" and "'lag'" in finding["message"]
     (name,) = cluster.run("files", "lags", "--names").stdout.split()
-    cluster.publish("lags", next((kept / "lake").rglob(name)), "--remove", name)
+    original = next((kept / "lake").rglob(name))
+    assert "as an earlier release read it" in cluster.run("publish", "lags", original).stderr
+    assert findings(cluster, "lags") == [finding]
+    cluster.publish("lags", original, "--remove", name)
     assert findings(cluster, "lags") == []
     assert cluster.host.rows("SELECT DISTINCT typeof(lag) FROM lags") == [["DURATION"]]
 

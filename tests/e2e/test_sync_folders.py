@@ -89,6 +89,19 @@ def test_only_what_changed_is_read_from_any_machine_and_after_compactions(lake, 
     assert xs(lake) == [0, 2, 3]
 
 
+def test_the_tables_order_applies(lake):
+    put(lake, "a.parquet", x=[3, 1])
+    lake.sync("--sort-by", "x")
+    put(lake, "b.parquet", x=[4, 2])
+    assert lake.sync() == lake.sync()
+    assert lake.rows()["x"].to_pylist() == [1, 3, 2, 4]
+    merged = lake.cluster.run("compact", lake.name, "--sort-by", "x").stdout.strip()
+    assert lake.sync() == merged and len(lake.spy.take_data_reads()) == 2
+    delete(lake, "a.parquet")
+    lake.sync()
+    assert lake.rows()["x"].to_pylist() == [2, 4]
+
+
 def test_a_listing_of_several_pages(lake):
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda i: put(lake, f"p={i % 3}/{i}.parquet", x=[i]), range(1050)))

@@ -18,6 +18,7 @@ constexpr size_t kNotesRememberedMax = 1000;
 struct SyncArguments : TableArguments {
   std::string source;
   publish::PublishRequest settings;
+  publish::SortOrder sort;
   bool watch = false;
   Duration interval = std::chrono::seconds(5);
 };
@@ -62,7 +63,9 @@ Status Watch(Session& session, sync::Store& store, const std::string& url,
   }
 }
 
-Status RunSync(Session& session, const SyncArguments& arguments) {
+Status RunSync(Session& session, SyncArguments& arguments) {
+  if (!arguments.sort.keys.empty()) arguments.settings.sort_by = arguments.sort.keys;
+  arguments.settings.row_group_rows = arguments.sort.row_group_rows;
   if (arguments.source.empty()) throw CLI::RequiredError("SOURCE");
   LACUNA_ASSIGN(const std::string url, sync::NormalUrl(arguments.source));
   sync::Store store(session.workspace().temp_dir, arguments.jobs);
@@ -93,6 +96,9 @@ void AddSyncCommand(CLI::App& app) {
   DurationOption(command, "--interval", arguments->interval,
                  "How often --watch looks (default: 5s)")
       ->needs(watch);
+  AddSortOptions(command, arguments->sort,
+                 "Sort each new file's rows, in this sync and later ones");
+  AddSortMemorySetting(command, *arguments);
   AddJobsSetting(command, *arguments);
   AddTempDirSetting(command, *arguments);
   AddStateDirSetting(command, *arguments);

@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "format/seal.h"
 #include "format/token.h"
+#include "format/tree/tree.h"
 #include "mend/mend.h"
 #include "publish/columns/case_twins.h"
 #include "publish/columns/partition.h"
@@ -125,24 +126,20 @@ class Stager {
       return problems_.Check(input.path.native(), fetched->check_unchanged()) &&
              problems_.Check(input.path.native(), status);
     };
-    format::ByteSource data = Counted(*fetched->file, input.stamp.size);
-    const Result<mend::Mended> mended = Mend(input, data, fetched->edits);
+    const format::ByteSource original = Counted(*fetched->file, input.stamp.size);
+    const Result<mend::Mended> mended = Mend(input, original, fetched->edits);
     if (!accepted(mended.status()) || mended->is_blank) return {};
-    if (mended->file) {
-      LACUNA_ASSIGN(const FileInfo info, mended->file->Stat());
-      data.size = info.size;
-      data.read = std::bind_front(&File::Read, mended->file.get());
-    }
-    const Result<format::FileFacts> facts = workspace_.inspect(data, ThreadsFor(input), {});
-    if (!accepted(facts.status())) return {};
-    const Result<format::FooterPtr> footer = format::Seal(data, *facts);
-    if (!accepted(footer.status()) || !accepted(RefuseCaseTwins(**footer))) return {};
-
-    StagedFile staged{DescribeByPlace(**footer), SchemaOf(**footer), input.absolute_path,
-                      input.stamp};
-    AddSecondReadings(**footer, *facts, staged);
-    if (!accepted(Name(input, staged))) return {};
+    LACUNA_ASSIGN(const format::ByteSource data,
+                  mended->file ? format::ByteSource::Of(*mended->file) : original);
+    StagedFile staged;
+    const Result<format::FooterPtr> footer = SealAndDescribe(input, data, {}, staged);
+    if (!accepted(footer.status())) return {};
     const Result<bool> upload = options_.should_upload(staged);
+    if (!upload.ok() && upload.error().reason == "name_in_use" && mended->file &&
+        IsPublishedUnmended(input, original, staged)) {
+      result = std::move(staged);
+      return {};
+    }
     if (!accepted(upload.status())) return {};
     SealedFile sealed{data, *footer};
     const Result<EditedFile> sorted = Sort(sealed, *upload, staged);
@@ -156,6 +153,42 @@ class Stager {
     }
     result = std::move(staged);
     return {};
+  }
+
+  Result<format::FooterPtr> SealAndDescribe(const InputFile& input, const format::ByteSource& data,
+                                            std::span<const format::FileColumn> types,
+                                            StagedFile& staged) {
+    LACUNA_ASSIGN(const format::FileFacts facts,
+                  workspace_.inspect(data, ThreadsFor(input), types));
+    LACUNA_ASSIGN(format::FooterPtr footer, format::Seal(data, facts));
+    LACUNA_TRY(RefuseCaseTwins(*footer));
+    staged = {DescribeByPlace(*footer), SchemaOf(*footer), input.absolute_path, input.stamp};
+    AddSecondReadings(*footer, facts, staged);
+    LACUNA_TRY(Name(input, staged));
+    return footer;
+  }
+
+  // A job that publishes its whole folder every hour must go on working on a table that an earlier
+  // release filled. `staged` then comes to describe the file that the table has.
+  bool IsPublishedUnmended(const InputFile& input, const format::ByteSource& original,
+                           StagedFile& staged) {
+    const auto named = format::FindFiles(options_.root->tree, table_, {&input.name, 1});
+    if (!named.ok() || !named->front()) return false;
+    const auto footers = table_.Footers({&named->front()->entry, 1});
+    if (!footers.ok() ||
+        !SealAndDescribe(input, original, footers->front()->columns(), staged).ok() ||
+        staged.entry.id != named->front()->id) {
+      return false;
+    }
+    const std::scoped_lock lock(notes_mutex_);
+    --rewritten_;
+    if (noted_.insert("unmended").second) {
+      workspace_.note(
+          std::format("{}: the table has it as an earlier release read it, and keeps it so; "
+                      "`lacuna check` lists such files",
+                      input.path.string()));
+    }
+    return true;
   }
 
   // Has no file if there is nothing to do. Otherwise `staged` comes to describe the sorted one.
