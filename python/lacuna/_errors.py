@@ -1,7 +1,7 @@
 """The exceptions of this package."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Any
 
@@ -41,6 +41,8 @@ class Confirmed:
 
     token: str
     age: timedelta
+    # By the name of each pin that has the table, its version. Those are what work offline.
+    pins: Mapping[str, str] = field(default_factory=dict, compare=False)
 
 
 class Stale(Refused):
@@ -68,7 +70,9 @@ def error_from_reply(reply: Mapping[str, Any]) -> Error:
             return Missing(message, reason)
         case "stale":
             confirmed = {
-                table: Confirmed(entry["token"], timedelta(seconds=entry["age_seconds"]))
+                table: Confirmed(
+                    entry["token"], timedelta(seconds=entry["age_seconds"]), entry.get("pins", {})
+                )
                 for table, entry in reply["last_confirmed"].items()
             }
             return Stale(message, reason, confirmed)

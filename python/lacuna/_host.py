@@ -3,7 +3,7 @@
 import json
 import os
 from collections.abc import Iterable, Iterator, Mapping
-from datetime import timedelta
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +14,7 @@ from lacuna._snapshot import Snapshot, read_versions
 from lacuna._transport import Frame, Json, Reply, call_json
 from lacuna._watch import watch_table
 
-At = str | Iterable[str] | Mapping[str, str] | Snapshot | None
+At = str | datetime | Iterable[str] | Mapping[str, str] | Snapshot | None
 Tables = Mapping[str, Any] | None
 Timeout = float | str | timedelta | None
 
@@ -44,8 +44,9 @@ class Host:
         Args:
             query: DuckDB's SQL.
             params: A list for `?` and `$1`, or a dict for `$name`. Values may be lists.
-            at: Tokens or `TABLE@NUMBER`, a result's `versions` or a snapshot. Other tables are
-                read at the open snapshot's version, or else at their latest.
+            at: Tokens, or `TABLE@` and a number, tag or time; a tag, pin or `datetime` for all
+                tables; a result's `versions`; or a snapshot. Other tables are read at the open
+                snapshot's version, or else at their latest.
             tables: The caller's own data, by the name that the query uses.
             time_zone: An IANA name, in place of the one given to `connect`.
             fetch_limit: The most to fetch, such as "500G", in place of the host's limit.
@@ -92,7 +93,7 @@ class Host:
     ) -> Json:
         """Fills what `sql` would need. `pin` names the chunks and keeps them from eviction.
 
-        Pass the reply's "versions" as `at` to query them with no network.
+        A further fetch adds to the pin. Pass its name as `at` to query it with no network.
         """
         request = self._request(query, at, time_zone, timeout, pin=pin, fetch_limit=fetch_limit)
         with showing(progress) as callback:
@@ -135,6 +136,24 @@ class Host:
         """Ends a query that `ps` lists."""
         call_json(self.socket, "cancel", {"id": query_id})
 
+    def tables(self) -> list[Json]:
+        """Each table's latest version. Offline, what the host knows, with its age."""
+        return list(call_json(self.socket, "tables", {})["tables"])
+
+    def log(self, table: str, limit: int | None = 20) -> list[Json]:
+        """The table's versions, newest first. Offline, those that the host has read."""
+        request = {"table": table, "limit": limit or 0}
+        return list(call_json(self.socket, "log", request)["versions"])
+
+    def schema(self, table: str, *, at: At = None) -> Json:
+        """The "columns" of the version that a query would read, and its "token"."""
+        return call_json(self.socket, "schema", {"table": table, "at": self._version(table, at)})
+
+    def files(self, table: str, *, at: At = None, prefix: str = "") -> Json:
+        """The "files" of the version that a query would read, and its "token"."""
+        request = {"table": table, "at": self._version(table, at), "prefix": prefix}
+        return call_json(self.socket, "files", request)
+
     def snapshot(self, *tables: str, at: At = None) -> Snapshot:
         """Pins the versions that a query on these tables (by default, all) would read now."""
         request = {"tables": tables, "at": self._versions(at)}
@@ -160,14 +179,20 @@ class Host:
 
     def _versions(self, at: At) -> list[str]:
         named = _version_names(at)
+        if not all(map(_table_of, named)):
+            return named
         pinned = {
             table.lower(): token
             for snapshot in self._snapshots
             for table, token in snapshot.versions.items()
         }
         for name in named:
-            pinned.pop(name.partition("@")[0].lower(), None)
+            pinned.pop(_table_of(name), None)
         return [*named, *pinned.values()]
+
+    def _version(self, table: str, at: At) -> str:
+        names = {_table_of(name): name for name in self._versions(at)}
+        return names.get(table.lower()) or names.get("", "")
 
     def _start(
         self,
@@ -191,6 +216,16 @@ def _version_names(at: At) -> list[str]:
         return []
     if isinstance(at, str):
         return [at]
+    if isinstance(at, datetime):
+        return [at.isoformat()]
     if isinstance(at, Snapshot):
         return list(at.versions.values())
-    return list(at.values() if isinstance(at, Mapping) else at)
+    if isinstance(at, Mapping):
+        # A key such as "ticks@3" is a further version, which the SQL itself names.
+        return [token for table, token in at.items() if "@" not in table]
+    return list(at)
+
+
+def _table_of(name: str) -> str:
+    """Empty for a name that holds for all tables."""
+    return name.partition("@")[0].lower() if "@" in name else ""

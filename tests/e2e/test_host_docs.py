@@ -13,7 +13,7 @@ from harness.program import LACUNA, ROOT, run
 
 @pytest.fixture(scope="module")
 def variables(shared_cluster, tmp_path_factory):
-    source = tmp_path_factory.mktemp("source") / "ticks"
+    source = tmp_path_factory.mktemp("generated") / "ticks"
     run("generate", source, "--files=3", "--row-groups=2", "--rows=2000", "--columns=20")
     shared_cluster.publish("ticks", source)
     return os.environ | {

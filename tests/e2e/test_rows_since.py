@@ -89,3 +89,28 @@ def test_any_two_versions_of_a_random_history(history, seed):
     for until in range(1, len(history.versions)):
         for since in range(1, until + 1):
             history.check(since, until)
+
+
+@pytest.mark.parametrize("flags", [["--sort-by=-x"], ["--sort-by=x % 2", "--row-group-rows=2"]])
+def test_a_resort_adds_no_rows_and_hides_none(history, flags):
+    for name in "abc":
+        history.publish([f"{name}.parquet"])
+    history.compact(*flags)
+    history.publish(["d.parquet"])
+    history.compact("--sort-by=x")
+    assert len(history.versions) == 7
+    for since in range(1, 7):
+        history.check(since, 6)
+
+
+def test_deleted_rows_never_come_back(history):
+    cluster, table = history.cluster, history.table
+    for name in "abc":
+        history.publish([f"{name}.parquet"])
+    cluster.publish(table, "--delete-where=x IN (2, 4)")
+    sql = f"SELECT x FROM rows_since('{table}', 1) ORDER BY x"
+    assert cluster.host.rows(sql) == [[5], [6], [7]]
+    cluster.run("compact", table, "--sort-by=x")
+    assert cluster.host.rows(sql) == [[5], [6], [7]]
+    cluster.publish(table, "--delete-where=x = 6")
+    assert "EXCEPT ALL" in cluster.host.run("query", sql, check=False).stderr
