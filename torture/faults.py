@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from harness.node import Node
+from harness.program import command_line, wait_until
 from torture import catalog, damage
 from torture.layout import index_of, role_of
 from torture.publishers import Publisher
@@ -17,6 +18,9 @@ from torture.rig import Rig
 
 HOUR_S = 3600
 CLOCK_JUMPS_S = (-HOUR_S // 2, -48 * HOUR_S, 90, HOUR_S, 48 * HOUR_S, 9 * 24 * HOUR_S)
+COMMIT_WAIT_S = 6
+# Damage stays unseen until a scrub, so it is kept to one origin, which counts as always lost.
+ROTTEN_ORIGIN = "origin-0"
 Lasting = Iterator[None]
 
 
@@ -157,14 +161,77 @@ class Faults:
     def old_disk(self) -> Lasting:
         """The nodes run on for a while, and then go back to their disks as they are now."""
         with self.kill():
-            for node in self._nodes:
-                subprocess.run(["cp", "-a", node.data, node.config.with_name("old")], check=True)
+            self._copy_disks()
         yield
         with self.kill():
-            for node in self._nodes:
-                node.destroy()
-                subprocess.run(["cp", "-a", node.config.with_name("old"), node.data], check=True)
-                shutil.rmtree(node.config.with_name("old"))
+            self._restore_disks()
+
+    def _copy_disks(self) -> None:
+        for node in self._nodes:
+            subprocess.run(["cp", "-a", node.data, node.config.with_name("old")], check=True)
+
+    def _restore_disks(self) -> None:
+        for node in self._nodes:
+            node.destroy()
+            subprocess.run(["cp", "-a", node.config.with_name("old"), node.data], check=True)
+            shutil.rmtree(node.config.with_name("old"))
+
+    def _of(self, targets: list[str]) -> "Faults":
+        return Faults(self.rig, self.publishers, targets, self.draw)
+
+    def _await_commit(self) -> None:
+        """One that began after this call, most likely."""
+        publisher = self.draw.choice(list(self.publishers.values()))
+        for _ in range(2):
+            publisher.confirmed.clear()
+            publisher.confirmed.wait(timeout=COMMIT_WAIT_S)
+
+    def _operate(self, *arguments: str) -> None:
+        publisher = next(iter(self.publishers.values()))
+        line = command_line("cluster", *arguments, config=publisher.bundle / "config.toml")
+
+        def done() -> bool:
+            return subprocess.run(publisher.prefix + line, capture_output=True).returncode == 0
+
+        wait_until(done, f"cluster {' '.join(arguments)}", 180)
+
+    @contextlib.contextmanager
+    def _lose_catalog_behind(self, unaware: list[str], old: list[str], forget: bool) -> Lasting:
+        """Commits go on without `unaware`. Then all stops, the catalog and the disks of `old` go
+        back, and the origins that lack those commits start first."""
+        members = self._of(self.rig.names["catalog"])
+        restored = self.draw.random() < 0.5
+        going_back = self._of(old + members.targets * restored)
+        with going_back.kill():
+            going_back._copy_disks()
+        for name in unaware:
+            self.rig.nodes[name].kill()
+        for name in unaware * forget:
+            self._operate("forget", self.rig.nodes[name].address)
+        self._await_commit()
+        with self.kill():
+            going_back._restore_disks()
+            with contextlib.nullcontext() if restored else members.empty_disk():
+                pass
+            self.rig.start_nodes([*members.targets, *unaware, *old])
+            yield
+        for name in unaware * forget:
+            self._operate("retire", "--undo", self.rig.nodes[name].address)
+
+    def _spare_origins(self) -> list[str]:
+        """As many as a commit can do without."""
+        origins = self.rig.names["origin"]
+        count = max(0, len(origins) - max(3, len(origins) // 2 + 1))
+        return self.draw.sample([name for name in origins if name != ROTTEN_ORIGIN], count)
+
+    def old_witness(self) -> contextlib.AbstractContextManager[None]:
+        """Of the whole tier. One of the fewest origins that can confirm a commit forgets it."""
+        return self._lose_catalog_behind(self._spare_origins(), [ROTTEN_ORIGIN], forget=False)
+
+    def old_roster(self) -> contextlib.AbstractContextManager[None]:
+        """Of the whole tier. Origins that were forgotten are the first to come back."""
+        old = [ROTTEN_ORIGIN] * self.draw.randrange(2)
+        return self._lose_catalog_behind(self._spare_origins(), old, forget=True)
 
     @contextlib.contextmanager
     def replace_member(self) -> Lasting:

@@ -1,7 +1,7 @@
 """Draws the faults, aims them at fills and commits, and records them.
 
 Faults run in lanes, side by side. The lanes keep within what the promises cover: at most two
-origins, or else the catalog, have lost data at any time.
+origins, or else the catalog and one origin, have lost data at any time.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 
 from harness.program import wait_until
 from torture.clients import Client
-from torture.faults import Faults
+from torture.faults import ROTTEN_ORIGIN, Faults
 from torture.layout import index_of, role_of
 from torture.publishers import Publisher
 from torture.records import Recorder
@@ -34,18 +34,19 @@ DISASTERS = [
     ("empty_disk", "catalog", 0),
     ("old_disk", "origin", 2),
     ("kill", "origin", 0),
+    ("old_witness", "tier", 0),
     ("empty_disk", "origin", 1),
     ("overload", "origin", 0),
     ("old_disk", "catalog", 0),
     ("empty_disk", "origin", 2),
     ("pause", "catalog", 2),
+    ("old_roster", "tier", 0),
     ("damage_database", "origin", 1),
     ("kill", "catalog", 0),
 ]
+OF_THE_TIER = {kind for kind, role, _ in DISASTERS if role == "tier"}
 NEEDS_NETWORK = {*LINK, "cut_from_origins", "cut_from_catalog"}
 BRIEF = {"damage", "damage_database", "damage_floor", "empty_disk", "kill"}
-# Damage stays unseen until a scrub, so it is kept to one origin, which counts as always lost.
-ROTTEN_ORIGIN = "origin-0"
 REPAIR_TIMEOUT_S = 120
 
 
@@ -118,12 +119,13 @@ class Nemesis:
         turn = draw.randrange(len(DISASTERS))
         while possible and not stop.wait(draw.uniform(8, 16)):
             kind, role, count = possible[(turn := turn + 1) % len(possible)]
-            group = self._rig.names[role]
+            names = self._rig.names
+            group = names["catalog"] + names["origin"] if role == "tier" else names[role]
             targets = draw.sample(group, count or len(group))
             if (role, count) == ("origin", 2) and ROTTEN_ORIGIN not in targets:
                 targets[0] = ROTTEN_ORIGIN
             self._strike(kind, sorted(targets), random.Random(draw.random()), stop)
-            if kind.endswith(("_disk", "_database")):
+            if role == "tier" or kind.endswith(("_disk", "_database")):
                 self._await_repair(targets)
 
     @contextlib.contextmanager
@@ -149,11 +151,13 @@ class Nemesis:
             self.note_crashes(targets)
             times = {"began": began, "applied": applied, "lifting": lifting}
             self.recorder.write("fault", fault=kind, targets=targets, **times)
+            if kind in OF_THE_TIER:
+                self.recorder.write("fault", fault="old_disk", targets=[ROTTEN_ORIGIN], **times)
 
     @staticmethod
     def _duration_s(kind: str, draw: random.Random) -> float:
         """Some last longer than the five seconds that a host waits for an origin."""
-        if draw.random() < (0.04 if kind in BRIEF else 0.2):
+        if kind in OF_THE_TIER or draw.random() < (0.04 if kind in BRIEF else 0.2):
             return draw.uniform(6, 9)
         return draw.uniform(0, 0.5) if kind in BRIEF else draw.uniform(0.3, 2.5)
 

@@ -277,7 +277,7 @@ Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRe
         drops, [&](const origin::Drop& each) { return each.through >= request.number; });
     if (request.number <= retention.freed_through) {
       if (request.undo) {
-        return Fail(Code::kStale, "grace_ended",
+        return Fail(Code::kConflict, "grace_ended",
                     "table {} can't be brought back, since its grace has ended", table);
       }
       last = retention.freed_through;

@@ -323,7 +323,7 @@ void SetProperties(const Change& change, format::Root& root) {
     root.properties[key] = value;
     if (value.empty()) root.properties.erase(key);
   }
-  root.remarks = change.remarks;
+  root.remarks.insert(change.remarks.begin(), change.remarks.end());
   if (!change.delete_where.empty()) root.remarks[kWhereRemark] = change.delete_where;
 }
 

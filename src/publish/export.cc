@@ -8,8 +8,8 @@
 
 #include "base/parallel.h"
 #include "base/text.h"
-#include "format/file_check.h"
 #include "publish/columns/partition.h"
+#include "publish/head/download.h"
 #include "publish/input/input_files.h"
 
 namespace lacuna::publish {
@@ -19,38 +19,6 @@ using format::Column;
 using format::FileEntry;
 
 constexpr std::string_view kUnfinishedFolder = ".lacuna-export";
-constexpr uint64_t kGapPieceBytesMax = uint64_t{8} << 20;
-
-// The bytes before the footer that are in no chunk: the magic, page indexes and bloom filters.
-std::vector<net::FileRange> GapsOf(const format::Footer& footer) {
-  std::vector<format::ByteRange> taken = {{footer.footer_offset(), 0}};
-  for (uint32_t i = 0; i < footer.chunk_count(); ++i) {
-    if (footer.chunk_range(i).length > 0) taken.push_back(footer.chunk_range(i));
-  }
-  std::ranges::sort(taken, {}, &format::ByteRange::offset);
-  std::vector<net::FileRange> gaps;
-  uint64_t at = 0;
-  for (const format::ByteRange& range : taken) {
-    for (; at < range.offset; at += gaps.back().length) {
-      gaps.push_back({footer.id(), at, std::min(range.offset - at, kGapPieceBytesMax)});
-    }
-    at = range.end();
-  }
-  return gaps;
-}
-
-Status Download(Table& table, const format::FooterPtr& footer, File& out) {
-  LACUNA_TRY(table.ReadChunks({&footer, 1}, [&](size_t, const format::VerifiedChunk& chunk) {
-    return out.Write(chunk.chunk().offset, chunk.bytes());
-  }));
-  const std::vector<net::FileRange> gaps = GapsOf(*footer);
-  LACUNA_TRY(table.tier().ReadChunks(table.name(), gaps, [&](size_t i, const std::string& bytes) {
-    return out.Write(gaps[i].offset, bytes);
-  }));
-  LACUNA_TRY(out.Write(footer->footer_offset(), footer->bytes()));
-  LACUNA_ASSIGN(const format::ByteSource written, format::ByteSource::Of(out));
-  return format::CheckFile(written, footer->id()).status();
-}
 
 // Whether readers that understand `column=value` folders would get just the version's values from
 // the files' names. That takes the same folders for every file, and types that they would infer.

@@ -17,6 +17,7 @@
 #include "publish/merge/merge_files.h"
 #include "publish/rows/deletion.h"
 #include "publish/sift.h"
+#include "publish/staged_options.h"
 
 namespace lacuna::publish {
 namespace {
@@ -35,11 +36,21 @@ Workspace WithoutRepeatedNotes(Workspace workspace) {
   return workspace;
 }
 
+Result<StagedList> ReadStagedList(const Path& path) {
+  LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(path));
+  LACUNA_TRY(CheckStagedListFormat(path, bytes));
+  StagedList list = DecodeStagedList(bytes);
+  if (list.complete && format::CheckTableName(list.table).ok()) return list;
+  return Fail(Code::kInvalid, "bad_staged_list",
+              "{} is not a whole list from `lacuna publish --stage`; copy or stage it again",
+              path.string());
+}
+
 // The state of one command, from finding its files to drafting its version.
 class Publication {
  public:
-  Publication(Table& table, const PublishRequest& request, const Workspace& workspace)
-      : table_(table), request_(request), workspace_(WithoutRepeatedNotes(workspace)) {}
+  Publication(Table& table, PublishRequest request, const Workspace& workspace)
+      : table_(table), request_(std::move(request)), workspace_(WithoutRepeatedNotes(workspace)) {}
 
   // Finds the files, and reads the version that removals refer to.
   Status Prepare() {
@@ -168,6 +179,7 @@ class Publication {
     for (const InputFile& input : inputs_) out.String(input.name);
     for (const Path& list : request_.staged_lists) out.String(list.filename().native());
     for (const std::string& name : request_.remove) out.String("--remove=" + name);
+    for (const auto& [name, id] : request_.resolved_removals) out.String("--remove=" + name);
     for (const std::string& name : request_.columns.drop) out.String("--drop-column=" + name);
     for (const std::string& name : request_.columns.add) out.String("--add-column=" + name);
     for (const auto& [from, to] : request_.columns.rename) {
@@ -211,6 +223,16 @@ class Publication {
     remover_.StartWriting();
   }
 
+  // All of the change but its files, as it would be read at any later time.
+  StagedOptions Options() const {
+    PublishRequest resolved = request_;
+    for (const Removal& removal : change_.removals)
+      resolved.resolved_removals[removal.name] = removal.id;
+    if (required_head_) resolved.if_latest = required_head_->token.ToString();
+    if (change_.based_on) resolved.based_on = change_.based_on->token().ToString();
+    return OptionsOf(resolved);
+  }
+
   bool sorts() const { return !order_.keys.empty(); }
   const std::optional<Snapshot>& head() const { return head_; }
   const std::vector<StagedFile>& files() const { return change_.files; }
@@ -247,17 +269,13 @@ class Publication {
   }
 
   Status ReadList(const Path& path) {
-    LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(path));
-    LACUNA_TRY(CheckStagedListFormat(path, bytes));
-    StagedList list = DecodeStagedList(bytes);
-    if (!list.complete) {
-      return Fail(Code::kInvalid, "bad_staged_list",
-                  "{} is not a whole list from `lacuna publish --stage`; copy or stage it again",
-                  path.string());
-    }
+    LACUNA_ASSIGN(StagedList list, ReadStagedList(path));
     if (list.table != table_.name()) {
       return Fail(Code::kInvalid, "bad_staged_list", "{} was staged for the table '{}', not '{}'",
                   path.string(), list.table, table_.name());
+    }
+    if (const Status added = AddOptions(list.options, request_); !added.ok()) {
+      return WithContext(path.native(), added.error());
     }
     for (StagedFile& file : list.files) {
       if (const Status added = Include(std::move(file)); !added.ok()) {
@@ -303,6 +321,9 @@ class Publication {
       const auto& named = found[i];
       change_.removals.push_back({names[i], named ? std::optional(named->id) : std::nullopt});
     }
+    for (const auto& [name, id] : request_.resolved_removals) {
+      if (removed_.insert(name).second) change_.removals.push_back({name, id});
+    }
     return {};
   }
 
@@ -341,7 +362,7 @@ class Publication {
   }
 
   Table& table_;
-  const PublishRequest& request_;
+  PublishRequest request_;  // with the options of its lists
   const Workspace workspace_;
   std::vector<InputFile> inputs_;
   std::optional<Snapshot> head_;  // when the command began
@@ -450,9 +471,35 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   StagedListEncoder encoder;
   std::string bytes = StagedListEncoder::Begin(table.name());
   for (const StagedFile& file : publication.files()) bytes += encoder.Add(file);
+  for (const StagedOption& option : publication.Options()) bytes += StagedListEncoder::Add(option);
   LACUNA_TRY(PosixFileSystem().WriteFile(AbsolutePath(list), bytes + StagedListEncoder::End()));
   log.Discard();
   return publication.files().size();
+}
+
+Result<std::string> TableOfStagedList(const Path& list) {
+  LACUNA_ASSIGN(StagedList read, ReadStagedList(list));
+  return std::move(read.table);
+}
+
+Result<StagedChange> LoadStagedChange(Table& table, const std::vector<Path>& lists,
+                                      const Workspace& workspace) {
+  const auto publication =
+      std::make_shared<Publication>(table, PublishRequest{.staged_lists = lists}, workspace);
+  LACUNA_TRY(publication->Prepare());
+  publication->StartWriting();
+  std::string summary = publication->ContentsDigest().Hex();
+  for (const StagedOption& option : publication->Options())
+    summary += StagedListEncoder::Add(option);
+  return StagedChange{
+      .drafter =
+          [publication](const std::optional<Snapshot>& head) {
+            Problems problems;
+            return publication->DraftOn(head, problems);
+          },
+      .digest = Sha256(summary),
+      .check_same = std::bind_front(&Publication::CheckSameCommit, publication),
+      .check_still_applied = std::bind_front(&Publication::CheckStillApplied, publication)};
 }
 
 }  // namespace lacuna::publish

@@ -26,8 +26,10 @@ struct PublishRequest {
   Path base;                        // see FindInputFiles
   std::vector<Path> staged_lists;   // written by Stage(), perhaps on other machines
   std::vector<std::string> remove;  // a name that ends in '/' stands for every file below it
-  bool split_compacted = false;     // remove a merged file's rows by copying the rest
-  std::string delete_where;         // see Change
+  // More, each with the id of the file that a list's author saw under that name. See Removal.
+  std::map<std::string, std::optional<Digest>> resolved_removals;
+  bool split_compacted = false;  // remove a merged file's rows by copying the rest
+  std::string delete_where;      // see Change
   // In place of the table's order, which it then becomes. With no keys, the table has none.
   std::optional<std::string> sort_by;
   uint64_t row_group_rows = 0;  // likewise, unless it is 0
@@ -66,8 +68,22 @@ struct Rehearsal {
 // Does all that Publish does, except write to the origins.
 Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request, const Workspace& workspace);
 
-// Uploads the files and writes their list, for a later Publish. Returns their number.
+// Uploads the files and writes their list, with the options, for a later commit. Returns their
+// number.
 Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& list,
                      const Workspace& workspace);
+
+Result<std::string> TableOfStagedList(const Path& list);
+
+// One table's part in a commit of staged lists. `table` must outlive it.
+struct StagedChange {
+  Drafter drafter;
+  Digest digest;  // equal for equal changes
+  // For a version that an earlier attempt made: whether it is this change, and still in force.
+  std::function<Status(const net::Version&)> check_same;
+  std::function<Status(const net::Version&)> check_still_applied;
+};
+Result<StagedChange> LoadStagedChange(Table& table, const std::vector<Path>& lists,
+                                      const Workspace& workspace);
 
 }  // namespace lacuna::publish

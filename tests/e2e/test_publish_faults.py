@@ -1,63 +1,16 @@
 """A publisher that is killed, or overtaken, before each of its requests and during each reply."""
 
 import contextlib
-import dataclasses
 import itertools
 import os
 import re
-import threading
 
 import pytest
-from publishing import listing, names, start, values, write
+from publishing import listing, names, values, write
+from step_relay import StepRelay, held_at_step
 
-from harness.program import wait_until
-from harness.relay import Relay, Reply
+from harness.relay import Reply
 from harness.tokens import number_of
-
-
-class StepRelay(Relay):
-    """Steps count from 0. An even one is before a request arrives, an odd one during its reply."""
-
-    def __init__(self, cluster, step=-1):
-        publisher = dataclasses.replace(
-            cluster.origin, role="publisher", config=cluster.publisher_config
-        )
-        super().__init__(cluster.origin, publisher)
-        self.go_on = threading.Event()
-        self.held_request = None  # Its thread, which ends with the connection.
-        self._steps_left = itertools.count(step, -1)
-
-    def wait_if_held(self, call, midway):
-        if next(self._steps_left) == 0:
-            self.held_request = threading.current_thread()
-            self.holding.set()
-        if self.holding.is_set():
-            self.go_on.wait()
-
-
-@contextlib.contextmanager
-def held_at_step(cluster, step, *arguments):
-    """Gives a command's process once it is held, or has ended because it needs fewer steps.
-
-    A held request reaches the origin afterwards, even if the process has been killed.
-    The process waits only until its own timeout, so a test that runs commands meanwhile needs the
-    release build.
-    """
-    with contextlib.closing(StepRelay(cluster, step)) as relay:
-        process = start(cluster, *arguments, "--origins", relay.address)
-        try:
-            wait_until(lambda: relay.holding.is_set() or process.poll() is not None, "the step")
-            process.held = relay.holding.is_set()
-            yield process
-            relay.go_on.set()
-            process.output, process.errors = process.communicate(timeout=60)
-            if process.held:
-                relay.held_request.join()
-            else:
-                assert process.returncode == 0, process.errors
-        finally:
-            relay.go_on.set()
-            process.kill()
 
 
 def killed_at_each_step(cluster, command_of):

@@ -6,7 +6,7 @@ import re
 
 import pytest
 from publishing import listing, refusal, start, values, write
-from test_publish_faults import StepRelay
+from step_relay import StepRelay
 
 from harness.program import wait_until
 from harness.tokens import number_of

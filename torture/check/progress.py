@@ -22,6 +22,7 @@ KINDS = {
 }
 TIMEOUTS = {"latest_unconfirmed", "origins_unreachable", "timeout", "overloaded", None}
 ENDS_PROCESS = {"kill", "power_cut", "empty_disk", "old_disk", "damage_database", "damage_floor"}
+LOSES_CATALOG = {"empty_disk", "old_disk", "old_witness", "old_roster"}
 # Promise 7: these cost a refetch, so they are no reason to refuse.
 HARMLESS = {"damage", "lying_peer"}
 
@@ -51,6 +52,8 @@ class Causes:
             return "three origins impaired"
         if self._most_impaired("catalog", sent, done) > 1:
             return "catalog's majority impaired"
+        if reason == "latest_unconfirmed" and self._awaits_origin(sent, done):
+            return "catalog in doubt, and an origin absent ever since"
         if reason == "origins_unreachable" and self._is_so("version_expired", query):
             # It can't be answered, and only the catalog could have said why.
             return "version_expired" if self._most_impaired("catalog", sent, done) else None
@@ -77,6 +80,24 @@ class Causes:
             if query["sent"] <= answer["time"] and answer["sent"] <= query["time"]
             for table in latest_tables(answer)
         }
+
+    def _awaits_origin(self, sent: float, done: float) -> bool:
+        """Whether the catalog was lost, and at no time until `sent` were all origins back."""
+        history = self._history
+        absences = sorted(
+            (fault["began"], fault["time"])
+            for origin in history.nodes("origin")
+            for fault in history.faults(origin, 0, done)
+            if fault["fault"] not in HARMLESS | {"clock_jump"}
+        )
+        for loss in history.faults(history.nodes("catalog")[0], 0, done, LOSES_CATALOG):
+            settled = loss["time"] + GRACE_S
+            for began, ended in absences:
+                if began <= settled:
+                    settled = max(settled, ended + GRACE_S)
+            if sent <= settled:
+                return True
+        return False
 
     def _most_impaired(self, role: str, start: float, end: float) -> int:
         """The most nodes that were under a fault, or just out of one, at one time in that span."""

@@ -40,12 +40,17 @@ std::string LayOut(std::vector<std::vector<std::string>> rows, std::string_view 
   return text;
 }
 
-Status PrintOutcome(Session& session, const publish::Outcome& outcome, bool json,
-                    const Json& details) {
-  if (!json) return session.Print(outcome.version.token.ToString());
+Json OutcomeJson(const publish::Outcome& outcome) {
   constexpr std::array kNames = {"committed", "repeated", "unchanged"};
   Json result = VersionJson(outcome.version);
   result["outcome"] = kNames.at(static_cast<size_t>(outcome.kind));
+  return result;
+}
+
+Status PrintOutcome(Session& session, const publish::Outcome& outcome, bool json,
+                    const Json& details) {
+  if (!json) return session.Print(outcome.version.token.ToString());
+  Json result = OutcomeJson(outcome);
   result.update(details);
   return session.Print(JsonText(result));
 }

@@ -26,6 +26,8 @@ std::string WithCommas(uint64_t number);
 // Aligns cells under the first row. `alignment` has 'l' or 'r' for each column.
 std::string LayOut(std::vector<std::vector<std::string>> rows, std::string_view alignment);
 
+// The version, and what became of the commit.
+Json OutcomeJson(const publish::Outcome& outcome);
 // Prints the token, or with `json` the version, what became of the commit, and `details`.
 Status PrintOutcome(Session& session, const publish::Outcome& outcome, bool json,
                     const Json& details = Json::object());

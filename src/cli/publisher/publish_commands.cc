@@ -99,8 +99,8 @@ Status RunDryRun(Session& session, const PublishArguments& arguments) {
 Status RunStage(Session& session, const PublishArguments& arguments) {
   LACUNA_ASSIGN(const size_t files, publish::Stage(session.table(), arguments.request,
                                                    arguments.stage, session.workspace()));
-  session.Tell(std::format("staged {}; commit with `lacuna publish {} --staged {}`",
-                           Count(files, "file"), arguments.table, arguments.stage.string()));
+  session.Tell(std::format("staged {}; commit with `lacuna commit {}`", Count(files, "file"),
+                           arguments.stage.string()));
   if (!arguments.json) return {};
   return session.Print(JsonText({{"list", arguments.stage.string()}, {"files", files}}));
 }
@@ -134,11 +134,6 @@ Status RunPublish(Session& session, PublishArguments& arguments) {
   return Deliver(session, receipt, arguments.json);
 }
 
-// An empty value is most likely an unset shell variable, and must not switch a safeguard off.
-CLI::Validator NotEmpty() {
-  return {[](const std::string& text) { return text.empty() ? "must not be empty" : ""; }, ""};
-}
-
 template <typename T>
 CLI::Option* AddValue(CLI::App& command, const std::string& flag, const std::string& type_name,
                       T& value, const std::string& help) {
@@ -148,15 +143,10 @@ CLI::Option* AddValue(CLI::App& command, const std::string& flag, const std::str
       ->check(NotEmpty());
 }
 
-CLI::Option* AddIdOption(CLI::App& command, std::string& id) {
-  return AddValue(command, "--id", "ID", id,
-                  "Name the commit, so that no retry from any machine applies it twice");
-}
-
 void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   publish::PublishRequest& request = arguments.request;
-  CLI::Option* paths = command.add_option("PATH", request.paths,
-                                          "Parquet files, or folders of them, on disk or at s3://");
+  command.add_option("PATH", request.paths,
+                     "Parquet files, or folders of them, on disk or at s3://");
   AddValue(command, "--staged", "LIST", request.staged_lists,
            "Also add the files of a list that --stage wrote");
   CLI::Option* remove = AddValue(command, "--remove", "NAME", request.remove,
@@ -171,16 +161,15 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
           ->excludes(remove, remove_list);
   command.add_flag("--split-compacted", request.split_compacted,
                    "Remove even a file that was merged, by writing the merged one again");
-  CLI::Option* drop = AddValue(command, "--drop-column", "NAME", request.columns.drop,
-                               "Drop a column, and leave it out of later files too");
-  CLI::Option* add = AddValue(command, "--add-column", "NAME", request.columns.add,
-                              "Let a name that was dropped or renamed start a new column");
-  CLI::Option* rename = AddValue(command, "--rename-column", "OLD=NEW", arguments.renames,
-                                 "Rename a column; files may go on using either name")
-                            ->excludes(replace_all);
-  CLI::Option* duplicates =
-      command.add_flag("--allow-duplicates", request.allow_duplicates,
-                       "Add a file even if the table has the same bytes under another name");
+  AddValue(command, "--drop-column", "NAME", request.columns.drop,
+           "Drop a column, and leave it out of later files too");
+  AddValue(command, "--add-column", "NAME", request.columns.add,
+           "Let a name that was dropped or renamed start a new column");
+  AddValue(command, "--rename-column", "OLD=NEW", arguments.renames,
+           "Rename a column; files may go on using either name")
+      ->excludes(replace_all);
+  command.add_flag("--allow-duplicates", request.allow_duplicates,
+                   "Add a file even if the table has the same bytes under another name");
   command.add_flag(
       "--plain-files", request.plain_files,
       "Take files of a Delta, Iceberg or Hudi table as they are, deleted rows and all");
@@ -195,22 +184,19 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
                "Delete the rows for which this condition holds, before adding any file")
           ->excludes(remove, remove_list, replace_all);
   CLI::Option* id = AddIdOption(command, request.commit_id);
-  CLI::Option* based_on = AddValue(command, "--based-on", "VERSION", request.based_on,
-                                   "Fail if what is being replaced has changed since this version")
-                              ->excludes(delete_where);
-  CLI::Option* if_latest = AddValue(command, "--if-latest", "VERSION", request.if_latest,
-                                    "Fail if anything at all was committed after this version");
+  AddValue(command, "--based-on", "VERSION", request.based_on,
+           "Fail if what is being replaced has changed since this version")
+      ->excludes(delete_where);
+  AddValue(command, "--if-latest", "VERSION", request.if_latest,
+           "Fail if anything at all was committed after this version");
   AddValue(command, "--base", "DIR", request.base, "Name files by their paths below this folder");
-  CLI::Option* types =
-      AddValue(command, "--partition-type", "COLUMN=TYPE", arguments.partition_types,
-               "Choose or change the type of a column from folders");
+  AddValue(command, "--partition-type", "COLUMN=TYPE", arguments.partition_types,
+           "Choose or change the type of a column from folders");
   CLI::Option* dry_run = command.add_flag(
       "--dry-run", arguments.dry_run, "List every bad file and the space needed; change nothing");
   AddValue(command, "--stage", "LIST", arguments.stage,
-           "Upload the files and write a list of them, to be committed with --staged")
-      ->needs(paths)
-      ->excludes(remove, remove_list, replace_all, drop, add, rename, duplicates, id, based_on,
-                 if_latest, types, delete_where, dry_run);
+           "Upload the files and write the change to a list, for `lacuna commit`")
+      ->excludes(id, dry_run);
 }
 
 void AddPublish(CLI::App& app) {
@@ -223,8 +209,7 @@ void AddPublish(CLI::App& app) {
       "lacuna publish ticks 2027-01-05T10.parquet --sort-by sym,ts\n"
       "lacuna publish ticks --delete-where \"sym = 'TEST'\"\n"
       "lacuna publish ticks sorted/ --remove-list old.txt --based-on ticks@41\n"
-      "lacuna publish ticks lake/2026 --base lake --stage 2026.staged\n"
-      "lacuna publish ticks --staged 2025.staged --staged 2026.staged --id import-1",
+      "lacuna publish ticks lake/2026 --base lake --stage 2026.staged",
       *arguments, [arguments](Session& session) { return RunPublish(session, *arguments); });
   AddPublishOptions(command, *arguments);
   AddJobsSetting(command, *arguments);

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/publisher/catalog_commands.h"
 #include "cli/publisher/check_command.h"
 #include "cli/tier_options.h"
 #include "format/token.h"
@@ -87,13 +88,12 @@ Result<std::vector<format::FileEntry>> SelectFiles(const format::Root& root,
   return files;
 }
 
-CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::string& summary,
-                          const std::string& examples, TableArguments& arguments,
-                          std::function<Status(Session&)> run) {
+CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::string& summary,
+                         const std::string& examples, TableArguments& arguments,
+                         std::function<Status(Session&)> run) {
   CLI::App& command = AddCommand(
       app, name, summary, examples, [&arguments, name, run = std::move(run)]() -> Status {
         arguments.table = format::FoldCase(arguments.table);
-        LACUNA_TRY(format::CheckTableName(arguments.table));
         LACUNA_ASSIGN(net::TierOptions options, LoadTierOptions(arguments.connection));
         WaitOutRestarts(options, arguments.origin_wait);
         options.idle_connections_max = std::max(options.idle_connections_max, arguments.jobs);
@@ -101,12 +101,34 @@ CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::str
         Session session(arguments, options, name);
         return run(session);
       });
-  command.add_option("TABLE", arguments.table, "The table's name")->required();
   command.add_flag("--json", arguments.json, "Print the result as JSON");
   AddConnectionSettings(command, arguments.connection);
   Setting(command, "origin-wait", arguments.origin_wait,
           "How long to wait for origins that are restarting (default: 30s)");
   return command;
+}
+
+CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::string& summary,
+                          const std::string& examples, TableArguments& arguments,
+                          std::function<Status(Session&)> run) {
+  CLI::App& command = AddTierCommand(app, name, summary, examples, arguments,
+                                     [run = std::move(run)](Session& session) -> Status {
+                                       LACUNA_TRY(format::CheckTableName(session.table().name()));
+                                       return run(session);
+                                     });
+  command.add_option("TABLE", arguments.table, "The table's name")->required();
+  return command;
+}
+
+CLI::Validator NotEmpty() {
+  return {[](const std::string& text) { return text.empty() ? "must not be empty" : ""; }, ""};
+}
+
+CLI::Option* AddIdOption(CLI::App& command, std::string& id) {
+  return command
+      .add_option("--id", id, "Name the commit, so that no retry from any machine applies it twice")
+      ->type_name("ID")
+      ->check(NotEmpty());
 }
 
 void AddJobsSetting(CLI::App& command, TableArguments& arguments) {
@@ -164,6 +186,8 @@ void AddPublishCommands(CLI::App& app) {
   AddTableUpkeepCommands(app);
   AddListingCommands(app);
   AddCheckCommand(app);
+  AddCatalogCommands(app);
+  AddBackupCommands(app);
 }
 
 }  // namespace lacuna::cli

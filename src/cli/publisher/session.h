@@ -67,6 +67,13 @@ class Session {
 CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::string& summary,
                           const std::string& examples, TableArguments& arguments,
                           std::function<Status(Session&)> run);
+// The same for a command that is not about one table. Its session's table has no name.
+CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::string& summary,
+                         const std::string& examples, TableArguments& arguments,
+                         std::function<Status(Session&)> run);
+// An empty value is most likely an unset shell variable, and must not switch a safeguard off.
+CLI::Validator NotEmpty();
+CLI::Option* AddIdOption(CLI::App& command, std::string& id);
 void AddJobsSetting(CLI::App& command, TableArguments& arguments);
 void AddStateDirSetting(CLI::App& command, TableArguments& arguments);
 void AddTempDirSetting(CLI::App& command, TableArguments& arguments);

@@ -302,6 +302,7 @@ LedgerReply Catalog::Testify(const LedgerRequest& request) {
   } else {
     reply.summary = ledger_.Summarize();
   }
+  reply.time_ms = WallMicros() / 1000;
   return reply;
 }
 

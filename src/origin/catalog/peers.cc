@@ -138,20 +138,20 @@ void Peers::Ping() {
   std::set<std::string> members;
   for (const net::Member& member : membership().members) members.insert(member.address);
   const std::vector<Question> questions = ToOthers(members, kStatusPath);
-  const Deadline prompt = After(kClockReplyMax);
+  const Deadline asked = Clock::now();
   Ask(questions, {kPingTimeout, [&](size_t index, const Result<std::string>& answer) {
-                    SetUp(questions[index].address, answer.ok());
-                    if (answer && Clock::now() < prompt)
-                      NoteClock(questions[index].address, *answer);
+                    const std::string& address = questions[index].address;
+                    SetUp(address, answer.ok());
+                    const auto status = net::Decode<net::OriginStatus>(answer ? *answer : "{}");
+                    if (status) NoteClock(address, status->time_ms, asked);
                     return false;
                   }});
 }
 
-void Peers::NoteClock(const std::string& address, std::string_view status) {
-  const auto decoded = net::Decode<net::OriginStatus>(status);
-  if (!decoded || decoded->time_ms == 0) return;
+void Peers::NoteClock(const std::string& address, int64_t time_ms, Deadline asked) {
+  if (time_ms == 0 || Clock::now() - asked > kClockReplyMax) return;
   const std::scoped_lock lock(mutex_);
-  liveness_[address].clock_ms = decoded->time_ms - MonotonicMs();
+  liveness_[address].clock_ms = time_ms - MonotonicMs();
 }
 
 int64_t Peers::NowMs() const {

@@ -61,6 +61,8 @@ class Peers {
   std::set<std::string> DownFor(Duration least) const;
   // Milliseconds since 1970: this origin's clock, unless it is far from those of most others.
   int64_t NowMs() const;
+  // What an origin has just said its clock reads, in answer to a question sent at `asked`.
+  void NoteClock(const std::string& address, int64_t time_ms, Deadline asked);
 
   // POSTs it, without blocking. `question` must outlive the call. `timeout` is as in Patience.
   net::Task<Result<std::string>> Call(const Question& question,
@@ -88,7 +90,6 @@ class Peers {
   };
 
   void SetUp(const std::string& address, bool up);
-  void NoteClock(const std::string& address, std::string_view status);
   std::stop_token WhileUp(const std::string& address);
 
   const std::string self_;

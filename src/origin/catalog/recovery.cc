@@ -77,8 +77,10 @@ void Recovery::Hear() {
                   [&](const std::string& address) { return !asked.insert(address).second; });
     if (unasked.empty()) return;
     const auto questions = peers_.ToOthers(unasked, kLedgerPath, request);
+    const Deadline sent = Clock::now();
     const auto note = [&](size_t i, const Result<std::string>& answer) {
       if (auto reply = ParseReply<LedgerReply>(answer)) {
+        peers_.NoteClock(questions[i].address, reply->time_ms, sent);
         evidence_.roster.Merge(reply->summary.roster);
         evidence_.heard[questions[i].address] = {reply->instance, reply->whole,
                                                  reply->vouched.value_or(reply->summary.roster)};

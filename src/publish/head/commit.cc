@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "format/new_table.h"
 
 namespace lacuna::publish {
 namespace {
@@ -14,34 +15,86 @@ constexpr auto kContentionPatience = std::chrono::minutes(10);
 constexpr Duration kBackOffMin = std::chrono::milliseconds(10);
 constexpr Duration kBackOffMax = std::chrono::milliseconds(500);
 
-Result<Outcome> Send(Table& table, const Draft& draft) {
+Status Upload(Table& table, const Draft& draft) {
   const std::string root = draft.root.Encode();
   std::vector<std::string_view> metadata = {root};
   for (const format::PagePtr& page : draft.pages) metadata.emplace_back(page->bytes());
-  LACUNA_TRY(table.tier().PutMetadata(table.name(), metadata));
-  LACUNA_ASSIGN(const net::CommitReply reply,
-                table.tier().Commit({draft.root.token(), draft.root.commit_id}));
-  const bool ours = reply.version.token == draft.root.token();
-  return Outcome{ours ? Outcome::Kind::kCommitted : Outcome::Kind::kRepeated, reply.version};
+  return table.tier().PutMetadata(table.name(), metadata);
 }
 
-Result<Outcome> Attempt(Table& table, const std::string& commit_id, const Drafter& drafter) {
-  // The head is read before the id is looked up. An earlier attempt that is still in flight then
-  // either shows up here, or moves the head and so defeats this one.
-  LACUNA_ASSIGN(const std::optional<Snapshot> head, table.Head());
-  if (head) {
-    LACUNA_ASSIGN(const std::optional<net::Version> earlier, FindCommit(table, commit_id));
-    if (earlier) return Outcome{Outcome::Kind::kRepeated, *earlier};
+// One table takes the call that origins of every release know.
+Result<std::vector<net::Version>> Send(net::Tier& tier, const net::JointCommitRequest& request) {
+  if (request.parts.size() == 1) {
+    LACUNA_ASSIGN(const auto reply, tier.Commit({request.parts[0].token, request.commit_id}));
+    return std::vector{reply.version};
   }
-  LACUNA_ASSIGN(std::optional<Draft> draft, drafter(head));
-  if (draft) {
-    draft->root.commit_id = commit_id;
-    return Send(table, *draft);
+  LACUNA_ASSIGN(net::JointCommitReply reply, tier.CommitJointly(request));
+  return std::move(reply.versions);
+}
+
+struct Standing {
+  std::optional<Snapshot> head;
+  std::optional<net::Version> earlier;  // made by this id
+};
+
+// The heads are read before the id is looked up. An earlier attempt that is still in flight then
+// either shows up here, or moves a head and so defeats this one.
+Result<std::vector<Standing>> Look(std::span<const JointPart> parts, const std::string& commit_id) {
+  std::vector<Standing> tables(parts.size());
+  for (size_t i = 0; i < parts.size(); ++i) {
+    LACUNA_ASSIGN(tables[i].head, parts[i].table.Head());
+    if (!tables[i].head) continue;
+    LACUNA_ASSIGN(tables[i].earlier, FindCommit(parts[i].table, commit_id));
   }
-  // The head's own publisher may have died before it was confirmed. Looking it up confirms it.
-  LACUNA_CHECK(head.has_value());
-  LACUNA_TRY(FindCommit(table, head->version.commit_id));
-  return Outcome{Outcome::Kind::kUnchanged, head->version};
+  return tables;
+}
+
+Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts,
+                                     const std::string& commit_id) {
+  const auto has_id = [](const Standing& table) { return table.earlier.has_value(); };
+  LACUNA_ASSIGN(std::vector<Standing> tables, Look(parts, commit_id));
+  if (std::ranges::any_of(tables, has_id) && !std::ranges::all_of(tables, has_id)) {
+    // The earlier attempt may have landed between two tables.
+    LACUNA_ASSIGN(tables, Look(parts, commit_id));
+  }
+  const auto used = std::ranges::find_if(tables, has_id);
+
+  std::vector<Outcome> outcomes(parts.size());
+  std::vector<std::pair<size_t, Draft>> drafts;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const auto& [head, earlier] = tables[i];
+    if (earlier) {
+      outcomes[i] = {Outcome::Kind::kRepeated, *earlier};
+      continue;
+    }
+    Result<std::optional<Draft>> draft = parts[i].drafter(head);
+    if (!draft)
+      return parts.size() > 1 ? WithContext(parts[i].table.name(), draft.error()) : draft.error();
+    if (*draft && used != tables.end()) return CommitIdInUse(*used->earlier);
+    if (*draft) {
+      drafts.emplace_back(i, **std::move(draft));
+      continue;
+    }
+    // The head's own publisher may have died before it was confirmed. Looking it up confirms it.
+    LACUNA_CHECK(head.has_value());
+    LACUNA_TRY(FindCommit(parts[i].table, head->version.commit_id));
+    outcomes[i] = {Outcome::Kind::kUnchanged, head->version};
+  }
+  if (drafts.empty()) return outcomes;
+
+  net::JointCommitRequest request{.commit_id = commit_id};
+  for (auto& [index, draft] : drafts) {
+    draft.root.commit_id = commit_id;
+    LACUNA_TRY(Upload(parts[index].table, draft));
+    request.parts.push_back({draft.root.token()});
+  }
+  LACUNA_ASSIGN(const auto versions, Send(parts.front().table.tier(), request));
+  for (size_t i = 0; i < drafts.size(); ++i) {
+    const bool ours = versions[i].token == request.parts[i].token;
+    outcomes[drafts[i].first] = {ours ? Outcome::Kind::kCommitted : Outcome::Kind::kRepeated,
+                                 versions[i]};
+  }
+  return outcomes;
 }
 
 }  // namespace
@@ -61,16 +114,29 @@ Draft DraftAfter(const Table& table, const std::optional<Snapshot>& head) {
   root.files_added = 0;
   root.files_removed = 0;
   root.remarks.clear();
+  if (const std::optional<net::Version> last = table.dropped(); last && !head) {
+    root.uuid = last->uuid;
+    root.number = last->token.number + 1;
+    root.parent = last->token.root;
+    root.remarks[format::kNewTableRemark] = "";
+  }
   return {std::move(root), {}};
 }
 
 std::string NewCommitId() { return HexEncode(RandomBytes(16)); }
 
 Result<Outcome> Commit(Table& table, const std::string& commit_id, const Drafter& drafter) {
+  const JointPart part{table, drafter};
+  LACUNA_ASSIGN(const std::vector<Outcome> outcomes, CommitJointly({&part, 1}, commit_id));
+  return outcomes.front();
+}
+
+Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
+                                           const std::string& commit_id) {
   const Deadline deadline = After(kContentionPatience);
   for (Duration wait = kBackOffMin; Clock::now() < deadline;
        wait = std::min(wait * 2, kBackOffMax)) {
-    Result<Outcome> outcome = Attempt(table, commit_id, drafter);
+    Result<std::vector<Outcome>> outcome = Attempt(parts, commit_id);
     if (!outcome.ok() && outcome.error().reason == net::reason::kOutcomeUnknown) {
       return Fail(Code::kUnavailable, net::reason::kOutcomeUnknown,
                   "the commit may or may not have been made ({}). Run the same command again: it "
@@ -81,9 +147,10 @@ Result<Outcome> Commit(Table& table, const std::string& commit_id, const Drafter
     SleepFor(Jitter(wait), {});
   }
   return Fail(Code::kConflict, "contended",
-              "other commits to '{}' kept getting there first for {}; nothing was committed, so "
+              "other commits to '{}'{} kept getting there first for {}; nothing was committed, so "
               "run the command again",
-              table.name(), kContentionPatience);
+              parts.front().table.name(), parts.size() > 1 ? " or the other tables" : "",
+              kContentionPatience);
 }
 
 Result<std::optional<net::Version>> FindCommit(Table& table, const std::string& commit_id) {

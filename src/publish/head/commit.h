@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,7 @@ struct Draft {
   std::vector<format::PagePtr> pages;  // those that the origins lack
 };
 
-// The next version after `head`, with the same contents.
+// The next version after `head`, with the same contents. Without a head, a new table's first.
 Draft DraftAfter(const Table& table, const std::optional<Snapshot>& head);
 
 // Drafts the version that follows `head`, which is empty for a new table. Returns no draft if the
@@ -42,6 +43,16 @@ std::string NewCommitId();
 // Commits at most once for each id, drafting again whenever another commit gets there first. The
 // files must be on the origins already. Any error but outcome_unknown means nothing was committed.
 Result<Outcome> Commit(Table& table, const std::string& commit_id, const Drafter& drafter);
+
+struct JointPart {
+  Table& table;  // All of one tier, and each of another name.
+  Drafter drafter;
+};
+
+// The same, for all the tables or none. A table that is already as wanted gets no version. The
+// outcomes are in the order of the parts.
+Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
+                                           const std::string& commit_id);
 
 // The version that this id made, if it has made one.
 Result<std::optional<net::Version>> FindCommit(Table& table, const std::string& commit_id);

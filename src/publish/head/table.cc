@@ -34,6 +34,10 @@ Result<net::Version> ResolveTagOrTime(net::Tier& tier, const format::VersionName
   if (!name.time_ms) request.tag = name.tag;
   LACUNA_ASSIGN(const net::HeadsReply reply, tier.Heads(request, {After(kHeadPatience)}));
   if (const auto& version = reply.tables.front().version) return *version;
+  if (reply.tables.front().dropped) {
+    return Fail(Code::kNotFound, net::reason::kTableDropped, "table {} has been dropped",
+                name.table);
+  }
   if (name.time_ms) return NoSuchTable(tier, name.table);
   return Fail(Code::kNotFound, net::reason::kNoSuchVersion, "the tag '{}' names no version of '{}'",
               name.tag, name.table);
@@ -43,10 +47,25 @@ Result<net::Version> ResolveTagOrTime(net::Tier& tier, const format::VersionName
 
 Result<std::optional<Snapshot>> Table::Head() {
   const Result<net::HeadReply> reply = tier_.Latest(name_, std::nullopt, {After(kHeadPatience)});
-  if (IsNoSuchTable(reply.status())) return std::nullopt;
+  std::optional<net::Version> last;
+  if (!reply.ok() && reply.error().reason == net::reason::kTableDropped) {
+    LACUNA_ASSIGN(const auto newest, tier_.History(name_, {.limit = 1}, {After(kHeadPatience)}));
+    if (!newest.front().dropped) return Head();
+    last = newest.front();
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    dropped_ = last;
+  }
+  if (last || IsNoSuchTable(reply.status())) return std::nullopt;
   LACUNA_TRY(reply);
   LACUNA_ASSIGN(Snapshot head, Open(reply->head));
   return head;
+}
+
+std::optional<net::Version> Table::dropped() const {
+  const std::scoped_lock lock(mutex_);
+  return dropped_;
 }
 
 Result<net::Version> Table::Resolve(std::string_view version) {
@@ -78,6 +97,10 @@ Result<Snapshot> Table::Open(std::string_view version) {
 }
 
 Result<Snapshot> Table::Open(const net::Version& version) {
+  if (version.dropped) {
+    return Fail(Code::kStale, "version_expired", "{}@{} is of a table that has been dropped", name_,
+                version.token.number);
+  }
   if (version.expired) {
     return Fail(Code::kStale, "version_expired",
                 "{}@{} has expired; `lacuna log {}` shows the versions that remain", name_,

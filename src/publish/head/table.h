@@ -35,8 +35,10 @@ class Table : public format::PageSource {
   // The name in this process's certificate.
   const std::string& publisher() const { return publisher_; }
 
-  // Empty if there is no such table yet.
+  // Empty if there is no such table yet, or it has been dropped.
   Result<std::optional<Snapshot>> Head();
+  // If the last Head() found the table dropped, its last version.
+  std::optional<net::Version> dropped() const;
   // `version` is a token, TABLE@NUMBER or NUMBER, or is empty for the latest.
   Result<net::Version> Resolve(std::string_view version);
   // Fails with kStale if the version has expired.
@@ -56,7 +58,8 @@ class Table : public format::PageSource {
   net::Tier& tier_;
   const std::string name_;
   const std::string publisher_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::optional<net::Version> dropped_;
   std::unordered_map<Digest, format::PagePtr> pages_;
   size_t page_bytes_ = 0;
 };

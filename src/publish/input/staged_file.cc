@@ -12,7 +12,14 @@ namespace {
 
 constexpr std::string_view kMagic = "LCNSTG01";
 
-enum class Record : uint8_t { kTable = 1, kSchema = 2, kFile = 3, kEnd = 4, kSortedFile = 5 };
+enum class Record : uint8_t {
+  kTable = 1,
+  kSchema = 2,
+  kFile = 3,
+  kEnd = 4,
+  kSortedFile = 5,
+  kOption = 6
+};
 
 std::string Frame(Record kind, std::string_view payload) {
   ByteWriter out;
@@ -76,11 +83,20 @@ class Decoder {
       case Record::kFile:
       case Record::kSortedFile:
         return TakeFile(kind, payload);
+      case Record::kOption:
+        return TakeOption(payload);
       case Record::kEnd:
         list_.complete = true;
         return true;
     }
     return false;
+  }
+
+  bool TakeOption(std::string_view payload) {
+    ByteReader in(payload);
+    StagedOption& option = list_.options.emplace_back();
+    for (std::string* text : {&option.name, &option.value, &option.detail}) *text = in.String();
+    return in.done();
   }
 
   bool TakeSchema(std::string_view payload) {
@@ -135,6 +151,12 @@ std::string StagedListEncoder::Add(const StagedFile& file) {
   const bool first = schemas_written_.insert(file.schema->digest).second;
   return (first ? Frame(Record::kSchema, EncodeColumns(file.schema->columns)) : "") +
          Frame(file.order.keys.empty() ? Record::kFile : Record::kSortedFile, EncodeFile(file));
+}
+
+std::string StagedListEncoder::Add(const StagedOption& option) {
+  ByteWriter out;
+  for (const std::string* text : {&option.name, &option.value, &option.detail}) out.String(*text);
+  return Frame(Record::kOption, out.view());
 }
 
 std::string StagedListEncoder::End() { return Frame(Record::kEnd, ""); }

@@ -50,11 +50,20 @@ struct StagedFile {
   const Digest& published_id() const { return order.keys.empty() ? entry.id : unsorted_id; }
 };
 
-// A list is Begin(), then Add() for each file, then End(). Not thread-safe.
+// See publish/staged_options.h.
+struct StagedOption {
+  std::string name;
+  std::string value;
+  std::string detail;
+};
+using StagedOptions = std::vector<StagedOption>;
+
+// A list is Begin(), then Add() for each file and option, then End(). Not thread-safe.
 class StagedListEncoder {
  public:
   static std::string Begin(std::string_view table);
   std::string Add(const StagedFile& file);
+  static std::string Add(const StagedOption& option);
   static std::string End();
 
  private:
@@ -64,6 +73,7 @@ class StagedListEncoder {
 struct StagedList {
   std::string table;
   std::vector<StagedFile> files;
+  StagedOptions options;
   size_t good_bytes = 0;  // up to the first record that is cut short or damaged
   bool complete = false;
 };

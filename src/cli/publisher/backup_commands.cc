@@ -1,0 +1,80 @@
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/publisher/catalog_commands.h"
+#include "cli/publisher/output.h"
+#include "publish/backup/backup.h"
+
+namespace lacuna::cli {
+namespace {
+
+struct BackupArguments : TableArguments {
+  publish::BackupRequest request;
+};
+
+Status FoldTables(std::vector<std::string>& tables) {
+  for (std::string& table : tables) {
+    table = format::FoldCase(table);
+    LACUNA_TRY(format::CheckTableName(table));
+  }
+  return {};
+}
+
+Status Report(Session& session, const std::vector<publish::BackupTally>& tallies, bool json) {
+  Json list = Json::array();
+  for (const publish::BackupTally& tally : tallies) {
+    list.push_back({{"table", tally.head.table},
+                    {"token", tally.head.ToString()},
+                    {"versions", tally.versions},
+                    {"files_copied", tally.files_copied},
+                    {"bytes_copied", tally.bytes_copied}});
+    if (json) continue;
+    session.Tell(std::format("{} has {}; copied {} ({})", tally.head.table,
+                             Count(tally.versions, "version"), Count(tally.files_copied, "file"),
+                             FormatSize(tally.bytes_copied)));
+    LACUNA_TRY(session.Print(tally.head.ToString()));
+  }
+  if (tallies.empty()) session.Tell("there are no tables");
+  return json ? session.Print(JsonText(list)) : Status();
+}
+
+Status RunBackup(Session& session, BackupArguments& arguments) {
+  LACUNA_TRY(FoldTables(arguments.request.tables));
+  LACUNA_ASSIGN(const auto tallies,
+                publish::Backup(session.table().tier(), arguments.request, session.workspace()));
+  return Report(session, tallies, arguments.json);
+}
+
+Status RunRestore(Session& session, BackupArguments& arguments) {
+  publish::BackupRequest& request = arguments.request;
+  LACUNA_TRY(FoldTables(request.tables));
+  LACUNA_ASSIGN(const auto tallies, publish::Restore(session.table().tier(), request.folder,
+                                                     request.tables, session.workspace()));
+  return Report(session, tallies, arguments.json);
+}
+
+}  // namespace
+
+void AddBackupCommands(CLI::App& app) {
+  auto arguments = std::make_shared<BackupArguments>();
+  publish::BackupRequest& request = arguments->request;
+  CLI::App& backup = AddTierCommand(
+      app, "backup", "Copy tables, with their history, to a folder; print their tokens",
+      "lacuna backup /mnt/backup\nlacuna backup /mnt/backup trades quotes --prune", *arguments,
+      [arguments](Session& session) { return RunBackup(session, *arguments); });
+  backup.add_flag("--prune", request.prune, "Let go of the versions that have expired on the tier");
+  backup.add_flag("--verify", request.verify,
+                  "Reread the folder's files, and replace damaged ones");
+  CLI::App& restore = AddTierCommand(
+      app, "restore", "Put a backup's tables onto a tier that lacks them, under the same tokens",
+      "lacuna restore /mnt/backup\nlacuna restore /mnt/backup trades", *arguments,
+      [arguments](Session& session) { return RunRestore(session, *arguments); });
+  for (CLI::App* command : {&backup, &restore}) {
+    command->add_option("DIR", request.folder, "The backup's folder")
+        ->required()
+        ->check(NotEmpty());
+    command->add_option("TABLE", request.tables, "Only these (default: all)");
+    AddJobsSetting(*command, *arguments);
+  }
+}
+
+}  // namespace lacuna::cli

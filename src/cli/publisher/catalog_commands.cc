@@ -1,0 +1,215 @@
+#include "cli/publisher/catalog_commands.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/publisher/output.h"
+#include "publish/commit_lists.h"
+
+namespace lacuna::cli {
+namespace {
+
+using publish::Outcome;
+
+constexpr auto kHeadPatience = std::chrono::seconds(5);
+
+struct CommitArguments : TableArguments {
+  publish::CommitListsRequest request;
+};
+
+struct TagArguments : TableArguments {
+  std::string name;
+  std::vector<std::string> versions;
+  bool remove = false;
+};
+
+struct DropArguments : TableArguments {
+  Duration grace = std::chrono::days(7);
+  bool force = false;
+  bool undo = false;
+};
+
+Status PrintOutcomes(Session& session, std::span<const Outcome> outcomes, bool json) {
+  Json list = Json::array();
+  std::string lines;
+  for (const Outcome& outcome : outcomes) {
+    const format::Token& token = outcome.version.token;
+    if (outcome.kind == Outcome::Kind::kRepeated) {
+      session.Tell(std::format("an earlier attempt already made {}@{}", token.table, token.number));
+    } else if (outcome.kind == Outcome::Kind::kUnchanged) {
+      session.Tell(std::format("{} already has this change, so it got no version", token.table));
+    }
+    list.push_back(OutcomeJson(outcome));
+    lines += (lines.empty() ? "" : "\n") + token.ToString();
+  }
+  return session.Print(json ? JsonText(list) : lines);
+}
+
+Status RunCommit(Session& session, CommitArguments& arguments) {
+  arguments.request.publisher = session.table().publisher();
+  return publish::CommitLists(session.table().tier(), arguments.request, session.workspace(),
+                              [&](std::span<const Outcome> outcomes) {
+                                return PrintOutcomes(session, outcomes, arguments.json);
+                              });
+}
+
+Json TagJson(const net::Tag& tag) {
+  Json versions = Json::object();
+  for (const format::Token& token : tag.versions) versions[token.table] = token.ToString();
+  return {{"name", tag.name},
+          {"versions", versions},
+          {"time", FormatWallMicros(tag.time_ms * 1000)},
+          {"publisher", tag.publisher}};
+}
+
+Status RunTag(Session& session, const TagArguments& arguments) {
+  if (!arguments.remove && arguments.versions.empty()) throw CLI::RequiredError("TABLE");
+  net::Tier& tier = session.table().tier();
+  net::TagRequest request{.name = format::FoldCase(arguments.name), .id = publish::NewCommitId()};
+  LACUNA_TRY(format::CheckTagName(request.name));
+  for (const std::string& text : arguments.versions) {
+    const std::string table = format::FoldCase(text.substr(0, text.find('@')));
+    LACUNA_TRY(format::CheckTableName(table));
+    request.tables.push_back({table});
+    if (text.size() == table.size()) continue;
+    LACUNA_ASSIGN(const net::Version version, publish::Table(tier, table, "").Resolve(text));
+    request.tables.back().number = version.token.number;
+  }
+  LACUNA_ASSIGN(const net::Tag tag, tier.SetTag(request));
+  if (arguments.remove)
+    session.Tell(std::format("removed the tag {}; these can now expire", tag.name));
+  if (arguments.json) return session.Print(JsonText(TagJson(tag)));
+  for (const format::Token& token : tag.versions) LACUNA_TRY(session.Print(token.ToString()));
+  return {};
+}
+
+Status RunTags(Session& session, const TableArguments& arguments) {
+  LACUNA_ASSIGN(const net::TagList list, session.table().tier().Tags());
+  Json json = Json::array();
+  std::vector<std::vector<std::string>> rows = {{"TAG", "TIME", "PUBLISHER", "VERSIONS"}};
+  for (const net::Tag& tag : list.tags) {
+    std::string versions;
+    for (const format::Token& token : tag.versions) {
+      versions += std::format("{}{}@{}", versions.empty() ? "" : " ", token.table, token.number);
+    }
+    json.push_back(TagJson(tag));
+    rows.push_back({tag.name, FormatWallMicros(tag.time_ms * 1000), tag.publisher, versions});
+  }
+  if (arguments.json) return session.Print(JsonText(json));
+  if (!list.tags.empty()) return session.Print(LayOut(rows, "llll"));
+  session.Tell("there are no tags yet; make one with `lacuna tag NAME TABLE...`");
+  return {};
+}
+
+// The last version of the table that was most lately dropped under this name.
+Result<uint64_t> LastDropped(publish::Table& table, uint64_t head) {
+  uint64_t low = 0;
+  for (uint64_t high = head; low < high;) {
+    const uint64_t middle = high - ((high - low) / 2);
+    LACUNA_ASSIGN(const net::Version version, table.tier().Resolve(table.name(), middle));
+    if (version.dropped) {
+      low = middle;
+    } else {
+      high = middle - 1;
+    }
+  }
+  if (low > 0) return low;
+  return Fail(Code::kInvalid, "not_dropped", "table {} has not been dropped", table.name());
+}
+
+std::string DropOutcome(const net::DropReply& reply, bool undo) {
+  const format::Token& last = reply.last.token;
+  if (undo && reply.followed) {
+    return std::format(
+        "the versions of the dropped {0} are back, but the name has had commits since; to make "
+        "them "
+        "the latest, run `lacuna rollback {0} {1}`",
+        last.table, last.number);
+  }
+  if (undo) return std::format("{} is back", last.table);
+  if (reply.ends_ms <= WallMicros() / 1000) return std::format("dropped {} for good", last.table);
+  return std::format("dropped {0}; until {1}, `lacuna drop {0} --undo` brings it back", last.table,
+                     FormatWallMicros(reply.ends_ms * 1000));
+}
+
+Status RunDrop(Session& session, const DropArguments& arguments) {
+  publish::Table& table = session.table();
+  const auto newest = table.tier().History(table.name(), {.limit = 1}, {After(kHeadPatience)});
+  if (!newest)
+    return newest.error().code == Code::kNotFound ? table.Resolve("").status() : newest.status();
+  net::DropRequest request{.number = newest->front().token.number,
+                           .grace_s = static_cast<uint64_t>(
+                               std::chrono::ceil<std::chrono::seconds>(arguments.grace).count()),
+                           .force = arguments.force,
+                           .undo = arguments.undo};
+  if (arguments.undo) {
+    LACUNA_ASSIGN(request.number, LastDropped(table, request.number));
+  }
+  LACUNA_ASSIGN(const net::DropReply reply, table.tier().Drop(table.name(), request));
+  session.Tell(DropOutcome(reply, arguments.undo));
+  if (!arguments.json) return session.Print(reply.last.token.ToString());
+  Json result = VersionJson(reply.last);
+  if (!arguments.undo) result["grace_ends"] = FormatWallMicros(reply.ends_ms * 1000);
+  return session.Print(JsonText(result));
+}
+
+void AddCommit(CLI::App& app) {
+  auto arguments = std::make_shared<CommitArguments>();
+  CLI::App& command = AddTierCommand(
+      app, "commit", "Commit staged lists, of one table or several, as one; print the tokens",
+      "lacuna publish trades trades-09.parquet --stage trades.staged\n"
+      "lacuna publish quotes quotes-09.parquet --stage quotes.staged\n"
+      "lacuna commit trades.staged quotes.staged",
+      *arguments, [arguments](Session& session) { return RunCommit(session, *arguments); });
+  command.add_option("LIST", arguments->request.lists, "Lists that `publish --stage` wrote")
+      ->required();
+  AddIdOption(command, arguments->request.commit_id);
+  AddJobsSetting(command, *arguments);
+  AddTempDirSetting(command, *arguments);
+  AddSortMemorySetting(command, *arguments);
+  AddStateDirSetting(command, *arguments);
+}
+
+void AddTags(CLI::App& app) {
+  auto arguments = std::make_shared<TagArguments>();
+  CLI::App& command = AddTierCommand(
+      app, "tag", "Name versions of tables together, and keep them from expiry",
+      "lacuna tag eod-0105 trades quotes\nlacuna tag audited trades@41 "
+      "quotes@2027-01-05T17:00:00Z\n"
+      "lacuna tag eod-0105 --remove",
+      *arguments, [arguments](Session& session) { return RunTag(session, *arguments); });
+  command.add_option("NAME", arguments->name, "A letter, then letters, digits, _ . or -")
+      ->required();
+  CLI::Option* tables = command.add_option("TABLE", arguments->versions,
+                                           "A table for its latest version, or a version");
+  command
+      .add_flag("--remove", arguments->remove, "Let its versions expire. The name is not reused.")
+      ->excludes(tables);
+  AddTierCommand(app, "tags", "List the tags", "lacuna tags", *arguments,
+                 [arguments](Session& session) { return RunTags(session, *arguments); });
+}
+
+void AddDrop(CLI::App& app) {
+  auto arguments = std::make_shared<DropArguments>();
+  CLI::App& command = AddTableCommand(
+      app, "drop", "Drop a table, and free its space after a grace; print its last token",
+      "lacuna drop ticks\nlacuna drop ticks --undo\nlacuna drop scratch --grace 0", *arguments,
+      [arguments](Session& session) { return RunDrop(session, *arguments); });
+  CLI::Option* grace = DurationOption(command, "--grace", arguments->grace,
+                                      "How long it can be brought back (default: 7d)");
+  CLI::Option* force = command.add_flag("--force", arguments->force,
+                                        "Even if it has versions that are tagged or kept");
+  command.add_flag("--undo", arguments->undo, "Bring it back")->excludes(grace, force);
+}
+
+}  // namespace
+
+void AddCatalogCommands(CLI::App& app) {
+  AddCommit(app);
+  AddTags(app);
+  AddDrop(app);
+}
+
+}  // namespace lacuna::cli

@@ -1,0 +1,164 @@
+#include "publish/backup/backup.h"
+
+#include <algorithm>
+#include <atomic>
+#include <set>
+
+#include "base/parallel.h"
+#include "format/file_check.h"
+#include "publish/head/download.h"
+
+namespace lacuna::publish {
+namespace {
+
+constexpr auto kHeadPatience = std::chrono::seconds(10);
+// A version that expires while it is being copied takes its blobs with it.
+constexpr int kAttemptsMax = 3;
+
+bool IsSound(const Path& path, const Digest& id, bool verify) {
+  const auto file = PosixFileSystem().Open(path, OpenMode::kRead);
+  if (!file || !verify) return file.ok();
+  const auto bytes = format::ByteSource::Of(**file);
+  return bytes && format::CheckFile(*bytes, id);
+}
+
+class Backer {
+ public:
+  Backer(net::Tier& tier, const BackupFolder& folder, const BackupRequest& request,
+         const Workspace& workspace)
+      : tier_(tier), folder_(folder), request_(request), workspace_(workspace) {}
+
+  Result<std::vector<BackupTally>> Run() {
+    LACUNA_ASSIGN(BackupIndex index, folder_.ReadIndex());
+    LACUNA_ASSIGN(const std::vector<format::Token> heads, Heads());
+    std::vector<BackupTally> tallies;
+    std::map<std::string, Blobs> needed;
+    for (const format::Token& head : heads) {
+      std::vector<net::Version>& versions = index.tables[head.table];
+      LACUNA_ASSIGN(versions, History(head, versions));
+      LACUNA_ASSIGN(tallies.emplace_back(), Copy(versions, needed[head.table]));
+    }
+    LACUNA_TRY(UpdateTags(needed, index));
+    LACUNA_TRY(folder_.WriteIndex(index));
+    for (const auto& [table, blobs] : needed) {
+      if (request_.prune) LACUNA_TRY(folder_.Prune(table, blobs));
+    }
+    return tallies;
+  }
+
+ private:
+  Result<std::vector<format::Token>> Heads() {
+    net::HeadsRequest request{.all = request_.tables.empty()};
+    for (const std::string& table : std::set(request_.tables.begin(), request_.tables.end())) {
+      request.tables.push_back({table});
+    }
+    LACUNA_ASSIGN(const net::HeadsReply reply, tier_.Heads(request, {After(kHeadPatience)}));
+    std::vector<format::Token> heads;
+    for (const net::HeadsReply::Found& found : reply.tables) {
+      if (!found.version) return Table(tier_, found.table, "").Resolve("").error();
+      heads.push_back(found.version->token);
+    }
+    if (!request.all) return heads;
+    // A table that is stopped is left out of every list, which must not pass for a whole backup.
+    LACUNA_ASSIGN(const net::ClusterStatus status, tier_.GetClusterStatus());
+    for (const net::OriginStatus& origin : status.origins) {
+      if (origin.conflicts.empty()) continue;
+      return Fail(Code::kConflict, net::reason::kTableConflict,
+                  "a table is stopped, as `lacuna cluster status` shows; name the others to back "
+                  "them up without it");
+    }
+    return heads;
+  }
+
+  Result<std::vector<net::Version>> History(const format::Token& head,
+                                            const std::vector<net::Version>& earlier) {
+    LACUNA_ASSIGN(std::vector<net::Version> versions,
+                  tier_.History(head.table, {head.number, head.number}));
+    std::ranges::reverse(versions);
+    if (earlier.size() > versions.size() ||
+        (!earlier.empty() && earlier.back().token != versions[earlier.size() - 1].token)) {
+      return Fail(
+          Code::kConflict, "other_history",
+          "{} has {}, which the tier lacks, so nothing was changed; back up to a new folder",
+          request_.folder.string(), earlier.back().token.ToString());
+    }
+    if (versions.back().expired) {
+      return Fail(Code::kMissing, net::reason::kNotHere, "{} expired as the backup began",
+                  head.ToString());
+    }
+    for (size_t i = 0; i < earlier.size() && !request_.prune; ++i) {
+      if (!earlier[i].expired) versions[i].expired = versions[i].dropped = false;
+    }
+    return versions;
+  }
+
+  Result<BackupTally> Copy(const std::vector<net::Version>& versions, Blobs& blobs) {
+    BackupTally tally{.head = versions.back().token};
+    Table table(tier_, tally.head.table, "");
+    const auto fetch_pages = [&](std::span<const Digest> ids) {
+      std::vector<net::BlobId> pages;
+      for (const Digest& id : ids) pages.push_back({net::BlobKind::kPage, id});
+      return tier_.GetMetadata(table.name(), pages, [&](size_t i, const std::string& bytes) {
+        return folder_.WriteBlob(table.name(), pages[i],
+                                 [&](File& out) { return out.Write(0, bytes); });
+      });
+    };
+    LACUNA_ASSIGN(blobs, folder_.Walk(versions, fetch_pages));
+    std::atomic<uint64_t> files = 0;
+    std::atomic<uint64_t> bytes = 0;
+    LACUNA_TRY(ParallelFor(blobs.files.size(), workspace_.jobs, [&](size_t i) -> Status {
+      const net::BlobId blob{net::BlobKind::kFile, blobs.files[i]};
+      if (IsSound(folder_.PathOf(table.name(), blob), blob.digest, request_.verify)) return {};
+      const format::FileEntry entry{.id = blob.digest};
+      LACUNA_ASSIGN(const auto footers, table.Footers({&entry, 1}));
+      ++files;
+      bytes += footers.front()->footer_offset() + footers.front()->bytes().size();
+      return folder_.WriteBlob(table.name(), blob,
+                               [&](File& out) { return Download(table, footers.front(), out); });
+    }));
+    tally.versions = std::ranges::count(versions, false, &net::Version::expired);
+    tally.files_copied = files;
+    tally.bytes_copied = bytes;
+    return tally;
+  }
+
+  // The tier's word holds for the tables that were just copied. A tag keeps what it has of others.
+  Status UpdateTags(const std::map<std::string, Blobs>& copied, BackupIndex& index) {
+    for (auto& [name, tag] : index.tags) {
+      std::erase_if(tag.versions, [&](const auto& token) { return copied.contains(token.table); });
+    }
+    LACUNA_ASSIGN(const net::TagList tags, tier_.Tags());
+    for (const net::Tag& tag : tags.tags) {
+      const auto is_later = [&](const format::Token& token) {
+        return copied.contains(token.table) && token.number > index.tables[token.table].size();
+      };
+      if (std::ranges::any_of(tag.versions, is_later)) continue;
+      net::Tag& ours = index.tags[tag.name];
+      ours = {tag.name, ours.versions, tag.time_ms, tag.publisher};
+      std::ranges::copy_if(tag.versions, std::back_inserter(ours.versions),
+                           [&](const auto& token) { return copied.contains(token.table); });
+    }
+    std::erase_if(index.tags, [](const auto& tag) { return tag.second.versions.empty(); });
+    return {};
+  }
+
+  net::Tier& tier_;
+  const BackupFolder& folder_;
+  const BackupRequest& request_;
+  const Workspace& workspace_;
+};
+
+}  // namespace
+
+Result<std::vector<BackupTally>> Backup(net::Tier& tier, const BackupRequest& request,
+                                        const Workspace& workspace) {
+  LACUNA_ASSIGN(const BackupFolder folder, BackupFolder::OpenToWrite(request.folder));
+  for (int attempt = 1;; ++attempt) {
+    auto tallies = Backer(tier, folder, request, workspace).Run();
+    if (tallies || tallies.error().reason != net::reason::kNotHere || attempt == kAttemptsMax) {
+      return tallies;
+    }
+  }
+}
+
+}  // namespace lacuna::publish

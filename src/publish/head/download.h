@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/file.h"
+#include "base/result.h"
+#include "format/footer.h"
+#include "publish/head/table.h"
+
+namespace lacuna::publish {
+
+// Writes a sealed file to `out`, which must be empty, and checks every byte of it.
+Status Download(Table& table, const format::FooterPtr& footer, File& out);
+
+}  // namespace lacuna::publish

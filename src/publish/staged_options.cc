@@ -1,0 +1,98 @@
+#include "publish/staged_options.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/text.h"
+
+namespace lacuna::publish {
+namespace {
+
+template <typename Field>
+using Named = std::pair<std::string_view, Field PublishRequest::*>;
+
+constexpr auto kFlags = std::to_array<Named<bool>>({
+    {"replace-all", &PublishRequest::replace_all},
+    {"split-compacted", &PublishRequest::split_compacted},
+    {"allow-duplicates", &PublishRequest::allow_duplicates},
+});
+constexpr auto kTexts = std::to_array<Named<std::string>>({
+    {"based-on", &PublishRequest::based_on},
+    {"if-latest", &PublishRequest::if_latest},
+    {"delete-where", &PublishRequest::delete_where},
+});
+
+Status Agree(const StagedOption& option, const std::string& given, std::string& value) {
+  if (value.empty()) value = given;
+  if (value == given) return {};
+  return Fail(Code::kInvalid, "bad_staged_list", "it has --{} {}, and another has {}", option.name,
+              Printable(given), Printable(value));
+}
+
+template <typename Item>
+void AddOnce(std::vector<Item>& items, const Item& item) {
+  if (std::ranges::count(items, item) == 0) items.push_back(item);
+}
+
+Status AddOption(const StagedOption& option, PublishRequest& request) {
+  for (const auto& [name, field] : kFlags) {
+    if (option.name != name) continue;
+    request.*field = true;
+    return {};
+  }
+  for (const auto& [name, field] : kTexts) {
+    if (option.name == name) return Agree(option, option.value, request.*field);
+  }
+  if (option.name == "remove") {
+    request.resolved_removals.emplace(option.value, Digest::FromHex(option.detail));
+  } else if (option.name == "drop-column") {
+    AddOnce(request.columns.drop, option.value);
+  } else if (option.name == "add-column") {
+    AddOnce(request.columns.add, option.value);
+  } else if (option.name == "rename-column") {
+    AddOnce(request.columns.rename, {option.value, option.detail});
+  } else if (option.name == "partition-type") {
+    return Agree(option, option.detail, request.partition_types[option.value]);
+  } else {
+    return Fail(Code::kInvalid, "unknown_format",
+                "it has --{}, which this release lacks; upgrade it", Printable(option.name));
+  }
+  return {};
+}
+
+}  // namespace
+
+StagedOptions OptionsOf(const PublishRequest& request) {
+  StagedOptions options;
+  for (const auto& [name, field] : kFlags) {
+    if (request.*field) options.push_back({std::string(name)});
+  }
+  for (const auto& [name, field] : kTexts) {
+    if (!(request.*field).empty()) options.push_back({std::string(name), request.*field});
+  }
+  for (const auto& [name, id] : request.resolved_removals) {
+    options.push_back({"remove", name, id ? id->Hex() : ""});
+  }
+  for (const std::string& name : request.columns.drop) options.push_back({"drop-column", name});
+  for (const std::string& name : request.columns.add) options.push_back({"add-column", name});
+  for (const auto& [from, to] : request.columns.rename)
+    options.push_back({"rename-column", from, to});
+  for (const auto& [name, type] : request.partition_types) {
+    options.push_back({"partition-type", name, type});
+  }
+  return options;
+}
+
+Status AddOptions(const StagedOptions& options, PublishRequest& request) {
+  for (const StagedOption& option : options) LACUNA_TRY(AddOption(option, request));
+  const bool removes = !request.remove.empty() || !request.resolved_removals.empty();
+  const bool deletes = !request.delete_where.empty();
+  if (options.empty() ||
+      ((removes ? 1 : 0) + (deletes ? 1 : 0) + (request.replace_all ? 1 : 0) <= 1)) {
+    return {};
+  }
+  return Fail(Code::kInvalid, "bad_staged_list",
+              "one table's change can have only one of --remove, --delete-where and --replace-all");
+}
+
+}  // namespace lacuna::publish

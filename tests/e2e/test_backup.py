@@ -1,0 +1,181 @@
+"""A backup to a folder, and its restore onto an empty tier."""
+
+import itertools
+
+import pytest
+from publishing import heads, listing, refusal, values, write
+from step_relay import held_at_step
+from tier_support import replace_catalog, start_all, wait_for_head
+
+from harness.commits import Committer
+from harness.tier import holders
+from harness.tokens import number_of
+
+EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "my backup"
+
+
+@pytest.fixture
+def append(tmp_path):
+    def append(cluster, table, value, *flags):
+        path = write(tmp_path / table / f"{value}.parquet", x=[value] * 100)
+        return cluster.publish(table, path, *flags)
+
+    return append
+
+
+def lose_tier(cluster):
+    for origin in cluster.origins:
+        origin.destroy()
+    replace_catalog(cluster)
+    start_all(cluster.origins)
+
+
+def copied(cluster, *arguments):
+    return {each["table"]: each["files_copied"] for each in listing(cluster, *arguments)}
+
+
+def distinct(cluster, table, **options):
+    return values(cluster, table, "DISTINCT x", **options)
+
+
+def test_a_restored_tier_has_the_same_tokens_for_hosts_with_old_mirrors(
+    make_cluster, append, folder
+):
+    cluster = make_cluster(origins=3)
+    append(cluster, "a", 1, "--id=first")
+    append(cluster, "a", 2, "--replace-all")
+    append(cluster, "a", 3, "--replace-all")
+    append(cluster, "b", 1)
+    cluster.run("tag", "eod", "a@2", "b")
+    cluster.run("keep", "a", 3)
+    cluster.run("expire", "a", *EXPIRE_ALL)
+    committer = Committer(cluster)
+    for _ in range(80):  # More than etcd keeps.
+        committer.commit("long")
+    assert copied(cluster, "backup", folder) == {"a": 2, "b": 1, "long": 0}
+    append(cluster, "a", 4)
+    assert copied(cluster, "backup", folder) == {"a": 1, "b": 0, "long": 0}
+    assert distinct(cluster, "a") == [3, 4]
+
+    def everything():
+        logs = [listing(cluster, "log", table, "--all") for table in heads(cluster)]
+        return logs, listing(cluster, "tags")
+
+    before, tokens = everything(), heads(cluster)
+    lose_tier(cluster)
+    assert cluster.run("restore", folder).stdout.split() == list(tokens.values())
+    assert everything() == before
+    assert {len(names) for names in holders(cluster.origins).values()} == {3}
+    reply = cluster.host.query("SELECT sum(x) FROM a")
+    assert reply["versions"] == {"a": tokens["a"]} and reply["stats"]["bytes_fetched"] == 0
+    assert distinct(cluster, "a", at="a@eod") == [2]
+    assert number_of(append(cluster, "a", 1, "--id=first")) == 1
+
+    cluster.origin.destroy()
+    replace_catalog(cluster)
+    cluster.origin.start()
+    wait_for_head(cluster, tokens["long"])
+    assert everything() == before
+    assert number_of(append(cluster, "a", 5)) == 5 and distinct(cluster, "a") == [3, 4, 5]
+    assert copied(cluster, "restore", folder) == {"a": 0, "b": 0, "long": 0}
+    assert copied(cluster, "backup", folder)["a"] == 1
+
+
+def test_a_host_that_saw_more_than_the_backup_refuses_until_told(cluster, append, folder):
+    append(cluster, "t", 1)
+    cluster.run("backup", folder)
+    append(cluster, "t", 2)
+    assert distinct(cluster, "t") == [1, 2]
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    assert cluster.host.query("FROM t")["reason"] == "head_behind"
+    cluster.host.run("accept-history", "t")
+    assert distinct(cluster, "t") == [1]
+
+
+def test_a_backup_loses_nothing_unless_it_is_pruned(cluster, append, folder, tmp_path):
+    append(cluster, "t", 1)
+    append(cluster, "dropped", 1)
+    cluster.run("backup", folder)
+    append(cluster, "t", 2, "--replace-all")
+    cluster.run("expire", "t", *EXPIRE_ALL)
+    cluster.run("drop", "dropped", "--grace=0")
+    cluster.run("backup", folder)
+    assert "has dropped a table" in refusal(cluster, "restore", folder)
+
+    lose_tier(cluster)
+    append(cluster, "t", 9)
+    index = (folder / "backup.index").read_bytes()
+    assert "new folder" in refusal(cluster, "backup", folder)
+    assert "another table t" in refusal(cluster, "restore", folder)
+    assert (folder / "backup.index").read_bytes() == index
+    cluster.run("restore", folder, "dropped")
+    assert distinct(cluster, "dropped") == [1]
+
+    lose_tier(cluster)
+    cluster.run("restore", folder, "T")
+    assert list(heads(cluster)) == ["t"] and distinct(cluster, "t", at="t@1") == [1]
+    cluster.run("expire", "t", *EXPIRE_ALL)
+    cluster.run("backup", folder, "--prune")
+    assert [len(list(folder.glob(f"blobs/{each}/*.file"))) for each in ("t", "dropped")] == [1, 1]
+
+
+def test_damage_is_named_and_mended(cluster, append, folder):
+    token = append(cluster, "t", 1)
+    cluster.run("backup", folder)
+    (file,) = folder.glob("blobs/t/*.file")
+    sound = {path: path.read_bytes() for path in (file, *folder.glob("blobs/t/*.page"))}
+
+    def spoil(path):
+        data = bytearray(path.read_bytes())
+        data[20] ^= 1
+        path.write_bytes(data)
+
+    for path in sound:
+        spoil(path)
+    assert copied(cluster, "backup", folder, "--verify") == {"t": 1}
+    assert {path: path.read_bytes() for path in sound} == sound
+    lose_tier(cluster)
+    for path in (*sound, folder / "backup.index"):
+        spoil(path)
+        assert path.name in refusal(cluster, "restore", folder)
+        spoil(path)
+        lose_tier(cluster)
+    assert cluster.run("restore", folder).stdout.strip() == token
+
+
+def test_bad_folders_and_tables_are_refused(shared_cluster, folder, tmp_path):
+    (tmp_path / "notes.txt").write_text("mine")
+    assert "other things" in refusal(shared_cluster, "backup", tmp_path)
+    assert "no finished backup" in refusal(shared_cluster, "restore", tmp_path)
+    assert "no table 'absent'" in refusal(shared_cluster, "backup", folder, "absent")
+    shared_cluster.run("backup", folder)
+    assert "no table 'absent'" in refusal(shared_cluster, "restore", folder, "absent")
+
+
+def test_a_killed_backup_leaves_the_one_before_and_a_killed_restore_all_or_nothing(
+    cluster, append, folder
+):
+    tokens = {table: append(cluster, table, 1) for table in "ab"}
+    cluster.run("backup", folder)
+    index = (folder / "backup.index").read_bytes()
+    tokens["a"] = append(cluster, "a", 2)
+    for step in itertools.count(1, 4):
+        with held_at_step(cluster, step, "backup", folder, "--jobs=1") as process:
+            process.kill()
+        if not process.held:
+            break
+        assert (folder / "backup.index").read_bytes() == index
+    lose_tier(cluster)
+    for step in itertools.count(1, 2):
+        with held_at_step(cluster, step, "restore", folder, "--jobs=1") as process:
+            process.kill()
+        assert heads(cluster) in ({}, tokens)
+        if not process.held:
+            break
+    assert heads(cluster) == tokens and distinct(cluster, "a") == [1, 2]
