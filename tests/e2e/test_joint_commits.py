@@ -104,7 +104,7 @@ def test_it_needs_the_right_to_publish_each_table(shared_cluster, tmp_path):
     cluster = shared_cluster
     lists = [stage(cluster, tmp_path, table, 1) for table in ("mine", "theirs")]
     tokens = commit(cluster, *lists)
-    authority = f"--authority={cluster.directory / 'ca'}"
+    authority = f"--authority={cluster.directory / 'authority'}"
     for name, grants in (("writer", ["--read=theirs"]), ("outsider", ["--read=mine"])):
         issue = ("cert", "issue", name, "--role=publisher", "--publish=mine", *grants)
         run(*issue, authority, cwd=tmp_path)
