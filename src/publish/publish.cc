@@ -130,12 +130,39 @@ class Publication {
     return std::move(arrivals.files);
   }
 
+  // For --spread, before StageInputs. The spread ends with the publication, unless it is left open.
+  Status StartSpreading() {
+    if (!request_.spread) return {};
+    Spreader::Replaced replaced{.all = change_.replace_all};
+    const std::vector<std::string> names(removed_.begin(), removed_.end());
+    LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
+    for (const auto& named : found) {
+      if (named) replaced.files.push_back(named->entry.id);
+    }
+    spreader_.emplace(table_.tier(), table_.name(), std::move(replaced),
+                      [this](const StagedFile& file) { return CheckEarly(file).ok(); });
+    return {};
+  }
+
+  void HoldForFollowers() {
+    if (!spreader_ || request_.hold == Duration::zero()) return;
+    if (const uint64_t late = spreader_->Hold(request_.hold); late > 0) {
+      workspace_.note(std::format("going on, though {} {} still fetching", late,
+                                  late == 1 ? "host is" : "hosts are"));
+    }
+  }
+
+  void LeaveSpreadOpen() {
+    if (spreader_) spreader_->LeaveOpen();
+  }
+
   Status StageInputs(StageOptions options, Problems& problems) {
     format::Root renamed = start_;
     Problems judged_later;
     SchemaChange(renamed, {}).Edit({.rename = change_.columns.rename}, {}, judged_later);
     options.root = &renamed;
     options.order = order_;
+    options.spreader = spreader_ ? &*spreader_ : nullptr;
     LACUNA_ASSIGN(auto files, StageFiles(table_, inputs_, options, workspace_, problems));
     for (StagedFile& file : files) {
       const std::string source = file.source;
@@ -375,6 +402,7 @@ class Publication {
   RowRemover remover_{table_, workspace_};
   SortOrder order_;
   Change change_;
+  std::optional<Spreader> spreader_;
 };
 
 }  // namespace
@@ -403,9 +431,11 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
     // pay for sorting a whole lake again, and an origin then refuses the commit.
     return is_new || !publication.sorts();
   };
+  LACUNA_TRY(publication.StartSpreading());
   Problems bad_files;
   LACUNA_TRY(publication.StageInputs({.should_upload = should_upload, .log = &log}, bad_files));
   LACUNA_TRY(bad_files.ToStatus());
+  publication.HoldForFollowers();
 
   publication.StartWriting();
   std::string id = request.commit_id;
@@ -465,6 +495,7 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   ResumeLog log(workspace, table.name(), publication.PathsDigest());
   // Names and types are judged by the commit, which may remove what is in their way.
   const auto always = [](const StagedFile&) { return true; };
+  LACUNA_TRY(publication.StartSpreading());
   Problems problems;
   LACUNA_TRY(publication.StageInputs({.should_upload = always, .log = &log}, problems));
   LACUNA_TRY(problems.ToStatus());
@@ -473,6 +504,8 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   for (const StagedFile& file : publication.files()) bytes += encoder.Add(file);
   for (const StagedOption& option : publication.Options()) bytes += StagedListEncoder::Add(option);
   LACUNA_TRY(PosixFileSystem().WriteFile(AbsolutePath(list), bytes + StagedListEncoder::End()));
+  publication.HoldForFollowers();
+  publication.LeaveSpreadOpen();
   log.Discard();
   return publication.files().size();
 }

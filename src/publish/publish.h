@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/file.h"
 #include "base/result.h"
 #include "publish/change.h"
@@ -40,8 +41,10 @@ struct PublishRequest {
   std::map<std::string, std::string> partition_types;  // by folded name
   std::string commit_id;                               // empty: one is chosen and remembered
   std::string based_on;                                // a version; see Change
-  std::string if_latest;                               // a version that must still be the head
-  std::map<std::string, std::string> properties;       // see Change
+  bool spread = false;    // Followers may fetch the files before the commit.
+  Duration hold{};        // How long the commit waits for them to.
+  std::string if_latest;  // a version that must still be the head
+  std::map<std::string, std::string> properties;  // see Change
   std::map<std::string, std::string> remarks;
   bool if_absent = false;  // the table must still not exist
   // Completes the change once the files are staged. No file is judged before that.

@@ -194,6 +194,12 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
            "Choose or change the type of a column from folders");
   CLI::Option* dry_run = command.add_flag(
       "--dry-run", arguments.dry_run, "List every bad file and the space needed; change nothing");
+  CLI::Option* spread =
+      command.add_flag("--spread", request.spread,
+                       "Let hosts that follow the table fetch each file before the commit");
+  DurationOption(command, "--hold", request.hold,
+                 "Wait up to this long for those hosts, then commit")
+      ->needs(spread);
   AddValue(command, "--stage", "LIST", arguments.stage,
            "Upload the files and write the change to a list, for `lacuna commit`")
       ->excludes(id, dry_run);

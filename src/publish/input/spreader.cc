@@ -54,8 +54,9 @@ struct Spreader::State {
   uint64_t uploading_bytes = 0;
 };
 
-Spreader::Spreader(net::Tier& tier, std::string table, Replaced replaced)
-    : state_(std::make_unique<State>(tier)) {
+Spreader::Spreader(net::Tier& tier, std::string table, Replaced replaced,
+                   std::function<bool(const StagedFile&)> fits)
+    : fits_(std::move(fits)), state_(std::make_unique<State>(tier)) {
   const bool too_many = replaced.files.size() > net::kSpreadFilesMax;
   if (too_many) replaced.files.clear();
   state_->request = {.table = std::move(table),
@@ -90,11 +91,12 @@ std::shared_ptr<void> Spreader::AwaitUploadTurn(uint64_t bytes, uint64_t total_b
           }};
 }
 
-void Spreader::Add(const format::FileEntry& file) {
+void Spreader::Add(const StagedFile& file) {
+  if (!fits_(file)) return;
   const std::scoped_lock lock(mutex_);
   std::vector<net::SpreadFile>& files = state_->request.news.files;
   if (files.size() == net::kSpreadFilesMax) return;
-  files.push_back({file.id, file.footer_size});
+  files.push_back({file.entry.id, file.entry.footer_size});
   ++state_->revision;
   changed_.notify_all();
 }

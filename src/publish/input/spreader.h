@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <stop_token>
@@ -12,8 +13,8 @@
 
 #include "base/clock.h"
 #include "base/hash.h"
-#include "format/file_entry.h"
 #include "net/tier.h"
+#include "publish/input/staged_file.h"
 
 namespace lacuna::publish {
 
@@ -26,7 +27,9 @@ class Spreader {
     bool all = false;
   };
 
-  Spreader(net::Tier& tier, std::string table, Replaced replaced);
+  // `fits` says whether the table can take a file. It is called from several threads.
+  Spreader(net::Tier& tier, std::string table, Replaced replaced,
+           std::function<bool(const StagedFile&)> fits);
   Spreader(const Spreader&) = delete;
   Spreader& operator=(const Spreader&) = delete;
   // Ends the spread, after the commit or instead of it. It waits only briefly for the origins.
@@ -35,8 +38,8 @@ class Spreader {
   // Files that upload side by side all arrive at the end, when it is too late to spread them. So
   // each upload waits for a turn, which lasts until the result is destroyed.
   std::shared_ptr<void> AwaitUploadTurn(uint64_t bytes, uint64_t total_bytes);
-  // The file is on the origins, and the table can take it.
-  void Add(const format::FileEntry& file);
+  // The file is on the origins.
+  void Add(const StagedFile& file);
   // Waits until the followers have what they want of the files. Returns how many still don't.
   uint64_t Hold(Duration wait_max);
   // Another command will commit, so the spread lasts until the table's next commit, or an hour.
@@ -48,6 +51,7 @@ class Spreader {
   void Run(const std::stop_token& stop);
   void Tell(const net::Address& origin, size_t place, const std::stop_token& stop);
 
+  const std::function<bool(const StagedFile&)> fits_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   const std::unique_ptr<State> state_;

@@ -110,6 +110,7 @@ class Stager {
       const auto [place, found] = earlier[i];
       StagedFile file = *found;
       if (!present[i] || !Name(inputs_[place], file).ok()) continue;
+      if (options_.spreader != nullptr) options_.spreader->Add(file);
       staged_[place] = std::move(file);
       Advance(inputs_[place].stamp.size * kPasses);
     }
@@ -146,10 +147,14 @@ class Stager {
     if (!accepted(sorted.status())) return {};
     if (sorted->file) sealed = sorted->sealed;
     if (*upload) {
+      Spreader* const spreader = options_.spreader;
+      auto turn = spreader ? spreader->AwaitUploadTurn(sealed.bytes.size, total_bytes_) : nullptr;
       const Status sent = Upload(table_, sealed.bytes, *sealed.footer);
+      turn.reset();
       if (!accepted({})) return {};
       if (!sent.ok()) return WithContext(input.path.native(), sent.error());
       if (options_.log != nullptr) options_.log->Add(staged);
+      if (spreader != nullptr) spreader->Add(staged);
     }
     result = std::move(staged);
     return {};

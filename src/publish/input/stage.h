@@ -10,6 +10,7 @@
 #include "publish/head/table.h"
 #include "publish/input/input_files.h"
 #include "publish/input/local_state.h"
+#include "publish/input/spreader.h"
 #include "publish/input/staged_file.h"
 #include "publish/problems.h"
 #include "publish/workspace.h"
@@ -25,6 +26,7 @@ struct StageOptions {
   // Look at every file, rather than stop at the first bad one.
   bool keep_going = false;
   ResumeLog* log = nullptr;
+  Spreader* spreader = nullptr;  // Hears of each file that is on the origins.
 };
 
 // Returns the good files in order, and adds the bad ones to `problems`. Fails only if the origins

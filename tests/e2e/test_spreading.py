@@ -1,0 +1,114 @@
+"""`publish --spread`: followers fetch staged files, and no query reads them before the commit."""
+
+import pyarrow as pa
+from follow_support import Hours, hour_rows, rest
+from test_origin_server import issue
+
+from harness.program import wait_until
+from harness.tier import OriginConnection, metric, tls_context
+
+
+def stage(hours, rows, *flags):
+    """Returns the list, for a later commit."""
+    staged = hours.write(rows)
+    hours.cluster.run("publish", "t", staged, "--stage", staged.with_suffix(".list"), *flags)
+    return staged.with_suffix(".list")
+
+
+def fetched_ahead(host):
+    return rest(host, "t").get("bytes_fetched", 0)
+
+
+def test_a_held_commit_finds_the_followers_with_their_chunks(make_cluster):
+    cluster = make_cluster(origins=3, hosts=3)
+    hours = Hours(cluster)
+    learner, stater, stranger = cluster.hosts
+    hours.teach([learner])
+    stater.run("follow", "SELECT sum(b), max(ts) FROM t")
+    hours.followed(stater)
+    before = [host.chunk_bytes_fetched() for host in (learner, stater)]
+
+    rows = hours.next_rows()
+    staged = stage(hours, rows, "--spread", "--hold=60s")
+    spread = [host.chunk_bytes_fetched() for host in (learner, stater)]
+    assert all(now > then for now, then in zip(spread, before, strict=True))
+    assert learner.rows("SELECT count(a) FROM t") == [[3 * rows.num_rows]]
+
+    hours.token = cluster.publish("t", "--staged", staged)
+    hours.published.append(rows)
+    assert hours.fetched(learner) == hours.fetched(stater, column="b") == 0
+    assert [host.chunk_bytes_fetched() for host in (learner, stater)] == spread
+    assert stranger.status()["metadata_bytes_fetched"] == 0
+
+
+def test_nothing_leaves_before_the_commit_without_the_flag_or_against_the_tables_checks(cluster):
+    hours = Hours(cluster)
+    hours.teach([cluster.host])
+    before = cluster.host.status()["metadata_bytes_fetched"]
+    stage(hours, hours.next_rows())
+    unfit = hours.next_rows().set_column(2, "a", pa.array(["text"] * 20_000))
+    assert cluster.run("publish", "t", hours.write(unfit), "--spread", check=False).returncode == 1
+    stage(hours, unfit, "--spread", "--hold=60s")
+    assert fetched_ahead(cluster.host) == 0
+    assert cluster.host.status()["metadata_bytes_fetched"] == before
+
+
+def test_what_was_spread_and_never_committed_is_not_read_and_is_evicted_first(cluster):
+    host = cluster.host
+    hours = Hours(cluster)
+    hours.teach([host])
+    stage(hours, hour_rows(3, rows=5_000), "--spread", "--hold=60s")
+    abandoned = fetched_ahead(host)
+    assert abandoned > 0
+
+    hours.append("--spread", "--hold=60s")
+    assert hours.fetched(host) == 0
+    held = host.status()["held_bytes"]
+    host.restart(follow=False)
+    host.run("evict", "t", "--superseded")
+    assert host.status()["held_bytes"] == held - abandoned
+    assert hours.fetched(host, hours=4) == 0
+
+
+def test_a_re_sort_is_spread_to_hosts_for_which_its_rows_are_hot(cluster):
+    hours = Hours(cluster)
+    hours.append()
+    for _ in range(2):
+        hours.fetched(cluster.host)
+    wait_until(lambda: metric(cluster.origin, "listeners") == 1, "the host to listen")
+    resorted = hours.write(pa.concat_tables(hours.published).sort_by("symbol"))
+    hours.token = cluster.publish("t", resorted, "--replace-all", "--spread", "--hold=60s")
+    assert hours.fetched(cluster.host) == 0
+
+
+def test_a_paused_follower_delays_only_a_held_commit_and_only_for_its_time(cluster):
+    hours = Hours(cluster)
+    hours.teach([cluster.host])
+    cluster.host.pause()
+    hours.append("--spread")
+    held = cluster.run("publish", "t", hours.write(hour_rows(9)), "--spread", "--hold=1s")
+    assert "1 host is still fetching" in held.stderr
+
+
+def test_only_a_tables_readers_hear_of_it_and_only_its_publishers_spread(cluster):
+    hours = Hours(cluster)
+    hours.append()
+    cluster.publish("open", hours.write(hour_rows(0)))
+    stage(hours, hours.next_rows(), "--spread")
+    cursor = {"head": None, "follows": True, "spreads": {}}
+
+    def call(config, path, **message):
+        return OriginConnection(cluster.origin, tls_context(config)).post(path, **message)
+
+    def news(config):
+        return call(config, "/v1/notices", listener="", tables={"t": cursor, "open": cursor})
+
+    spread = news(cluster.host.config)["tables"]["t"]["spreads"][0]
+    assert len(spread["files"]) == 1
+    assert list(news(issue(cluster, "reader", "--role=host", "--read=open"))["tables"]) == ["open"]
+    for config in (
+        cluster.host.config,
+        issue(cluster, "writer", "--role=publisher", "--publish=open"),
+    ):
+        ending = call(config, "/v1/spread", table="t", news=spread, lasts_s=0, left_open=False)
+        assert ending["reason"] == "no_grant"
