@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <mutex>
-#include <thread>
-#include <vector>
 
 #include "base/control_group.h"
+#include "base/executor.h"
 
 namespace lacuna {
 
@@ -32,8 +32,11 @@ Status ParallelFor(size_t count, size_t threads_max, const std::function<Status(
     }
   };
   {
-    std::vector<std::jthread> threads;
-    for (size_t i = 1; i < std::min(count, threads_max); ++i) threads.emplace_back(work);
+    // Those that have not found a thread by the end are not waited for.
+    std::deque<BackgroundJob> helpers;
+    for (size_t i = 1; i < std::min(count, threads_max); ++i) {
+      helpers.emplace_back([&work](const std::stop_token&) { work(); });
+    }
     work();
   }
   return outcome;

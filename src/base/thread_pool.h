@@ -1,14 +1,11 @@
-// Threads for calls that block. They start on demand and end when idle, so a quiet node has none.
+// A share of the executor's threads: a queue of jobs that block, of which only so many run at once.
 #pragma once
 
 #include <condition_variable>
 #include <cstddef>
 #include <deque>
 #include <functional>
-#include <list>
 #include <mutex>
-#include <thread>
-#include <vector>
 
 namespace lacuna {
 
@@ -26,17 +23,13 @@ class ThreadPool {
   void Stop();
 
  private:
-  using Threads = std::list<std::jthread>;
-  void StartThreadLocked();
-  bool AwaitJob(std::unique_lock<std::mutex>& lock);
-  void Work(Threads::iterator self);
+  void Work();
 
   const size_t threads_max_;
   std::mutex mutex_;
+  std::condition_variable ended_;
   std::deque<std::function<void()>> jobs_;
-  Threads threads_;
-  std::jthread retired_;                        // The last one that ended, for the next to join.
-  std::vector<std::condition_variable*> idle_;  // Latest last, whose caches are still warm.
+  size_t threads_ = 0;  // that it has asked the executor for
   bool stopped_ = false;
 };
 

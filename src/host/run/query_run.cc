@@ -4,8 +4,9 @@
 
 #include <algorithm>
 #include <memory>
-#include <thread>
+#include <optional>
 
+#include "base/executor.h"
 #include "base/text.h"
 #include "host/metrics.h"
 #include "host/run/board.h"
@@ -111,10 +112,11 @@ namespace {
 Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTask& task) {
   const Clock::time_point start = Clock::now();
   const std::shared_ptr<void> watch = run.parts.spill.Watch();
-  std::jthread reporter;
+  std::optional<BackgroundJob> reporter;
   if (run.spec.progress) {
-    reporter =
-        std::jthread(ReportProgress, std::cref(activity.fills), std::ref(run.asker.listener));
+    reporter.emplace([&](const std::stop_token& stop) {
+      ReportProgress(stop, activity.fills, run.asker.listener);
+    });
   }
   Duration pause = kHolderPauseFirst;
   Hindsight hindsight;
@@ -138,45 +140,40 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
   }
 }
 
-// Cancels the query when its time is up, unless the result has been destroyed by then.
-std::shared_ptr<void> StartTimer(const Run& run, const std::shared_ptr<Activity>& activity) {
-  const Duration timeout = run.spec.timeout.value_or(run.parts.query_timeout);
-  if (timeout == Duration::zero()) return nullptr;
-  const std::stop_source ended;
-  run.parts.helpers.Run([timeout, activity, stop = ended.get_token()] {
-    if (!SleepFor(timeout, stop)) return;
-    activity->Cancel(
-        Fail(Code::kCancelled, "timed_out",
-             "the query had not ended after {}; narrow it, or give it a longer timeout",
-             FormatDuration(timeout)));
-  });
-  return {nullptr, [ended](void*) { ended.request_stop(); }};
+void CancelAfter(Duration timeout, Activity& activity, const std::stop_token& stop) {
+  if (!SleepFor(timeout, stop)) return;
+  activity.Cancel(Fail(Code::kCancelled, "timed_out",
+                       "the query had not ended after {}; narrow it, or give it a longer timeout",
+                       FormatDuration(timeout)));
 }
 
-Result<Json> RunUntilCancelled(const Run& run, const std::shared_ptr<Activity>& activity,
-                               const AttemptTask& task) {
-  LACUNA_TRY(run.parts.board.Enter(*activity));
+Result<Json> RunUntilCancelled(const Run& run, Activity& activity, const AttemptTask& task) {
+  LACUNA_TRY(run.parts.board.Enter(activity));
   const std::stop_callback client_left(run.asker.stop, [&activity] {
-    activity->Cancel(Fail(Code::kCancelled, "cancelled", "the query was cancelled"));
+    activity.Cancel(Fail(Code::kCancelled, "cancelled", "the query was cancelled"));
   });
-  const std::shared_ptr<void> timer = StartTimer(run, activity);
-  const Asker asker{run.asker.listener, activity->stop(), run.asker.user};
+  const Duration timeout = run.spec.timeout.value_or(run.parts.query_timeout);
+  std::optional<BackgroundJob> timer;
+  if (timeout > Duration::zero()) {
+    timer.emplace([&](const std::stop_token& stop) { CancelAfter(timeout, activity, stop); });
+  }
+  const Asker asker{run.asker.listener, activity.stop(), run.asker.user};
   Result<Json> reply =
-      RepeatAttempts({run.call, run.parts, run.spec, asker, run.will_pin}, *activity, task);
+      RepeatAttempts({run.call, run.parts, run.spec, asker, run.will_pin}, activity, task);
   if (reply.ok()) return reply;
   // A cancellation shows up as the failure of whichever call noticed first.
-  return activity->why_cancelled().value_or(AsSeenByClient(reply.error()));
+  return activity.why_cancelled().value_or(AsSeenByClient(reply.error()));
 }
 
 }  // namespace
 
 Result<Json> RunAttempts(const Run& run, const AttemptTask& task) {
-  const auto activity = std::make_shared<Activity>(run.call, run.spec.sql, run.asker.user);
+  Activity activity(run.call, run.spec.sql, run.asker.user);
   if (!run.spec.ahead) run.parts.metrics.QueryBegan();
   Result<Json> reply = RunUntilCancelled(run, activity, task);
-  run.parts.board.Leave(*activity, reply.status());
+  run.parts.board.Leave(activity, reply.status());
   if (run.spec.ahead) return reply;
-  run.parts.metrics.QueryEnded(reply.status(), activity->timeline.Read().total);
+  run.parts.metrics.QueryEnded(reply.status(), activity.timeline.Read().total);
   if (!reply.ok() && (reply.error().code == Code::kMissing || reply.error().code == Code::kStale)) {
     spdlog::warn("refused a query ({}): {}", reply.error().reason, reply.error().message);
   }

@@ -4,8 +4,8 @@
 #include <map>
 #include <mutex>
 #include <system_error>
-#include <thread>
 
+#include "base/executor.h"
 #include "net/transport/readiness.h"
 
 namespace lacuna::net {
@@ -26,13 +26,10 @@ std::shared_future<Endpoints> StartLookup(const Address& address) {
   std::erase_if(lookups, [](const auto& entry) { return IsReady(entry.second); });
   std::shared_future<Endpoints>& lookup = lookups[address];
   if (!lookup.valid()) {
-    std::packaged_task<Endpoints()> resolve([address] { return Resolve(address); });
-    lookup = resolve.get_future();
-    std::thread([resolve = std::move(resolve)]() mutable {
-      resolve();
-      // The thread must outlive detach(), which otherwise reads its freed stack (glibc bug 19951).
-      const std::scoped_lock detached(mutex);
-    }).detach();
+    const auto resolve =
+        std::make_shared<std::packaged_task<Endpoints()>>([address] { return Resolve(address); });
+    lookup = resolve->get_future();
+    RunInBackground([resolve] { (*resolve)(); });
   }
   return lookup;
 }
