@@ -132,7 +132,7 @@ def test_the_budget_holds_through_a_sweep_and_keeps_the_hot_set(make_cluster):
     assert cluster.host.query(part_query(0))["stats"]["bytes_fetched"] == 0
 
     fetched = cluster.host.chunk_bytes_fetched()
-    reply = cluster.host.query(SUM)
+    reply = json.loads(cluster.host.run("fetch", SUM, "--json", check=False).stdout)
     assert refusal(reply) == ("missing", "over_budget")
     assert "12.8 MB of t" in reply["message"]
     assert cluster.host.chunk_bytes_fetched() == fetched

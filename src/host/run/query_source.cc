@@ -11,6 +11,11 @@
 namespace lacuna::host {
 namespace {
 
+// A series has about four fills at a time, and so leaves two thirds of what was held.
+constexpr uint64_t kSeriesFillsPerBudget = 12;
+// Larger fills would be no faster, and would evict more.
+constexpr uint64_t kSeriesFillBytesMax = 256'000'000;
+
 uint64_t BytesOf(const format::FileChunks& file) {
   uint64_t bytes = 0;
   for (const uint32_t chunk : file.chunks) bytes += file.footer->chunk_range(chunk).length;
@@ -100,10 +105,12 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   {
     const std::scoped_lock lock(mutex_);
     if (options_.will_pin) chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
-    parts_.follower.Observe(newest_roots_, needs, options_.purpose);
+    if (!in_series_) parts_.follower.Observe(newest_roots_, needs, options_.purpose);
   }
+  mirror::Tenant tenant = tenant_;
+  tenant.passing = in_series_;
   LACUNA_ASSIGN(std::shared_ptr<fill::Fill> fill,
-                filler_.Start(std::move(needs), std::move(stop), tenant_));
+                filler_.Start(std::move(needs), std::move(stop), tenant));
   // The mirror may find damage as it opens the files, and whenever it reads them.
   const auto may_fetch = [this, names = Listed(tables)](uint64_t bytes) {
     return CheckSize({.table = names, .bytes_missing = bytes});
@@ -139,7 +146,7 @@ Result<uint64_t> QuerySource::MissingBytes(std::span<const format::FileChunks> n
 Status QuerySource::CheckSize(const query::ScanSize& size) {
   if (size.bytes_missing == 0) return {};
   const uint64_t budget = parts_.mirror.usage().budget_bytes;
-  if (size.bytes_needed > budget) {
+  if (size.bytes_needed > budget && !in_series_) {
     return Fail(Code::kMissing, "over_budget",
                 "this query needs {} of {}, and the disk budget is {}; read fewer rows or columns, "
                 "or raise disk_budget",
@@ -153,6 +160,16 @@ Status QuerySource::CheckSize(const query::ScanSize& size) {
                 FormatSize(to_fetch), size.table, FormatSize(options_.fetch_limit_bytes));
   }
   return {};
+}
+
+Result<uint64_t> QuerySource::BeginSeries() {
+  if (options_.will_pin) return 0;
+  uint64_t room = parts_.mirror.usage().budget_bytes;
+  LACUNA_ASSIGN(const std::vector<mirror::PinInfo> pins, parts_.mirror.Pins());
+  // Pins may overlap, so this can only be too little.
+  for (const mirror::PinInfo& pin : pins) room -= std::min(room / 4 * 3, pin.pinned.bytes);
+  in_series_ = true;
+  return std::clamp<uint64_t>(room / kSeriesFillsPerBudget, 1, kSeriesFillBytesMax);
 }
 
 Status QuerySource::Explain(std::span<const format::FileChunks> needs) {

@@ -1,6 +1,7 @@
 // What the engine can reach during one run of a query.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -43,6 +44,7 @@ class QuerySource final : public query::Source {
                                                 std::stop_token stop) override;
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override;
+  Result<uint64_t> BeginSeries() override;
   Status Explain(std::span<const format::FileChunks> needs) override;
 
   // Makes the roots, pages and footers used so far durable. Without them, the chunks of an answered
@@ -76,6 +78,8 @@ class QuerySource final : public query::Source {
   const mirror::Tenant tenant_{options_.purpose};
   fill::Filler& filler_ =
       options_.purpose == mirror::Purpose::kQuery ? parts_.filler : parts_.filler.Ahead();
+
+  std::atomic<bool> in_series_ = false;
 
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<const format::Root>> newest_roots_;  // one for each table
