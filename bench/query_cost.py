@@ -35,16 +35,20 @@ def main() -> None:
         seed = secrets.randbelow(10**9)
         files = generate(Path(scratch, "in"), files=12, row_groups=25, rows=options.rows, seed=seed)
         names = list(numeric_columns(files[0]))
-        clusters = {}
+        clusters: dict[str, Cluster] = {}
         for name, program in programs.items():
             folder = Path(scratch, str(len(clusters)))
             clusters[name] = stack.enter_context(
                 Cluster(folder, hosts=1 + options.herd, program=program)
             )
             clusters[name].publish("ticks", *files)
-        links = {name: HostConnection(cluster.hosts[0].socket) for name, cluster in clusters.items()}
+        links = {
+            name: HostConnection(cluster.hosts[0].socket) for name, cluster in clusters.items()
+        }
         idle = {name: memory.family_bytes(each.hosts[0].pid) for name, each in clusters.items()}
-        table: list[dict[str, object]] = [{"ms": "idle MB", **{n: b / 1e6 for n, b in idle.items()}}]
+        table: list[dict[str, object]] = [
+            {"ms": "idle MB", **{n: b / 1e6 for n, b in idle.items()}}
+        ]
 
         def compare(title: str, rounds: int, ask_for: Callable[[int], Ask]) -> None:
             times: dict[str, list[float]] = {name: [] for name in clusters}

@@ -60,7 +60,8 @@ def ask(connection: HostConnection, table: Table, draw: random.Random) -> None:
             (f"SELECT count(DISTINCT {column}) {where}", [[len(set(everything))]]),
         ]
     )
-    assert connection.query(sql)["rows"] == rows, sql
+    reply = connection.query(sql)
+    assert reply.get("rows") == rows, f"{sql}: {str(reply)[:500]}"
 
 
 def main() -> None:

@@ -65,9 +65,8 @@ class Cluster:
 
     def run(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess[Any]:
         """Runs a command as the publisher."""
-        return run(
-            *arguments, config=self.publisher_config, **({"program": self._program} | options)
-        )
+        options.setdefault("program", self._program)
+        return run(*arguments, config=self.publisher_config, **options)
 
     def publish(self, table: str, *arguments: Argument) -> str:
         """Returns the new version's token."""

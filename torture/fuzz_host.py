@@ -114,7 +114,7 @@ class Inventor:
         if kind < 0.75:
             return json.dumps(body).encode(), {}
         if kind < 0.85:
-            value = pick([1, "x", 0.5, [], {}, None])
+            value: object = pick([1, "x", 0.5, [], {}, None])
             body["sql"], body[pick(["params", "params", "at"])] = "SELECT ?", "@"
             many = f"[[{','.join([json.dumps(value)] * pick([1, 10**4, 5 * 10**6]))}]]"
             return self.spoil(json.dumps(body).replace('"@"', many).encode()), {}

@@ -9,10 +9,9 @@ import pytest
 from host_support import SUM, numbers, publish, started
 from test_workers import SPIN, call, running, start, worker_of
 
+import lacuna
 from harness.host_client import HostConnection
 from harness.program import wait_until
-
-import lacuna
 
 PARTS = ["queue", "head_check", "metadata", "room", "syncs", "origins", "peers", "client", "engine"]
 NOBODY = 65534
@@ -52,7 +51,9 @@ def test_a_timeout_ends_a_wait_for_origins_and_one_for_the_client(cluster):
     token = publish(cluster, numbers())
     cluster.origin.pause()
     for name in ("query", "fetch", "explain"):
-        assert call(host, name, {"sql": SUM, "at": [token], "timeout": 0.1})["reason"] == "timed_out"
+        assert (
+            call(host, name, {"sql": SUM, "at": [token], "timeout": 0.1})["reason"] == "timed_out"
+        )
     with contextlib.closing(start(host, "FROM range(10000000000)", timeout=0.5)):
         wait_until(lambda: len(lacuna.connect(host.config).ps(ended=9)["ended"]) == 4, "its end")
         assert not running(host)
@@ -123,3 +124,12 @@ def test_on_a_shared_host_users_see_and_end_only_their_own(make_cluster):
         assert guest.call("/v1/unpin", {"pin": "week"}) == {"pin": "nobody/week"}
         host.run("unpin", "nobody/day")
         assert [pin["name"] for pin in host.status()["pins"]] == ["week"]
+
+
+def test_explain_prints_as_a_plan(shared_cluster):
+    host = shared_cluster.host
+    token = publish(shared_cluster, numbers())
+    for verb in ("EXPLAIN", "EXPLAIN ANALYZE"):
+        *lines, last = host.run("query", f"{verb} {SUM}").stdout.splitlines()
+        assert any(line.strip("│ ") == "UNGROUPED_AGGREGATE" for line in lines)
+        assert last == token and not any("\\n" in line for line in lines)

@@ -17,6 +17,7 @@ from host_support import SUM, numbers, publish, sum_of
 from harness import memory
 from harness.host_client import HostConnection
 from harness.program import wait_until
+from torture import fuzz_host
 
 LIMIT_BYTES = 400 * 10**6
 CRASH = "SELECT json_structure(repeat('[', 1000000) || repeat(']', 1000000))"
@@ -227,3 +228,11 @@ def test_a_stalled_answer_that_fits_nowhere_makes_way_for_others(make_cluster):
         reasons = {each.get("reason") for each in call(host, "ps", {"ended": 100})["ended"]}
     assert reasons == {None, "reader_stalled"}
     assert peak.bytes <= LIMIT_BYTES
+
+
+@pytest.mark.release_only
+def test_extreme_sql_and_damaged_requests_leave_the_host_answering(make_cluster, tmp_path):
+    cluster = make_cluster(memory_limit=fuzz_host.LIMIT_BYTES, disk_budget="1G", threads=2)
+    report = fuzz_host.fuzz(cluster, tmp_path, seconds=8, seed=1, clients=2)
+    assert not report.faults
+    assert report.bystanders and report.outcomes.total() > report.outcomes["answered"]

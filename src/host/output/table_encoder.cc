@@ -30,6 +30,7 @@ class TableEncoder final : public Encoder {
 
   Status Write(const arrow::RecordBatch& batch) override {
     LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kBare));
+    if (IsPlan()) return WritePlans(printers.back(), batch.num_rows());
     for (int64_t row = 0; row < batch.num_rows() && HasRoom(); ++row) {
       Row cells;
       for (size_t column = 0; column < printers.size(); ++column) {
@@ -45,6 +46,7 @@ class TableEncoder final : public Encoder {
   }
 
   Status Finish(const Json& stats) override {
+    if (IsPlan()) return FinishWithTokens();
     if (widths_.empty()) LayOut();
     const auto seconds = std::chrono::duration<double>(stats.at("seconds").get<double>());
     std::string& out = buffer_.bytes();
@@ -58,11 +60,30 @@ class TableEncoder final : public Encoder {
       out += std::format("Showing {} of {} columns; --max-width 0 shows all\n", widths_.size(),
                          answer_.schema->num_fields());
     }
-    for (const auto& token : answer_.versions) out += token.get<std::string>() + '\n';
-    return buffer_.Send();
+    return FinishWithTokens();
   }
 
  private:
+  // EXPLAIN gives a drawing of the plan as one cell.
+  bool IsPlan() const {
+    return answer_.schema->field_names() == Row{"explain_key", "explain_value"};
+  }
+
+  Status WritePlans(const CellPrinter& printer, int64_t rows) {
+    for (int64_t row = 0; row < rows; ++row) {
+      std::string text;
+      printer(row, text);
+      buffer_.bytes() += PrintableLines(text) + (text.ends_with('\n') ? "" : "\n");
+      LACUNA_TRY(buffer_.SendIfFull());
+    }
+    return {};
+  }
+
+  Status FinishWithTokens() {
+    for (const auto& token : answer_.versions) buffer_.bytes() += token.get<std::string>() + '\n';
+    return buffer_.Send();
+  }
+
   bool HasRoom() const { return options_.rows_max == 0 || rows_shown_ < options_.rows_max; }
 
   void Add(Row cells) {

@@ -33,21 +33,25 @@ Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
 }
 
 void Daemon::Note(Kind kind, std::string_view body, uint64_t tag) {
+  const MutexLock lock(job_mutex_);
   if (in_job_ && !link_.Queue(kind, tag, body)) EndWithoutDaemon();
 }
 
 void Daemon::Tell(Kind kind, std::string_view body) {
+  const MutexLock lock(job_mutex_);
   if (in_job_ && !link_.Send(kind, 0, body)) EndWithoutDaemon();
 }
 
 Job Daemon::BeginJob() {
   Job job = Job::Decode(Receive().body);
+  const MutexLock lock(job_mutex_);
   in_job_ = true;
   return job;
 }
 
 void Daemon::EndJob(std::string_view body) {
-  if (in_job_.exchange(false) && !link_.Send(Kind::kDone, 0, body)) EndWithoutDaemon();
+  const MutexLock lock(job_mutex_);
+  if (std::exchange(in_job_, false) && !link_.Send(Kind::kDone, 0, body)) EndWithoutDaemon();
 }
 
 Message Daemon::Receive() {

@@ -1,7 +1,6 @@
 // The daemon, as a worker's threads see it.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <map>
@@ -9,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "host/worker/link.h"
 
@@ -34,7 +34,10 @@ class Daemon {
 
  private:
   Link& link_;
-  std::atomic<bool> in_job_ = false;
+  // An engine's thread may let go of a fill just as the job ends. Its note must not reach the next.
+  Mutex job_mutex_;
+  bool in_job_ LACUNA_GUARDED_BY(job_mutex_) = false;
+
   std::mutex mutex_;
   std::condition_variable replied_;
   uint64_t last_tag_ = 0;

@@ -1,0 +1,45 @@
+#include "host/pool/memory_plan.h"
+
+#include <gmock/gmock.h>
+
+#include <vector>
+
+namespace lacuna::host {
+namespace {
+
+using Tenants = std::vector<Tenant>;
+
+constexpr uint64_t kMb = 1'000'000;
+constexpr uint64_t kFixed = 100 * kMb;
+constexpr uint64_t kLimit = 1200 * kMb;  // It leaves the tenants 1000 MB.
+
+TEST(MemoryPlan, TheVictimIsWhoeverLosesLeast) {
+  const MemoryPlan plan(kLimit);
+  const Tenant answering{600 * kMb, true};
+  const Tenant stalled{300 * kMb, true, true};
+  const Tenant small{10 * kMb};
+  EXPECT_EQ(plan.Victim(kFixed, Tenants{answering, stalled, {100 * kMb}}), std::nullopt);
+  EXPECT_EQ(plan.Victim(kFixed, Tenants{answering, stalled, {101 * kMb}, small}), 2U);
+  EXPECT_EQ(plan.Victim(kFixed, Tenants{answering, stalled, {101 * kMb, true}, small}), 1U);
+  EXPECT_EQ(plan.Victim(kFixed, Tenants{small, {500 * kMb, true}, answering}), 2U);
+  EXPECT_EQ(plan.Victim(kFixed, Tenants{{.bytes = 900 * kMb, .alone = true}, {200 * kMb}}), 1U);
+  EXPECT_EQ(plan.Victim(kLimit, Tenants{small}), std::nullopt);
+}
+
+TEST(MemoryPlan, AGreedyQueryCannotSqueezeOutAModestOrAnAnsweringOne) {
+  const MemoryPlan plan(kLimit);
+  EXPECT_EQ(plan.Allowance(kFixed, Tenants{{900 * kMb}, {50 * kMb}}, 0), 950 * kMb);
+  EXPECT_EQ(plan.Allowance(kFixed, Tenants{{900 * kMb}, {50 * kMb}}, 1), 500 * kMb);
+  EXPECT_EQ(plan.Allowance(kFixed, Tenants{{900 * kMb}, {50 * kMb, true}}, 1), 1000 * kMb);
+}
+
+TEST(MemoryPlan, ThreeAlwaysRunAndMoreIfEachHasItsMinimum) {
+  const MemoryPlan plan(kLimit);
+  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Tenants(2, {500 * kMb})));
+  EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Tenants(3, {300 * kMb})));
+  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Tenants(15)));
+  EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Tenants(16)));
+}
+
+}  // namespace
+}  // namespace lacuna::host
