@@ -20,7 +20,7 @@ from harness.tokens import number_of
 from torture import queries
 from torture.queries import Query
 from torture.records import Record, Recorder
-from torture.sources import TABLES
+from torture.sources import TABLES, VALUES
 
 TIMEOUT_S = 150
 WATCH_S = 0.4
@@ -115,6 +115,19 @@ class Client:
             self._evict_during_refill: 1.5 if evicts else 0,
             self._verify: 0.2,
         }
+
+    def keep_following(self) -> None:
+        """Random queries show a habit only now and then, so the host is also told what to fetch."""
+        self._rounds[self._follow] = 2
+
+    def _follow(self, table: str) -> None:
+        self.caller.upkeep("status", None)
+        if self._draw.random() < 0.2:
+            self.caller.upkeep("unfollow", {"name": table})
+        elif sightings := self._sightings[table]:
+            newest = sightings[0][1]
+            sql = queries.totals(table, VALUES[:3], newest - 1, newest + 1000).sql
+            self.caller.upkeep("follow", {"name": table, "sql": sql})
 
     def jobs(self) -> list[Callable[[threading.Event], None]]:
         """A round can wait out a whole fault, so two more threads go on, and fetch no chunk."""

@@ -36,6 +36,11 @@ def is_tight(host: str) -> bool:
     return index_of(host) % 4 == 1
 
 
+def follows(host: str) -> bool:
+    """Whether it fetches ahead. On the others, a probe's fill is the only one."""
+    return index_of(host) % 2 == 1
+
+
 def description(seed: int, machines: dict[str, str], skew_s: float) -> Record:
     """The `run` record. `machines` has each node's machine, and `skew_s` bounds their clocks."""
     budgets = {n: TIGHT_BUDGET_BYTES for n in machines if role_of(n) == "host" and is_tight(n)}
@@ -45,6 +50,7 @@ def description(seed: int, machines: dict[str, str], skew_s: float) -> Record:
         "machines": machines,
         "skew_s": skew_s,
         "tight": budgets,
+        "following": [n for n in machines if role_of(n) == "host" and follows(n)],
         "ballast_files": BALLAST_FILES,
     }
 
@@ -61,6 +67,7 @@ def make_node(bundle: Path, prefix: list[str]) -> Node:
     else:
         budget = TIGHT_BUDGET_BYTES if is_tight(node.name) else ROOMY_BUDGET_BYTES
         node.configure(data=node.data, threads=2, disk_budget=budget, peers=node.name != AUDITOR)
+        node.configure(follow=follows(node.name))
     return node
 
 
@@ -83,6 +90,8 @@ class Users:
         evicts = is_tight(host.name) or index_of(host.name) % 8 == 2
         seed = f"{self.seed} {host.name} {life}"
         client = Client(self.caller(host), self._sightings, seed, think_s, evicts)
+        if follows(host.name):
+            client.keep_following()
         if self.refill and index_of(host.name) % 2 == 0:
             client.keep_refilling()
         return client

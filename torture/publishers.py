@@ -102,6 +102,9 @@ class Publisher:
             self._expire: 1,
             self._keep: 0.1,
             self._race(self._compact, self._correct): 1.5,
+            self._abandon: 1.5,
+            self._race(self._hold_correction, self._rollback): 0.7,
+            self._race(self._hold_correction, self._hold_correction): 0.7,
             self._race(self._expire, self._reuse): 2,
             self._race(self._expire, self._rollback_to_oldest): 0.3,
         }
@@ -192,6 +195,9 @@ class Publisher:
         flags: list[Argument] = [*map(self.sources.path, add), *more]
         flags += [f"--remove={file_name(hour)}" for hour in remove]
         flags += ["--split-compacted"] if remove else []
+        if add and (notes.get("spread") or self.draw.random() < 0.5):
+            flags.append("--spread")
+            notes["spread"] = True
         digests = {str(source): self.sources.digest(source) for source in add}
         return self._change(table, step, "publish", *flags, add=digests, remove=remove, **notes)
 
@@ -237,6 +243,21 @@ class Publisher:
         old = zipf(self.draw, sorted(self._latest(table).values(), reverse=True))
         new = dataclasses.replace(old, revision=self.draw.randrange(1, 10**6), wide=False)
         self._publish(table, "correct", [new], [old.hour])
+
+    def _hold_correction(self, table: str) -> None:
+        """The newest hour's new file spreads for long enough to be rolled back or replaced."""
+        old = max(self._latest(table).values())
+        new = dataclasses.replace(old, revision=self.draw.randrange(1, 10**6), wide=False)
+        self._publish(table, "correct", [new], [old.hour], "--hold=1s", spread=True)
+
+    def _abandon(self, table: str) -> None:
+        """Spreads other rows for the next hour, which no version will ever have."""
+        hour = max(self._latest(table)) + 1
+        source = Source(table, hour, revision=self.draw.randrange(1, 10**6))
+        staged = f"--stage={self.bundle / 'disk/abandoned.staged'}"
+        flags = (self.sources.path(source), staged, "--spread", "--hold=1s", self._state_flag())
+        if not self.command("publish", table, *flags)[1]:
+            self.notebook.recorder.write("abandoned", source=str(source))
 
     def _resort(self, table: str) -> None:
         head = self.notebook.head(table)

@@ -30,6 +30,7 @@ def test_a_short_run_under_faults_keeps_every_promise(tmp_path):
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "faults of hosts" in done.stdout
+    assert "publishes spread" in done.stdout
 
 
 def test_the_gauge_records_a_process_that_gets_no_time(tmp_path):

@@ -54,7 +54,7 @@ def _check_verifies(verdict: Verdict, losses: Losses) -> None:
             verdict.tallies["held chunks"]["read back"] += reply["chunks_checked"]
 
 
-def _check_probe(verdict: Verdict, losses: Losses, steps: dict[str, Record]) -> None:
+def _check_probe(verdict: Verdict, losses: Losses, steps: dict[str, Record], follows: bool) -> None:
     before, after = steps["before"], steps["after"]
     if losses.possible(before["sent"], after["time"]):
         return
@@ -63,6 +63,8 @@ def _check_probe(verdict: Verdict, losses: Losses, steps: dict[str, Record]) -> 
     detail = f"held {had} before and {has} after, of {needs}"
     if "rows" in reply:
         verdict.require("8: an answered query leaves its chunks held", has == needs, after, detail)
+    elif follows:
+        verdict.require("8: fetching ahead takes nothing away", has >= had, after, detail)
     elif had < needs and "refused" in reply:
         verdict.require("5: a refused fill leaves nothing held", has == had, after, detail)
     elif had < needs:
@@ -119,7 +121,8 @@ def check(history: History, verdict: Verdict) -> None:
             totals[record["host"]].append(record)
     for steps in probes.values():
         if "after" in steps:
-            _check_probe(verdict, losses[steps["after"]["host"]], steps)
+            host = steps["after"]["host"]
+            _check_probe(verdict, losses[host], steps, host in history.run.get("following", ()))
     for host, of_host in losses.items():
         _check_verifies(verdict, of_host)
         _check_repeats(history, verdict, of_host, totals[host])

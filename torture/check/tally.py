@@ -43,9 +43,22 @@ def _tally_faults(history: History, verdict: Verdict) -> None:
     totals["lies told"] = len(history["lie"])
 
 
+def _tally_following(history: History, verdict: Verdict) -> None:
+    fetched: dict[tuple[str, str], int] = defaultdict(int)
+    for status in history["status"]:
+        for table in status["reply"].get("following", {}).get("tables", ()):
+            key = status["host"], table["name"]
+            fetched[key] = max(fetched[key], table["bytes_fetched"])
+    following = verdict.tallies["following"]
+    following["KB fetched ahead, at least"] = sum(fetched.values()) // 1000
+    following["publishes spread"] = sum("spread" in each for each in history.intents.values())
+    following["spreads abandoned"] = len(history["abandoned"])
+
+
 def check(history: History, verdict: Verdict) -> None:
     _tally_queries(history, verdict)
     _tally_faults(history, verdict)
+    _tally_following(history, verdict)
     for outcome in history["outcome"]:
         title = "commits confirmed" if outcome["reply"] else "commits that failed or were killed"
         verdict.tallies[title][history.intents[outcome["id"]]["step"]] += 1
