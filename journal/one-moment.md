@@ -25,6 +25,17 @@ If the earlier heads have not moved, all of them are from the second moment. If 
 asks for every table met so far in its first call. So a table that is published every second can't starve a query: it costs
 one more run. A warm query on tables that the parser can see makes one request, where it made one for each table.
 
+Warm queries of `sum(x)` over 10,000 rows a table, through the socket on an idle 32-core machine, before (feaac78) and after
+(09d8ee7). Each cell is the range of the medians, in ms, of four alternating runs of 1,000 queries.
+
+| Query | Lone origin, before | After | Three origins and etcd, before | After |
+|---|---|---|---|---|
+| One table | 1.28 to 1.62 | 1.40 to 1.56 | 3.04 to 4.86 | 4.23 to 4.90 |
+| Three tables | 4.24 to 4.60 | 2.95 to 3.67 | 8.08 to 8.77 | 5.61 to 7.82 |
+| Two, one met late | 3.16 to 4.04 | 3.25 to 4.40 | 7.63 to 10.81 | 8.36 to 9.56 |
+
+Only the gain on three tables is outside the noise. It probably comes from no longer starting a thread and a request for each.
+
 ## The other half
 
 The host that answers from trades must from then on refuse older quotes, though it may never have read quotes.
@@ -66,6 +77,9 @@ version that had it on its own, and its chunks usually carry over from the merge
 
 A test of random histories found the case that reasoning had missed: a rollback brings back a merged file whose inputs are in
 none of the versions in between. The search now jumps to the version that was rolled back to.
+
+What it can't do is tell a re-sort by another tool (`publish --based-on`) from a correction: both replace files with other
+bytes, and nothing says that the rows are the same. Such files count as added.
 
 ## Pins as names
 

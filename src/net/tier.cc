@@ -105,7 +105,7 @@ struct Tier::State {
     std::optional<Deadline> gives_up;
     Status doubt;
     while (true) {
-      const Status status = attempt();
+      Status status = attempt();
       if (status.ok() || status.error().code != Code::kUnavailable) reached = true;
       // A conflict settles it: an origin looks for the earlier try before it reports one.
       if (status.ok() || status.error().code == Code::kConflict) return status;

@@ -8,6 +8,7 @@ from publishing import listing
 
 import lacuna
 from harness.config import write_config
+from harness.host_client import HostConnection
 from harness.program import run
 
 LISTINGS = [
@@ -119,3 +120,11 @@ def test_the_picture_shows_what_is_held_of_whichever_version(cluster, flags):
     host.rows("SELECT count(*) FROM t")
     assert "320 KB held" in title and title in host.run("status").stdout
     assert "320 KB of other versions" in host.run("status", "t@2").stdout
+
+
+def test_the_pages_call_gives_nothing_but_pages(cluster):
+    root = publish(cluster, numbers(1)).split("-")[1]
+    link = HostConnection(cluster.host.socket)
+    for ids in ([root], ["0" * 64], ["junk"], [root] * 2000):
+        assert "reason" in link.call("/v1/pages", {"table": "t", "ids": ids})
+    assert cluster.host.rows("SELECT count(*) FROM t") == [[10_000]]

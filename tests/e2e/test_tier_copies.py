@@ -85,7 +85,9 @@ def test_a_publish_that_cannot_have_three_copies_fails_and_changes_nothing(make_
     ticks.append()
     cluster.origins[1].kill()
     late = ticks.new_file()
-    assert cluster.origins[1].address in refusal(cluster, "publish", "ticks", late)
+    assert cluster.origins[1].address in refusal(
+        cluster, "publish", "ticks", late, "--origin-wait=1s"
+    )
     ticks.assert_reads_whole()
     cluster.origins[1].start()
     assert number_of(ticks.publish(late)) == 2

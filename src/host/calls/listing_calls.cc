@@ -86,7 +86,7 @@ Json HeldLog(mirror::Mirror& mirror, const Known& known, uint64_t count) {
 }
 
 Result<std::string> TableOf(const Call& call) {
-  const std::string table = format::FoldCase(call.request.Text("table"));
+  std::string table = format::FoldCase(call.request.Text("table"));
   LACUNA_TRY(call.request.Check());
   LACUNA_TRY(format::CheckTableName(table));
   return table;
