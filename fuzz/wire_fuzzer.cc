@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "fuzzer.h"
+#include "net/restore_wire.h"
 #include "net/wire.h"
 
 namespace lacuna::net {
@@ -46,10 +47,11 @@ void CheckBulk(std::string_view input) {
 void lacuna::Fuzz(std::string_view input) {
   using namespace net;
   CheckBulk(input);
-  CheckEachControl<TableList, HeadRequest, HeadReply, HistoryRequest, HistoryReply,
-                   FindCommitRequest, FindCommitReply, CommitRequest, CommitReply, ExpireRequest,
-                   ExpireReply, KeepRequest, SeenRequest, SeenReply, Membership, ClusterStatus>(
-      input);
+  CheckEachControl<HeadsRequest, HeadsReply, JointCommitRequest, JointCommitReply, TagRequest,
+                   TagList, DropRequest, DropReply, RestoreRequest, TableList, HeadRequest,
+                   HeadReply, HistoryRequest, HistoryReply, FindCommitRequest, FindCommitReply,
+                   CommitRequest, CommitReply, ExpireRequest, ExpireReply, KeepRequest, SeenRequest,
+                   SeenReply, Membership, ClusterStatus>(input);
   std::ignore = DecodeError(500, input);
   for (const std::string_view method : {"GET", "POST", "PUT"}) {
     if (const Result<Route> route = ParseRoute(method, input); route.ok()) {

@@ -38,6 +38,8 @@ three more requests on the most frequent call. We did not build it.
 
 ## Three records or a majority
 
+The check that this section describes was not enough. [The rule of recovery](recovery.md) replaced it.
+
 The design has three commit records, placed like blobs. With stand-ins they can be on any three
 origins, so a check must hear from all but two: with 20 origins and three down, any etcd election
 would stop latest queries. Records are tiny, so every origin keeps them all and a commit waits for a

@@ -1,0 +1,48 @@
+# A catalog that does not grow with its history
+
+## Problem
+
+At 9f30f78 every origin read all tables' states after every write to etcd, in one reply, which the gateway caps at 4 MiB. So a
+commit's cost grew with the tables, and about 17,000 stopped the tier. Every commit record stayed in etcd and in each origin's memory.
+
+## Following changes
+
+| Option | Trouble |
+|---|---|
+| Page the scan | Ends the stop, not the cost. It is what remains for a new session. |
+| Filter the scan by `min_mod_revision` | etcd still visits every key |
+| A watch | A stream through the gateway, and a probe is still needed to know that it is current |
+| **Each transaction copies its writes into one key** | Doubles what etcd writes |
+
+The probe that every head check needs reads that key, so following a commit takes one round trip where it took three. If several
+revisions have passed, one transaction reads the key at each. A revision that did not write the key was an older origin's or an
+operator's, and brings a whole scan. That is what lets old and new origins share a catalog.
+
+FIGURES
+
+## Old records
+
+| Option | Trouble |
+|---|---|
+| Forget records after 30 days | At one commit in 3 s that is still 860,000 of them. Ids would no longer be remembered for good, and a host that was off for longer could not be shown that the head descends from its floor. |
+| **etcd keeps 64 for each table, memory 16, and the ledgers' disks all** | A new origin must fetch the rest from the others, and etcd alone no longer rebuilds a ledger |
+
+MEMORY
+
+## Commits across tables, times, tags and drops
+
+A commit across tables is one transaction, and a ledger applies a transaction under one lock and in one write. So every ledger is a
+consistent cut, and so is the union of several, which is all that recovery needs.
+
+For a time to name one version for good, no later commit may be dated before it. A commit's own time can't promise that for a quiet
+table, and "a few seconds ago" fails when a clock jumps. So a reader's origin raises one number in the catalog, and each commit is
+conditional on its time being above that. It is raised to the present, so one write serves every earlier time. The first test with a
+wrong clock failed: an origin dated a commit nine days ahead in the second before its first ping. It now hears the others' clocks in
+the check that precedes any commit.
+
+Tags have their own keys. In the table's state, every commit would have rewritten them all.
+
+For a name that is used again after a drop, we first planned a new UUID with numbers from 1. Hosts remember `TABLE@NUMBER` offline, so
+`t@3` would have named two versions, and floors would have needed a list of UUIDs that were dropped on purpose. Going on from the old
+chain needs neither. It needs one remark in the first root: otherwise a publish that was drafted before the drop has the right parent,
+and brings every old row back.

@@ -1,0 +1,84 @@
+# When to vouch for the catalog
+
+## Problem
+
+Promise 6 says that the tier never offers an old head, or discards a confirmed commit that some disk still has. The first rule
+([the catalog](catalog.md#three-records-or-a-majority)) let an origin vouch once it had heard enough ledgers to meet every set of
+witnesses. Two scripts broke it at 9f30f78.
+
+- Of three origins, one failed and was replaced. The catalog was lost, and the failed one came back first. By its old roster every
+  commit was on all three origins, so it vouched alone, and a host answered from `t@1` although `t@3` was confirmed.
+- Of five, three stored a commit. The catalog was lost, and one of the three came back on an old disk beside the two that had
+  missed it. They gave its number to a new commit, and the real witnesses then overwrote their records.
+
+Both come from counting a ledger because it *looks* whole. Take the second case with etcd's folders copied back rather than
+emptied. What three origins and etcd then hold is exactly what they held before the commit. No rule that reads only disks can tell
+it from a power cut with two origins still down.
+
+## The rule
+
+What can't go back in time is a running process. So there are three ways to vouch (`origin/catalog/rule.cc`):
+
+1. Every member has answered. This is the only way once the catalog is seen to lack anything.
+2. A majority has answered whose processes have each vouched before, for this very roster. Each has all that it ever witnessed.
+3. The member of etcd that answers has been running since an origin vouched, and the first rule's count is met. Origins keep
+   the members' start times in the catalog, so a restore brings back times that no process has.
+
+The second covers a restart of etcd, the third a restart of the origins, and either an election. What is left is the case above,
+where the tier stops, names the origins and takes `recover --without`. **That is a cost:** after a power cut from which one origin
+does not return, 9f30f78 went on by itself, and now an operator must type one command.
+
+The start time comes from `/metrics`. Nothing in etcd's API would do: a restore keeps the cluster id, leases are in the snapshot, and a
+copy of the folders keeps the raft index too.
+
+## The model
+
+`rule_model_testing.cc` searches breadth first over one commit and up to two changes of the roster, with old and empty disks, a catalog
+that restarts, goes back or is emptied, and checks that hear any subset of origins, each any number of times. It calls the real
+`Awaited()`. We chose it over spin for that, and because sorting interchangeable origins is one line. The steps around the rule are
+written again in the model, and a check is one atomic step there, so races within a check are left to the history checker.
+
+| Rule | Shortest fault found |
+|---|---|
+| 9f30f78's | Both of the above, in 8 steps each. The first needs no lost disk, and the second exactly one. |
+| Everyone once a loss shows, otherwise any majority | 8 steps: a restored snapshot and one old disk agree, so no loss shows. This was the obvious fix. |
+| A majority that has vouched before | 9 steps: two origins join while two are paused, and the old and new majorities don't meet |
+| That, and a majority must store a roster before it changes | The catalog is emptied, the operator forgets two of five, and two of the other three are now a majority. They lack the commit. |
+| That, and they must have vouched for this roster | 11 steps: a join is lost with the catalog, another origin joins, and the first join is put back. The roster has jumped by two. |
+| **That, and whoever restores a roster first tells it to everyone** | None |
+
+We had reasoned our way to the fourth row, believed it, and shipped it for a quarter of an hour. The model refuted it at its first run.
+Writing the model also showed that witnesses' answers mean nothing if the catalog was lost while they were gathered, so a commit is
+now confirmed within one session.
+
+| Origins | Disks lost at a time | Changes of the roster | States |
+|---|---|---|---|
+| 3 | any | 2 | 546,581 |
+| 4 | any | 2 | 2,978,270 |
+| 5 | 2 | 2 | 5,213,605 |
+| 6 | 2 | 2 | 10,101,430 |
+| 7 | 2 | 2 | 16,811,174 |
+| 7 | any | 1 | 762,785 |
+
+`make model` runs these in about 12 minutes on one busy core, and `make test` runs smaller ones in 5 seconds.
+
+The model needed one assumption, which the manual states. With three origins it found a fault when the operator forgot two that were
+still running: they are a majority of the roster that they know. So an origin that is forgotten in doubt, or as the second of two, must
+have stopped. It may come back later.
+
+## Conflicts
+
+Going on without an origin can leave two commits under one number. Each ledger then keeps its own, and both tips go into the table's
+state, which stops it on every origin. Filing that waits for nobody, since stopping is always safe. A verdict raises a counter in the
+state, and only a higher counter lets a ledger set records aside.
+
+We thought of settling by ourselves where one side was provably never confirmed. But the proof rests on the assumptions that have just
+failed, and a host may have answered from an unconfirmed head. That is also why a loss that shows waits for everyone, although the
+second way would be safe for confirmed commits: an origin that is down may hold an unconfirmed one, and going on without it would turn an
+ordinary loss into a conflict.
+
+## One direction
+
+The old recovery elected records among ledgers and wrote them to the catalog, and a separate path copied the catalog over the ledger.
+Now the catalog and the other ledgers are all merged into this origin's ledger by one function, which never overwrites. Whatever the
+catalog then lacks is pushed from there. A verdict and a restore from a backup are the same two steps with another source.
