@@ -74,12 +74,13 @@ def write_hits(folder: Path, scale: float) -> None:
         f"({values.get(name, by_type.get(kind, number))})::{kind} AS {name}"
         for name, kind, *_ in engine.execute("DESCRIBE hits").fetchall()
     )
+    order = "counter, moment::DATE, visitor"
     (folder / "hits").mkdir()
     for file in range(max(1, round(10 * scale))):
         visits = f"""
             SELECT {file} * 100 + 60 + {_skewed(100)} AS counter, {_skewed(10**7)} AS page,
               {_skewed(10**7)} AS came_from, (random() * 2e6)::BIGINT AS visitor,
               TIMESTAMP '2013-07-02' + to_seconds(floor(random() * 30 * 86400)) AS moment
-            FROM range({HITS_A_FILE}) ORDER BY counter, moment::DATE, visitor"""
-        rows = engine.sql(f"SELECT {columns} FROM ({visits})")
+            FROM range({HITS_A_FILE})"""
+        rows = engine.sql(f"SELECT {columns} FROM (FROM ({visits}) ORDER BY {order})")
         rows.write_parquet(str(folder / f"hits/{file}.parquet"))
