@@ -25,7 +25,16 @@ list(FILTER folders EXCLUDE REGEX "\\.(cc|cpp)$")
 add_library(page_decompressor OBJECT page_decompressor.cc)
 target_include_directories(page_decompressor PRIVATE ${CMAKE_INSTALL_PREFIX}/include)
 
-add_library(duckdb SHARED ${sources} jemalloc_options.cc)
+# Snappy's newer decoder is half as fast again as its older one, but only when Clang builds it.
+set(snappy ${package}/third_party/snappy/snappy.cc)
+list(REMOVE_ITEM sources ${snappy})
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set(snappy_options -mssse3 -DSNAPPY_HAVE_SSSE3=1)
+endif()
+add_custom_command(OUTPUT snappy.o DEPENDS ${snappy}
+  COMMAND clang++ -O3 -DNDEBUG -w -fPIC ${snappy_options} -c ${snappy} -o snappy.o)
+
+add_library(duckdb SHARED ${sources} snappy.o jemalloc_options.cc)
 target_include_directories(duckdb PRIVATE ${folders} include)
 target_compile_definitions(duckdb PRIVATE
   DUCKDB_EXTENSION_CORE_FUNCTIONS_LINKED DUCKDB_EXTENSION_ICU_LINKED DUCKDB_EXTENSION_JSON_LINKED

@@ -116,9 +116,6 @@ void PlanFills(duck::OptimizerExtensionInput& input,
 }  // namespace
 
 void RegisterFillPlanner(duck::DatabaseInstance& database) {
-  // It removes the joins through which a correlated subquery's keys prune its scan.
-  duck::DBConfig::GetConfig(database).options.disabled_optimizers.insert(
-      duck::OptimizerType::DELIMINATOR);
   duck::OptimizerExtension extension;
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
