@@ -11,6 +11,7 @@
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "query/plan/plain_ctes.h"
 #include "query/scan/table_scan.h"
+#include "query/types/bound_values.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -51,6 +52,19 @@ ExpressionPtr MaxOf(duck::ClientContext& context, duck::Value constant) {
   arguments.push_back(Constant(std::move(constant)));
   return duck::FunctionBinder(context).BindAggregateFunction(duck::MaxFunction::GetFunction(),
                                                              std::move(arguments));
+}
+
+// For a key of which bounds say nothing. Reading all of its columns first still pays, if most of
+// the scan's columns are then needed only in the few row groups that have winners.
+Condition KeyToReadFirst(const duck::Expression& key, uint64_t rows, const Lineage& lineage) {
+  Condition value(lineage.Translate(key).release());
+  if (!value || !IsOrdered(value->return_type)) return nullptr;
+  std::set<size_t> used;
+  ForEachReference(*value, [&](size_t slot) { used.insert(slot); });
+  const size_t first = used.size() + lineage.scan().table_filters.filters.size();
+  const bool pays = 2 * first < lineage.scan().GetColumnIds().size() &&
+                    2 * rows < TableOf(lineage.scan()).root->tree.summary.row_groups;
+  return pays ? value : nullptr;
 }
 
 // The order in which the row with the least or the greatest `key` comes first.
@@ -118,9 +132,10 @@ void PlanTopN(duck::ClientContext& context, const duck::LogicalTopN& top, const 
   const duck::BoundOrderByNode& order = top.orders[0];
   const uint64_t rows = top.limit + top.offset;
   if (rows > kRankedRowsMax || !IsSmallLimit(lineage, rows)) return;
-  const SortKey key = {lineage.Bounded(context, *order.expression),
-                       {order.type == duck::OrderType::DESCENDING,
-                        order.null_order == duck::OrderByNullType::NULLS_FIRST}};
+  SortKey key = {lineage.Bounded(context, *order.expression),
+                 {order.type == duck::OrderType::DESCENDING,
+                  order.null_order == duck::OrderByNullType::NULLS_FIRST}};
+  if (!key.value && lineage.exact) key.value = KeyToReadFirst(*order.expression, rows, lineage);
   if (!key.value) return;
   if (lineage.exact) {
     lineage.plan().goals.push_back({rows, key, top.orders.size() > 1});

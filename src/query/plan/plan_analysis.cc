@@ -7,6 +7,7 @@
 #include "duckdb/planner/operator/list.hpp"
 #include "query/plan/asof_join.h"
 #include "query/plan/goals.h"
+#include "query/plan/indexed_asof.h"
 #include "query/plan/joins.h"
 #include "query/plan/lineage.h"
 #include "query/plan/side_filter.h"
@@ -160,6 +161,7 @@ void ListScans(duck::unique_ptr<LogicalOperator>& place, std::vector<duck::Logic
 std::vector<duck::LogicalGet*> AnalyzePlan(duck::Binder& binder,
                                            duck::unique_ptr<LogicalOperator>& plan) {
   Analyzer(binder).Visit(plan);
+  IndexAsofJoins(binder.context, plan);
   std::vector<duck::LogicalGet*> scans;
   ListScans(plan, scans);
   return scans;

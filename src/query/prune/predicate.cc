@@ -9,6 +9,7 @@
 #include "duckdb/planner/expression/bound_conjunction_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/expression/bound_operator_expression.hpp"
+#include "query/prune/key_set.h"
 #include "query/types/bound_values.h"
 #include "query/types/expressions.h"
 
@@ -103,7 +104,8 @@ class Compiler {
       case duck::ExpressionClass::BOUND_OPERATOR:
         return Operator(condition.Cast<duck::BoundOperatorExpression>());
       case duck::ExpressionClass::BOUND_FUNCTION:
-        return ListContains(condition.Cast<duck::BoundFunctionExpression>());
+        return KeySetOf(condition) ? InKeySet(condition.Cast<duck::BoundFunctionExpression>())
+                                   : ListContains(condition.Cast<duck::BoundFunctionExpression>());
       default:
         return Comparison(ExpressionType::COMPARE_EQUAL, condition,
                           *Constant(duck::Value::BOOLEAN(true)));
@@ -166,6 +168,20 @@ class Compiler {
       list.push_back(*std::move(item));
     }
     return Membership(*in.children[0], list);
+  }
+
+  Predicate InKeySet(const duck::BoundFunctionExpression& call) {
+    BoundsFunction value = CompileBounds(context_, *call.children[0]);
+    if (!value) return Unknown;
+    return [value = std::move(value), keys = KeySetOf(call),
+            scale = ScaleOf(call.children[0]->return_type)](SlotBounds slots) {
+      const Bounds bounds = value(slots);
+      if (!bounds.may_have_value || !bounds.min || !bounds.max)
+        return Outcomes{bounds.may_have_value};
+      // Values are whole units, so rounding their bounds towards zero loses none.
+      return Outcomes{keys->MayHaveBetween(std::get<format::Int128>(*bounds.min) / scale,
+                                           std::get<format::Int128>(*bounds.max) / scale)};
+    };
   }
 
   // `x IN $list` binds as this function.

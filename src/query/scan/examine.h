@@ -21,8 +21,12 @@ class Examiner {
   // It fetches only the columns that `values`, and the filters and conditions of `shape`, use.
   Examiner(duck::ClientContext& context, ScanShape shape, std::vector<Condition> values);
 
-  // Makes one fill, or a series. `visit` is called from several threads, but from one for each row group.
+  // Makes one fill, or a series. `visit` is called from several threads, but from one for each row
+  // group.
   void Examine(std::vector<RowGroup> row_groups, const Visitor& visit) const;
+
+  // What it reads.
+  const ScanShape& shape() const { return shape_; }
 
  private:
   void ExamineWave(const Wave& wave, size_t first_place, const Visitor& visit) const;

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -26,19 +28,25 @@ ExpressionPtr MatchesAnyOf(const std::vector<KeyComparison>& comparisons, std::v
 // Watches the right sides of `comparisons`.
 class JoinKeys : public Watcher {
  public:
-  explicit JoinKeys(std::vector<KeyComparison> comparisons)
-      : comparisons_(std::move(comparisons)) {}
+  explicit JoinKeys(std::vector<KeyComparison> comparisons);
+  ~JoinKeys() override;
 
   bool Observe(duck::DataChunk& values) override;
 
   // What a scanned row must satisfy to find a match. Null if the build side has not finished, or
-  // had too many keys to list.
+  // was too large.
   ExpressionPtr ToCondition() const;
 
  private:
+  class Column;
+
+  void NoteRows(duck::DataChunk& values);
+
   const std::vector<KeyComparison> comparisons_;
   mutable std::mutex mutex_;
-  std::map<std::string, KeyRow, std::less<>> rows_;  // by sort key
+  std::vector<std::unique_ptr<Column>> columns_;
+  // By sort key, while there are several comparisons and few rows.
+  std::optional<std::map<std::string, KeyRow, std::less<>>> rows_;
   size_t rows_watched_ = 0;
 };
 

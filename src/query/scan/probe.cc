@@ -4,13 +4,17 @@
 #include <map>
 #include <utility>
 
+#include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "query/scan/examine.h"
+#include "query/scan/wave.h"
 #include "query/types/bound_values.h"
 
 namespace lacuna::query {
 namespace {
 
 using duck::idx_t;
+
+constexpr uint64_t kHeldCheckFooterBytesMax = uint64_t{16} << 20;
 
 // What a row group has to offer.
 struct Finding {
@@ -25,9 +29,31 @@ void KeepEarliest(std::vector<Rank>& ranks, uint64_t count, const Ranking& ranki
   ranks.resize(count);
 }
 
+// Leaves out most rows that come after `last`, far faster than ranking each would.
+void DropLater(duck::DataChunk& keys, const Ranking& ranking, const Rank& last) {
+  if (last.tier != Rank::Tier::kValue) return;
+  const duck::LogicalType& type = keys.data[0].GetType();
+  std::optional<duck::Value> end =
+      ValueAtEnd(type, last.value, ranking.descending ? End::kMin : End::kMax);
+  if (const auto* text = std::get_if<std::string>(&last.value)) {
+    end = duck::Value::BLOB_RAW(*text);
+    end->Reinterpret(type);
+  }
+  if (!end) return;
+  duck::Vector limit(*end);
+  duck::SelectionVector rest(keys.size());
+  const idx_t later = ranking.descending
+                          ? duck::VectorOperations::LessThan(keys.data[0], limit, nullptr,
+                                                             keys.size(), nullptr, &rest)
+                          : duck::VectorOperations::GreaterThan(keys.data[0], limit, nullptr,
+                                                                keys.size(), nullptr, &rest);
+  keys.Slice(rest, keys.size() - later);
+}
+
 void AddRanks(duck::DataChunk& keys, const Goal& goal, Finding& finding) {
   const Ranking& ranking = goal.key->ranking;
   const duck::LogicalType& type = goal.key->value->return_type;
+  if (finding.last) DropLater(keys, ranking, *finding.last);
   duck::UnifiedVectorFormat data;
   keys.data[0].ToUnifiedFormat(keys.size(), data);
   for (idx_t row = 0; row < keys.size(); ++row) {
@@ -49,12 +75,15 @@ ScanShape WithCondition(ScanShape shape, const Condition& condition) {
 class Probe {
  public:
   Probe(duck::ClientContext& context, const ScanShape& shape, const Goal& goal)
-      : query_(QueryState::Of(context)),
+      : context_(context),
+        query_(QueryState::Of(context)),
         goal_(goal),
         walked_(WithCondition(shape, goal.only_if)),
         examiner_(context, walked_,
                   goal.key ? std::vector{goal.key->value} : std::vector<Condition>()),
-        walk_(context, walked_, goal.key) {}
+        walk_(context, walked_, goal.key),
+        blind_(goal.key && !CompileBounds(context, *goal.key->value)),
+        wave_size_(blind_ ? kWaveRowGroupsMax : 1) {}
 
   FirstWave Start() {
     TreeWalk::Batch batch = NextBatch(goal_.rows);
@@ -63,13 +92,19 @@ class Probe {
       certain_rows += row_group.all_match ? row_group.rows : 0;
     }
     const bool outranks_the_rest = !goal_.key || !walk_.MayBeat(batch.last, goal_.keep_ties);
+    unordered_ = goal_.key && walk_.MostMayBeat(batch.last);
     return {std::move(batch.row_groups),
-            walk_.done() || (certain_rows >= goal_.rows && outranks_the_rest)};
+            !blind_ && (walk_.done() || (certain_rows >= goal_.rows && outranks_the_rest))};
   }
 
-  std::vector<RowGroup> Run() {
+  // Empty if it is quicker to scan every row group.
+  std::optional<std::vector<RowGroup>> Run() {
     FirstWave first = Start();
     if (first.decides) return std::move(first.row_groups);
+    if (unordered_ && AllAreHeld()) {
+      if (!SparesColumns()) return std::nullopt;
+      wave_size_ = kWaveRowGroupsMax;
+    }
     return goal_.key ? FindEarliest(std::move(first.row_groups))
                      : FindFirst(std::move(first.row_groups));
   }
@@ -79,6 +114,27 @@ class Probe {
     Rank rank;
     std::shared_ptr<const RowGroup> row_group;
   };
+
+  bool SparesColumns() const {
+    const auto is_filtered = [&](size_t slot) {
+      return std::ranges::any_of(walked_.filters, [&](const SlotFilter& one) {
+        return one.slot == slot && one.enforced();
+      });
+    };
+    for (size_t slot = 0; slot < walked_.slots.size(); ++slot) {
+      if (walked_.slots[slot].output && !examiner_.shape().slots[slot].output && !is_filtered(slot))
+        return true;
+    }
+    return false;
+  }
+
+  // Small waves spare fetches. Where there are none to spare, they only leave threads idle.
+  bool AllAreHeld() const {
+    TreeWalk walk(context_, walked_);
+    if (!walk.FootersFit(kHeldCheckFooterBytesMax)) return false;
+    auto all = walk.Next({.footer_bytes = kHeldCheckFooterBytesMax}).row_groups;
+    return query_.Take(query_.source().MissingBytes(ListNeeds(examiner_.shape(), all))) == 0;
+  }
 
   TreeWalk::Batch NextBatch(uint64_t rows_lacking) {
     const TreeWalk::Amount amount = {wave_size_, rows_lacking,
@@ -155,21 +211,27 @@ class Probe {
     return findings;
   }
 
+  duck::ClientContext& context_;
   QueryState& query_;
   const Goal& goal_;
   ScanShape walked_;
   Examiner examiner_;
   TreeWalk walk_;
-  uint64_t wave_size_ = 1;
+  const bool blind_;  // bounds say nothing about the key
+  uint64_t wave_size_;
+  bool unordered_ = false;  // the first wave overlaps most of the other row groups
 };
 
 }  // namespace
 
-std::vector<RowGroup> DecidingRowGroups(duck::ClientContext& context, const ScanShape& shape,
-                                        std::span<const Goal> goals) {
+std::optional<std::vector<RowGroup>> DecidingRowGroups(duck::ClientContext& context,
+                                                       const ScanShape& shape,
+                                                       std::span<const Goal> goals) {
   std::vector<RowGroup> all;
   for (const Goal& goal : goals) {
-    std::ranges::move(Probe(context, shape, goal).Run(), std::back_inserter(all));
+    auto deciding = Probe(context, shape, goal).Run();
+    if (!deciding) return ListRowGroups(context, shape);
+    std::ranges::move(*deciding, std::back_inserter(all));
   }
   SortAndDeduplicate(all);
   return all;

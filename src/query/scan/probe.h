@@ -2,8 +2,7 @@
 //
 // A probe takes row groups in the most promising order, in growing waves, and fetches only the
 // columns that it filters and sorts on. The scan proper then reads just those that had winning
-// rows. The outcome depends on the data alone, never on timing, so a query that is repeated needs
-// the same chunks.
+// rows. What it fetches never depends on timing, so a query that is repeated fetches nothing.
 #pragma once
 
 #include <cstdint>
@@ -24,9 +23,10 @@ struct Goal {
   Condition only_if;           // if set, rows that fail it don't count
 };
 
-// In the table's order.
-std::vector<RowGroup> DecidingRowGroups(duck::ClientContext& context, const ScanShape& shape,
-                                        std::span<const Goal> goals);
+// In the table's order. Where probing can spare nothing, it gives what ListRowGroups does.
+std::optional<std::vector<RowGroup>> DecidingRowGroups(duck::ClientContext& context,
+                                                       const ScanShape& shape,
+                                                       std::span<const Goal> goals);
 
 struct FirstWave {
   std::vector<RowGroup> row_groups;

@@ -5,8 +5,12 @@
 #include <deque>
 #include <utility>
 
+#include "duckdb/planner/expression/bound_conjunction_expression.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "duckdb/planner/expression/bound_reference_expression.hpp"
 #include "duckdb/planner/table_filter_state.hpp"
 #include "parquet_reader.hpp"
+#include "query/prune/key_set.h"
 #include "query/scan/side_tasks.h"
 #include "query/types/file_types.h"
 #include "query/types/parquet_columns.h"
@@ -30,6 +34,9 @@ constexpr idx_t kChunkSpacing = idx_t{1} << 32;
 constexpr uint64_t kAheadStoredBytesMin = uint64_t{128} << 10;
 constexpr uint64_t kAheadDecodedBytesMax = uint64_t{32} << 20;
 constexpr uint64_t kAheadPartsOfMemory = 128;
+// A join's keys are no longer tested once they have let this share of so many rows pass.
+constexpr double kKeyFilterShareMax = 0.8;
+constexpr uint64_t kKeyFilterTrialRows = 16'384;
 
 // The reader insists on an open file. This one is all hole: every read of it fails.
 class NoFileSystem : public duck::FileSystem {
@@ -113,6 +120,7 @@ class RowGroupReader::Impl {
       filters_.push_back(
           {i, duck::TableFilterState::Initialize(context, *shape.filters[i].filter)});
     }
+    for (const Condition& condition : shape.conditions) AddKeyFilters(*condition);
   }
 
   void Open(RowGroup row_group, std::shared_ptr<SharedFill> fill) {
@@ -127,9 +135,8 @@ class RowGroupReader::Impl {
       columns_[slot].protocol.reset();
       columns_[slot].ahead.clear();
     }
-    std::ranges::stable_sort(filters_, {}, [](const Filter& filter) {
-      return static_cast<double>(filter.rows_passed) / static_cast<double>(filter.rows_seen);
-    });
+    std::ranges::stable_sort(filters_, {}, &Filter::SharePassed);
+    std::ranges::stable_sort(key_filters_, {}, &Filter::SharePassed);
   }
 
   void DecodeAhead() {
@@ -190,7 +197,24 @@ class RowGroupReader::Impl {
     duck::unique_ptr<duck::TableFilterState> state;
     uint64_t rows_seen = 1;
     uint64_t rows_passed = 1;
+    std::shared_ptr<const KeySet> keys;  // for a key filter, whose `index` is a slot
+
+    double SharePassed() const {
+      return static_cast<double>(rows_passed) / static_cast<double>(rows_seen);
+    }
   };
+
+  void AddKeyFilters(const duck::Expression& condition) {
+    if (condition.GetExpressionType() == duck::ExpressionType::CONJUNCTION_AND) {
+      for (const auto& part : condition.Cast<duck::BoundConjunctionExpression>().children)
+        AddKeyFilters(*part);
+    } else if (auto keys = KeySetOf(condition)) {
+      const duck::Expression& value = *condition.Cast<duck::BoundFunctionExpression>().children[0];
+      if (value.GetExpressionClass() != duck::ExpressionClass::BOUND_REF) return;
+      key_filters_.push_back(
+          {.index = value.Cast<duck::BoundReferenceExpression>().index, .keys = std::move(keys)});
+    }
+  }
 
   void OpenFile(std::shared_ptr<const ScanFile> file) {
     file_ = std::move(file);
@@ -408,6 +432,24 @@ class RowGroupReader::Impl {
       column.filled = true;
       first = false;
     }
+    return ApplyKeyFilters(count, passed, passed_count);
+  }
+
+  // Drops rows that a join would drop, before their other columns are decoded.
+  idx_t ApplyKeyFilters(idx_t count, duck::SelectionVector& passed, idx_t passed_count) {
+    for (Filter& entry : key_filters_) {
+      if (passed_count == 0) break;
+      Column& column = columns_[entry.index];
+      const bool idle =
+          entry.rows_seen > kKeyFilterTrialRows && entry.SharePassed() > kKeyFilterShareMax;
+      if (!column.decoded || idle) continue;
+      if (!std::exchange(column.filled, true)) Fill(entry.index, count, passed, passed_count);
+      duck::SelectionVector kept(passed_count);
+      entry.rows_seen += passed_count;
+      passed_count = entry.keys->Select(rows_.data[entry.index], count, passed, passed_count, kept);
+      entry.rows_passed += passed_count;
+      passed.Initialize(kept);
+    }
     return passed_count;
   }
 
@@ -442,6 +484,7 @@ class RowGroupReader::Impl {
   duck::Allocator& allocator_;
   ThriftParser thrift_;
   std::vector<Filter> filters_;  // the most selective first
+  std::vector<Filter> key_filters_;
 
   std::shared_ptr<const ScanFile> file_;
   std::string schema_;                           // encoded, for the slots of `file_`

@@ -54,6 +54,7 @@ TreeWalk::TreeWalk(duck::ClientContext& context, const ScanShape& shape,
   }
   if (key) {
     key_ = CompileBounds(context, *key->value);
+    if (!key_) key_ = [](SlotBounds) { return format::Bounds{}; };
     ForEachReference(*key->value, note);
   }
   std::ranges::copy_if(judged, std::back_inserter(judged_slots_),
@@ -124,6 +125,14 @@ bool TreeWalk::FootersFit(uint64_t bytes_max) {
 
 bool TreeWalk::MayBeat(const Rank& rank, bool keep_ties) const {
   return !queue_.empty() && Beats(queue_.begin()->first.first, rank, keep_ties);
+}
+
+bool TreeWalk::MostMayBeat(const Rank& rank) const {
+  int64_t balance = 0;
+  for (const auto& [place, item] : queue_) {
+    balance += static_cast<int64_t>(item.row_group.rows) * (ranking_(place.first, rank) ? 1 : -1);
+  }
+  return balance > 0;
 }
 
 bool TreeWalk::Beats(const Rank& first, const Rank& rank, bool keep_ties) const {

@@ -16,7 +16,7 @@
 namespace lacuna::query {
 
 struct SortKey {
-  Condition value;  // CompileBounds must understand it
+  Condition value;  // of a type that IsOrdered
   Ranking ranking;
 };
 
@@ -52,6 +52,8 @@ class TreeWalk {
   bool done() const { return queue_.empty(); }
   // Whether a row that is yet to be given may come before `rank`, or tie with it if `keep_ties`.
   bool MayBeat(const Rank& rank, bool keep_ties) const;
+  // Whether that is so of most of the rows that are yet to be given.
+  bool MostMayBeat(const Rank& rank) const;
   // The rows yet to be given that are certain to be read, as far as the tree has been opened.
   uint64_t CertainRows() const;
   uint64_t footer_bytes_loaded() const { return footer_bytes_loaded_; }

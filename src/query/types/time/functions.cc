@@ -168,6 +168,34 @@ ExpressionPtr BindBucketByInterval(Input& input) {
   return plain ? nullptr : OnMicros("time_bucket", input);
 }
 
+std::optional<int64_t> ClockUnit(const std::string& part) {
+  if (part == "second") return kSecondNanos;
+  if (part == "minute") return kMinuteNanos;
+  if (part == "hour") return kHourNanos;
+  return std::nullopt;
+}
+
+// Only for a constant ClockUnit.
+void TruncateInstant(DataChunk& in, ExpressionState& state, Vector& out) {
+  const int64_t unit =
+      ClockUnit(duck::StringUtil::Lower(in.data[0].GetValue(0).ToString())).value() / kSecondNanos;
+  const Zone& zone = ZoneOf(state.GetContext());
+  WallClock clock(zone);
+  int64_t last_local = -kInfiniteTime;
+  int64_t micros = 0;
+  duck::UnaryExecutor::Execute<int64_t, int64_t>(in.data[1], out, in.size(), [&](int64_t nanos) {
+    if (IsInfinite(nanos)) return nanos;
+    const int64_t seconds = FloorDivide(nanos, kSecondNanos);
+    const int64_t offset = clock.OffsetAt(seconds);
+    const int64_t local = seconds + offset - FloorMod(seconds + offset, unit);
+    if (unit < kHourNanos / kSecondNanos) return (local - offset) * duck::Interval::MICROS_PER_SEC;
+    // As in DuckDB, an hour that comes twice is the later one.
+    if (std::exchange(last_local, local) != local)
+      micros = (local - zone.OffsetOfLocal(local)) * duck::Interval::MICROS_PER_SEC;
+    return micros;
+  });
+}
+
 void BucketFromOrigin(DataChunk& in, ExpressionState& state, Vector& out) {
   MicroCall call(in, state);
   BinaryExecutor::Execute<int64_t, int64_t, int64_t>(
@@ -277,6 +305,17 @@ void RegisterTimeFunctions(duck::ExtensionLoader& loader) {
                            time == ZonedNanosType() ? LocalNanosType() : ZonedNanosType(),
                            AtTimeZone);
     loader.AddFunctionOverload(MayFail(std::move(in_zone)));
+  }
+  for (const char* name : {"date_trunc", "datetrunc"}) {
+    const LogicalType text = LogicalType::VARCHAR;
+    loader.AddFunctionOverload(
+        Replaced(name, {text, LocalNanosType()}, LogicalType::TIMESTAMP, BindOnMicros));
+    ScalarFunction zoned(name, {text, ZonedNanosType()}, LogicalType::TIMESTAMP_TZ,
+                         TruncateInstant);
+    zoned.bind_expression = [](Input& input) {
+      return ClockUnit(PartOf(input)) ? nullptr : OnMicros("date_trunc", input);
+    };
+    loader.AddFunctionOverload(std::move(zoned));
   }
   loader.AddFunctionOverload(
       Replaced("equi_width_bins",

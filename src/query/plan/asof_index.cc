@@ -1,0 +1,175 @@
+#include "query/plan/asof_index.h"
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+#include <tuple>
+#include <utility>
+
+#include "duckdb/storage/buffer_manager.hpp"
+#include "query/scan/side_tasks.h"
+
+namespace lacuna::query {
+namespace {
+
+constexpr size_t kSortTasksMax = 64;
+constexpr size_t kRowsPerSortTask = 65'536;
+
+// Calls `use` with a zero of a C++ type as wide as the vector's values.
+template <typename Use>
+void WithWidth(const duck::Vector& values, const Use& use) {
+  switch (duck::GetTypeIdSize(values.GetType().InternalType())) {
+    case sizeof(uint8_t):
+      return use(uint8_t{});
+    case sizeof(uint16_t):
+      return use(uint16_t{});
+    case sizeof(uint32_t):
+      return use(uint32_t{});
+    case sizeof(uint64_t):
+      return use(uint64_t{});
+    default:
+      return use(duck::hugeint_t{});
+  }
+}
+
+}  // namespace
+
+template <typename T>
+std::span<T> AsofRows::Allocate(size_t count) {
+  return {reinterpret_cast<T*>(arena_.Allocate(duck::AlignValue((count * sizeof(T)) + 1))), count};
+}
+
+AsofRows::Column AsofRows::Copy(duck::Vector& values, size_t count) {
+  duck::UnifiedVectorFormat source;
+  values.ToUnifiedFormat(count, source);
+  Column column;
+  WithWidth(values, [&]<typename T>(T) {
+    const std::span<T> copy = Allocate<T>(count);
+    for (size_t row = 0; row < count; ++row) {
+      std::memcpy(&copy[row], source.data + (source.sel->get_index(row) * sizeof(T)), sizeof(T));
+    }
+    column.values = reinterpret_cast<duck::data_ptr_t>(copy.data());
+  });
+  if (!source.validity.AllValid()) {
+    column.nulls = Allocate<bool>(count).data();
+    for (size_t row = 0; row < count; ++row) {
+      column.nulls[row] = !source.validity.RowIsValid(source.sel->get_index(row));
+    }
+  }
+  if (values.GetType().InternalType() != duck::PhysicalType::VARCHAR) return column;
+  auto* texts = reinterpret_cast<duck::string_t*>(column.values);
+  for (size_t row = 0; row < count; ++row) {
+    if ((column.nulls != nullptr && column.nulls[row]) || texts[row].IsInlined()) continue;
+    const std::span<char> bytes = Allocate<char>(texts[row].GetSize());
+    std::copy_n(texts[row].GetData(), bytes.size(), bytes.data());
+    texts[row].SetPointer(bytes.data());
+  }
+  return column;
+}
+
+void AsofRows::Append(std::span<const uint32_t> row_keys, std::span<const int64_t> times,
+                      duck::DataChunk& payload) {
+  const size_t count = times.size();
+  if (count == 0) return;
+  const Block block = {Allocate<uint32_t>(count), Allocate<int64_t>(count),
+                       Allocate<Column>(payload.ColumnCount())};
+  std::ranges::copy(row_keys, block.keys.begin());
+  std::ranges::copy(times, block.times.begin());
+  for (size_t i = 0; i < payload.ColumnCount(); ++i)
+    block.columns[i] = Copy(payload.data[i], count);
+  blocks.push_back(block);
+}
+
+AsofIndex::AsofIndex(duck::ClientContext& context, std::vector<std::unique_ptr<AsofRows>> shares)
+    : shares_(std::move(shares)), keys_(duck::BufferAllocator::Get(context)) {
+  Renumber();
+  memory_ = duck::BufferAllocator::Get(context).Allocate((starts_.back() + 1) * sizeof(Entry));
+  entries_ = reinterpret_cast<Entry*>(memory_.get());
+  Deal();
+  Sort(*context.db);
+}
+
+// Each share has numbered the keys in its own way.
+void AsofIndex::Renumber() {
+  starts_ = {0};
+  for (const auto& share : shares_) {
+    std::vector<uint32_t> numbers;
+    for (const std::string_view key : share->keys.keys()) numbers.push_back(keys_.Add(key));
+    starts_.resize(keys_.keys().size() + 1);
+    for (const AsofRows::Block& block : share->blocks) {
+      for (uint32_t& key : block.keys) {
+        if (key == kNoKey) continue;
+        key = numbers[key];
+        ++starts_[key + 1];
+      }
+      blocks_.push_back(block);
+    }
+  }
+  std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
+}
+
+// If the rows were in order of time before the threads shared them out, each key's now are.
+void AsofIndex::Deal() {
+  std::ranges::stable_sort(blocks_, {}, [](const AsofRows::Block& block) {
+    return std::pair(block.times.front(), block.times.back());
+  });
+  std::vector<size_t> next = starts_;
+  for (uint32_t number = 0; number < blocks_.size(); ++number) {
+    const AsofRows::Block& block = blocks_[number];
+    for (uint32_t row = 0; row < block.keys.size(); ++row) {
+      if (block.keys[row] != kNoKey)
+        entries_[next[block.keys[row]]++] = {block.times[row], number, row};
+    }
+  }
+}
+
+void AsofIndex::Sort(duck::DatabaseInstance& database) {
+  const size_t tasks = std::clamp<size_t>(starts_.back() / kRowsPerSortTask, 1, kSortTasksMax);
+  RunSideTasks(database, tasks, [&](size_t task) {
+    for (size_t key = task; key + 1 < starts_.size(); key += tasks) {
+      const std::span<Entry> entries = EntriesOf(key);
+      if (std::ranges::is_sorted(entries, {}, &Entry::time)) continue;
+      std::ranges::sort(entries, {},
+                        [](const Entry& one) { return std::tie(one.time, one.block, one.row); });
+    }
+  });
+}
+
+std::span<AsofIndex::Entry> AsofIndex::EntriesOf(size_t key) const {
+  return {entries_ + starts_[key], entries_ + starts_[key + 1]};
+}
+
+const AsofIndex::Entry* AsofIndex::Latest(uint32_t key, int64_t time, size_t& hint) const {
+  const std::span<const Entry> entries = EntriesOf(key);
+  size_t low = 0;
+  size_t high = entries.size();
+  if (hint < high && entries[hint].time <= time) {
+    size_t step = 1;
+    for (low = hint; low + step < high && entries[low + step].time <= time; step *= 2) low += step;
+    high = std::min(high, low + step);
+  }
+  const Entry* after =
+      std::ranges::upper_bound(entries.data() + low, entries.data() + high, time, {}, &Entry::time);
+  if (after == entries.data()) return nullptr;
+  hint = after - 1 - entries.data();
+  return after - 1;
+}
+
+void AsofIndex::Gather(size_t column, std::span<const Entry* const> entries,
+                       duck::Vector& out) const {
+  WithWidth(out, [&]<typename T>(T) {
+    const duck::data_ptr_t values = out.GetData();
+    for (size_t i = 0; i < entries.size(); ++i) {
+      const Entry* entry = entries[i];
+      const AsofRows::Column* stored =
+          entry != nullptr ? &blocks_[entry->block].columns[column] : nullptr;
+      if (stored == nullptr || (stored->nulls != nullptr && stored->nulls[entry->row])) {
+        duck::FlatVector::SetNull(out, i, true);
+      } else {
+        std::memcpy(values + (i * sizeof(T)), stored->values + (entry->row * sizeof(T)), sizeof(T));
+      }
+    }
+  });
+}
+
+}  // namespace lacuna::query

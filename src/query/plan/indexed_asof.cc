@@ -1,0 +1,267 @@
+#include "query/plan/indexed_asof.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <mutex>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "duckdb/execution/expression_executor.hpp"
+#include "duckdb/execution/operator/join/physical_join.hpp"
+#include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/planner/operator/logical_comparison_join.hpp"
+#include "duckdb/planner/operator/logical_extension_operator.hpp"
+#include "duckdb/storage/buffer_manager.hpp"
+#include "query/plan/asof_index.h"
+#include "query/plan/join_conditions.h"
+#include "query/prune/key_set.h"
+#include "query/types/bound_values.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::DataChunk;
+using duck::ExpressionType;
+using duck::idx_t;
+using duck::JoinType;
+using duck::LogicalOperator;
+
+// Keys that are this far apart in number share a hint.
+constexpr size_t kHints = 16'384;
+
+// Works out the keys and times of one side's rows. For one thread.
+class SideReader {
+ public:
+  // `expressions` are the keys and then the time. With `reversed`, later times come out smaller.
+  SideReader(duck::ClientContext& context, const duck::vector<ExpressionPtr>& expressions,
+             bool reversed)
+      : executor_(context, expressions), flip_(reversed ? -1 : 0) {
+    duck::vector<duck::LogicalType> types;
+    for (const ExpressionPtr& expression : expressions) types.push_back(expression->return_type);
+    values_.Initialize(context, types);
+  }
+
+  void Read(DataChunk& rows, const KeyReader::Lookup& lookup) {
+    values_.Reset();
+    executor_.Execute(rows, values_);
+    const auto numbers = reader_.Read(values_, 0, values_.ColumnCount() - 1, lookup);
+    keys.assign(numbers.begin(), numbers.end());
+    duck::UnifiedVectorFormat time;
+    values_.data.back().ToUnifiedFormat(rows.size(), time);
+    times.resize(rows.size());
+    KeySet::Widen(time, values_.data.back().GetType().InternalType(), rows.size(), times.data());
+    for (size_t row = 0; row < rows.size(); ++row) {
+      times[row] ^= flip_;
+      if (!time.validity.RowIsValid(time.sel->get_index(row))) keys[row] = kNoKey;
+    }
+  }
+
+  std::vector<uint32_t> keys;
+  std::vector<int64_t> times;
+
+ private:
+  duck::ExpressionExecutor executor_;
+  DataChunk values_;
+  KeyReader reader_;
+  int64_t flip_;
+};
+
+// An empty map stands for all the columns.
+duck::vector<idx_t> Kept(duck::vector<idx_t> map, size_t columns) {
+  if (!map.empty()) return map;
+  map.resize(columns);
+  std::iota(map.begin(), map.end(), 0);
+  return map;
+}
+
+class PhysicalIndexedAsof : public duck::PhysicalJoin {
+ public:
+  PhysicalIndexedAsof(duck::PhysicalPlan& plan, duck::LogicalComparisonJoin& join,
+                      duck::PhysicalOperator& left, duck::PhysicalOperator& right)
+      : PhysicalJoin(plan, join, duck::PhysicalOperatorType::EXTENSION, join.join_type,
+                     join.estimated_cardinality),
+        left_columns_(Kept(join.left_projection_map, left.types.size())),
+        right_columns_(Kept(join.right_projection_map, right.types.size())) {
+    children.push_back(left);
+    children.push_back(right);
+    std::ranges::stable_partition(join.conditions, IsEquality);
+    for (duck::JoinCondition& condition : join.conditions) {
+      left_values_.push_back(std::move(condition.left));
+      right_values_.push_back(std::move(condition.right));
+    }
+    const ExpressionType by = join.conditions.back().comparison;
+    reversed_ =
+        by == ExpressionType::COMPARE_LESSTHAN || by == ExpressionType::COMPARE_LESSTHANOREQUALTO;
+    strict_ = by == ExpressionType::COMPARE_LESSTHAN || by == ExpressionType::COMPARE_GREATERTHAN;
+  }
+
+  std::string GetName() const override { return "INDEXED_ASOF_JOIN"; }
+  bool IsSink() const override { return true; }
+  bool ParallelSink() const override { return true; }
+  bool ParallelOperator() const override { return true; }
+
+  duck::unique_ptr<duck::GlobalSinkState> GetGlobalSinkState(
+      duck::ClientContext& /*context*/) const override {
+    return duck::make_uniq<Right>();
+  }
+  duck::unique_ptr<duck::LocalSinkState> GetLocalSinkState(
+      duck::ExecutionContext& context) const override {
+    return duck::make_uniq<RightThread>(context.client, *this);
+  }
+  duck::unique_ptr<duck::OperatorState> GetOperatorState(
+      duck::ExecutionContext& context) const override {
+    return duck::make_uniq<LeftThread>(context.client, *this);
+  }
+
+  duck::SinkResultType Sink(duck::ExecutionContext& /*context*/, DataChunk& rows,
+                            duck::OperatorSinkInput& input) const override {
+    auto& thread = input.local_state.Cast<RightThread>();
+    thread.side.Read(rows,
+                     [&](std::string_view key, size_t) { return thread.rows->keys.Add(key); });
+    DataChunk payload;
+    for (const idx_t column : right_columns_) payload.data.emplace_back(rows.data[column]);
+    thread.rows->Append(thread.side.keys, thread.side.times, payload);
+    return duck::SinkResultType::NEED_MORE_INPUT;
+  }
+
+  duck::SinkCombineResultType Combine(duck::ExecutionContext& /*context*/,
+                                      duck::OperatorSinkCombineInput& input) const override {
+    auto& right = input.global_state.Cast<Right>();
+    const std::lock_guard lock(right.mutex);
+    right.shares.push_back(std::move(input.local_state.Cast<RightThread>().rows));
+    return duck::SinkCombineResultType::FINISHED;
+  }
+
+  duck::SinkFinalizeType Finalize(duck::Pipeline& /*pipeline*/, duck::Event& /*event*/,
+                                  duck::ClientContext& context,
+                                  duck::OperatorSinkFinalizeInput& input) const override {
+    auto& right = input.global_state.Cast<Right>();
+    const std::lock_guard lock(right.mutex);
+    right.index.emplace(context, std::move(right.shares));
+    return duck::SinkFinalizeType::READY;
+  }
+
+ protected:
+  duck::OperatorResultType ExecuteInternal(duck::ExecutionContext& /*context*/, DataChunk& rows,
+                                           DataChunk& out, duck::GlobalOperatorState& /*shared*/,
+                                           duck::OperatorState& state) const override {
+    auto& thread = state.Cast<LeftThread>();
+    if (thread.index == nullptr) {
+      auto& right = sink_state->Cast<Right>();
+      const std::lock_guard lock(right.mutex);
+      thread.index = &right.index.value();
+    }
+    const AsofIndex& index = *thread.index;
+    thread.side.Read(rows, [&](std::string_view key, size_t) { return index.keys().Find(key); });
+    duck::SelectionVector kept(rows.size());
+    thread.matches.clear();
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const uint32_t key = thread.side.keys[row];
+      int64_t time = thread.side.times[row];
+      const bool possible = key != kNoKey && !(strict_ && __builtin_sub_overflow(time, 1, &time));
+      const auto* match = possible ? index.Latest(key, time, thread.hints[key % kHints]) : nullptr;
+      if (match == nullptr && join_type == JoinType::INNER) continue;
+      kept.set_index(thread.matches.size(), row);
+      thread.matches.push_back(match);
+    }
+    out.SetCardinality(thread.matches.size());
+    for (size_t i = 0; i < left_columns_.size(); ++i) {
+      out.data[i].Reference(rows.data[left_columns_[i]]);
+      if (out.size() < rows.size()) out.data[i].Slice(kept, out.size());
+    }
+    for (size_t i = 0; i < right_columns_.size(); ++i) {
+      index.Gather(i, thread.matches, out.data[left_columns_.size() + i]);
+    }
+    return duck::OperatorResultType::NEED_MORE_INPUT;
+  }
+
+ private:
+  struct Right : duck::GlobalSinkState {
+    std::mutex mutex;
+    std::vector<std::unique_ptr<AsofRows>> shares;
+    std::optional<AsofIndex> index;
+  };
+  struct RightThread : duck::LocalSinkState {
+    RightThread(duck::ClientContext& context, const PhysicalIndexedAsof& join)
+        : side(context, join.right_values_, join.reversed_),
+          rows(std::make_unique<AsofRows>(duck::BufferAllocator::Get(context))) {}
+    SideReader side;
+    std::unique_ptr<AsofRows> rows;
+  };
+  struct LeftThread : duck::CachingOperatorState {
+    LeftThread(duck::ClientContext& context, const PhysicalIndexedAsof& join)
+        : side(context, join.left_values_, join.reversed_) {}
+    SideReader side;
+    const AsofIndex* index = nullptr;
+    std::array<size_t, kHints> hints{};
+    std::vector<const AsofIndex::Entry*> matches;
+  };
+
+  duck::vector<idx_t> left_columns_;
+  duck::vector<idx_t> right_columns_;
+  duck::vector<ExpressionPtr> left_values_;
+  duck::vector<ExpressionPtr> right_values_;
+  bool reversed_ = false;
+  bool strict_ = false;
+};
+
+// Stands above an ASOF join, so that DuckDB resolves the join's columns as usual.
+class IndexedAsof : public duck::LogicalExtensionOperator {
+ public:
+  duck::vector<duck::ColumnBinding> GetColumnBindings() override {
+    return children[0]->GetColumnBindings();
+  }
+
+  duck::PhysicalOperator& CreatePlan(duck::ClientContext& /*context*/,
+                                     duck::PhysicalPlanGenerator& planner) override {
+    auto& join = children[0]->Cast<duck::LogicalComparisonJoin>();
+    auto& left = planner.CreatePlan(*join.children[0]);
+    auto& right = planner.CreatePlan(*join.children[1]);
+    return planner.Make<PhysicalIndexedAsof>(join, left, right);
+  }
+
+ protected:
+  void ResolveTypes() override { types = children[0]->types; }
+};
+
+bool CanIndex(duck::LogicalComparisonJoin& join) {
+  if ((join.join_type != JoinType::INNER && join.join_type != JoinType::LEFT) || join.predicate)
+    return false;
+  const auto is_known = [](const duck::JoinCondition& condition) {
+    const duck::LogicalType& type = condition.left->return_type;
+    if (type != condition.right->return_type) return false;
+    switch (condition.comparison) {
+      case ExpressionType::COMPARE_EQUAL:
+        return IsOrdered(type);
+      case ExpressionType::COMPARE_LESSTHAN:
+      case ExpressionType::COMPARE_LESSTHANOREQUALTO:
+      case ExpressionType::COMPARE_GREATERTHAN:
+      case ExpressionType::COMPARE_GREATERTHANOREQUALTO:
+        return KeySet::Takes(type);
+      default:
+        return false;
+    }
+  };
+  join.ResolveOperatorTypes();
+  return std::ranges::all_of(join.conditions, is_known) &&
+         std::ranges::none_of(join.children[1]->types, &duck::LogicalType::IsNested);
+}
+
+}  // namespace
+
+void IndexAsofJoins(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& plan) {
+  if (duck::ClientConfig::GetConfig(context).force_external) return;
+  for (auto& child : plan->children) IndexAsofJoins(context, child);
+  if (plan->type != duck::LogicalOperatorType::LOGICAL_ASOF_JOIN ||
+      !CanIndex(plan->Cast<duck::LogicalComparisonJoin>())) {
+    return;
+  }
+  auto indexed = duck::make_uniq<IndexedAsof>();
+  indexed->SetEstimatedCardinality(plan->EstimateCardinality(context));
+  indexed->children.push_back(std::move(plan));
+  plan = std::move(indexed);
+}
+
+}  // namespace lacuna::query
