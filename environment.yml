@@ -40,7 +40,9 @@ dependencies:
   - pandas=3.0.6
   - pip=26.2.1
   - polars=1.44.2
+  - postgresql=18.6 # only for psql
   - prometheus=2.34.0 # only to test the alert rules
+  - psycopg=3.3.3
   - pyarrow=25.0.0
   - pytest=9.1.1
   - pytest-timeout=2.4.0

@@ -19,12 +19,14 @@ set(patterns base/*.cc format/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/t
     net/*wire*.cc net/address.cc net/percent.cc net/http/http.cc net/http/codec.cc
     net/tls/authority.cc net/tls/identity.cc net/tls/signing.cc net/tls/x509.cc fill/peer/message.cc
     host/wire/request*.cc publish/input/staged_file.cc cli/config_file.cc cli/user_file.cc
-    cli/plan/machine_list.cc)
+    cli/plan/machine_list.cc postgres/catalog.cc postgres/parameters.cc postgres/session_state.cc
+    postgres/settings.cc postgres/wire.cc postgres/words.cc)
 list(TRANSFORM patterns PREPEND ${root}/src/)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 add_library(parsers STATIC ${sources})
 target_include_directories(parsers PUBLIC ${root}/src)
+target_compile_definitions(parsers PRIVATE LACUNA_VERSION="0")
 target_link_libraries(parsers PUBLIC OpenSSL::Crypto SQLite3::SQLite3 PkgConfig::xxhash
                       PkgConfig::zstd Boost::headers spdlog::spdlog nlohmann_json::nlohmann_json
                       tomlplusplus::tomlplusplus)

@@ -130,6 +130,10 @@ class Seeds {
     const std::string json = R"({"sql":"SELECT ?","at":["t@1"],"progress":true,"max_rows":4,)"
                              R"("fetch_limit":"1.5 GiB","params":[1.5,["a",null]]})";
     Add("host", json);
+    Add("postgres",
+        R"(BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL a.b TO 'c''d'; /* e */ WITH f AS (SELECT $$;$$))"
+        " SELECT pg_catalog.format_type($1, version()), 'g'::regclass FROM pg_class; SHOW a.b");
+    Add("postgres", R"(={1.5e3, "2", NULL})");
     Add("host", host::FrameHead(FrameKind::kRequest, json.size()) + json +
                     host::FrameHead(FrameKind::kTable, 1) + "t" +
                     host::FrameHead(FrameKind::kParams, 0));

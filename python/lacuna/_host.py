@@ -4,8 +4,9 @@ import json
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import datetime, timedelta
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from lacuna._inputs import Params, encode_params, encode_table
 from lacuna._progress import Progress, ProgressCallback, showing
@@ -13,6 +14,9 @@ from lacuna._result import Result
 from lacuna._snapshot import Snapshot, read_versions
 from lacuna._transport import Frame, Json, Reply, call_json
 from lacuna._watch import watch_table
+
+if TYPE_CHECKING:
+    import polars
 
 At = str | datetime | Iterable[str] | Mapping[str, str] | Snapshot | None
 Tables = Mapping[str, Any] | None
@@ -63,6 +67,18 @@ class Host:
         )
         with showing(progress) as callback:
             return Result(self._start("query", request, params, tables, callback))
+
+    def scan_polars(
+        self, table: str, *, at: At = None, fetch_limit: int | str | None = None
+    ) -> "polars.LazyFrame":
+        """A lazy frame of the version that a query would read now. It never moves to another.
+
+        Collecting it fetches only the columns, and the row groups, that its plan can use.
+        """
+        from lacuna._polars_scan import scan  # noqa: PLC0415 (only those who call this need Polars)
+
+        version = self.snapshot(table, at=at)
+        return scan(table, partial(self.sql, at=version, fetch_limit=fetch_limit))
 
     def explain(
         self,

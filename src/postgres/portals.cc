@@ -67,14 +67,14 @@ void Portals::CloseUnheld() {
 }
 
 void Portals::BeginRequest() {
-  const Duration timeout = state_.settings().statement_timeout();
-  deadline_ = timeout == Duration::zero() ? Deadline::max() : After(timeout);
+  request_start_ = Clock::now();
   cancelled_ = false;
 }
 
 Status Portals::Wait() const {
   if (cancelled_) return SqlError("57014", "canceling statement due to user request");
-  if (Clock::now() > deadline_)
+  const Duration timeout = state_.settings().statement_timeout();
+  if (timeout != Duration::zero() && Clock::now() - request_start_ > timeout)
     return SqlError("57014", "canceling statement due to statement timeout");
   return connection_.HungUp() ? Status(net::Closed()) : Status();
 }

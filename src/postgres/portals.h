@@ -68,7 +68,7 @@ class Portals {
   const CallHost& call_host_;
   std::atomic<bool>& cancelled_;
   const Patience patience_;
-  Deadline deadline_ = Deadline::max();
+  Clock::time_point request_start_;
   std::map<std::string, Portal> portals_;
 };
 

@@ -19,8 +19,8 @@ constexpr const char* kCatalog = "lacuna";
 constexpr const char* kSchema = "public";
 
 // The first `numbers_from` columns are text, and the rest integers.
-duck::unique_ptr<duck::TableRef> View(const std::string& name, duck::vector<std::string> columns,
-                                      size_t numbers_from, const std::vector<Row>& rows) {
+duck::unique_ptr<duck::TableRef> View(duck::vector<std::string> columns, size_t numbers_from,
+                                      const std::vector<Row>& rows) {
   duck::vector<LogicalType> types(numbers_from, LogicalType::VARCHAR);
   types.resize(columns.size(), LogicalType::INTEGER);
   auto all =
@@ -33,9 +33,7 @@ duck::unique_ptr<duck::TableRef> View(const std::string& name, duck::vector<std:
     for (size_t i = 0; i < row.size(); ++i) one.SetValue(i, 0, row[i]);
     all->Append(one);
   }
-  auto view = duck::make_uniq<duck::ColumnDataRef>(std::move(all), std::move(columns));
-  view->alias = name;
-  return view;
+  return duck::make_uniq<duck::ColumnDataRef>(std::move(all), std::move(columns));
 }
 
 std::vector<Row> ListColumns(QueryState& query, const std::vector<std::string>& tables) {
@@ -62,13 +60,11 @@ duck::unique_ptr<duck::TableRef> InformationSchema(duck::ClientContext& context,
                                                    const std::string& view) {
   QueryState& query = QueryState::Of(context);
   const std::string name = ToLower(view);
-  if (name == "schemata")
-    return View(name, {"catalog_name", "schema_name"}, 2, {{kCatalog, kSchema}});
+  if (name == "schemata") return View({"catalog_name", "schema_name"}, 2, {{kCatalog, kSchema}});
   if (name != "tables" && name != "columns") return nullptr;
   const std::vector<std::string> tables = query.Take(query.source().ListTables());
   if (name == "columns") {
-    return View(name,
-                {"table_catalog", "table_schema", "table_name", "column_name", "data_type",
+    return View({"table_catalog", "table_schema", "table_name", "column_name", "data_type",
                  "is_nullable", "column_default", "ordinal_position", "numeric_precision",
                  "numeric_scale", "character_maximum_length"},
                 7, ListColumns(query, tables));
@@ -76,7 +72,7 @@ duck::unique_ptr<duck::TableRef> InformationSchema(duck::ClientContext& context,
   std::vector<Row> rows;
   rows.reserve(tables.size());
   for (const std::string& table : tables) rows.push_back({kCatalog, kSchema, table, "BASE TABLE"});
-  return View(name, {"table_catalog", "table_schema", "table_name", "table_type"}, 4, rows);
+  return View({"table_catalog", "table_schema", "table_name", "table_type"}, 4, rows);
 }
 
 }  // namespace lacuna::query

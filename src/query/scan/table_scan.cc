@@ -199,10 +199,10 @@ void AddPlanning(duck::TableFunction& function) {
 }
 
 // A name may stand for a subquery, but not for rows themselves.
-unique_ptr<duck::TableRef> SelectAll(const std::string& name, const InputTable& table) {
+unique_ptr<duck::TableRef> SelectAll(const std::string& name, unique_ptr<duck::TableRef> rows) {
   auto select = duck::make_uniq<duck::SelectNode>();
   select->select_list.push_back(duck::make_uniq<duck::StarExpression>());
-  select->from_table = duck::make_uniq<duck::ColumnDataRef>(*table.rows, table.names);
+  select->from_table = std::move(rows);
   select->from_table->alias = name;
   auto statement = duck::make_uniq<duck::SelectStatement>();
   statement->node = std::move(select);
@@ -212,12 +212,16 @@ unique_ptr<duck::TableRef> SelectAll(const std::string& name, const InputTable& 
 unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementScanInput& input,
                                       duck::optional_ptr<duck::ReplacementScanData> /*data*/) {
   const std::string schema = duck::StringUtil::Lower(input.schema_name);
-  if (schema == "information_schema") return InformationSchema(context, input.table_name);
+  if (schema == "information_schema") {
+    auto view = InformationSchema(context, input.table_name);
+    return view ? SelectAll(input.table_name, std::move(view)) : nullptr;
+  }
   if (!schema.empty() && schema != "main" && schema != "public") return nullptr;
   if (auto scan = ScanAtVersion(context, input.table_name)) return scan;
   auto& user_tables = QueryState::Of(context).user_tables;
   if (const auto own = user_tables.find(input.table_name); own != user_tables.end()) {
-    return SelectAll(input.table_name, own->second);
+    return SelectAll(input.table_name,
+                     duck::make_uniq<duck::ColumnDataRef>(*own->second.rows, own->second.names));
   }
   duck::vector<unique_ptr<duck::ParsedExpression>> arguments;
   arguments.push_back(duck::make_uniq<duck::ConstantExpression>(duck::Value(input.table_name)));

@@ -1,0 +1,75 @@
+# Building DuckDB with patches
+
+## Problem
+
+Our differential test compares a host with plain DuckDB, so it can't see a mistake that both make. Four such mistakes
+had been found by reading, and worked round in the planner. To learn how many more there were, DuckDB's own tests, from
+its main branch of August 2026, were replayed against a host on DuckDB 1.4.4. Each test's tables went to the host as a
+user's tables, and each query's text was compared with the test's expected rows. The tests are not in this repository.
+
+| Of 2,640 files, without those on storage and writes | Queries |
+|---|--:|
+| Right | 18,646 |
+| A loud error, mostly newer syntax | 1,971 |
+| Differed because Arrow had lost a type or a collation on the way in | 306 |
+| Answered where the test expects an error | 93 |
+| **Answered differently** | **481** |
+
+Most of the 481 were changes of the language, such as how a tuple prints. About fifty were faults. Some are everyday SQL:
+`(a, b) NOT IN (SELECT ...)` with a null, `mode` and `histogram` with NaN, `1 day - 1 hour` against `23 hours`,
+`first_value` over `ROWS 1 PRECEDING`, and a sum of wide decimals that wrapped around.
+
+## Options
+
+| Option | Found |
+|---|---|
+| More repairs in the planner | Could reach perhaps a quarter of them. The rest are inside casts, aggregates and operators, and would each need a function of our own, or a refusal. |
+| Replace single symbols of the prebuilt library | No build time. Three were already replaced, and nanoseconds wanted three more. It misses inlined copies, and fails silently if the library is linked differently. |
+| Compile only the patched files, ahead of the prebuilt library | Not built. Three fixes are in headers, one of which nearly every file includes. |
+| **Build all of it, with named patches** | 4,160 processor-seconds: 3 min 45 s with 28 jobs, and so about 35 minutes on two cores. From the compiler cache, about 30 s. |
+
+The time is spread flat: the slowest of 360 files takes 98 s, and most take 10 to 30 s, largely in headers. It more than
+doubles a first build, which was 2,600 processor-seconds. That is the price of being able to fix whatever is found. The
+old planner repairs and two replaced symbols became patches too, so there is one place to look.
+
+DuckDB's npm package leaves out jemalloc. To keep memory behaving as before, the build uses conda-forge's, under
+prefixed names.
+
+## A second oracle
+
+`test_second_oracle.py` draws joins, subqueries, set operations and windows, and compares with SQLite. Within 8,000
+queries it found a fault that no upstream test showed: the search for a `RANGE` frame's end began from bounds that had never
+been computed, and one query gave a wrong frame in 7 runs of 20. After that fix, 10,000 queries agreed.
+
+`test_pruning_rules.py` checks each rule's bounds against the values between them. Besides `TRY_CAST`, it found that
+`round(n, -2)` wrapped around near 2^63, which made a monotone function fall.
+
+The old oracle was itself wrong in six tests, on intervals whose fields differ in sign. It is now given an equal interval
+of one sign.
+
+## ASOF joins with a tolerance
+
+DuckDB tests an extra condition only on the nearest row, ignores it in semi and anti joins, and marks the wrong rows as
+matched in a left join. Its later versions search for the nearest row that passes, with a nested loop. A tolerance needs
+no search: if the nearest row is too far, all are. So the planner proves that a condition can only become true as the times
+come nearer, and applies it after a plain ASOF join, which keeps its pruning. Other conditions are refused, with the two ways
+to write them.
+
+## Wrong guesses
+
+- I took `max(random()) = max(random())` for a fault and patched two places. The binder merges such calls before either,
+  as PostgreSQL's does. The patch was dropped.
+- With the deliminator's null fault patched, I expected to turn it back on. It removes the join that passes a correlated
+  subquery's keys to its scan, so that is a question of what is fetched, and not of right answers.
+
+## Left as they are
+
+These differ from DuckDB's newest tests, and are choices of the language or too remote to patch:
+
+- A correlated subquery with `random()` runs once for each distinct outer value.
+- `X'41'` is the text `x41`. `~` matches the whole string. `array_to_string([], ',')` is null.
+- `epoch_ms` and text with more than six digits of a second cut where newer versions round. So does text cast to `BIGNUM`.
+- Fractions of a century or a millennium in an interval are cut to whole months.
+- A null inside a `UNION` value equals another. `TRY_CAST` from `UHUGEINT` to `UUID` is null.
+- A JSON key with a NUL is not matched by `json_transform`, and `json_object` drops a null key.
+- A materialized CTE need not keep its rows' order.

@@ -1,0 +1,138 @@
+"""The part of a Polars predicate that SQL can apply with the same meaning."""
+
+import json
+from decimal import Decimal
+from typing import Any
+
+import polars as pl
+import pyarrow as pa
+
+_COMPARISONS = {
+    "Eq": "=",
+    "NotEq": "<>",
+    "Lt": "<",
+    "LtEq": "<=",
+    "Gt": ">",
+    "GtEq": ">=",
+    "EqValidity": "IS NOT DISTINCT FROM",
+    "NotEqValidity": "IS DISTINCT FROM",
+}
+_CONNECTIVES = {"And": "AND", "LogicalAnd": "AND", "Or": "OR", "LogicalOr": "OR"}
+_ENDS = {"Both": (">=", "<="), "Left": (">=", "<"), "Right": (">", "<="), "None": (">", "<")}
+_UNITS = {"Milliseconds": "ms", "Microseconds": "us", "Nanoseconds": "ns"}
+_FIELDS = {"Date": "CAST({} AS DATE)", "Year": "year({})", "Month": "month({})", "Day": "day({})"}
+_PLAIN_TYPES = {
+    **{f"Int{bits}": pa.type_for_alias(f"int{bits}") for bits in (8, 16, 32, 64)},
+    **{f"UInt{bits}": pa.type_for_alias(f"uint{bits}") for bits in (8, 16, 32, 64)},
+    "Boolean": pa.bool_(),
+    "Date": pa.date32(),
+    "Float32": pa.float32(),
+    "Float64": pa.float64(),
+    "String": pa.string(),
+}
+
+
+class _Untranslatable(Exception):
+    pass
+
+
+def quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+class Filter:
+    """`sql` keeps every row that the predicate keeps, and perhaps more. Values are in `params`."""
+
+    def __init__(self, predicate: pl.Expr, schema: pl.Schema) -> None:
+        self._schema = schema
+        self.params: list[Any] = []
+        self.sql = self._loosely(json.loads(predicate.meta.serialize(format="json")))
+
+    def _loosely(self, node: Any) -> str:
+        match node:
+            case {"BinaryExpr": {"left": left, "op": op, "right": right}} if op in _CONNECTIVES:
+                return f"({self._loosely(left)} {_CONNECTIVES[op]} {self._loosely(right)})"
+        bound = len(self.params)
+        try:
+            return self._test(node)
+        except _Untranslatable:
+            del self.params[bound:]
+            return "true"
+
+    def _test(self, node: Any) -> str:
+        match node:
+            case {"BinaryExpr": {"left": left, "op": op, "right": right}} if op in _CONNECTIVES:
+                return f"({self._test(left)} {_CONNECTIVES[op]} {self._test(right)})"
+            case {"BinaryExpr": {"left": left, "op": op, "right": right}} if op in _COMPARISONS:
+                return f"({self._value(left)} {_COMPARISONS[op]} {self._value(right)})"
+            case {"Column": name} if self._schema[name] == pl.Boolean:
+                return quoted(name)
+            case {"Function": {"function": function, "input": inputs}}:
+                return self._call(function, inputs)
+        raise _Untranslatable
+
+    def _call(self, function: Any, inputs: list[Any]) -> str:
+        match function, inputs:
+            case {"Boolean": "Not"}, [test]:
+                return f"(NOT {self._test(test)})"
+            case {"Boolean": "IsNull" | "IsNotNull" as test}, [value]:
+                return f"({self._value(value)} IS {'NULL' if test == 'IsNull' else 'NOT NULL'})"
+            case {"Boolean": {"IsBetween": {"closed": closed}}}, [value, low, high]:
+                tested, (above, below) = self._value(value), _ENDS[closed]
+                start, end = self._value(low), self._value(high)
+                return f"({tested} {above} {start} AND {tested} {below} {end})"
+            case {"Boolean": {"IsIn": {"nulls_equal": False}}}, [
+                {"Column": name} as value,
+                {"Literal": {"Scalar": {"List": stream}}},
+            ]:
+                items = pl.read_ipc_stream(bytes(stream)).to_series().drop_nulls()
+                if items.dtype == self._schema[name] and len(items) > 0:
+                    return f"({self._value(value)} IN {self._bind(items)})"
+            case {"StringExpr": "StartsWith"}, [text, prefix]:
+                return f"prefix({self._value(text)}, {self._value(prefix)})"
+        raise _Untranslatable
+
+    def _value(self, node: Any) -> str:
+        match node:
+            # Polars and SQL order nulls inside lists and structs differently.
+            case {"Column": name} if not self._schema[name].is_nested():
+                return quoted(name)
+            case {"Literal": {"Scalar": scalar}}:
+                return self._bind(_to_arrow(scalar))
+            case {"Cast": {"expr": {"Column": name}, "dtype": {"Literal": target}}}:
+                return self._widened(name, target)
+            case {
+                "Function": {"function": {"TemporalExpr": str(field)}, "input": [{"Column": name}]}
+            } if field in _FIELDS:
+                return _FIELDS[field].format(quoted(name))
+        raise _Untranslatable
+
+    def _widened(self, name: str, target: Any) -> str:
+        source = self._schema[name]
+        match target:
+            case "Float64" if source.is_integer() or source.is_float():
+                return f"CAST({quoted(name)} AS DOUBLE)"
+            case "Int64" if source.is_signed_integer():
+                return quoted(name)
+            case {"Decimal": [38, scale]} if (
+                isinstance(source, pl.Decimal) and source.scale == scale
+            ):
+                return quoted(name)
+        raise _Untranslatable
+
+    def _bind(self, value: object) -> str:
+        self.params.append(value)
+        return f"${len(self.params)}"
+
+
+def _to_arrow(scalar: Any) -> pa.Scalar:
+    match scalar:
+        case {"Datetime": [count, unit, zone]}:
+            return pa.scalar(count, pa.timestamp(_UNITS[unit], "UTC" if zone else None))
+        case {"Decimal": [digits, precision, scale]}:
+            return pa.scalar(Decimal(f"{digits}e-{scale}"), pa.decimal128(precision, scale))
+        case dict() if len(scalar) == 1:
+            ((kind, value),) = scalar.items()
+            if kind in _PLAIN_TYPES and value is not None:  # JSON has null for NaN and infinity.
+                return pa.scalar(value, _PLAIN_TYPES[kind])
+    raise _Untranslatable

@@ -1,0 +1,223 @@
+"""A host as a connection of PEP 249, for libraries that take one.
+
+connection = lacuna.dbapi.connect()
+frame = polars.read_database("FROM ticks LIMIT 10", connection)
+"""
+
+import builtins
+import datetime
+import os
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from functools import cached_property
+from typing import Any, NoReturn, Self
+
+import pyarrow as pa
+
+import lacuna
+from lacuna._frames import with_durations
+from lacuna._host import At
+from lacuna._inputs import Params
+
+apilevel = "2.0"
+threadsafety = 2
+paramstyle = "qmark"
+
+Row = tuple[Any, ...]
+Date, Time, Timestamp, Binary = datetime.date, datetime.time, datetime.datetime, bytes
+
+
+class Warning(builtins.Warning):  # noqa: A001 (the standard's name)
+    """Never raised."""
+
+
+class Error(lacuna.Error):
+    """`reason` and `message` are the host's, and `__cause__` is the package's own exception."""
+
+
+class InterfaceError(Error):
+    """The connection or the cursor is closed, or has no result."""
+
+
+class DatabaseError(Error):
+    """Base of all that the host reports."""
+
+
+class OperationalError(DatabaseError):
+    """A refusal, a cancellation or a lost connection."""
+
+
+class ProgrammingError(DatabaseError):
+    """The request is wrong."""
+
+
+class NotSupportedError(DatabaseError):
+    """It would write."""
+
+
+class DataError(DatabaseError):
+    """Never raised."""
+
+
+class IntegrityError(DatabaseError):
+    """Never raised."""
+
+
+class InternalError(DatabaseError):
+    """Never raised."""
+
+
+@contextmanager
+def _standard_errors() -> Iterator[None]:
+    try:
+        yield
+    except lacuna.Error as error:
+        kind = ProgrammingError if isinstance(error, lacuna.QueryError) else OperationalError
+        raise kind(error.message, error.reason) from error
+
+
+def connect(
+    config: str | os.PathLike[str] | None = None, *, at: At = None, time_zone: str = "UTC"
+) -> "Connection":
+    """Finds the host as `lacuna.connect` does. `at` holds for every query."""
+    with _standard_errors():
+        return Connection(lacuna.connect(config, time_zone=time_zone), at)
+
+
+class Connection:
+    """Each query reads the latest versions, except under `at` or inside a snapshot of `host`."""
+
+    def __init__(self, host: lacuna.Host, at: At = None) -> None:
+        self.host = host
+        self.at = at
+        self.closed = False
+
+    def cursor(self) -> "Cursor":
+        return Cursor(self)
+
+    def commit(self) -> None:
+        """Nothing is ever written."""
+
+    def rollback(self) -> None:
+        """Nothing is ever written."""
+
+    def close(self) -> None:
+        self.closed = True
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Rows:
+    """A sequence of tuples. Polars takes it as Arrow, which keeps every type and nanosecond."""
+
+    def __init__(self, table: pa.Table) -> None:
+        self._table = table
+
+    @cached_property
+    def _tuples(self) -> list[Row]:
+        return _tuples_of(self._table)
+
+    def __len__(self) -> int:
+        return len(self._table)
+
+    def __getitem__(self, index: Any) -> Any:
+        # Polars looks at the first row, which must not cost the conversion of all.
+        return _tuples_of(self._table[:1])[0] if index == 0 else self._tuples[index]
+
+    def __iter__(self) -> Iterator[Row]:
+        return iter(self._tuples)
+
+    def __eq__(self, other: object) -> bool:
+        return self._tuples == (list(other) if isinstance(other, Rows) else other)
+
+    def __repr__(self) -> str:
+        return repr(self._tuples)
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._table.__arrow_c_stream__(requested_schema)
+
+
+def _tuples_of(table: pa.Table) -> list[Row]:
+    # Python has no time of day in nanoseconds.
+    columns = (c.cast(pa.string()) if c.type == pa.time64("ns") else c for c in table.columns)
+    return list(zip(*(column.to_pylist() for column in columns), strict=True))
+
+
+class Cursor:
+    """Streams one answer at a time. `versions` has the token of each table that it read."""
+
+    rowcount = -1
+
+    def __init__(self, connection: Connection) -> None:
+        self.connection = connection
+        self.arraysize = 1
+        self.description: list[Row] | None = None
+        self.versions: dict[str, str] = {}
+        self._result: lacuna.Result | None = None
+        self._batches: Iterator[pa.RecordBatch] = iter(())
+        self._unread = pa.table({})
+
+    def execute(self, operation: str, parameters: Params | None = None) -> Self:
+        if self.connection.closed:
+            raise InterfaceError("the connection is closed", "closed")
+        self.close()
+        with _standard_errors():
+            result = self.connection.host.sql(operation, parameters, at=self.connection.at)
+        self._result, self._batches, self.versions = result, result.batches(), result.versions
+        self._unread = result.schema.empty_table()
+        self.description = [(f.name, f.type, None, None, None, None, True) for f in result.schema]
+        return self
+
+    def executemany(self, operation: str, rows: Iterable[Params]) -> NoReturn:
+        raise NotSupportedError("a host only reads; pass a list as one parameter", "not_read_only")
+
+    def fetchone(self) -> Row | None:
+        return next(iter(self.fetchmany(1)), None)
+
+    def fetchmany(self, size: int | None = None) -> Rows:
+        return self._take(self.arraysize if size is None else size)
+
+    def fetchall(self) -> Rows:
+        return self._take(sys.maxsize)
+
+    def setinputsizes(self, sizes: object) -> None:
+        """Has no effect."""
+
+    def setoutputsize(self, size: int, column: int | None = None) -> None:
+        """Has no effect."""
+
+    def close(self) -> None:
+        """Cancels the query if it is still running."""
+        if self._result is not None:
+            self._result.close()
+        self._result = self.description = None
+
+    def __iter__(self) -> Iterator[Row]:
+        return iter(self.fetchone, None)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _take(self, count: int) -> Rows:
+        if self._result is None:
+            raise InterfaceError("the cursor has no result; call execute", "closed")
+        batches, rows = self._unread.to_batches(), len(self._unread)
+        try:
+            with _standard_errors():
+                while rows < count and (batch := next(self._batches, None)) is not None:
+                    batches.append(batch)
+                    rows += len(batch)
+        except BaseException:
+            self.close()  # Or a later fetch would take the cut for the end.
+            raise
+        table = pa.Table.from_batches(batches, self._unread.schema)
+        self._unread = table[min(count, rows) :]
+        return Rows(with_durations(table[:count]))

@@ -1,0 +1,169 @@
+"""Lazy Polars frames, and the DB-API connection under pandas and Polars."""
+
+import datetime as dt
+import random
+from decimal import Decimal
+
+import pandas as pd
+import polars as pl
+import pytest
+from polars.testing import assert_frame_equal
+
+import lacuna
+import lacuna.dbapi
+
+ROWS = 2000
+START = dt.datetime(2026, 12, 30, tzinfo=dt.UTC)
+ODD_NAME = 'a "b" --'
+CHOICES = {
+    "sym": ["", "A", "AB", "B'", "a", "é", "Z"],
+    "n": [-(2**31), -1, 0, 3, 5, 2**31 - 1],
+    "x": [float("-inf"), -0.0, 0.1, 2.5, 1e300, float("nan")],
+    "single": [0.1, 2.5, float("nan")],
+    "money": [Decimal("-1.25"), Decimal("0.10"), Decimal("1.50")],
+    "day": [dt.date(1969, 12, 31), dt.date(2026, 12, 31), dt.date(2027, 1, 1)],
+    "ts": [START + dt.timedelta(hours=7 * n, microseconds=n) for n in range(12)],
+    ODD_NAME: [False, True],
+}
+
+
+def source_frame():
+    draw = random.Random(0)
+    columns = {
+        name: [None if draw.random() < 0.1 else values[(row * len(values) // ROWS + draw.randrange(2)) % len(values)] for row in range(ROWS)]
+        for name, values in CHOICES.items()
+    }  # fmt: skip
+    kinds = {
+        "n": pl.Int32,
+        "single": pl.Float32,
+        "money": pl.Decimal(9, 2),
+        "ts": pl.Datetime("ns", "UTC"),
+    }
+    frame = pl.DataFrame({"id": range(ROWS), **columns}, schema_overrides=kinds)
+    return frame.with_columns(
+        pl.col("ts") + pl.duration(nanoseconds=pl.col("id") % 2), items=pl.concat_list("n")
+    )
+
+
+@pytest.fixture(scope="module")
+def source(shared_cluster, tmp_path_factory):
+    path = tmp_path_factory.mktemp("source") / "mixed.parquet"
+    source_frame().write_parquet(path, row_group_size=100)
+    shared_cluster.publish("mixed", path)
+    return pl.scan_parquet(path).collect()
+
+
+@pytest.fixture(scope="module")
+def host(shared_cluster):
+    return lacuna.connect(shared_cluster.host.config)
+
+
+def predicate(draw, depth):
+    if depth > 0 and draw.random() < 0.7:
+        first, second = predicate(draw, depth - 1), predicate(draw, depth - 1)
+        return draw.choice([first & second, first & second, first | second, ~first, first ^ second])
+    name = draw.choice(list(CHOICES))
+    column, (value, other) = pl.col(name), draw.choices(CHOICES[name], k=2)
+    if name in ("n", "x"):
+        value = draw.choice([value, value, 2.5, 3])
+    low, high = pl.lit(value), pl.lit(other)
+    tests = [
+        getattr(column, draw.choice(["eq", "ne", "lt", "le", "gt", "ge", "eq_missing", "ne_missing"]))(value),
+        column.is_between(low, high, draw.choice(["both", "left", "right", "none"])),
+        draw.choice([column.is_null(), column.is_not_null()]),
+        draw.choice([
+            pl.col("sym").is_in(draw.choices([None, *CHOICES["sym"]], k=draw.randrange(8)), nulls_equal=draw.random() < 0.3),
+            pl.col("x").is_in(draw.choices([0.0, *CHOICES["x"]], k=6)),
+            pl.col("sym").str.starts_with(draw.choice(["", "A", "%"])),
+            pl.col("sym").str.to_lowercase() == "a",
+            pl.col("ts").dt.date() >= dt.date(2027, 1, 1),
+            pl.col("day").dt.year() == 2026,
+            pl.col("n") < pl.col("id"),
+            pl.col("id") % 7 == 0,
+            pl.col("items").list.contains(3),
+            pl.col(ODD_NAME),
+        ]),
+    ]  # fmt: skip
+    return draw.choices(tests, [4, 1, 1, 3])[0]
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Asia/Tokyo"])
+def test_generated_predicates_give_what_polars_gives_on_the_file(shared_cluster, source, zone):
+    lazy = lacuna.connect(shared_cluster.host.config, time_zone=zone).scan_polars("mixed")
+    plain = source.with_columns(pl.col("ts").dt.convert_time_zone(zone))
+    draw = random.Random(zone)
+    for _ in range(300):
+        test, columns = predicate(draw, 2), ["id", *draw.sample(list(CHOICES), 2)]
+        try:
+            right = plain.filter(test).select(columns)
+        except pl.exceptions.SchemaError:  # Polars compares no times of different zones.
+            continue
+        assert lazy.filter(test).select(columns).collect().equals(right), test
+
+
+def test_limits_counts_and_joins(host, source):
+    lazy, test = host.scan_polars("mixed"), pl.col("n") > 0
+    for shape in [
+        lambda frame: frame,
+        lambda frame: frame.head(900).filter(test),
+        lambda frame: frame.filter(test).head(5),
+        lambda frame: frame.filter(pl.col("id") < 0),
+        lambda frame: frame.slice(150, 3),
+        lambda frame: frame.select(pl.len()),
+        lambda frame: frame.filter(pl.col("n") == pl.col("n").max()),
+        lambda frame: frame.head(3).join(frame.select("id", "sym"), on="id").sort("id"),
+    ]:
+        assert_frame_equal(shape(lazy).collect(), shape(source.lazy()).collect())
+
+
+def test_a_lazy_frame_stays_on_its_version_and_fetches_what_sql_would(cluster, tmp_path):
+    frame = pl.DataFrame(
+        {"sym": [f"S{n // 100:02}" for n in range(ROWS)], "a": range(ROWS), "b": 1}
+    )
+    frame.write_parquet(tmp_path / "first.parquet", row_group_size=100)
+    frame.head(1).write_parquet(tmp_path / "second.parquet")
+    cluster.publish("t", tmp_path / "first.parquet")
+    host = lacuna.connect(cluster.host.config)
+    lazy = host.scan_polars("t")
+    cluster.publish("t", tmp_path / "second.parquet")
+    odd = pl.col("a") % 2 == 1
+    assert lazy.filter((pl.col("sym") == "S03") & odd).select("a").collect().height == 50
+    assert host.status()["held_chunks"] == 2
+    assert lazy.filter(pl.col("sym").is_in(["S00", "S03"])).select("a").collect().height == 200
+    assert lazy.select("b").head(3).collect().height == 3
+    assert host.status()["held_chunks"] == 5
+    assert host.scan_polars("t").select(pl.len()).collect().item() == ROWS + 1
+    assert host.scan_polars("t", at="t@1").select(pl.len()).collect().item() == ROWS
+
+
+@pytest.mark.filterwarnings("ignore:pandas only supports SQLAlchemy")
+def test_pandas_and_polars_read_through_the_dbapi(shared_cluster, source):
+    with lacuna.dbapi.connect(shared_cluster.host.config) as connection:
+        assert_frame_equal(pl.read_database("FROM mixed", connection), source)
+        pieces = pl.read_database("FROM mixed", connection, iter_batches=True, batch_size=700)
+        assert_frame_equal(pl.concat(pieces), source)
+        assert pl.read_database("FROM mixed LIMIT 0", connection).columns == source.columns
+        frame = pd.read_sql("SELECT id, ts FROM mixed WHERE id < ?", connection, params=[50])
+        assert frame.equals(source.select("id", "ts").head(50).to_pandas())
+
+
+def test_a_cursor_follows_the_standard(shared_cluster, source):
+    connection = lacuna.dbapi.connect(shared_cluster.host.config)
+    cursor = connection.cursor().execute("SELECT id FROM mixed WHERE id < ?", [6])
+    assert [column[0] for column in cursor.description] == ["id"] and "mixed" in cursor.versions
+    assert (cursor.fetchone(), cursor.fetchmany(2), next(iter(cursor))) == (
+        (0,),
+        [(1,), (2,)],
+        (3,),
+    )
+    assert (cursor.fetchall(), cursor.fetchall(), cursor.fetchone()) == ([(4,), (5,)], [], None)
+    with pytest.raises(lacuna.dbapi.ProgrammingError, match="no table"):
+        cursor.execute("FROM nothing")
+    cursor.execute("SELECT if(range = 9000000, error('late'), range) FROM range(9000001)")
+    with pytest.raises(lacuna.dbapi.DatabaseError, match="late"):
+        cursor.fetchall()
+    with pytest.raises(lacuna.dbapi.InterfaceError):
+        cursor.fetchall()
+    connection.close()
+    with pytest.raises(lacuna.dbapi.InterfaceError):
+        cursor.execute("SELECT 1")
