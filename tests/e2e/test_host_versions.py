@@ -145,7 +145,7 @@ def test_releases_stay_in_order_while_publishes_race_with_queries(cluster):
     publish(cluster, numbers(1))
     with ThreadPoolExecutor() as pool:
         publishing = pool.submit(
-            lambda: [publish(cluster, numbers(1, seed=n + 1)) for n in range(12)]
+            lambda: [publish(cluster, numbers(1), "--allow-duplicates") for _ in range(12)]
         )
 
         def ask():
