@@ -10,6 +10,9 @@
 namespace lacuna::format {
 namespace {
 
+// A value set is filed under its column's id plus this, where older readers never look.
+constexpr uint32_t kValueSetIds = uint32_t{1} << 31;
+
 bool Comparable(const std::optional<Value>& a, const std::optional<Value>& b) {
   return a && b && a->index() == b->index();
 }
@@ -42,6 +45,7 @@ Bounds Union(const Bounds& a, const Bounds& b) {
     if (Comparable(a.min, b.min)) both.min = std::min(a.min, b.min);
     if (Comparable(a.max, b.max)) both.max = std::max(a.max, b.max);
   }
+  both.value_set.clear();
   both.may_have_null = a.may_have_null || b.may_have_null;
   both.may_have_nan = a.may_have_nan || b.may_have_nan;
   return both;
@@ -51,15 +55,21 @@ BoundsSet::BoundsSet(std::vector<std::pair<uint32_t, Bounds>> columns) {
   std::ranges::sort(columns, {}, &std::pair<uint32_t, Bounds>::first);
   ByteWriter out;
   uint64_t next_id = 0;
-  for (auto& [id, bounds] : columns) {
+  const auto write = [&](uint32_t id, std::string_view encoded) {
     LACUNA_CHECK(id >= next_id);
-    if (bounds == Bounds{}) continue;
+    out.Varint(id - next_id);
+    out.String(encoded);
+    next_id = uint64_t{id} + 1;
+  };
+  std::vector<std::pair<uint32_t, std::string>> value_sets;
+  for (auto& [id, bounds] : columns) {
+    if (id >= kValueSetIds || bounds == Bounds{}) continue;
+    if (!bounds.value_set.empty()) value_sets.emplace_back(id, std::move(bounds.value_set));
     ByteWriter encoded;
     WriteBounds(RoundOutwards(std::move(bounds)), encoded);
-    out.Varint(id - next_id);
-    out.String(encoded.view());
-    next_id = uint64_t{id} + 1;
+    write(id, encoded.view());
   }
+  for (const auto& [id, set] : value_sets) write(id + kValueSetIds, set);
   bytes_ = out.Take();
 }
 
@@ -72,8 +82,9 @@ BoundsSet BoundsSet::FromBytes(std::string bytes) {
 Bounds BoundsSet::Get(uint32_t column_id) const {
   Bounds found;
   ForEachEncoded(bytes_, [&](uint32_t id, std::string_view encoded) {
-    if (id == column_id) found = Decode(encoded);
-    return id < column_id;
+    if (id == column_id && id < kValueSetIds) found = Decode(encoded);
+    if (id >= kValueSetIds && id - kValueSetIds == column_id) found.value_set = encoded;
+    return id < column_id || (found.min && std::holds_alternative<std::string>(*found.min));
   });
   return found;
 }
@@ -81,7 +92,13 @@ Bounds BoundsSet::Get(uint32_t column_id) const {
 std::vector<std::pair<uint32_t, Bounds>> BoundsSet::All() const {
   std::vector<std::pair<uint32_t, Bounds>> columns;
   ForEachEncoded(bytes_, [&](uint32_t id, std::string_view encoded) {
-    columns.emplace_back(id, Decode(encoded));
+    if (id < kValueSetIds) {
+      columns.emplace_back(id, Decode(encoded));
+      return true;
+    }
+    const auto column =
+        std::ranges::find(columns, id - kValueSetIds, &std::pair<uint32_t, Bounds>::first);
+    if (column != columns.end()) column->second.value_set = encoded;
     return true;
   });
   return columns;

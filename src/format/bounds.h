@@ -27,20 +27,23 @@ struct Bounds {
   bool may_have_null = true;
   bool may_have_nan = true;
   bool may_have_value = true;  // one that is neither null nor NaN
+  // For the text of a whole file, perhaps a ValueSet. Only a BoundsSet stores it.
+  std::string value_set;
 
   static Bounds NoRows() { return {{}, {}, false, false, false}; }
   static Bounds AllNull() { return {{}, {}, true, false, false}; }
   bool operator==(const Bounds&) const = default;
 };
 
-// Bounds that cover the rows of both.
+// Bounds that cover the rows of both. They have no value set.
 Bounds Union(const Bounds& a, const Bounds& b);
 
 // Bounds by column id, in the compact form that pages store. Decodes only what is asked for.
 class BoundsSet {
  public:
   BoundsSet() = default;
-  // Ids must be distinct. Doubles and strings are rounded outwards, to keep pages small.
+  // Ids must be distinct, and below 2^31. Doubles and strings are rounded outwards, to keep pages
+  // small.
   explicit BoundsSet(std::vector<std::pair<uint32_t, Bounds>> columns);
   // Bytes that can't be decoded read as unknown bounds.
   static BoundsSet FromBytes(std::string bytes);

@@ -26,6 +26,8 @@ struct FileFacts {
   bool has_optional_nanoseconds = false;
   // The FLOAT and DOUBLE columns that hold only whole numbers within BIGINT's range. Not sealed.
   std::vector<size_t> whole_columns;
+  // By column, a ValueSet or nothing. Not sealed either.
+  std::vector<std::string> value_sets;
 };
 
 // Reads only the footer, and returns the number of rows in each row group. Fails with kInvalid

@@ -86,6 +86,7 @@ enum class Foresight : uint8_t {
 struct Outcome {
   uint64_t rows = 0;                        // given to the sink
   Foresight foresight = Foresight::kExact;  // in Mode::kExplain
+  std::vector<std::string> advice;          // likewise: sentences on how it could need less
 };
 
 // Gives the system what the allocators of this process have been given back, and keep.

@@ -223,7 +223,7 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
   if (request.mode != Mode::kRun) {
     run.Run(nullptr);
     query.FinishFills();
-    return {.foresight = query.foresight};
+    return {.foresight = query.foresight, .advice = query.advice};
   }
   Sender sender(context, run.result(), sink);
   run.Run(&sender);

@@ -76,7 +76,8 @@ class QueryState : public duck::ClientContextState {
   // The fill is null if `needs` is empty.
   Result<std::shared_ptr<SharedFill>> TryStartFill(std::vector<format::FileChunks> needs);
   // Empty if the query runs as a series, perhaps from now on. The fetch limit then allows `needs`.
-  std::optional<std::shared_ptr<SharedFill>> StartFillIfItFits(const std::vector<format::FileChunks>& needs);
+  std::optional<std::shared_ptr<SharedFill>> StartFillIfItFits(
+      const std::vector<format::FileChunks>& needs);
   void FinishFill(const std::shared_ptr<SharedFill>& shared);
   // Returns once every fill started so far is durable.
   void FinishFills();
@@ -86,6 +87,7 @@ class QueryState : public duck::ClientContextState {
   Mode mode = Mode::kRun;
   bool answering = false;  // the sink has been called
   Foresight foresight = Foresight::kExact;
+  std::vector<std::string> advice;
   duck::case_insensitive_map_t<InputTable> user_tables;
   std::map<std::string, duck::unique_ptr<duck::TableRef>> scans_at_versions;  // version_syntax.h
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/text.h"
 #include "cli/client/commands.h"
 #include "cli/client/report.h"
 #include "cli/client/result_output.h"
@@ -129,6 +130,8 @@ std::string DescribeExplanation(const Json& reply) {
   if (text.empty()) return "The query reads no table.\n";
   if (reply.at("estimate") == "at_most") text += "Values found as it runs may rule more out.\n";
   if (reply.at("estimate") == "at_least") text += "It goes on from these until it has its rows.\n";
+  for (const std::string sentence : reply.value("advice", Json::array()))
+    text += Printable(sentence) + '\n';
   return text;
 }
 

@@ -55,7 +55,8 @@ Result<Json> ExplainQuery(const Parts& parts, const QuerySpec& spec, const Asker
     LACUNA_ASSIGN(const query::Outcome outcome, attempt.Execute(query::Mode::kExplain));
     return Json{{"versions", attempt.versions().Tokens()},
                 {"estimate", NameOf(outcome.foresight)},
-                {"tables", attempt.source().Explanation()}};
+                {"tables", attempt.source().Explanation()},
+                {"advice", outcome.advice}};
   });
 }
 

@@ -1,8 +1,8 @@
 #include "host/run/session.h"
 
-#include <csignal>
 #include <atomic>
 #include <condition_variable>
+#include <csignal>
 #include <cstring>
 #include <mutex>
 #include <utility>
@@ -36,7 +36,8 @@ class Session {
       stop_.request_stop();
     }
     std::unique_lock lock(mutex_);
-    // A helper may have sent its last reply and not yet have said so. A sound worker leaves no other.
+    // A helper may have sent its last reply and not yet have said so. A sound worker leaves no
+    // other.
     const auto all_ended = [this] { return calls_aside_ == 0; };
     if (call_ended_.wait_for(lock, std::chrono::seconds(1), all_ended)) return;
     lock.unlock();
@@ -85,7 +86,8 @@ class Session {
       stop_.request_stop();
     } else if (message.tag == 0) {
       CallReply unused;
-      if (noted_.ok() && !stop_.stop_requested()) noted_ = calls_.Answer(message.kind, message.body, unused);
+      if (noted_.ok() && !stop_.stop_requested())
+        noted_ = calls_.Answer(message.kind, message.body, unused);
       // The worker would learn of it only at its next call, which may be far off. But after a
       // publish, a wrong guess must not cost each host its warm worker.
       if (!noted_.ok() && noted_.error().reason != kOvertaken) return noted_;
@@ -146,7 +148,10 @@ class Session {
   Result<query::Outcome> Done(const Job& job, ByteReader in) {
     const Status status = ReadStatus(in);
     query::Outcome outcome;
-    if (status.ok()) outcome = {in.U64(), static_cast<query::Foresight>(in.U8())};
+    if (status.ok()) {
+      outcome = {in.U64(), static_cast<query::Foresight>(in.U8())};
+      for (size_t left = in.Count(); left > 0; --left) outcome.advice.emplace_back(in.String());
+    }
     if (!in.done()) return Garbled();
     ++worker_.jobs_done;
     // A worker that has met one of the engine's bugs, or its limit, may be in any state.
@@ -170,9 +175,9 @@ class Session {
   }
 
   Status Send(std::string block, uint64_t piece_bytes) {
-    return parts_.answer->outbox.Add(std::move(block), piece_bytes,
-                                     {parts_.activity, ended_.get_token(),
-                                      [this](bool stalled) { worker_.stalled = stalled; }});
+    return parts_.answer->outbox.Add(
+        std::move(block), piece_bytes,
+        {parts_.activity, ended_.get_token(), [this](bool stalled) { worker_.stalled = stalled; }});
   }
 
   Error WhyLost() const {

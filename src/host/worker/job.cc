@@ -21,6 +21,8 @@ void SayDone(Daemon& daemon, const Result<query::Outcome>& outcome) {
   if (outcome.ok()) {
     out.U64(outcome->rows);
     out.U8(static_cast<uint8_t>(outcome->foresight));
+    out.Varint(outcome->advice.size());
+    for (const std::string& sentence : outcome->advice) out.String(sentence);
   }
   daemon.EndJob(out.view());
 }

@@ -53,7 +53,7 @@ enum class Kind : uint8_t {
   // From a worker, and not calls.
   kHello,  // the tag is its process id
   kData,   // a block; the tag is the piece's size if the block starts one, and otherwise 0
-  kDone,   // a Status, then the rows and the foresight
+  kDone,   // a Status, then the rows, the foresight and the advice
 };
 
 struct WorkerSettings {

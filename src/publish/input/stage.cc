@@ -54,12 +54,16 @@ Result<std::vector<format::PartitionValue>> PartitionOfInput(
   return values;
 }
 
-format::FileEntry DescribeByPlace(const format::Footer& footer) {
+format::FileEntry DescribeByPlace(const format::Footer& footer, const format::FileFacts& facts) {
   std::vector<format::Column> own;
   for (const format::FileColumn& column : footer.columns()) {
     own.push_back({static_cast<uint32_t>(own.size()), column.name, column.type});
   }
-  return format::DescribeFile("", footer, own, 0);
+  format::FileEntry entry = format::DescribeFile("", footer, own, 0);
+  auto all = entry.bounds.All();
+  for (auto& [place, bounds] : all) bounds.value_set = facts.value_sets.at(place);
+  entry.bounds = format::BoundsSet(std::move(all));
+  return entry;
 }
 
 class Stager {
@@ -167,7 +171,7 @@ class Stager {
                   workspace_.inspect(data, ThreadsFor(input), types));
     LACUNA_ASSIGN(format::FooterPtr footer, format::Seal(data, facts));
     LACUNA_TRY(RefuseCaseTwins(*footer));
-    staged = {DescribeByPlace(*footer), SchemaOf(*footer), input.absolute_path, input.stamp};
+    staged = {DescribeByPlace(*footer, facts), SchemaOf(*footer), input.absolute_path, input.stamp};
     AddSecondReadings(*footer, facts, staged);
     LACUNA_TRY(Name(input, staged));
     return footer;
@@ -205,7 +209,7 @@ class Stager {
     if (!wanted) return EditedFile();
     LACUNA_ASSIGN(EditedFile sorted,
                   editor_.Sort(input, options_.order, std::move(columns), {{kPartsKey, ""}}));
-    format::FileEntry entry = DescribeByPlace(*sorted.sealed.footer);
+    format::FileEntry entry = DescribeByPlace(*sorted.sealed.footer, sorted.facts);
     entry.name = std::move(staged.entry.name);
     entry.partition = std::move(staged.entry.partition);
     staged.order = options_.order;

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "format/seal.h"
+#include "format/value_set.h"
 #include "publish/input/stage.h"
 #include "publish/merge/parts.h"
 #include "publish/temporary.h"
@@ -63,6 +64,16 @@ std::string OutputName(std::span<const FileEntry> inputs, const format::Footer& 
       Sha256(identity.view()).Hex().substr(0, 16));
 }
 
+std::string UnitedValueSet(std::span<const FileEntry> inputs, const format::Column& column) {
+  std::optional<std::string> all;
+  for (const FileEntry& input : inputs) {
+    const format::Bounds bounds = input.BoundsOf(column);
+    if (bounds.may_have_value)
+      all = format::UniteValueSets(all.value_or(bounds.value_set), bounds.value_set);
+  }
+  return all.value_or("");
+}
+
 Error Mismatch(std::string_view what) {
   return Fail(Code::kCorrupt, "compaction_mismatch",
               "the merged file differs from its inputs in its {}, so nothing was committed; leave "
@@ -118,8 +129,15 @@ FileEntry DescribeMerged(std::span<const FileEntry> inputs, const format::Footer
     partition.push_back(
         {value, column == root.columns.end() ? format::Bounds() : newest.BoundsOf(*column)});
   }
-  return format::DescribeFile(OutputName(inputs, footer, root.number), footer, root.columns,
-                              newest.written_at, partition);
+  FileEntry entry = format::DescribeFile(OutputName(inputs, footer, root.number), footer,
+                                         root.columns, newest.written_at, partition);
+  auto all = entry.bounds.All();
+  for (auto& [id, bounds] : all) {
+    const format::Column& column = *std::ranges::find(root.columns, id, &format::Column::id);
+    if (column.type == "VARCHAR") bounds.value_set = UnitedValueSet(inputs, column);
+  }
+  entry.bounds = format::BoundsSet(std::move(all));
+  return entry;
 }
 
 size_t FilesAtOnce(size_t count, uint64_t bytes_each, size_t jobs) {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "query/inspect/clause.h"
-#include "query/prune/predicate.h"
+#include "query/prune/listed_values.h"
 
 namespace lacuna::query {
 namespace {
@@ -16,7 +16,7 @@ class FileFilter {
                 publish::ColumnsOfFile(columns, {}, nullptr)},
         bound_(clause_),
         bounds_(bound_.used().size()),
-        predicate_(CompilePredicate(bound_.context(), *bound_.expressions().front())) {
+        predicate_(CompileFilePredicate(bound_.context(), *bound_.expressions().front())) {
     for (const size_t place : bound_.used()) used_.push_back(columns[place]);
   }
 

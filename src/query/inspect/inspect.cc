@@ -3,13 +3,16 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <mutex>
 #include <vector>
 
 #include "base/parallel.h"
+#include "format/value_set.h"
 #include "mend/durations.h"
 #include "query/inspect/bounds.h"
 #include "query/inspect/optional_nanoseconds.h"
 #include "query/inspect/reader.h"
+#include "query/inspect/value_sets.h"
 #include "query/types/file_types.h"
 #include "query/types/parquet_columns.h"
 
@@ -65,12 +68,13 @@ bool AreWholeFloats(duckdb::Vector& values, size_t count) {
 
 // Writes only the piece's own cells of `facts.bounds`.
 void Decode(const InputParquet& file, const ScanArea& piece, format::FileFacts& facts,
-            std::span<std::atomic<bool>> not_whole) {
+            std::span<std::atomic<bool>> not_whole, std::span<ValueGatherer> texts) {
   for (InputScan scan(file, piece); scan.Next();) {
     duckdb::DataChunk& batch = scan.batch();
     for (size_t i = 0; i < batch.ColumnCount(); ++i) {
       format::Bounds& bounds = facts.bounds[scan.row_group()][piece.first_column + i];
       bounds = format::Union(bounds, BoundsOfVector(batch.data[i], batch.size()));
+      texts[i].Add(batch.data[i], batch.size());
       std::atomic<bool>& ruled_out = not_whole[piece.first_column + i];
       if (!ruled_out && !AreWholeFloats(batch.data[i], batch.size())) ruled_out = true;
     }
@@ -93,14 +97,28 @@ Status DecodeAll(const InputParquet& file, size_t threads_max, format::FileFacts
   facts = FactsOfNoRows(file);
   const std::vector<ScanArea> pieces = SplitIntoPieces(file.metadata(), facts.columns.size());
   std::vector<std::atomic<bool>> not_whole(facts.columns.size());
+  std::vector<ValueGatherer> texts(facts.columns.size());
+  std::mutex texts_mutex;
   LACUNA_TRY(ParallelFor(pieces.size(), threads_max, [&](size_t i) {
     return CatchUnreadable([&] {
-      Decode(file, pieces[i], facts, not_whole);
+      const ScanArea& piece = pieces[i];
+      std::vector<ValueGatherer> own(piece.end_column - piece.first_column);
+      Decode(file, piece, facts, not_whole, own);
+      const std::scoped_lock lock(texts_mutex);
+      for (size_t column = 0; column < own.size(); ++column)
+        texts[piece.first_column + column].Add(own[column]);
       return Status();
     });
   }));
   for (size_t column = 0; !pieces.empty() && column < not_whole.size(); ++column) {
     if (!not_whole[column]) facts.whole_columns.push_back(column);
+  }
+  size_t room = format::kValueSetBytesMax;
+  for (ValueGatherer& text : texts) {
+    std::string set = std::move(text).Finish(static_cast<uint64_t>(file.metadata().num_rows));
+    if (set.size() > room) set.clear();
+    room -= set.size();
+    facts.value_sets.push_back(std::move(set));
   }
   return {};
 }

@@ -10,6 +10,7 @@
 #include "duckdb/planner/operator/logical_explain.hpp"
 #include "query/plan/asof_tolerance.h"
 #include "query/plan/exists_join.h"
+#include "query/plan/order_advice.h"
 #include "query/plan/plain_ctes.h"
 #include "query/plan/plan_analysis.h"
 #include "query/scan/table_scan.h"
@@ -62,15 +63,19 @@ void Explain(duck::ClientContext& context, std::deque<Foreseen>& scans) {
   std::vector<ScanPart> parts;
   for (Foreseen& scan : scans) {
     query.foresight = std::max(query.foresight, scan.foresight);
+    OrderAdvisor advisor(context, scan.shape);
     if (!scan.listed) {
       TreeWalk walk(context, scan.shape);
       const TreeWalk::Amount amount = {.footer_bytes = query.options().scan_footer_bytes_max};
       for (scan.row_groups = walk.Next(amount).row_groups; !walk.done();) {
         query.Check(query.source().Explain(ListNeeds(scan.shape, scan.row_groups)));
+        advisor.Add(scan.row_groups);
         scan.row_groups.clear();
         scan.row_groups = walk.Next(amount).row_groups;
       }
     }
+    advisor.Add(scan.row_groups);
+    if (const auto advice = advisor.Advice()) query.advice.push_back(*advice);
     parts.push_back({&scan.shape, scan.row_groups});
   }
   query.Check(query.source().Explain(ListNeeds(parts)));

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "query/prune/listed_values.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -45,11 +46,11 @@ TreeWalk::TreeWalk(duck::ClientContext& context, const ScanShape& shape,
   const auto note = [&](size_t slot) { judged.insert(slot); };
   for (const auto& [slot, filter] : shape.filters) {
     const auto condition = filter->ToExpression(*Reference(shape.slots[slot].type, slot));
-    filters_.push_back(CompilePredicate(context, *condition));
+    filters_.push_back(CompileFilePredicate(context, *condition));
     note(slot);
   }
   for (const Condition& condition : shape.conditions) {
-    conditions_.push_back(CompilePredicate(context, *condition));
+    conditions_.push_back(CompileFilePredicate(context, *condition));
     ForEachReference(*condition, note);
   }
   if (key) {
