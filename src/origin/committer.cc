@@ -148,6 +148,7 @@ Result<net::JointCommitReply> Committer::CommitJointly(const net::JointCommitReq
                                                        const std::string& publisher) {
   LACUNA_TRY(CheckCommitId(request.commit_id));
   std::vector<std::string> tables;
+  tables.reserve(request.parts.size());
   for (const auto& part : request.parts) tables.push_back(part.token.table);
   LACUNA_TRY(CheckTablesTogether(tables));
   const std::string what = "table " + tables.front();

@@ -131,7 +131,7 @@ Error TagInUse(const std::string& name, const Tag& tag, const net::Identity& pub
 Result<bool> Curator::Make(Session session, const Change& change, const Mark& mark,
                            const std::string& what) {
   if (!change.transaction().writes.empty()) {
-    const Result<bool> swapped = catalog_.Swap(session, change);
+    Result<bool> swapped = catalog_.Swap(session, change);
     if (!swapped && swapped.error().code == Code::kUnavailable) {
       return OutcomeUnknown(what, swapped.error());
     }
@@ -209,6 +209,7 @@ Result<Tag> Curator::DraftTag(const net::TagRequest& request, const Tag& from,
   to.removed = request.tables.empty();
   if (to.removed || (from.id == request.id && from.revision > 0)) return to.removed ? to : from;
   std::vector<std::string> tables;
+  tables.reserve(request.tables.size());
   for (const auto& wanted : request.tables) tables.push_back(wanted.table);
   LACUNA_TRY(CheckTablesTogether(tables));
   to.versions.clear();

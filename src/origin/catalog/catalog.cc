@@ -247,7 +247,7 @@ Result<format::Token> Catalog::Resolve(const format::Token& keep) {
   LACUNA_ASSIGN(const Session session, Begin());
   std::unique_lock changing(changing_);
   followed_ = {};
-  LACUNA_ASSIGN(const format::Token head, NewRecovery(session).Resolve(keep));
+  LACUNA_ASSIGN(format::Token head, NewRecovery(session).Resolve(keep));
   changing.unlock();
   LACUNA_TRY(Confirm({head.table, head.number, head.root}));
   return head;

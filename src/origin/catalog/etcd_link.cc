@@ -49,7 +49,7 @@ void ReadEntries(const Json& range, Reply& reply) {
 
 Result<Reply> Parse(const net::Response& response) {
   if (response.status != 200) {
-    const Reply refused{.refusal = RefusalIn(response.body)};
+    Reply refused{.refusal = RefusalIn(response.body)};
     if (refused.refusal != Reply::Refusal::kNone) return refused;
     return Fail(Code::kUnavailable, "etcd_error", "status {}: {:.200}", response.status,
                 response.body);

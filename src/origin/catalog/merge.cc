@@ -99,7 +99,7 @@ class Merger {
     std::string cause = "none answers";
     for (const Source& source : sources_(table, tip)) {
       const Status cut = overrules ? RewindToFork(table, tip, source) : Status();
-      const Result<bool> continues = cut ? Walk(table, tip, source) : cut.error();
+      Result<bool> continues = cut ? Walk(table, tip, source) : cut.error();
       if (continues && (*continues || !overrules)) return continues;
       if (continues) continue;
       // This origin's own disk is no reason to try elsewhere.

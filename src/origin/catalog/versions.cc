@@ -70,6 +70,7 @@ class HeadsReader {
   Result<net::HeadsReply> Read() {
     if (request_.tag) LACUNA_TRY(FindTag(*request_.tag));
     std::vector<std::string> named;
+    named.reserve(request_.tables.size());
     for (const auto& wanted : request_.tables) named.push_back(wanted.table);
     net::HeadsReply reply;
     for (const History& history : ledger_.Of(named, request_.all)) {
