@@ -76,7 +76,7 @@ def compaction(options: Options) -> Figures:
         for number, (kind, rewrite) in enumerate(KINDS.items()):
             table = f"t{number}"
             rig.tables.publish(table, files)
-            rig.new_host()
+            rig.new_host(follow=False)
             ask = partial(cost, rig, table, sql, files)
             first, warm = ask(), ask()
             if number == 0:
@@ -119,7 +119,7 @@ def week(options: Options) -> Figures:
         files = generate(rig.scratch / "in", seed=options.seed, threads=options.jobs, **shape)
         fetched = {}
         for number, kind in enumerate(KINDS):
-            rig.new_host()
+            rig.new_host(follow=False)
             fetched[kind] = live_a_week(rig, f"t{number}", kind, files)
             days = [sum(fetched[kind][day * 24 :][:24]) / 24e3 for day in range(DAYS)]
             found = ", ".join(f"{each:.0f}" for each in days)

@@ -27,7 +27,7 @@ struct Need {
   const SparseFilePtr& file() const { return claim.file(); }
   const Source* Lender(uint32_t index) const {
     const auto source = borrowed.find(index);
-    if (source == borrowed.end() || file()->Readable(index)) return nullptr;
+    if (source == borrowed.end() || file()->Held(index)) return nullptr;
     return source->second.file()->Readable(source->second.index()) ? &source->second : nullptr;
   }
   std::vector<uint32_t> Lacking() const {
@@ -172,7 +172,7 @@ class FillAdmission final : public Admission {
 
   static bool LacksAnything(const Need& need) {
     return !need.file()->Readable(need.file()->footer_slot()) ||
-           !need.file()->Holes(need.claim.indexes()).empty();
+           !need.file()->Unheld(need.claim.indexes()).empty();
   }
 
   Result<const Need*> FindNeed(const format::Footer& footer, uint32_t index) const {
@@ -233,10 +233,11 @@ class FillAdmission final : public Admission {
       if (file->Readable(file->footer_slot()) && !file->SizeIntact()) {
         LACUNA_TRY(parts_.ledger.Repair(file, {}));
       }
+      // Also for chunks that are written already, or this fill would have to sync another's copies.
       const auto no_moves = parts_.ledger.HoldOffMoves();
       LACUNA_ASSIGN(std::vector<Source> sources,
                     FindSources(parts_.presence, parts_.files, file->name().table, *file->footer(),
-                                file->Holes(need.claim.indexes())));
+                                file->Unheld(need.claim.indexes())));
       for (Source& source : sources) {
         const uint32_t index = source.wanted;
         need.borrowed.emplace(index, std::move(source));
