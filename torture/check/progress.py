@@ -18,13 +18,13 @@ KINDS = {
     "stale": {"latest_unconfirmed", "overtaken", "version_expired"},
     "missing": {"fetch_limit", "over_budget", "disk_full", "origins_unreachable", "timeout"}
     | {"overloaded", "not_here", "copies_damaged", "bad_reply", "disk_error", "damaged_database"}
-    | {"chunk_damaged", "chunk_absent", "fill_incomplete"},
+    | {"chunk_damaged", "chunk_absent", "fill_incomplete", "worker_lost", "no_worker"},
 }
 TIMEOUTS = {"latest_unconfirmed", "origins_unreachable", "timeout", "overloaded", None}
 ENDS_PROCESS = {"kill", "power_cut", "empty_disk", "old_disk", "damage_database", "damage_floor"}
 LOSES_CATALOG = {"empty_disk", "old_disk", "old_witness", "old_roster"}
-# Promise 7: these cost a refetch, so they are no reason to refuse.
-HARMLESS = {"damage", "lying_peer"}
+# Promise 7: the first two cost a refetch, and the last a restart, so they are no reason to refuse.
+HARMLESS = {"damage", "lying_peer", "kill_workers"}
 
 
 class Causes:
@@ -44,6 +44,9 @@ class Causes:
             return "host down" if history.faults(host, sent, done, ENDS_PROCESS) else None
         if reason in ("version_expired", "overtaken", "fetch_limit", "over_budget"):
             return reason if self._is_so(reason, query) else None
+        if reason in ("worker_lost", "no_worker"):
+            killed = history.faults(host, sent, done, {"kill_workers", *ENDS_PROCESS})
+            return "its worker was killed" if killed else None
         if reason == "no_such_table" and sent < self._created + GRACE_S:
             return "table not yet made"
         if any(f["fault"] not in HARMLESS for f in history.faults(host, sent - GRACE_S, done)):
