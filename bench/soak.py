@@ -71,27 +71,29 @@ def main() -> None:
     parser.add_argument("--lines", type=int, default=20)
     options = parser.parse_args()
     draw = random.Random(1)
-    with tempfile.TemporaryDirectory(prefix="lacuna-soak-") as scratch:
-        with Cluster(Path(scratch, "cluster")) as cluster:
-            host, table = cluster.host, Table(cluster, Path(scratch))
-            connection = HostConnection(host.socket)
-            print("minutes  queries  daemon MB  with children MB  descriptors  workers started")
-            start, queries = time.monotonic(), 0
-            for line in range(1, options.lines + 1):
-                while time.monotonic() - start < line * options.minutes * 60 / options.lines:
-                    ask(connection, table, draw)
-                    if (queries := queries + 1) % QUERIES_PER_PUBLISH == 0:
-                        table.publish()
-                        host.run("evict", "--all", *draw.choice([[], ["--superseded"]]))
-                    time.sleep(1 / options.rate)
-                print(
-                    f"{(time.monotonic() - start) / 60:7.1f}  {queries:7}  "
-                    f"{memory.held_bytes([host.pid]) / 1e6:9.0f}  "
-                    f"{memory.family_bytes(host.pid) / 1e6:16.0f}  "
-                    f"{len(list(Path(f'/proc/{host.pid}/fd').iterdir())):11}  "
-                    f"{host.status().get('workers_started', 0):15}",
-                    flush=True,
-                )
+    with (
+        tempfile.TemporaryDirectory(prefix="lacuna-soak-") as scratch,
+        Cluster(Path(scratch, "cluster")) as cluster,
+    ):
+        host, table = cluster.host, Table(cluster, Path(scratch))
+        connection = HostConnection(host.socket)
+        print("minutes  queries  daemon MB  with children MB  descriptors  workers started")
+        start, queries = time.monotonic(), 0
+        for line in range(1, options.lines + 1):
+            while time.monotonic() - start < line * options.minutes * 60 / options.lines:
+                ask(connection, table, draw)
+                if (queries := queries + 1) % QUERIES_PER_PUBLISH == 0:
+                    table.publish()
+                    host.run("evict", "--all", *draw.choice([[], ["--superseded"]]))
+                time.sleep(1 / options.rate)
+            print(
+                f"{(time.monotonic() - start) / 60:7.1f}  {queries:7}  "
+                f"{memory.held_bytes([host.pid]) / 1e6:9.0f}  "
+                f"{memory.family_bytes(host.pid) / 1e6:16.0f}  "
+                f"{len(list(Path(f'/proc/{host.pid}/fd').iterdir())):11}  "
+                f"{host.status().get('workers_started', 0):15}",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

@@ -46,6 +46,11 @@ def _cap(device: str, mbit_s: float) -> str:
     )
 
 
+def cap_loopback(mbit_s: float) -> None:
+    """For a process in a network namespace of its own, as under `unshare -n`."""
+    _batch(["tc"], [_cap("lo", mbit_s)])
+
+
 class Network:
     """Use it in a `with` block."""
 

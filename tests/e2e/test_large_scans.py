@@ -18,10 +18,13 @@ HOT = "SELECT sum(a), count(*) FROM hot"
 
 
 def mirrored_bytes(host):
+    """At one moment: otherwise a file's old size could be added to another's new one."""
     total = 0
+    host.pause()
     for path in (host.data / "mirror").iterdir():
         with contextlib.suppress(FileNotFoundError):
             total += path.stat().st_blocks * 512
+    host.resume()
     return total
 
 
@@ -53,7 +56,7 @@ def test_the_answer_is_right_and_the_budget_holds(cluster, sql):
         answer = pool.submit(cluster.host.arrow, sql)
         while not answer.done():
             assert mirrored_bytes(cluster.host) <= BUDGET
-            time.sleep(0.002)
+            time.sleep(0.01)
     expected = engine.execute(sql).fetch_arrow_table()
     assert answer.result().columns == expected.cast(answer.result().schema).columns
 

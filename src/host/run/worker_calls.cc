@@ -39,6 +39,7 @@ WorkerCalls::WorkerCalls(query::Source& source, Timeline& timeline, Worker& work
 bool WorkerCalls::MayWait(Kind kind) const {
   if (kind == Kind::kTakeComplete || kind == Kind::kRead) return true;
   const std::scoped_lock lock(mutex_);
+  if (kind == Kind::kFinish) return fills_.size() > 1;
   return kind == Kind::kStartFill && !fills_.empty();
 }
 

@@ -74,6 +74,8 @@ class RemoteFill final : public fill::Fill {
   Status Finish() override {
     std::unique_lock lock(mutex_);
     LACUNA_TRY(Await(lock, [&] { return all_arrived_; }));
+    lock.unlock();
+    if (progress_.chunks_missing > 0) return daemon_.Call(Kind::kFinish, name_).status();
     daemon_.Note(Kind::kFinish, name_);
     return {};
   }

@@ -13,8 +13,8 @@
 
 namespace lacuna::host {
 
-// Progress() stays as it was at the start. Finish() returns once the daemon is bound to make the
-// fill durable before it looks at anything that is sent later.
+// Progress() stays as it was at the start. If nothing was missing, Finish() does not wait: the
+// daemon finishes the fill before it looks at anything that is sent later.
 Result<std::unique_ptr<fill::Fill>> StartRemoteFill(Daemon& daemon, ChunkReader& chunks,
                                                     std::vector<format::FileChunks> needs,
                                                     const std::stop_token& stop);

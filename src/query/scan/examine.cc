@@ -34,7 +34,8 @@ class MatchReader {
     if (!types.empty()) values_.Initialize(context, types);
   }
 
-  void Read(const RowGroup& row_group, std::shared_ptr<SharedFill> fill, size_t place, const Examiner::Visitor& visit) {
+  void Read(const RowGroup& row_group, std::shared_ptr<SharedFill> fill, size_t place,
+            const Examiner::Visitor& visit) {
     reader_.Open(row_group, std::move(fill));
     while (duck::DataChunk* rows = reader_.Next()) {
       if (!row_group.all_match) DropFailures(*rows);
@@ -79,6 +80,7 @@ void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit) c
   waves.Add(std::move(row_groups));
   for (size_t first_place = 0; !waves.empty();) {
     const std::shared_ptr<const Wave> wave = waves.Next();
+    waves.DoChores();
     ExamineWave(*wave, first_place, visit);
     first_place += wave->row_groups.size();
   }
@@ -95,7 +97,9 @@ void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& 
   const Status status = ParallelFor(threads, threads, [&](size_t) {
     try {
       MatchReader reader(context_, shape_, values_);
-      for (size_t i = next++; i < count; i = next++) { reader.Read(wave.row_groups[i], wave.fill, first_place + i, visit); }
+      for (size_t i = next++; i < count; i = next++) {
+        reader.Read(wave.row_groups[i], wave.fill, first_place + i, visit);
+      }
     } catch (const std::exception&) {
       next = count;
       const std::lock_guard lock(mutex);

@@ -77,7 +77,7 @@ bool RowGroupFeed::NextWave() {
   const bool is_first = !wave_;
   wave_.reset();
   if (walk_ && waves_.empty()) {
-    waves_.FinishLast();
+    waves_.FinishAll();
     TreeWalk::Amount amount = {.footer_bytes = query_.options().scan_footer_bytes_max / 2};
     if (plan_.on_demand) {
       ApplyCutOff();
@@ -88,6 +88,7 @@ bool RowGroupFeed::NextWave() {
     waves_.Add(std::move(row_groups));
   }
   Adopt(waves_.Next());
+  if (wave_->row_groups.empty()) waves_.FinishAll();
   return !wave_->row_groups.empty();
 }
 
@@ -101,6 +102,7 @@ void RowGroupFeed::ApplyCutOff() {
 }
 
 std::optional<RowGroupFeed::Task> RowGroupFeed::Next() {
+  waves_.DoChores();
   const std::lock_guard lock(mutex_);
   query_.ThrowIfStopped();
   if (given_ == wave_->row_groups.size() && !NextWave()) return std::nullopt;

@@ -11,9 +11,10 @@
 namespace lacuna::query {
 namespace {
 
-// One to read, and two on their way, so that the link is busy while a fill is synced or started.
-constexpr uint64_t kWavesStarted = 3;
+// So that the link is busy while a fill is started.
+constexpr uint64_t kWavesAhead = 2;
 constexpr uint64_t kWavesBeingRead = 2;
+constexpr size_t kChoreThreads = 2;
 constexpr Duration kReleaseWaitMax = std::chrono::seconds(10);
 
 }  // namespace
@@ -28,49 +29,95 @@ uint64_t WaveQueue::BytesOf(const RowGroup& row_group) const {
 
 void WaveQueue::Add(std::vector<RowGroup> row_groups) {
   if (auto fill = query_.StartFillIfItFits(ListNeeds(shape_, row_groups))) {
+    const MutexLock lock(mutex_);
     started_.push_back({std::make_shared<Wave>(std::move(row_groups), *std::move(fill))});
     return;
   }
   uint64_t bytes_max = 1;
   for (const RowGroup& row_group : row_groups) bytes_max = std::max(bytes_max, BytesOf(row_group));
   threads_max_ = std::max<uint64_t>(1, kWavesBeingRead * query_.series_fill_bytes() / bytes_max);
+  if (threads_max_ > 1) threads_max_ += kChoreThreads;
+  const MutexLock starting(starting_);
   std::ranges::move(row_groups, std::back_inserter(waiting_));
 }
 
-void WaveQueue::FinishLast() {
-  if (last_) query_.FinishFill(std::exchange(last_, nullptr));
+bool WaveQueue::HasStarted() {
+  const MutexLock lock(mutex_);
+  return !started_.empty();
+}
+
+bool WaveQueue::empty() {
+  if (HasStarted()) return false;
+  const MutexLock starting(starting_);
+  return waiting_.empty() && !HasStarted();
 }
 
 std::shared_ptr<const Wave> WaveQueue::Next() {
-  FinishLast();
-  StartAhead();
+  if (!HasStarted()) {
+    const MutexLock starting(starting_);
+    StartFirst();
+  }
+  const MutexLock lock(mutex_);
   if (started_.empty()) return std::make_shared<Wave>();
   std::shared_ptr<const Wave> wave = std::move(started_.front().wave);
   started_.pop_front();
-  last_ = wave->fill;
+  if (wave->fill) unfinished_.push_back(wave->fill);
   std::erase_if(given_, [](const auto& fill) { return fill.expired(); });
   given_.push_back(wave->fill);
   return wave;
 }
 
-void WaveQueue::StartAhead() {
-  uint64_t bytes_max = query_.series_fill_bytes();
-  while (!waiting_.empty()) {
-    uint64_t bytes = BytesOf(waiting_.front());
-    for (const Started& started : started_) bytes += started.bytes;
-    const bool enough = started_.size() >= kWavesStarted || bytes > kWavesStarted * bytes_max;
-    if (enough && !started_.empty()) return;
+void WaveQueue::DoChores() {
+  if (query_.series_fill_bytes() == 0) return;
+  FinishOne(1);
+  if (starting_ahead_.exchange(true)) return;
+  const MutexLock starting(starting_);
+  StartAhead();
+  starting_ahead_ = false;
+}
+
+void WaveQueue::FinishAll() {
+  while (FinishOne(0)) {
+  }
+}
+
+bool WaveQueue::FinishOne(size_t waves_left) {
+  MutexLock lock(mutex_);
+  if (unfinished_.size() <= waves_left) return false;
+  const std::shared_ptr<SharedFill> fill = std::move(unfinished_.front());
+  unfinished_.pop_front();
+  lock.unlock();
+  query_.FinishFill(fill);
+  return true;
+}
+
+void WaveQueue::StartFirst() {
+  for (uint64_t bytes_max = query_.series_fill_bytes(); !waiting_.empty() && !HasStarted();) {
     const Status status = StartOne(bytes_max);
-    if (status.ok()) continue;
-    if (!IsOverBudget(status)) query_.Check(status);
-    // The query's other fills have the room.
-    if (!started_.empty()) return;
-    if (bytes_max > BytesOf(waiting_.front())) {
+    if (!IsOverBudget(status)) {
+      query_.Check(status);
+    } else if (FinishOne(0)) {  // The query's other fills have the room.
+      continue;
+    } else if (bytes_max > BytesOf(waiting_.front())) {
       bytes_max /= 2;
     } else if (!AwaitRelease()) {
       query_.Check(status);
     }
   }
+}
+
+// It starts one at most, since Next may be waiting for that.
+void WaveQueue::StartAhead() {
+  if (waiting_.empty()) return;
+  const uint64_t bytes_max = query_.series_fill_bytes();
+  uint64_t bytes = BytesOf(waiting_.front());
+  {
+    const MutexLock lock(mutex_);
+    for (const Started& started : started_) bytes += started.bytes;
+    if (started_.size() >= kWavesAhead || bytes > kWavesAhead * bytes_max) return;
+  }
+  const Status status = StartOne(bytes_max);
+  if (!IsOverBudget(status)) query_.Check(status);
 }
 
 Status WaveQueue::StartOne(uint64_t bytes_max) {
@@ -84,6 +131,7 @@ Status WaveQueue::StartOne(uint64_t bytes_max) {
   }
   LACUNA_ASSIGN(auto fill, query_.TryStartFill(ListNeeds(shape_, row_groups)));
   waiting_.erase(waiting_.begin(), waiting_.begin() + std::ssize(row_groups));
+  const MutexLock lock(mutex_);
   started_.push_back({std::make_shared<Wave>(std::move(row_groups), std::move(fill)), bytes});
   return {};
 }

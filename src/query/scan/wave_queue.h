@@ -1,18 +1,21 @@
 // Turns a scan's row groups into waves that the disk budget has room for.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <vector>
 
+#include "base/mutex.h"
 #include "query/scan/wave.h"
 
 namespace lacuna::query {
 
 // Row groups that are added together are one wave, unless the query runs as a series (see
-// QueryState). Then they are many, and the next few are fetched while one is read. Not thread-safe.
+// QueryState). Then they are many, and the next few are fetched while one is read. Any thread may
+// call DoChores at any time, and one at a time the rest.
 class WaveQueue {
  public:
   // Both must outlive it.
@@ -20,12 +23,15 @@ class WaveQueue {
 
   // It must be empty.
   void Add(std::vector<RowGroup> row_groups);
-  bool empty() const { return waiting_.empty() && started_.empty(); }
-  // Makes the last wave that was given durable.
-  void FinishLast();
-  // Does that, and gives the next, in order. It has no row group if the queue is
-  // empty. Let go of the last one first, since the next may need its room.
+  bool empty();
+  // The next wave, in order. It has no row group if the queue is empty. Let go of the last one
+  // first, since the next may need its room.
   std::shared_ptr<const Wave> Next();
+  // Makes a wave that has been read durable, and starts those to come, unless another thread is at
+  // it. Each takes a sync, so call it while the other threads can go on reading.
+  void DoChores();
+  // Makes every wave that has been given durable.
+  void FinishAll();
 
   // How many threads may read what was last added. Each keeps its row group's wave on the disk.
   size_t threads_max() const { return threads_max_; }
@@ -37,17 +43,25 @@ class WaveQueue {
   };
 
   uint64_t BytesOf(const RowGroup& row_group) const;
-  void StartAhead();
-  Status StartOne(uint64_t bytes_max);
+  bool HasStarted();
+  void StartFirst() LACUNA_REQUIRES(starting_);
+  void StartAhead() LACUNA_REQUIRES(starting_);
+  Status StartOne(uint64_t bytes_max) LACUNA_REQUIRES(starting_);
+  bool FinishOne(size_t waves_left);
   bool AwaitRelease();
 
   QueryState& query_;
   const ScanShape& shape_;
-  std::deque<RowGroup> waiting_;
-  std::deque<Started> started_;
-  std::shared_ptr<SharedFill> last_;
-  std::vector<std::weak_ptr<SharedFill>> given_;
   size_t threads_max_ = SIZE_MAX;
+  std::vector<std::weak_ptr<SharedFill>> given_;
+
+  std::atomic<bool> starting_ahead_ = false;
+  Mutex starting_;
+  std::deque<RowGroup> waiting_ LACUNA_GUARDED_BY(starting_);
+
+  Mutex mutex_;  // Taken after `starting_`, and never held across a call of the source.
+  std::deque<Started> started_ LACUNA_GUARDED_BY(mutex_);
+  std::deque<std::shared_ptr<SharedFill>> unfinished_ LACUNA_GUARDED_BY(mutex_);  // and given
 };
 
 }  // namespace lacuna::query
