@@ -25,7 +25,7 @@ from harness.minio import BUCKET, Minio
 from harness.program import ROOT, command_line
 
 RUNS = 3
-SHAPES = {"hourly": (64, 1, 131_072), "large": (4, 16, 131_072), "small": (2000, 1, 1024)}
+SHAPES = {"hourly": (32, 1, 131_072), "large": (3, 10, 131_072), "small": (2000, 1, 1024)}
 
 DELTA = """
 from deltalake import DeltaTable

@@ -14,6 +14,7 @@ from harness.program import ROOT, wait_until
 MINIO = ROOT / ".conda-minio/bin/minio"
 BUCKET = "lake"
 REGION = "us-east-1"
+PART_BYTES = 16 << 20
 
 # Before any client exists, or it would ask the machine's metadata service for a region.
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
@@ -35,6 +36,7 @@ class Minio:
             region=REGION,
             endpoint_override=f"http://{self.address}",
             allow_bucket_creation=True,
+            background_writes=False,  # It would send all the parts of a large object at once.
         )
         self.files.create_dir(BUCKET)
 
@@ -82,7 +84,8 @@ class Minio:
 
     def put(self, url: str, data: bytes) -> None:
         with self.files.open_output_stream(url.removeprefix("s3://"), compression=None) as stream:
-            stream.write(data)
+            for start in range(0, len(data), PART_BYTES):
+                stream.write(data[start : start + PART_BYTES])
 
     def delete(self, url: str) -> None:
         self.files.delete_file(url.removeprefix("s3://"))
