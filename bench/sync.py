@@ -2,13 +2,13 @@
 
 import argparse
 import contextlib
+import functools
 import io
 import json
-import os
 import shutil
 import subprocess
+import sys
 import tempfile
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,7 +25,16 @@ from harness.minio import BUCKET, Minio
 from harness.program import ROOT, command_line
 
 RUNS = 3
+STAND_IN = 0x0123456789ABCDEF
 SHAPES = {"hourly": (32, 1, 131_072), "large": (3, 10, 131_072), "small": (2000, 1, 1024)}
+
+METER = """
+import resource, subprocess, sys, time
+start = time.perf_counter()
+subprocess.run(sys.argv[1:], check=True, stdout=subprocess.DEVNULL)
+usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+print(time.perf_counter() - start, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1000)
+"""
 
 DELTA = """
 from deltalake import DeltaTable
@@ -65,10 +74,12 @@ def add(numbers):
 
 def measure(line: list[str], env: dict[str, str]) -> tuple[float, float, float]:
     """Seconds, processor seconds and peak memory in MB."""
-    start = time.perf_counter()
-    _, status, usage = os.wait4(subprocess.Popen(line, env=env, stdout=subprocess.DEVNULL).pid, 0)
-    assert status == 0, line
-    return time.perf_counter() - start, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1000
+    # A child's peak starts at its parent's size, so the parent must be a small process.
+    done = subprocess.run(
+        [sys.executable, "-Ic", METER, *line], env=env, check=True, stdout=subprocess.PIPE
+    )
+    seconds, cpu, megabytes = map(float, done.stdout.split())
+    return seconds, cpu, megabytes
 
 
 def sync(cluster: Cluster, minio: Minio, url: str, rows: int) -> tuple[float, float, float]:
@@ -126,12 +137,16 @@ def rates(folder: Path, minio: Minio, shape: str) -> list[dict[str, object]]:
     return results
 
 
-def tiny_file(number: int) -> bytes:
-    """All have one size."""
+@functools.cache
+def tiny_template() -> bytes:
     sink = io.BytesIO()
-    columns = {"id": [number]} | {f"c{i}": [0.5] for i in range(119)}
+    columns = {"id": [STAND_IN]} | {f"c{i}": [0.5] for i in range(119)}
     pq.write_table(pa.table(columns), sink, compression="none", store_schema=False)
     return sink.getvalue()
+
+
+def tiny_file(number: int) -> bytes:
+    return tiny_template().replace(STAND_IN.to_bytes(8, "little"), number.to_bytes(8, "little"))
 
 
 def one_new_file(folder: Path, minio: Minio, kind: str, files: int) -> dict[str, object]:

@@ -36,6 +36,7 @@ class Minio:
             region=REGION,
             endpoint_override=f"http://{self.address}",
             allow_bucket_creation=True,
+            allow_delayed_open=True,  # A small object then takes one request.
             background_writes=False,  # It would send all the parts of a large object at once.
         )
         self.files.create_dir(BUCKET)

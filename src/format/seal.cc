@@ -49,7 +49,7 @@ Result<std::vector<uint64_t>> CheckSealable(const ByteSource& file) {
   return rows;
 }
 
-Result<FooterPtr> Seal(const ByteSource& file, const FileFacts& facts) {
+Result<FooterPtr> Seal(const ByteSource& file, const FileFacts& facts, size_t threads_max) {
   LACUNA_ASSIGN(const std::string tail, ReadTail(file));
   LACUNA_ASSIGN(const Layout layout, ParseLayout(tail));
   const uint64_t footer_offset = file.size - tail.size();
@@ -57,12 +57,7 @@ Result<FooterPtr> Seal(const ByteSource& file, const FileFacts& facts) {
   LACUNA_TRY(CheckFacts(facts, layout));
   LACUNA_ASSIGN(const auto ranges, FindTrueRanges(file, footer_offset, layout, claims));
 
-  RangeHasher hasher(ranges);
-  LACUNA_TRY(file.Stream(footer_offset, [&](std::string_view piece) -> Status {
-    hasher.Update(piece);
-    return {};
-  }));
-  RangeHasher::Hashes hashes = std::move(hasher).Finish();
+  LACUNA_ASSIGN(RangeHasher::Hashes hashes, HashRanges(file, footer_offset, ranges, threads_max));
 
   SealRecord record{footer_offset, hashes.gaps_sha256, {}, std::move(hashes.chunks), {}};
   RecordFacts(facts, layout, record);

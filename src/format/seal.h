@@ -1,6 +1,7 @@
 // Sealing: giving a Parquet file a footer that vouches for every byte of it.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -39,6 +40,6 @@ Result<std::vector<uint64_t>> CheckSealable(const ByteSource& file);
 // the footer's bytes(). Deterministic, and sealing a sealed file gives the same file. Memory grows
 // with the footer only. Fails as CheckSealable does, or with bad_chunk, overlapping_chunks,
 // chunk_too_large or facts_mismatch.
-Result<FooterPtr> Seal(const ByteSource& file, const FileFacts& facts);
+Result<FooterPtr> Seal(const ByteSource& file, const FileFacts& facts, size_t threads_max = 1);
 
 }  // namespace lacuna::format

@@ -96,6 +96,12 @@ void AddSyncCommand(CLI::App& app) {
   DurationOption(command, "--interval", arguments->interval,
                  "How often --watch looks (default: 5s)")
       ->needs(watch);
+  CLI::Option* spread =
+      command.add_flag("--spread", arguments->settings.spread,
+                       "Let hosts that follow the table fetch each file before the commit");
+  DurationOption(command, "--hold", arguments->settings.hold,
+                 "Wait up to this long for those hosts, then commit")
+      ->needs(spread);
   AddSortOptions(command, arguments->sort,
                  "Sort each new file's rows, in this sync and later ones");
   AddSortMemorySetting(command, *arguments);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
+
 namespace lacuna::format {
 
 std::vector<uint32_t> InFileOrder(std::span<const ByteRange> ranges) {
@@ -49,6 +51,62 @@ void RangeHasher::Update(std::string_view piece) {
 RangeHasher::Hashes RangeHasher::Finish() && {
   LACUNA_CHECK(next_ == order_.size());
   return {std::move(chunks_), gaps_.Finish()};
+}
+
+// Chunks that touch are hashed as a run, so that small ones cost one read. The gaps have one hash,
+// and so one thread.
+Result<RangeHasher::Hashes> HashRanges(const ByteSource& file, uint64_t length,
+                                       std::span<const ByteRange> ranges, size_t threads_max) {
+  constexpr uint64_t kRunBytes = uint64_t{4} << 20;
+  struct Run {
+    ByteRange bytes;
+    std::vector<uint32_t> chunks;
+  };
+  std::vector<Run> runs;
+  Sha256Stream gaps;
+  uint64_t end = 0;
+  const auto hash_gap_until = [&](uint64_t offset) {
+    return file.Slice(end, offset - end).Stream(offset - end, [&](std::string_view piece) {
+      gaps.Update(piece);
+      return Status();
+    });
+  };
+  for (const uint32_t index : InFileOrder(ranges)) {
+    const ByteRange& range = ranges[index];
+    if (runs.empty() || range.offset != end || runs.back().bytes.length >= kRunBytes) {
+      LACUNA_TRY(hash_gap_until(range.offset));
+      runs.push_back({{range.offset, 0}});
+    }
+    runs.back().bytes.length += range.length;
+    runs.back().chunks.push_back(index);
+    end = range.end();
+  }
+  LACUNA_TRY(hash_gap_until(length));
+
+  RangeHasher::Hashes all{{}, gaps.Finish()};
+  const Chunk empty{0, 0, Sha256(""), FastHash("")};
+  for (const ByteRange& range : ranges)
+    all.chunks.push_back({range.offset, range.length, empty.sha256, empty.xxh3});
+  LACUNA_TRY(ParallelFor(runs.size(), threads_max, [&](size_t i) -> Status {
+    const auto& [bytes, chunks] = runs[i];
+    std::vector<ByteRange> within;
+    within.reserve(chunks.size());
+    for (const uint32_t index : chunks)
+      within.push_back({ranges[index].offset - bytes.offset, ranges[index].length});
+    RangeHasher hasher(within);
+    LACUNA_TRY(
+        file.Slice(bytes.offset, bytes.length).Stream(bytes.length, [&](std::string_view piece) {
+          hasher.Update(piece);
+          return Status();
+        }));
+    const RangeHasher::Hashes hashes = std::move(hasher).Finish();
+    for (size_t place = 0; place < chunks.size(); ++place) {
+      all.chunks[chunks[place]].sha256 = hashes.chunks[place].sha256;
+      all.chunks[chunks[place]].xxh3 = hashes.chunks[place].xxh3;
+    }
+    return {};
+  }));
+  return all;
 }
 
 }  // namespace lacuna::format

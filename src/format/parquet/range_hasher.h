@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "format/byte_source.h"
 #include "format/footer.h"
 
 namespace lacuna::format {
@@ -37,5 +38,9 @@ class RangeHasher {
   FastHashStream xxh3_;
   Sha256Stream gaps_;
 };
+
+// What a RangeHasher gives for the first `length` bytes of `file`, on up to `threads_max` threads.
+Result<RangeHasher::Hashes> HashRanges(const ByteSource& file, uint64_t length,
+                                       std::span<const ByteRange> ranges, size_t threads_max);
 
 }  // namespace lacuna::format

@@ -169,7 +169,7 @@ class Stager {
                                             StagedFile& staged) {
     LACUNA_ASSIGN(const format::FileFacts facts,
                   workspace_.inspect(data, ThreadsFor(input), types));
-    LACUNA_ASSIGN(format::FooterPtr footer, format::Seal(data, facts));
+    LACUNA_ASSIGN(format::FooterPtr footer, format::Seal(data, facts, ThreadsFor(input)));
     LACUNA_TRY(RefuseCaseTwins(*footer));
     staged = {DescribeByPlace(*footer, facts), SchemaOf(*footer), input.absolute_path, input.stamp};
     AddSecondReadings(*footer, facts, staged);

@@ -22,8 +22,8 @@ namespace model = Aws::S3::Model;
 using Aws::Http::HttpResponseCode;
 
 // One connection to AWS gives under 100 MB/s, so a large object comes in parts, several at once.
-constexpr uint64_t kPartBytes = uint64_t{32} << 20;
-constexpr size_t kPartsAtOnce = 4;
+constexpr uint64_t kPartBytes = uint64_t{16} << 20;
+constexpr size_t kPartsAtOnce = 8;
 constexpr size_t kErrorBytesMax = size_t{16} << 10;
 constexpr size_t kWriteBytes = size_t{512} << 10;
 constexpr int kStallMillisMax = 30'000;
