@@ -123,6 +123,18 @@ def test_bad_keys_are_refused(cluster, table, tmp_path, keys):
     assert "sorting by" in refusal(cluster, "compact", table, "--sort-by", keys)
 
 
+@pytest.mark.parametrize("late", [None, 1, 2500])
+def test_times_that_almost_rise(cluster, table, tmp_path, late):
+    """Counting would do for these rows, but for one that is late within or across row groups."""
+    times = np.arange(5000)
+    if late:
+        times[late] = -1
+    rows = pa.table({"n": range(5000), "sym": ["b", None, "a", "ab"] * 1250, "t": times})
+    rows = rows.set_column(1, "sym", pc.if_else(pc.less(rows["n"], 2), "b", rows["sym"]))
+    cluster.publish(table, save(tmp_path / "a.parquet", rows), "--sort-by=sym,t")
+    assert stored(cluster, table)["n"].equals(by(rows, "sym", "t")["n"])
+
+
 def test_the_order_outlasts_renames_drops_and_odd_hours(cluster, table, tmp_path):
     cluster.publish(
         table, write(tmp_path / "0.parquet", k=[2, 1], j=[0, 0], x=[2, 1]), "--sort-by=j,k"
@@ -193,14 +205,15 @@ def test_every_type_survives_sorting_and_deleting(cluster, table, tmp_path, int9
     cluster.run("check", table)
 
 
-def test_a_file_larger_than_the_memory_for_sorting(cluster, table, tmp_path):
+@pytest.mark.parametrize("keys", [1000, 10**9])
+def test_a_file_larger_than_the_memory_for_sorting(cluster, table, tmp_path, keys):
     count = 1_500_000
     n = np.arange(count)
     offsets = np.concatenate([[0], np.cumsum(n % 3)])
     rows = pa.table(
         {
             "n": n,
-            "key": np.random.default_rng(2).integers(0, 1000, count),
+            "key": np.random.default_rng(2).integers(0, keys, count),
             "text": pa.array(n % 977, mask=n % 11 == 0).cast(pa.string()),
             "list": pa.ListArray.from_arrays(offsets, np.arange(offsets[-1])),
         }

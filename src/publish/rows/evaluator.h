@@ -52,10 +52,11 @@ class Evaluator {
   virtual Result<RowMarks> Match(const SealedFile& file, const Clause& condition,
                                  size_t threads_max) = 0;
   // Gives `sink` every row in that order, and ties in the file's. It spills to disk if need be.
-  virtual Status Order(const SealedFile& file, const Clause& order,
+  virtual Status Order(const SealedFile& file, const Clause& order, size_t threads_max,
                        const std::function<Status(std::span<const RowRef>)>& sink) = 0;
-  // A hash of the rows, as far as the first `columns` go, that does not depend on their order.
-  virtual Result<uint64_t> Fingerprint(const SealedFile& file, size_t columns,
+  // A hash of the rows, read as these first columns, that does not depend on their order.
+  virtual Result<uint64_t> Fingerprint(const format::ByteSource& file,
+                                       std::span<const format::FileColumn> columns,
                                        const RowMarks& left_out, size_t threads_max) = 0;
 };
 

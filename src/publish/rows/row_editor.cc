@@ -29,7 +29,7 @@ Result<EditedFile> RowEditor::Sort(const SealedFile& input, const SortOrder& ord
   key_values[kOrderKey] = order.Text();
   return InTurn(input, {}, std::move(key_values), [&](const MoveOptions& options, File& out) {
     const auto in_order = [&](const auto& sink) {
-      return workspace_.evaluator->Order(input, clause, sink);
+      return workspace_.evaluator->Order(input, clause, options.threads_max, sink);
     };
     return WriteInOrder(input, in_order, group_rows, added, options, out);
   });
@@ -65,19 +65,23 @@ Result<EditedFile> RowEditor::InTurn(const SealedFile& input, const RowMarks& le
 
 Result<EditedFile> RowEditor::WriteAndCheck(const SealedFile& input, const RowMarks& left_out,
                                             const MoveOptions& options, const Writer& write) const {
-  const auto fingerprint = [&](const SealedFile& file, const RowMarks& marks) {
-    return workspace_.evaluator->Fingerprint(file, input.footer->columns().size(), marks,
-                                             options.threads_max);
+  const auto fingerprint = [&](const format::ByteSource& file, const RowMarks& marks) {
+    return std::async(std::launch::async, [&] {
+      return workspace_.evaluator->Fingerprint(file, input.footer->columns(), marks,
+                                               options.threads_max);
+    });
   };
-  auto before = std::async(std::launch::async, fingerprint, std::cref(input), std::cref(left_out));
+  const RowMarks none;
+  auto before = fingerprint(input.bytes, left_out);
   EditedFile edited;
   LACUNA_ASSIGN(edited.file, OpenTemporary(workspace_.temp_dir));
   LACUNA_TRY(write(options, *edited.file));
   LACUNA_ASSIGN(edited.sealed.bytes, format::ByteSource::Of(*edited.file));
+  auto after = fingerprint(edited.sealed.bytes, none);
   LACUNA_ASSIGN(edited.facts, workspace_.inspect(edited.sealed.bytes, options.threads_max,
                                                  input.footer->columns()));
   LACUNA_ASSIGN(edited.sealed.footer, format::Seal(edited.sealed.bytes, edited.facts));
-  LACUNA_ASSIGN(const uint64_t found, fingerprint(edited.sealed, {}));
+  LACUNA_ASSIGN(const uint64_t found, after.get());
   LACUNA_ASSIGN(const uint64_t expected, before.get());
   const auto& own = input.footer->columns();
   const auto same_column = [](const format::FileColumn& a, const format::FileColumn& b) {

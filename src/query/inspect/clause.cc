@@ -67,11 +67,10 @@ void BoundClause::ReferToUsed(ExpressionPtr& expression) {
   expression = Reference(expression->return_type, place);
 }
 
-InputParquet OpenSealed(const publish::SealedFile& file) {
-  InputParquet parquet(file.bytes);
-  for (size_t i = 0; i < file.footer->columns().size(); ++i) {
-    parquet.ReadAs(i, ParseType(file.footer->columns()[i].type));
-  }
+InputParquet OpenSealed(const format::ByteSource& file,
+                        std::span<const format::FileColumn> columns) {
+  InputParquet parquet(file);
+  for (size_t i = 0; i < columns.size(); ++i) parquet.ReadAs(i, ParseType(columns[i].type));
   return parquet;
 }
 

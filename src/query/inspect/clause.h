@@ -37,8 +37,9 @@ class BoundClause {
   std::vector<size_t> used_;
 };
 
-// Gives its columns the types that the seal has.
-InputParquet OpenSealed(const publish::SealedFile& file);
+// Gives its first columns the types that a seal has.
+InputParquet OpenSealed(const format::ByteSource& file,
+                        std::span<const format::FileColumn> columns);
 
 // The clause's values in one row group, in batches. Not thread-safe.
 class ClauseScan {

@@ -8,6 +8,7 @@
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
 #include "query/inspect/clause.h"
+#include "query/inspect/counting_order.h"
 #include "query/inspect/filter.h"
 
 namespace lacuna::query {
@@ -178,7 +179,7 @@ class EngineEvaluator : public publish::Evaluator {
     RowMarks marks(file.footer->row_group_count());
     LACUNA_TRY(CatchBadSql(condition, [&] {
       const BoundClause bound(condition);
-      const InputParquet parquet = OpenSealed(file);
+      const InputParquet parquet = OpenSealed(file.bytes, file.footer->columns());
       return ParallelFor(marks.size(), threads_max, [&](size_t group) {
         return CatchBadSql(condition, [&] {
           marks[group] = MatchGroup(bound, parquet, group);
@@ -189,11 +190,14 @@ class EngineEvaluator : public publish::Evaluator {
     return marks;
   }
 
-  Status Order(const SealedFile& file, const Clause& order,
+  Status Order(const SealedFile& file, const Clause& order, size_t threads_max,
                const std::function<Status(std::span<const RowRef>)>& sink) override {
     return CatchBadSql(order, [&]() -> Status {
       const BoundClause bound(order);
-      const InputParquet parquet = OpenSealed(file);
+      const InputParquet parquet = OpenSealed(file.bytes, file.footer->columns());
+      LACUNA_ASSIGN(const bool counted,
+                    OrderByCounting(bound, parquet, threads_max, memory_bytes_max_, sink));
+      if (counted) return {};
       Keys keys{bound, parquet};
       std::string sql = std::format("SELECT ref FROM {}({}::UBIGINT) ORDER BY ", kKeysFunction,
                                     duck::cast_pointer_to_uint64(&keys));
@@ -213,15 +217,17 @@ class EngineEvaluator : public publish::Evaluator {
     });
   }
 
-  Result<uint64_t> Fingerprint(const SealedFile& file, size_t columns, const RowMarks& left_out,
-                               size_t threads_max) override {
+  Result<uint64_t> Fingerprint(const format::ByteSource& file,
+                               std::span<const format::FileColumn> columns,
+                               const RowMarks& left_out, size_t threads_max) override {
     std::atomic<uint64_t> sum = 0;
     LACUNA_TRY(CatchUnreadable([&] {
-      const InputParquet parquet = OpenSealed(file);
-      return ParallelFor(file.footer->row_group_count(), threads_max, [&](size_t group) {
+      const InputParquet parquet = OpenSealed(file, columns);
+      return ParallelFor(parquet.metadata().row_groups.size(), threads_max, [&](size_t group) {
         const bool whole = left_out.empty() || left_out[group].empty();
         return CatchUnreadable([&] {
-          sum += FingerprintGroup(parquet, group, columns, whole ? nullptr : &left_out[group]);
+          sum +=
+              FingerprintGroup(parquet, group, columns.size(), whole ? nullptr : &left_out[group]);
           return Status();
         });
       });
