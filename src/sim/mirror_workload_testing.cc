@@ -262,8 +262,9 @@ class MirrorWorkload final : public Workload {
 
   Status Spread(const std::vector<Wish>& wishes) {
     auto admission = FillAhead(wishes, mirror::Purpose::kStaged);
-    if (admission.ok()) staged_.emplace_back(wishes, *std::move(admission));
-    return UnlessOverBudget(admission.status());
+    if (!admission.ok()) return UnlessOverBudget(admission.status());
+    staged_.emplace_back(wishes, *std::move(admission));
+    return {};
   }
 
   // The publish is committed, or else abandoned.

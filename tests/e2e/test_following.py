@@ -2,11 +2,12 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
 from follow_support import Hours, rest
-from host_support import refusal, started
+from host_support import refusal, relay_for, started
 
 import lacuna
 from harness.program import wait_until
@@ -54,6 +55,38 @@ def test_only_the_row_groups_of_a_hosts_symbol_are_followed(cluster):
     report = hours.followed(cluster.host)
     assert report["filtered_by"] == ["symbol"]
     assert report["bytes_fetched"] <= 2 * report["bytes_read"]
+
+
+def test_a_query_joins_the_fetch_that_is_under_way(cluster):
+    hours = Hours(cluster)
+    with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
+        hours.teach([cluster.host])
+        before = cluster.host.chunk_bytes_fetched()
+        relay.hold("ranges")
+        hours.append()
+        assert relay.holding.wait(30)
+        asked = pool.submit(hours.fetched, cluster.host)
+        wait_until(lambda: cluster.host.status()["fills_active"] == 2, "the query to join")
+        relay.resume()
+        waited_for = asked.result()
+        assert hours.followed(cluster.host)["bytes_read"] == waited_for
+        assert cluster.host.chunk_bytes_fetched() - before == waited_for
+
+
+def test_fetching_ahead_keeps_to_the_budget_and_spares_what_is_in_regular_use(make_cluster):
+    cluster = make_cluster(disk_budget="3M")
+    hours, regular = Hours(cluster), Hours(cluster, table="regular")
+    regular.append()
+    for _ in range(3):
+        regular.fetched(cluster.host, "d")
+    hours.teach([cluster.host])
+    for _ in range(6):
+        hours.append()
+        hours.followed(cluster.host)
+        assert hours.fetched(cluster.host) == 0
+    status = cluster.host.status()
+    assert status["chunk_bytes_evicted"] > 0 and status["disk_bytes"] <= 3_000_000
+    assert regular.fetched(cluster.host, "d") == 0
 
 
 def test_what_was_fetched_ahead_is_not_the_latest_until_an_origin_says_so(cluster):

@@ -90,6 +90,15 @@ def test_a_paused_follower_delays_only_a_held_commit_and_only_for_its_time(clust
     assert "1 host is still fetching" in held.stderr
 
 
+def test_a_follower_that_wants_nothing_does_not_delay_a_held_commit(cluster):
+    hours = Hours(cluster)
+    hours.append()
+    cluster.host.run("follow", "SELECT count(*) FROM t")
+    wait_until(lambda: metric(cluster.origin, "listeners") == 1, "the host to listen")
+    held = cluster.run("publish", "t", hours.write(hour_rows(1)), "--spread", "--hold=60s")
+    assert "still fetching" not in held.stderr
+
+
 def test_only_a_tables_readers_hear_of_it_and_only_its_publishers_spread(cluster):
     hours = Hours(cluster)
     hours.append()
@@ -98,7 +107,7 @@ def test_only_a_tables_readers_hear_of_it_and_only_its_publishers_spread(cluster
     cursor = {"head": None, "follows": True, "spreads": {}}
 
     def call(config, path, **message):
-        return OriginConnection(cluster.origin, tls_context(config)).post(path, **message)
+        return OriginConnection(cluster.origin, tls_context(config), 15).post(path, **message)
 
     def news(config):
         return call(config, "/v1/notices", listener="", tables={"t": cursor, "open": cursor})

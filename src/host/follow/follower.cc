@@ -254,7 +254,10 @@ class ThreadedFollower final : public Follower {
     const std::set<std::string> to_forget = std::exchange(to_forget_, {});
     noted_chunks_ = 0;
     lock.unlock();
-    for (const std::string& name : to_forget) tables_.erase(name);
+    for (const std::string& name : to_forget) {
+      tables_.erase(name);
+      if (!IsStated(name)) means_.notices.Follow(name, Deadline());
+    }
     for (const Note& note : notes) {
       Table& table = TableOf(note.root);
       table.interest_ends = After(kInterest);
@@ -296,6 +299,10 @@ class ThreadedFollower final : public Follower {
         last = {heads, Fetch(statement) ? Deadline::max() : After(kStatementRetryPause)};
       }
       next = std::min(next, last.retry_at);
+      // It has read no chunk of such a table, so no commit should wait for it.
+      for (const std::string& name : statement.tables) {
+        if (!tables_.contains(name)) means_.notices.ReportAllDone(name);
+      }
     }
     return next;
   }

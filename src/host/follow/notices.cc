@@ -122,6 +122,10 @@ void Notices::ReportDone(const std::string& table, const std::string& spread, ui
   if (news.held && files >= news.files.size()) state_->outdated.request_stop();
 }
 
+void Notices::ReportAllDone(const std::string& table) {
+  for (const net::SpreadNews& news : Spreads(table)) ReportDone(table, news.id, news.files.size());
+}
+
 void Notices::Run(const std::stop_token& stop) {
   std::minstd_rand random(std::random_device{}());
   for (Duration pause = kRetryPauseFirst;; pause = std::min(2 * pause, kRetryPauseMax)) {

@@ -44,6 +44,7 @@ class Notices {
   std::vector<net::SpreadNews> Spreads(const std::string& table) const;
   // This host has what it wants of the spread's first `files`.
   void ReportDone(const std::string& table, const std::string& spread, uint64_t files);
+  void ReportAllDone(const std::string& table);
 
  private:
   struct State;

@@ -61,6 +61,7 @@ Predictor StartPredictor(mirror::Mirror& mirror, Predictor::Trust trust, const R
 std::vector<format::FileEntry> ReplacedFiles(mirror::Mirror& mirror, const format::Root& root,
                                              const net::SpreadNews& news) {
   std::vector<format::FileEntry> files;
+  files.reserve(news.replaces.size());
   for (const Digest& id : news.replaces) files.push_back({.id = id, .written_at = root.number});
   if (!news.replaces_all) return files;
   if (const auto held = mirror.Presence(root.table); held.ok()) {

@@ -50,10 +50,9 @@ TEST_F(EvictionTest, SmallQueryThatRecursOutlastsLargeOnesThatShareChunks) {
   for (int round = 0; round < 8; ++round) {
     const uint64_t fetched = Fetches(small, {0});
     EXPECT_TRUE(round < 4 || fetched == 0) << round;
-    std::vector<TestFile> files;
-    for (int i = 0; i < 7; ++i) files.push_back(File(next_file_++));
-    std::vector<Wish> wishes;
-    for (const TestFile& file : files) wishes.push_back({&file, {}});
+    std::vector<TestFile> files(7);
+    std::vector<Wish> wishes(files.size());
+    for (size_t i = 0; i < files.size(); ++i) wishes[i].file = &(files[i] = File(next_file_++));
     for (int use = 0; use < 5; ++use) ASSERT_OK(RunQuery(*mirror_, kTable, wishes));
   }
 }

@@ -29,6 +29,7 @@ class TenancyTest : public MirrorFixture {
 
     Status Begin(Mirror& mirror, Tenant tenant = {}, const std::stop_token& stop = {}) {
       std::vector<format::FileChunks> needed;
+      needed.reserve(wishes.size());
       for (const Wish& wish : wishes) needed.push_back(wish.ToChunks(kTable));
       LACUNA_ASSIGN(admission, mirror.Begin(needed, stop, tenant));
       return Finish();
