@@ -5,7 +5,6 @@
 #include <parquet/api/reader.h>
 #include <parquet/column_writer.h>
 
-#include <cstring>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -33,7 +32,7 @@ Status Catch(const std::function<Status()>& work);
 template <typename T>
 T Load(std::string_view bytes) {
   T value{};
-  std::memcpy(&value, bytes.data(), std::min(sizeof value, bytes.size()));
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof value);
   return value;
 }
 

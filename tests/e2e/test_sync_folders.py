@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from follow_support import rest
 from lakes import lake_of, parquet, running_minio
 from publishing import columns, heads, names, values
 
@@ -100,6 +101,26 @@ def test_the_tables_order_applies(lake):
     delete(lake, "a.parquet")
     lake.sync()
     assert lake.rows()["x"].to_pylist() == [2, 4]
+
+
+def test_followers_fetch_a_spread_file_before_its_version_exists(lake):
+    host = lake.cluster.host
+    put(lake, "a.parquet", x=[1])
+    first = lake.sync()
+    host.run("follow", f"SELECT sum(x) FROM {lake.name}")
+    wait_until(lambda: rest(host, lake.name).get("bytes_fetched"), "the host to follow")
+    before, seen = rest(host, lake.name)["bytes_fetched"], []
+
+    def hold_back_the_commit(key):
+        if key.endswith("c.parquet"):
+            wait_until(lambda: rest(host, lake.name)["bytes_fetched"] > before, "the first file")
+            seen.append(heads(lake.cluster)[lake.name])
+
+    lake.spy.before = hold_back_the_commit
+    put(lake, "b.parquet", x=[2, 3])
+    put(lake, "c.parquet", x=[4, 5])
+    lake.sync("--spread", "--jobs=1")
+    assert seen == [first] and xs(lake) == [1, 2, 3, 4, 5]
 
 
 def test_a_listing_of_several_pages(lake):

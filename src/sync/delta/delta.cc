@@ -89,7 +89,8 @@ std::vector<format::PartitionValue> PartitionOf(const Json& add,
     std::optional<std::string> text;
     for (const auto& [name, value] : add.at("partitionValues").items()) {
       if (!format::SameColumnName(name, column.field.stored_names.front())) continue;
-      if (!value.is_null() && value != "") text = value.get<std::string>();
+      if (!value.is_null() && !value.get_ref<const std::string&>().empty())
+        text = value.get<std::string>();
     }
     partition.push_back(PartitionValueOf(column, std::move(text)));
   }

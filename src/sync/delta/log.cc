@@ -76,6 +76,7 @@ Result<std::optional<Segment>> SegmentOf(const std::vector<Object>& listing) {
 // `_last_checkpoint` saves listing a long log, but is only a hint, and may be damaged or wrong.
 Result<std::optional<Segment>> FindSegment(Store& store, const std::string& log) {
   const Result<Object> pointer = store.Stat(log + "/_last_checkpoint");
+  if (!pointer.ok() && pointer.error().code == Code::kUnavailable) return pointer.error();
   const Result<std::string> text = pointer.ok() ? store.Read(*pointer) : pointer.error();
   const Json hint = Json::parse(text.ok() ? *text : "", nullptr, false);
   if (hint.is_object() && hint.value("version", Json()).is_number_unsigned()) {

@@ -117,7 +117,7 @@ Result<std::vector<SourceFile>> FilesOf(Store& store, const IcebergMetadata& met
                                    rows.size() * sizeof(uint64_t));
     files.push_back(
         {NameOf(metadata.root, file.object.url, deletes), file.object, std::move(partition)});
-    if (!rows.empty()) files.back().deleted_rows = [rows] { return rows; };
+    if (!rows.empty()) files.back().deleted_rows = [rows] { return std::vector(rows); };
   }
   return files;
 }
