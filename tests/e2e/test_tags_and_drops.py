@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from publishing import columns, heads, listing, refusal, values, write
 from step_relay import StepRelay
-from tier_support import replace_catalog, start_all, wait_for_head
+from tier_support import SANITIZED, replace_catalog, start_all, wait_for_head
 
 from harness.commits import Committer
 from harness.program import wait_until
@@ -16,6 +16,9 @@ from harness.tier import OriginConnection, blob_paths, etcdctl, tls_context
 from harness.tokens import number_of
 
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+needs_faketime = pytest.mark.skipif(
+    not FAKETIME or SANITIZED, reason="needs faketime, which can't be loaded before a sanitizer"
+)
 EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
 
 
@@ -94,14 +97,13 @@ def test_a_time_names_what_was_the_latest_then(shared_cluster, append):
 def restart_with_clock(origins, offset):
     variables = {"LD_PRELOAD": str(FAKETIME), "FAKETIME": offset, "NO_FAKE_STAT": "1"}
     variables |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
-    variables |= {"ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
     for origin in origins:
         origin.stop()
     for origin in origins:
         origin.start(env=os.environ | variables)
 
 
-@pytest.mark.skipif(not FAKETIME, reason="faketime is not installed")
+@needs_faketime
 def test_a_time_keeps_its_answer_whatever_the_clocks_and_the_catalog_do(make_cluster, append):
     cluster = make_cluster(origins=3)
     first = append(cluster, "t", 1)
@@ -120,7 +122,7 @@ def test_a_time_keeps_its_answer_whatever_the_clocks_and_the_catalog_do(make_clu
         assert ask(cluster, "t", origin, time_ms=asked_ms)["token"] == first
 
 
-@pytest.mark.skipif(not FAKETIME, reason="faketime is not installed")
+@needs_faketime
 def test_one_origins_wrong_clock_dates_no_commit(make_cluster, append):
     cluster = make_cluster(origins=3)
     wait_for_head(cluster, append(cluster, "t", 1))

@@ -2,10 +2,11 @@
 
 import base64
 import json
+from pathlib import Path
 
 import pytest
 from publishing import listing
-from tier_support import add_origin, ask_head, replace_catalog, start_all, wait_for_head
+from tier_support import SANITIZED, add_origin, ask_head, replace_catalog, start_all, wait_for_head
 from tier_table import Ticks
 
 from harness.commits import Committer
@@ -138,3 +139,38 @@ def test_etcd_keeps_only_the_last_records_and_the_origins_keep_all(cluster):
         found = link.post("/v1/tables/t/find-commit", commit_id="id-7")["version"]
         assert (found["token"], found["expired"]) == (tokens[6], True)
     assert [each["token"] for each in listing(cluster, "log", "t", "--all")] == tokens[::-1]
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer keeps what has been freed")
+def test_a_long_history_takes_none_of_an_origins_memory(cluster):
+    versions = 40_000
+    committer = Committer(cluster)
+    committer.commit("t")
+
+    def memory_after_restart(token):
+        wait_for_head(cluster, token)
+        cluster.origin.restart()
+        wait_for_head(cluster, token)
+        status = Path(f"/proc/{cluster.origin.pid}/status").read_text()
+        return int(status.split("RssAnon:")[1].split()[0]) * 1024
+
+    before = memory_after_restart(committer.commit("t"))
+
+    def put(key, value):
+        text = json.dumps(value, separators=(",", ":"), sort_keys=True)
+        return {"request_put": {"key": packed(f"lacuna/1/{key}"), "value": packed(text)}}
+
+    def record(number):
+        roots = {"number": number, "root": f"{number:064x}", "parent": f"{number - 1:064x}"}
+        texts = dict.fromkeys(
+            ("uuid", "operation", "publisher", "commit_id", "stage"), f"{number:032}"
+        )
+        return put(f"version/long/{number:020}", roots | texts | {"time_ms": number})
+
+    link = etcd_link(cluster)
+    for first in range(1, versions, 125):
+        link.post("/v3/kv/txn", success=[record(number) for number in range(first, first + 125)])
+    retention = {"expired_below": versions, "kept": [], "revision": 1, "spared": []}
+    state = {"epoch": 0, "head": versions, "retention": retention, "root": f"{versions:064x}"}
+    link.post("/v3/kv/txn", success=[put("state/table/long", state)])
+    assert memory_after_restart(f"long@{versions}-{versions:064x}") - before < versions * 250

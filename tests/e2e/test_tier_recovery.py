@@ -188,6 +188,8 @@ def test_records_that_conflict_stop_their_table_until_an_operator_chooses(
     wait_until(all_stopped, "every origin to stop the table again")
     assert blobs and all(path.exists() for path in blobs)
     take_back(cluster, witnesses)
+    for token, answer in answers.items():
+        assert cluster.host.rows(SQL, at=token) == [answer]
 
     assert "does not end a history" in cluster.run("cluster", "resolve", first, check=False).stderr
     kept, lost = (given_up, later) if winner == "given up" else (later, given_up)

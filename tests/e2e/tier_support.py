@@ -5,8 +5,10 @@ import socket
 
 from harness.config import write_config
 from harness.node import Node
-from harness.program import command_line, wait_until
+from harness.program import LACUNA, command_line, wait_until
 from harness.tier import OriginConnection, etcd_flag, etcdctl, tls_context
+
+SANITIZED = LACUNA.parent.parent.name in ("build-asan", "build-tsan")
 
 
 def ask_head(cluster, origin, table="ticks"):

@@ -307,6 +307,8 @@ Error Heads::NoSuchTable(const std::string& table, const std::stop_token& stop) 
 Status Heads::CheckStillServed(const format::Token& token, const std::stop_token& stop) {
   const Result<net::Version> version =
       tier_.Resolve(token.table, token.number, {After(kBestEffortTimeout), stop});
+  // An operator has to read a stopped table's histories in order to choose one.
+  if (!version.ok() && version.error().reason == net::reason::kTableConflict) return {};
   if (!version.ok()) return IsAnswer(version.error()) ? version.status() : Status();
   return CheckServed(token, *version);
 }

@@ -215,6 +215,7 @@ Status Catalog::Check(Session session) {
   if (!peers_.lone() && !ledger_.roster().seats.contains(peers_.self())) {
     LACUNA_TRY(Join(session));
   }
+  peers_.SetRoster(ledger_.roster());  // Testify() may have set it too, out of order.
   NoteRead(recovery.catalog());
   followed_.session = session;
   trusted_ = session;

@@ -53,13 +53,18 @@ Result<uint64_t> NumberAt(const History& history, int64_t time_ms) {
   return low;
 }
 
+// Listings leave the fraction out, so a time that is copied from one falls just before its version.
+std::string FormatMillis(int64_t time_ms) {
+  std::string text = FormatWallMicros(time_ms * 1000);
+  return text.insert(text.size() - 1, std::format(".{:03}", time_ms % 1000));
+}
+
 Error BeforeItBegan(const History& history, int64_t time_ms) {
   const Result<Record> first = history.At(1);
   if (!first) return first.error();
   return Fail(Code::kNotFound, net::reason::kBeforeTableBegan,
               "table {} did not exist at {}; its first version is from {}", history.table(),
-              FormatWallMicros(std::max<int64_t>(time_ms, 0) * 1000),
-              FormatWallMicros(first->time_ms * 1000));
+              FormatMillis(std::max<int64_t>(time_ms, 0)), FormatMillis(first->time_ms));
 }
 
 class HeadsReader {
