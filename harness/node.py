@@ -143,8 +143,10 @@ class Node:
         return json.loads(self.child.stdout.readline() or "null")
 
     def peak_memory_bytes(self) -> int:
+        """With a host's workers, by its own count. harness.memory measures from outside."""
         status = Path(f"/proc/{self.pid}/status").read_text()
-        return int(status.split("VmHWM:")[1].split()[0]) * 1024
+        own = int(status.split("VmHWM:")[1].split()[0]) * 1024
+        return max(own, self.status().get("memory_peak_bytes", 0) if self.role == "host" else 0)
 
     def cpu_seconds(self) -> float:
         return cpu_seconds([self.pid])[0]

@@ -26,9 +26,12 @@ Timeout = float | str | timedelta | None
 class Host:
     """A host's socket. Get one from `lacuna.connect`. Threads may share it."""
 
-    def __init__(self, socket: str | os.PathLike[str], time_zone: str = "UTC") -> None:
+    def __init__(
+        self, socket: str | os.PathLike[str], time_zone: str = "UTC", timeout: Timeout = None
+    ) -> None:
         self.socket = Path(socket).absolute()
         self.time_zone = time_zone
+        self.timeout = timeout
         self._snapshots: list[Snapshot] = []
 
     def sql(
@@ -185,6 +188,7 @@ class Host:
     def _request(
         self, query: str, at: At, time_zone: str | None, timeout: Timeout, **options: object
     ) -> Json:
+        timeout = self.timeout if timeout is None else timeout
         options["timeout"] = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
         return {
             "sql": query,

@@ -17,7 +17,7 @@ import pyarrow as pa
 
 import lacuna
 from lacuna._frames import with_durations
-from lacuna._host import At
+from lacuna._host import At, Timeout
 from lacuna._inputs import Params
 
 apilevel = "2.0"
@@ -78,11 +78,15 @@ def _standard_errors() -> Iterator[None]:
 
 
 def connect(
-    config: str | os.PathLike[str] | None = None, *, at: At = None, time_zone: str = "UTC"
+    config: str | os.PathLike[str] | None = None,
+    *,
+    at: At = None,
+    time_zone: str = "UTC",
+    timeout: Timeout = None,
 ) -> "Connection":
-    """Finds the host as `lacuna.connect` does. `at` holds for every query."""
+    """Finds the host as `lacuna.connect` does. `at` and `timeout` hold for every query."""
     with _standard_errors():
-        return Connection(lacuna.connect(config, time_zone=time_zone), at)
+        return Connection(lacuna.connect(config, time_zone=time_zone, timeout=timeout), at)
 
 
 class Connection:

@@ -63,7 +63,9 @@ Status FetchBlobs(net::Tier& tier, Order& order, std::span<const uint32_t> place
   };
   const auto start_delivery = [&](size_t at, std::string bytes) {
     wait_until_left(threads - 1);
-    storing.push_back(std::async(std::launch::async, deliver, at, std::move(bytes)));
+    // It is deferred only if no thread can be started.
+    storing.push_back(
+        std::async(std::launch::async | std::launch::deferred, deliver, at, std::move(bytes)));
     return Status();
   };
   const Status fetched = tier.GetMetadata(order.table(), blobs, start_delivery, limit);

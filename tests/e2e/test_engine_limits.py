@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 from sql_support import plain_duckdb
 
+from harness import memory
 from harness.host_client import HostConnection
 from harness.program import wait_until
 
@@ -69,8 +70,9 @@ def test_what_duckdb_does_not_count_is_refused_at_the_cap(make_cluster):
         "SELECT length(repeat('x', 1000000000 + i)) FROM range(2) t(i)",  # One large value.
         "SELECT sum(length(repeat(i::VARCHAR, 200000))) FROM range(10000) t(i)",  # Many.
     ):
-        assert host.query(sql).get("reason") == "out_of_memory", sql
-        assert host.peak_memory_bytes() <= CAP_BYTES, sql
+        with memory.watching(host.pid) as peak:
+            assert host.query(sql).get("reason") == "out_of_memory", sql
+        assert max(peak.bytes, host.peak_memory_bytes()) <= CAP_BYTES, sql
         assert host.rows("SELECT median(i) FROM range(1000001) t(i)") == [[500_000]]
 
 
@@ -79,9 +81,10 @@ def test_a_state_that_fits_once_is_stopped_as_it_is_copied(make_cluster):
     """With two threads, DuckDB copies the map in one step that it can't interrupt."""
     cap_bytes = 700 * 10**6
     host = make_cluster(memory_limit=cap_bytes, threads=2).host
-    reply = host.query("SELECT cardinality(histogram(i)) FROM range(8000000) t(i)")
+    with memory.watching(host.pid) as peak:
+        reply = host.query("SELECT cardinality(histogram(i)) FROM range(8000000) t(i)")
     assert reply.get("reason") == "out_of_memory"
-    assert host.peak_memory_bytes() <= cap_bytes
+    assert max(peak.bytes, host.peak_memory_bytes()) <= cap_bytes
 
 
 @pytest.mark.release_only

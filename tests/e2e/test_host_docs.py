@@ -62,3 +62,13 @@ def test_every_refusal_of_the_host_is_documented():
     reasons = set(re.findall(pattern, "".join(sources)))
     assert "latest_unconfirmed" in reasons
     assert {reason for reason in reasons if f"`{reason}`" not in page} == set()
+
+
+def test_every_documented_reason_exists():
+    page = (ROOT / "docs/refusals.md").read_text()
+    cells = re.findall(r"^\| ((?:`\w+`(?:, )?)+) \|", page, re.MULTILINE)
+    reasons = set(re.findall(r"\w+", " ".join(cells)))
+    paths = [path for path in (ROOT / "src").rglob("*.*") if "_test" not in path.name]
+    sources = "".join(path.read_text() for path in paths)
+    assert "latest_unconfirmed" in reasons
+    assert {reason for reason in reasons if f'"{reason}"' not in sources} == set()

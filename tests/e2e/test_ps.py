@@ -10,6 +10,7 @@ from host_support import SUM, numbers, publish, started
 from test_workers import SPIN, call, running, start, worker_of
 
 import lacuna
+import lacuna.dbapi
 from harness.host_client import HostConnection
 from harness.program import wait_until
 
@@ -44,6 +45,8 @@ def test_every_interface_takes_a_timeout_and_a_host_may_have_its_own(make_cluste
     with pytest.raises(lacuna.Cancelled) as raised:
         lacuna.connect(host.config).sql(SPIN, timeout=0.1)
     assert raised.value.reason == "timed_out"
+    with pytest.raises(lacuna.dbapi.OperationalError, match="had not ended"):
+        lacuna.dbapi.connect(host.config, timeout="100ms").cursor().execute(SPIN)
 
 
 def test_a_timeout_ends_a_wait_for_origins_and_one_for_the_client(cluster):

@@ -80,6 +80,7 @@ std::vector<Figure> Figures(const Parts& parts) {
       {"room_takeovers", kCounter, usage.takeovers, "Fills that gave up their room to another"},
       {"peers_connected", kGauge, fills.peers_connected, "Links to other hosts"},
       {"memory_bytes", kGauge, workers.total_bytes, "Memory of the daemon and its workers"},
+      {"memory_peak_bytes", kGauge, workers.peak_bytes, "The most memory that was seen in use"},
       {"memory_limit", kGauge, parts.workers.memory_bytes_max(), "The limit on memory"},
       {"engine_memory_bytes", kGauge, workers.worker_bytes, "The workers' part of the memory"},
       {"workers", kGauge, workers.workers, "Processes that run SQL, busy or idle"},

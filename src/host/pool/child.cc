@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <chrono>
 #include <csignal>
+#include <cstring>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -23,7 +24,9 @@ constexpr int kStartsMax = 3;
 
 // Only what the libraries need. The rest may hold secrets.
 std::vector<char*> WorkersEnvironment() {
-  std::vector<char*> kept;
+  // Otherwise Arrow starts a thread as it loads, and the template must have only one when it forks.
+  static std::string no_thread = "JE_ARROW_MALLOC_CONF=background_thread:false";
+  std::vector<char*> kept = {no_thread.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view name = std::string_view(*entry).substr(0, std::strcspn(*entry, "="));
     if (name == "LD_LIBRARY_PATH" || name == "LACUNA_LOG" || name == "ARROW_DEFAULT_MEMORY_POOL" ||
@@ -103,7 +106,7 @@ Spawner::Spawner(const WorkerSettings& settings) : settings_(settings.Encode()) 
 }
 
 Result<std::shared_ptr<Child>> Spawner::Template() {
-  const std::scoped_lock starting(start_mutex_);
+  const MutexLock starting(start_mutex_);
   if (template_ && !template_->HasEnded()) return template_;
   template_.reset();
   LACUNA_ASSIGN(auto ends, Link::MakePair());
@@ -111,7 +114,7 @@ Result<std::shared_ptr<Child>> Spawner::Template() {
   auto started = std::make_shared<Child>(pid, std::make_unique<Link>(std::move(ends.first)));
   started->link().Send(Kind::kSettings, 0, settings_);
   LACUNA_TRY(AwaitHello(started->link()));
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   residence_ = started->residence();
   return template_ = std::move(started);
 }
@@ -140,7 +143,7 @@ Result<std::unique_ptr<Child>> Spawner::StartWorker() {
 }
 
 Residence Spawner::template_residence() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return residence_;
 }
 

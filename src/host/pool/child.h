@@ -4,9 +4,9 @@
 #include <sys/types.h>
 
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/resident_memory.h"
 #include "base/result.h"
 #include "host/worker/link.h"
@@ -54,10 +54,10 @@ class Spawner {
   Result<std::unique_ptr<Child>> Fork();
 
   const std::string settings_;
-  std::mutex start_mutex_;
-  std::shared_ptr<Child> template_;
-  mutable std::mutex mutex_;
-  Residence residence_;
+  Mutex start_mutex_;
+  std::shared_ptr<Child> template_ LACUNA_GUARDED_BY(start_mutex_);
+  mutable Mutex mutex_;
+  Residence residence_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

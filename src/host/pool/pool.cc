@@ -47,10 +47,9 @@ WorkerPool::WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, Threa
       spawner_(settings_),
       supervisor_([this](const std::stop_token& stop) { Supervise(stop); }) {}
 
-bool WorkerPool::AwaitTurn(std::unique_lock<std::mutex>& lock, Turn turn,
-                           const std::stop_token& stop) {
+bool WorkerPool::AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& stop) {
   if (turn == Turn::kAlone) {
-    turn_changed_.wait_for(lock, stop, kAloneWaitMax, [this] {
+    turn_changed_.wait_for(lock, stop, kAloneWaitMax, [this]() LACUNA_REQUIRES(mutex_) {
       uint64_t bytes = 0;
       for (const Tenant& tenant : TenantsLocked()) bytes += tenant.bytes;
       return alone_ == 0 && !plan_.IsCrowd(bytes);
@@ -58,7 +57,7 @@ bool WorkerPool::AwaitTurn(std::unique_lock<std::mutex>& lock, Turn turn,
     ++alone_;
   }
   const uint64_t ticket = queue_.emplace_back(++last_ticket_);
-  const bool admitted = turn_changed_.wait(lock, stop, [&] {
+  const bool admitted = turn_changed_.wait(lock, stop, [&]() LACUNA_REQUIRES(mutex_) {
     if (queue_.front() != ticket) return false;
     std::vector<Tenant> tenants = TenantsLocked();
     tenants.resize(tenants.size() + starting_);
@@ -70,7 +69,7 @@ bool WorkerPool::AwaitTurn(std::unique_lock<std::mutex>& lock, Turn turn,
 }
 
 Result<WorkerPool::Lease> WorkerPool::Take(Turn turn, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Result<std::unique_ptr<Child>> process = Fail(Code::kCancelled, "cancelled", "it was cancelled");
   if (AwaitTurn(lock, turn, stop)) {
     while (!idle_.empty()) {
@@ -112,7 +111,7 @@ void WorkerPool::GiveBack(WorkerPtr worker) {
   // The engine keeps its spill folder, and much memory, until it ends.
   const bool keep = worker->reusable && worker->roots.size() <= kRootsMax &&
                     !PosixFileSystem().Stat(settings_.SpillFolderOf(worker->process->pid())).ok();
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase(busy_, worker);
   if (worker->alone) --alone_;
   worker->idle_since = Clock::now();
@@ -136,25 +135,25 @@ void WorkerPool::RetireLocked(WorkerPtr worker) {
 }
 
 size_t WorkerPool::busy() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return busy_.size() + starting_;
 }
 
 uint64_t WorkerPool::MemoryOf(int pid) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found =
       std::ranges::find(busy_, pid, [](auto& worker) { return worker->process->pid(); });
   return found != busy_.end() ? (*found)->memory_bytes.load() : 0;
 }
 
 PoolUsage WorkerPool::usage() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!watching_) MeasureLocked();
   return usage_;
 }
 
 void WorkerPool::Supervise(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Deadline next_spill_look;
   for (Deadline watch_end; !stop.stop_requested();) {
     MeasureLocked();
@@ -174,7 +173,8 @@ void WorkerPool::Supervise(const std::stop_token& stop) {
       work_began_.wait_for(lock, stop, interval, [] { return false; });
     } else {
       spill_bytes_ = 0;
-      work_began_.wait_for(lock, stop, kIdleLookInterval, [this] { return watching_; });
+      work_began_.wait_for(lock, stop, kIdleLookInterval,
+                           [this]() LACUNA_REQUIRES(mutex_) { return watching_; });
     }
   }
 }
@@ -184,7 +184,7 @@ void WorkerPool::MeasureLocked() {
   const Residence shared = spawner_.template_residence();
   uint64_t file_bytes = shared.file_bytes;
   usage_.worker_bytes = 0;
-  const auto measure = [&](const WorkerPtr& worker) {
+  const auto measure = [&](const WorkerPtr& worker) LACUNA_REQUIRES(mutex_) {
     const Residence held = worker->process->residence();
     file_bytes = std::max(file_bytes, held.file_bytes);
     const uint64_t own = held.private_bytes - std::min(held.private_bytes, shared.private_bytes);
@@ -197,6 +197,7 @@ void WorkerPool::MeasureLocked() {
   fixed_bytes_ =
       daemon.private_bytes + shared.private_bytes + std::max(file_bytes, daemon.file_bytes);
   usage_.total_bytes = fixed_bytes_ + usage_.worker_bytes;
+  usage_.peak_bytes = std::max(usage_.peak_bytes, usage_.total_bytes);
   usage_.workers = busy_.size() + idle_.size();
 }
 

@@ -7,7 +7,6 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -15,6 +14,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "base/thread_pool.h"
 #include "format/root.h"
@@ -53,6 +53,7 @@ struct PoolUsage {
   uint64_t workers = 0;
   uint64_t worker_bytes = 0;
   uint64_t total_bytes = 0;  // with the daemon's own
+  uint64_t peak_bytes = 0;   // of that, at any look
   uint64_t workers_started = 0;
   uint64_t workers_condemned = 0;
 };
@@ -87,16 +88,16 @@ class WorkerPool {
  private:
   using WorkerPtr = std::shared_ptr<Worker>;
 
-  bool AwaitTurn(std::unique_lock<std::mutex>& lock, Turn turn, const std::stop_token& stop);
-  Lease LendLocked(WorkerPtr worker, Turn turn);
+  bool AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& stop) LACUNA_REQUIRES(mutex_);
+  Lease LendLocked(WorkerPtr worker, Turn turn) LACUNA_REQUIRES(mutex_);
   void GiveBack(WorkerPtr worker);
-  void RetireLocked(WorkerPtr worker);
+  void RetireLocked(WorkerPtr worker) LACUNA_REQUIRES(mutex_);
   void Supervise(const std::stop_token& stop);
-  void MeasureLocked();
-  std::vector<Tenant> TenantsLocked() const;
-  void EnforceMemoryLocked();
-  void EnforceSpillLocked();
-  void CondemnLocked(Worker& worker);
+  void MeasureLocked() LACUNA_REQUIRES(mutex_);
+  std::vector<Tenant> TenantsLocked() const LACUNA_REQUIRES(mutex_);
+  void EnforceMemoryLocked() LACUNA_REQUIRES(mutex_);
+  void EnforceSpillLocked() LACUNA_REQUIRES(mutex_);
+  void CondemnLocked(Worker& worker) LACUNA_REQUIRES(mutex_);
 
   const WorkerSettings settings_;
   const MemoryPlan plan_;
@@ -105,18 +106,19 @@ class WorkerPool {
   std::atomic<bool> tight_ = false;
   std::atomic<uint64_t> spill_bytes_ = 0;
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable_any turn_changed_;
   std::condition_variable_any work_began_;
-  std::deque<uint64_t> queue_;  // of tickets
-  uint64_t last_ticket_ = 0;
-  size_t starting_ = 0;  // turns whose workers are being forked
-  size_t alone_ = 0;     // turns of that kind
-  std::vector<WorkerPtr> busy_;
-  std::deque<WorkerPtr> idle_;  // the last to be used is last
-  uint64_t fixed_bytes_ = 0;    // of the daemon, the template and the program's code
-  bool watching_ = false;
-  PoolUsage usage_;
+  std::deque<uint64_t> queue_ LACUNA_GUARDED_BY(mutex_);  // of tickets
+  uint64_t last_ticket_ LACUNA_GUARDED_BY(mutex_) = 0;
+  size_t starting_ LACUNA_GUARDED_BY(mutex_) = 0;  // turns whose workers are being forked
+  size_t alone_ LACUNA_GUARDED_BY(mutex_) = 0;     // turns of that kind
+  std::vector<WorkerPtr> busy_ LACUNA_GUARDED_BY(mutex_);
+  std::deque<WorkerPtr> idle_ LACUNA_GUARDED_BY(mutex_);  // the last to be used is last
+  uint64_t fixed_bytes_ LACUNA_GUARDED_BY(mutex_) =
+      0;  // of the daemon, the template and the program's code
+  bool watching_ LACUNA_GUARDED_BY(mutex_) = false;
+  PoolUsage usage_ LACUNA_GUARDED_BY(mutex_);
   std::jthread supervisor_;
 };
 

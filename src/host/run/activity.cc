@@ -35,19 +35,20 @@ Activity::Activity(std::string_view call, std::string_view sql, User user)
 
 void Activity::Cancel(Error why) {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!why_cancelled_) why_cancelled_ = std::move(why);
   }
   stop_.request_stop();
 }
 
 std::optional<Error> Activity::why_cancelled() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return why_cancelled_;
 }
 
 QueryRecord Activity::Record() const {
-  return {id, user_, call_, sql_, started_unix_us_, timeline.Read(), fills.totals(), bytes_sent, worker};
+  return {id,         user_, call_, sql_, started_unix_us_, timeline.Read(), fills.totals(),
+          bytes_sent, worker};
 }
 
 }  // namespace lacuna::host

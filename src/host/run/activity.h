@@ -3,12 +3,12 @@
 
 #include <atomic>
 #include <cstdint>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
 #include <string_view>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "host/json.h"
 #include "host/run/fill_log.h"
@@ -58,8 +58,8 @@ class Activity {
   const User user_;
   const int64_t started_unix_us_ = WallMicros();
   std::stop_source stop_;
-  mutable std::mutex mutex_;
-  std::optional<Error> why_cancelled_;
+  mutable Mutex mutex_;
+  std::optional<Error> why_cancelled_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

@@ -12,7 +12,7 @@ constexpr size_t kMessageBytesKept = 500;
 }  // namespace
 
 Status QueryBoard::Enter(Activity& activity) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   activity.id = ++last_id_;
   size_t stalled = 0;
   for (const Activity* other : std::views::values(running_)) stalled += other->stalled ? 1 : 0;
@@ -31,7 +31,7 @@ void QueryBoard::Leave(const Activity& activity, Status outcome) {
     outcome = Error{error.code, error.reason, error.message.substr(0, kMessageBytesKept)};
   }
   EndedQuery ended{activity.Record(), std::move(outcome)};
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   running_.erase(activity.id);
   ended_.push_back(std::move(ended));
   if (ended_.size() > kQueriesLoggedMax) ended_.pop_front();
@@ -39,7 +39,7 @@ void QueryBoard::Leave(const Activity& activity, Status outcome) {
 
 std::vector<QueryRecord> QueryBoard::Running(const User& viewer) const {
   std::vector<QueryRecord> records;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Activity* activity : std::views::values(running_)) {
     if (viewer.MaySee(activity->user())) records.push_back(activity->Record());
   }
@@ -48,7 +48,7 @@ std::vector<QueryRecord> QueryBoard::Running(const User& viewer) const {
 
 std::vector<EndedQuery> QueryBoard::Ended(const User& viewer) const {
   std::vector<EndedQuery> seen;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const EndedQuery& ended : ended_) {
     if (viewer.MaySee(ended.record.user)) seen.push_back(ended);
   }
@@ -57,7 +57,7 @@ std::vector<EndedQuery> QueryBoard::Ended(const User& viewer) const {
 
 Status QueryBoard::Cancel(uint64_t id, const User& user) {
   const Error why = Fail(Code::kCancelled, "cancelled", "{} cancelled the query", user.Name());
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = running_.find(id);
   if (found == running_.end() || !user.MaySee(found->second->user())) {
     return Fail(Code::kNotFound, "no_such_query",
@@ -70,7 +70,7 @@ Status QueryBoard::Cancel(uint64_t id, const User& user) {
 
 Duration QueryBoard::longest_wait() const {
   Duration longest{};
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Activity* activity : std::views::values(running_)) {
     const Timeline::Reading time = activity->timeline.Read();
     if (time.phase == Phase::kQueue || time.phase == Phase::kRoom) {

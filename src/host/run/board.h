@@ -5,10 +5,10 @@
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "host/run/activity.h"
 
@@ -42,10 +42,10 @@ class QueryBoard {
   Duration longest_wait() const;
 
  private:
-  mutable std::mutex mutex_;
-  uint64_t last_id_ = 0;
-  std::map<uint64_t, Activity*> running_;
-  std::deque<EndedQuery> ended_;
+  mutable Mutex mutex_;
+  uint64_t last_id_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::map<uint64_t, Activity*> running_ LACUNA_GUARDED_BY(mutex_);
+  std::deque<EndedQuery> ended_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

@@ -11,7 +11,7 @@ std::string_view NameOf(Phase phase) {
 }
 
 void Timeline::Change(Phase phase, int waits) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   waits_[static_cast<size_t>(phase)] += waits;
   size_t foremost = kPhaseCount - 1;
   while (foremost > 0 && waits_[foremost] == 0) --foremost;
@@ -21,7 +21,7 @@ void Timeline::Change(Phase phase, int waits) {
 }
 
 Timeline::Reading Timeline::Read() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Clock::time_point now = now_();
   Reading reading{static_cast<Phase>(phase_), now - since_, now - start_, spent_};
   reading.spent[phase_] += reading.in_phase;

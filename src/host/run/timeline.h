@@ -5,10 +5,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <string_view>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace lacuna::host {
 
@@ -64,11 +64,11 @@ class Timeline {
 
   const Now now_;
   const Clock::time_point start_ = now_();
-  mutable std::mutex mutex_;
-  std::array<int, kPhaseCount> waits_{};
-  std::array<Duration, kPhaseCount> spent_{};
-  size_t phase_ = 0;
-  Clock::time_point since_ = start_;
+  mutable Mutex mutex_;
+  std::array<int, kPhaseCount> waits_ LACUNA_GUARDED_BY(mutex_){};
+  std::array<Duration, kPhaseCount> spent_ LACUNA_GUARDED_BY(mutex_){};
+  size_t phase_ LACUNA_GUARDED_BY(mutex_) = 0;
+  Clock::time_point since_ LACUNA_GUARDED_BY(mutex_) = start_;
 };
 
 }  // namespace lacuna::host

@@ -3,13 +3,13 @@
 
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string>
 #include <utility>
 
 #include "base/file.h"
 #include "base/lru_map.h"
+#include "base/mutex.h"
 #include "format/footer.h"
 #include "mirror/types.h"
 
@@ -32,8 +32,8 @@ class ChunkReader {
   std::shared_ptr<File> Open(const std::string& name);
 
   const Path folder_;
-  std::mutex mutex_;
-  LruMap<std::string, std::shared_ptr<File>> open_{kOpenFilesMax};
+  Mutex mutex_;
+  LruMap<std::string, std::shared_ptr<File>> open_ LACUNA_GUARDED_BY(mutex_){kOpenFilesMax};
 };
 
 }  // namespace lacuna::host
