@@ -92,6 +92,11 @@ def test_a_certificate_stops_working_when_a_narrower_one_is_issued(cluster):
     shutil.copytree(bundle, cluster.host.config.parent, dirs_exist_ok=True)
     cluster.host.restart()
     assert cluster.host.rows(SUM) == sum_of(data)
+    publish(cluster, data, table="secret")
+    for view in ("tables", "columns"):
+        assert cluster.host.rows(f"SELECT DISTINCT table_name FROM information_schema.{view}") == [
+            ["t"]
+        ]
 
 
 @pytest.mark.parametrize("first", ["origin", "host"])

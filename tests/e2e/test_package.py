@@ -55,7 +55,7 @@ def test_the_archive_runs_the_demo_anywhere(elsewhere, tmp_path):
     (top,) = folder.iterdir()
     demo = [SYSTEM_PYTHON, top / "share/lacuna/demo.py", "--origins=3"]
     output = elsewhere(*demo, LACUNA_BIN=top / "bin/lacuna", TMPDIR=folder)
-    assert output.count("version  ticks@") == 5 and "refused as stale" in output
+    assert output.count("version  ticks@") == 6 and "refused as stale" in output
 
 
 def ask_from_new_environment(folder, requirement, cluster):

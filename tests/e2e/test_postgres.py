@@ -73,7 +73,7 @@ def test_psql_lists_tables_and_columns(server):
     assert psql(server, r"\dn", r"\l").stdout.startswith("public|lacuna\nlacuna|lacuna|UTF8")
 
 
-def test_information_schema_has_only_the_tables_that_the_host_may_read(db, shared_cluster):
+def test_information_schema_lists_tables_and_columns(db, shared_cluster):
     sql = "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'ticks' AND table_schema = 'public' ORDER BY ordinal_position"
     right = [("id", "BIGINT"), ("sym", "VARCHAR"), ("price", "DECIMAL(10,2)"), ("ts", "TIMESTAMPTZ_NS"), ("tags", "BIGINT[]")]  # fmt: skip
     assert db.execute(sql).fetchall() == right
