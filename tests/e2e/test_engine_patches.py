@@ -151,6 +151,7 @@ TESTED_ELSEWHERE = {
     "window-range-hints": "test_second_oracle.py",
     "information-schema": "test_postgres.py",
     "parquet-zstd-speed": "test_publish_files.py",
+    "grouping-speed": "test_differential.py",
     "parquet-decode-speed": "test_join_keys.py",
     "deliminator-keeps-few-keys": "test_late_bounds.py",
     "scheduler-per-query": "test_small_queries.py",

@@ -198,6 +198,7 @@ class RowGroupReader::Impl {
     uint64_t rows_seen = 1;
     uint64_t rows_passed = 1;
     std::shared_ptr<const KeySet> keys;  // for a key filter, whose `index` is a slot
+    uint64_t applied_at = 0;
 
     double SharePassed() const {
       return static_cast<double>(rows_passed) / static_cast<double>(rows_seen);
@@ -381,6 +382,7 @@ class RowGroupReader::Impl {
 
   // Returns whether any of the next `count` rows pass the filters.
   bool ReadRows(idx_t count) {
+    ++vectors_read_;
     rows_.Reset();
     rows_.SetCardinality(count);
     levels_ = {};
@@ -413,16 +415,18 @@ class RowGroupReader::Impl {
     idx_t passed_count = count;
     bool first = true;
     for (Filter& entry : filters_) {
-      if (passed_count == 0) break;
       if (row_group_.Proves(entry.index)) continue;
       const auto& [slot, filter] = shape_.filters[entry.index];
+      // A join's keys leave few rows to be tested against their range.
+      passed_count = ApplyKeyFilters(count, passed, passed_count, slot);
+      if (passed_count == 0) break;
       Column& column = columns_[slot];
       entry.rows_seen += passed_count;
       if (column.field && !column.narrow && !column.filled) {
         // The decoder can test a dictionary's entries in place of the rows.
         LoadedDecoder(slot).Filter(count, levels_.defines.data(), levels_.repeats.data(),
                                    rows_.data[slot], *filter, *entry.state, passed, passed_count,
-                                   first);
+                                   first && passed_count == count);
       } else {
         if (!column.filled) Fill(slot, count, passed, passed_count);
         duck::ColumnReader::ApplyFilter(rows_.data[slot], *filter, *entry.state, count, passed,
@@ -432,17 +436,19 @@ class RowGroupReader::Impl {
       column.filled = true;
       first = false;
     }
-    return ApplyKeyFilters(count, passed, passed_count);
+    return ApplyKeyFilters(count, passed, passed_count, std::nullopt);
   }
 
   // Drops rows that a join would drop, before their other columns are decoded.
-  idx_t ApplyKeyFilters(idx_t count, duck::SelectionVector& passed, idx_t passed_count) {
+  idx_t ApplyKeyFilters(idx_t count, duck::SelectionVector& passed, idx_t passed_count,
+                        std::optional<size_t> only_slot) {
     for (Filter& entry : key_filters_) {
       if (passed_count == 0) break;
       Column& column = columns_[entry.index];
       const bool idle =
           entry.rows_seen > kKeyFilterTrialRows && entry.SharePassed() > kKeyFilterShareMax;
-      if (!column.decoded || idle) continue;
+      if (!column.decoded || idle || only_slot.value_or(entry.index) != entry.index) continue;
+      if (std::exchange(entry.applied_at, vectors_read_) == vectors_read_) continue;
       if (!std::exchange(column.filled, true)) Fill(entry.index, count, passed, passed_count);
       duck::SelectionVector kept(passed_count);
       entry.rows_seen += passed_count;
@@ -496,6 +502,7 @@ class RowGroupReader::Impl {
   RowGroup row_group_;
   std::shared_ptr<SharedFill> fill_;
   uint64_t rows_left_ = 0;
+  uint64_t vectors_read_ = 0;
   Levels levels_;
   duck::DataChunk rows_;
 };

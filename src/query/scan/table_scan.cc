@@ -17,6 +17,7 @@
 #include "format/token.h"
 #include "query/scan/information_schema.h"
 #include "query/scan/row_group_reader.h"
+#include "query/scan/statistics.h"
 #include "query/scan/version_syntax.h"
 #include "query/schedulers.h"
 
@@ -167,6 +168,9 @@ void AddPlanning(duck::TableFunction& function) {
   };
   function.cardinality = [](ClientContext&, const FunctionData* bound) {
     return duck::make_uniq<duck::NodeStatistics>(RowsOf(*bound), RowsOf(*bound));
+  };
+  function.statistics = [](ClientContext&, const FunctionData* bound, duck::column_t column) {
+    return StatisticsOf(*bound->Cast<BoundScan>().table, column);
   };
   // Lets the optimizer answer an unfiltered count(*) from the root.
   function.get_partition_stats = [](ClientContext&, duck::GetPartitionStatsInput& input) {
