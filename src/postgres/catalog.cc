@@ -4,6 +4,7 @@
 #include <format>
 #include <map>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "postgres/types.h"
@@ -90,7 +91,8 @@ const Texts& Functions() {
   return kFunctions;
 }
 
-// Whether the statement's own FROM needs a row of a relation that is always empty.
+// Whether the FROM of each of the statement's own SELECTs needs a row of a relation that is always
+// empty.
 bool FindsNothing(Words words) {
   static const std::set<std::string> kEmpty = {
       "pg_constraint", "pg_enum",          "pg_extension",   "pg_foreign_table",
@@ -99,17 +101,23 @@ bool FindsNothing(Words words) {
       "pg_sequence",   "pg_statistic_ext", "pg_trigger",     "pg_views"};
   if (std::ranges::any_of(words, [](const Word& word) { return word.Is("count"); })) return false;
   size_t depth = 0;
+  bool in_from = false;
+  bool empty = false;
   for (size_t i = 2; i < words.size(); ++i) {
-    if (words[i].Is("(") && (depth > 0 || !words[i - 1].Is("from"))) ++depth;
-    if (words[i].Is(")") && depth > 0) --depth;
-    const bool inner =
-        words[i - 1].Is("join") && !words[i - 2].Is("left") && !words[i - 2].Is("outer");
-    if (depth == 0 && kEmpty.contains(words[i].Meaning()) && words[i].kind == Word::Kind::kName &&
-        (words[i - 1].Is("from") || words[i - 1].Is(",") || inner)) {
-      return true;
-    }
+    const Word& word = words[i];
+    const Word& before = words[i - 1];
+    if (word.Is("(") && (depth > 0 || !before.Is("from"))) ++depth;
+    if (word.Is(")") && depth > 0) --depth;
+    if (depth > 0 || word.kind != Word::Kind::kName) continue;
+    if ((word.Is("union") || word.Is("except")) && !std::exchange(empty, false)) return false;
+    if (word.Is("right") || word.Is("full")) return false;
+    if (word.Is("select") || word.Is("where") || word.Is("by")) in_from = false;
+    in_from = in_from || before.Is("from");
+    const bool inner = before.Is("join") && !words[i - 2].Is("left") && !words[i - 2].Is("outer");
+    const bool needed = in_from && (before.Is("from") || before.Is(",") || inner);
+    empty = empty || (needed && kEmpty.contains(word.Meaning()));
   }
-  return false;
+  return empty;
 }
 
 class Rewriter {
@@ -192,6 +200,8 @@ class Rewriter {
 }  // namespace
 
 std::optional<std::string> ForHost(std::string_view sql, const Settings& settings) {
+  constexpr size_t kCatalogQueryBytesMax = size_t{64} << 10;
+  if (sql.size() > kCatalogQueryBytesMax) return std::string(sql);
   std::vector<Word> words;
   bool qualified = false;
   for (const Word& word : CutIntoWords(sql)) {

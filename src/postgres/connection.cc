@@ -13,7 +13,7 @@
 namespace lacuna::postgres {
 
 Result<TlsServer> LoadTlsServer(const Path& certificate, const Path& key, const Path& client_ca) {
-  const TlsServer server(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  TlsServer server(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   const auto unusable = [](const Path& path) {
     const char* cause = ERR_reason_error_string(ERR_get_error());
     return Fail(Code::kInvalid, "bad_certificate", "can't use {}: {}", path.string(),

@@ -282,7 +282,7 @@ Result<BoundSql> BindParameters(std::string_view sql, std::span<const uint32_t> 
   const std::vector<Word> words = CutIntoWords(sql);
   std::vector<std::optional<std::string>> uses(types.size());
   BoundSql bound;
-  const char* copied = sql.data();
+  auto copied = sql.begin();
   for (size_t i = 0; i < words.size(); ++i) {
     if (words[i].kind != Word::Kind::kParameter) continue;
     const size_t index = NumberOf(words[i]) - 1;
@@ -296,10 +296,10 @@ Result<BoundSql> BindParameters(std::string_view sql, std::span<const uint32_t> 
                                            : std::format("CAST(${} AS {})", name, parameter.type);
       bound.params[name] = std::move(parameter.value);
     }
-    bound.sql.append(copied, words[i].text.data()).append(' ' + uses[index].value_or("") + ' ');
-    copied = words[i].text.data() + words[i].text.size();
+    bound.sql.append(copied, words[i].text.begin()).append(' ' + uses[index].value_or("") + ' ');
+    copied = words[i].text.end();
   }
-  bound.sql.append(copied, sql.data() + sql.size());
+  bound.sql.append(copied, sql.end());
   return bound;
 }
 

@@ -201,7 +201,7 @@ Status Portals::Describe(Portal& portal) {
   if (portal.answer) {
     AppendRowDescription(connection_.out(), portal.columns);
   } else {
-    Message(connection_.out(), 'n');
+    AppendEmpty(connection_.out(), 'n');
   }
   return {};
 }
@@ -232,7 +232,7 @@ Status Portals::Execute(Portal& portal, int64_t rows_max) {
   std::string& out = connection_.out();
   if (!portal.answer) {
     if (portal.tag.empty()) {
-      Message(out, 'I');
+      AppendEmpty(out, 'I');
     } else {
       Message(out, 'C').Text(portal.tag);
     }
@@ -261,7 +261,7 @@ Status Portals::Execute(Portal& portal, int64_t rows_max) {
   out += pieces.bytes();
   portal.rows_left -= sent;
   if (sent == rows_max && portal.rows_left > 0) {
-    Message(out, 's');
+    AppendEmpty(out, 's');
   } else {
     Message(out, 'C').Text(
         portal.tag == "SHOW"

@@ -129,7 +129,7 @@ class Session {
     LACUNA_ASSIGN(const size_t count, CountParameters(request.sql));
     request.types.resize(std::max(count, request.types.size()), kUnspecified);
     statements_[name] = {std::string(parts.empty() ? "" : parts[0]), std::move(request.types)};
-    Message(out_, '1');
+    AppendEmpty(out_, '1');
     return {};
   }
 
@@ -149,7 +149,7 @@ class Session {
                                                  std::move(request.result_formats)));
     portal->told_types = statement->told_types;
     ForgetStatements(*portal);
-    Message(out_, '2');
+    AppendEmpty(out_, '2');
     return {};
   }
 
@@ -194,7 +194,7 @@ class Session {
     } else {
       statements_.erase(name);
     }
-    Message(out_, '3');
+    AppendEmpty(out_, '3');
     return {};
   }
 

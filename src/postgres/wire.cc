@@ -81,6 +81,8 @@ Message& Message::Text(std::string_view text) {
   return *this;
 }
 
+void AppendEmpty(std::string& out, char kind) { const Message message(out, kind); }
+
 void AppendError(std::string& out, std::string_view severity, const Error& error) {
   const std::string_view state = StateOf(error);
   Message message(out, 'E');

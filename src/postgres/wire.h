@@ -80,6 +80,8 @@ class Message {
   size_t start_;
 };
 
+// A message with no body.
+void AppendEmpty(std::string& out, char kind);
 // `severity` is ERROR or FATAL.
 void AppendError(std::string& out, std::string_view severity, const Error& error);
 void AppendNotice(std::string& out, std::string_view text);

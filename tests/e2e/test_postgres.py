@@ -73,6 +73,11 @@ def test_psql_lists_tables_and_columns(server):
     assert psql(server, r"\dn", r"\l").stdout.startswith("public|lacuna\nlacuna|lacuna|UTF8")
 
 
+def test_names_of_the_catalog_elsewhere_in_a_query_mean_nothing(db):
+    sql = "SELECT 'FROM pg_class', pg_index /* pg_catalog.x */ FROM (SELECT 1 AS pg_index) ORDER BY 1, pg_index"
+    assert db.execute(sql).fetchall() == [("FROM pg_class", 1)]
+
+
 def test_information_schema_lists_tables_and_columns(db, shared_cluster):
     sql = "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'ticks' AND table_schema = 'public' ORDER BY ordinal_position"
     right = [("id", "BIGINT"), ("sym", "VARCHAR"), ("price", "DECIMAL(10,2)"), ("ts", "TIMESTAMPTZ_NS"), ("tags", "BIGINT[]")]  # fmt: skip

@@ -67,7 +67,7 @@ const Expression& Bare(const Expression& expression) {
       return Bare(*call.children[1]);
     }
   }
-  return expression;
+  return expression;  // NOLINT(bugprone-return-const-ref-from-parameter): it is part of a plan.
 }
 
 // For `a - b` and date_diff(unit, b, a): a and b. Otherwise nulls.
