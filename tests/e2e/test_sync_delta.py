@@ -2,15 +2,21 @@
 
 import json
 import struct
+import subprocess
 import uuid
 import zlib
 from pathlib import Path
 
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from lakes import lake_of, running_minio, running_writer
 from publishing import columns, values
+
+import lacuna
+from harness.postgres import postgres_for
+from harness.program import ROOT
 
 
 @pytest.fixture(scope="module")
@@ -370,3 +376,22 @@ def test_a_table_in_a_bucket_cannot_name_a_file_of_this_machine(lake, tmp_path):
     for commit in (tmp_path / "_delta_log").iterdir():
         lake.minio.put(f"{url}/_delta_log/{commit.name}", commit.read_bytes())
     assert "a file of this machine" in lake.refusal(url=url)
+
+
+@pytest.mark.parametrize("lake", ["s3"], indirect=True)
+def test_psql_and_lazy_polars_see_what_deltalake_does(shared_cluster, lake, writer, step):
+    host = lacuna.connect(shared_cluster.host.config)
+    with postgres_for(shared_cluster.host) as server:
+        for change in (
+            "write_deltalake(url, ticks(0, 40), partition_by=['sym'])",
+            "DeltaTable(url).update({'px': 'px + 100'}, predicate='id < 20')",
+        ):
+            token = step(change)
+            rows = writer.table("DeltaTable(url).to_pyarrow_table()").sort_by("id").to_pylist()
+            right = [(row["id"], row["px"]) for row in rows if row["sym"] == "BRK/B"]
+            lazy = host.scan_polars(lake.name).filter(pl.col("sym") == "BRK/B")
+            assert lazy.select("id", "px").sort("id").collect().rows() == right
+            sql = f"SELECT id, px FROM {lake.name} WHERE sym = 'BRK/B' ORDER BY id"
+            psql = [ROOT / ".conda/bin/psql", "-XAt", server.address, "-c", sql]
+            done = subprocess.run(psql, capture_output=True, text=True, check=True)
+            assert done.stdout.split() == [f"{n}|{px}" for n, px in right] and token in done.stderr
