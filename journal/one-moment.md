@@ -87,3 +87,21 @@ A pin's versions are the roots among its hashes, so the presence database did no
 have versions too. When a pin is added to after a publish, we could have kept the second fetch on the pin's versions. But a
 nightly `fetch --pin week` would then never see new data, and say nothing. So it reads the latest, and a query at the pin
 falls back to an older version when the newest lacks its chunks.
+
+## What the history checker sees
+
+Two deliberate breaks, each a temporary edit, were run with `--seed 1 --seconds 60 --hosts 8` on a machine that was busy with
+other work. Each cell is the number of answers that broke a rule of promise 9, of those that the rule judged.
+
+| Clients | Heads are asked for one at a time | Lower bounds are not kept |
+|---|---|---|
+| One round in five reads both tables | 1 of 746 | 3 of 4,395 |
+| Four hosts also read both without rest while a commit across tables is under way (kept) | 11 of 3,274 | 0 of 11,644 |
+| Four more set a slow query on one table against quick ones on the other (not kept) | 11 of 843 | 0 of 4,765 |
+
+So the checker catches the first break reliably only when it is aimed, and the second only by luck: a slow query must span the
+commit while nothing else reads its table on that host. The staged tests in `test_one_moment.py` fail on both breaks: four on
+the first, and two on the second.
+
+The unbroken build, with the clients of the last row, ran `--seed 18 --seconds 200 --hosts 12`. It had 319 faults, 28 commits
+across tables and 23,539 answers, of which 5,331 read both tables at their latest, and broke no rule.

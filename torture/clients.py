@@ -104,6 +104,7 @@ class Client:
         self._answered: collections.deque[tuple[Query, str]] = collections.deque(maxlen=60)
         self._fill_watchers: queue.SimpleQueue[queue.SimpleQueue[int]] = queue.SimpleQueue()
         self._beside = ThreadPoolExecutor(1)
+        self._more_jobs: list[Callable[[threading.Event], None]] = []
         self._rounds: dict[Callable[[str], None], float] = {
             self._latest: 45,
             self._named: 18,
@@ -131,7 +132,19 @@ class Client:
 
     def jobs(self) -> list[Callable[[threading.Event], None]]:
         """A round can wait out a whole fault, so two more threads go on, and fetch no chunk."""
-        return [self._run_rounds, self._watch_head, self._watch_held]
+        return [self._run_rounds, self._watch_head, self._watch_held, *self._more_jobs]
+
+    def aim_at_commits(self, under_way: threading.Event) -> None:
+        """Reads both tables without rest during commits across them, which tear only briefly."""
+
+        def watch(stop: threading.Event) -> None:
+            turns = itertools.cycle(itertools.product((False, True), TABLES))
+            while not stop.is_set():
+                query = queries.counts_of_all(*next(turns))
+                if under_way.wait(0.1) and "rows" not in self.caller.ask(query):
+                    stop.wait(WATCH_S)
+
+        self._more_jobs.append(watch)
 
     def _watch_head(self, stop: threading.Event) -> None:
         for table in itertools.cycle(TABLES):

@@ -13,6 +13,7 @@ from torture.records import FORMAT, Record, Recorder
 from torture.sources import BALLAST_FILES, SourceFolder
 
 AUDITOR = "host-audit"  # Starts empty when the faults are over, and has no peers.
+HOSTS_AIMING_AT_COMMITS = 4
 TIGHT_BUDGET_BYTES = 6_000_000
 ROOMY_BUDGET_BYTES = 2_000_000_000
 # Repair, scrubbing and collection would otherwise not run within minutes.
@@ -90,6 +91,8 @@ class Users:
         evicts = is_tight(host.name) or index_of(host.name) % 8 == 2
         seed = f"{self.seed} {host.name} {life}"
         client = Client(self.caller(host), self._sightings, seed, think_s, evicts)
+        if index_of(host.name) < HOSTS_AIMING_AT_COMMITS:
+            client.aim_at_commits(self._notebook.committing_together)
         if follows(host.name):
             client.keep_following()
         if self.refill and index_of(host.name) % 2 == 0:

@@ -30,6 +30,9 @@ class Notebook:
 
     def __init__(self, recorder: Recorder) -> None:
         self.recorder = recorder
+        self.committing_together = (
+            threading.Event()
+        )  # Roughly: several publishers set and clear it.
         self._lock = threading.Lock()
         self._intents: dict[str, Record] = {}
         self._noted: set[str] = set()
@@ -213,7 +216,9 @@ class Publisher:
         digests = {str(source): self.sources.digest(source) for source in add}
         change = {"step": "together", "command": "commit", "add": digests, "remove": []}
         intent = self.notebook.intend(id=commit_id, table=table, tables=TABLES, **change)
+        self.notebook.committing_together.set()
         self._send(intent, *lists, f"--id={commit_id}", self._state_flag())
+        self.notebook.committing_together.clear()
 
     def _add_column(self, table: str) -> None:
         source = Source(table, self.notebook.new_hour(table), wide=True)

@@ -61,7 +61,6 @@ def test_a_version_may_be_a_token_an_expression_or_a_parameter(shared_cluster, t
     for version in (f"'{tokens[1]}'", "'2'", "'T@2'", "1 + 1"):
         assert host.rows(f"SELECT sum(x) FROM T AT (VERSION => {version})", at="t@1") == [[10]]
     assert host.rows("SELECT sum(x) FROM t AT (VERSION => ?)", "--params=[2]") == [[10]]
-    assert host.rows('SELECT sum(x) FROM "t@2"') == [[10]]
 
 
 @pytest.mark.parametrize(

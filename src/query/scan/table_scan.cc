@@ -94,20 +94,25 @@ struct ScanThread : duck::LocalTableFunctionState {
   uint64_t sequence = 0;
 };
 
-std::shared_ptr<const Table> FindTable(ClientContext& context, const std::string& typed) {
-  QueryState& query = QueryState::Of(context);
-  const bool added = typed.starts_with(kAddedSince);
-  if (const auto version = format::VersionName::Parse(typed.substr(added ? 1 : 0)); version.ok()) {
-    return query.FindTable(typed.substr(0, added ? 1 : 0) + version->ToString());
-  }
-  const std::string name = format::FoldCase(typed);
+std::string TableName(ClientContext& context, const std::string& typed) {
+  std::string name = format::FoldCase(typed);
   if (!format::CheckTableName(name).ok()) {
-    query.Check(Fail(Code::kInvalid, "forbidden",
-                     "\"{}\" is not a table's name, and SQL can't read files. SHOW TABLES lists "
-                     "what it can read",
-                     typed));
+    QueryState::Of(context).Check(Fail(
+        Code::kInvalid, "forbidden",
+        "\"{}\" is not a table's name, and SQL can't read files. SHOW TABLES lists what it can "
+        "read",
+        typed));
   }
-  return query.FindTable(name);
+  return name;
+}
+
+// `name` is a table's, or one that version_syntax.h has made.
+std::shared_ptr<const Table> FindTable(ClientContext& context, const std::string& name) {
+  const bool added = name.starts_with(kAddedSince);
+  const auto version = format::VersionName::Parse(name.substr(added ? 1 : 0));
+  return QueryState::Of(context).FindTable(version.ok()
+                                               ? name.substr(0, added ? 1 : 0) + version->ToString()
+                                               : TableName(context, name));
 }
 
 unique_ptr<FunctionData> Bind(ClientContext& context, duck::TableFunctionBindInput& input,
@@ -228,7 +233,8 @@ unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementS
                      duck::make_uniq<duck::ColumnDataRef>(*own->second.rows, own->second.names));
   }
   duck::vector<unique_ptr<duck::ParsedExpression>> arguments;
-  arguments.push_back(duck::make_uniq<duck::ConstantExpression>(duck::Value(input.table_name)));
+  arguments.push_back(
+      duck::make_uniq<duck::ConstantExpression>(duck::Value(TableName(context, input.table_name))));
   auto scan = duck::make_uniq<duck::TableFunctionRef>();
   scan->function = duck::make_uniq<duck::FunctionExpression>(kScanFunction, std::move(arguments));
   scan->alias = input.table_name;
