@@ -11,6 +11,7 @@ from bench.ticks import same_rows
 from harness.cluster import Cluster
 
 HOURS = 7
+LAYOUTS = {"by time": [], "by symbol": ["--sort-by=sym,ts"], "by id": ["--sort-by=order_id"]}
 
 
 def column_mb(files: list[Path], name: str) -> float:
@@ -36,7 +37,7 @@ def run_lookups(folder: Path, rows: int, extra_columns: int) -> list[dict[str, o
         name: {"lookup": name, "its column, MB": column_mb(files, column)}
         for name, (column, _) in lookups.items()
     }
-    for layout, flags in {"by time": [], "by symbol": ["--sort-by=sym,ts"]}.items():
+    for layout, flags in LAYOUTS.items():
         with Cluster(folder / layout, hosts=len(lookups), peers=False) as cluster:
             cluster.publish("quotes", *files, *flags)
             for host, (name, (column, value)) in zip(cluster.hosts, lookups.items(), strict=True):
