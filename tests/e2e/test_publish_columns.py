@@ -66,12 +66,18 @@ def test_a_renamed_column_keeps_its_values_bounds_and_chunks(cluster, table, tmp
     both = write(tmp_path / "e.parquet", px=[40], price=[4])
     assert "--add-column px" in refusal(cluster, "publish", table, both)
     cluster.publish(table, both, "--add-column=px")
-    assert cluster.host.rows(f"SELECT price, px FROM {table}")[1:] == [[2, None], [3, None], [4, 40]]
+    assert cluster.host.rows(f"SELECT price, px FROM {table}")[1:] == [
+        [2, None],
+        [3, None],
+        [4, 40],
+    ]
 
 
 def test_swapped_names_survive_compaction(cluster, table, tmp_path):
     def publish(x, **named):
-        return cluster.publish(table, write(tmp_path / f"day=1/{x}.parquet", **named), "--base", tmp_path)
+        return cluster.publish(
+            table, write(tmp_path / f"day=1/{x}.parquet", **named), "--base", tmp_path
+        )
 
     publish(1, bid=[11], ask=[1], old=[0])
     basis = publish(2, bid=[12], ask=[2], old=[0])
@@ -103,6 +109,16 @@ def test_names_that_differ_only_in_case_are_refused(cluster, table, tmp_path):
         assert named in message and "case_twins" in message
     cluster.publish(table, write(tmp_path / "a.parquet", a=[1], q=[{"A": 2, "q": 3}]))
     assert cluster.host.rows(f"SELECT a, q.a, q.q FROM {table}") == [[1, 2, 3]]
+
+
+def test_a_version_that_no_query_could_bind_is_not_committed(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "a.parquet", x=[1]))
+    odd = write(tmp_path / "b.parquet", x=[2], s=[{"a\0b": 1}])
+    assert "no query could read a table with the column 's'" in refusal(
+        cluster, "publish", table, odd
+    )
+    cluster.publish(table, odd, "--drop-column=s")
+    assert values(cluster, table) == [1, 2]
 
 
 @pytest.fixture

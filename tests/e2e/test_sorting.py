@@ -2,13 +2,17 @@
 
 import datetime
 import decimal
+import itertools
+import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
+from manual import examples, run_script
 from publishing import as_text, columns, listing, names, refusal, values, write
 
 HOUR_NS = 3600 * 10**9
@@ -353,3 +357,44 @@ def test_a_condition_sees_the_table_and_not_the_file(cluster, table, tmp_path):
     assert values(cluster, table, "y") == [1, 2, 300, None]
     cluster.publish(table, "--delete-where=day = 2")
     assert names(cluster, table) == ["day=1/a.parquet"]
+
+
+def test_resorts_beside_appends_corrections_and_deletions(cluster, table, tmp_path):
+    hours = {hour: ticks(hour, 3000) for hour in range(2)}
+
+    def publish(hour, *flags):
+        cluster.publish(table, save(tmp_path / f"{hour}.parquet", hours[hour]), *flags)
+
+    def resort_until(done):
+        for keys in itertools.cycle(("sym,ts", "px")):
+            ended = cluster.run("compact", table, "--sort-by", keys, check=False)
+            assert ended.returncode == 0 or "compact again" in ended.stderr, ended.stderr
+            if done.is_set():
+                return
+
+    publish(0)
+    publish(1)
+    done = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        resorting = pool.submit(resort_until, done)
+        try:
+            for hour in range(2, 6):
+                hours[hour] = ticks(hour, 3000)
+                publish(hour)
+                hours[hour - 1] = ticks(hour - 1, 3000, seed=1)
+                publish(hour - 1, f"--remove={hour - 1}.parquet", "--split-compacted")
+                cluster.publish(table, f"--delete-where=n < {hour * 100}")
+                hours[0] = ticks(0, 3000).slice(hour * 100)
+                assert_rows(cluster, table, *hours.values())
+        finally:
+            done.set()
+        resorting.result()
+    assert_rows(cluster, table, *hours.values())
+
+
+def test_the_examples_in_the_manual_run(make_cluster, tmp_path):
+    cluster = make_cluster()
+    script = examples("docs/order.md", "sh")
+    run_script(script, tmp_path, LACUNA_CONFIG=str(cluster.publisher_config))
+    operations = [version["operation"] for version in listing(cluster, "log", "ticks")[::-1]]
+    assert operations == ["append", "append", "compact", "replace", "delete"]
