@@ -53,6 +53,7 @@ Result<bool> WasApplied(Table& table, const format::Root& head, const Change& ch
   LACUNA_ASSIGN(const bool has_files, HasFiles(table, head, change));
   if (!has_files) return false;
   std::vector<std::string> names;
+  names.reserve(change.files.size());
   for (const StagedFile& file : change.files) names.push_back(file.entry.name);
   LACUNA_ASSIGN(const Lookups ours, format::FindFiles(head.tree, table, names));
   const std::vector<std::string> removed = NamesOf(change.removals);

@@ -93,6 +93,7 @@ class Sifter {
         if (removal.id) inputs.push_back({removal.name, *removal.id});
       }
       std::vector<Published> outputs;
+      outputs.reserve(arrivals_.files.size());
       for (const StagedFile* file : arrivals_.files) outputs.push_back(PublishedAs(*file));
       contents_.Replace(inputs, outputs);
     }

@@ -103,7 +103,10 @@ std::optional<Numeral> SplitNumeral(std::string_view text) {
     return run;
   };
   Numeral numeral{take("-"), digits()};
-  if (take(".") && (numeral.fraction = digits()).empty()) return std::nullopt;
+  if (take(".")) {
+    numeral.fraction = digits();
+    if (numeral.fraction.empty()) return std::nullopt;
+  }
   if (take("eE")) {
     numeral.exponent = text;
     take("+-");
