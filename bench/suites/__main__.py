@@ -77,6 +77,7 @@ def run_suite(name: str, folder: Path, options: argparse.Namespace) -> str:
     data = tables_of(suite, folder, options.scale)
     rival = duckdb.connect(config={"threads": options.threads})
     rival.execute("SET TimeZone = 'UTC'; SET parquet_metadata_cache = true")
+    rival.execute("SET enable_progress_bar = false")
     with (
         tempfile.TemporaryDirectory(dir=folder) as scratch,
         Cluster(Path(scratch), threads=options.threads) as cluster,

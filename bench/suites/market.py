@@ -83,7 +83,7 @@ SHAPES = {
     "filtered extremes": "SELECT min(price), max(price) FROM trades WHERE sym = 'S0007'",
     "filtered top 10": "SELECT id, signal_0 FROM trades WHERE venue = 'C' AND size > 900"
     " ORDER BY signal_0 DESC LIMIT 10",
-    "CTE used four times": "WITH c AS (FROM trades WHERE signal_1 < 0.01) "
+    "CTE used four times": "WITH c AS (SELECT price FROM trades WHERE signal_1 < 0.01) "
     + " UNION ALL ".join(f"SELECT {f}(price) FROM c" for f in ("sum", "avg", "stddev", "median")),
     "whole rows by an expression": "FROM trades ORDER BY price * size * signal_2 DESC LIMIT 10",
     "500 small queries": "SELECT count(*), sum(price * size) FROM trades WHERE sym = 'S0007'"

@@ -47,7 +47,7 @@ def _page(key: str) -> str:
 
 def write_hits(folder: Path, scale: float) -> None:
     """The real log is a download of 14 GB. This has its columns and order, and a like skew."""
-    engine = duckdb.connect()
+    engine = duckdb.connect().execute("SET enable_progress_bar = false")
     engine.execute((CLICKBENCH / "create.sql").read_text())
     phrase = f"'words ' || md5({_skewed(10**6)}::VARCHAR)[:20]"
     values = {

@@ -86,3 +86,13 @@ def test_whole_rows_are_fetched_only_where_an_expression_wins(shared_cluster, ev
     best = sorted(events, key=lambda row: -row["id"] * row["shuffled"])[:2]
     assert reply["rows"] == [list(row.values()) for row in best]
     assert reply["stats"]["chunks_fetched"] <= 30 * 2 + 2 * 6
+
+
+def test_a_filtered_cte_is_scanned_once_only_if_its_uses_need_all_of_it(shared_cluster, events):
+    def scans(uses):
+        sql = f"EXPLAIN WITH c AS (SELECT id, rising FROM events WHERE tiny > 0) {uses}"
+        return ask(shared_cluster.host, sql)[1][0].as_py().count("LACUNA_SCAN")
+
+    assert scans("SELECT sum(id) FROM c UNION ALL SELECT max(rising) FROM c") == 1
+    assert scans("SELECT sum(id) FROM c UNION ALL SELECT max(id) FROM c") == 2
+    assert scans("SELECT sum(id) FROM c WHERE rising = (SELECT max(rising) FROM c)") == 2
