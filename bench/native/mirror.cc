@@ -149,6 +149,7 @@ void BenchFullMirror() {
     Require(host.mirror->Tidy());
   }
   Report("room for 400 MB in an empty mirror", times.front());
+  Report("  when it is full for the first time", times[3]);
   Report("  in a full one, the slowest of five", std::ranges::max(std::span(times).last(5)));
 }
 

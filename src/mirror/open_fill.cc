@@ -259,10 +259,7 @@ class FillAdmission final : public Admission {
     const Budget::Turn turn =
         parts_.budget.TakeTurn(bytes, may_fit ? Budget::Dead::kFindFirst : Budget::Dead::kAsKnown);
     for (const Need& need : needs_) need.file()->Reserve(need.Lacking());
-    Evictor::Scope scope;
-    if (purpose_ != Purpose::kQuery) scope.rank_below = parts_.clock.RankOfOneUse();
-    Status room = parts_.budget.MakeRoom(turn, Describe(), scope);
-    if (room.ok()) parts_.budget.NoteFill(bytes);
+    Status room = parts_.budget.MakeRoomForFill(turn, Describe(), bytes, purpose_);
     // Before the next fill's turn, so that it does not count what this one had reserved.
     if (!room.ok()) needs_.clear();
     return room;

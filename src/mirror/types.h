@@ -51,7 +51,7 @@ struct Options {
 enum class Purpose : uint8_t {
   kQuery,
   // For a query that is only expected. It never waits for room, gives its own up to any query, and
-  // evicts only what is colder than a chunk that has just had one use.
+  // evicts only what is spare (see upkeep/budget.h).
   kAhead,
   // The same for files that no version has yet. It moves no held chunk, and what it fetches is dead
   // until Mirror::Revive, so keep the admission for as long as a commit is expected.

@@ -35,10 +35,9 @@ class HeatClock {
     now_ += kTick + (static_cast<double>(bytes_admitted) / half_life_bytes_);
   }
 
-  // The rank of a chunk whose only use was when `bytes_ago` fewer bytes had been admitted.
-  Rank RankOfOneUse(int64_t bytes_ago = 0) const {
-    return RankOf(static_cast<float>(now_ - (static_cast<double>(bytes_ago) / half_life_bytes_)),
-                  false);
+  // About the time at which so many fewer bytes had been admitted.
+  double Ago(uint64_t bytes) const {
+    return now_ - (static_cast<double>(bytes) / half_life_bytes_);
   }
 
   // One query's use of its chunks.
@@ -50,6 +49,7 @@ class HeatClock {
     Use(double now, double budget_share)
         : now_(now), lead_max_(std::clamp(-std::log2(budget_share) - 1, kLeadMin, kLeadMax)) {}
 
+    double now() const { return now_; }
     float After(float heat) const {
       const double lead = std::min(lead_max_, std::log2(1 + std::exp2(heat - now_)));
       return std::max(heat, static_cast<float>(now_ + lead));

@@ -50,6 +50,7 @@ struct HeldSlot {
   Rank rank = 0;
   uint64_t length = 0;
   bool in_use = false;
+  float used_at = 0;  // by the heat clock; 0 if not since the file was loaded
 };
 
 // A slot is a chunk, or the footer, which comes after the last chunk. Thread-safe.
@@ -151,6 +152,7 @@ class SparseFile {
   };
   struct Slot {
     float heat = 0;
+    float used_at = 0;
     uint32_t claims = 0;
     State state = State::kHole;
     bool reserved = false;

@@ -139,7 +139,8 @@ std::vector<HeldSlot> SparseFile::HeldSlots() const {
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     const Slot& slot = slots_[index];
     if (slot.state != State::kHeld) continue;
-    held.push_back({index, RankOf(slot.heat, slot.dead), Range(index).length, slot.claims > 0});
+    held.push_back(
+        {index, RankOf(slot.heat, slot.dead), Range(index).length, slot.claims > 0, slot.used_at});
   }
   return held;
 }
@@ -256,6 +257,7 @@ void SparseFile::Use(std::span<const uint32_t> indexes, const HeatClock::Use& us
     if (std::exchange(slots_[index].only_expected, false)) heat = 0;
     if (heat != last.first) last = {heat, use.After(heat)};
     heat = last.second;
+    slots_[index].used_at = static_cast<float>(use.now());
     slots_.back().heat = std::max(slots_.back().heat, heat);
   }
   heat_stale_ = true;
@@ -265,6 +267,7 @@ void SparseFile::Expect(std::span<const uint32_t> indexes, double now) {
   const MutexLock lock(mutex_);
   for (const uint32_t index : indexes) {
     Slot& slot = slots_[index];
+    slot.used_at = static_cast<float>(now);
     slot.only_expected = slot.only_expected || slot.heat == 0;
     slot.heat = std::max(slot.heat, static_cast<float>(now));
   }

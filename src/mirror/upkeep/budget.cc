@@ -19,6 +19,8 @@ constexpr uint64_t kDiskMarginBytesMax = uint64_t{1} << 30U;
 constexpr uint64_t kSlackShare = 64;
 // The room that is kept ready is at most this share of the budget.
 constexpr uint64_t kReadyShareMax = 3;
+// In half-lives. The chunks that one routine leaves behind are about equally warm.
+constexpr float kLeadTolerance = 0.25;
 // Roots and pages are small and every query needs them, so they are evicted only past this share.
 constexpr uint64_t kPageShare = 8;
 
@@ -109,6 +111,7 @@ Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope
       return OverBudget(purpose, needed - plan.bytes);
     }
     been_full_ = true;
+    last_lead_ = plan.victims.front().rank - RankOf(static_cast<float>(clock_.now()), false);
     EvictReport report;
     LACUNA_TRY(evictor_.Apply(std::move(plan), report));
     if (report.evicted.chunks + report.files_removed == 0) return OverBudget(purpose, needed);
@@ -163,11 +166,22 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
   return report;
 }
 
-void Budget::NoteFill(uint64_t bytes) {
+Evictor::Scope Budget::Spare(uint64_t fill_bytes) const {
+  const Rank lead = query_lead_ > 0 ? query_lead_ + RankOf(kLeadTolerance, false) : 0;
+  return {.rank_below = RankOf(static_cast<float>(clock_.now()), false) + lead,
+          .used_before = clock_.Ago(fill_bytes / 2)};
+}
+
+Status Budget::MakeRoomForFill(const Turn& turn, std::string_view purpose, uint64_t bytes,
+                               Purpose of) {
+  last_lead_.reset();
+  LACUNA_TRY(MakeRoom(turn, purpose, of == Purpose::kQuery ? Evictor::Scope() : Spare(bytes)));
+  if (of == Purpose::kQuery && last_lead_) query_lead_ = *last_lead_;
   // The memory of a large fill fades by half with each budget that is fetched.
   const double fading = std::exp2(-static_cast<double>(bytes) / static_cast<double>(bytes_));
   const auto remembered = static_cast<uint64_t>(static_cast<double>(ready_bytes_) * fading);
   ready_bytes_ = std::min(std::max(bytes, remembered), bytes_ / kReadyShareMax);
+  return {};
 }
 
 Status Budget::KeepRoomReady() {
@@ -181,8 +195,8 @@ Status Budget::KeepRoomReady() {
     const Turn turn = TakeTurn(ready, Dead::kFindFirst);
     const int64_t short_bytes = ready + ExcessBytes();
     if (short_bytes <= 0) return {};
-    const Evictor::Scope scope{.rank_below = clock_.RankOfOneUse(2 * ready)};
-    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(short_bytes + (bytes_ / kSlackShare), scope));
+    LACUNA_ASSIGN(EvictionPlan plan,
+                  evictor_.Plan(short_bytes + (bytes_ / kSlackShare), Spare(ready)));
     EvictReport report;
     LACUNA_TRY(evictor_.Apply(std::move(plan), report, Evictor::Punch::kLater));
   }

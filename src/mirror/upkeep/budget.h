@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 
 #include "base/result.h"
 #include "mirror/store/file_set.h"
@@ -47,10 +48,12 @@ class Budget {
   // Evicts if the mirror is over its budget with no fill to blame, as when the budget was lowered.
   Status Enforce();
 
-  // Notes what a fill fetches, for KeepRoomReady.
-  void NoteFill(uint64_t bytes);
-  // Once the mirror has been full, evicts ahead of need, so that a fill as large as the recent ones
-  // does not wait for that. It takes only chunks that have had one use, a while ago.
+  // Makes room for a fill that fetches `bytes`. Unless a query waits for it, it takes only what is
+  // spare: chunks that have not been used lately, and are no warmer than one use or than what the
+  // last query to evict had to take.
+  Status MakeRoomForFill(const Turn& turn, std::string_view purpose, uint64_t bytes, Purpose of);
+  // Once the mirror has been full, evicts what is spare ahead of need, so that a fill as large as
+  // the recent ones does not wait for that.
   Status KeepRoomReady();
 
  private:
@@ -58,6 +61,7 @@ class Budget {
   Status FreeUnheld();
   int64_t ExcessBytes() const { return static_cast<int64_t>(used_bytes() - bytes_); }
   void GrowDefault();
+  Evictor::Scope Spare(uint64_t fill_bytes) const;
   Status EvictExcess(std::string_view purpose, const Evictor::Scope& scope);
   Error OverBudget(std::string_view purpose, uint64_t short_bytes) const;
 
@@ -73,6 +77,10 @@ class Budget {
   const HeatClock& clock_;
   std::mutex turn_mutex_;
   std::atomic<uint64_t> stuck_at_bytes_ = 0;  // what was used when Enforce last gave up
+  // How far the warmest victim was above one use: of the last eviction, and of the last query's.
+  // They are used only in a turn.
+  std::optional<Rank> last_lead_;
+  Rank query_lead_ = 0;
   std::atomic<bool> been_full_ = false;
   std::atomic<uint64_t> ready_bytes_ = 0;
   std::atomic<uint64_t> readied_at_bytes_ = 0;  // what was used when KeepRoomReady last ended

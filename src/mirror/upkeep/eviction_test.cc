@@ -73,6 +73,25 @@ TEST_F(EvictionTest, FullMirrorKeepsRoomReadyFromWhatWasUsedOnce) {
   }
 }
 
+TEST_F(EvictionTest, FetchingAheadOfASlidingWindowEvictsOnlyWhatHasLeftIt) {
+  constexpr size_t kWindow = 4;
+  std::vector<TestFile> files;
+  for (int hour = 0; hour < 3 * kBudgetFiles; ++hour) {
+    files.push_back(File(hour));
+    const Wish newest{&files.back(), {}};
+    // The first time that the mirror is full, it has no query's eviction to go by.
+    if (const auto ahead = mirror_->Begin({newest.ToChunks(kTable)}, {}, {Purpose::kAhead});
+        ahead.ok()) {
+      ASSERT_OK(Supply(**ahead, {&newest, 1}));
+      ASSERT_OK((*ahead)->Commit());
+    }
+    std::vector<Wish> window(std::min(kWindow, files.size()));
+    for (size_t i = 0; i < window.size(); ++i) window[i].file = &files[files.size() - 1 - i];
+    const uint64_t fetched = RunQuery(*mirror_, kTable, window).value().chunks;
+    EXPECT_TRUE(hour <= kBudgetFiles || fetched == 0) << hour;
+  }
+}
+
 TEST_F(EvictionTest, FootersThatAScanLookedUpDoNotOutlastNewerOnes) {
   const TestFile old = File(0);
   ASSERT_OK(mirror_->PutFooters(kTable, {&old.footer, 1}));

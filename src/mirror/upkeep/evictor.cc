@@ -24,7 +24,7 @@ void Offer(const EvictionPlan::Victim& victim, uint64_t bytes, EvictionPlan& pla
 }  // namespace
 
 // The lengths in the result are scaled to add up to the file's allocated bytes.
-Result<std::vector<HeldSlot>> Evictor::Candidates(SparseFile& file) {
+Result<std::vector<HeldSlot>> Evictor::Candidates(SparseFile& file, double used_before) {
   const std::vector<HeldSlot> held = file.HeldSlots();
   std::vector<Digest> hashes;
   uint64_t held_bytes = 0;
@@ -42,7 +42,7 @@ Result<std::vector<HeldSlot>> Evictor::Candidates(SparseFile& file) {
     HeldSlot slot = held[i];
     // So that the next evictions need not look at it again.
     if (pinned[i]) file.Warm(slot.index, static_cast<float>(clock_.now()));
-    if (pinned[i] || slot.in_use) continue;
+    if (pinned[i] || slot.in_use || (slot.rank >= 0 && slot.used_at >= used_before)) continue;
     warmest = std::max(warmest, slot.rank);
     if (slot.index == file.footer_slot()) {
       // The footer goes last, and only if every chunk can.
@@ -67,7 +67,7 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     ledger_.TrimCache();
     LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name));
     if (!file) continue;
-    LACUNA_ASSIGN(const std::vector<HeldSlot> candidates, Candidates(*file));
+    LACUNA_ASSIGN(const std::vector<HeldSlot> candidates, Candidates(*file, scope.used_before));
     const auto place = static_cast<uint32_t>(plan.files.size());
     plan.files.push_back(row.name);
     for (const HeldSlot& slot : candidates) {

@@ -37,6 +37,7 @@ class Evictor {
   struct Scope {
     std::string table;  // empty for all
     Rank rank_below = std::numeric_limits<Rank>::max();
+    double used_before = std::numeric_limits<double>::max();  // Dead chunks are exempt.
   };
 
   // kLater leaves the evicted bytes for a Ledger::Reclaim.
@@ -53,7 +54,7 @@ class Evictor {
   ChunkCount evicted() const;
 
  private:
-  Result<std::vector<HeldSlot>> Candidates(SparseFile& file);
+  Result<std::vector<HeldSlot>> Candidates(SparseFile& file, double used_before);
   Status EvictBatch(const Batch& batch, EvictReport& report, Punch punch);
 
   Presence& presence_;
