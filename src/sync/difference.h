@@ -18,6 +18,9 @@ class Difference {
   // Reads the tree's name index, and none of its pages of files.
   static Result<Difference> Load(publish::Table& table, const format::Tree& tree);
 
+  // Names that cut the table's own into runs that each fit one page of an S3 listing.
+  std::vector<std::string> Landmarks() const;
+
   // Call once. `wanted` are all the source's files, each with a stamp that differs if its bytes
   // may. Returns those that must be read. A file that was merged with one that leaves is among
   // them.

@@ -53,9 +53,10 @@ publish::InputFile InputOf(Store& store, const Object& object, std::string_view 
   return {object.url, object.url, std::string(name), {FastHash(object.tag), object.size}, fetch};
 }
 
-Status AddFolder(Store& store, const std::string& url, bool plain_files,
-                 publish::FoundFiles& found) {
-  LACUNA_ASSIGN(const std::vector<Object> listing, store.List({.folder = url, .deep = true}));
+Status AddFolder(Store& store, const std::string& url, const std::vector<std::string>& landmarks,
+                 bool plain_files, publish::FoundFiles& found) {
+  LACUNA_ASSIGN(const std::vector<Object> listing,
+                store.List({.folder = url, .deep = true, .landmarks = landmarks}));
   const size_t before = found.files.size();
   for (const Object& object : listing) {
     if (!plain_files) LACUNA_TRY(publish::RefuseSignOfTableFormat(object.url));
@@ -74,14 +75,16 @@ Status AddFolder(Store& store, const std::string& url, bool plain_files,
   return Fail(Code::kInvalid, "no_files", "there is no Parquet file in {}", Printable(url));
 }
 
-Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url, bool plain_files) {
+Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url,
+                                        const std::vector<std::string>& landmarks,
+                                        bool plain_files) {
   publish::FoundFiles found;
   const bool has_key = url.find('/', kS3Scheme.size()) != std::string::npos;
   const Result<Object> one = has_key ? store.Stat(url) : Result<Object>(Error());
   if (one.ok()) {
     found.files.push_back(InputOf(store, *one, one->base_name(), false));
   } else {
-    LACUNA_TRY(AddFolder(store, url, plain_files, found));
+    LACUNA_TRY(AddFolder(store, url, landmarks, plain_files, found));
   }
   if (!plain_files) {
     LACUNA_TRY(publish::RefuseSignOfTableFormat(url));
@@ -104,8 +107,9 @@ Status NameBelow(const Path& base, std::vector<publish::InputFile>& files) {
 
 }  // namespace
 
-Result<publish::FoundFiles> FindPlainFiles(Store& store, const std::string& url) {
-  if (IsS3(url)) return FindObjects(store, url, false);
+Result<publish::FoundFiles> FindPlainFiles(Store& store, const std::string& url,
+                                           const std::vector<std::string>& landmarks) {
+  if (IsS3(url)) return FindObjects(store, url, landmarks, false);
   const Path path = url;
   LACUNA_ASSIGN(publish::FoundFiles found, publish::FindInputFiles({&path, 1}, {}));
   publish::TableFormatGuard guard;
@@ -125,7 +129,7 @@ Status FindObjectsToPublish(Store& store, publish::PublishRequest& request,
       request.paths.emplace_back(url);
       continue;
     }
-    LACUNA_ASSIGN(publish::FoundFiles found, FindObjects(store, url, request.plain_files));
+    LACUNA_ASSIGN(publish::FoundFiles found, FindObjects(store, url, {}, request.plain_files));
     if (!request.base.empty()) LACUNA_TRY(NameBelow(request.base, found.files));
     for (const std::string& note : publish::NotesOn(found)) workspace.note(note);
     std::ranges::move(found.files, std::back_inserter(request.inputs));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "publish/publish.h"
@@ -11,7 +12,9 @@ namespace lacuna::sync {
 
 // The files of a folder on disk or in S3, as publish::FindInputFiles gives them. Fails with
 // kInvalid (table_format) if any belongs to a table format. `store` must outlive the result.
-Result<publish::FoundFiles> FindPlainFiles(Store& store, const std::string& url);
+// ListRequest explains `landmarks`.
+Result<publish::FoundFiles> FindPlainFiles(Store& store, const std::string& url,
+                                           const std::vector<std::string>& landmarks);
 
 // Turns the request's s3:// paths into inputs.
 Status FindObjectsToPublish(Store& store, publish::PublishRequest& request,

@@ -65,14 +65,14 @@ Target TargetOf(Store& store, SourceSnapshot source, const format::Root* head) {
 }
 
 Result<Target> ReadTarget(Store& store, const std::string& url, const format::Root* head,
-                          const publish::Workspace& workspace) {
+                          const Difference& known, const publish::Workspace& workspace) {
   // A Delta table may keep Iceberg's metadata too, but that follows its own with a delay.
   for (const auto read : {ReadDelta, ReadIceberg}) {
     LACUNA_ASSIGN(std::optional<SourceSnapshot> source, read(store, url));
     if (source) return TargetOf(store, *std::move(source), head);
   }
   const int64_t listed_at = WallMicros();
-  LACUNA_ASSIGN(publish::FoundFiles found, FindPlainFiles(store, url));
+  LACUNA_ASSIGN(publish::FoundFiles found, FindPlainFiles(store, url, known.Landmarks()));
   for (const std::string& note : publish::NotesOn(found)) workspace.note(note);
   return Target{std::format("{} as listed at {}", url, FormatWallMicros(listed_at)),
                 std::move(found.files)};
@@ -84,10 +84,11 @@ Result<publish::Outcome> Attempt(publish::Table& table, Store& store, const std:
                                  const publish::Workspace& workspace, std::string& state) {
   // The head is read first, so of two syncs the one with the older snapshot can't commit last.
   LACUNA_ASSIGN(const std::optional<publish::Snapshot> head, table.Head());
-  LACUNA_ASSIGN(Target target, ReadTarget(store, url, head ? &head->root : nullptr, workspace));
-  state = target.lineage ? target.description : "";
   LACUNA_ASSIGN(Difference difference,
                 Difference::Load(table, head ? head->root.tree : format::Tree()));
+  LACUNA_ASSIGN(Target target,
+                ReadTarget(store, url, head ? &head->root : nullptr, difference, workspace));
+  state = target.lineage ? target.description : "";
   const bool afresh = target.lineage && target.lineage->starts_afresh;
   request.inputs = difference.Compare(std::move(target.files), !afresh);
   request.inputs_source = "sync " + url;

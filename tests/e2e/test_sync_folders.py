@@ -129,6 +129,14 @@ def test_a_listing_of_several_pages(lake):
     lake.env = lake.minio.environment()
     lake.sync()
     assert xs(lake) == list(range(1050))
+    # The next listings are cut at names that the table has, even at one that has gone.
+    assert lake.sync().startswith(f"{lake.name}@1-")
+    gone = sorted(names(lake.cluster, lake.name))[950]
+    delete(lake, gone)
+    for name in ("p=0/!", "p=2/!", "p=2/z"):
+        put(lake, f"{name}.parquet", x=[-1])
+    lake.sync()
+    assert xs(lake) == [-1] * 3 + [i for i in range(1050) if i != int(Path(gone).stem)]
 
 
 @pytest.mark.parametrize("lake", ["disk"], indirect=True)

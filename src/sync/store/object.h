@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace lacuna::sync {
 
@@ -22,6 +23,8 @@ struct ListRequest {
   std::string after;   // only names that sort after this one
   bool deep = false;   // at every depth; only for S3
   bool first_page_only = false;
+  // Ascending names at which to cut a long listing, so that its parts come side by side.
+  std::vector<std::string> landmarks;
 };
 
 }  // namespace lacuna::sync

@@ -24,6 +24,7 @@ using Aws::Http::HttpResponseCode;
 // One connection to AWS gives under 100 MB/s, so a large object comes in parts, several at once.
 constexpr uint64_t kPartBytes = uint64_t{16} << 20;
 constexpr size_t kPartsAtOnce = 8;
+constexpr size_t kListingsAtOnce = 16;
 constexpr size_t kErrorBytesMax = size_t{16} << 10;
 constexpr size_t kWriteBytes = size_t{512} << 10;
 constexpr int kStallMillisMax = 30'000;
@@ -148,6 +149,37 @@ class S3::Client : public Aws::S3::S3Client {
  public:
   using S3Client::S3Client;
 
+  // Goes on to the end of the page that reaches `until`, or to the last if that is empty.
+  Result<std::vector<Object>> ListRange(const ListRequest& request, const std::string& after,
+                                        const std::string& until) const {
+    const Place place(request.folder + "/");
+    model::ListObjectsV2Request page;
+    page.WithBucket(place.bucket).WithPrefix(place.key);
+    if (!after.empty()) page.SetStartAfter(place.key + after);
+    if (!request.deep) page.SetDelimiter("/");
+    if (request.first_page_only) page.SetMaxKeys(16);
+    std::vector<Object> objects;
+    while (true) {
+      const model::ListObjectsV2Outcome outcome = ListObjectsV2(page);
+      if (!outcome.IsSuccess()) return Explain(outcome.GetError(), request.folder);
+      for (const model::Object& found : outcome.GetResult().GetContents()) {
+        if (found.GetKey().ends_with('/')) continue;  // Some tools mark a folder so.
+        objects.push_back({std::format("{}{}/{}", kS3Scheme, place.bucket, found.GetKey()),
+                           static_cast<uint64_t>(found.GetSize()), found.GetETag()});
+      }
+      if (request.first_page_only || !outcome.GetResult().GetIsTruncated()) return objects;
+      if (!until.empty() && !objects.empty() && objects.back().url >= request.folder + "/" + until)
+        return objects;
+      const std::string& token = outcome.GetResult().GetNextContinuationToken();
+      if (token.empty() || token == page.GetContinuationToken()) {
+        return Fail(Code::kUnavailable, "source_unreachable",
+                    "the server cut the listing of {} short, and gave no way to go on",
+                    Printable(request.folder));
+      }
+      page.SetContinuationToken(token);
+    }
+  }
+
   // Returns the tag of what was read.
   Result<std::string> DownloadPart(const Object& object, uint64_t part, File& out) const {
     const Place place(object.url);
@@ -179,30 +211,25 @@ S3::S3(size_t connections_max)
 S3::~S3() = default;
 
 Result<std::vector<Object>> S3::List(const ListRequest& request) const {
-  const Place place(request.folder + "/");
-  model::ListObjectsV2Request page;
-  page.WithBucket(place.bucket).WithPrefix(place.key);
-  if (!request.after.empty()) page.SetStartAfter(place.key + request.after);
-  if (!request.deep) page.SetDelimiter("/");
-  if (request.first_page_only) page.SetMaxKeys(16);
+  const std::vector<std::string>& marks = request.landmarks;
+  std::vector<std::vector<Object>> parts(marks.size() + 1);
+  LACUNA_TRY(ParallelFor(parts.size(), kListingsAtOnce, [&](size_t i) -> Status {
+    LACUNA_ASSIGN(parts[i], client_->ListRange(request, i == 0 ? request.after : marks[i - 1],
+                                               i == marks.size() ? "" : marks[i]));
+    return {};
+  }));
   std::vector<Object> objects;
-  while (true) {
-    const model::ListObjectsV2Outcome outcome = client_->ListObjectsV2(page);
-    if (!outcome.IsSuccess()) return Explain(outcome.GetError(), request.folder);
-    for (const model::Object& found : outcome.GetResult().GetContents()) {
-      if (found.GetKey().ends_with('/')) continue;  // Some tools mark a folder so.
-      objects.push_back({std::format("{}{}/{}", kS3Scheme, place.bucket, found.GetKey()),
-                         static_cast<uint64_t>(found.GetSize()), found.GetETag()});
+  for (size_t i = 0; i < parts.size(); ++i) {
+    // A server that keeps no order can't be asked for ranges.
+    if (!marks.empty() && !std::ranges::is_sorted(parts[i], {}, &Object::url)) {
+      return client_->ListRange(request, request.after, "");
     }
-    if (request.first_page_only || !outcome.GetResult().GetIsTruncated()) return objects;
-    const std::string& token = outcome.GetResult().GetNextContinuationToken();
-    if (token.empty() || token == page.GetContinuationToken()) {
-      return Fail(Code::kUnavailable, "source_unreachable",
-                  "the server cut the listing of {} short, and gave no way to go on",
-                  Printable(request.folder));
+    for (Object& object : parts[i]) {
+      const std::string_view name = std::string_view(object.url).substr(request.folder.size() + 1);
+      if (i == marks.size() || name <= marks[i]) objects.push_back(std::move(object));
     }
-    page.SetContinuationToken(token);
   }
+  return objects;
 }
 
 Result<Object> S3::Stat(const std::string& url) const {
