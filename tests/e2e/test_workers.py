@@ -200,6 +200,16 @@ def test_queries_that_fit_alone_and_not_together_are_all_answered(make_cluster):
 
 
 @pytest.mark.release_only
+def test_long_queries_that_need_little_memory_keep_nobody_waiting_for_good(make_cluster):
+    host = make_cluster(memory_limit=LIMIT_BYTES, threads=1).host
+    with contextlib.ExitStack() as stack:
+        for _ in range(6):
+            stack.callback(start(host, "SELECT sum(hash(i)) FROM range(1e15::BIGINT) t(i)").close)
+        wait_until(lambda: len(running(host)) == 6, "all to be listed")
+        assert host.rows("SELECT 1") == [[1]]
+
+
+@pytest.mark.release_only
 def test_stalled_readers_hold_little_keep_nobody_out_and_lose_nothing(make_cluster):
     host = make_cluster(memory_limit=LIMIT_BYTES, threads=2).host
     sql, digest = stream_of(1_000_000)
@@ -220,7 +230,7 @@ def test_stalled_readers_hold_little_keep_nobody_out_and_lose_nothing(make_clust
 def test_a_stalled_answer_that_fits_nowhere_makes_way_for_others(make_cluster):
     host = make_cluster(memory_limit=LIMIT_BYTES, threads=2, disk_budget="40M").host
     with memory.watching(host.pid) as peak, contextlib.ExitStack() as readers:
-        for _ in range(8):
+        for _ in range(16):
             readers.callback(start(host, "FROM range(10000000000)", format="arrow").close)
         wait_until(lambda: any(each["phase"] == "queue" for each in running(host)), "a queue")
         assert host.rows("SELECT 1") == [[1]]

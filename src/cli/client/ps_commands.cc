@@ -58,7 +58,7 @@ std::string Aligned(const std::vector<Row>& rows) {
 }
 
 std::string Fetched(const Json& query) {
-  const std::string fetched = SizeAt(query, "bytes_fetched");
+  std::string fetched = SizeAt(query, "bytes_fetched");
   if (query.at("bytes_fetched") == query.at("bytes_to_fetch")) return fetched;
   return std::format("{} of {}", fetched, SizeAt(query, "bytes_to_fetch"));
 }
@@ -82,7 +82,8 @@ std::string DescribeRunning(const Json& reply) {
 }
 
 std::string DescribeEnded(const Json& reply) {
-  std::vector<Row> rows = {{"ID", "USER", "STARTED", "TOOK", "MOSTLY", "FETCHED", "OUTCOME", "SQL"}};
+  std::vector<Row> rows = {
+      {"ID", "USER", "STARTED", "TOOK", "MOSTLY", "FETCHED", "OUTCOME", "SQL"}};
   for (const Json& query : reply.at("ended")) {
     rows.push_back({std::to_string(CountAt(query, "id")), TextAt(query, "user"),
                     TextAt(query, "started"), SecondsAt(query, "seconds"), LargestPart(query),
@@ -101,7 +102,8 @@ void AddPs(CLI::App& app) {
         return arguments->reporter.Run("ps", {{"ended", arguments->ended}},
                                        arguments->ended > 0 ? DescribeEnded : DescribeRunning);
       });
-  command.add_option("--ended", arguments->ended, "Show the last N of the query log, which keeps 1000")
+  command
+      .add_option("--ended", arguments->ended, "Show the last N of the query log, which keeps 1000")
       ->type_name("N");
   arguments->reporter.AddOptions(command);
 }

@@ -31,7 +31,9 @@ std::optional<size_t> Largest(std::span<const Tenant> tenants, const Test& eligi
 
 bool MemoryPlan::HasRoomForAnother(uint64_t fixed_bytes, std::span<const Tenant> tenants) const {
   uint64_t promised = fixed_bytes + kTenantBytesMin;
-  for (const Tenant& tenant : tenants) promised += std::max(tenant.bytes, kTenantBytesMin);
+  for (const Tenant& tenant : tenants) {
+    promised += tenant.settled ? tenant.bytes : std::max(tenant.bytes, kTenantBytesMin);
+  }
   return tenants.size() < kTenantsAlwaysAdmitted || !IsNearLimit(promised);
 }
 
@@ -58,13 +60,15 @@ std::optional<size_t> MemoryPlan::Victim(uint64_t fixed_bytes,
   if (!victim) victim = Largest(tenants, [&](auto& it) { return large(it) && !it.answering; });
   if (!victim) victim = Largest(tenants, [&](auto& it) { return large(it) && it.stalled; });
   if (!victim) victim = Largest(tenants, large);
-  return victim;
+  // With only a few small tenants, it is the daemon that has the memory.
+  if (victim || tenants.size() <= kTenantsAlwaysAdmitted) return victim;
+  victim = Largest(tenants, [](auto& it) { return it.bytes > 0 && !it.answering; });
+  return victim ? victim : Largest(tenants, [](auto& it) { return it.bytes > 0; });
 }
 
 Duration MemoryPlan::LookInterval(uint64_t total_bytes, size_t threads) const {
-  const std::chrono::microseconds until_full(Less(kill_bytes(), total_bytes) /
-                                             kGrowthBytesPerMicrosecond /
-                                             std::max<size_t>(threads, 1));
+  const std::chrono::microseconds until_full(
+      Less(kill_bytes(), total_bytes) / kGrowthBytesPerMicrosecond / std::max<size_t>(threads, 1));
   return std::clamp(until_full, kLookIntervalMin, kLookIntervalMax);
 }
 

@@ -16,6 +16,7 @@ struct Tenant {
   bool answering = false;  // It has sent a byte, so it can't be run again.
   bool stalled = false;    // Its client has stopped reading.
   bool alone = false;      // It is being run again already.
+  bool settled = false;    // It has run for long enough to have taken what it needs at first.
 };
 
 // `fixed_bytes` is all that is not a tenant's. Idle workers are left out, since they go first.

@@ -24,6 +24,7 @@ TEST(MemoryPlan, TheVictimIsWhoeverLosesLeast) {
   EXPECT_EQ(plan.Victim(kFixed, Tenants{small, {500 * kMb, true}, answering}), 2U);
   EXPECT_EQ(plan.Victim(kFixed, Tenants{{.bytes = 900 * kMb, .alone = true}, {200 * kMb}}), 1U);
   EXPECT_EQ(plan.Victim(kLimit, Tenants{small}), std::nullopt);
+  EXPECT_EQ(plan.Victim(kFixed, Tenants(101, small)), 0U);
 }
 
 TEST(MemoryPlan, AGreedyQueryCannotSqueezeOutAModestOrAnAnsweringOne) {
@@ -39,6 +40,7 @@ TEST(MemoryPlan, ThreeAlwaysRunAndMoreIfEachHasItsMinimum) {
   EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Tenants(3, {300 * kMb})));
   EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Tenants(15)));
   EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Tenants(16)));
+  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Tenants(100, {.bytes = 5 * kMb, .settled = true})));
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kAloneWaitMax = seconds(60);
+constexpr Duration kSettlingTime = seconds(1);
 constexpr Duration kSpillLookInterval = milliseconds(50);
 // The supervisor goes on looking for this long after a query, so the next need not wake it.
 constexpr Duration kWatchLinger = milliseconds(250);
@@ -101,7 +102,9 @@ WorkerPool::Lease WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
   worker->answering = false;
   worker->stalled = false;
   worker->crowded = false;
+  worker->busy_since = Clock::now();
   busy_.push_back(worker);
+  AllowLocked(TenantsLocked(), busy_.size() - 1);
   if (!std::exchange(watching_, true)) work_began_.notify_one();
   Worker* const lent = worker.get();
   return {lent, [this, kept = std::move(worker)](Worker*) mutable { GiveBack(std::move(kept)); }};
@@ -204,10 +207,24 @@ void WorkerPool::MeasureLocked() {
 std::vector<Tenant> WorkerPool::TenantsLocked() const {
   std::vector<Tenant> tenants;
   tenants.reserve(busy_.size());
+  const Clock::time_point settled_before = Clock::now() - kSettlingTime;
   for (const WorkerPtr& worker : busy_) {
-    tenants.push_back({worker->memory_bytes, worker->answering, worker->stalled, worker->alone});
+    tenants.push_back({worker->memory_bytes, worker->answering, worker->stalled, worker->alone,
+                       worker->busy_since < settled_before});
   }
   return tenants;
+}
+
+void WorkerPool::AllowLocked(std::span<const Tenant> tenants, size_t index) {
+  Worker& worker = *busy_[index];
+  uint64_t busy_bytes = 0;
+  for (const Tenant& tenant : tenants) busy_bytes += tenant.bytes;
+  if (plan_.IsCrowd(busy_bytes - tenants[index].bytes)) worker.crowded = true;
+  const uint64_t allowance = plan_.Allowance(fixed_bytes_, tenants, index) - kUnseenWorkerBytes +
+                             spawner_.template_residence().private_bytes;
+  if (std::exchange(worker.allowance_bytes, allowance) != allowance) {
+    SetAllowance(worker.process->pid(), allowance);
+  }
 }
 
 void WorkerPool::EnforceMemoryLocked() {
@@ -227,17 +244,7 @@ void WorkerPool::EnforceMemoryLocked() {
   tight_ = busy_.size() > 1 && plan_.IsNearLimit(total_bytes);
 
   const std::vector<Tenant> tenants = TenantsLocked();
-  uint64_t busy_bytes = 0;
-  for (const Tenant& tenant : tenants) busy_bytes += tenant.bytes;
-  for (size_t i = 0; i < busy_.size(); ++i) {
-    Worker& worker = *busy_[i];
-    if (plan_.IsCrowd(busy_bytes - tenants[i].bytes)) worker.crowded = true;
-    const uint64_t allowance = plan_.Allowance(fixed_bytes_, tenants, i) - kUnseenWorkerBytes +
-                               spawner_.template_residence().private_bytes;
-    if (std::exchange(worker.allowance_bytes, allowance) != allowance) {
-      SetAllowance(worker.process->pid(), allowance);
-    }
-  }
+  for (size_t i = 0; i < busy_.size(); ++i) AllowLocked(tenants, i);
   if (const auto victim = plan_.Victim(fixed_bytes_, tenants)) CondemnLocked(*busy_[*victim]);
 }
 

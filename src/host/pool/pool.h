@@ -46,6 +46,7 @@ struct Worker {
   bool alone = false;
   uint64_t allowance_bytes = 0;
   uint64_t spill_bytes = 0;
+  Clock::time_point busy_since;
   Clock::time_point idle_since;
 };
 
@@ -95,6 +96,7 @@ class WorkerPool {
   void Supervise(const std::stop_token& stop);
   void MeasureLocked() LACUNA_REQUIRES(mutex_);
   std::vector<Tenant> TenantsLocked() const LACUNA_REQUIRES(mutex_);
+  void AllowLocked(std::span<const Tenant> tenants, size_t index) LACUNA_REQUIRES(mutex_);
   void EnforceMemoryLocked() LACUNA_REQUIRES(mutex_);
   void EnforceSpillLocked() LACUNA_REQUIRES(mutex_);
   void CondemnLocked(Worker& worker) LACUNA_REQUIRES(mutex_);

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "host/memory_trimmer.h"
 #include "host/metrics.h"
 
 namespace lacuna::host {
@@ -36,6 +37,7 @@ Result<query::Outcome> RunInWorker(const SessionParts& session, const QuerySpec&
   }
   WorkerPool::Turn turn = WorkerPool::Turn::kShared;
   for (int workers = 1, crashes = 0;; ++workers) {
+    session.parts.trimmer.TrimIfNearLimit();  // What the daemon keeps, no worker can have.
     LACUNA_ASSIGN(const WorkerPool::Lease worker, AwaitWorker(session, turn));
     const bool was_new = worker->jobs_done == 0;
     job.rivals = session.parts.workers.busy() - 1;

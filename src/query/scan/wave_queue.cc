@@ -94,11 +94,10 @@ bool WaveQueue::FinishOne(size_t waves_left) {
 void WaveQueue::StartFirst() {
   for (uint64_t bytes_max = query_.series_fill_bytes(); !waiting_.empty() && !HasStarted();) {
     const Status status = StartOne(bytes_max);
-    if (!IsOverBudget(status)) {
-      query_.Check(status);
-    } else if (FinishOne(0)) {  // The query's other fills have the room.
-      continue;
-    } else if (bytes_max > BytesOf(waiting_.front())) {
+    if (!IsOverBudget(status)) query_.Check(status);
+    // Otherwise the query's other fills have the room.
+    if (status.ok() || FinishOne(0)) continue;
+    if (bytes_max > BytesOf(waiting_.front())) {
       bytes_max /= 2;
     } else if (!AwaitRelease()) {
       query_.Check(status);
