@@ -18,7 +18,18 @@ The probe that every head check needs reads that key, so following a commit take
 revisions have passed, one transaction reads the key at each. A revision that did not write the key was an older origin's or an
 operator's, and brings a whole scan. That is what lets old and new origins share a catalog.
 
-FIGURES
+`python -m bench.catalog`, three origins, one run of each build on a 32-core machine with a load of 20 to 60. The builds ran one after
+the other, so compare the rows and not the columns. Times are medians.
+
+| Tables | Commit at 9f30f78, ms | Now | `publish` at 9f30f78, ms | Now |
+|---|---|---|---|---|
+| 20 | 51 | 32 | 272 | 191 |
+| 2,000 | 243 | 31 | 669 | 232 |
+
+With 20,000 tables written straight into etcd, under a load of 80, a commit took 37 ms. All three origins vouched again 2.9 s after etcd's
+leader was killed, 1.8 s after one of them restarted, and 8 s after etcd was emptied. An origin with an empty ledger took 131 s, since
+it reads each table's records by a call of their own. We left that. The survey of an origin's disk also still visits every table
+after each commit, in the background.
 
 ## Old records
 
@@ -27,7 +38,19 @@ FIGURES
 | Forget records after 30 days | At one commit in 3 s that is still 860,000 of them. Ids would no longer be remembered for good, and a host that was off for longer could not be shown that the head descends from its floor. |
 | **etcd keeps 64 for each table, memory 16, and the ledgers' disks all** | A new origin must fetch the rest from the others, and etcd alone no longer rebuilds a ledger |
 
-MEMORY
+With 40,000 old records, an origin of 9f30f78 holds 38 MB more after a restart than with none, and this one under 10 MB, which is what the
+test requires.
+
+The report was 10 KB a version, and records explain only 1 KB of that. The rest looks like caches and threads' arenas warming up. A lone
+origin whose three tables each took a file and lost one, with expiry and a query after each publish, had this private memory:
+
+| Versions | 283 | 843 | 1,986 | 3,191 | 4,433 | 5,863 |
+|---|---|---|---|---|---|---|
+| MB | 13.6 | 17.4 | 19.9 | 22.0 | 22.4 | 23.3 |
+
+So the slope falls from 7 KB a version to about 0.5 KB, and we did not run it for long enough to see it reach zero. After 1,565 versions,
+heaptrack showed SQLite's page caches (2.3 MB) and strings (0.8 MB, about the size of the metadata cache) as the largest live blocks, and
+both caches have caps. In a tier, 5,000 empty versions took an origin from 70.7 MB to 74.0, with no rise over the last thousand.
 
 ## Commits across tables, times, tags and drops
 

@@ -66,6 +66,17 @@ The model needed one assumption, which the manual states. With three origins it 
 still running: they are a majority of the roster that they know. So an origin that is forgotten in doubt, or as the second of two, must
 have stopped. It may come back later.
 
+## In the history checker
+
+Two new disasters stop two origins, wait for commits, and then lose the catalog and start those two first. In `old_witness` a witness comes
+back with them on an old disk, and in `old_roster` they have been forgotten meanwhile. A build with the first rule's count put back broke
+"a number names one version for good" 5 times in 50 seconds of `--faults old_witness`.
+
+With the real rule, `--hosts 8 --seconds 400 --seed 3 --think 0.04` made 577 faults, three of them these disasters, and 30,687 answers. No
+rule of safety was broken. Two rules of progress were, and both times the checker was wrong. It excused a tier that waits for an origin
+only for latest queries, although `TABLE@NUMBER` needs the catalog too. And it missed that an etcd had died of a full disk, since it saw
+the end three seconds late. The same records pass with both mended.
+
 ## Conflicts
 
 Going on without an origin can leave two commits under one number. Each ledger then keeps its own, and both tips go into the table's
