@@ -10,7 +10,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 CXX_FILES = $(shell find src bench fuzz engine -name '*.cc' -o -name '*.h')
 
 .PHONY: build program env lakes demo test build-asan build-tsan test-asan test-tsan lint format package \
-        install torture build-fuzz fuzz bench bench-herd bench-origin bench-query power-cuts model clean
+        install torture build-fuzz fuzz bench bench-herd bench-origin bench-query bench-suites power-cuts model clean
 
 # `program` leaves out the unit tests and the benchmarks.
 build program: env
@@ -86,7 +86,7 @@ fuzz: build-fuzz
 bench: build
 	$(PYTHON) -m bench.main_job $(ARGS)
 
-bench-herd bench-origin bench-query: bench-%: build
+bench-herd bench-origin bench-query bench-suites: bench-%: build
 	$(PYTHON) -m bench.$* $(ARGS)
 
 clean:

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <unordered_map>
 
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "query/scan/examine.h"
@@ -115,7 +114,7 @@ class StartSearch {
 
  private:
   void Note(const Rows& rows, size_t count) {
-    std::unordered_map<std::string_view, size_t> latest;
+    boost::unordered_flat_map<std::string_view, size_t> latest;
     for (size_t row = 0; row < count; ++row) {
       const auto first = firsts_.find(rows.key(row));
       if (first == firsts_.end() || !rows.CanMatch(row)) continue;
@@ -133,9 +132,9 @@ class StartSearch {
 
   const std::vector<KeyComparison>& comparisons_;
   const KeyComparison& time_;
-  std::unordered_map<std::string_view, std::string_view> firsts_;  // by key
+  boost::unordered_flat_map<std::string_view, std::string_view> firsts_;  // by key
   std::mutex mutex_;
-  std::unordered_map<std::string_view, Moment> starts_;  // the best so far
+  boost::unordered_flat_map<std::string_view, Moment> starts_;  // the best so far
 };
 
 // Step 2 of the header, for keys that are not empty.
@@ -165,7 +164,7 @@ ExpressionPtr NotBeforeStarts(duck::ClientContext& context, const ScanShape& sha
 
 bool AsofKeys::Observe(duck::DataChunk& values) {
   const Rows rows(values, comparisons_, time_);
-  std::unordered_map<std::string_view, size_t> firsts;
+  boost::unordered_flat_map<std::string_view, size_t> firsts;
   std::optional<size_t> last;
   for (size_t row = 0; row < values.size(); ++row) {
     if (!rows.CanMatch(row)) continue;

@@ -13,7 +13,7 @@
 // The same holds for `>`, with "not after" read as "before".
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -38,7 +38,11 @@ class AsofKeys : public Watcher {
     KeyRow values;
     Moment first;
   };
-  using Keys = std::map<std::string, Key, std::less<>>;  // by sort key
+  struct TextHash : boost::hash<std::string_view> {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming): the library's name
+  };
+  using Keys =
+      boost::unordered_flat_map<std::string, Key, TextHash, std::equal_to<>>;  // by sort key
 
   // Each comparison has the right side's expression on its left. `finds_starts` says that step 2
   // may be used: `keys` are all of the join's, and the scan's matching rows are just the join's.
