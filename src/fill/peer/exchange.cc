@@ -20,10 +20,12 @@ constexpr uint64_t kBatchBytes = uint64_t{28} << 10U;
 constexpr size_t kRemoteLoad = 4;
 
 // A request is late after this many times the usual wait. A second copy costs nothing while the
-// window is idle, so then it comes sooner.
+// window is idle, so then it comes sooner, as it does if the neighbour is silent. But metadata
+// always leaves the window idle, on links that are full.
 constexpr double kLateFactor = 8;
 constexpr double kLateFactorIdle = 2;
-constexpr Duration kLateMin = std::chrono::milliseconds(30);
+constexpr Duration kLateMin = std::chrono::milliseconds(100);
+constexpr Duration kFirstOfferWait = std::chrono::milliseconds(30);
 constexpr Duration kSilenceMax = std::chrono::seconds(15);
 
 constexpr Duration kRatePeriod = std::chrono::milliseconds(100);
@@ -147,15 +149,16 @@ void Exchange::Tick() {
     lag_ = std::max(0.0, LagPieces()) * static_cast<double>(wants_.mean_cost()) /
            static_cast<double>(window_bytes_);
   }
-  const double usual = (hungry() ? kLateFactorIdle : kLateFactor) * piece_seconds_;
+  const double factor = hungry() && listing_->chunks() ? kLateFactorIdle : kLateFactor;
   for (Neighbour& neighbour : neighbours_) {
     if (neighbour.asked.empty()) continue;
     const Duration silent = now - std::max(neighbour.asked.front().at, neighbour.link->heard_at());
     if (silent > kSilenceMax) neighbour.link->Close();
     for (Asked& asked : neighbour.asked) {
-      // Until a piece has come, only silence shows that a neighbour is slower than it might be.
-      const Duration waited = usual > 0 ? now - asked.at : silent;
-      if (waited < kLateMin || Seconds(waited) < usual) break;
+      const Duration waited = now - asked.at;
+      const bool slow = piece_seconds_ > 0 && Seconds(waited) > factor * piece_seconds_;
+      const bool stalled = silent > kLateMin && Seconds(silent) > kLateFactorIdle * piece_seconds_;
+      if (waited < kLateMin || !(slow || stalled)) break;
       Release(neighbour, asked);
     }
   }
@@ -198,7 +201,7 @@ void Exchange::AskBatch(Neighbour& neighbour) {
 bool Exchange::expectant() const {
   const Deadline now = world_.now();
   return open_bytes_ > 0 || std::ranges::any_of(neighbours_, [&](const Neighbour& neighbour) {
-           return now - neighbour.met_at < kLateMin;
+           return now - neighbour.met_at < kFirstOfferWait;
          });
 }
 

@@ -58,15 +58,18 @@ std::optional<OriginReads::Batch> OriginReads::Next(const Company& company) {
 
 bool OriginReads::IsTurn(const Company& company) const {
   const bool measured = last_bytes_ > 0;
-  if (reads_.size() >= (measured ? kReadsMax : 1)) return false;
+  // Without its neighbours' help, a host must not depend on which origins it happened to choose.
+  const std::optional<Deadline> offered_at = exchange_.first_offer_at();
+  const double offered_for = offered_at ? Seconds(world_.now() - *offered_at) : 0;
+  const bool unhelped = offered_for > kReadsMax * kBatchSeconds && NeighboursWorth() < kSpareWorth;
+  if (reads_.size() >= (measured ? (unhelped ? 2 : 1) * kReadsMax : 1)) return false;
   if (company.rank < kFrontRanks || !company.hopeful) return true;
   const double rested = Seconds(world_.now() - ended_at_);
   const double ahead = (company.rank - kFrontRanks) * std::exp2(-exchange_.lag() / kLagPerHalving);
   if (!measured) {
     const double wait = ahead * (kWaitSecondsPerHost +
                                  (static_cast<double>(wants_.total_cost()) * kWaitSecondsPerByte));
-    const std::optional<Deadline> offered_at = exchange_.first_offer_at();
-    if (offered_at) return Seconds(world_.now() - *offered_at) >= wait;
+    if (offered_at) return offered_for >= wait;
     return rested >= (company.proven ? kWaitsForFirstOffer : 1) * wait;
   }
   // While neighbours are as fast as the origins, about as many hosts read at once as are in front.

@@ -235,7 +235,7 @@ TEST_F(TraderTest, InACrowdANeighbourThatFallsSilentCostsAMoment) {
   FakeErrand& errand = Start();
   MeetHolder(200);
   EXPECT_FALSE(link_->Take<Request>().empty());
-  Pass(50ms);
+  Pass(120ms);
   while (!errand.outcome) errand.CompleteRead();
   EXPECT_TRUE(errand.outcome->ok());
 }
