@@ -1,197 +1,138 @@
-# The herd: a mesh with leases
+# The herd: origins first
 
-From the origins alone the standard herd (128 hosts, 40 Mbit/s, 100 MB) needs 20 times the link
-floor. The target is a p99 of 1.15. Figures here are p99 waits over the floor, from `bench.herd` with the
-hosts' data on tmpfs, on 32 cores. Unless several are given they are single runs, mostly beside other builds and
-tests. The same code gave 1.13 to 1.16 from run to run, and 1.24 when the machine was swamped, so
-differences of 0.02 mean little. docs/herd.md has the current figures.
+## The problem
 
-## Who fetches from the origins
+The [first herd](herd-leases.md) leased each piece to a host or two, and made the others wait for them. That met its targets of
+three copies and ten requests a host, in its own benchmark. But a lease is a promise about another host. Once any host had evicted a
+chunk, a query of 0.05 s took up to 43 s while the origins idled. At the real 1 Gbit/s it was also behind libtorrent.
 
-| Option | Why not, or why |
-|---|---|
-| A hashed owner for each chunk | Not built. Owners fetch what they don't want, and a private query pays a second hop. |
-| The origin holding a file decides as it sends | Not built. It adds no round trip, but every host must ask every origin, which breaks 10 requests a host with 20 origins. |
-| Leases from one rendezvous for each table | Chosen. One request gives both contacts and a lease. |
+Figures are p99 waits over the link floor unless they say otherwise. *Real* runs are `bench.herd` on a 32-core machine with no other
+work, with mirrors in memory. Each is **one run**, so a difference of 0.02 means little. *Simulated* ones are `herd_sim`, mostly of one seed.
 
-The first host of a herd can't be told from a host that is alone, hence a first lease of
-1/32. Swarms are keyed by the hash of their list, so a herd sends no lists, to the rendezvous or to
-neighbours; by arithmetic they would have cost 0.2 s at each.
+## The plan and its rival
 
-## Mesh or cells
+The rival is the commit "Try leases with short waits": relief always due, a patience of 20 to 500 ms, and the whole list for the first four askers
+in any second. It was built on the old code, so it ran only for real. The plan was timed at `a5cee35`.
 
-Cells are in commit `dbf9577`, and the next commit removes them. A host takes each of 16 stripes
-from its owner among the 15 hosts before it, and its own stripe from the parent cell. They share the
-mesh's links and metadata path, and fall back on it when starved.
+| Real workload | Plan | Rival | `9f30f78` | Beside them |
+|---|---|---|---|---|
+| 12 hosts, 1 Gbit/s, 1.1 GB | 1.101 (p50 1.090) | 1.609 | 1.203 | libtorrent 1.103 (p50 1.081) |
+| The same with no SQL | 1.102 | | 1.209 | On a busy machine: 1.084 against 1.171 |
+| 128 hosts, 40 Mbit/s, 100 MB | 1.214 (p50 1.166) | 1.677 | 1.145 | |
+| The same with faults | 1.234 (p50 1.156) | | 1.15 in earlier runs | |
+| Steady state, p50 and p99 in ms | 27, 98 | 30, 91 | | Peers off: 26, 102 |
+| 8 hosts, 19 MB, the first paused, ms | 176, 181 | 237, 263 | | Peers off: 169, 175 |
+| 16 hosts, 19 MB, ms | 284, 364 | 267, 289 | | Peers off: 185, 230 |
 
-| Workload | Mesh | Cells | The cells' graph, asking anyone for anything |
+Short waits cure the everyday case too, but relief then leases the same pieces again and again: the rival's origins sent 3.0 and 9.6
+copies in the two herds, and it moved 11 to 20% more bytes than were needed. The plan is kept. The rival was not run on the other workloads.
+
+## What was built, and where it leaves the plan
+
+The plan had each origin choose the least-sent pieces as it sends. That needs every host to ask every owner, with lists that are stale
+at once, and it needs an origin to know that it has room, which it can't tell from slow readers. So the choice moved to the hosts. Each reads a run
+of unoffered pieces from a random place in the list. With 12 hosts the origins sent 1.3 to 1.5 copies. The read call is unchanged, so any
+host works with any origin, and peers off is the same code with nobody to talk to.
+
+An origin gives only a *rank*: how many came before for the same pieces. Ranks under 4 read without rest. The rest wait a tenth of what a
+10 Gbit/s origin would spend on those ahead, and then rest between reads in proportion to rank and to what neighbours bring. So the load on an origin hardly grows with the
+herd, unless peers bring nothing, when nobody rests.
+
+Introductions go by the 32 lowest hashes of a list. That replaced swarms, the round trip for keys, and the set cover.
+
+## Rules tried in the simulator
+
+| Rule | With | Without | Kept? |
 |---|---|---|---|
-| All at once | 1.14 | 1.82 | 1.18 |
-| Spread | 1.23 | 1.51 | 1.34 |
-| Faults | 1.14 | 1.93 | 1.21 |
-| A second publish, run side by side | 1.17 | 1.75 | |
-| After a re-sort, side by side on saturated cores | 1.38 | 2.29 | |
+| A host that lags widens its window (160 hosts; 128 slow ones; weak origins) | 1.110, 1.155, 1.205 | 1.111, 1.150, 1.188 | Removed |
+| Prefer neighbours that were fast (160 hosts; with faults) | 1.110, 1.189 | 1.111, 1.191 | Removed |
+| Read at once when neighbours refuse | 2.349 | 2.349 | Removed |
+| A window of 48 chunks against 32 (200 hosts, median) | 1.103 | 1.120 | Kept; 16 gave 1.231 |
+| A host that lags asks for more contacts (200 hosts) | 1.117 | 1.210 | Kept |
+| Asking for more contacts below 12 or 14 neighbours | 1.210, 1.136 | 1.210 | Removed |
+| A host that lags rests less (all uploads capped) | 2.25 | 2.51 | Kept |
+| Four reads at once for a host whose neighbours bring little (all capped, worst of 6 and of 10 seeds) | 2.33 | 2.45 | Kept; peers off take 2.16 |
+| Read offered pieces too when nothing is unoffered (all capped; faults) | 2.35, 1.19 | 2.62, 1.22 | Kept |
+| A quarter of the pieces come early (200 hosts) | 1.141 | 1.158 | Kept |
+| Few footer uploads at once (seconds until they are in) | 1.5 | 1.8 | Kept |
+| Batches of 0.25 s against 0.5 s (128 slow hosts) | 1.147 | 1.175 | Kept, at up to two thirds more requests |
 
-The last column was an accident: the first build of cells lacked the part that enforces stripes.
-For uneven and private interests no two hosts have the same list, so cells are the mesh; cells that
-relay unwanted chunks were not built. Cells had less tuning than the mesh. Their likely trouble is
-that a stripe has one source, which has no link to spare for catching up.
+The wider window moved the loss to the tail. We guessed at unlucky order, but asking for more contacts cured it: an uplink is shared by connection, and
+the last hosts to come have half as many.
 
-## Following the bottleneck
+Footers were the first surprise. They took 2.8 s on slow links, with the first copy arriving after 1.8 s. About 150 reads shared the origins
+equally, so none ended early. Four front hosts for eight, one read until a read has been timed, and a wait 32 times longer while no neighbour has anything to
+offer brought that to 1.5 s.
 
-| Change | Before | After | What showed it |
-|---|---|---|---|
-| Data on tmpfs, not one disk for all 128 hosts | 3.19 | 1.67 | All hosts ended together, with the load at 134 |
-| CUBIC for BBR on peer links (48 hosts, 40 MB) | 1.42 | 1.30 | Pieces came at 70% of link speed |
-| A window of 8, 16 or 32 chunks (same size) | 1.42 | 1.30, 1.28 | |
-| The same at the standard size: 24, then 40 chunks | 1.67 | 1.17, 1.17 | |
-| Slices of 16 kB, not 64, so that requests overtake data | 1.17 | 1.15 | |
-| Hosts that lag widen their windows | 1.15 | 1.13 to 1.15 | p99 was 0.6 s behind p50, and is now 0.2 s |
-| Reads no longer prefer an origin that is connected (uneven, by its own measure) | 2.57 | 1.36 | The rendezvous, to which all are connected, sent at full speed while the others idled |
-| The same change, for private queries (1.05 with peers off) | 1.19 | 1.07 | |
+## The simulator, and how far to trust it
 
-What is left at the standard size, of 23.2 s: 21.3 s for the chunks at the wire's 1.08 (headers,
-acknowledgements, about 2% retransmitted), 1.2 s until the footers are in (0.5 s would be their
-transfer), and 0.5 s to fill and drain the window. The scan and the sync are hidden.
+Time moves in steps of one link delay. Connections share each uplink and downlink as max-min fairness would, a full link adds a queue, and
+handshakes, requests and bytes cost processor time. It has no packet loss, slow start or shared cores. The client of the origins is a model.
 
-These did nothing that could be measured: `MSG_EOR` to keep segments whole and so save
-acknowledgements; a 10 kB send buffer against retransmission (1.16); and six settings of how many
-footers a host sends and asks for at once (footers in after 1.05 to 1.30 s; the slowest was sending
-to all askers at once).
+| Workload | Simulated | Real |
+|---|---|---|
+| 12 hosts, 1 Gbit/s: p99 | 1.087 | 1.084 to 1.102 |
+| Its requests a host | 98 | 81 to 85 |
+| 128 hosts, 40 Mbit/s: p99 | 1.147 | 1.214 (p50 1.166) |
+| With faults | 1.15 | 1.234 |
+| Its requests a host, without and with faults | 38, 37 | 76, 37 |
 
-Overlapping leases were judged wrongly twice. They were blamed for the private query's loss, but
-running them one at a time changed nothing (1.17, then 1.19), as the overloaded origin hid it. So the
-overlap came back, and the slowest of four hosts then took 1.12 to 1.68 with half a lease of
-overlap, 1.07 to 1.15 with an eighth, and 1.05 to 1.07 with a 64th. Giving a lone host all its
-footers in one lease saves round trips, but left the first of 32 hosts waiting 26 s on a busy origin
-(1.58 and 1.93) until neighbours could supply leased metadata too (1.29).
+It is good on fast links. On slow ones it is 0.02 too hopeful of the median and misses the tail. It never showed the trouble of small herds below.
 
-Another wrong guess: requests went from 7 to 13 a host at random,
-which was blamed on hedging. The client was in fact sending a request again when the reply came
-before it had to wait, and the rendezvous then granted leases that nobody heard of: one herd stalled
-for 4 s.
+| Simulated, real size, 20 origins | 4,000 hosts | 40,000 hosts |
+|---|---|---|
+| p50, p99, worst | 1.105, 1.130, 1.245 | 1.176, 1.207, 1.311 |
+| Origin copies | 16 | 20 |
+| Share of its link that the busiest origin used | 18% | 21% |
+| Its requests over the mean | 1.9 | 1.3 |
+| Requests a host | 11 | 7 |
+| Head check p99 | 34 ms | 152 ms |
+| Slowest private query, over its own floor | 1.18 | 1.32 |
+| One-way delay; processor time of the run | 1 ms; 12 min | 2 ms; 100 min |
 
-## Spread arrivals
+Both ran before the rules for small crowds and for four reads at once, and the longer wait before a request is late. Those took 160 hosts from 1.110 to 1.117. Ten files lie on three origins each, so some origins have several and some none: that is the 1.9.
+The 152 ms misses the target of 100. There all 40,000 hosts open a new connection within 50 ms, and 2,000 handshakes take an origin's eight threads 125 ms.
 
-The p50 was 1.11 and the p99 1.19 to 1.3, and the slow hosts were the first to come. Seven attempts
-changed nothing (1.23 to 1.39): the lag boost only among near peers, the latest arrivals as contacts, 14
-contacts, avoiding neighbours that are far ahead, smaller windows, and a random order. Neither did
-asking for the rarest piece (1.36 with and without, in the test below on a loaded machine).
+## Missed: the standard herd
 
-A trace of each host's rate showed the old hosts at two thirds of link speed with sources to spare. The
-rule that makes a herd end together compared numbers of pieces. So the oldest hosts were "ahead" and
-halved their windows, while newcomers doubled theirs. A window decides how many connections are busy,
-and TCP shares an uplink by connection. That rule was active in nearly all of the earlier attempts. Now it
-compares the ground gained since two hosts met.
+It was 1.214 against the old 1.145, and sent 1.096 times what was needed against 1.065. The likely cause of those second copies is that a request counted as late after 30 ms, less
+than a full link's queue, above all for footers. That is now 100 ms, and the quick rule no longer applies to metadata. **The change has not been timed for real.**
+The host of that machine also kept its cores waiting in that run. If the tail stays, the first suspects are the window of 48 and the lag rule that the simulator
+told us to remove, since real TCP is less fair than its model.
 
-The test is the hard part alone: 48 hosts over 1.1 floors, three seeds, three variants side by side
-on a quiet machine. The figure is the slowest host.
+## Missed: sixteen hosts on fast links
 
-| Variant | Slowest |
+| Attempt | Result, against peers off |
 |---|---|
-| Lag by number of pieces | 1.31, 1.42, 1.27 |
-| Lag since meeting | 1.17, 1.17, 1.16 |
-| That, and a window of 24 that may triple | 1.18, 1.15, 1.16 |
-| That, and a random order | 1.15, 1.20, 1.17 |
-| That, and 14 contacts and a window that may triple | 1.16, 1.15, 1.17 |
-| That, and the four latest arrivals as contacts (chosen) | 1.16, 1.15, 1.15 |
+| Announce after 20 ms; drop the whole read when company comes | Up to 1.97 times the allowed wait, at 2 to 16 hosts (busy machine) |
+| Judge a read only after 60 ms; a small crowd ignores company unless the origins are slow | 2 to 8 hosts are within the target. Sixteen take 100 ms more, where 68 are allowed. |
+| The same for metadata, below 16 hosts at an origin; or only for roots and pages | Not kept, and not timed for real. In the simulator it cost the standard herd 0.03, or 0.01. |
 
-An uploader that serves its oldest neighbours first was tried only in a throwaway flow model, where it
-moved the loss to later hosts (1.14 to 1.21, against 1.15). The model got the herd that comes at once badly
-wrong, so that is weak evidence.
+## Missed: half the processor time
 
-At the standard size the p99 was 1.135, 1.165 and 1.141, so one run in three still misses. Beside three other
-herds on the same cores it was 1.26, 1.18 and 1.16. The likely cause of the rest is that until the first host has
-finished, the uplinks have nothing to spare.
+A host took 5.8 s a GB with no SQL, against 6.0. A profile of the first build:
 
-## A host that is alone
+| Share | Of |
+|---|---|
+| 23% | The kernel moving packets through the test's virtual links and rate limiters |
+| 12% | Writing to the mirror |
+| 10% | SHA-256, once for each byte |
+| 10% | Socket reads and writes |
+| 8% | Copies and zeroing |
+| 5% | Reading and checking what is passed on |
+| 4% | AES |
+| 19% | All other code of ours and OpenSSL's, with no function over 1% |
 
-A lone query paid a round trip for each step's announcement, and two for each further lease: 879 ms
-against 620 at a round trip of 20 ms. No rule can tell the first host of a herd from a lone one, so the
-guess is now cheap to undo: read everything, and drop the read if company comes. With other changes to cold
-reads, the two are now level (514 to 544 ms against 521 to 549). Private history takes 10 to 11
-requests, down from 18.
+About three fifths can't be avoided by a host that hashes, encrypts and stores. Slices of 256 KB with a larger send buffer gave 6.6 s against 6.0, and a longer rest
+of the loop with them 5.8, on a busy machine. Sending slices from where they lie removed two of seven copies. Not tried: passing a chunk on from memory, and TLS in the kernel, which this kernel lacks.
 
-Tests found two faults in it. After a compaction the first host is alone with the new footers, though others
-hold the chunks, so there it waits for the announcement. And an announcement that ran beside a read found the
-connection busy, and went to a paused rendezvous; it now goes to the origin that answered last.
+## The history checker
 
-## Requests with uneven interests
+One host in eight now has peers off, and queries that fetched are compared with theirs, size for size. The first run passed, but only 1 of its 933 fetching answers had touched a peer:
+the origins had room, so the liars had nobody to lie to. Every second origin now sends only 250 KB/s, which made that 123 of 771.
 
-They were 12.7 a host, against a target of 10. Each further lease costs an announcement and a read. The
-last column is the slowest host by this workload's own measure, with a target of 1.5.
+## Other misses
 
-| Attempt | Requests | Slowest |
-|---|---|---|
-| Pages from the root's neighbours; keys sent at once where lists differ | 10.5 | 1.22 |
-| Wait a third of the own lease's time before starving | 9.8 | 1.44 |
-| An eighth of it (kept; three runs side by side with others, as below) | 10.7, 10.0, 10.1 | 1.70, 1.37, 1.45 |
-| No such wait, and no cap on the second lease of a host with a list of its own | 10.2, 9.9, 10.0 | 1.52, 1.34, 1.56 |
-| An eighth, no cap, and twice the share (chosen) | 9.2, 9.4, 9.2 | 1.45, 1.33, 1.37 |
-
-Lifting the cap for everyone made the first host of a spread herd the only source of most chunks (1.24).
-
-## Small herds
-
-With 16 hosts few chunks have a second lessee, and a dead one's chunks were missed only when nothing else
-was left. Looking for them from half way took the faults from 1.44, 1.24 and 1.38 to 1.23, 1.19 and 1.36.
-
-Missed: 16 hosts on loopback and one disk take 13 to 22% longer than `baseline`. The cause seems to be the disk. On tmpfs they
-take 430 to 470 ms with peers and 870 to 940 without. Peers deliver chunks out of order, but that was not
-shown to be the reason. Ticks of 3 ms for 20, a window of 4 MB, and four writing threads for two each
-stayed within the disk's noise (0.9 to 1.7 s, and worse on a loaded machine).
-
-## Processor time
-
-We expected batching to halve it. With 48 hosts on three saturated cores and chunks of 4.4 kB, a host took
-0.25 to 0.27 s before and after every change tried: disk jobs in batches, slices sized to the link, requests of
-64 or 128 kB, rarer offers and ticks, and six contacts. Busy cores batch by themselves, and the profile is flat.
-
-With cores to spare the cost is wake-ups instead, ten or more for each chunk at the standard size. Batched
-disk jobs and reads saved 7% (1.12 s to 1.04, at 8 Mbit/s). Rarer offers saved another 13% but lengthened the wait. What worked
-is a rest of the loop, for as long as 24 kB take to arrive, while the window is full: 9,800 wake-ups for
-25,400, 2.4 s for 3.8, and a p99 of 1.141 for 1.148. A rest of 64 kB saved little more.
-
-## Missed: footers on slow links
-
-A footer must arrive whole before it can be checked and passed on. With 96 hosts at 4 Mbit/s the footers took
-9.1 s at the median, for 2.8 s of transfer. At the standard size they take 0.9 s, and are the largest loss after framing.
-On a loaded machine, holding an upload's slot for longer gave 9.1 s, one upload at a time 9.5 s, or 8.7 with
-a window of two, and the rarest footer first 8.9 to 9.5 s. Not built: hashes for slices of a footer, and
-starting on the chunks of the footers that are in.
-
-## Missed: a shared disk
-
-The standard herd writes 640 MB/s in scattered 50 kB pieces. Written that way from 48 plain
-processes, this machine's one disk took 680 MB/s with write-back started after each piece (as the
-mirror does), 580 with it started every 2 MB, and 510 with only a final sync. All three made about
-the same number of requests, since a sparse file's pieces are not adjacent on disk either.
-
-## Missed: flat origin bytes with small chunks
-
-These attempts came before announcements were relayed, after which 1,000 hosts take 3.0 copies.
-
-With 1,000 hosts, 4 Mbit/s and 10 MB (a quarter of it footers), a footer takes half a second a hop.
-
-| Attempt | Copies | p99 |
-|---|---|---|
-| Hosts took slow spreading for failure, and were leased footers again | 9.6 | 1.81 |
-| No extra lease for a piece that other hosts are finding | 5.0 | 1.71 |
-| Roots from peers, and small pieces asked for in batches | 5.8 | 1.72 |
-| No early third lease of a chunk, as the last run had leased 3.6 copies; run with 30 MB at 6 Mbit/s, short of cores | 4.6 | 2.09 |
-
-In the third run, leases explain 36 of the origins' 59 MB. The rest, 23 kB a host, was not traced;
-handshakes and replies are part of it, and do not shrink with the data. Four announcements also went
-to a second origin after 2 s of silence, and a second rendezvous leases everything again. Batching did not lower a host's CPU time
-(0.74 s, then 0.75 s); its profile is flat, with 46% in the kernel.
-
-## Missed: a stall in small, fast herds
-
-Sixteen hosts on loopback take 1.2 s, but took 4.5 to 4.9 s in 3 of 16 runs. In the two that were logged, the first host
-had finished within 0.9 s. The others then waited for the same four chunks, with two or three fewer neighbours than they
-had had, until the rendezvous leased those again in the third round.
-
-The likely cause is that both holders of those chunks had reached the cap on what a host passes on, and closed their
-streams. On capped links no host gets that far ahead. The rendezvous can't tell this from two slow lessees, whom it trusts
-for three rounds. A host that closes a stream could go on offering the pieces that it took from the origins. That is not
-built, and the cause is not proven.
+- With 400 hosts whose uploads are all capped, and origins that are hopelessly short, the simulated median is 12.0 floors against 9.2 with peers off, while p99 is 12.8 against 14.6.
+  Short batches share an origin evenly, where whole reads queue, and the first in the queue end early.
+- The code is plainer but hardly smaller: 92 constants for 105, in as many lines.

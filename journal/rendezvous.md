@@ -1,5 +1,7 @@
 # One rendezvous for a herd of any size
 
+Leases and the single rendezvous have since been removed: see [herd.md](herd.md).
+
 ## The problem
 
 At 3,672 hosts on separate machines the origins sent 13.4 copies of what the herd wanted, against a target of three and
