@@ -45,6 +45,14 @@ Machine::Machine(Network& network, uint32_t number, double bytes_per_second, dou
       cores_(cores),
       level_(StepBytes()) {}
 
+// What waits in a pipe may be all that keeps the pipe alive.
+Machine::~Machine() {
+  for (const auto& pipe : sending_) {
+    pipe->small_.clear();
+    pipe->bulk_.clear();
+  }
+}
+
 Deadline Machine::now() const { return network_.now_; }
 
 double Machine::StepBytes() const {

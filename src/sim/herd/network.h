@@ -64,6 +64,9 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
 class Machine {
  public:
   Machine(Network& network, uint32_t number, double bytes_per_second, double cores);
+  Machine(const Machine&) = delete;
+  Machine& operator=(const Machine&) = delete;
+  ~Machine();
 
   Deadline now() const;
   void At(Deadline when, Action action);
