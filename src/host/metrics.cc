@@ -63,7 +63,8 @@ HostMetrics::HostMetrics()
                        "Runs repeated on a newer version", *registry_)
                   .Add({})),
       restarts_(Register(prometheus::BuildCounter(), "query_restarts_total",
-                         "Runs repeated in another worker", *registry_).Add({})),
+                         "Runs repeated in another worker", *registry_)
+                    .Add({})),
       running_(
           Register(prometheus::BuildGauge(), "queries_running", "Queries running now", *registry_)
               .Add({})),

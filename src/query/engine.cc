@@ -132,7 +132,8 @@ class Engine::Impl {
   Result<duck::DuckDB*> Start(const std::filesystem::path& spill_folder) {
     LACUNA_ASSIGN(duck::DuckDB * database, Database());
     std::call_once(started_, [&] {
-      duck::BufferManager::GetBufferManager(*database->instance).SetTemporaryDirectory(spill_folder);
+      duck::BufferManager::GetBufferManager(*database->instance)
+          .SetTemporaryDirectory(spill_folder);
       if (options_.heeds_allowance) HeedAllowance();
       StartThreads(*database->instance, options_);
     });

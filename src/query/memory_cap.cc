@@ -68,17 +68,17 @@ class MemoryBook {
   std::atomic<uint64_t> block_bytes = 0;
 
  private:
-  // Charges the buffer pool for what it does not count, and for what other queries hold, so that the
-  // process is within `goal_bytes` when the pool is full. It then spills sooner. Evicting from here
-  // could deadlock, since the pool allocates while it holds a block's lock.
+  // Charges the buffer pool for what it does not count, and for what other queries hold, so that
+  // the process is within `goal_bytes` when the pool is full. It then spills sooner. Evicting from
+  // here could deadlock, since the pool allocates while it holds a block's lock.
   void SqueezePoolLocked(uint64_t goal_bytes) {
     const auto pool = pool_.lock();
     if (!pool) return;
     const auto size = static_cast<int64_t>(pool->GetMaxMemory());
     const int64_t counted = static_cast<int64_t>(pool->GetUsedMemory()) - ballast_bytes_;
     const int64_t when_full = static_cast<int64_t>(OwnResidence().private_bytes) - counted + size;
-    const int64_t ballast =
-        std::clamp<int64_t>(when_full - static_cast<int64_t>(goal_bytes), 0, std::max(size / 3, size - kPoolBytesMin));
+    const int64_t ballast = std::clamp<int64_t>(when_full - static_cast<int64_t>(goal_bytes), 0,
+                                                std::max(size / 3, size - kPoolBytesMin));
     pool->UpdateUsedMemory(duck::MemoryTag::EXTENSION, ballast - ballast_bytes_.exchange(ballast));
   }
 

@@ -1,5 +1,5 @@
-// Keeps a worker within the allowance that the daemon gives it, by spilling sooner or by failing its
-// query. Whatever gets past this has the worker killed.
+// Keeps a worker within the allowance that the daemon gives it, by spilling sooner or by failing
+// its query. Whatever gets past this has the worker killed.
 //
 // DuckDB's own limit covers only its buffer pool. It leaves out what its allocator has been given
 // back and keeps, the vectors and strings that expressions make, and the standard containers in

@@ -67,7 +67,8 @@ std::shared_ptr<const Table> QueryState::FindTable(const std::string& name) {
 
 bool QueryState::BeginSeries() {
   // A fetch is meant to leave all its chunks held.
-  if (series_fill_bytes_ == 0 && mode == Mode::kRun) series_fill_bytes_ = Take(source_.BeginSeries());
+  if (series_fill_bytes_ == 0 && mode == Mode::kRun)
+    series_fill_bytes_ = Take(source_.BeginSeries());
   return series_fill_bytes_ > 0;
 }
 
@@ -88,7 +89,8 @@ std::optional<std::shared_ptr<SharedFill>> QueryState::StartFillIfItFits(
   return std::nullopt;
 }
 
-Result<std::shared_ptr<SharedFill>> QueryState::TryStartFill(std::vector<format::FileChunks> needs) {
+Result<std::shared_ptr<SharedFill>> QueryState::TryStartFill(
+    std::vector<format::FileChunks> needs) {
   if (needs.empty()) return nullptr;
   LACUNA_ASSIGN(auto fill, source_.StartFill(std::move(needs), stop_.get_token()));
   auto shared = std::make_shared<SharedFill>(std::move(fill));

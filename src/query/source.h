@@ -65,9 +65,9 @@ class Source {
   virtual Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) = 0;
   virtual Status CheckSize(const ScanSize& size) = 0;
 
-  // For a query that was refused as over_budget. From now on its fills only pass through the mirror:
-  // each makes room for the next, and CheckSize does not count their total against the budget.
-  // Returns how large each should be, or 0 if the refusal stands.
+  // For a query that was refused as over_budget. From now on its fills only pass through the
+  // mirror: each makes room for the next, and CheckSize does not count their total against the
+  // budget. Returns how large each should be, or 0 if the refusal stands.
   virtual Result<uint64_t> BeginSeries() { return 0; }
 
   // In Mode::kExplain this takes the place of StartFill, and may be called several times.

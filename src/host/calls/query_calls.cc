@@ -10,8 +10,8 @@ namespace {
 
 constexpr size_t kPinNameBytesMax = 256;
 
-Status TakeUserData(Request& request, const std::vector<std::string>& table_names,
-                    Json params, QuerySpec& spec) {
+Status TakeUserData(Request& request, const std::vector<std::string>& table_names, Json params,
+                    QuerySpec& spec) {
   if (table_names.size() != request.table_streams.size()) {
     return BadRequest("'tables' has {} names, but the request has {} 'T' frames",
                       table_names.size(), request.table_streams.size());
@@ -24,7 +24,8 @@ Status TakeUserData(Request& request, const std::vector<std::string>& table_name
     if (request.params_stream->empty()) return BadRequest("the 'A' frame is empty");
     spec.params_stream = *std::move(request.params_stream);
   } else if (!params.is_null()) {
-    spec.params_json = params.is_string() ? std::move(params.get_ref<std::string&>()) : Dump(params);
+    spec.params_json =
+        params.is_string() ? std::move(params.get_ref<std::string&>()) : Dump(params);
   }
   return {};
 }

@@ -48,7 +48,8 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   const uint64_t size = block.size();
   if (size == 0 || (piece_bytes == 0) == (piece_bytes_left_ == 0) ||
       size > piece_bytes + piece_bytes_left_) {
-    return Fail(Code::kInvalid, "engine_bug", "a worker garbled its answer; please report this query");
+    return Fail(Code::kInvalid, "engine_bug",
+                "a worker garbled its answer; please report this query");
   }
   piece_bytes_left_ += piece_bytes - size;
   bytes_added_ += size;
@@ -152,7 +153,8 @@ bool Outbox::SpoolLocked(uint64_t own_bytes_max) {
 }
 
 void Outbox::DropUnbegunLocked() {
-  const auto unbegun = std::ranges::find_if(blocks_, [](auto& block) { return block.piece_bytes > 0; });
+  const auto unbegun =
+      std::ranges::find_if(blocks_, [](auto& block) { return block.piece_bytes > 0; });
   uint64_t unspooled = 0;
   for (const Block& block : std::ranges::subrange(unbegun, blocks_.end())) {
     memory_bytes_ -= block.bytes.size();

@@ -1,8 +1,8 @@
 // An answer on its way from a worker to a client that reads at its own pace.
 //
-// A little waits in memory, and then the worker waits. But a worker is too large to keep for a client
-// that has stopped reading, so the rest of that answer is *spooled* to a file: some of it in any
-// case, and as much as there is room for once another query needs what this one holds.
+// A little waits in memory, and then the worker waits. But a worker is too large to keep for a
+// client that has stopped reading, so the rest of that answer is *spooled* to a file: some of it in
+// any case, and as much as there is room for once another query needs what this one holds.
 #pragma once
 
 #include <condition_variable>

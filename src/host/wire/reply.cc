@@ -81,7 +81,8 @@ Status Reply::BeginPiece(uint64_t bytes) {
 Status Reply::Data(std::string_view bytes) {
   const std::scoped_lock lock(mutex_);
   piece_bytes_left_ -= bytes.size();
-  if (unsent_.body.size() + bytes.size() <= kUnsentBytesMax && (piece_bytes_left_ > 0 || !in_piece_)) {
+  if (unsent_.body.size() + bytes.size() <= kUnsentBytesMax &&
+      (piece_bytes_left_ > 0 || !in_piece_)) {
     unsent_.body += bytes;
     return {};
   }

@@ -35,15 +35,43 @@ constexpr uint32_t kLastKnownCall = SYS_clone3;
 std::vector<uint32_t> ForbiddenCalls() {
   return {
       // The network, and the daemon's own socket.
-      SYS_socket, SYS_socketpair, SYS_connect, SYS_io_uring_setup,
+      SYS_socket,
+      SYS_socketpair,
+      SYS_connect,
+      SYS_io_uring_setup,
       // Other processes.
-      SYS_execve, SYS_execveat, SYS_ptrace, SYS_process_vm_readv, SYS_process_vm_writev, SYS_kill,
-      SYS_tkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_pidfd_open, SYS_pidfd_send_signal,
+      SYS_execve,
+      SYS_execveat,
+      SYS_ptrace,
+      SYS_process_vm_readv,
+      SYS_process_vm_writev,
+      SYS_kill,
+      SYS_tkill,
+      SYS_rt_sigqueueinfo,
+      SYS_rt_tgsigqueueinfo,
+      SYS_pidfd_open,
+      SYS_pidfd_send_signal,
       // Changes to files that need no open for writing.
-      SYS_truncate, SYS_fchmod, SYS_fchmodat, SYS_fchown, SYS_fchownat, SYS_utimensat, SYS_setxattr,
-      SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
+      SYS_truncate,
+      SYS_fchmod,
+      SYS_fchmodat,
+      SYS_fchown,
+      SYS_fchownat,
+      SYS_utimensat,
+      SYS_setxattr,
+      SYS_lsetxattr,
+      SYS_fsetxattr,
+      SYS_removexattr,
+      SYS_lremovexattr,
+      SYS_fremovexattr,
 #ifdef __x86_64__
-      SYS_open, SYS_chmod, SYS_chown, SYS_lchown, SYS_utime, SYS_utimes, SYS_futimesat,
+      SYS_open,
+      SYS_chmod,
+      SYS_chown,
+      SYS_lchown,
+      SYS_utime,
+      SYS_utimes,
+      SYS_futimesat,
 #endif
   };
 }
@@ -63,11 +91,9 @@ sock_filter LoadArgument(size_t index) {
 }
 
 Status ForbidCalls() {
-  std::vector<sock_filter> program = {Load(offsetof(seccomp_data, arch)), Unless(kArchitecture),
-                                      Refuse(ENOSYS),
-                                      Load(offsetof(seccomp_data, nr)),
-                                      If(BPF_JGT, kLastKnownCall),
-                                      Refuse(ENOSYS)};
+  std::vector<sock_filter> program = {
+      Load(offsetof(seccomp_data, arch)), Unless(kArchitecture),       Refuse(ENOSYS),
+      Load(offsetof(seccomp_data, nr)),   If(BPF_JGT, kLastKnownCall), Refuse(ENOSYS)};
   for (const uint32_t call : ForbiddenCalls()) {
     program.insert(program.end(), {If(BPF_JEQ, call), Refuse(EPERM)});
   }
@@ -75,13 +101,14 @@ Status ForbidCalls() {
   program.insert(program.end(), {If(BPF_JEQ, SYS_tgkill, 4), LoadArgument(0), Unless(::getpid()),
                                  Refuse(EPERM), Return(SECCOMP_RET_ALLOW)});
   // O_TRUNC empties even a file that is opened for reading.
-  program.insert(program.end(), {If(BPF_JEQ, SYS_openat, 4), LoadArgument(2),
-                                 BPF_STMT(BPF_ALU | BPF_AND | BPF_K, O_TRUNC | O_ACCMODE),
-                                 If(BPF_JEQ, O_TRUNC | O_RDONLY), Refuse(EPERM),
-                                 Return(SECCOMP_RET_ALLOW)});
+  program.insert(program.end(),
+                 {If(BPF_JEQ, SYS_openat, 4), LoadArgument(2),
+                  BPF_STMT(BPF_ALU | BPF_AND | BPF_K, O_TRUNC | O_ACCMODE),
+                  If(BPF_JEQ, O_TRUNC | O_RDONLY), Refuse(EPERM), Return(SECCOMP_RET_ALLOW)});
   const sock_fprog filter{static_cast<uint16_t>(program.size()), program.data()};
   // Without the flag, kernels before 5.16 would also turn off speculation, which slows all code.
-  if (::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &filter) == 0) {
+  if (::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &filter) ==
+      0) {
     return {};
   }
   return SystemError(errno, "limit", "a worker's system calls");

@@ -38,7 +38,8 @@ ssize_t Uninterrupted(const SystemCall& call) {
 
 bool WriteAll(int fd, std::span<iovec> left) {
   while (!left.empty()) {
-    const msghdr message{.msg_iov = left.data(), .msg_iovlen = std::min<size_t>(left.size(), IOV_MAX)};
+    const msghdr message{.msg_iov = left.data(),
+                         .msg_iovlen = std::min<size_t>(left.size(), IOV_MAX)};
     const ssize_t sent = Uninterrupted([&] { return ::sendmsg(fd, &message, MSG_NOSIGNAL); });
     if (sent < 0) return false;
     auto bytes = static_cast<size_t>(sent);
@@ -46,7 +47,8 @@ bool WriteAll(int fd, std::span<iovec> left) {
       bytes -= left.front().iov_len;
     }
     if (left.empty()) break;
-    left.front() = {static_cast<char*>(left.front().iov_base) + bytes, left.front().iov_len - bytes};
+    left.front() = {static_cast<char*>(left.front().iov_base) + bytes,
+                    left.front().iov_len - bytes};
   }
   return true;
 }
@@ -143,7 +145,8 @@ bool Link::SendSocket(const net::Socket& socket) const {
 
 std::optional<net::Socket> Link::ReceiveSocket() const {
   Envelope envelope;
-  if (Uninterrupted([&] { return ::recvmsg(fd(), &envelope.message, 0); }) != 1) return std::nullopt;
+  if (Uninterrupted([&] { return ::recvmsg(fd(), &envelope.message, 0); }) != 1)
+    return std::nullopt;
   const cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.message);
   if (rights == nullptr) return std::nullopt;
   int passed = -1;

@@ -45,7 +45,8 @@ Status RemoteSource::Confirm() {
 }
 
 template <typename T>
-Result<std::vector<std::shared_ptr<const T>>> RemoteSource::Load(Kind kind, const std::string& table,
+Result<std::vector<std::shared_ptr<const T>>> RemoteSource::Load(Kind kind,
+                                                                 const std::string& table,
                                                                  std::span<const Wanted> wanted,
                                                                  Cache<T>& cache) {
   std::vector<std::shared_ptr<const T>> found(wanted.size());

@@ -44,7 +44,7 @@ void EndWithDaemon(int link_fd) {
   ::prctl(PR_SET_NAME, "lacuna-worker");
   // If the machine runs out of memory, the kernel should take a worker before the daemon.
   std::ofstream("/proc/self/oom_score_adj") << 1000;
-  OwnResidence();  // It opens its file now.
+  OwnResidence();     // It opens its file now.
   if (!kSanitized) {  // A sanitizer's report needs the program's files.
     ExitOnError(Confine(settings.mirror_folder, settings.engine.spill_folder));
   }

@@ -29,7 +29,8 @@ Response Plain(int status, std::string text) {
 class BlockingExchange final : public Exchange {
  public:
   // `body` is the request's, if it has been read already.
-  BlockingExchange(AsyncExchange& inner, int socket, Executor executor, std::optional<std::string> body)
+  BlockingExchange(AsyncExchange& inner, int socket, Executor executor,
+                   std::optional<std::string> body)
       : inner_(inner), socket_(socket), executor_(std::move(executor)), body_(std::move(body)) {}
 
   const RequestHead& request() const override { return inner_.request(); }
@@ -180,7 +181,8 @@ class ServerExchange final : public AsyncExchange {
       Result<std::string> read = co_await ReadBody(kEarlyBodyBytesMax);
       if (read.ok()) body = *std::move(read);  // The handler's own read repeats a failure.
     }
-    BlockingExchange blocking(*this, stream_.socket().fd(), co_await boost::asio::this_coro::executor, std::move(body));
+    BlockingExchange blocking(*this, stream_.socket().fd(),
+                              co_await boost::asio::this_coro::executor, std::move(body));
     co_await Offload([&] { handler(blocking); });
   }
 
