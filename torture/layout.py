@@ -18,6 +18,8 @@ TIGHT_BUDGET_BYTES = 6_000_000
 ROOMY_BUDGET_BYTES = 2_000_000_000
 # Repair, scrubbing and collection would otherwise not run within minutes.
 ORIGIN_SETTINGS = {"repair_after": "6s", "scrub_interval": "20s", "staging_grace": "20s"}
+# Hosts turn to each other, and so to liars, only while an origin keeps them waiting.
+SLOW_ORIGIN_RATE = "250K"
 
 
 def role_of(name: str) -> str:
@@ -42,6 +44,11 @@ def follows(host: str) -> bool:
     return index_of(host) % 2 == 1
 
 
+def has_peers(host: str) -> bool:
+    """Those without are the yardstick for the others' waits."""
+    return host != AUDITOR and index_of(host) % 8 != 4
+
+
 def description(seed: int, machines: dict[str, str], skew_s: float) -> Record:
     """The `run` record. `machines` has each node's machine, and `skew_s` bounds their clocks."""
     budgets = {n: TIGHT_BUDGET_BYTES for n in machines if role_of(n) == "host" and is_tight(n)}
@@ -52,6 +59,7 @@ def description(seed: int, machines: dict[str, str], skew_s: float) -> Record:
         "skew_s": skew_s,
         "tight": budgets,
         "following": [n for n in machines if role_of(n) == "host" and follows(n)],
+        "peerless": [n for n in machines if role_of(n) == "host" and not has_peers(n)],
         "ballast_files": BALLAST_FILES,
     }
 
@@ -65,9 +73,11 @@ def make_node(bundle: Path, prefix: list[str]) -> Node:
         node.argv.append(f"--data-dir={node.data}")
     elif role == "origin":
         node.configure(data=node.data, threads=2, **ORIGIN_SETTINGS)
+        if index_of(node.name) % 2 == 1:
+            node.configure(send_rate=SLOW_ORIGIN_RATE)
     else:
         budget = TIGHT_BUDGET_BYTES if is_tight(node.name) else ROOMY_BUDGET_BYTES
-        node.configure(data=node.data, threads=2, disk_budget=budget, peers=node.name != AUDITOR)
+        node.configure(data=node.data, threads=2, disk_budget=budget, peers=has_peers(node.name))
         node.configure(follow=follows(node.name))
     return node
 

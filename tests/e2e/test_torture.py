@@ -315,6 +315,14 @@ def a_refusal_because_of_a_lying_peer(story):
     story.refusal(25, "missing", "bad_reply")
 
 
+def cold_queries_that_peers_hold_up(story):
+    story.records[0]["peerless"] = ["host-1"]
+    for sent in range(100, 200, 10):
+        story.answer(sent, 2, fetched=1000, took=3, at=token(2))["sql"] += f" AND {sent} > 0"
+        plain = story.answer(sent, 2, fetched=1000, at=token(2))
+        plain.update(host="host-1", sql=f"{QUERY.sql} AND {sent} > 0")
+
+
 def a_node_that_crashes(story):
     story.add("crash", 30, node="origin-1", log="internal error")
 
@@ -351,6 +359,7 @@ def a_node_that_crashes(story):
         (a_refusal_while_two_origins_are_repaired, "progress: a query is answered"),
         (a_refusal_long_after_the_fault, "progress: a query is answered"),
         (a_refusal_because_of_a_lying_peer, "progress: a query is answered"),
+        (cold_queries_that_peers_hold_up, "10: a query waits"),
         (a_node_that_crashes, "progress: no node ends"),
     ],
 )
