@@ -14,6 +14,9 @@
 namespace lacuna::publish {
 namespace {
 
+// Once rows must spill, smaller runs give more pieces to work on side by side.
+constexpr uint64_t kRunsInMemory = 8;
+
 Status Guarded(const std::function<Status()>& work) {
   try {
     return work();
@@ -183,7 +186,8 @@ class Reorderer {
         group_rows_(row_group_rows),
         builder_(footer_, GroupSizes(), added.name, out) {
     const uint64_t row_bytes = std::ranges::max(leaves_.row_bytes()) + sizeof(RowRef);
-    const uint64_t rows_max = std::min<uint64_t>(options.memory_bytes_max / row_bytes, UINT32_MAX);
+    uint64_t rows_max = std::min<uint64_t>(options.memory_bytes_max / row_bytes, UINT32_MAX);
+    if (footer_.rows() > rows_max) rows_max /= kRunsInMemory;
     for (uint32_t group = 0; group < footer_.row_group_count(); ++group) {
       if (runs_.empty() || runs_.back().rows + footer_.rows(group) > rows_max)
         runs_.push_back({group});
