@@ -45,6 +45,24 @@ Each part of an object is asked for with `If-Match`, and the reply's tag and siz
 ignore that header. A table format gives sizes but no tags, so the first part's tag pins the others. Arrow's own S3 file
 system was not used, because it returns the new bytes after an overwrite.
 
+## Speed
+
+The targets were 80% of the rate of `rclone copy`, and one new file among 37,500 in under 2 s. These runs were on a machine
+with a load of 40 to 100 on its 32 cores, so only large differences mean anything.
+
+| | At first | Then | The change |
+|---|---|---|---|
+| 3 files of 755 MB, against rclone | 26 to 30% | 31 to 38% | Chunks hashed on several threads; 8 parts of 16 MiB at once, from 4 of 32 |
+| 32 files of 76 MB | 52 to 65% | 47 to 88% | The same, which does little where each file has one thread |
+| 2,000 files of 0.6 MB | 113 to 150% | | 45 to 61% of rclone with 32 transfers in place of its default 4 |
+| One new file in a folder | 3.4 to 3.8 s | 2.0 to 2.7 s | The listing is cut at every 950th name that the table has, and the parts come side by side |
+| The same for Delta and Iceberg | 1.0 to 1.5 s | | |
+
+The rate is missed for large files, and not for want of tuning. A file's id is the hash of a footer that holds its
+bounds, and the id chooses its origins. So the upload can't begin until the whole file has been downloaded and decoded,
+and then it is one stream that an origin hashes on one core. In a profile, half of the publisher's time is the kernel's,
+much of it copying, 15% is zstd and 12% is SHA-256 and TLS. Uploading one file in ranges is the next step.
+
 ## What the oracles got wrong
 
 deltalake 1.5.0 reads a hand-made deletion vector rightly with `deletion_vectors()`, but its SQL applied the mask to the
