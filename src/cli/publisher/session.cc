@@ -56,8 +56,7 @@ Session::Session(const TableArguments& arguments, const net::TierOptions& option
   workspace_.temp_dir = arguments.temp_dir.empty() ? DefaultTempDir() : arguments.temp_dir;
   // The engine sorts the keys while the rows are moved, and each gets half.
   workspace_.sort_memory = arguments.sort_memory / 2;
-  workspace_.evaluator =
-      query::MakeEvaluator(arguments.jobs, arguments.sort_memory / 2, workspace_.temp_dir);
+  workspace_.evaluator = query::MakeEvaluator(arguments.sort_memory / 2, workspace_.temp_dir);
 }
 
 void Session::Tell(const std::string& text) {

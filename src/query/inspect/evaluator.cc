@@ -1,7 +1,7 @@
 #include "query/inspect/evaluator.h"
 
 #include <atomic>
-#include <mutex>
+#include <cmath>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
@@ -23,7 +23,19 @@ constexpr const char* kKeysFunction = "lacuna_sort_keys";
 // A reader keeps a page and a dictionary for each column that it reads.
 constexpr size_t kColumnsAtOnce = 8;
 // What each thread of the engine's sort needs before it can spill.
-constexpr uint64_t kSortBytesPerThread = uint64_t{16} << 20;
+constexpr double kSortBytesPerThread = 32e6;
+constexpr double kSortBytesPerRow = 64;
+constexpr double kMergeBytesPerRun = 2e6;
+
+// Each thread spills runs of its share of the memory, and each later holds some blocks of every
+// run. So what the merge needs grows with the square of the threads.
+size_t SortThreads(uint64_t rows, uint64_t memory_bytes, size_t threads_max) {
+  const auto memory = static_cast<double>(memory_bytes);
+  const double mergeable =
+      memory / std::sqrt(static_cast<double>(rows) * kSortBytesPerRow * kMergeBytesPerRun);
+  return std::clamp<size_t>(static_cast<size_t>(std::min(mergeable, memory / kSortBytesPerThread)),
+                            1, threads_max);
+}
 
 Status CatchBadSql(const Clause& clause, const std::function<Status()>& work) {
   try {
@@ -155,10 +167,8 @@ uint64_t FingerprintGroup(const InputParquet& file, size_t group, size_t columns
 
 class EngineEvaluator : public publish::Evaluator {
  public:
-  EngineEvaluator(size_t threads_max, uint64_t memory_bytes_max, Path temp_dir)
-      : threads_max_(threads_max),
-        memory_bytes_max_(memory_bytes_max),
-        temp_dir_(std::move(temp_dir)) {}
+  EngineEvaluator(uint64_t memory_bytes_max, Path temp_dir)
+      : memory_bytes_max_(memory_bytes_max), temp_dir_(std::move(temp_dir)) {}
 
   Result<format::NodeFilter> FilterFiles(const std::string& condition,
                                          std::span<const format::Column> columns) override {
@@ -203,7 +213,9 @@ class EngineEvaluator : public publish::Evaluator {
                                     duck::cast_pointer_to_uint64(&keys));
       for (size_t i = 0; i < bound.directions().size(); ++i)
         sql += std::format("k{}{}, ", i, bound.directions()[i]);
-      duck::Connection connection(Database());
+      duck::DuckDB database =
+          OpenDatabase(SortThreads(file.footer->rows(), memory_bytes_max_, threads_max));
+      duck::Connection connection(database);
       const auto result = connection.SendQuery(sql + "ref");
       while (!result->HasError()) {
         const auto rows = result->Fetch();
@@ -236,37 +248,30 @@ class EngineEvaluator : public publish::Evaluator {
   }
 
  private:
-  // The readers' database has one thread and no limit, so sorts have their own.
-  duck::DuckDB& Database() {
-    const std::scoped_lock lock(mutex_);
-    if (database_) return *database_;
+  // The readers' database has one thread and no limit, so each sort has its own.
+  duck::DuckDB OpenDatabase(size_t threads) const {
     duck::DBConfig config;
-    config.options.maximum_threads =
-        std::clamp<size_t>(memory_bytes_max_ / kSortBytesPerThread, 1, threads_max_);
+    config.options.maximum_threads = threads;
     config.options.maximum_memory = memory_bytes_max_;
     config.options.temporary_directory = temp_dir_ / ("lacuna-sort-" + HexEncode(RandomBytes(8)));
     config.options.autoload_known_extensions = false;
     config.options.autoinstall_known_extensions = false;
-    database_.emplace(nullptr, &config);
-    duck::ExtensionLoader(*database_->instance, "lacuna")
+    duck::DuckDB database(nullptr, &config);
+    duck::ExtensionLoader(*database.instance, "lacuna")
         .RegisterFunction(duck::TableFunction(kKeysFunction, {duck::LogicalType::UBIGINT},
                                               Keys::Scan, Keys::Bind, Keys::Start,
                                               Keys::StartThread));
-    return *database_;
+    return database;
   }
 
-  const size_t threads_max_;
   const uint64_t memory_bytes_max_;
   const Path temp_dir_;
-  std::mutex mutex_;
-  std::optional<duck::DuckDB> database_;
 };
 
 }  // namespace
 
-std::shared_ptr<publish::Evaluator> MakeEvaluator(size_t threads_max, uint64_t memory_bytes_max,
-                                                  const Path& temp_dir) {
-  return std::make_shared<EngineEvaluator>(threads_max, memory_bytes_max, temp_dir);
+std::shared_ptr<publish::Evaluator> MakeEvaluator(uint64_t memory_bytes_max, const Path& temp_dir) {
+  return std::make_shared<EngineEvaluator>(memory_bytes_max, temp_dir);
 }
 
 }  // namespace lacuna::query
