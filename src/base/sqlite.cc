@@ -27,6 +27,15 @@ Status RewriteLog(FileSystem& file_system, const Path& database) {
   return (*log)->Sync();
 }
 
+// If a failed sync stopped its creation, SQLite has emptied the file, and that may not be durable.
+// It is about to delete the journal, after which a power cut could bring back a torn first page.
+Status SyncIfEmpty(FileSystem& file_system, const Path& database) {
+  const auto file = file_system.Open(database, OpenMode::kWrite);
+  if (!file.ok()) return file.error().code == Code::kNotFound ? Status() : file.status();
+  LACUNA_ASSIGN(const FileInfo info, (*file)->Stat());
+  return info.size == 0 ? (*file)->Sync() : Status();
+}
+
 // SQLite would let all users read a new file, as earlier releases did. Its log takes the same mode.
 Status MakePrivate(FileSystem& file_system, const Path& database) {
   if (file_system.SqliteVfs() != nullptr) return {};  // Its files have no modes.
@@ -51,6 +60,7 @@ std::string_view SqlRow::Bytes(int column) const {
 
 Result<std::unique_ptr<Database>> Database::Open(FileSystem& file_system, const Path& path,
                                                  int format_version, const std::string& schema) {
+  LACUNA_TRY(SyncIfEmpty(file_system, path));
   LACUNA_TRY(MakePrivate(file_system, path));
   LACUNA_TRY(RewriteLog(file_system, path));
   sqlite3* connection = nullptr;

@@ -254,6 +254,29 @@ TEST_F(MirrorOnDiskTest, DiskThatOthersFillEvictsNothingEvenAtARestart) {
   EXPECT_EQ(mirror::RunQuery(*mirror_, "ticks", {&held, 1}).value().chunks, 0);
 }
 
+TEST(PowerCutTest, ADatabaseWhoseCreationWasRolledBackNeverComesBackDamaged) {
+  const auto open = [](Disk& disk) { return Database::Open(disk, "/d", 1, "CREATE TABLE t(x)"); };
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Disk disk({}, seed);
+    disk.Observe([written = false](const Disk::Call& call) mutable {
+      written = written || (call.verb == "write" && call.path == "/d");
+      return written && call.verb == "sync" && call.path == "/d" ? EIO : 0;
+    });
+    ASSERT_FALSE(open(disk).ok());
+    std::vector<Tree> instants;
+    disk.Observe([&](const Disk::Call& call) {
+      instants.push_back(call.tree);
+      return 0;
+    });
+    ASSERT_OK(open(disk));
+    Random random(seed);
+    for (const Tree& instant : instants) {
+      Disk cut(instant.AfterCut(random, 50));
+      ASSERT_OK(open(cut));
+    }
+  }
+}
+
 void RunSeeds(std::unique_ptr<Workload> (*make)(), const std::set<std::string>& kinds) {
   spdlog::set_level(spdlog::level::off);
   Tally tally;
