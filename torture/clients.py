@@ -76,6 +76,13 @@ class Caller:
         self._record("query", sent, **asdict(query), at=at, reply=reply, **notes)
         return reply
 
+    def ask_aside(self, sql: str, at: str | None, **notes: Any) -> None:
+        """A query on one of the steward's tables."""
+        sent = time.time()
+        reply = self._call("query", {"sql": sql, "at": [at] if at else []})
+        reply.pop("stats", None)
+        self._record("side_query", sent, sql=sql, at=at, reply=reply, **notes)
+
     def explain(self, sql: str, at: str, probe: str, stage: str) -> Record | None:
         """What the query needs and how much of that is held, if the host could say."""
         sent = time.time()
@@ -116,6 +123,12 @@ class Client:
             self._evict_during_refill: 1.5 if evicts else 0,
             self._verify: 0.2,
         }
+
+    def scan_past_the_budget(self) -> None:
+        self._rounds[self._scan] = 0.5
+
+    def _scan(self, table: str) -> None:
+        self.caller.ask(queries.scan(table), self._sightings[table][0][0])
 
     def keep_following(self) -> None:
         """Random queries show a habit only now and then, so the host is also told what to fetch."""

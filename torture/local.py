@@ -1,6 +1,7 @@
 """Drives a whole run on this machine."""
 
 import argparse
+import random
 import time
 from functools import partial
 from pathlib import Path
@@ -11,11 +12,12 @@ from torture.clients import Caller
 from torture.copies import record_copies
 from torture.crew import Crew
 from torture.gauge import gauging
-from torture.layout import AUDITOR, Users, description
+from torture.layout import AUDITOR, Users, description, is_tight
 from torture.nemesis import Nemesis
 from torture.records import Recorder
 from torture.rig import Rig
 from torture.sources import TABLES
+from torture.steward import Steward
 
 CALM_S = 10  # Clients go on for this long after the last fault, and must be answered again.
 ENOUGH_ANSWERS = 100_000
@@ -37,6 +39,8 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         recorder.write("run", **description(options.seed, dict.fromkeys(rig.everyone, "here"), 0))
         users = Users(rig.records, options.seed, options.refill)
         clients = {name: users.client(rig.nodes[name], options.think) for name in rig.names["host"]}
+        for name in filter(is_tight, clients):
+            clients[name].scan_past_the_budget()
         publishers = {
             name: users.publisher(rig.bundle(name), rig.prefix(name), folder / "sources")
             for name in rig.names["publisher"]
@@ -48,6 +52,9 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         first = publishers["publisher-0"]
         for table in TABLES:
             wait_until(partial(first.create, table), f"the table {table}", 120)
+        draw = random.Random(f"{options.seed} steward")
+        steward = Steward(first, Recorder(rig.records, "steward"), folder / "sources", draw)
+        steward.create()
 
         nemesis = Nemesis(rig, clients, publishers, options.seed, options.faults)
         callers = [client.caller for client in clients.values()]
@@ -55,7 +62,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         publishing = [
             partial(each.run, think_s=options.publish_think) for each in publishers.values()
         ]
-        with Crew([*jobs, *publishing]) as load:
+        with Crew([*jobs, *publishing, steward.run, *map(steward.reader, callers)]) as load:
             with Crew(nemesis.lanes()) as faults:
                 faults.work_for(options.seconds or 0)
                 deadline = time.time() + LONGEST_S
@@ -67,6 +74,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
             nemesis.note_crashes([name for name in rig.everyone if name != AUDITOR])
             load.work_for(CALM_S)
 
+        steward.close_books()
         rig.start_nodes([AUDITOR])
         finale.audit(users.caller(rig.nodes[AUDITOR]), finale.close_books(first))
         finale.each(finale.sign_off, callers)

@@ -18,7 +18,6 @@ class Query:
     tables: tuple[str, ...]
     sql: str
     hours: tuple[int, int] | None = None  # The first and the last, if it is limited to some.
-    columns: int = 1
 
 
 def _mix(columns: Sequence[str]) -> str:
@@ -48,11 +47,17 @@ def totals(table: str, columns: Sequence[str], first: int, last: int) -> Query:
         f"SELECT count(*), {_mix(['hour', *columns])} FROM {table} "
         f"WHERE hour BETWEEN {first} AND {last}"
     )
-    return Query("totals", (table,), sql, (first, last), len(columns) + 1)
+    return Query("totals", (table,), sql, (first, last))
 
 
 def everything(table: str) -> Query:
     return totals(table, ["seq", "symbol", *VALUES], 0, 10**6)
+
+
+def scan(table: str) -> Query:
+    """With the ballast, which is more than a tight budget holds."""
+    mix = _mix(["hour", "seq", "symbol", *VALUES])
+    return Query("scan", (table,), f"SELECT count(*), {mix} FROM {table}")
 
 
 def herd(table: str, newest: int) -> Query:
@@ -84,7 +89,7 @@ def usual(draw: random.Random, table: str, newest: int) -> Query:
             f"{last}) a JOIN (FROM {other} ORDER BY hour DESC, seq LIMIT 500) b "
             "ON a.seq % 2400 = b.seq % 2400"
         )
-        return Query(shape, (table, other), sql, None, 6)
+        return Query(shape, (table, other), sql)
     sql = {
         "groups": f"SELECT symbol < 'S006', {_mix(['symbol', *columns])} {within} "
         "GROUP BY 1 ORDER BY 1",
@@ -93,4 +98,4 @@ def usual(draw: random.Random, table: str, newest: int) -> Query:
         "extras": f"SELECT any_value(alias({EXTRAS})), {_mix(['seq', EXTRAS])} {within}",
         "top": f"SELECT seq, {listed} {within} ORDER BY {columns[0]}, seq LIMIT 3",
     }[shape]
-    return Query(shape, (table,), sql, (first, last), len(columns) + 2)
+    return Query(shape, (table,), sql, (first, last))

@@ -16,7 +16,6 @@ TABLES = ("trades", "quotes")
 VALUES = [f"v{number}" for number in range(8)]
 ROW_GROUPS = 4
 GROUP_ROWS = 600
-COLUMN_BYTES = ROW_GROUPS * GROUP_ROWS * 8  # Of one column of one file.
 # Each table starts with this many tiny files that never change, so that its tree has three levels.
 # They have too many row groups to be merged, and their hour is far before all others.
 BALLAST_FILES = 270

@@ -2,7 +2,17 @@
 
 from pathlib import Path
 
-from torture.check import answers, commits, freshness, holding, progress, tally, together, waits
+from torture.check import (
+    answers,
+    commits,
+    freshness,
+    holding,
+    names,
+    progress,
+    tally,
+    together,
+    waits,
+)
 from torture.check.history import History
 from torture.check.verdict import Verdict
 from torture.records import Record, read_records
@@ -11,7 +21,7 @@ from torture.records import Record, read_records
 def check_records(records: list[Record]) -> Verdict:
     history = History(records)
     verdict = Verdict()
-    for part in (answers, freshness, holding, commits, together, progress, waits, tally):
+    for part in (answers, freshness, holding, commits, together, names, progress, waits, tally):
         part.check(history, verdict)
     return verdict
 

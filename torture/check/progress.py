@@ -6,16 +6,15 @@ from harness.tokens import number_of
 from torture.check.commits import Expiry
 from torture.check.history import History, is_answer, latest_tables
 from torture.check.verdict import Verdict
-from torture.queries import HOURS_KEPT
 from torture.records import Record
-from torture.sources import COLUMN_BYTES, TABLES
+from torture.sources import TABLES
 
 GRACE_S = 3  # For which a fault may still cause refusals after it has ended.
 LONGEST_WAIT_S = 30
 STARVED_SHARE = 0.4  # Of a query's time.
 RUNS_BEFORE_OVERTAKEN = 5
 KINDS = {
-    "stale": {"latest_unconfirmed", "overtaken", "version_expired"},
+    "stale": {"latest_unconfirmed", "overtaken", "version_expired", "time_not_settled"},
     "missing": {"fetch_limit", "over_budget", "disk_full", "origins_unreachable", "timeout"}
     | {"overloaded", "not_here", "copies_damaged", "bad_reply", "disk_error", "damaged_database"}
     | {"chunk_damaged", "chunk_absent", "fill_incomplete", "worker_lost", "no_worker"},
@@ -36,14 +35,31 @@ class Causes:
             self._answers[answer["host"]].append(answer)
         self._created = min((each["time"] for each in history["version"]), default=0)
 
+    def judge(self, verdict: Verdict, query: Record) -> None:
+        reply, wait_s = query["reply"], query["time"] - query["sent"]
+        prompt = is_answer(query) and wait_s <= LONGEST_WAIT_S
+        cause = None if prompt else self.of(query)
+        if cause:
+            verdict.tallies["causes of refusals and long waits"][cause] += 1
+        else:
+            rule = "progress: a query is answered, unless the records show why not"
+            verdict.require(rule, prompt, query, f"after {wait_s:.1f} s: {reply}")
+        if "refused" in reply or ("error" in reply and cause != "table not yet made"):
+            known = reply.get("reason") in KINDS.get(reply.get("refused"), ())
+            verdict.require(
+                "1: what is not answered is refused as missing or stale", known, query, reply
+            )
+
     def of(self, query: Record) -> str | None:
         """Why the query need not have been answered in good time, if there is a reason."""
         history, host, sent, done = self._history, query["host"], query["sent"], query["time"]
         reason = query["reply"].get("reason")
         if "broken" in query["reply"] and "Timeout" not in query["reply"]["broken"]:
             return "host down" if history.faults(host, sent, done, ENDS_PROCESS) else None
-        if reason in ("version_expired", "overtaken", "fetch_limit", "over_budget"):
+        if reason in ("version_expired", "overtaken", "fetch_limit"):
             return reason if self._is_so(reason, query) else None
+        if reason == "over_budget":  # Every budget has room for many row groups.
+            return None
         if reason in ("worker_lost", "no_worker"):
             killed = history.faults(host, sent, done, {"kill_workers", *ENDS_PROCESS})
             return "its worker was killed" if killed else None
@@ -55,7 +71,8 @@ class Causes:
             return "three origins impaired"
         if self._most_impaired("catalog", sent, done) > 1:
             return "catalog's majority impaired"
-        if reason == "latest_unconfirmed" and self._awaits_origin(sent, done):
+        waits = "the tier waits for" in query["reply"].get("message", "")
+        if (waits or reason == "latest_unconfirmed") and self._awaits_origin(sent, done):
             return "catalog in doubt, and an origin absent ever since"
         if reason == "origins_unreachable" and self._is_so("version_expired", query):
             # It can't be answered, and only the catalog could have said why.
@@ -69,12 +86,9 @@ class Causes:
             return bool(query.get("held_only"))
         if reason == "version_expired":
             at, time = query["at"], query["time"] + self._history.skew_s
-            return bool(at) and self._expiry[at.split("@")[0]].allows(number_of(at), time)
-        if reason == "overtaken":
-            return len(self._versions_answered_during(query)) >= RUNS_BEFORE_OVERTAKEN
-        first, last = query["hours"] or (0, HOURS_KEPT)
-        needs = min(last - first + 1, HOURS_KEPT) * query["columns"] * COLUMN_BYTES
-        return bool(needs > self._history.run["tight"].get(query["host"], float("inf")) / 2)
+            expiry = self._expiry.get((at or "").split("@")[0])
+            return bool(expiry and expiry.allows(number_of(at), time))
+        return len(self._versions_answered_during(query)) >= RUNS_BEFORE_OVERTAKEN
 
     def _versions_answered_during(self, query: Record) -> set[str]:
         return {
@@ -115,23 +129,12 @@ class Causes:
 def check(history: History, verdict: Verdict) -> None:
     causes = Causes(history)
     for query in history["query"]:
-        reply, wait_s = query["reply"], query["time"] - query["sent"]
-        prompt = is_answer(query) and wait_s <= LONGEST_WAIT_S
-        cause = None if prompt else causes.of(query)
-        if cause:
-            verdict.tallies["causes of refusals and long waits"][cause] += 1
-        else:
-            rule = "progress: a query is answered, unless the records show why not"
-            verdict.require(rule, prompt, query, f"after {wait_s:.1f} s: {reply}")
-        if "refused" in reply or ("error" in reply and cause != "table not yet made"):
-            known = reply.get("reason") in KINDS.get(reply.get("refused"), ())
-            verdict.require(
-                "1: what is not answered is refused as missing or stale", known, query, reply
-            )
+        causes.judge(verdict, query)
     for crash in history["crash"]:
-        on_full_disk = history.faults(
-            crash["node"], crash["time"] - 1, crash["time"], {"full_disk"}
-        )
+        # An end is noticed only as the next fault begins, if the process was slow to go.
+        earlier = history.faults(crash["node"], 0, crash["time"])
+        last = max(earlier, key=lambda fault: fault["began"], default={})
+        on_full_disk = last.get("fault") == "full_disk" and "no space left" in crash["log"]
         etcd_gave_up = crash["node"] in history.nodes("catalog") and on_full_disk
         verdict.require(
             "progress: no node ends by itself", etcd_gave_up, crash, crash["log"][-500:]

@@ -1,5 +1,6 @@
 """Counts what the run did, which shows whether the faults hit and the rare paths ran."""
 
+import math
 from collections import defaultdict
 
 from torture.check.history import History, is_answer
@@ -19,6 +20,8 @@ def _tally_queries(history: History, verdict: Verdict) -> None:
         answers["that fetched"] += bool(reply["bytes_fetched"])
         answers["from peers"] += bool(reply["bytes_from_peers"])
         answers["with carry-over"] += bool(reply["bytes_carried"])
+        budget = history.run["tight"].get(query["host"], math.inf)
+        answers["larger than the budget"] += reply.get("bytes_needed", 0) > budget
         answers["run again"] += reply["attempts"] > 1
 
 
