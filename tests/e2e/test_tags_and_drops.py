@@ -3,6 +3,7 @@
 import contextlib
 import os
 import time
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -151,6 +152,16 @@ def test_a_dropped_table_can_be_brought_back_during_its_grace(shared_cluster, ap
     cluster.run("drop", "back", "--undo")
     assert heads(cluster)["back"] == token and values(cluster, "back") == [1]
     assert "no table" in refusal(cluster, "drop", "absent")
+
+
+def test_a_tag_or_a_time_on_a_dropped_table_says_that_it_is_dropped(shared_cluster, append):
+    append(shared_cluster, "gone", 1)
+    shared_cluster.run("tag", "before-the-drop", "gone")
+    now = datetime.now(UTC).isoformat()
+    shared_cluster.run("drop", "gone", "--force")
+    for at in ("before-the-drop", now):
+        done = shared_cluster.host.run("query", "FROM gone", f"--at={at}", check=False)
+        assert "'gone' has been dropped" in done.stderr
 
 
 def test_a_table_is_freed_after_its_grace_and_its_name_gives_a_new_one(cluster, append, tmp_path):

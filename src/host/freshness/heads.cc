@@ -30,6 +30,11 @@ Error Unconfirmed(std::string_view what, const Error& cause) {
               FormatDuration(kConfirmTimeout), cause.message);
 }
 
+Error Dropped(std::string_view table) {
+  return Fail(Code::kNotFound, net::reason::kTableDropped,
+              "the table '{}' has been dropped; ask its publisher", table);
+}
+
 Error OffTheFloor(std::string_view reason, const format::Token& floor, std::string_view finding) {
   return Fail(
       Code::kStale, reason,
@@ -166,10 +171,7 @@ Result<net::HeadsReply> Heads::AskHeads(const net::HeadsRequest& request, const 
 
 Status Heads::CheckHead(const net::HeadsReply::Found& found,
                         const std::optional<format::Token>& floor, const std::stop_token& stop) {
-  if (found.dropped) {
-    return Fail(Code::kNotFound, net::reason::kTableDropped,
-                "the table '{}' has been dropped; ask its publisher", found.table);
-  }
+  if (found.dropped) return Dropped(found.table);
   if (!floor) return found.version ? Status() : NoSuchTable(found.table, stop);
   if (found.version) return CheckAgainstFloor(found, *floor);
   return OffTheFloor("head_behind", *floor, "the origins no longer have that table");
@@ -194,6 +196,7 @@ Result<format::Token> Heads::AskTagOrTime(const format::VersionName& name,
                 "no origin said which version {} is ({}); try again when one can be reached", text,
                 reply.error().message);
   }
+  if (reply->tables.front().dropped) return Dropped(name.table);
   const std::optional<net::Version>& version = reply->tables.front().version;
   if (!version) {
     if (name.time_ms) return NoSuchTable(name.table, limit.stop);
