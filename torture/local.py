@@ -23,6 +23,7 @@ CALM_S = 10  # Clients go on for this long after the last fault, and must be ans
 ENOUGH_ANSWERS = 100_000
 ENOUGH_FAULTS = 1_000
 LONGEST_S = 900
+SCANNING_HOSTS = 2
 
 
 def _is_enough(callers: list[Caller], nemesis: Nemesis) -> bool:
@@ -39,7 +40,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         recorder.write("run", **description(options.seed, dict.fromkeys(rig.everyone, "here"), 0))
         users = Users(rig.records, options.seed, options.refill)
         clients = {name: users.client(rig.nodes[name], options.think) for name in rig.names["host"]}
-        for name in filter(is_tight, clients):
+        for name in list(filter(is_tight, clients))[:SCANNING_HOSTS]:
             clients[name].scan_past_the_budget()
         publishers = {
             name: users.publisher(rig.bundle(name), rig.prefix(name), folder / "sources")

@@ -102,6 +102,21 @@ class Story:
         reply = self.reply({table: token(n, table) for table, n in numbers.items()}, rows)
         self.ask(sent, reply | {"releases": dict.fromkeys(numbers, release)}, took, query)
 
+    def steward(self):
+        """Makes orders@1 at 10 s, which is tagged, and orders@2 at 20 s. Returns the final log."""
+        log = []
+        for number in (1, 2):
+            name = token(number, "orders")
+            self.add("edit", 10 * number, step="append", token=name, sums=[[number, 0]])
+            log.append({"token": name, "time_ms": 10_000 * number, "expired": False})
+        self.add("tag", 11, name="old", versions={"orders": token(1, "orders")})
+        return self.add("side_log", 900, table="orders", log=log)["log"]
+
+    def ask_aside(self, sent, number, **notes):
+        reply = {"versions": {"orders": token(number, "orders")}, "rows": [[number, 0]]}
+        query = {"host": "host-0", "table": "orders", "symbol": 0, "at": notes and "a name"}
+        return self.add("side_query", sent + 0.1, sent=sent, reply=reply, **query, **notes)
+
     def version(self, time, table, number, token, commit_id):
         entry = {"table": table, "number": number, "token": token, "operation": "append"}
         self.add("version", time, **entry, commit_id=commit_id)
@@ -168,6 +183,46 @@ def test_whole_commits_across_tables_pass(story):
     story.counts(31, 3, trades=3)
     story.counts(32, 4, quotes=2, trades=3)
     assert story.broken_rules() == []
+
+
+def test_tags_times_and_drops_pass(story):
+    story.steward()
+    story.ask_aside(25, 2)
+    story.ask_aside(25, 1, tag="old")
+    story.ask_aside(25, 1, moment_ms=19_999)
+    story.ask_aside(25, 2, moment_ms=20_000)
+    story.add("drop", 40, table="orders", began=30, applied=31, lifting=39)
+    story.ask_aside(35, 2)["reply"] = {"error": "not_found", "reason": "table_dropped"}
+    assert story.broken_rules() == []
+
+
+def a_tag_that_moved(story):
+    story.steward()
+    story.ask_aside(25, 2, tag="old")
+
+
+def a_tagged_version_that_expired(story):
+    story.steward()[0]["expired"] = True
+
+
+def a_commit_dated_before_a_time_that_was_answered(story):
+    story.steward()
+    story.ask_aside(19, 1, moment_ms=20_000)
+
+
+def a_deletion_that_left_rows(story):
+    story.steward()
+    story.ask_aside(25, 2)["reply"]["rows"] = [[1, 0]]
+
+
+def an_answer_from_a_dropped_table(story):
+    story.steward()
+    story.add("drop", 40, table="orders", began=30, applied=31, lifting=39)
+    story.ask_aside(35, 2)
+
+
+def a_query_refused_for_its_size(story):
+    story.refusal(25, "missing", "over_budget")
 
 
 def half_of_a_commit_in_one_answer(story):
@@ -352,6 +407,12 @@ def a_node_that_crashes(story):
         (an_answer_that_leaves_holes, "8: an answered query"),
         (held_chunks_that_are_gone_after_a_crash, "4, 8: what was answered"),
         (held_chunks_that_are_fetched_again, "8: held chunks are not fetched"),
+        (a_tag_that_moved, "versions: a tag names"),
+        (a_tagged_version_that_expired, "versions: a tagged version"),
+        (a_commit_dated_before_a_time_that_was_answered, "versions: a time names"),
+        (a_deletion_that_left_rows, "1: sorting, deleting"),
+        (an_answer_from_a_dropped_table, "versions: a dropped table"),
+        (a_query_refused_for_its_size, "progress: a query is answered"),
         (half_of_a_commit_in_one_answer, "9: an answer has all"),
         (the_other_half_from_before_the_commit, "9: having shown part"),
         (half_of_a_commit_in_the_logs, "9: a commit across tables"),

@@ -11,6 +11,7 @@ from torture.sources import TABLES
 
 GRACE_S = 3  # For which a fault may still cause refusals after it has ended.
 LONGEST_WAIT_S = 30
+LONGEST_SCAN_S = 120  # It fetches over 10 MB, some of it from origins that send 250 KB a second.
 STARVED_SHARE = 0.4  # Of a query's time.
 RUNS_BEFORE_OVERTAKEN = 5
 KINDS = {
@@ -37,7 +38,8 @@ class Causes:
 
     def judge(self, verdict: Verdict, query: Record) -> None:
         reply, wait_s = query["reply"], query["time"] - query["sent"]
-        prompt = is_answer(query) and wait_s <= LONGEST_WAIT_S
+        longest_s = LONGEST_SCAN_S if query.get("shape") == "scan" else LONGEST_WAIT_S
+        prompt = is_answer(query) and wait_s <= longest_s
         cause = None if prompt else self.of(query)
         if cause:
             verdict.tallies["causes of refusals and long waits"][cause] += 1
