@@ -24,8 +24,8 @@ The nightly re-sort is the worst of all for a host that follows the table: worse
 nothing over sorted hours even for one symbol, since a file gets about as many row groups whatever its size. Some of the
 gain of every sorted layout is encoding: the table shrinks by a quarter to a third.
 
-We expected sorted hours to be very bad for one minute of all symbols. They cost twice as much, because rare symbols'
-groups span the hour but a busy symbol's do not, and because the time-ordered files have only four groups an hour.
+We expected sorted hours to be very bad for one minute of all symbols, which needs nearly the whole hour. They cost only
+twice as much, but the time-ordered files have just four row groups an hour. Finer ones would widen that gap.
 
 For the symbol of rank 1,000, a new host fetches 70 times less from hours of a million rows (1.06 MB against 74.3), and 34
 times less from hours of 200,000. There footers are already two thirds of the bytes, which is why the default number of
