@@ -1,4 +1,7 @@
-"""What the tests of `lacuna sync` share: an S3 server, the formats' own writers, and a spy."""
+"""What the tests of `lacuna sync` share: an S3 server, the formats' own writers, and a spy.
+
+They import it before they name it as a plugin, hence PYTEST_DONT_REWRITE.
+"""
 
 import contextlib
 import http.client
@@ -17,17 +20,20 @@ from sql_support import ask
 from harness.lake_writer import LakeWriter, python_of
 from harness.minio import BUCKET, MINIO, Minio
 
+both = pytest.mark.parametrize("lake", ["s3", "disk"], indirect=True)
+on_disk = pytest.mark.parametrize("lake", ["disk"], indirect=True)
+
 
 def require(program):
     if not program.exists():
         pytest.skip(f"{program} is absent; `make lakes` installs it")
 
 
-@contextlib.contextmanager
-def running_minio(directory):
+@pytest.fixture(scope="session")
+def minio(tmp_path_factory):
     require(MINIO)
-    with Minio(directory) as minio:
-        yield minio
+    with Minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
 
 
 def parquet(columns=None, **named):
@@ -124,9 +130,10 @@ class Lake:
         return listing(self.cluster, "log", self.name)[0]["remarks"]["source"]
 
 
-def lake_of(request, cluster, minio, tmp_path):
-    """For a fixture whose parameter, if it has one, is "s3" or "disk"."""
-    name = "".join(filter(str.isalnum, request.node.name.lower()))[:120]
-    on_disk = getattr(request, "param", "s3") == "disk"
+@pytest.fixture
+def lake(request, shared_cluster, minio, tmp_path):
+    """In S3, unless the test is marked `both` or `on_disk`."""
+    name = "".join(filter(str.isalnum, (request.path.stem + request.node.name).lower()))[:120]
+    is_local = getattr(request, "param", "s3") == "disk"
     with contextlib.closing(Spy(minio.address)) as spy:
-        yield Lake(cluster, minio, spy, name, tmp_path if on_disk else None)
+        yield Lake(shared_cluster, minio, spy, name, tmp_path if is_local else None)

@@ -11,27 +11,14 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from lakes import lake_of, running_minio, running_writer
+from lakes import both, on_disk, running_writer
 from publishing import columns, values
 
 import lacuna
 from harness.postgres import postgres_for
 from harness.program import ROOT
 
-
-@pytest.fixture(scope="module")
-def minio(tmp_path_factory):
-    with running_minio(tmp_path_factory.mktemp("minio")) as server:
-        yield server
-
-
-@pytest.fixture
-def lake(request, shared_cluster, minio, tmp_path):
-    yield from lake_of(request, shared_cluster, minio, tmp_path)
-
-
-both = pytest.mark.parametrize("lake", ["s3", "disk"], indirect=True)
-on_disk = pytest.mark.parametrize("lake", ["disk"], indirect=True)
+pytest_plugins = ["lakes"]
 
 PRELUDE = """
 from deltalake import DeltaTable, QueryBuilder, write_deltalake

@@ -9,24 +9,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 from follow_support import rest
-from lakes import lake_of, parquet, running_minio
+from lakes import both, on_disk, parquet
 from publishing import columns, heads, names, values
 
 from harness.program import command_line, wait_until
 
-
-@pytest.fixture(scope="module")
-def minio(tmp_path_factory):
-    with running_minio(tmp_path_factory.mktemp("minio")) as server:
-        yield server
-
-
-@pytest.fixture
-def lake(request, shared_cluster, minio, tmp_path):
-    yield from lake_of(request, shared_cluster, minio, tmp_path)
-
-
-both = pytest.mark.parametrize("lake", ["s3", "disk"], indirect=True)
+pytest_plugins = ["lakes"]
 
 
 def put(lake, name, data=None, **columns):
@@ -139,7 +127,7 @@ def test_a_listing_of_several_pages(lake):
     assert xs(lake) == [-1] * 3 + [i for i in range(1050) if i != int(Path(gone).stem)]
 
 
-@pytest.mark.parametrize("lake", ["disk"], indirect=True)
+@on_disk
 def test_sync_takes_over_from_publish(lake, tmp_path):
     put(lake, "a.parquet", x=[1], old=[1])
     assert lake.cluster.publish(lake.name, lake.url) == lake.sync()

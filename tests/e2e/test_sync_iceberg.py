@@ -6,23 +6,10 @@ import shutil
 from pathlib import Path
 
 import pytest
-from lakes import lake_of, running_minio, running_writer
+from lakes import both, on_disk, running_writer
 from publishing import values
 
-
-@pytest.fixture(scope="module")
-def minio(tmp_path_factory):
-    with running_minio(tmp_path_factory.mktemp("minio")) as server:
-        yield server
-
-
-@pytest.fixture
-def lake(request, shared_cluster, minio, tmp_path):
-    yield from lake_of(request, shared_cluster, minio, tmp_path)
-
-
-both = pytest.mark.parametrize("lake", ["s3", "disk"], indirect=True)
-on_disk = pytest.mark.parametrize("lake", ["disk"], indirect=True)
+pytest_plugins = ["lakes"]
 
 PRELUDE = """
 import uuid
