@@ -27,6 +27,17 @@ in any second. It was built on the old code, so it ran only for real. The plan w
 Short waits cure the everyday case too, but relief then leases the same pieces again and again: the rival's origins sent 3.0 and 9.6
 copies in the two herds, and it moved 11 to 20% more bytes than were needed. The plan is kept. The rival was not run on the other workloads.
 
+The final code was timed only on a machine with a load of 70 to 90, in turn with the releases: 8 hosts, 1 Gbit/s and 356 MB, three rounds.
+
+| | p99 of each round |
+|---|---|
+| Final code | 1.26, **1.91**, 1.28 |
+| `9f30f78` | 1.28, 1.31, 1.38 |
+| `db32b6b`, which has no peers | 3.20, 2.93, 2.90 |
+
+The 1.91 was not explained, and may be the machine or a fault. On the same machine the top-N query after evictions, which took 23 to 43 s, took 0.12 to 0.47 s
+in four runs of six hosts, and 0.13 to 0.26 s with peers off.
+
 ## What was built, and where it leaves the plan
 
 The plan had each origin choose the least-sent pieces as it sends. That needs every host to ask every owner, with lists that are stale
