@@ -50,3 +50,8 @@ thread's sort 134 MB and more, so limits under 320 MB now only shrink the caches
 
 The query that is refused is the one that asks for memory at the cap, which need not be the one that holds the most.
 Queries are spared for their first 30 ms, unless they ask for a large block.
+
+## Since then
+
+The engine has moved to [worker processes](workers.md), which the daemon kills at the limit. The hooks in DuckDB's allocator
+remain, to make it spill in time. `operator new` is no longer replaced.

@@ -85,6 +85,10 @@ class Inventor:
             opener, middle, closer = self.draw.choice(NESTS)
             depth = self.draw.choice([50, 900, 5000, 100_000])
             return f"SELECT {opener * depth}{middle}{closer * depth}"
+        if self.draw.random() < 0.15:  # Parsers of text recurse, too.
+            name = self.draw.choice([n for n, kinds in self.functions if kinds == ["JSON"]])
+            size = self.draw.choice([1000, 10**5, 10**6])
+            return f"SELECT {name}((repeat('[', {size}) || repeat(']', {size}))::JSON)"
         shape = self.draw.choice(SHAPES).format(self.call(2), self.call(1))
         return shape if " t" in shape else f"SELECT * FROM ({shape}), (FROM t LIMIT 1)"
 
