@@ -87,6 +87,10 @@ def test_json_is_exact(host, token):
     assert host.rows("SELECT 'NaN'::DOUBLE") == [["NaN"]]
 
 
+def test_csv_tells_null_from_empty_text(host):
+    assert output(host, "SELECT NULL::VARCHAR AS a, '' AS b", "csv").stdout == b'a,b\n,""\n'
+
+
 def test_csv_is_exact_and_puts_its_versions_on_standard_error(host, token):
     done = output(host, "FROM v", "csv", "--time-zone=Asia/Kolkata")
     assert done.stderr.decode() == token + "\n"
