@@ -1,4 +1,4 @@
-"""Runs a cluster under faults and checks its promises. See docs/promises.md."""
+"""Runs a cluster under faults and checks its promises. See docs/history-checker.md."""
 
 import argparse
 import shutil

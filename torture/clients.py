@@ -125,7 +125,7 @@ class Client:
         }
 
     def scan_past_the_budget(self) -> None:
-        self._rounds[self._scan] = 0.3
+        self._rounds[self._scan] = 1.5
 
     def _scan(self, table: str) -> None:
         self.caller.ask(queries.scan(table), self._sightings[table][0][0])

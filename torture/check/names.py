@@ -33,7 +33,9 @@ class SideTable:
     def explains(self, query: Record) -> bool:
         """Whether the table's own state is a cause for not answering."""
         reason, named = query["reply"].get("reason"), self.named_by(query)
-        if reason == "table_dropped":
+        # A query that had its version before the drop is refused as one on an expired version is.
+        late = reason == "version_expired" and "was dropped" in query["reply"]["message"]
+        if reason == "table_dropped" or late:
             return any(
                 d["began"] <= query["time"] and query["sent"] <= d["time"] for d in self.drops
             )
