@@ -1,6 +1,6 @@
 # The history checker
 
-The tests of each part were written with that part's code in view, and stage one fault at a time. The checker was written from the design's promises, docs/ and `--help`, and `src/` was first opened after it had landed. [docs/promises.md](../docs/promises.md) describes it and has the current counts. The runs below shared a 32-core machine with other work, at load averages of 50 to 500.
+The tests of each part were written with that part's code in view, and stage one fault at a time. The checker was written from the design's promises, docs/ and `--help`, and `src/` was first opened after it had landed. [docs/history-checker.md](../docs/history-checker.md) describes it. The runs below shared a 32-core machine with other work, at load averages of 50 to 500.
 
 ## Decisions
 
@@ -84,6 +84,14 @@ The checker could share a mistake with the product, as both use DuckDB. So the r
 The run on 30 machines found nothing. Few of its power cuts met a counted fill, 4 of them, because faults from outside can't be aimed; the read-back after each cut is the stronger evidence there. `--refill` was added for that: on one machine, at 20 Mbit/s, four hosts that used it were inside a counted fill for 60 to 82% of the time, and one that did not for 8%. The last minutes on the 30 machines ran with an origin and a catalog member on new machines, and the final read of every version with two of the old origins and one of the old members off.
 
 A later run on 27 machines used `--refill`, and power cuts alone. They met 120 counted fills, and it found nothing either. The report's own tally of faults during a fill says only 18, probably because it needs a record of the query, and a cut kills the client too.
+
+These were the runs behind the release `9f30f78`. The first checked 208,455 answers and the second 63,609, and neither broke a rule.
+
+| Run | Faults |
+|---|---|
+| One machine of 32 cores: `make torture ARGS="--seed 29 --seconds 528"`, at commit `6c65cd7` | 1,739, of all the kinds there were: 962 during a fill, and 359 during a commit. Hosts read back 1,054,874 held chunks. |
+| 27 machines of one core, with `--seed 61 --seconds 400 --refill`, at commit `55a4ed6`: 36 hosts on 18 of them with links of 10 Mbit/s, 5 origins, 3 catalog members, and one for the publishers | 219 power cuts that dropped unsynced writes: all 18 host machines at once 11 times, an origin 15 times, a catalog member twice and the publishers' machine 4 times. No partitions, slow disks or replaced machines. Hosts read back 634,739 held chunks. |
+| 30 machines, on an earlier build: 118,475 answers, and no rule broken | 141 power cuts, including two of all machines at once; 3 partitions; an origin and a catalog member replaced by empty machines; slow disks on eight machines and slow links on 14 |
 
 ## Deliberate breaks
 
