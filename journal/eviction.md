@@ -52,8 +52,14 @@ The table above is the same to within 0.1 of a point with the cap, since its que
 Freeing 1 GB took 0.35 to 1.0 s inside the fill that needed the room. A fixed reserve, such as a tenth of the budget, is either
 too small for a herd or wasted on a host that has none. So the reserve is the size of the largest recent fill. Two traps shaped the
 rest. A working set between the budget less the reserve and the whole budget would be evicted in the background and fetched again for
-ever, so the background takes only what has had a single use, at least two reserves ago. And a host that has never been full
+ever, so the background takes only what is spare (below). And a host that has never been full
 should lose nothing, so its first eviction is still made inside a fill.
+
+My first rule for "spare" was one use, at least two reserves ago. The benchmark showed that it freed nothing when a fill was a quarter of the
+budget: room took 75 to 91 ms for 400 MB, as before. Worse, a host that reads the last day every hour has no chunk with one use but the
+newest, which it is about to read. So it could never have fetched ahead either. Heat mixes how often with how lately, so each chunk now also
+has a time of last use, in memory, and the limit on heat is whatever the last query that evicted had to take. Room then took under 5 ms. A
+herd on full mirrors has not been timed.
 
 Not built: punching holes while the fill's bytes arrive, with each write waiting for as much to be freed. It needs no reserve, but
 it leaves the survey and the plan in the fill, and those took 370 to 720 ms with two million chunks.
@@ -79,3 +85,16 @@ with no room is therefore not stored, which is the same as being evicted at once
 
 Still refused: a fill that finds only spill in its way for 5 s, when no running query has a fill. Spill is reserved for the host as a
 whole, so the mirror can't tell whether it is the waiting query's own.
+
+## The first query after a compaction
+
+It copied, checked and synced all its chunks before it answered. Now it reads them where they are, and one thread moves them afterwards. For
+264 MB on loopback, three runs each in turn on a heavily loaded machine:
+
+| | Cold, ms | Warm | First after `compact` |
+|---|---|---|---|
+| 9f30f78 | 376, 341, 415 | 106, 113, 134 | 514, 524, 466 |
+| Now | 378, 463, 294 | 133, 132, 92 | 193, 218, 210 |
+
+That is still 1.5 to 2.3 times a warm query, so "about as fast" is missed. About 50 ms is the merged file's footer, which a host that follows
+has already. At first the *second* query waited 50 ms too, to sync the half-made copies, which it took for its own.

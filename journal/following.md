@@ -87,3 +87,20 @@ fill's claims. So a host that crashes, or never hears the end, has nothing to re
 A query shares the time column with nearly any fetch ahead. If that promoted the whole fetch, a host that asked for other columns would
 wait for both. A query takes over just its own pieces instead. Before the exchange gave way to queries at all, such hosts took 2.14
 floors, against 1.28 with following off.
+
+## Against the targets
+
+The figures are in [the manual](../docs/following.md#figures). Each is one run, where three were wanted, and only the first workload was run at
+both the standard and the real size.
+
+| Target | Result |
+|---|---|
+| With `--spread`, p99 at most 0.4 floors, and three times better than a cold system | 0.23 and 0.31; 3.9 times better than libtorrent at the real size |
+| Over a minute, the median within 1.2 times a warm query | 1.15 |
+| Other columns, at most 1.1 times the wait with following off | 0.97 |
+| The morning's first query within 1.2 times a warm one | 1.19 at the median, and 1.37 for the slowest |
+| The commit is not delayed | Missed, below |
+
+Taking two uploads at a time costs the publisher something. With 10 hosts on capped links a publish took 16.9 s against 16.0, and the last answer
+came after 17.1 s against 18.7. On loopback, where processors and not links are the limit, 700 MB took 2.7 to 3.6 s against 1.7 to 2.2, and
+there the last answer must come later too. The window should widen for as long as that raises the total rate. I found this last and have not built it.
