@@ -1,7 +1,6 @@
 """Checks a host's answer against DuckDB's."""
 
 import re
-from collections import Counter
 
 import duckdb
 import pyarrow as pa
@@ -36,8 +35,10 @@ def check(sql: str, got: pa.Table, expected: pa.Table, rival: duckdb.DuckDBPyCon
     parts = LIMITED.fullmatch(sql)
     assert parts and len(rows) == len(expected), f"wrong answer to {sql}"
     window, offset = f"OVER (ORDER BY {parts['order'] or 'NULL'})", int(parts["offset"] or 0)
-    allowed = rival.execute(
+    allowed = (
         f"{parts['body']} QUALIFY rank() {window} <= {offset + int(parts['limit'])}"
         f" AND count(*) {window} > {offset}"
     )
-    assert not Counter(rows) - Counter(_rows(allowed.fetch_arrow_table())), f"wrong answer to {sql}"
+    rival.register("answer", got)
+    strays = rival.execute(f"FROM answer EXCEPT ALL ({allowed})").fetchall()
+    assert not strays, f"wrong answer to {sql}"

@@ -58,6 +58,7 @@ def test_the_querys_zone_applies_inside_subqueries_and_windows(ids, column):
         f"{column}::TIME_NS = '10:00'",
     ]:
         assert ids(where, **NEW_YORK) == [3], where
+    assert ids("zoned_ns::TIMESTAMP_S = '2026-01-05 10:00:00'", **NEW_YORK) == [3]
     assert ids("zoned_ns = ANY(?)", params=[["2026-01-05 10:00:00"]], **NEW_YORK) == [3]
 
 

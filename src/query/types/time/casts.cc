@@ -138,9 +138,8 @@ BoundCastInfo BindNanos(BindCastInput& input, const LogicalType& source,
   const LogicalType from = MicroType(source);
   const LogicalType to = MicroType(target);
   if (IsNanos(source) && IsNanos(target) && from == to) return duck::DefaultCasts::ReinterpretCast;
-  const bool to_wall_clock =
-      from.id() == LogicalTypeId::TIMESTAMP_TZ &&
-      (to.id() == LogicalTypeId::TIMESTAMP || to.id() == LogicalTypeId::DATE);
+  const bool to_wall_clock = from.id() == LogicalTypeId::TIMESTAMP_TZ &&
+      (to.id() == LogicalTypeId::DATE || NanoType(to) == &LocalNanosType());
   return {
       CastThroughMicros,
       duck::make_uniq<Staged>(
