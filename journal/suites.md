@@ -14,6 +14,20 @@ All figures below are at scale 1 with 4 threads a side, on a 32-core machine tha
 20 to 135. A single query's ratio moved by a third from run to run, so we steered by profiles, and by processor time where we
 say so.
 
+## Outcome
+
+| Suite | At 9f30f78, load 20 to 30 | Queries over 1.3 | After, load 50 to 80 | Queries over 1.3 |
+|---|---|---|---|---|
+| TPC-H | 1.20 | 5 | 0.85 | None |
+| TPC-DS | 1.28, on the first 89 | 43 | 0.86 | q27, 1.57 |
+| ClickBench | Not run | | 0.85 | q16, 1.42; q38, 1.56 in a second run |
+| Ticks | 0.87 | 3 | 0.35 | None |
+| The known worst shapes | 1.51 | 7 | 0.92 | None |
+
+The means meet their targets. That no query is above 1.3 is not shown. Those three were 1.02, 1.10 and 0.96 in an earlier run,
+in which others were over, so we take them for noise, but we have no run on a quiet machine to prove it. TPC-DS q41 and q66 did
+take 1.8 and 1.3 times DuckDB's processor time. q41 has the same plan and rows on both sides, and we did not trace either.
+
 ## What each profile showed, and what we tried
 
 | Gap, as our time over DuckDB's | Cause | Attempt | After |

@@ -9,6 +9,7 @@
 
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "query/types/bound_values.h"
+#include "query/types/integer_types.h"
 
 namespace lacuna::query {
 namespace {
@@ -23,26 +24,6 @@ constexpr uint64_t kBitsPerKey = 32;
 constexpr uint64_t kCachedBits = uint64_t{1} << 23;
 constexpr uint64_t kHashedBitsMin = uint64_t{1} << 16;
 constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-
-template <typename Use>
-auto WithType(PhysicalType type, const Use& use) {
-  switch (type) {
-    case PhysicalType::INT8:
-      return use(int8_t{});
-    case PhysicalType::INT16:
-      return use(int16_t{});
-    case PhysicalType::INT32:
-      return use(int32_t{});
-    case PhysicalType::UINT8:
-      return use(uint8_t{});
-    case PhysicalType::UINT16:
-      return use(uint16_t{});
-    case PhysicalType::UINT32:
-      return use(uint32_t{});
-    default:
-      return use(int64_t{});
-  }
-}
 
 struct Keys : duck::FunctionData {
   explicit Keys(std::shared_ptr<const KeySet> keys) : set(std::move(keys)) {}
@@ -69,7 +50,7 @@ bool KeySet::Takes(const duck::LogicalType& type) {
 
 void KeySet::Widen(const duck::UnifiedVectorFormat& values, PhysicalType type, size_t count,
                    int64_t* out) {
-  WithType(type, [&]<typename T>(T) {
+  WithIntegerType(type, [&]<typename T>(T) {
     const auto* data = reinterpret_cast<const T*>(values.data);
     // NOLINTNEXTLINE(bugprone-signed-char-misuse): a TINYINT is a number
     for (size_t row = 0; row < count; ++row) out[row] = data[values.sel->get_index(row)];
@@ -130,7 +111,7 @@ size_t KeySet::Select(duck::Vector& values, size_t size, const duck::SelectionVe
   duck::UnifiedVectorFormat column;
   values.ToUnifiedFormat(size, column);
   // Nulls are not looked at: one that passes is one more row for the join to drop.
-  return WithType(values.GetType().InternalType(), [&]<typename T>(T) {
+  return WithIntegerType(values.GetType().InternalType(), [&]<typename T>(T) {
     const auto* data = reinterpret_cast<const T*>(column.data);
     const uint64_t* bits = bits_.data();
     const uint64_t multiplier = hash_shift_ == 0 ? 1 : kGoldenRatio;
@@ -141,8 +122,7 @@ size_t KeySet::Select(duck::Vector& values, size_t size, const duck::SelectionVe
     size_t found = 0;
     for (size_t i = 0; i < count; ++i) {
       const size_t row = rows.get_index(i);
-      const uint64_t offset =
-          static_cast<uint64_t>(int64_t{data[column.sel->get_index(row)]}) - least;
+      const uint64_t offset = static_cast<uint64_t>(data[column.sel->get_index(row)]) - least;
       const uint64_t inside = offset <= span ? 1 : 0;
       const uint64_t bit = ((offset & -inside) * multiplier) >> shift;
       out[found] = static_cast<duck::sel_t>(row);

@@ -5,8 +5,8 @@
 #include <limits>
 #include <utility>
 
-#include "base/result.h"
 #include "query/types/file_types.h"
+#include "query/types/integer_types.h"
 
 namespace lacuna::query {
 namespace {
@@ -14,31 +14,6 @@ namespace {
 using duck::LogicalTypeId;
 using duck::PhysicalType;
 using format::Int128;
-
-// Calls `use` with a zero of the C++ type that holds an integer of at most 64 bits.
-template <typename Use>
-auto WithIntegerType(PhysicalType type, const Use& use) {
-  switch (type) {
-    case PhysicalType::INT8:
-      return use(int8_t{});
-    case PhysicalType::INT16:
-      return use(int16_t{});
-    case PhysicalType::INT32:
-      return use(int32_t{});
-    case PhysicalType::INT64:
-      return use(int64_t{});
-    case PhysicalType::BOOL:
-    case PhysicalType::UINT8:
-      return use(uint8_t{});
-    case PhysicalType::UINT16:
-      return use(uint16_t{});
-    case PhysicalType::UINT32:
-      return use(uint32_t{});
-    default:
-      LACUNA_CHECK(type == PhysicalType::UINT64);
-      return use(uint64_t{});
-  }
-}
 
 template <typename T>
 const T& At(const duck::UnifiedVectorFormat& data, size_t index) {

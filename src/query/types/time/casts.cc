@@ -139,7 +139,7 @@ BoundCastInfo BindNanos(BindCastInput& input, const LogicalType& source,
   const LogicalType to = MicroType(target);
   if (IsNanos(source) && IsNanos(target) && from == to) return duck::DefaultCasts::ReinterpretCast;
   const bool to_wall_clock = from.id() == LogicalTypeId::TIMESTAMP_TZ &&
-      (to.id() == LogicalTypeId::DATE || NanoType(to) == &LocalNanosType());
+                             (to.id() == LogicalTypeId::DATE || NanoType(to) == &LocalNanosType());
   return {
       CastThroughMicros,
       duck::make_uniq<Staged>(
