@@ -48,6 +48,7 @@ struct HeadsReply {
     bool dropped = false;
     // Versions up to this one belonged to a dropped table whose grace is over.
     uint64_t freed_through = 0;
+    uint64_t undos = 0;  // How many drops under this name were taken back.
     // Only for the latest: of each other table that the caller may read, the newest version that
     // was committed together with one of this table's.
     std::vector<Version> partners;
@@ -104,6 +105,7 @@ struct DropRequest {
   uint64_t grace_s = 0;
   bool force = false;  // Even if it has versions that are tagged or kept.
   bool undo = false;   // Take back the last drop, if its grace has not ended.
+  uint64_t undos = 0;  // From HeadsReply, so that a late request reverses nothing that followed it.
 };
 
 struct DropReply {

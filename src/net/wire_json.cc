@@ -126,7 +126,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest::Wanted, table, flo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest, tables, all, time_ms, tag)
 LACUNA_INSTANTIATE(HeadsRequest);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeadsReply::Found, table, version, descends, dropped,
-                                   freed_through, partners)
+                                   freed_through, undos, partners)
 LACUNA_MESSAGE(HeadsReply, tables, membership);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JointCommitRequest::Part, token, stage)
 LACUNA_MESSAGE(JointCommitRequest, parts, commit_id);
@@ -135,7 +135,7 @@ LACUNA_MESSAGE(Tag, name, versions, time_ms, publisher);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagRequest::Wanted, table, number)
 LACUNA_MESSAGE(TagRequest, name, tables, id);
 LACUNA_MESSAGE(TagList, tags);
-LACUNA_MESSAGE(DropRequest, number, grace_s, force, undo);
+LACUNA_MESSAGE(DropRequest, number, grace_s, force, undo, undos);
 LACUNA_MESSAGE(DropReply, last, ends_ms, followed);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreRequest::Table, head, expired_below, spared, kept,
                                    dropped_through)

@@ -274,6 +274,10 @@ Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRe
     std::vector<origin::Drop>& drops = retention.drops;
     if (request.number == 0 || request.number > head) return CheckExists(history, request.number);
     const bool is_dropped = request.number <= retention.dropped_through();
+    if (request.undos != retention.undos && (is_dropped || !request.undo)) {
+      return Fail(Code::kConflict, "drop_undone",
+                  "a drop of {} was undone after this command began, so it changed nothing", table);
+    }
     const auto drop = std::ranges::find_if(
         drops, [&](const origin::Drop& each) { return each.through >= request.number; });
     if (request.number <= retention.freed_through) {
@@ -287,6 +291,7 @@ Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRe
       last = is_dropped ? drop->through : request.number;
       // A later drop would hide it still.
       drops.erase(drop, drops.end());
+      if (is_dropped) ++retention.undos;
     } else {
       const uint64_t grace_s = std::min<uint64_t>(request.grace_s, kGraceMax.count());
       reply.ends_ms = now_ms + static_cast<int64_t>(grace_s * 1000);

@@ -1,6 +1,7 @@
 """Tags, times and drops, as the origins keep them."""
 
 import contextlib
+import itertools
 import os
 import time
 from datetime import UTC, datetime
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from publishing import columns, heads, listing, refusal, values, write
-from step_relay import StepRelay
+from step_relay import StepRelay, held_at_step
 from tier_support import SANITIZED, replace_catalog, start_all, wait_for_head
 
 from harness.commits import Committer
@@ -152,6 +153,25 @@ def test_a_dropped_table_can_be_brought_back_during_its_grace(shared_cluster, ap
     cluster.run("drop", "back", "--undo")
     assert heads(cluster)["back"] == token and values(cluster, "back") == [1]
     assert "no table" in refusal(cluster, "drop", "absent")
+
+
+@pytest.mark.parametrize("late", ["drop", "undo"])
+def test_a_request_that_arrives_late_does_not_reverse_what_came_after_it(cluster, append, late):
+    """As when the origin that had it was paused, and the command was killed and run again."""
+    flags, opposite = (["--undo"], []) if late == "undo" else ([], ["--undo"])
+    for step in itertools.count():
+        table = f"t{step}"
+        append(cluster, table, 1)
+        if late == "undo":
+            cluster.run("drop", table)
+        with held_at_step(cluster, step, "drop", table, *flags) as process:
+            if not process.held:
+                break
+            process.kill()
+            cluster.run("drop", table, *flags, check=False)
+            cluster.run("drop", table, *opposite)
+        assert (table in heads(cluster)) == (late == "drop"), step
+    assert step > 2
 
 
 def test_a_tag_or_a_time_on_a_dropped_table_says_that_it_is_dropped(shared_cluster, append):

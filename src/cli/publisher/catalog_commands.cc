@@ -139,11 +139,14 @@ Status RunDrop(Session& session, const DropArguments& arguments) {
   const auto newest = table.tier().History(table.name(), {.limit = 1}, {After(kHeadPatience)});
   if (!newest)
     return newest.error().code == Code::kNotFound ? table.Resolve("").status() : newest.status();
+  LACUNA_ASSIGN(const net::HeadsReply heads,
+                table.tier().Heads({.tables = {{table.name()}}}, {After(kHeadPatience)}));
   net::DropRequest request{.number = newest->front().token.number,
                            .grace_s = static_cast<uint64_t>(
                                std::chrono::ceil<std::chrono::seconds>(arguments.grace).count()),
                            .force = arguments.force,
-                           .undo = arguments.undo};
+                           .undo = arguments.undo,
+                           .undos = heads.tables.front().undos};
   if (arguments.undo) {
     LACUNA_ASSIGN(request.number, LastDropped(table, request.number));
   }

@@ -120,6 +120,7 @@ inline void to_json(nlohmann::json& out, const Retention& retention) {
          {"kept", retention.kept}};
   if (!retention.drops.empty()) out["drops"] = retention.drops;
   if (retention.freed_through > 0) out["freed_through"] = retention.freed_through;
+  if (retention.undos > 0) out["undos"] = retention.undos;
   if (retention.seen_through == 0) return;
   out["seen_through"] = retention.seen_through;
   out["unseen"] = retention.unseen;
@@ -132,6 +133,7 @@ inline void from_json(const nlohmann::json& in, Retention& retention) {
   in.at("kept").get_to(retention.kept);
   retention.drops = in.value("drops", std::vector<Drop>());
   retention.freed_through = in.value("freed_through", uint64_t{0});
+  retention.undos = in.value("undos", uint64_t{0});
   retention.seen_through = in.value("seen_through", uint64_t{0});
   if (retention.seen_through > 0) in.at("unseen").get_to(retention.unseen);
 }

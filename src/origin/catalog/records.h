@@ -58,6 +58,7 @@ struct Retention {
   std::set<uint64_t> unseen;
   std::vector<Drop> drops;     // Oldest first.
   uint64_t freed_through = 0;  // The `through` of the last drop whose grace has ended.
+  uint64_t undos = 0;          // Drops that were taken back.
 
   // Whether its blobs may be freed.
   bool Expired(uint64_t number) const { return number < expired_below && !spared.contains(number); }

@@ -106,7 +106,8 @@ class HeadsReader {
     Found found{.table = history.table(),
                 .descends = true,
                 .dropped = state.dropped(),
-                .freed_through = state.retention.freed_through};
+                .freed_through = state.retention.freed_through,
+                .undos = state.retention.undos};
     if (state.head == 0 || state.dropped()) return found;
     uint64_t number = state.head;
     if (request_.tag) {
