@@ -56,6 +56,10 @@ Result<Difference> Difference::Load(publish::Table& table, const format::Tree& t
     difference.files_[record.name] = {record.id, holder->name, holder->id,
                                       note == by_name.end() ? "" : note->second->absorber_name};
   }
+  LACUNA_ASSIGN(const bool synced, publish::IsSynced(table, tree));
+  if (synced) return difference;
+  LACUNA_ASSIGN(const std::vector<format::FileEntry> files, format::ListFiles(tree, table));
+  for (const format::FileEntry& file : files) difference.rows_[file.name] = file.rows;
   return difference;
 }
 
@@ -94,13 +98,19 @@ std::vector<publish::InputFile> Difference::Compare(std::vector<publish::InputFi
 }
 
 bool Difference::Complete(publish::Change& change, bool keep_equal) {
+  std::unordered_map<std::string, uint64_t> source_rows;
   for (const publish::StagedFile& file : change.files) {
     const std::string& name = file.entry.name;
     const Digest& id = file.published_id();
     change.index_notes[std::string(publish::kSyncNotePrefix) + name] = NoteOn(file.stamp, id);
     if (const auto known = files_.find(name); known != files_.end() && keep_equal) {
       known->second.stays = known->second.id == id;
+      source_rows[known->second.holder] += file.entry.rows;
     }
+  }
+  for (auto& [name, file] : files_) {
+    const auto rows = rows_.find(file.holder);
+    if (rows != rows_.end() && rows->second != source_rows[file.holder]) file.stays = false;
   }
   const std::map<std::string, Digest> leaving = Leaving();
   const auto is_kept = [&](const File& file) { return !leaving.contains(file.holder); };

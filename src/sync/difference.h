@@ -15,7 +15,7 @@ namespace lacuna::sync {
 // machine can go on where another left off, and a rollback takes the notes back with the files.
 class Difference {
  public:
-  // Reads the tree's name index, and none of its pages of files.
+  // Reads the tree's name index, and its pages of files only before the first sync.
   static Result<Difference> Load(publish::Table& table, const format::Tree& tree);
 
   // Names that cut the table's own into runs that each fit one page of an S3 listing.
@@ -42,6 +42,9 @@ class Difference {
   std::map<std::string, Digest> Leaving() const;
 
   std::unordered_map<std::string, File> files_;
+  // By holder, in a table that no sync has filled. --delete-where leaves a file its name and id, so
+  // only these tell that it is no longer equal to the source's.
+  std::unordered_map<std::string, uint64_t> rows_;
 };
 
 }  // namespace lacuna::sync
