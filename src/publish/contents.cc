@@ -6,6 +6,7 @@
 #include "format/token.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
+#include "publish/change.h"
 #include "publish/columns/partition.h"
 
 namespace lacuna::publish {
@@ -13,6 +14,8 @@ namespace {
 
 // Present once every file of the tree has its note.
 const char* const kIndexedKey = "indexed";
+// A note can't be taken out, so this stands for the list of a file that is back as itself.
+const char* const kNoSuccessors = "-";
 
 std::string CopiesKey(const Digest& id) { return "c" + std::string(id.view()); }
 
@@ -87,9 +90,10 @@ Status Contents::Load(std::span<const Digest> ids) {
     wanted.push_back(id);
     keys.push_back(CopiesKey(id));
   }
-  LACUNA_ASSIGN(const std::vector<std::string> values, format::FindNotes(tree_, pages_, keys));
+  LACUNA_ASSIGN(std::vector<std::string> values, format::FindNotes(tree_, pages_, keys));
   std::vector<std::string> names;
   for (size_t i = 0; i < values.size(); ++i) {
+    if (const auto fresh = notes_.find(keys[i]); fresh != notes_.end()) values[i] = fresh->second;
     ByteReader in(values[i]);
     while (!in.rest().empty()) {
       Copy& copy = copies_[wanted[i]].emplace_back();
@@ -106,7 +110,7 @@ Status Contents::Load(std::span<const Digest> ids) {
 Result<std::vector<Published>> Contents::SuccessorsOf(const Published& file) {
   std::vector<Published> files;
   LACUNA_ASSIGN(const std::string list_key, Note(SuccessorsKey(file)));
-  if (list_key.empty()) return files;
+  if (list_key.empty() || list_key == kNoSuccessors) return files;
   LACUNA_ASSIGN(const std::string list, Note(list_key));
   ByteReader in(list);
   while (!in.rest().empty()) files.push_back({std::string(in.String()), in.Hash()});
@@ -117,28 +121,38 @@ Result<std::vector<Published>> Contents::SuccessorsOf(const Published& file) {
 // Rows pass from a file to the one that a compaction merged it into, and to those that replaced it.
 Result<std::optional<Twin>> Contents::Follow(const Published& start, const Published* ignored) {
   std::set<Published> seen;
+  std::optional<Twin> twin;
+  bool some_leave = false;
   std::vector<std::pair<Published, std::string>> ahead = {{start, ""}};
   while (!ahead.empty()) {
     const auto [file, successor] = std::move(ahead.back());
     ahead.pop_back();
     if (!seen.insert(file).second) continue;
-    if (arriving_.contains(file)) return Twin{start.name, successor, true};
+    const bool arriving = arriving_.contains(file);
     LACUNA_ASSIGN(const auto records,
                   search_.Find<format::Page::Name>(tree_.names, {&file.name, 1}));
     const format::Page::Name* record = records.front();
-    if (record != nullptr && record->id == file.id && !leaving_.contains(file.name) &&
-        (ignored == nullptr || file != *ignored)) {
-      if (record->absorber_name.empty()) return Twin{start.name, successor};
-      ahead.emplace_back(Published{record->absorber_name, record->absorber_id}, successor);
+    const bool listed =
+        record != nullptr && record->id == file.id && (ignored == nullptr || file != *ignored);
+    const bool stays = listed && !leaving_.contains(file.name);
+    if (arriving || (stays && record->absorber_name.empty())) {
+      if (successor.empty() || leaving_.empty()) return Twin{start.name, successor, arriving};
+      if (!twin) twin = Twin{start.name, successor, arriving};
+      continue;
     }
+    some_leave = some_leave || (listed && !stays);
+    if (stays) ahead.emplace_back(Published{record->absorber_name, record->absorber_id}, successor);
     LACUNA_ASSIGN(const std::vector<Published> outputs, SuccessorsOf(file));
     for (const Published& output : outputs) ahead.emplace_back(output, output.name);
   }
-  return std::nullopt;
+  if (twin) twin->in_doubt = some_leave;
+  return twin;
 }
 
 Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& place) {
-  for (Copy& copy : copies_.at(file.id)) {
+  std::vector<Copy>& copies = copies_.at(file.id);
+  std::ranges::stable_partition(copies, [&](const Copy& copy) { return copy.name == file.name; });
+  for (Copy& copy : copies) {
     if (!copy.place.Overlaps(place)) continue;
     LACUNA_ASSIGN(std::optional<Twin> twin, Follow({copy.name, file.id}, nullptr));
     if (!twin) continue;
@@ -170,19 +184,30 @@ Result<std::optional<Twin>> Contents::FindOther(const Published& file) {
 }
 
 Status Contents::Add(const Published& file, Place place, Intent intent) {
-  // The name's record is about to go, and may be the only link to where another file's rows went.
   LACUNA_ASSIGN(const auto records, search_.Find<format::Page::Name>(tree_.names, {&file.name, 1}));
   if (const format::Page::Name* old = records.front();
       old != nullptr && !old->absorber_name.empty() && !leaving_.contains(file.name)) {
-    const Published input{old->name, old->id};
-    const Published output{old->absorber_name, old->absorber_id};
-    Replace({&input, 1}, {&output, 1});
+    LACUNA_TRY(KeepLink(*old));
   }
   std::vector<Copy>& copies = copies_.at(file.id);
   std::erase_if(copies, [&](const Copy& copy) { return copy.name == file.name; });
   copies.push_back({file.name, std::move(place), intent});
   changed_.insert(file.id);
   arriving_.insert(file);
+  return {};
+}
+
+Status Contents::Reclaim(const Published& file, const Place& place) {
+  for (const Copy& copy : copies_.at(file.id)) {
+    const Published earlier{copy.name, file.id};
+    LACUNA_ASSIGN(const std::string successors, Note(SuccessorsKey(earlier)));
+    if (successors.empty() || !copy.place.Overlaps(place)) continue;
+    if (earlier == file) {
+      notes_[SuccessorsKey(file)] = kNoSuccessors;
+    } else {
+      Replace({&earlier, 1}, {&file, 1});
+    }
+  }
   return {};
 }
 
@@ -193,16 +218,55 @@ void Contents::Recall(const Published& file, Place place) {
   changed_.insert(file.id);
 }
 
+std::string Contents::NoteList(std::span<const Published> files) {
+  ByteWriter list;
+  for (const Published& file : files) {
+    list.String(file.name);
+    list.Hash(file.id);
+  }
+  std::string key = "l" + std::string(Sha256(list.view()).view());
+  notes_[key] = list.Take();
+  return key;
+}
+
 void Contents::Replace(std::span<const Published> inputs, std::span<const Published> outputs) {
   if (inputs.empty() || outputs.empty()) return;
-  ByteWriter list;
-  for (const Published& output : outputs) {
-    list.String(output.name);
-    list.Hash(output.id);
+  const std::string all = NoteList(outputs);
+  std::unordered_map<Digest, std::vector<Published>> by_id;
+  for (const Published& output : outputs) by_id[output.id].push_back(output);
+  for (const Published& input : inputs) {
+    const auto unchanged = by_id.find(input.id);
+    notes_[SuccessorsKey(input)] = unchanged == by_id.end() ? all : NoteList(unchanged->second);
   }
-  const std::string list_key = "l" + std::string(Sha256(list.view()).view());
-  notes_[list_key] = list.Take();
-  for (const Published& input : inputs) notes_[SuccessorsKey(input)] = list_key;
+}
+
+Result<std::vector<Published>> Contents::Inherit(const format::Tree& old) {
+  LACUNA_ASSIGN(const Contents before, Open(old, pages_));
+  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(old, pages_, ""));
+  std::vector<Published> files;
+  notes_.merge(before.Notes());
+  for (const format::Page::Name& record : records) {
+    if (!format::IsNoteName(record.name)) continue;
+    const std::string key = record.name.substr(format::NoteName("").size());
+    if (!key.starts_with(kSyncNotePrefix)) notes_.try_emplace(key, record.absorber_name);
+  }
+  for (const format::Page::Name& record : records) {
+    if (record.absorber_name.empty()) {
+      files.push_back({record.name, record.id});
+    } else if (!format::IsNoteName(record.name)) {
+      LACUNA_TRY(KeepLink(record));
+    }
+  }
+  return files;
+}
+
+// For a merged file's record that is about to go: it may be the only link to where the rows went.
+Status Contents::KeepLink(const format::Page::Name& record) {
+  const Published input{record.name, record.id};
+  LACUNA_ASSIGN(std::vector<Published> outputs, SuccessorsOf(input));
+  outputs.push_back({record.absorber_name, record.absorber_id});
+  notes_[SuccessorsKey(input)] = NoteList(outputs);
+  return {};
 }
 
 std::map<std::string, std::string> Contents::Notes() const {

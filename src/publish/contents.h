@@ -49,6 +49,8 @@ struct Twin {
   // If a commit with --based-on replaced that file: one of the files that took its rows.
   std::string successor;
   bool arriving = false;  // it was given to Add()
+  // Another of the files that took its rows is leaving, so some or all of the rows may be too.
+  bool in_doubt = false;
 };
 
 // Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
@@ -69,10 +71,15 @@ class Contents {
   enum class Intent : uint8_t { kOnce, kDuplicate };
   // A file of the version being drafted.
   Status Add(const Published& file, Place place, Intent intent);
+  // The rows of these bytes are in this file again, whatever once replaced them.
+  Status Reclaim(const Published& file, const Place& place);
   // A file that some earlier version had.
   void Recall(const Published& file, Place place);
   // The rows of `inputs` live on for as long as any of `outputs` does.
   void Replace(std::span<const Published> inputs, std::span<const Published> outputs);
+  // For a tree that is to take the place of `old` and of all its files, but keep their rows. Call
+  // it before Load(). Gives the files to Replace().
+  Result<std::vector<Published>> Inherit(const format::Tree& old);
 
   std::map<std::string, std::string> Notes() const;
 
@@ -87,6 +94,9 @@ class Contents {
       : tree_(tree), pages_(pages), search_(pages), leaving_(std::move(leaving)) {}
 
   Status IndexAll();
+  // Gives the key of the list.
+  std::string NoteList(std::span<const Published> files);
+  Status KeepLink(const format::Page::Name& record);
   Result<std::string> Note(const std::string& key);
   Result<std::vector<Published>> SuccessorsOf(const Published& file);
   Result<std::optional<Twin>> Follow(const Published& start, const Published* ignored);

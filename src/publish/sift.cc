@@ -34,6 +34,13 @@ Error NameInUse(const StagedFile& file, const NamedFile& named) {
               file.entry.name, named.absorbed ? ", merged into " + named.entry.name : "");
 }
 
+Error RowsInDoubt(const Twin& twin) {
+  return Fail(Code::kConflict, "rows_in_doubt",
+              "it has the same bytes as '{}'{}, so nothing tells whether it doubles rows or takes "
+              "the place of what this command removes; leave it out, or add --allow-duplicates",
+              twin.name, twin.successor.empty() ? "" : ", which a re-sort replaced");
+}
+
 // Of equal files, the one to take comes first: that with most values from its folders, and then
 // one that is not reached through a link such as `latest`.
 std::vector<size_t> ByPreference(std::span<const StagedFile> files) {
@@ -54,8 +61,10 @@ std::vector<size_t> ByPreference(std::span<const StagedFile> files) {
 
 class Sifter {
  public:
-  Sifter(const Change& change, const std::set<std::string>& leaving, Contents& contents)
-      : change_(change), leaving_(leaving), contents_(contents) {}
+  // `replaced` has the files whose rows the change's files take over, if it is a re-sort.
+  Sifter(const Change& change, const std::set<std::string>& leaving,
+         std::vector<Published> replaced, Contents& contents)
+      : change_(change), leaving_(leaving), replaced_(std::move(replaced)), contents_(contents) {}
 
   // `named` is what the file's name stands for, once the removals are applied.
   Status Sift(const StagedFile& file, const NamedFile* named) {
@@ -71,37 +80,48 @@ class Sifter {
       arrivals_.refused.emplace_back(&file, NameInUse(file, *named));
       return {};
     }
-    // Leaving out a correction would leave only its removal.
-    const bool correction = leaving_.contains(file.entry.name) && !(twin && twin->arriving);
-    if (twin && !change_.allow_duplicates && !correction) return LeaveOut(file, *twin);
     const bool asked = twin && change_.allow_duplicates;
+    if (twin && !asked && !TakesPlace(file, *twin)) {
+      const bool in_doubt = twin->in_doubt || (!replaced_.empty() && !twin->arriving);
+      if (!in_doubt) return LeaveOut(file, *twin);
+      arrivals_.refused.emplace_back(&file, RowsInDoubt(*twin));
+      return {};
+    }
     arrivals_.files.push_back(&file);
-    return contents_.Add(PublishedAs(file), place,
-                         asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce);
+    LACUNA_TRY(contents_.Add(PublishedAs(file), place,
+                             asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce));
+    return twin && replaced_.empty() ? Status() : contents_.Reclaim(PublishedAs(file), place);
   }
 
-  Arrivals Finish(std::span<const Removal> removals) && {
+  Arrivals Finish() && {
     std::ranges::sort(arrivals_.files);
     if (doubles_ > kDoublesNamedMax) {
       arrivals_.notes.push_back(
           std::format("leaving out {} more such files", doubles_ - kDoublesNamedMax));
     }
     if (doubles_ > 0) arrivals_.notes.emplace_back("--allow-duplicates would add those rows again");
-    if (change_.based_on) {
-      std::vector<Published> inputs;
-      for (const Removal& removal : removals) {
-        if (removal.id) inputs.push_back({removal.name, *removal.id});
-      }
-      std::vector<Published> outputs;
-      outputs.reserve(arrivals_.files.size());
-      for (const StagedFile* file : arrivals_.files) outputs.push_back(PublishedAs(*file));
-      contents_.Replace(inputs, outputs);
-    }
+    std::vector<Published> outputs;
+    outputs.reserve(arrivals_.files.size());
+    for (const StagedFile* file : arrivals_.files) outputs.push_back(PublishedAs(*file));
+    contents_.Replace(replaced_, outputs);
     arrivals_.index_notes = contents_.Notes();
     return std::move(arrivals_);
   }
 
  private:
+  // Leaving out a correction, or what a re-sort wrote, would leave only its removals.
+  bool TakesPlace(const StagedFile& file, const Twin& twin) const {
+    const bool given_twice = twin.arriving && twin.successor.empty();
+    if (!given_twice && leaving_.contains(file.entry.name)) return true;
+    if (replaced_.empty()) return false;
+    if (!given_twice) return twin.in_doubt || twin.arriving;
+    return std::ranges::none_of(arrivals_.files, [&](const StagedFile* other) {
+      std::error_code ignored;
+      return other->entry.name == twin.name &&
+             std::filesystem::equivalent(other->source, file.source, ignored);
+    });
+  }
+
   Status LeaveOut(const StagedFile& file, const Twin& twin) {
     if (++doubles_ > kDoublesNamedMax) return {};
     arrivals_.notes.push_back(std::format(
@@ -112,6 +132,7 @@ class Sifter {
 
   const Change& change_;
   const std::set<std::string>& leaving_;
+  const std::vector<Published> replaced_;
   Contents& contents_;
   Arrivals arrivals_;
   size_t doubles_ = 0;
@@ -142,14 +163,21 @@ Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change&
   if (ids.empty()) return arrivals;
 
   LACUNA_ASSIGN(Contents contents, Contents::Open(tree, table, leaving));
+  std::vector<Published> replaced;
+  if (change.based_on && change.replace_all && tree.summary.files == 0) {
+    LACUNA_ASSIGN(replaced, contents.Inherit(change.based_on->tree));
+  }
+  for (const Removal& removal : removals) {
+    if (change.based_on && removal.id) replaced.push_back({removal.name, *removal.id});
+  }
   LACUNA_TRY(contents.Load(ids));
-  Sifter sifter(change, leaving, contents);
+  Sifter sifter(change, leaving, std::move(replaced), contents);
   for (const size_t i : ByPreference(change.files)) {
     const std::optional<NamedFile>& named = found[i];
     if (arrivals.present.contains(names[i])) continue;
     LACUNA_TRY(sifter.Sift(change.files[i], named ? &*named : nullptr));
   }
-  Arrivals sifted = std::move(sifter).Finish(removals);
+  Arrivals sifted = std::move(sifter).Finish();
   sifted.present = std::move(arrivals.present);
   return sifted;
 }

@@ -183,3 +183,64 @@ def test_staged_lists_that_overlap(cluster, table, tmp_path):
     cluster.run("publish", table, tmp_path / "lake", "--stage", tmp_path / "all")
     cluster.publish(table, "--staged", tmp_path / "one", "--staged", tmp_path / "all")
     assert values(cluster, table) == [1]
+
+
+def resort_into(cluster, table, folder, outputs, *flags):
+    files = [write(folder / f"out/{name}.parquet", x=x) for name, x in outputs.items()]
+    basis = listing(cluster, "log", table)[0]["token"]
+    cluster.publish(table, *files, *flags, "--based-on", basis)
+
+
+@pytest.mark.parametrize("names_of", ["ab", "st"])
+def test_resorts_there_and_back_lose_nothing(cluster, table, tmp_path, names_of):
+    hours = {"a": [2, 1], "b": [4, 3]}
+    ordered = dict(zip(names_of, map(sorted, hours.values()), strict=True))
+    files = [write(tmp_path / f"{name}.parquet", x=x) for name, x in hours.items()]
+    cluster.publish(table, *files)
+    for outputs in (ordered, hours, ordered, hours):
+        removals = [f"--remove={name}" for name in names(cluster, table)]
+        resort_into(cluster, table, tmp_path, outputs, *removals)
+        assert values(cluster, table) == [1, 2, 3, 4]
+    cluster.publish(table, "--remove=a.parquet")
+    cluster.publish(table, *files)
+    assert values(cluster, table) == [1, 2, 3, 4]
+
+
+def test_one_output_of_a_resort_is_sorted_back(cluster, table, tmp_path):
+    first = write(tmp_path / "a.parquet", x=[2, 1])
+    cluster.publish(table, first, write(tmp_path / "b.parquet", x=[4, 3]))
+    outputs = {"s": [1, 2], "t": [3, 4]}
+    resort_into(cluster, table, tmp_path, outputs, "--remove=a.parquet", "--remove=b.parquet")
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, first, "--remove=s.parquet")
+    resort_into(cluster, table, tmp_path, {"a": [2, 1]}, "--remove=s.parquet")
+    assert values(cluster, table) == [1, 2, 3, 4]
+
+
+def test_a_resort_keeps_equal_outputs_but_not_a_link_to_one(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "a.parquet", x=[1, 1]))
+    (tmp_path / "latest.parquet").symlink_to("out/t.parquet")
+    flags = tmp_path / "latest.parquet", "--remove=a.parquet"
+    resort_into(cluster, table, tmp_path, {"s": [1], "t": [1]}, *flags)
+    assert values(cluster, table) == [1, 1]
+
+
+def test_an_hourly_job_replayed_after_a_resort_of_the_whole_table(cluster, table, tmp_path):
+    hours = [write(tmp_path / f"{x}.parquet", x=[x + 10, x]) for x in (1, 2)]
+    cluster.publish(table, *hours)
+    cluster.run("compact", table)
+    for rows in ([1, 2, 11, 12], [12, 11, 2, 1]):
+        resort_into(cluster, table, tmp_path, {"all": rows}, "--replace-all")
+        cluster.publish(table, *hours)
+        assert values(cluster, table) == [1, 2, 11, 12]
+
+
+@pytest.mark.parametrize("merged", [False, True])
+def test_a_first_sync_brings_back_deleted_rows(cluster, table, tmp_path, merged):
+    for x in (1, 2):
+        write(tmp_path / f"{x}.parquet", x=[x, x + 10])
+    cluster.publish(table, tmp_path)
+    if merged:
+        cluster.run("compact", table)
+    cluster.publish(table, "--delete-where", "x = 11")
+    cluster.run("sync", table, tmp_path)
+    assert values(cluster, table) == [1, 2, 11, 12]
