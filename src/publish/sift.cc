@@ -117,7 +117,7 @@ class Sifter {
     if (!given_twice) return twin.in_doubt || twin.arriving;
     return std::ranges::none_of(arrivals_.files, [&](const StagedFile* other) {
       std::error_code ignored;
-      return other->entry.name == twin.name &&
+      return other->published_id() == file.published_id() &&
              std::filesystem::equivalent(other->source, file.source, ignored);
     });
   }
