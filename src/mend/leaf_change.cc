@@ -114,6 +114,8 @@ class Judge {
            (int96 && version->starts_with("3.0."));
   }
 
+  bool HasHivesLegacyCalendar() const { return input_.Find("writer.date.proleptic") == "false"; }
+
   // Before 1900 the old and new libraries also disagree on the offsets of zones.
   int64_t FromLegacyInstant(int64_t value, int64_t per_day, bool in_utc) const {
     constexpr int64_t kFirstDayOf1900 = -25'567;
@@ -142,8 +144,13 @@ class Judge {
   }
 
   std::optional<LeafChange> OfInt96() const {
-    const auto read = [*this, legacy = HasLegacyCalendar(), utc = WrittenInUtc()](auto bytes) {
+    const auto read = [*this, legacy = HasLegacyCalendar(), hive = HasHivesLegacyCalendar(),
+                       utc = WrittenInUtc()](auto bytes) {
       Int96 value = ReadInt96(bytes);
+      if (hive && FloorDivide(value.micros, kDayMicros) < kFirstGregorianDay) {
+        Refuse("times before 1582-10-15 in Hive's legacy calendar",
+               "write it again as text, or with null for those times");
+      }
       if (legacy) value.micros = FromLegacyInstant(value.micros, kDayMicros, utc);
       return value;
     };
@@ -193,10 +200,13 @@ class Judge {
   }
 
   std::optional<LeafChange> OfDate() const {
-    if (!HasLegacyCalendar() || !ChangesAnyValue<int32_t>(FromLegacyCalendar)) return std::nullopt;
+    const bool hive = HasHivesLegacyCalendar();
+    if ((!hive && !HasLegacyCalendar()) || !ChangesAnyValue<int32_t>(FromLegacyCalendar))
+      return std::nullopt;
     return LeafChange{
-        "dates in Spark's legacy calendar, now in the Gregorian one", LogicalType::Date(),
-        Physical::INT32, -1, [](std::string_view bytes) {
+        hive ? "dates in Hive's legacy calendar, now in the Gregorian one"
+             : "dates in Spark's legacy calendar, now in the Gregorian one",
+        LogicalType::Date(), Physical::INT32, -1, [](std::string_view bytes) {
           return BytesOf(static_cast<int32_t>(FromLegacyCalendar(Load<int32_t>(bytes))));
         }};
   }

@@ -157,6 +157,12 @@ REFUSED = {
     "Q-MAR": lambda path: pd.DataFrame(
         {"bad": pd.period_range("2026-01", periods=1, freq="Q-MAR")}
     ).to_parquet(path),
+    "Hive's legacy calendar": lambda path: write_bare(
+        path,
+        {"bad": pa.array([dt.datetime(1500, 1, 1)], pa.timestamp("us"))},
+        {"writer.date.proleptic": "false"},
+        use_deprecated_int96_timestamps=True,
+    ),
     "legacy calendar": lambda path: write_bare(
         path,
         {"bad": pa.array([dt.datetime(1850, 1, 1)], pa.timestamp("us", "UTC"))},
@@ -203,6 +209,14 @@ def test_sparks_legacy_calendar(cluster, table, path, keys, rebased):
         days = [(dt.date.fromisoformat(date) - dt.date(1970, 1, 1)).days for date in dates]
     found = cluster.host.rows(f"SELECT d - DATE '1970-01-01', epoch_ms(ts) FROM {table}")
     assert found == [[day, (day * 24 + 12) * 3600 * 1000] for day in days]
+
+
+@pytest.mark.parametrize(("proleptic", "first"), [("false", "0001-01-01"), ("true", "0000-12-30")])
+def test_hives_legacy_calendar(cluster, table, path, proleptic, first):
+    dates = pa.array([-719164, 0], pa.date32())
+    write_bare(path, {"d": dates}, {"writer.date.proleptic": proleptic})
+    cluster.publish(table, path)
+    assert cluster.host.rows(f"SELECT d FROM {table}") == [[first], ["1970-01-01"]]
 
 
 def test_int96_of_far_years(cluster, table, parquet_testing):
