@@ -14,6 +14,8 @@ namespace {
 
 // Present once every file of the tree has its note.
 const char* const kIndexedKey = "indexed";
+// Its value if the tree then had files, which an earlier release must have added.
+const char* const kIndexedLate = "late";
 // A note can't be taken out, so this stands for the list of a file that is back as itself.
 const char* const kNoSuccessors = "-";
 
@@ -72,7 +74,7 @@ Result<Contents> Contents::Open(const format::Tree& tree, format::PageSource& pa
 Status Contents::IndexAll() {
   LACUNA_ASSIGN(const auto all, ListPublished(tree_, pages_));
   for (const auto& [name, named] : all) Recall({name, named.id}, Place::Of(named.entry.partition));
-  notes_[kIndexedKey] = "1";
+  notes_[kIndexedKey] = all.empty() ? "1" : kIndexedLate;
   return {};
 }
 
@@ -244,7 +246,7 @@ Result<std::vector<Published>> Contents::Inherit(const format::Tree& old) {
   LACUNA_ASSIGN(const Contents before, Open(old, pages_));
   LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(old, pages_, ""));
   std::vector<Published> files;
-  notes_.merge(before.Notes());
+  notes_ = before.Notes();
   for (const format::Page::Name& record : records) {
     if (!format::IsNoteName(record.name)) continue;
     const std::string key = record.name.substr(format::NoteName("").size());
@@ -292,6 +294,12 @@ Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages
   const std::string key = kIndexedKey;
   LACUNA_ASSIGN(const auto values, format::FindNotes(tree, pages, {&key, 1}));
   return !values.front().empty();
+}
+
+Result<bool> PredatesContentNotes(const format::Tree& tree, format::PageSource& pages) {
+  const std::string key = kIndexedKey;
+  LACUNA_ASSIGN(const auto values, format::FindNotes(tree, pages, {&key, 1}));
+  return values.front().empty() ? tree.summary.files > 0 : values.front() == kIndexedLate;
 }
 
 Result<std::vector<std::pair<std::string, format::NamedFile>>> ListPublished(

@@ -114,6 +114,9 @@ class Contents {
 // False for a tree to which only earlier releases have added files.
 Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages);
 
+// Whether the tree may have files that an earlier release added.
+Result<bool> PredatesContentNotes(const format::Tree& tree, format::PageSource& pages);
+
 // Every name whose rows the version has, merged or not, in order of name.
 Result<std::vector<std::pair<std::string, format::NamedFile>>> ListPublished(
     const format::Tree& tree, format::PageSource& pages);

@@ -12,6 +12,7 @@
 #include "format/tree/tree.h"
 #include "net/placement.h"
 #include "publish/change.h"
+#include "publish/contents.h"
 #include "publish/input/stage.h"
 #include "publish/input/table_formats.h"
 #include "publish/merge/merge_files.h"
@@ -163,6 +164,12 @@ class Publication {
     options.root = &renamed;
     options.order = order_;
     options.spreader = spreader_ ? &*spreader_ : nullptr;
+    // Other commands take the place of rows, or ask for them twice.
+    if (!change_.replace_all && !change_.allow_duplicates && !change_.based_on &&
+        change_.delete_where.empty() && !inputs_.empty()) {
+      LACUNA_ASSIGN(const bool old, PredatesContentNotes(start_.tree, table_));
+      if (old) options.has_unmended = std::bind_front(&Publication::HasRowsOf, this);
+    }
     LACUNA_ASSIGN(auto files, StageFiles(table_, inputs_, options, workspace_, problems));
     for (StagedFile& file : files) {
       const std::string source = file.source;
@@ -283,6 +290,20 @@ class Publication {
     return {};
   }
 
+  Result<bool> HasRowsOf(const StagedFile& file) {
+    if (file.entry.rows == 0 || removed_.contains(file.entry.name)) return false;
+    const std::scoped_lock lock(contents_mutex_);
+    if (!contents_) {
+      LACUNA_ASSIGN(Contents contents, Contents::Open(start_.tree, table_, removed_));
+      contents_.emplace(std::move(contents));
+    }
+    LACUNA_TRY(contents_->Load({&file.entry.id, 1}));
+    LACUNA_ASSIGN(const std::optional<Twin> twin,
+                  contents_->Find({file.entry.name, file.entry.id},
+                                  Place::Of(file.entry.partition, file.source)));
+    return twin.has_value();
+  }
+
   Status FindInputs() {
     LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base));
     for (const std::string& note : NotesOn(found)) workspace_.note(note);
@@ -397,6 +418,8 @@ class Publication {
   std::optional<net::Version> required_head_;
   std::set<std::string> removed_;
   std::unordered_map<std::string, Digest> included_;
+  std::mutex contents_mutex_;
+  std::optional<Contents> contents_;  // of start_, once it is needed
   bool writing_ = false;
   std::unordered_map<Digest, format::FooterPtr> splits_;  // by what was planned
   RowRemover remover_{table_, workspace_};

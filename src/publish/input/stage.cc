@@ -134,6 +134,10 @@ class Stager {
     const format::ByteSource original = Counted(*fetched->file, input.stamp.size);
     const Result<mend::Mended> mended = Mend(input, original, fetched->edits);
     if (!accepted(mended.status()) || mended->is_blank) return {};
+    if (mended->file && !mended->notes.empty() && options_.has_unmended) {
+      LACUNA_ASSIGN(result, FindUnmended(input, original));
+      if (result) return {};
+    }
     LACUNA_ASSIGN(const format::ByteSource data,
                   mended->file ? format::ByteSource::Of(*mended->file) : original);
     StagedFile staged;
@@ -189,6 +193,22 @@ class Stager {
         staged.entry.id != named->front()->id) {
       return false;
     }
+    NoteUnmended(input);
+    return true;
+  }
+
+  // The same, if the table has its rows under any name.
+  Result<std::optional<StagedFile>> FindUnmended(const InputFile& input,
+                                                 const format::ByteSource& original) {
+    StagedFile staged;
+    if (!SealAndDescribe(input, original, {}, staged).ok()) return std::nullopt;
+    LACUNA_ASSIGN(const bool held, options_.has_unmended(staged));
+    if (!held) return std::nullopt;
+    NoteUnmended(input);
+    return staged;
+  }
+
+  void NoteUnmended(const InputFile& input) {
     const std::scoped_lock lock(notes_mutex_);
     --rewritten_;
     if (noted_.insert("unmended").second) {
@@ -197,7 +217,6 @@ class Stager {
                       "`lacuna check` lists such files",
                       input.path.string()));
     }
-    return true;
   }
 
   // Has no file if there is nothing to do. Otherwise `staged` comes to describe the sorted one.

@@ -23,6 +23,9 @@ struct StageOptions {
   SortOrder order;  // for the files that are uploaded
   // Says whether to upload a sealed file, or refuses it. Called from several threads.
   std::function<Result<bool>(const StagedFile&)> should_upload;
+  // Set if the table may have files that an earlier release did not write again. Says whether it
+  // has the rows of one, under any name. Called from several threads.
+  std::function<Result<bool>(const StagedFile&)> has_unmended;
   // Look at every file, rather than stop at the first bad one.
   bool keep_going = false;
   ResumeLog* log = nullptr;
