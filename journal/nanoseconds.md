@@ -95,7 +95,8 @@ We left one rounding: text that is compared with a `DATE` is still cut to its da
 date partition and a timestamp, and an exact comparison would silently lose the first day.
 
 With a zone, DuckDB's `date_trunc('hour', ...)` gives the later of an hour that comes twice, so the first 01:30 truncates to
-a time after it. Ours does the same, so that both precisions agree. `time_bucket` keeps the two hours apart.
+a time after it, and an hourly bar holds two hours. At first ours did the same, so that both precisions agreed. Both now keep
+the instant's own offset, as PostgreSQL does.
 
 Output used the machine's zone files and SQL used DuckDB's copy, which can differ for any zone whose rules have changed.
 Both now read a table of offsets made from DuckDB's.

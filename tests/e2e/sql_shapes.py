@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import re
 import uuid
 
 import pyarrow as pa
@@ -242,8 +243,14 @@ class Shapes(Queries):
         return self.rng.choice(makers)(table)
 
 
-def with_one_sign(sql):
-    """Plain DuckDB miscompares an interval whose fields differ in sign, so it gets an equal one."""
+def for_plain_duckdb(sql):
+    """The same query, in words that plain DuckDB gets right.
+
+    It miscompares an interval whose fields differ in sign, and merges an hour that comes twice.
+    """
+    hour = r"(date_trunc('minute', \1) - to_minutes(minute(\1)))"
+    sql = re.sub(r"date_trunc\('hour', (\w+)\)", hour, sql)
+    sql = re.sub(r"date_diff\('hour', (\w+),", f"date_sub('hour', {hour},", sql)
     for mixed, equal in [
         ("1 day -1 hour", "23 hours"),
         ("1 month -29 days", "1 day"),

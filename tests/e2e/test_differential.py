@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 from sql_generator import ZONES, Queries, write_table
 from sql_plans import Plans, small_rows
-from sql_shapes import Shapes, with_one_sign, write_odd_table
+from sql_shapes import Shapes, for_plain_duckdb, write_odd_table
 from sql_support import QueryFailed, ask, plain_duckdb, publish_rows, rows_of
 
 from harness.host_client import HostConnection
@@ -79,7 +79,9 @@ def compare(host, oracle, queries, table, zone, count):
     for _ in range(count):
         try:
             sql = queries.query(table)
-            plain = oracle.execute(with_one_sign(queries.plainly.get(sql, sql))).fetch_arrow_table()
+            plain = oracle.execute(
+                for_plain_duckdb(queries.plainly.get(sql, sql))
+            ).fetch_arrow_table()
         except (duckdb.DataError, duckdb.BinderException, duckdb.InvalidInputException):
             continue  # An overflow, say, which a host may rightly never meet.
         except duckdb.NotImplementedException:
@@ -194,7 +196,7 @@ def test_no_row_is_lost_where_a_function_steps_backwards(
         values = oracle.execute(f"SELECT DISTINCT ({expression})::VARCHAR FROM {table}").fetchall()
         for (value,), operator in itertools.product(values, ["=", "<", ">="]):
             sql = f"SELECT count(*) FROM {table} WHERE ({expression}) {operator} '{value}'"
-            expected = rows_of(oracle.execute(sql).fetch_arrow_table())
+            expected = rows_of(oracle.execute(for_plain_duckdb(sql)).fetch_arrow_table())
             answer = answer_of(shared_cluster.host, sql, zone)
             assert answer == expected, sql
 

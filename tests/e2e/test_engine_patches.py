@@ -43,7 +43,7 @@ CASES = {
     "cast-map-keys": [("SELECT MAP {'1': 1, '01': 2}::MAP(INT, INT)", Refused("unique"))],
     "cast-text-to-date": [
         (
-            "SELECT TRY_CAST(v AS DATE) FROM unnest(['2020-01-01 to 2020-02-01', '2020-01-01 ', '2020-01-01T10:00:00Z', '2020-01-01 10:00', '2020-01-01 10:00:00 Asia/Tokyo']) t(v)",
+            "SELECT TRY_CAST(v AS DATE) FROM unnest(['2020-01-01 to 2020-02-01', '2020-01-01 ', '2020-01-01T10:00:00Z', '2020-01-01 10:00', '2020-01-01 10:00:00 Europe/Paris']) t(v)",
             [None, *["2020-01-01"] * 4],
         ),
     ],
@@ -84,6 +84,10 @@ CASES = {
     ],
     "recursive-union": [("WITH RECURSIVE r AS (SELECT 1 UNION SELECT 1) FROM r", ["1"])],
     "regexp-replacement": [(r"SELECT regexp_replace('ab', '(b)', '\3')", Refused("replacement"))],
+    "repeated-hour": [
+        (f"SELECT count(DISTINCT date_trunc('hour', to_timestamp(1793509200 + range * 900)::{kind})) FROM range(8)", ["2"])
+        for kind in ("TIMESTAMPTZ", "TIMESTAMPTZ_NS")
+    ],
     "round-integers": [
         ("SELECT round(v, -1) FROM unnest([-15, -14, 14, 15]) t(v)", ["-20", "-10", "10", "20"]),
         ("SELECT round(9223372036854775807, -1)", Refused("Overflow")),
@@ -166,7 +170,10 @@ def test_the_patch_gives_the_right_answer(shared_cluster, patch):
             with pytest.raises(QueryFailed, match=f'"message".*{right}'):
                 ask(shared_cluster.host, as_text)
         else:
-            assert ask(shared_cluster.host, as_text)[0].to_pylist() == right, sql
+            assert (
+                ask(shared_cluster.host, as_text, time_zone="America/New_York")[0].to_pylist()
+                == right
+            ), sql
 
 
 def test_every_patch_has_a_test():

@@ -6,7 +6,7 @@ import operator
 
 import pyarrow as pa
 import pytest
-from sql_shapes import with_one_sign
+from sql_shapes import for_plain_duckdb
 from sql_support import QueryFailed, ask, plain_duckdb, publish_rows, rows_of
 
 NAN, INF = float("nan"), float("inf")
@@ -69,7 +69,7 @@ def test_distances_and_abs_at_their_limits(shared_cluster, tmp_path):
     ]
     for where in wheres:
         sql = f"SELECT id FROM limits WHERE CASE WHEN id IN (4, 5) THEN false ELSE {where} END"
-        expected = rows_of(oracle.execute(with_one_sign(sql)).fetch_arrow_table())
+        expected = rows_of(oracle.execute(for_plain_duckdb(sql)).fetch_arrow_table())
         sql = f"SELECT id FROM limits WHERE (id < 4 OR id > 5) AND {where}"
         assert rows_of(ask(shared_cluster.host, sql)) == expected, sql
     with pytest.raises(QueryFailed, match="infinite"):

@@ -179,20 +179,12 @@ std::optional<int64_t> ClockUnit(const std::string& part) {
 void TruncateInstant(DataChunk& in, ExpressionState& state, Vector& out) {
   const int64_t unit =
       ClockUnit(duck::StringUtil::Lower(in.data[0].GetValue(0).ToString())).value() / kSecondNanos;
-  const Zone& zone = ZoneOf(state.GetContext());
-  WallClock clock(zone);
-  int64_t last_local = -kInfiniteTime;
-  int64_t micros = 0;
+  WallClock clock(ZoneOf(state.GetContext()));
   duck::UnaryExecutor::Execute<int64_t, int64_t>(in.data[1], out, in.size(), [&](int64_t nanos) {
     if (IsInfinite(nanos)) return nanos;
     const int64_t seconds = FloorDivide(nanos, kSecondNanos);
-    const int64_t offset = clock.OffsetAt(seconds);
-    const int64_t local = seconds + offset - FloorMod(seconds + offset, unit);
-    if (unit < kHourNanos / kSecondNanos) return (local - offset) * duck::Interval::MICROS_PER_SEC;
-    // As in DuckDB, an hour that comes twice is the later one.
-    if (std::exchange(last_local, local) != local)
-      micros = (local - zone.OffsetOfLocal(local)) * duck::Interval::MICROS_PER_SEC;
-    return micros;
+    const int64_t into_unit = FloorMod(seconds + clock.OffsetAt(seconds), unit);
+    return (seconds - into_unit) * duck::Interval::MICROS_PER_SEC;
   });
 }
 
