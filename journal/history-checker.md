@@ -112,3 +112,37 @@ Each was a temporary edit in a scratch clone, run once with `--seed 1 --seconds 
 - The first runs judged no query under promise 4. A partition is aimed at a fill, and the host's one client then waited in that fill until it was over. Each client now has two more threads that go on asking.
 - It first excused any loss of chunks during a full disk. Promise 8 does not, and without the excuse the eviction above showed at once.
 - A floor that is not stored does no harm while heads only move forward, and the tier rolls a restored catalog forward. So each run ends by restoring the whole tier from a backup.
+
+## A second reading, after tags, drops, workers and the new exchange
+
+The checker was read again against the manual by someone who had written none of the new code. Its rules had not been
+loosened, apart from two causes that the design now gives: a killed worker, and a tier that waits for every origin after its
+catalog was lost. But the product had outgrown its workload in four ways.
+
+| Gap | How it showed | Change |
+|---|---|---|
+| Hosts now use peers only while an origin keeps them waiting, so promise 7's liars had nobody to lie to | 15 of 19,806 answers used a peer, and 13 spells of lying told one lie | Two origins are slow. The next run had 804 such answers and 61 lies. |
+| No rule for tags, times, drops, sorting, deletion or `sync` | Reading | The steward. Its tables have one writer that repeats each command until it is confirmed, so the right sums follow from Python alone. Putting these steps on the shared tables would have blunted the rule that nothing is fetched twice. |
+| `over_budget` was still excused, and no query came near a budget | Reading | It is never excused, and two hosts scan more than theirs |
+| The upgrade from the last release had not been run under load | Reading | `torture/upgrade.py` |
+
+| Fault | Seen as | Fix | Regression test |
+|---|---|---|---|
+| Two failed syncs while a database was being created, a second start, and a power cut. SQLite had emptied the file, and deleted its journal without making that durable. | Simulator seed 91051: `damaged_database`. The database held nothing yet. The code was the same in `9f30f78`. | An empty database file is synced before SQLite opens it | `ADatabaseWhoseCreationWasRolledBackNeverComesBackDamaged`. It is staged, because the added sync changes what the seed draws. |
+| A tag or a time on a dropped table gave "the tag names no version of it" or "there is no table" | 22 errors in seed 40118, and 12 in 40119 | Both say `table_dropped` | `test_a_tag_or_a_time_on_a_dropped_table_says_that_it_is_dropped` |
+| A `drop` that waited in a paused origin took effect after its retry had been undone. The next publish would have begun a new table, and the old one been freed after its grace. A late `--undo` reversed a later drop likewise. | Not in any run. It was guessed while writing the steward, and staged by holding each request in turn. | A request says how many undos it has seen | `test_a_request_that_arrives_late_does_not_reverse_what_came_after_it` |
+
+By reading, a late `keep --release` can still take off a mark that a later `keep` has put back. That is neither staged nor fixed.
+
+Seed 40120 failed on two refusals, and there the new rule was wrong. Each query had its version just before its table was
+dropped, and was refused as `version_expired` with a message that names the drop. The rule now accepts that while a drop is in
+force, and the same records pass.
+
+| Seed | Commit | Hosts, seconds | Faults | Answers on the shared tables | Outcome |
+|---|---|---|---|---|---|
+| 40117 | `44d680a` | 16, 150 | 280 | 19,806 | Passed, before the steward |
+| 40118 | `44d680a` | 8, 45 | 54 | 5,164 | Failed: the dropped table's errors |
+| 40119 | `44d680a` | 3, 30 | 5 clock jumps | 3,349 | The same |
+| 40120 | `e546cee`, before its rebase | 16, 200 | 363 | 29,275 | Failed: the rule above |
+| 40121 | `ec110b8` | 16, 240 | 367, mostly cuts, kills and full disks, with `--refill` | 15,049 | Passed |
+| 40122 | `ec110b8` | 8, 300 | 201, mostly lost disks, pauses and clock jumps | 16,279 | Passed |
