@@ -67,7 +67,8 @@ does. Only when the spool is full too is the query ended. Spooled blocks carry a
 an answer.
 
 With the 64 readers of 110 MB of CSV each and a limit of 1 GB, small queries were answered, and the daemon held 241 MB with
-all 64 still listed as running. The test has 24 readers at 400 MB, measures all the processes from outside, and reads every
+all 64 still listed as running. With answers half that size and 8 threads, all the processes together peaked at 735 MB, and
+then held 299. The test has 24 readers at 400 MB, measures all the processes from outside, and reads every
 answer to its end.
 
 ## Who is killed
@@ -96,8 +97,8 @@ stayed there from the sixth minute on. That run ended when its libraries were re
 we take it to be the allocator's arenas for 32 threads. A worker that has grown is now replaced after five minutes, which also
 bounds any leak in the engine.
 
-With that, a soak of 34 minutes and 25,839 queries had no failure, and the processes together stayed between 129 and 220 MB
-with no trend that we could see. The daemon itself **did not level off**: it went from 77 to 85 MB, over 129 publishes. We think that
+With that, a soak of 44 minutes and 33,765 queries had no failure, and the processes together stayed between 129 and 220 MB
+with no trend that we could see. The daemon itself **did not level off**: it went from 77 to 86 MB, over 168 publishes. We think that
 this is its cache of metadata, which keeps what old versions had until it is full, at up to 1 GiB. We did not run it for the hour
 that we meant to, nor until that cache filled.
 
