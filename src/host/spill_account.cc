@@ -30,7 +30,8 @@ std::shared_ptr<void> SpillAccount::Watch() {
 }
 
 bool SpillAccount::TrySpool(uint64_t bytes) {
-  if ((spooled_bytes_ += bytes) <= spool_bytes_max_) return true;
+  const uint64_t spooled = spooled_bytes_ += bytes;
+  if (spooled <= spool_bytes_max_) return true;
   Unspool(bytes);
   return false;
 }

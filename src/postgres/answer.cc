@@ -81,7 +81,10 @@ std::string Answer::TakeVersions() {
 }
 
 void Answer::Receive(const CallHost& call_host, host::Json request, const std::stop_token& stop) {
-  arrow::ipc::StreamDecoder decoder(std::make_shared<Listener>(*this, stop));
+  // A frame may start anywhere in a batch.
+  auto options = arrow::ipc::IpcReadOptions::Defaults();
+  options.ensure_alignment = arrow::ipc::Alignment::kDataTypeSpecificAlignment;
+  arrow::ipc::StreamDecoder decoder(std::make_shared<Listener>(*this, stop), options);
   Status end =
       call_host({.call = "query",
                  .body = std::move(request),

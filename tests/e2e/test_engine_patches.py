@@ -147,6 +147,7 @@ CASES = {
 }  # fmt: skip
 TESTED_ELSEWHERE = {
     "arrow-unions": "test_user_inputs.py",
+    "arrow-validity-overread": "test_user_inputs.py, under ASan",
     "cast-time-statistics": "test_time_zones.py",
     "nanosecond-bins-and-text": "test_time_sweep.py",
     "zone-names": "test_time_zones.py",
