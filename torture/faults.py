@@ -1,21 +1,18 @@
 """The kinds of fault. Each is a context manager: it strikes on entry, and is undone on exit."""
 
 import contextlib
-import os
 import random
 import shutil
 import signal
 import subprocess
-import threading
+import sys
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from harness import memory
 from harness.node import Node
-from harness.program import command_line, wait_until
+from harness.program import ROOT, command_line, wait_until
 from torture import catalog, damage
-from torture.crew import Crew
 from torture.layout import index_of, role_of
 from torture.publishers import Publisher
 from torture.rig import Rig
@@ -67,19 +64,17 @@ class Faults:
 
     @contextlib.contextmanager
     def kill_workers(self) -> Lasting:
-        """Again and again, busy or idle, and now and then their template."""
         (host,) = self._nodes
-
-        def strike(stop: threading.Event) -> None:
-            while not stop.wait(self.draw.uniform(0, 0.05)):
-                name = memory.TEMPLATE if self.draw.random() < 0.05 else memory.WORKER
-                victims = memory.children(host.pid, name)
-                for victim in self.draw.sample(victims, min(1, len(victims))):
-                    with contextlib.suppress(ProcessLookupError):
-                        os.kill(victim, signal.SIGKILL)
-
-        with Crew([strike]):
+        line = [
+            sys.executable,
+            "-m",
+            "torture.worker_killer",
+            str(host.pid),
+            str(self.draw.random()),
+        ]
+        with subprocess.Popen(line, cwd=ROOT, stdin=subprocess.PIPE) as killer:
             yield
+        assert killer.returncode == 0
 
     @contextlib.contextmanager
     def pause(self) -> Lasting:

@@ -92,7 +92,8 @@ class Nemesis:
         for node in (self._rig.nodes[name] for name in names if name in self._rig.nodes):
             if not node.running():
                 log = node.log.read_text(errors="replace")[-1500:]
-                self.recorder.write("crash", node=node.name, log=log)
+                status = node.child and node.child.poll()
+                self.recorder.write("crash", node=node.name, status=status, log=log)
                 self._rig.start_nodes([node.name])
 
     def _can(self, kind: str, name: str) -> bool:
