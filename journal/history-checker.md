@@ -146,3 +146,17 @@ force, and the same records pass.
 | 40120 | `e546cee`, before its rebase | 16, 200 | 363 | 29,275 | Failed: the rule above |
 | 40121 | `ec110b8` | 16, 240 | 367, mostly cuts, kills and full disks, with `--refill` | 15,049 | Passed |
 | 40122 | `ec110b8` | 8, 300 | 201, mostly lost disks, pauses and clock jumps | 16,279 | Passed |
+| 40123 | `f6c59aa` | 32, 330 | 698 | 48,943 | Failed: a host ended while it was paused. See below. |
+| 40124 | `6993ef4` | 16, 60 | 126, of killed workers, kills and damage | 11,043 | Passed |
+
+In seed 40123 a host died in the middle of a pause, with nothing in its log or the kernel's, and four queries lost their
+connections. The run had been started in the background, and the shell job that started it ended in that same second. Two
+`sleep` processes started the same way, one of them stopped, showed the cause: the stopped one got SIGHUP as the job ended, and
+the other lived. The host's exit status had not been recorded, so this is an inference; it is recorded now. Run the checker in
+the foreground.
+
+The same records showed that one look for workers to kill took the driver up to 9 s among its threads, where the manual said
+25 ms. The killer is now a process of its own.
+
+Rule 10 is weak. With median waits of 60 to 300 ms, its allowance passes a slowdown of two to five times, and no run here had the
+500 waits a side that its p99 needs. The benchmarks are the evidence for that promise.
