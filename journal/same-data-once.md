@@ -51,3 +51,24 @@ meant inventing a name, and a later file with only `B` could not be told from a 
 A rename that only mapped the old name to the new would break a swap of `bid` and `ask`. Each stored name has a range of
 versions instead, matched against the file's `written_at`. The old name stays open, because the hourly job is seldom
 changed in the same minute as the table, and its values would otherwise start a second, half-filled column.
+
+## Sorting back, and a random test
+
+An early run of the history checker lost rows when a re-sort was sorted back. Later runs were clean, but the fault was
+still there for any re-sort with two outputs. `tests/e2e/test_publish_sequences.py` walks 30 random commands on four hours
+against a model. Of its first 16 walks, 3 lost rows, 6 doubled rows and 3 stopped at a refusal.
+
+| Fault | Cause | Now |
+|---|---|---|
+| Sorting back left out an output, and removed its input | An old note led from those bytes to a sibling that was staying or arriving | What a re-sort wrote is taken. A file that comes back voids its old note. |
+| `publish a --remove s` left out `a`, whose rows were in `s` | The same, with no `--based-on` to say what was meant | Refused as `rows_in_doubt` |
+| A replay after `--replace-all --based-on` doubled every hour | The new tree began with no notes | It inherits them |
+| A first `sync` kept a file that had lost rows | Such a file keeps its id | Row counts are compared too |
+
+Taking every file of a `--based-on` command was the first fix. It doubles rows if someone gives a whole folder beside a
+correction, so a twin that has nothing to do with the removed files is refused. Following only the outputs in an input's
+own partition would let a removed day be published again with no flag. It was not built: a tool that writes `hour=09` as
+`hour=9` would then double rows in silence, where today's mistake comes with a note.
+
+A file that 9f30f78 took in unmended has another id once it is mended. On tables that predate the notes, and only there, a
+file that needs mending is also sealed as it is and looked up under that id, which costs it a second decoding.

@@ -147,8 +147,9 @@ Result<bool> WasApplied(Table& table, const format::Root& head, const Change& ch
   for (size_t i = 0; i < names.size(); ++i) {
     const auto& named = ours[i];
     // Replacing a file with itself is no retry if that sorts it, or brings deleted rows back.
-    if (others.erase(names[i]) > 0 && named && !named->absorbed &&
-        named->entry.id != change.files[i].entry.id) {
+    // Of a merged file the entry can't tell, so a command that may split it does.
+    if (others.erase(names[i]) > 0 && named &&
+        (named->absorbed ? change.split != nullptr : named->entry.id != change.files[i].entry.id)) {
       return false;
     }
   }

@@ -244,3 +244,12 @@ def test_a_first_sync_brings_back_deleted_rows(cluster, table, tmp_path, merged)
     cluster.publish(table, "--delete-where", "x = 11")
     cluster.run("sync", table, tmp_path)
     assert values(cluster, table) == [1, 2, 11, 12]
+
+
+def test_a_merged_file_that_lost_rows_is_replaced_with_itself(cluster, table, tmp_path):
+    hours = [write(tmp_path / f"{x}.parquet", x=[x, x + 10]) for x in (1, 2)]
+    cluster.publish(table, *hours)
+    cluster.run("compact", table)
+    cluster.publish(table, "--delete-where", "x = 11")
+    cluster.publish(table, hours[0], "--remove=1.parquet", "--split-compacted")
+    assert values(cluster, table) == [1, 2, 11, 12]
