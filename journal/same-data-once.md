@@ -63,6 +63,7 @@ against a model. Of its first 16 walks, 3 lost rows, 6 doubled rows and 3 stoppe
 | Sorting back left out an output, and removed its input | An old note led from those bytes to a sibling that was staying or arriving | What a re-sort wrote is taken. A file that comes back voids its old note. |
 | `publish a --remove s` left out `a`, whose rows were in `s` | The same, with no `--based-on` to say what was meant | Refused as `rows_in_doubt` |
 | A replay after `--replace-all --based-on` doubled every hour | The new tree began with no notes | It inherits them |
+| Publishing a removed file again made its former siblings look present | A re-sort had left it as it was, yet listed it as holding their rows | Such an output stands only for itself |
 | A first `sync` kept a file that had lost rows | Such a file keeps its id | Row counts are compared too |
 
 Taking every file of a `--based-on` command was the first fix. It doubles rows if someone gives a whole folder beside a
@@ -72,3 +73,7 @@ own partition would let a removed day be published again with no flag. It was no
 
 A file that 9f30f78 took in unmended has another id once it is mended. On tables that predate the notes, and only there, a
 file that needs mending is also sealed as it is and looked up under that id, which costs it a second decoding.
+
+One blur remains. The notes have no dates, so if every output of a re-sort is removed and one is later published again
+under its old name, the inputs count as present again, and are left out with a note. Dating the links would end that, but
+would double an input whose only output was removed and then restored.

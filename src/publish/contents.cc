@@ -121,7 +121,7 @@ Result<std::vector<Published>> Contents::SuccessorsOf(const Published& file) {
 }
 
 // Rows pass from a file to the one that a compaction merged it into, and to those that replaced it.
-Result<std::optional<Twin>> Contents::Follow(const Published& start, const Published* ignored) {
+Result<Contents::Trail> Contents::Follow(const Published& start, const Published* ignored) {
   std::set<Published> seen;
   std::optional<Twin> twin;
   bool some_leave = false;
@@ -138,17 +138,18 @@ Result<std::optional<Twin>> Contents::Follow(const Published& start, const Publi
         record != nullptr && record->id == file.id && (ignored == nullptr || file != *ignored);
     const bool stays = listed && !leaving_.contains(file.name);
     if (arriving || (stays && record->absorber_name.empty())) {
-      if (successor.empty() || leaving_.empty()) return Twin{start.name, successor, arriving};
+      if (successor.empty() || leaving_.empty())
+        return Trail{Twin{start.name, successor, arriving}};
       if (!twin) twin = Twin{start.name, successor, arriving};
       continue;
     }
-    some_leave = some_leave || (listed && !stays);
+    some_leave = some_leave || (listed && !stays) || inherited_.contains(file);
     if (stays) ahead.emplace_back(Published{record->absorber_name, record->absorber_id}, successor);
     LACUNA_ASSIGN(const std::vector<Published> outputs, SuccessorsOf(file));
     for (const Published& output : outputs) ahead.emplace_back(output, output.name);
   }
   if (twin) twin->in_doubt = some_leave;
-  return twin;
+  return Trail{std::move(twin), some_leave};
 }
 
 Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& place) {
@@ -156,16 +157,25 @@ Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& p
   std::ranges::stable_partition(copies, [&](const Copy& copy) { return copy.name == file.name; });
   for (Copy& copy : copies) {
     if (!copy.place.Overlaps(place)) continue;
-    LACUNA_ASSIGN(std::optional<Twin> twin, Follow({copy.name, file.id}, nullptr));
-    if (!twin) continue;
+    LACUNA_ASSIGN(Trail trail, Follow({copy.name, file.id}, nullptr));
+    if (!trail.twin) continue;
     // A file from no partition stands for its equal in one partition, and not in all of them.
     if (!IsWithin(place, copy.place)) {
       copy.place = place;
       changed_.insert(file.id);
     }
-    return twin;
+    return std::move(trail.twin);
   }
   return std::nullopt;
+}
+
+Result<bool> Contents::IsLeaving(const Published& file, const Place& place) {
+  for (const Copy& copy : copies_.at(file.id)) {
+    if (!copy.place.Overlaps(place)) continue;
+    LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, nullptr));
+    if (trail.some_leave) return true;
+  }
+  return false;
 }
 
 Result<std::optional<Twin>> Contents::FindOther(const Published& file) {
@@ -178,7 +188,8 @@ Result<std::optional<Twin>> Contents::FindOther(const Published& file) {
   };
   for (const Copy& copy : copies) {
     if (copy.intent == Intent::kDuplicate || !copy.place.Overlaps(own->place)) continue;
-    LACUNA_ASSIGN(std::optional<Twin> twin, Follow({copy.name, file.id}, &file));
+    LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, &file));
+    const std::optional<Twin>& twin = trail.twin;
     // Of two equal files only one is too many: the one with fewer values from its folders.
     if (twin && (!twin->successor.empty() || rank(copy) < rank(*own))) return twin;
   }
@@ -199,13 +210,13 @@ Status Contents::Add(const Published& file, Place place, Intent intent) {
   return {};
 }
 
-Status Contents::Reclaim(const Published& file, const Place& place) {
+Status Contents::Reclaim(const Published& file, const Place& place, bool carried) {
   for (const Copy& copy : copies_.at(file.id)) {
     const Published earlier{copy.name, file.id};
     LACUNA_ASSIGN(const std::string successors, Note(SuccessorsKey(earlier)));
     if (successors.empty() || !copy.place.Overlaps(place)) continue;
-    if (earlier == file) {
-      notes_[SuccessorsKey(file)] = kNoSuccessors;
+    if (earlier == file || !carried) {
+      notes_[SuccessorsKey(earlier)] = kNoSuccessors;
     } else {
       Replace({&earlier, 1}, {&file, 1});
     }
@@ -231,9 +242,12 @@ std::string Contents::NoteList(std::span<const Published> files) {
   return key;
 }
 
-void Contents::Replace(std::span<const Published> inputs, std::span<const Published> outputs) {
+void Contents::Replace(std::span<const Published> inputs, std::span<const Published> outputs,
+                       const std::set<Published>& returning) {
   if (inputs.empty() || outputs.empty()) return;
-  const std::string all = NoteList(outputs);
+  std::vector<Published> fresh(outputs.begin(), outputs.end());
+  std::erase_if(fresh, [&](const Published& output) { return returning.contains(output); });
+  const std::string all = fresh.empty() ? NoteList(outputs) : NoteList(fresh);
   std::unordered_map<Digest, std::vector<Published>> by_id;
   for (const Published& output : outputs) by_id[output.id].push_back(output);
   for (const Published& input : inputs) {
@@ -259,6 +273,7 @@ Result<std::vector<Published>> Contents::Inherit(const format::Tree& old) {
       LACUNA_TRY(KeepLink(record));
     }
   }
+  inherited_.insert(files.begin(), files.end());
   return files;
 }
 

@@ -65,18 +65,24 @@ class Contents {
   Status Load(std::span<const Digest> ids);
   // The file that has the same rows as `file` would bring, if any does.
   Result<std::optional<Twin>> Find(const Published& file, const Place& place);
-  // The same for a file that the version has: another that doubles it, unless that was asked for.
+  // Whether a file that is leaving may have the rows of those bytes.
+  Result<bool> IsLeaving(const Published& file, const Place& place);
+  // Like Find(), for a file that the version has: another that doubles it, unless that was asked
+  // for.
   Result<std::optional<Twin>> FindOther(const Published& file);
 
   enum class Intent : uint8_t { kOnce, kDuplicate };
   // A file of the version being drafted.
   Status Add(const Published& file, Place place, Intent intent);
-  // The rows of these bytes are in this file again, whatever once replaced them.
-  Status Reclaim(const Published& file, const Place& place);
+  // The rows of these bytes are in this file again, whatever once replaced them. Unless a re-sort
+  // `carried` them here they had left the table, and what led to them must not lead to this file.
+  Status Reclaim(const Published& file, const Place& place, bool carried);
   // A file that some earlier version had.
   void Recall(const Published& file, Place place);
-  // The rows of `inputs` live on for as long as any of `outputs` does.
-  void Replace(std::span<const Published> inputs, std::span<const Published> outputs);
+  // The rows of `inputs` live on for as long as any of `outputs` does. Those in `returning`
+  // are bytes from before that have their own rows back, so they count only if all are.
+  void Replace(std::span<const Published> inputs, std::span<const Published> outputs,
+               const std::set<Published>& returning = {});
   // For a tree that is to take the place of `old` and of all its files, but keep their rows. Call
   // it before Load(). Gives the files to Replace().
   Result<std::vector<Published>> Inherit(const format::Tree& old);
@@ -90,6 +96,12 @@ class Contents {
     Intent intent = Intent::kOnce;
   };
 
+  // Where a file's rows went.
+  struct Trail {
+    std::optional<Twin> twin;
+    bool some_leave = false;
+  };
+
   Contents(const format::Tree& tree, format::PageSource& pages, std::set<std::string> leaving)
       : tree_(tree), pages_(pages), search_(pages), leaving_(std::move(leaving)) {}
 
@@ -99,13 +111,14 @@ class Contents {
   Status KeepLink(const format::Page::Name& record);
   Result<std::string> Note(const std::string& key);
   Result<std::vector<Published>> SuccessorsOf(const Published& file);
-  Result<std::optional<Twin>> Follow(const Published& start, const Published* ignored);
+  Result<Trail> Follow(const Published& start, const Published* ignored);
 
   format::Tree tree_;
   format::PageSource& pages_;
   format::PageSearch search_;
   std::set<std::string> leaving_;
   std::set<Published> arriving_;
+  std::set<Published> inherited_;  // These are leaving too, though the tree lacks them.
   std::unordered_map<Digest, std::vector<Copy>> copies_;
   std::set<Digest> changed_;
   std::map<std::string, std::string> notes_;

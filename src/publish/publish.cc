@@ -222,8 +222,10 @@ class Publication {
     if (!request_.delete_where.empty()) out.String("--delete-where=" + request_.delete_where);
     // With no files, these are all that tells one command from another.
     if (inputs_.empty() && request_.staged_lists.empty()) {
-      for (const auto& [name, type] : request_.partition_types) out.String(name + "=" + type);
-      for (const auto& [key, value] : request_.properties) out.String(key + "=" + value);
+      for (const auto& [name, type] : request_.partition_types)
+        out.String(std::format("{}={}", name, type));
+      for (const auto& [key, value] : request_.properties)
+        out.String(std::format("{}={}", key, value));
       if (request_.sort_by || request_.row_group_rows != 0)
         out.String("--sort-by=" + order_.Text());
     }

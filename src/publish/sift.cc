@@ -87,10 +87,15 @@ class Sifter {
       arrivals_.refused.emplace_back(&file, RowsInDoubt(*twin));
       return {};
     }
+    if (!replaced_.empty()) {
+      LACUNA_ASSIGN(const bool returns, contents_.IsLeaving(PublishedAs(file), place));
+      if (returns) returning_.insert(PublishedAs(file));
+    }
     arrivals_.files.push_back(&file);
     LACUNA_TRY(contents_.Add(PublishedAs(file), place,
                              asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce));
-    return twin && replaced_.empty() ? Status() : contents_.Reclaim(PublishedAs(file), place);
+    const bool resort = !replaced_.empty();
+    return twin && !resort ? Status() : contents_.Reclaim(PublishedAs(file), place, resort);
   }
 
   Arrivals Finish() && {
@@ -103,7 +108,7 @@ class Sifter {
     std::vector<Published> outputs;
     outputs.reserve(arrivals_.files.size());
     for (const StagedFile* file : arrivals_.files) outputs.push_back(PublishedAs(*file));
-    contents_.Replace(replaced_, outputs);
+    contents_.Replace(replaced_, outputs, returning_);
     arrivals_.index_notes = contents_.Notes();
     return std::move(arrivals_);
   }
@@ -133,6 +138,7 @@ class Sifter {
   const Change& change_;
   const std::set<std::string>& leaving_;
   const std::vector<Published> replaced_;
+  std::set<Published> returning_;
   Contents& contents_;
   Arrivals arrivals_;
   size_t doubles_ = 0;

@@ -253,3 +253,13 @@ def test_a_merged_file_that_lost_rows_is_replaced_with_itself(cluster, table, tm
     cluster.publish(table, "--delete-where", "x = 11")
     cluster.publish(table, hours[0], "--remove=1.parquet", "--split-compacted")
     assert values(cluster, table) == [1, 2, 11, 12]
+
+
+def test_a_file_that_a_resort_left_alone_stands_for_no_other(cluster, table, tmp_path):
+    hours = [write(tmp_path / f"{name}.parquet", x=x) for name, x in (("a", [1]), ("b", [3, 2]))]
+    cluster.publish(table, *hours)
+    cluster.run("compact", table)
+    resort_into(cluster, table, tmp_path, {"a": [1], "s": [2, 3]}, "--replace-all")
+    cluster.publish(table, "--remove=s.parquet")
+    cluster.publish(table, *hours)
+    assert values(cluster, table) == [1, 2, 3]
