@@ -1,8 +1,8 @@
 """Prints the reports in a folder of ThreadSanitizer logs that are ours, and fails if there is one.
 
-DuckDB and Arrow are not instrumented, so the sanitizer does not see the atomics that order their
-work. A suppression would match a library anywhere on a stack, and so hide the races of all our code
-that DuckDB calls. This goes by who made each of the two accesses instead.
+DuckDB, Arrow and the AWS SDK are not instrumented, so the sanitizer does not see the atomics that
+order their work. A suppression would match a library anywhere on a stack, and so hide the races of
+all our code that DuckDB calls. This goes by who made each of the two accesses instead.
 """
 
 import itertools
@@ -17,7 +17,9 @@ LOCKING = re.compile(r"^  Mutex .*acquired.*\n((?:    #.*\n)*)", re.M)
 FREE = re.compile(r"#0 (operator delete|free)")
 # These frames act for their caller.
 PLUMBING = re.compile(r"libtsan\.so|libstdc\+\+\.so|libc\.so|/include/c\+\+/")
-LIBRARY = re.compile(r"lib(duckdb|arrow|parquet)\.so|/opt/duckdb/|/include/(arrow|parquet)/")
+LIBRARY = re.compile(
+    r"lib(duckdb|arrow|parquet|aws-[\w-]+)\.so|/opt/duckdb/|/include/(arrow|parquet)/"
+)
 # Whichever thread drops DuckDB's last reference to an object also destroys our parts of it.
 DESTRUCTOR = re.compile(r"(::| )~\w+")
 
