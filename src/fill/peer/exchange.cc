@@ -12,6 +12,10 @@ constexpr uint64_t kWindowChunks = 48;
 constexpr uint64_t kWindowMetadataPieces = 6;
 constexpr uint64_t kWindowBytesMin = uint64_t{512} << 10U;
 constexpr uint64_t kWindowBytesMax = uint64_t{32} << 20U;
+// TCP shares an uplink by connection, and not evenly. So a host widens its window by this part of
+// the ground that it has lost, or narrows it if it has gained, and the herd ends together.
+constexpr double kWindowPerLag = 0.5;
+constexpr double kWindowScaleMax = 2;
 // One neighbour gets at most this part of the window, if there are that many.
 constexpr size_t kWindowParts = 8;
 // Small pieces are asked for this many bytes at a time, to share packets and wake-ups.
@@ -145,9 +149,13 @@ void Exchange::Tick() {
     const double rate = static_cast<double>(std::exchange(recent_bytes_, 0)) /
                         Seconds(now - std::exchange(recent_since_, now));
     bytes_per_second_ = (bytes_per_second_ + rate) / 2;
-    window_bytes_ = WindowBytes();
-    lag_ = std::max(0.0, LagPieces()) * static_cast<double>(wants_.mean_cost()) /
-           static_cast<double>(window_bytes_);
+    const auto usual = static_cast<double>(WindowBytes());
+    const double lag = LagPieces() * static_cast<double>(wants_.mean_cost()) / usual;
+    lag_ = std::max(0.0, lag);
+    const double scale =
+        std::clamp(1 + (kWindowPerLag * lag), 1 / kWindowScaleMax, kWindowScaleMax);
+    window_bytes_ =
+        std::min(kWindowBytesMax, static_cast<uint64_t>(usual * (listing_->chunks() ? scale : 1)));
   }
   const double factor = hungry() && listing_->chunks() ? kLateFactorIdle : kLateFactor;
   for (Neighbour& neighbour : neighbours_) {
