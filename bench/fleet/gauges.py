@@ -1,6 +1,7 @@
 """What a machine has spent so far, and what a plain transfer costs on it."""
 
 import json
+import os
 import re
 import socket
 import subprocess
@@ -51,7 +52,15 @@ def _local_links(machine: Machine) -> dict[str, int]:
     return {f"{port} {other_port}": int(count) for port, other_port, count in found}
 
 
-def sample(machine: Machine, load: str, moment: str) -> None:
+def _processor_seconds() -> dict[str, float]:
+    """Of the whole machine. Stolen time is what a hypervisor gave to others."""
+    ticks = Path("/proc/stat").read_text().split()[1:9]
+    names = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "stolen")
+    return {n: int(t) / os.sysconf("SC_CLK_TCK") for n, t in zip(names, ticks, strict=True)}
+
+
+def sample(machine: Machine, load: str, moment: str, others: list[Node] | None = None) -> None:
+    """Measures the machine, and `others` or else its own nodes."""
     nodes = {
         node.name: {
             "pid": node.pid,
@@ -59,12 +68,11 @@ def sample(machine: Machine, load: str, moment: str) -> None:
             "peak_memory_bytes": node.peak_memory_bytes(),
             **_counters(node),
         }
-        for node in machine.running_nodes()
+        for node in (machine.running_nodes() if others is None else others)
     }
     traffic = {direction: interface_bytes(machine, direction) for direction in ("rx", "tx")}
-    machine.record(
-        "samples", load=load, moment=moment, nodes=nodes, local=_local_links(machine), **traffic
-    )
+    whole = {"local": _local_links(machine), "processors": _processor_seconds(), **traffic}
+    machine.record("samples", load=load, moment=moment, nodes=nodes, **whole)
 
 
 def verify(machine: Machine) -> None:
@@ -74,8 +82,25 @@ def verify(machine: Machine) -> None:
         machine.record("verifications", host=host.name, reply=reply)
 
 
-def plain_transfer(machine: Machine, machines: int, bytes_per_host: int, start: float) -> None:
-    """Each of the first `machines` host machines sends its hosts' bytes to the next, over TCP."""
+def _receive(connection: socket.socket, target: Path | None) -> int:
+    buffer = memoryview(bytearray(1 << 20))
+    sizes = iter(lambda: connection.recv_into(buffer), 0)
+    if not target:
+        return sum(sizes)
+    with target.open("wb") as file:
+        received = sum(file.write(buffer[:size]) for size in sizes)
+        file.flush()
+        os.fsync(file.fileno())
+    return received
+
+
+def plain_transfer(
+    machine: Machine, machines: int, bytes_per_host: int, start: float, target: Path | None = None
+) -> None:
+    """Each of the first `machines` host machines sends its hosts' bytes to the next, over TCP.
+
+    The receiver drops them, or writes them to `target` and syncs it once.
+    """
     ring = machine.addresses("host")[:machines]
     if machine.address not in ring:
         return
@@ -94,8 +119,8 @@ def plain_transfer(machine: Machine, machines: int, bytes_per_host: int, start: 
         sender = threading.Thread(target=send)
         sender.start()
         connection, _ = listener.accept()
-        buffer = bytearray(1 << 20)
-        received = sum(iter(lambda: connection.recv_into(buffer), 0))
+        received = _receive(connection, target)
         seconds = time.time() - start
         sender.join()
-    machine.record("transfers", by="plain TCP", start=start, bytes=received, seconds=seconds)
+    by = "plain TCP to disk" if target else "plain TCP"
+    machine.record("transfers", by=by, start=start, bytes=received, seconds=seconds)

@@ -94,6 +94,15 @@ class Machine:
             node.wait_ready()
         self.record("starts", nodes=[node.name for node in nodes])
 
+    def wipe(self) -> None:
+        """Kills the nodes and deletes their data. Records those that had ended by themselves."""
+        running = self.running_nodes()
+        for name in {node.name for node in self.nodes()} - {node.name for node in running}:
+            self.record("crashes", node=name)
+        for node in running:
+            node.kill()
+        shutil.rmtree(self.data, ignore_errors=True)
+
     def record(self, kind: str, /, **fields: Any) -> None:
         line = json.dumps({"time": time.time(), "machine": self.address, **fields})
         with (self.out / f"{kind}.jsonl").open("a") as records:

@@ -39,7 +39,7 @@ class Publisher:
         run("generate", folder, f"--first-file={hours.start}", f"--files={len(hours)}", *shape)
         return sorted(folder.iterdir())
 
-    def _stage(self, files: list[Path], name: str) -> Path:
+    def stage_files(self, files: list[Path], name: str) -> Path:
         staged = self._machine.out / f"{self._table}-{name}.staged"
         self._run("publish", *files, "--stage", staged)
         return staged
@@ -51,11 +51,15 @@ class Publisher:
             files = self._generate(part, shape)
             for hour, file in zip(part, files, strict=True):
                 self._machine.record("files", table=self._table, hour=hour, **totals.of_file(file))
-            lists.append(self._stage(files, str(part.start)))
+            lists.append(self.stage_files(files, str(part.start)))
         return lists
 
     def commit(self, hours: range, lists: list[Path]) -> None:
         self._commit("publish", *(f"--staged={path}" for path in lists), added=hours)
+
+    def publish(self, hours: range, files: list[Path], *flags: str) -> None:
+        """The upload too waits for `at`."""
+        self._commit("publish", *files, *flags, added=hours)
 
     def compact(self, hours: range) -> None:
         self._commit("compact", "--where", totals.condition(hours))
@@ -68,5 +72,5 @@ class Publisher:
             # Plain DuckDB would cut the nanoseconds off exchange_ts, which no query here reads.
             rows = f"SELECT * EXCLUDE (exchange_ts) FROM '{file.name}' ORDER BY symbol"
             totals.plain_duckdb(f"COPY ({rows}) TO '{target.name}' (CODEC zstd)", file.parent)
-        staged = self._stage(targets, f"sorted-{hours.start}")
+        staged = self.stage_files(targets, f"sorted-{hours.start}")
         self._commit("publish", f"--staged={staged}", *(f"--remove={file.name}" for file in files))
