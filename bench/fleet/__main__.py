@@ -5,11 +5,14 @@ import json
 import sys
 from pathlib import Path
 
-from bench.fleet import gauges, totals
+from bench.fleet import gauges, stock
+from bench.fleet.check import EXCUSES
+from bench.fleet.day import Day
 from bench.fleet.load import Load, run_load
-from bench.fleet.machine import Machine, prepare, sleep_until
+from bench.fleet.machine import Machine, packed, prepare, sleep_until
 from bench.fleet.publisher import Publisher
 from bench.fleet.report import report
+from bench.fleet.script import TICKS, Files, read_script
 from bench.fleet.torrent import run_torrent
 
 ROLES = ("catalog", "origin", "publisher", "host")
@@ -26,16 +29,30 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--machine", help="this machine's address")
     parser.add_argument("--data", type=Path, help="for the nodes' data")
     parser.add_argument("--out", type=Path, help="for logs and records")
-    parser.add_argument("--table", default="ticks")
+    parser.add_argument("--table", default=TICKS)
     parser.add_argument("--at", type=float, default=0, help="when to act, in seconds since 1970")
     add_step = parser.add_subparsers(dest="step", required=True).add_parser
 
     step = add_step("prepare", help="write the plan, on any machine")
     for role in ROLES:
         step.add_argument(f"--{role}", nargs="+", required=True, metavar="ADDRESS")
-    step.add_argument("--hosts-per-machine", type=int, default=1)
+    step.add_argument("--hosts", type=int, help="on the --host machines; by default one on each")
+    step.add_argument("--lone-host", nargs="+", default=[], help="more machines, with one each")
     step = add_step("start", help="start this machine's nodes that are down")
     step.add_argument("settings", nargs="*", metavar="KEY=JSON")
+    add_step("stop", help="stop this machine's nodes")
+    step = add_step("history", help="on publishers: publish the tables that a day begins with")
+    step.add_argument("script", type=Path)
+    step.add_argument("--batch", type=int, default=20, help="files on the disk at a time")
+    step = add_step("stock", help="on publishers: make and stage what a day publishes")
+    step.add_argument("script", type=Path)
+    add_step("day", help="on every machine: play a day").add_argument("script", type=Path)
+    step = add_step("fault", help="anywhere: record a fault that you have caused")
+    step.add_argument("kind", choices=[*EXCUSES, "loss"])
+    step.add_argument("start", type=float, help="in seconds since 1970")
+    step.add_argument("end", type=float, help="when the machines' nodes were back")
+    step.add_argument("machines", nargs="+", metavar="ADDRESS")
+    step.add_argument("--slack", type=float, default=1, help="seconds that either time may be off")
     for name in ("append", "stage", "commit", "compact", "resort"):
         step = add_step(name, help="on a publisher")
         step.add_argument("hours", type=hour_range)
@@ -65,9 +82,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def publish(machine: Machine, options: argparse.Namespace) -> None:
     publisher = Publisher(machine, options.table, options.at)
-    shape = [f"--row-groups={options.row_groups}", f"--rows={options.rows}"]
-    if options.lean:
-        shape.append(f"--large-columns={','.join(('ts', *totals.SIGNALS))}")
+    shape = Files(len(options.hours), options.row_groups, options.rows).shape(TICKS, options.lean)
     lists = options.lists
     if options.step in ("append", "stage"):
         lists = publisher.stage(options.hours, shape, options.batch)
@@ -76,7 +91,8 @@ def publish(machine: Machine, options: argparse.Namespace) -> None:
     elif options.step == "compact":
         publisher.compact(options.hours)
     elif options.step == "resort":
-        publisher.resort(options.hours, shape)
+        publisher.stage_sorted(options.hours, shape)
+        publisher.resort(options.hours)
 
 
 def load(machine: Machine, options: argparse.Namespace) -> None:
@@ -95,10 +111,22 @@ def main() -> None:
     match options.step:
         case "prepare":
             addresses = {role: getattr(options, role) for role in ROLES}
-            prepare(options.plan, addresses, options.hosts_per_machine)
+            hosts = packed(options.host, options.hosts or len(options.host)) + options.lone_host
+            prepare(options.plan, addresses | {"host": hosts})
         case "start":
             pairs = (setting.split("=", 1) for setting in options.settings)
             machine.start({key: json.loads(value) for key, value in pairs})
+        case "stop":
+            machine.stop()
+        case "history":
+            stock.load_history(machine, read_script(options.script), options.batch)
+        case "stock":
+            stock.stock(machine, read_script(options.script))
+        case "day":
+            Day(machine, read_script(options.script), options.at).play()
+        case "fault":
+            times = {"from": options.start, "until": options.end, "slack": options.slack}
+            machine.record("faults", kind=options.kind, machines=options.machines, **times)
         case "load":
             load(machine, options)
         case "floor":

@@ -11,7 +11,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from bench.fleet.machine import ORIGIN_METRICS, Machine, sleep_until
+from bench.fleet.machine import Machine, sleep_until
 from harness.host_client import HostConnection
 from harness.metrics import metric_sum
 from harness.node import Node
@@ -19,14 +19,19 @@ from harness.node import Node
 FLOOR_PORT = 7600
 
 
-def _counters(node: Node) -> dict[str, Any]:
+def _counters(machine: Machine, node: Node) -> dict[str, Any]:
     if node.role == "host":
         status = HostConnection(node.socket).call("/v1/status")
-        return {key: value for key, value in status.items() if "bytes" in key}
+        followed = status.get("following", {}).get("tables", [])
+        return {key: value for key, value in status.items() if "bytes" in key} | {
+            "disk_budget": status["disk_budget"],
+            "bytes_fetched_ahead": sum(table["bytes_fetched"] for table in followed),
+            "queries_restarted": status["queries"].get("restarted", 0),
+        }
     if node.role != "origin":
         return {}
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    page = direct.open(f"http://{ORIGIN_METRICS}/metrics").read().decode()
+    page = direct.open(f"http://{machine.origin_metrics}/metrics").read().decode()
     return {
         name: metric_sum(page, f"lacuna_origin_{name}_total", role="host")
         for name in ("requests", "sent_bytes")
@@ -66,9 +71,9 @@ def sample(machine: Machine, load: str, moment: str, others: list[Node] | None =
             "pid": node.pid,
             "cpu_s": node.cpu_seconds(),
             "peak_memory_bytes": node.peak_memory_bytes(),
-            **_counters(node),
+            **_counters(machine, node),
         }
-        for node in (machine.running_nodes() if others is None else others)
+        for node in (machine.survivors() if others is None else others)
     }
     traffic = {direction: interface_bytes(machine, direction) for direction in ("rx", "tx")}
     whole = {"local": _local_links(machine), "processors": _processor_seconds(), **traffic}
@@ -77,7 +82,7 @@ def sample(machine: Machine, load: str, moment: str, others: list[Node] | None =
 
 def verify(machine: Machine) -> None:
     """Has each host read back all that it holds."""
-    for host in machine.running_nodes():
+    for host in machine.survivors():
         reply = HostConnection(host.socket).call("/v1/verify", {})
         machine.record("verifications", host=host.name, reply=reply)
 

@@ -5,16 +5,19 @@ import http.client
 import random
 import threading
 import time
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator
+from dataclasses import asdict, dataclass
+from typing import Any
 
 from bench.fleet import totals
 from bench.fleet.machine import Machine, sleep_until
-from harness.draws import zipf
+from bench.fleet.questions import Question, draw_hours, draw_question, total_of
 from harness.host_client import HostConnection
 from harness.node import Node
 
 QUERY_TIMEOUT_S = 900
+KEPT = ("versions", "releases", "rows", "refused", "reason", "message", "error")
+NEWS_SHARE = 0.05
 
 
 @dataclass(frozen=True)
@@ -28,61 +31,68 @@ class Load:
     herd_hours: range
     herd_at_s: float
     herd_spread_s: float
+    joined: str | None = None  # A second table. Without one, joins are of `table` with itself.
+    news: range = range(0)  # Hours that a few steady queries ask for, be they published or not.
 
 
 @dataclass(frozen=True)
 class Query:
     at: float
+    host: Node
     kind: str
-    columns: list[str]
-    hours: range
+    question: Question
 
 
-def schedule(load: Load, host: str) -> Iterator[Query]:
-    draw = random.Random(f"{load.name} {host}")
+def arrivals(draw: random.Random, per_s: float, start: float, duration_s: float) -> Iterator[float]:
+    at = start
+    while per_s and (at := at + draw.expovariate(per_s)) < start + duration_s:
+        yield at
+
+
+def schedule(load: Load, host: Node) -> Iterator[Query]:
+    draw = random.Random(f"{load.name} {host.name}")
     if load.herd_hours:
         at = load.start + load.herd_at_s + draw.uniform(0, load.herd_spread_s)
-        yield Query(at, "herd", totals.SIGNALS, load.herd_hours)
-    at = load.start
-    while load.steady_per_host_s:
-        at += draw.expovariate(load.steady_per_host_s)
-        if at > load.start + load.duration_s:
-            return
-        columns = {zipf(draw, totals.COLUMNS) for _ in range(3)}
-        stop = load.steady_hours.stop - zipf(draw, range(len(load.steady_hours)))
-        hours = range(max(load.steady_hours.start, stop - 1 - zipf(draw, range(8))), stop)
-        yield Query(at, "steady", sorted(columns), hours)
+        yield Query(at, host, "herd", total_of(load.table, totals.SIGNALS, load.herd_hours))
+    tables = [load.table, load.joined or load.table]
+    for at in arrivals(draw, load.steady_per_host_s, load.start, load.duration_s):
+        is_news = load.news and draw.random() < NEWS_SHARE
+        hours = load.news if is_news else draw_hours(draw, load.steady_hours)
+        yield Query(at, host, "steady", draw_question(draw, tables, hours))
 
 
-def _ask(machine: Machine, load: Load, host: Node, query: Query) -> None:
-    asked = {
-        "load": load.name,
-        "host": host.name,
-        "table": load.table,
-        "kind": query.kind,
-        "columns": query.columns,
-        "hours": [query.hours.start, query.hours.stop],
-        "sent": time.time(),
-    }
+def _rounded(stats: dict[str, Any]) -> dict[str, Any]:
+    parts = {part: round(s, 3) for part, s in stats.get("time", {}).items() if s >= 0.001}
+    counts = ("attempts", "bytes_needed", "bytes_fetched", "bytes_from_peers")
+    return {"time": parts} | {key: stats[key] for key in counts if key in stats}
+
+
+def ask(machine: Machine, load: str, query: Query, call: str = "/v1/query") -> None:
+    asked = {"load": load, "host": query.host.name, "kind": query.kind, "sent": time.time()}
     machine.record("queries", **asked)
     try:
-        sql = totals.query(load.table, query.columns, query.hours)
-        reply = HostConnection(host.socket, QUERY_TIMEOUT_S).query(sql)
+        connection = HostConnection(query.host.socket, QUERY_TIMEOUT_S)
+        reply = connection.call(call, {"sql": query.question.sql()})
     except (OSError, http.client.HTTPException) as error:
         reply = {"error": repr(error)}
-    kept = ("versions", "releases", "rows", "refused", "reason", "message", "error")
-    machine.record("replies", **asked, **{key: reply[key] for key in kept if key in reply})
+    kept = {key: reply[key] for key in KEPT if key in reply}
+    stats = _rounded(reply.get("stats", {}))
+    machine.record("replies", **asked, **asdict(query.question), **kept, stats=stats)
 
 
-def run_load(machine: Machine, load: Load) -> None:
+def ask_on_time(machine: Machine, load: str, queries: Iterable[Query]) -> None:
     """A herd query that a power cut interrupted, or made late, is sent at once."""
     now = time.time()
-    queries = [(query, host) for host in machine.nodes() for query in schedule(load, host.name)]
     threads = []
-    for query, host in sorted(queries, key=lambda pair: pair[0].at):
+    for query in sorted(queries, key=lambda query: query.at):
         if query.at >= now or query.kind == "herd":
             sleep_until(query.at)
-            threads.append(threading.Thread(target=_ask, args=(machine, load, host, query)))
+            threads.append(threading.Thread(target=ask, args=(machine, load, query)))
             threads[-1].start()
     for thread in threads:
         thread.join()
+
+
+def run_load(machine: Machine, load: Load) -> None:
+    queries = [query for host in machine.nodes() for query in schedule(load, host)]
+    ask_on_time(machine, load.name, queries)

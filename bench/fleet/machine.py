@@ -14,19 +14,27 @@ from harness.node import Node
 from harness.program import LACUNA
 
 FIRST_PORT = 7700
-ORIGIN_METRICS = "127.0.0.1:9100"
+METRICS_PORT = 9100
 
 
-def prepare(plan: Path, addresses: dict[str, list[str]], hosts_per_machine: int) -> None:
-    """Writes every node's bundle, and fleet.json, which lists the nodes of each address."""
+def packed(addresses: list[str], hosts: int) -> list[str]:
+    """An address for each host. Every run of machines has nearly the same share."""
+    return [addresses[host * len(addresses) // hosts] for host in range(hosts)]
+
+
+def prepare(plan: Path, addresses: dict[str, list[str]]) -> None:
+    """Writes every node's bundle, and fleet.json, which lists the nodes of each address.
+
+    An address gets as many hosts as the times that it is given.
+    """
     placements = []
     machines: dict[str, list[str]] = {}
     for role, of_role in addresses.items():
-        slots = range(hosts_per_machine if role == "host" else 1)
-        for index, (address, slot) in enumerate((a, slot) for a in of_role for slot in slots):
-            name = f"{role}-{index}"
-            placements.append(Placement(name, role, f"{address}:{FIRST_PORT + slot}"))
-            machines.setdefault(address, []).append(name)
+        for index, address in enumerate(of_role):
+            names = machines.setdefault(address, [])
+            port = FIRST_PORT + len(names)
+            names.append(f"{role}-{index}")
+            placements.append(Placement(names[-1], role, f"{address}:{port}"))
     write_bundles(plan, placements)
     (plan / "fleet.json").write_text(json.dumps(machines))
 
@@ -49,6 +57,12 @@ class Machine:
     @property
     def role(self) -> str:
         return self.fleet[self.address][0].split("-")[0]
+
+    @property
+    def origin_metrics(self) -> str:
+        """On loopback, where it needs no TLS. Addresses of one loopback each have their own."""
+        own = self.address if self.address.startswith("127.") else "127.0.0.1"
+        return f"{own}:{METRICS_PORT}"
 
     def addresses(self, role: str) -> list[str]:
         return [address for address, names in self.fleet.items() if names[0].startswith(role)]
@@ -85,7 +99,7 @@ class Machine:
         nodes = [node for node in self.nodes() if node.name not in running]
         for node in nodes:
             if self.role == "origin":
-                node.configure(metrics_listen=ORIGIN_METRICS, **settings)
+                node.configure(metrics_listen=self.origin_metrics, **settings)
             elif self.role == "host":
                 node.configure(**settings)
             node.start(wait=False, cwd=node.config.parent, stdin=subprocess.DEVNULL)
@@ -94,16 +108,25 @@ class Machine:
             node.wait_ready()
         self.record("starts", nodes=[node.name for node in nodes])
 
-    def wipe(self) -> None:
-        """Kills the nodes and deletes their data. Records those that had ended by themselves."""
+    def survivors(self) -> list[Node]:
+        """The running nodes, when all should be running. Records the others as crashes."""
         running = self.running_nodes()
         for name in {node.name for node in self.nodes()} - {node.name for node in running}:
             self.record("crashes", node=name)
-        for node in running:
+        return running
+
+    def stop(self) -> None:
+        for node in self.survivors():
+            node.stop()
+
+    def wipe(self) -> None:
+        """Kills the nodes and deletes their data."""
+        for node in self.survivors():
             node.kill()
         shutil.rmtree(self.data, ignore_errors=True)
 
     def record(self, kind: str, /, **fields: Any) -> None:
         line = json.dumps({"time": time.time(), "machine": self.address, **fields})
+        self.out.mkdir(parents=True, exist_ok=True)
         with (self.out / f"{kind}.jsonl").open("a") as records:
             records.write(line + "\n")

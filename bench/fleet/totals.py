@@ -1,4 +1,4 @@
-"""The fleet's queries are totals, so a right answer is a sum of what each source file gives.
+"""What plain DuckDB finds in each source file. Every right answer can be put together from that.
 
 File i of a generated table holds hour i. Each term mixes a column with the row's time, so that
 columns taken from two orderings of the same rows give another total.
@@ -6,9 +6,10 @@ columns taken from two orderings of the same rows give another total.
 
 import json
 import subprocess
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from datetime import datetime, timedelta
 from pathlib import Path
+from typing import Any
 
 FIRST_HOUR = datetime(2026, 1, 5)
 # The generator's columns of random doubles, and then others that analysts would use.
@@ -25,11 +26,20 @@ COLUMNS = [
     "seq",
     "venue",
 ]
+# Of ranks 1, 2, 3, 8, 21, 101 and 501.
+SYMBOLS = ["AAPL", "MSFT", "NVDA", "SPY", "NAMZ", "PZDI", "ZUPZ"]
+SYMBOL_COLUMNS = ["price", "size", "bid", "ask"]
+TOP_COLUMNS = SIGNALS[:3]
+TOP_ROWS = 5
 
 
-def _terms(columns: Iterable[str]) -> str:
-    terms = (f'sum(hash(ts, "{name}") % 1000003)::BIGINT AS "{name}"' for name in columns)
-    return f"count(*) AS rows, {', '.join(terms)}"
+def term(column: str) -> str:
+    return f'(hash(ts, "{column}") % 1000003)::BIGINT'
+
+
+def terms(columns: Iterable[str]) -> str:
+    sums = (f'sum({term(name)})::BIGINT AS "{name}"' for name in columns)
+    return f"count(*) AS rows, {', '.join(sums)}"
 
 
 def condition(hours: range) -> str:
@@ -37,27 +47,54 @@ def condition(hours: range) -> str:
     return f"ts >= '{start}' AND ts < '{stop}'"
 
 
-def query(table: str, columns: Sequence[str], hours: range) -> str:
-    return f"SELECT {_terms(columns)} FROM {table} WHERE {condition(hours)}"
+def among(symbols: Iterable[str]) -> str:
+    return f"symbol IN ({', '.join(map(repr, symbols))})"
 
 
-def plain_duckdb(sql: str, folder: Path) -> list[dict[str, int]]:
+def top(column: str, source: str) -> str:
+    return (
+        f"SELECT {column} AS value, epoch_us(ts) AS time FROM {source} "
+        f"ORDER BY {column} DESC, ts LIMIT {TOP_ROWS}"
+    )
+
+
+def plain_duckdb(sql: str, folder: Path) -> list[dict[str, Any]]:
     """Runs DuckDB's own command-line program, from PATH, in `folder`."""
     return list(
         json.loads(subprocess.check_output(["duckdb", "-json", "-c", sql], cwd=folder) or "[]")
     )
 
 
-def of_file(file: Path) -> dict[str, int]:
-    """Its totals, and the bytes of the chunks and the footer that a herd needs of it."""
+def of_file(file: Path) -> dict[str, Any]:
+    """Its totals, those of some symbols, its top rows, and the bytes that a herd needs of it."""
+    source = f"'{file.name}'"
     herd = ", ".join(f"'{name}'" for name in ("ts", *SIGNALS))
     totals = plain_duckdb(
-        f"SELECT {_terms(COLUMNS)}, (SELECT sum(total_compressed_size)::BIGINT "
-        f"FROM parquet_metadata('{file.name}') WHERE path_in_schema IN ({herd})) AS herd_bytes "
-        f"FROM '{file.name}'",
+        f"SELECT {terms(COLUMNS)}, (SELECT sum(total_compressed_size)::BIGINT "
+        f"FROM parquet_metadata({source}) WHERE path_in_schema IN ({herd})) AS herd_bytes "
+        f"FROM {source}",
         file.parent,
     )[0]
-    with file.open("rb") as source:
-        source.seek(-8, 2)
-        totals["herd_bytes"] += int.from_bytes(source.read(4), "little")
-    return totals | {"bytes": file.stat().st_size}
+    with file.open("rb") as opened:
+        opened.seek(-8, 2)
+        totals["herd_bytes"] += int.from_bytes(opened.read(4), "little")
+    symbols = plain_duckdb(
+        f"SELECT symbol, {terms(SYMBOL_COLUMNS)} FROM {source} WHERE {among(SYMBOLS)} GROUP BY 1",
+        file.parent,
+    )
+    # As text, a double keeps every digit.
+    tops = plain_duckdb(
+        " UNION ALL ".join(
+            f"SELECT '{name}' AS name, value::VARCHAR AS value, time FROM ({top(name, source)})"
+            for name in TOP_COLUMNS
+        ),
+        file.parent,
+    )
+    return totals | {
+        "bytes": file.stat().st_size,
+        "symbols": {row.pop("symbol"): row for row in symbols},
+        "tops": {
+            name: [[float(row["value"]), row["time"]] for row in tops if row["name"] == name]
+            for name in TOP_COLUMNS
+        },
+    }

@@ -1,0 +1,163 @@
+"""A short day of bench/fleet, with an address of this machine's loopback for each machine."""
+
+import json
+import os
+import random
+import subprocess
+import sys
+import time
+
+import pytest
+
+from bench.fleet.check import History, read_records
+from bench.fleet.script import read_script
+from harness.program import ROOT
+
+SCRIPT = """
+steady = 12
+warm_hosts = 1
+warm = 2
+fill_hours = 1
+history = { count = 12, row_groups = 2, rows = 4000 }
+publish = { count = 4, row_groups = 2, rows = 500 }
+scene = [
+  { name = "fill", kind = "fill", seconds = 4 },
+  { name = "to-peers-on", kind = "restart", seconds = 2, settings = { peers = true } },
+  { name = "cold", kind = "publish", seconds = 5, herd_at = 2, compact_at = 2, resort_at = 2 },
+  { name = "spread", kind = "publish", seconds = 4, commit_at = 1, spread = true },
+  { name = "audit", kind = "audit", seconds = 4 },
+]
+"""
+# What the driver uses of DuckDB's command-line program.
+DUCKDB = f"""#!{sys.executable}
+import duckdb, json, sys
+print(json.dumps(duckdb.execute(sys.argv[3]).fetch_arrow_table().to_pylist()))
+"""
+
+
+def fleet(*arguments, **options):
+    command = [sys.executable, "-m", "bench.fleet", *map(str, arguments)]
+    return subprocess.Popen(command, cwd=ROOT, **options)
+
+
+@pytest.fixture(scope="module")
+def records(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("fleet")
+    script = folder / "day.toml"
+    script.write_text(SCRIPT)
+    (folder / "duckdb").write_text(DUCKDB)
+    (folder / "duckdb").chmod(0o755)
+    environment = os.environ | {"PATH": f"{folder}:{os.environ['PATH']}"}
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    catalog, publisher, packed, lone, *origins = everyone = [f"{network}.{n}" for n in range(1, 8)]
+
+    def step(machines, *arguments):
+        steps = []
+        for address in machines:
+            places = [f"--{name}={folder / name / address}" for name in ("data", "out")]
+            own = [f"--plan={folder / 'plan'}", f"--machine={address}", *places]
+            steps.append(fleet(*own, *arguments, env=environment))
+        assert [each.wait() for each in steps] == [0] * len(steps)
+
+    roles = ["--catalog", catalog, "--origin", *origins, "--publisher", publisher]
+    hosts = ["--host", packed, "--hosts=2", "--lone-host", lone]
+    assert fleet(f"--plan={folder / 'plan'}", "prepare", *roles, *hosts).wait() == 0
+    try:
+        step([catalog, *origins], "start")
+        step([packed, lone], "start", 'disk_budget="6M"', "threads=1")
+        step([publisher], "history", script)
+        step([publisher], "stock", script)
+        step(everyone, f"--at={time.time() + 2}", "day", script)
+        step([packed, lone], "verify")
+    finally:
+        step(everyone, "stop")
+    return folder / "out"
+
+
+def test_a_day_keeps_every_promise(records):
+    reporting = fleet("report", records, stdout=subprocess.PIPE, text=True)
+    printed = reporting.communicate()[0]
+    assert reporting.returncode == 0, printed
+    history = History([records])
+    assert {answer["shape"] for answer in history.answers} == {"totals", "symbol", "top", "join"}
+    assert sum(answer["kind"] == "herd" for answer in history.answers) == 6
+    assert {commit["command"] for commit in history.commits} == {"commit", "compact", "publish"}
+    assert len(history.verifications) == 3
+
+
+def violations_after(records, tmp_path, replies=None, **more):
+    """With `replies` for the real ones, and more records of the kinds named."""
+    for kind in ("files", "commits", "replies", "queries", *more):
+        written = replies if kind == "replies" and replies else read_records([records], kind)
+        lines = (json.dumps(record) + "\n" for record in [*written, *more.get(kind, [])])
+        (tmp_path / f"{kind}.jsonl").write_text("".join(lines))
+    return "\n".join(History([tmp_path]).violations())
+
+
+@pytest.fixture
+def replies(records):
+    return read_records([records], "replies")
+
+
+def last_answer(replies, shape):
+    return [r for r in replies if r["shape"] == shape and r.get("rows") and r["rows"][0][1]][-1]
+
+
+@pytest.mark.parametrize("shape", ["totals", "symbol", "top", "join"])
+def test_the_checker_catches_a_wrong_answer(records, replies, tmp_path, shape):
+    last_answer(replies, shape)["rows"][-1][-1] += 1
+    assert violations_after(records, tmp_path, replies).startswith("wrong rows")
+
+
+def test_the_checker_catches_an_old_version_and_half_a_commit(records, replies, tmp_path):
+    joint = [c["together"] for c in read_records([records], "commits") if c["command"] == "commit"]
+    first, last = ({token.split("@")[0]: token for token in joint[place]} for place in (0, -1))
+    versions = {"ticks": last["ticks"], "quotes": first["quotes"]}
+    now = {"sent": time.time(), "time": time.time(), "releases": {"ticks": 0, "quotes": 0}}
+    last_answer(replies, "join").update(now, versions=versions)
+    found = violations_after(records, tmp_path, replies)
+    assert "was confirmed before this was sent" in found
+    assert "only a part of the commit" in found
+    assert "went back" in found
+
+
+def test_only_a_fault_on_its_own_machine_excuses_a_refusal(records, replies, tmp_path):
+    reply = last_answer(replies, "totals")
+    del reply["rows"], reply["versions"]
+    reply |= {"refused": "stale", "time": reply["sent"] + 5}
+    fault = {"time": 0, "from": reply["sent"] + 1, "until": reply["sent"] + 2, "slack": 0}
+
+    def with_fault(kind, machine):
+        faults = [fault | {"kind": kind, "machines": [machine]}]
+        return violations_after(records, tmp_path, replies, faults=faults)
+
+    assert with_fault("partition", reply["machine"]) == ""
+    assert "a healthy host did not answer" in with_fault("partition", "another")
+    assert "a healthy host did not answer" in with_fault("loss", reply["machine"])
+
+
+def test_the_checker_catches_an_answer_from_behind_a_partition(records, replies, tmp_path):
+    sent, machine = replies[-1]["sent"], replies[-1]["machine"]
+    fault = {"time": 0, "kind": "partition", "machines": [machine], "slack": 0}
+    faults = [fault | {"from": sent - 1, "until": sent + 10}]
+    assert "did not refuse as stale" in violations_after(records, tmp_path, faults=faults)
+
+
+def test_the_checker_catches_a_crash_a_lost_reply_and_damage(records, tmp_path):
+    where = {"time": 0, "machine": "m", "host": "host-9"}
+    found = violations_after(
+        records,
+        tmp_path,
+        crashes=[where | {"node": "host-9"}],
+        queries=[where | {"sent": 0}],
+        verifications=[where | {"reply": {"damaged_chunks": 1}}],
+    )
+    assert "ended by itself" in found
+    assert "never replied" in found
+    assert "did not read back" in found
+
+
+def test_the_full_days_script_reads():
+    scenes = read_script(ROOT / "bench/fleet/day.toml").scenes
+    hours = [hour for scene in scenes for hour in scene.hours]
+    assert hours == list(range(1400, 1400 + len(hours)))
