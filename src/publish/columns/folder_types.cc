@@ -22,7 +22,8 @@ std::vector<std::string_view> TextsOf(std::span<const FileEntry> files, const Co
 bool SomeFileStores(std::span<const FileEntry> files, const Column& column) {
   return std::ranges::any_of(files, [&](const FileEntry& file) {
     const format::Bounds bounds = file.BoundsOf(column);
-    return file.PartitionValueOf(column) == nullptr && (bounds.may_have_value || bounds.may_have_nan);
+    return file.PartitionValueOf(column) == nullptr &&
+           (bounds.may_have_value || bounds.may_have_nan);
   });
 }
 
@@ -73,8 +74,8 @@ bool AreCodes(std::span<const std::string_view> texts) {
 Error Undecided(const Column& column, const std::string& text, bool can_be_text) {
   std::string advice = "rename the folder";
   if (can_be_text) {
-    advice += std::format(", or add `--partition-type {}=VARCHAR` to make the column text",
-                          column.name);
+    advice +=
+        std::format(", or add `--partition-type {}=VARCHAR` to make the column text", column.name);
   }
   if (ReadPartitionValue({column.name, text}, column.type).ok()) {
     advice += std::format(", or `--partition-type '{}={}'` to read such values as numbers",

@@ -97,7 +97,8 @@ Predicate CompileFilePredicate(duck::ClientContext& context, const duck::Express
   if (!listed) return by_bounds;
   return [by_bounds = std::move(by_bounds), listed = *std::move(listed)](SlotBounds slots) {
     Outcomes outcomes = by_bounds(slots);
-    outcomes.may_be_true = outcomes.may_be_true && format::ValueSet(slots[listed.slot].value_set).MayHaveAny(listed.hashes);
+    outcomes.may_be_true = outcomes.may_be_true &&
+                           format::ValueSet(slots[listed.slot].value_set).MayHaveAny(listed.hashes);
     return outcomes;
   };
 }
