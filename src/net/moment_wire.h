@@ -48,7 +48,8 @@ struct HeadsReply {
     bool dropped = false;
     // Versions up to this one belonged to a dropped table whose grace is over.
     uint64_t freed_through = 0;
-    uint64_t undos = 0;  // How many drops under this name were taken back.
+    uint64_t undos = 0;     // How many drops under this name were taken back.
+    uint64_t revision = 0;  // Rises with every change to what is kept, dropped or expired.
     // Only for the latest: of each other table that the caller may read, the newest version that
     // was committed together with one of this table's.
     std::vector<Version> partners;
@@ -80,6 +81,7 @@ struct Tag {
   std::vector<format::Token> versions;  // By table. Only those that the caller may read.
   int64_t time_ms = 0;
   std::string publisher;
+  uint64_t revision = 0;  // Rises when it is removed or put back.
 };
 
 // Fails with kConflict if the name is, or ever was, that of other versions.
@@ -92,6 +94,7 @@ struct TagRequest {
   std::string name;
   std::vector<Wanted> tables;  // Empty: remove the tag.
   std::string id;              // Random. A repeat with this id succeeds though heads have moved.
+  uint64_t revision = 0;  // Of the Tag to remove, so that a late request spares one that is back.
 };
 
 struct TagList {

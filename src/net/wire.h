@@ -231,6 +231,8 @@ struct ExpireReply {
 struct KeepRequest {
   uint64_t number = 0;
   bool keep = true;
+  // From HeadsReply. A request that is late then fails with kConflict, and reverses nothing.
+  std::optional<uint64_t> revision;
 };
 
 // Starts the id of each commit whose publisher will say when its user has seen the token.

@@ -110,7 +110,8 @@ LACUNA_MESSAGE(CommitRequest, token, commit_id);
 LACUNA_MESSAGE(CommitReply, version, repeated);
 LACUNA_MESSAGE(ExpireRequest, keep_last, older_than_s, dry_run);
 LACUNA_MESSAGE(ExpireReply, expired, remaining);
-LACUNA_MESSAGE(KeepRequest, number, keep);
+LACUNA_GROWN_JSON(KeepRequest, (number, keep), revision)
+LACUNA_INSTANTIATE(KeepRequest);
 LACUNA_MESSAGE(SeenRequest, number, mark);
 LACUNA_MESSAGE(SeenReply, seen);
 LACUNA_MESSAGE(Member, address, retiring);
@@ -126,14 +127,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest::Wanted, table, flo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest, tables, all, time_ms, tag)
 LACUNA_INSTANTIATE(HeadsRequest);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeadsReply::Found, table, version, descends, dropped,
-                                   freed_through, undos, partners)
+                                   freed_through, undos, revision, partners)
 LACUNA_MESSAGE(HeadsReply, tables, membership);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JointCommitRequest::Part, token, stage)
 LACUNA_MESSAGE(JointCommitRequest, parts, commit_id);
 LACUNA_MESSAGE(JointCommitReply, versions, repeated);
-LACUNA_MESSAGE(Tag, name, versions, time_ms, publisher);
+LACUNA_MESSAGE(Tag, name, versions, time_ms, publisher, revision);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagRequest::Wanted, table, number)
-LACUNA_MESSAGE(TagRequest, name, tables, id);
+LACUNA_MESSAGE(TagRequest, name, tables, id, revision);
 LACUNA_MESSAGE(TagList, tags);
 LACUNA_MESSAGE(DropRequest, number, grace_s, force, undo, undos);
 LACUNA_MESSAGE(DropReply, last, ends_ms, followed);

@@ -180,6 +180,12 @@ Result<net::Version> Curator::Keep(const std::string& table, const net::KeepRequ
   net::Version version;
   LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
     LACUNA_ASSIGN(version, Unexpired(history, request.number));
+    if (version.kept != request.keep &&
+        request.revision.value_or(retention.revision) != retention.revision) {
+      return Fail(Code::kConflict, "table_changed",
+                  "what {} keeps has changed since this command began, so it changed nothing",
+                  table);
+    }
     version.kept = request.keep;
     retention.kept.erase(request.number);
     if (request.keep) retention.kept.insert(request.number);
@@ -250,6 +256,10 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
                              [&](auto& of) { return publisher.MayPublish(of.first); })) {
       return Fail(Code::kDenied, "no_grant",
                   "{} may not publish to every table that the tag {} names", publisher.name, name);
+    }
+    if (to.removed && !from.removed && request.revision != from.revision) {
+      return Fail(Code::kConflict, "table_changed",
+                  "the tag {} was put back after this command began, so it stays", name);
     }
     if (from.revision == 0) to = {to.versions, peers_.NowMs(), publisher.name, request.id};
     if (to == from) {

@@ -174,6 +174,28 @@ def test_a_request_that_arrives_late_does_not_reverse_what_came_after_it(cluster
     assert step > 2
 
 
+@pytest.mark.parametrize("mark", ["keep", "tag"])
+def test_a_release_that_arrives_late_lets_no_version_expire(cluster, append, mark):
+    for step in itertools.count():
+        table = f"t{step}"
+        append(cluster, table, 1)
+        append(cluster, table, 2)
+        hold, release = {
+            "keep": (["keep", table, 1], ["keep", table, 1, "--release"]),
+            "tag": (["tag", table, f"{table}@1"], ["tag", table, "--remove"]),
+        }[mark]
+        cluster.run(*hold)
+        with held_at_step(cluster, step, *release) as process:
+            if not process.held:
+                break
+            process.kill()
+            cluster.run(*release)
+            cluster.run(*hold)
+        assert listing(cluster, "expire", table, *EXPIRE_ALL)["expired"] == [], step
+    assert step > 1
+    assert listing(cluster, "expire", table, *EXPIRE_ALL)["expired"] == [1]
+
+
 def test_a_tag_or_a_time_on_a_dropped_table_says_that_it_is_dropped(shared_cluster, append):
     append(shared_cluster, "gone", 1)
     shared_cluster.run("tag", "before-the-drop", "gone")

@@ -77,6 +77,11 @@ Status RunTag(Session& session, const TagArguments& arguments) {
     LACUNA_ASSIGN(const net::Version version, publish::Table(tier, table, "").Resolve(text));
     request.tables.back().number = version.token.number;
   }
+  if (arguments.remove) {
+    LACUNA_ASSIGN(const net::TagList list, tier.Tags());
+    const auto known = std::ranges::find(list.tags, request.name, &net::Tag::name);
+    if (known != list.tags.end()) request.revision = known->revision;
+  }
   LACUNA_ASSIGN(const net::Tag tag, tier.SetTag(request));
   if (arguments.remove)
     session.Tell(std::format("removed the tag {}; these can now expire", tag.name));

@@ -87,11 +87,22 @@ Status RunExpire(Session& session, const ExpireArguments& arguments) {
       arguments.keep_last, FormatDuration(arguments.older_than)));
 }
 
+// Publishes raise the revision too, so a conflict is tried again.
+Result<net::Version> Mark(publish::Table& table, net::KeepRequest request) {
+  constexpr int kAttemptsMax = 16;
+  for (int attempt = 1;; ++attempt) {
+    LACUNA_ASSIGN(const net::HeadsReply heads, table.tier().Heads({.tables = {{table.name()}}}));
+    request.revision = heads.tables.front().revision;
+    Result<net::Version> version = table.tier().Keep(table.name(), request);
+    if (version || version.error().code != Code::kConflict || attempt == kAttemptsMax)
+      return version;
+  }
+}
+
 Status RunKeep(Session& session, const KeepArguments& arguments) {
   LACUNA_ASSIGN(const net::Version named, session.table().Resolve(arguments.version));
-  LACUNA_ASSIGN(
-      const net::Version version,
-      session.table().tier().Keep(arguments.table, {named.token.number, !arguments.release}));
+  LACUNA_ASSIGN(const net::Version version,
+                Mark(session.table(), {named.token.number, !arguments.release}));
   return session.Print(arguments.json ? JsonText(VersionJson(version)) : version.token.ToString());
 }
 

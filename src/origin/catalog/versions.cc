@@ -107,7 +107,8 @@ class HeadsReader {
                 .descends = true,
                 .dropped = state.dropped(),
                 .freed_through = state.retention.freed_through,
-                .undos = state.retention.undos};
+                .undos = state.retention.undos,
+                .revision = state.retention.revision};
     if (state.head == 0 || state.dropped()) return found;
     uint64_t number = state.head;
     if (request_.tag) {
@@ -168,7 +169,8 @@ Result<net::Version> Describe(const History& history, uint64_t number) {
 }
 
 net::Tag Describe(const std::string& name, const Tag& tag, const net::Identity& reader) {
-  net::Tag described{.name = name, .time_ms = tag.time_ms, .publisher = tag.publisher};
+  net::Tag described{
+      .name = name, .time_ms = tag.time_ms, .publisher = tag.publisher, .revision = tag.revision};
   for (const auto& [table, tip] : tag.versions) {
     if (reader.MayRead(table)) described.versions.push_back({table, tip.number, tip.root});
   }
