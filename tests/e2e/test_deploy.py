@@ -119,6 +119,23 @@ def test_prometheus_notices_a_dead_origin_and_nothing_before(cluster, tmp_path):
         wait_until(lambda: "LacunaOriginDown" in alerts(), "the alert")
 
 
+@needs("prometheus")
+def test_prometheus_names_a_publisher_whose_certificate_ends_soon(cluster, tmp_path):
+    authority = cluster.directory / "authority"
+    run("cert", "renew", cluster.publisher_config.parent, "--authority", authority, "--lifetime=9d")
+    with prometheus(cluster, tmp_path) as call:
+        cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
+
+        def alerts():
+            return {
+                (a["labels"]["alertname"], a["labels"].get("name"))
+                for a in call("alerts")["alerts"]
+            }
+
+        expected = {("LacunaPublisherOrCatalogCertificateExpiring", "publisher")}
+        wait_until(lambda: alerts() == expected, "the alert")
+
+
 def test_the_rules_and_the_manual_name_real_metrics(cluster, tmp_path):
     cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
     # A metric with labels appears with its first sample.
