@@ -28,6 +28,7 @@ struct Removal {
   std::string name;
   // Of the file that the publisher saw under that name, if it saw one. No other is removed.
   std::optional<Digest> id;
+  bool emptied = false;  // by --delete-where
 };
 
 // Gives the footer of a copy of a merged file that lacks some of its parts, or null if no row group
@@ -62,6 +63,8 @@ struct Change {
 Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
                                          const Change& change, const Workspace& workspace,
                                          Problems& problems);
+
+inline constexpr const char* kSyncOperation = "sync";
 
 // Whether `lacuna sync` has copied files into the tree. It leaves a note on each, under this
 // prefix.

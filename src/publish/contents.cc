@@ -18,6 +18,7 @@ const char* const kIndexedKey = "indexed";
 const char* const kIndexedLate = "late";
 // A note can't be taken out, so this stands for the list of a file that is back as itself.
 const char* const kNoSuccessors = "-";
+const char* const kEmptied = "x";
 
 std::string CopiesKey(const Digest& id) { return "c" + std::string(id.view()); }
 
@@ -109,10 +110,9 @@ Status Contents::Load(std::span<const Digest> ids) {
   return search_.Find<format::Page::Name>(tree_.names, names).status();
 }
 
-Result<std::vector<Published>> Contents::SuccessorsOf(const Published& file) {
+Result<std::vector<Published>> Contents::SuccessorsIn(const std::string& list_key) {
   std::vector<Published> files;
-  LACUNA_ASSIGN(const std::string list_key, Note(SuccessorsKey(file)));
-  if (list_key.empty() || list_key == kNoSuccessors) return files;
+  if (list_key.empty() || list_key == kNoSuccessors || list_key == kEmptied) return files;
   LACUNA_ASSIGN(const std::string list, Note(list_key));
   ByteReader in(list);
   while (!in.rest().empty()) files.push_back({std::string(in.String()), in.Hash()});
@@ -125,6 +125,7 @@ Result<Contents::Trail> Contents::Follow(const Published& start, const Published
   std::set<Published> seen;
   std::optional<Twin> twin;
   bool some_leave = false;
+  bool some_emptied = false;
   std::vector<std::pair<Published, std::string>> ahead = {{start, ""}};
   while (!ahead.empty()) {
     const auto [file, successor] = std::move(ahead.back());
@@ -145,16 +146,20 @@ Result<Contents::Trail> Contents::Follow(const Published& start, const Published
     }
     some_leave = some_leave || (listed && !stays) || inherited_.contains(file);
     if (stays) ahead.emplace_back(Published{record->absorber_name, record->absorber_id}, successor);
-    LACUNA_ASSIGN(const std::vector<Published> outputs, SuccessorsOf(file));
+    LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(file)));
+    some_emptied = some_emptied || fate == kEmptied;
+    LACUNA_ASSIGN(const std::vector<Published> outputs, SuccessorsIn(fate));
     for (const Published& output : outputs) ahead.emplace_back(output, output.name);
   }
   if (twin) twin->in_doubt = some_leave;
+  if (!twin && some_emptied && !some_leave) twin = Twin{.name = start.name, .emptied = true};
   return Trail{std::move(twin), some_leave};
 }
 
 Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& place) {
   std::vector<Copy>& copies = copies_.at(file.id);
   std::ranges::stable_partition(copies, [&](const Copy& copy) { return copy.name == file.name; });
+  std::optional<Twin> emptied;
   for (Copy& copy : copies) {
     if (!copy.place.Overlaps(place)) continue;
     LACUNA_ASSIGN(Trail trail, Follow({copy.name, file.id}, nullptr));
@@ -164,9 +169,10 @@ Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& p
       copy.place = place;
       changed_.insert(file.id);
     }
-    return std::move(trail.twin);
+    if (!trail.twin->emptied) return std::move(trail.twin);
+    emptied = std::move(trail.twin);
   }
-  return std::nullopt;
+  return emptied;
 }
 
 Result<bool> Contents::IsLeaving(const Published& file, const Place& place) {
@@ -191,7 +197,8 @@ Result<std::optional<Twin>> Contents::FindOther(const Published& file) {
     LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, &file));
     const std::optional<Twin>& twin = trail.twin;
     // Of two equal files only one is too many: the one with fewer values from its folders.
-    if (twin && (!twin->successor.empty() || rank(copy) < rank(*own))) return twin;
+    if (twin && !twin->emptied && (!twin->successor.empty() || rank(copy) < rank(*own)))
+      return twin;
   }
   return std::nullopt;
 }
@@ -223,6 +230,8 @@ Status Contents::Reclaim(const Published& file, const Place& place, bool carried
   }
   return {};
 }
+
+void Contents::MarkEmptied(const Published& file) { notes_[SuccessorsKey(file)] = kEmptied; }
 
 void Contents::Recall(const Published& file, Place place) {
   std::vector<Copy>& copies = copies_[file.id];
@@ -280,7 +289,9 @@ Result<std::vector<Published>> Contents::Inherit(const format::Tree& old) {
 // For a merged file's record that is about to go: it may be the only link to where the rows went.
 Status Contents::KeepLink(const format::Page::Name& record) {
   const Published input{record.name, record.id};
-  LACUNA_ASSIGN(std::vector<Published> outputs, SuccessorsOf(input));
+  LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(input)));
+  if (fate == kEmptied) return {};
+  LACUNA_ASSIGN(std::vector<Published> outputs, SuccessorsIn(fate));
   outputs.push_back({record.absorber_name, record.absorber_id});
   notes_[SuccessorsKey(input)] = NoteList(outputs);
   return {};

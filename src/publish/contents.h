@@ -51,6 +51,7 @@ struct Twin {
   bool arriving = false;  // it was given to Add()
   // Another of the files that took its rows is leaving, so some or all of the rows may be too.
   bool in_doubt = false;
+  bool emptied = false;  // No file has the rows, because --delete-where took the last of them.
 };
 
 // Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
@@ -77,6 +78,8 @@ class Contents {
   // The rows of these bytes are in this file again, whatever once replaced them. Unless a re-sort
   // `carried` them here they had left the table, and what led to them must not lead to this file.
   Status Reclaim(const Published& file, const Place& place, bool carried);
+  // --delete-where took the file's last rows, and the same bytes must not bring them back.
+  void MarkEmptied(const Published& file);
   // A file that some earlier version had.
   void Recall(const Published& file, Place place);
   // The rows of `inputs` live on for as long as any of `outputs` does. Those in `returning`
@@ -110,7 +113,7 @@ class Contents {
   std::string NoteList(std::span<const Published> files);
   Status KeepLink(const format::Page::Name& record);
   Result<std::string> Note(const std::string& key);
-  Result<std::vector<Published>> SuccessorsOf(const Published& file);
+  Result<std::vector<Published>> SuccessorsIn(const std::string& list_key);
   Result<Trail> Follow(const Published& start, const Published* ignored);
 
   format::Tree tree_;

@@ -74,8 +74,12 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
                   .emptied_parts = std::move(deletion.emptied_parts),
                   .rows = deletion.rows};
   for (format::FileEntry& file : deletion.updated) removed.thinned[file.name] = std::move(file);
-  for (const std::string& name : removed.whole) removals.push_back({name});
-  for (const std::string& name : removed.emptied_parts) removals.push_back({name});
+  for (const std::vector<std::string>* names : {&removed.whole, &removed.emptied_parts}) {
+    LACUNA_ASSIGN(const Lookups found, format::FindFiles(root.tree, table, *names));
+    for (size_t i = 0; i < found.size(); ++i) {
+      if (const auto& named = found[i]) removals.push_back({(*names)[i], named->id, true});
+    }
+  }
   return removed;
 }
 

@@ -74,6 +74,11 @@ class Sifter {
     if (file.entry.rows > 0) {
       LACUNA_ASSIGN(twin, contents_.Find(PublishedAs(file), place));
     }
+    // Deleted rows come back only by a command that asks for duplicates or replaces files.
+    if (twin && twin->emptied &&
+        (change_.allow_duplicates || leaving_.contains(file.entry.name) || !replaced_.empty())) {
+      twin.reset();
+    }
     if (named != nullptr) {
       const bool replayed = twin && twin->name == file.entry.name && !twin->successor.empty();
       if (replayed && !change_.allow_duplicates) return LeaveOut(file, *twin);
@@ -95,7 +100,9 @@ class Sifter {
     LACUNA_TRY(contents_.Add(PublishedAs(file), place,
                              asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce));
     const bool resort = !replaced_.empty();
-    return twin && !resort ? Status() : contents_.Reclaim(PublishedAs(file), place, resort);
+    // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
+    const bool doubled = twin && !resort && change_.operation != kSyncOperation;
+    return doubled ? Status() : contents_.Reclaim(PublishedAs(file), place, resort);
   }
 
   Arrivals Finish() && {
@@ -129,9 +136,12 @@ class Sifter {
 
   Status LeaveOut(const StagedFile& file, const Twin& twin) {
     if (++doubles_ > kDoublesNamedMax) return {};
-    arrivals_.notes.push_back(std::format(
-        "leaving out {}, which has the same bytes as '{}'{}", file.source.string(), twin.name,
-        twin.successor.empty() ? "" : std::format(", whose rows are now in '{}'", twin.successor)));
+    std::string note = std::format("leaving out {}, which has the same bytes as '{}'",
+                                   file.source.string(), twin.name);
+    if (twin.emptied) note += ", whose rows --delete-where has deleted";
+    if (!twin.successor.empty())
+      note += std::format(", whose rows are now in '{}'", twin.successor);
+    arrivals_.notes.push_back(std::move(note));
     return {};
   }
 
@@ -166,7 +176,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change&
       ids.push_back(PublishedAs(change.files[i]).id);
     }
   }
-  if (ids.empty()) return arrivals;
+  if (ids.empty() && std::ranges::none_of(removals, &Removal::emptied)) return arrivals;
 
   LACUNA_ASSIGN(Contents contents, Contents::Open(tree, table, leaving));
   std::vector<Published> replaced;
@@ -174,7 +184,12 @@ Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change&
     LACUNA_ASSIGN(replaced, contents.Inherit(change.based_on->tree));
   }
   for (const Removal& removal : removals) {
-    if (change.based_on && removal.id) replaced.push_back({removal.name, *removal.id});
+    if (!removal.id) continue;
+    if (removal.emptied) {
+      contents.MarkEmptied({removal.name, *removal.id});
+    } else if (change.based_on) {
+      replaced.push_back({removal.name, *removal.id});
+    }
   }
   LACUNA_TRY(contents.Load(ids));
   Sifter sifter(change, leaving, std::move(replaced), contents);

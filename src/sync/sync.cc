@@ -99,7 +99,7 @@ Result<publish::Outcome> Attempt(publish::Table& table, Store& store, const std:
   request.properties[kLineageProperty] = target.lineage ? target.lineage->property : "";
   request.remarks["source"] = target.description;
   request.amend = [&](publish::Change& change) {
-    change.operation = "sync";
+    change.operation = publish::kSyncOperation;
     // With no file left of the old, neither are its columns and their types.
     if (!difference.Complete(change, !target.lineage) && !change.removals.empty()) {
       change.replace_all = true;

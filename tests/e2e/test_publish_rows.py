@@ -26,6 +26,13 @@ SIGNS = {
 }
 
 
+def test_a_ducklake_file_is_refused_by_its_name(cluster, table, tmp_path):
+    write(tmp_path / "main/trades/ducklake-0197a1b2.parquet", x=[1])
+    assert "DuckLake" in refusal(cluster, "publish", table, tmp_path)
+    cluster.publish(table, tmp_path, "--plain-files")
+    assert values(cluster, table) == [1]
+
+
 @pytest.mark.parametrize("name", SIGNS)
 def test_a_table_format_is_refused_from_above_and_from_within(cluster, table, tmp_path, name):
     inner = tmp_path / "lake/db/trades"
@@ -244,6 +251,45 @@ def test_a_first_sync_brings_back_deleted_rows(cluster, table, tmp_path, merged)
     cluster.publish(table, "--delete-where", "x = 11")
     cluster.run("sync", table, tmp_path)
     assert values(cluster, table) == [1, 2, 11, 12]
+
+
+def test_a_sync_ends_what_a_resort_stood_for(cluster, table, tmp_path):
+    lake = tmp_path / "lake"
+    hours = [write(lake / f"{name}.parquet", x=x) for name, x in (("a", [1]), ("b", [3, 2]))]
+    cluster.publish(table, lake)
+    resort_into(cluster, table, tmp_path, {"a": [1], "b": [2, 3]}, "--replace-all")
+    cluster.run("sync", table, lake)
+    cluster.publish(table, "--remove=b.parquet")
+    cluster.publish(table, hours[1])
+    assert values(cluster, table) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("gone", ["x % 10 = 1", "x % 10 < 3"])
+@pytest.mark.parametrize("how", ["alone", "merged", "sorted together", "re-sorted"])
+def test_an_hour_that_lost_all_its_rows_does_not_come_back(cluster, table, tmp_path, how, gone):
+    lake = tmp_path / "lake"
+    hours = [write(lake / f"{x}.parquet", x=[x + 10, x]) for x in (1, 2)]
+    cluster.publish(table, lake)
+    if how == "re-sorted":
+        resort_into(cluster, table, tmp_path, {"a": [1, 11], "b": [2, 12]}, "--replace-all")
+    elif how != "alone":
+        cluster.run("compact", table, *["--sort-by=x"] * (how != "merged"))
+    cluster.publish(table, "--delete-where", gone)
+    left = values(cluster, table)
+    assert left == ([2, 12] if gone == "x % 10 = 1" else [])
+
+    write(lake / "3.parquet", x=[30])
+    shutil.copy(hours[0], lake / "copy.parquet")
+    assert "leaving out" in cluster.run("publish", table, lake).stderr
+    assert values(cluster, table) == [*left, 30]
+
+    cluster.publish(table, hours[0], "--allow-duplicates")
+    assert values(cluster, table) == sorted([*left, 1, 11, 30])
+    assert cluster.run("check", table).returncode == 0
+    if how != "re-sorted":  # There it stands for as long as any of the outputs does.
+        cluster.publish(table, "--remove=1.parquet")
+        cluster.publish(table, hours[0])
+        assert values(cluster, table) == sorted([*left, 1, 11, 30])
 
 
 def test_a_merged_file_that_lost_rows_is_replaced_with_itself(cluster, table, tmp_path):

@@ -36,6 +36,7 @@ class Walk:
     def begin(self):
         self.files = {}  # by the name that each was published under
         self.synced = False
+        self.emptied = frozenset()  # the hours of files that lost their last rows to a deletion
         self.history = []
         self.change(*self.hours_as_files(self.some(HOURS)))
 
@@ -64,6 +65,7 @@ class Walk:
     def arrive(self, name, hour):
         self.files = {n: File(f.rows, f.hours - {hour}) for n, f in self.files.items()}
         self.files[name] = File(tuple(rows_of(hour)), frozenset([hour]))
+        self.emptied -= {hour}
 
     def rows(self):
         return sorted(row for file in self.files.values() for row in file.rows)
@@ -82,7 +84,8 @@ class Walk:
             return
         found = {row // 10 for (row,) in self.cluster.host.rows(f"SELECT id FROM {self.table}")}
         for hour in set(hours) - held:
-            if hour in found or not any(hour in file.hours for file in self.files.values()):
+            known = self.emptied.union(*(file.hours for file in self.files.values()))
+            if hour in found or hour not in known:
                 self.arrive(named[hour], hour)
 
     def remove(self):
@@ -92,7 +95,7 @@ class Walk:
 
     def replace_all(self):
         self.change(*self.hours_as_files(self.some(HOURS)), "--replace-all")
-        self.synced = False
+        self.synced, self.emptied = False, frozenset()
 
     def resort(self):
         how = self.random.choice(["published names", "published names", "files", "all"])
@@ -139,10 +142,11 @@ class Walk:
         high = low + self.random.choice([0, 1, 12])
         self.change(f"--delete-where=id BETWEEN {low} AND {high}")
         left = {n: tuple(r for r in f.rows if not low <= r <= high) for n, f in self.files.items()}
+        self.emptied = self.emptied.union(*(self.files[n].hours for n in left if not left[n]))
         self.files = {n: File(rows, self.files[n].hours) for n, rows in left.items() if rows}
 
     def rollback(self):
-        token, files, self.synced = self.random.choice(self.history)
+        token, files, self.synced, self.emptied = self.random.choice(self.history)
         self.run("rollback", token)
         self.files = dict(files)
 
@@ -170,7 +174,9 @@ class Walk:
     def check(self):
         answer = self.cluster.host.query(f"FROM {self.table} ORDER BY id")
         assert answer["rows"] == [[row, f"v{row}"] for row in self.rows()]
-        self.history.append((answer["versions"][self.table], dict(self.files), self.synced))
+        self.history.append(
+            (answer["versions"][self.table], dict(self.files), self.synced, self.emptied)
+        )
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("LACUNA_SEQUENCES", "3"))))
