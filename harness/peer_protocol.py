@@ -1,4 +1,4 @@
-"""Just enough of the protocol between hosts (docs/herd.md) to stand in for one in a test."""
+"""Just enough of docs/peer-protocol.md to stand in for a host in a test."""
 
 import enum
 import hashlib

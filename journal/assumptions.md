@@ -96,7 +96,7 @@ API page on response headers, and its issue 14370.
 | A call that times out may still have been applied | Yes |
 | A new `raft_term` in a reply means an election | Yes |
 | A transaction of 100 records fits | Yes: the defaults are 128 operations and 1.5 MiB |
-| Records can stay for good | **Up to a quota of 2 GB by default.** Now in [the limits](../docs/origins.md#limits). |
+| Records can stay for good | **Up to a quota of 2 GB by default.** Now in [the limits](../docs/catalog.md#a-full-etcd). |
 | Old values of a key go away | Only if the history is compacted (`op-guide/maintenance.md`). Our flags ask for that. |
 | A completed write is durable | A cluster of one member can lose it in a crash. A publish is confirmed only once origins hold its record too. |
 
@@ -112,7 +112,7 @@ Source: the manual pages, release 6.03, of `fsync`, `sync_file_range`, `fallocat
 | `sync_file_range` without a wait flag proves nothing | Yes. It is only a hint. |
 | `RWF_NOWAIT` may return less than was asked | Yes, even 0 on some kernels. Anything short counts as not cached. |
 | `rename` replaces its target atomically | Yes |
-| Holes can be punched, and `flock` excludes | Not on every file system. [The manual](../docs/cluster.md) asks for a local one such as ext4 or XFS. |
+| Holes can be punched, and `flock` excludes | Not on every file system. [The manual](../docs/operator-guide.md#start-the-nodes) asks for a local one such as ext4 or XFS. |
 | Syncs and punches are not interrupted | They can be, by a signal's handler. Nodes have none, and use `sigwait`. |
 | `fdatasync` covers a change of size | Yes |
 | One `pwrite` takes a whole buffer | At most 2 GB less a page. We loop. |

@@ -4,7 +4,7 @@
 
 One kernel can't show real power loss, a lost machine, or thousands of hosts with processors of their own. The driver
 had to run on anyone's machines, survive the crashes that it studies, and check every answer of a 212 GB table that no
-one machine can hold. [docs/fleet.md](../docs/fleet.md) has the figures.
+one machine can hold. [The runs](runs/leases-on-a-fleet.md) have their own page.
 
 ## The driver
 

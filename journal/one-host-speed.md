@@ -1,8 +1,8 @@
 # One host's speed: the gaps, and what was tried
 
 `python -m bench.query` found each gap below. "Quiet" figures are from a 32-core machine with nothing else on it. The
-others are from a shared one, at load averages of 50 to 500, with the variants run in turn. Today's figures are in
-[performance](../docs/performance.md).
+others are from a shared one, at load averages of 50 to 500, with the variants run in turn. The full figures are in
+[the runs](runs/one-host.md).
 
 ## Cold queries (missed on loopback, and not always met at 20 ms)
 

@@ -1,6 +1,6 @@
 # The power-cut simulator
 
-Killing a process keeps the page cache, and dropping all unsynced writes never puts a bit ahead of its bytes. Neither tests the order of our syncs. The simulator keeps a random subset of unsynced blocks and names; [docs/mirror.md](../docs/mirror.md#the-power-cut-simulator) has the model and the current counts.
+Killing a process keeps the page cache, and dropping all unsynced writes never puts a bit ahead of its bytes. Neither tests the order of our syncs. The simulator keeps a random subset of unsynced blocks and names; [the runs](runs/mirror.md#the-power-cut-simulator) have the model and the counts.
 
 The disk is a value whose copies share blocks. So a step runs once, the disk is copied before each call, and each copy is cut and checked afterwards. That avoids running a step again for each cut.
 

@@ -4,7 +4,7 @@
 
 An origin core should serve as many TLS bytes as nginx does, hold 4,000 idle connections, and answer
 head checks in the middle of bulk transfers. A host must stay light enough to run thousands on a
-machine. Today's figures are in [docs/origin-speed.md](../docs/origin-speed.md).
+machine. The figures are in [the runs](runs/origins.md).
 
 ## Choice
 

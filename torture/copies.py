@@ -1,7 +1,7 @@
 """Counts a version's copies on the origins' disks, at the moment that it is confirmed.
 
 Repair soon makes any missing copy, so losing origins afterwards would seldom show an early
-confirmation. The paths are those of docs/origins.md.
+confirmation. The paths are those of docs/node-formats.md.
 """
 
 from harness.node import Node

@@ -1,6 +1,6 @@
 """Stands in front of a host's peer port with that host's certificate, and spoils what it uploads.
 
-It lies from SIGUSR1 until SIGUSR2. The messages are those of docs/herd.md.
+It lies from SIGUSR1 until SIGUSR2. The messages are those of docs/peer-protocol.md.
 Usage: python -m torture.liar BUNDLE RECORDS ADDRESS LISTEN_PORT HOST_PORT
 """
 

@@ -1,5 +1,5 @@
 // A host's partial copy of its tables: sparse files, what is held in them, and the version floor.
-// Every call blocks and is thread-safe. docs/mirror.md gives the stored formats.
+// Every call blocks and is thread-safe. docs/node-formats.md gives the stored formats.
 #pragma once
 
 #include <cstdint>

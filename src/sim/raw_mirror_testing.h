@@ -1,4 +1,4 @@
-// Reads a mirror's folder as docs/mirror.md describes it, without the mirror's own code.
+// Reads a mirror's folder as docs/node-formats.md describes it, without the mirror's own code.
 #pragma once
 
 #include <cstdint>

@@ -32,14 +32,6 @@ def run_examples(page, language, variables, folder):
     return subprocess.check_output([*program, "-c", script], env=variables, cwd=folder, text=True)
 
 
-def test_querying(variables, tmp_path):
-    assert "Holding" in run_examples("querying.md", "sh", variables, tmp_path)
-
-
-def test_versions(variables, tmp_path):
-    assert "Pinned as 'monday'" in run_examples("versions.md", "sh", variables, tmp_path)
-
-
 def test_python(variables, tmp_path):
     assert "'name': 'monday'" in run_examples("python.md", "python", variables, tmp_path)
 

@@ -1,9 +1,11 @@
-"""The README, the operators' pages, and the links of every page."""
+"""The README, the guides, and the links of every page."""
 
 import re
 
+import pyarrow.parquet as pq
 import pytest
 from manual import examples, run_script
+from publishing import listing
 
 from harness.program import LACUNA, ROOT, run
 
@@ -23,15 +25,20 @@ def anchors(path):
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-@pytest.mark.parametrize("page", PAGES, ids=str)
-def test_every_relative_link_resolves(page):
-    page = ROOT / page
-    broken = []
+def links(page):
+    """The file and the anchor of each relative link."""
     for link in re.findall(r"\]\(([^)\s:]+)\)", re.sub(r"`[^`\n]*`", "", prose(page))):
         name, _, anchor = link.partition("#")
-        target = page.parent / name if name else page
-        if not target.exists() or (anchor and anchor not in anchors(target)):
-            broken.append(link)
+        yield (page.parent / name if name else page), anchor
+
+
+@pytest.mark.parametrize("page", PAGES, ids=str)
+def test_every_relative_link_resolves(page):
+    broken = [
+        (target, anchor)
+        for target, anchor in links(ROOT / page)
+        if not target.exists() or (anchor and anchor not in anchors(target))
+    ]
     assert not broken
 
 
@@ -44,8 +51,34 @@ def test_the_readmes_first_steps(tmp_path):
     assert "high" in output and "ticks@1-" in output and "Held" in output
 
 
-def test_running_a_cluster(tmp_path):
-    output = run_script(examples("docs/cluster.md", "sh"), tmp_path)
+def test_every_page_is_linked_from_another():
+    linked = {target.resolve() for page in PAGES for target, _ in links(ROOT / page)}
+    manual = [page for page in PAGES if page.parts[0] == "docs"]
+    assert [page for page in manual if ROOT / page not in linked] == []
+
+
+def test_the_analysts_guide(cluster, tmp_path):
+    run("generate", tmp_path / "ticks", "--files=6")
+    cluster.publish("ticks", tmp_path / "ticks")
+    script = examples("docs/analyst-guide.md", "sh") + examples("docs/following.md", "sh")
+    output = run_script(script, tmp_path, LACUNA_CONFIG=str(cluster.host.config))
+    assert "48000" in output and "Pinned as 'monday'" in output
+    assert pq.read_table(tmp_path / "aapl.parquet").num_rows > 0
+
+
+def test_the_publishers_guide(cluster, tmp_path):
+    script = examples("docs/publisher-guide.md", "sh")
+    run_script(script, tmp_path, LACUNA_CONFIG=str(cluster.publisher_config))
+    operations = [version["operation"] for version in listing(cluster, "log", "trades")[::-1]]
+    assert (
+        ", ".join(operations) == "append, append, replace, delete, rollback to 3, append, compact"
+    )
+    counts = "SELECT (SELECT count(*) FROM trades), (SELECT count(*) FROM quotes)"
+    assert cluster.host.rows(counts, at="eod-0105") == [[64000, 8000]]
+
+
+def test_the_operators_guide(tmp_path):
+    output = run_script(examples("docs/operator-guide.md", "sh"), tmp_path)
     assert "9 bundles" in output and "desk-2 host read=" in output
     assert len(re.findall(r"^127\.0\.0\.1:\d+ +ok", output, re.M)) == 3
 

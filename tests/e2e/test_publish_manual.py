@@ -8,13 +8,9 @@ def test_the_examples_in_the_manual_run(cluster, tmp_path):
 
     versions = listing(cluster, "log", "ticks")[::-1]
     assert [(version["operation"], version["rows"] // 8000) for version in versions] == [
-        ("append", 6),
         ("append", 7),
-        ("drop-column", 7),
-        ("replace", 7),
         ("replace", 7),
         ("append", 11),
         ("compact", 11),
-        ("rollback to 2", 7),
     ]
-    assert cluster.host.rows("SELECT count(DISTINCT seq) FROM ticks", at="ticks@7") == [[88000]]
+    assert cluster.host.rows("SELECT count(DISTINCT seq) FROM ticks", at="ticks@4") == [[88000]]

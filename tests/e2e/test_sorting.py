@@ -397,4 +397,4 @@ def test_the_examples_in_the_manual_run(make_cluster, tmp_path):
     script = examples("docs/order.md", "sh")
     run_script(script, tmp_path, LACUNA_CONFIG=str(cluster.publisher_config))
     operations = [version["operation"] for version in listing(cluster, "log", "ticks")[::-1]]
-    assert operations == ["append", "append", "compact", "replace", "delete"]
+    assert operations == ["append", "append", "compact", "replace"]

@@ -1,4 +1,4 @@
-// The queries that users have told this host to follow. docs/following.md gives the file's format.
+// The queries that users have told this host to follow. docs/node-formats.md has their format.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The presence database: all of the mirror's SQL. docs/mirror.md describes the tables.
+// The presence database: all of the mirror's SQL. docs/node-formats.md describes the tables.
 #pragma once
 
 #include <atomic>

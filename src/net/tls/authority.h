@@ -1,5 +1,5 @@
 // A cluster's certificate authority: a folder that issues and revokes certificates.
-// docs/security.md describes the folder and the certificates.
+// docs/node-formats.md describes the folder and the certificates.
 #pragma once
 
 #include <chrono>

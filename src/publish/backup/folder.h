@@ -1,4 +1,4 @@
-// A backup on disk. docs/backup.md has its layout.
+// A backup on disk. docs/node-formats.md has its layout.
 #pragma once
 
 #include <functional>

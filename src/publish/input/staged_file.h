@@ -1,5 +1,5 @@
 // What a commit needs to know of a sealed file, and the list that carries this between processes.
-// docs/publishing.md has the list's layout.
+// docs/node-formats.md has the list's layout.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,7 @@
-# Origin speed
+# Runs of origins
+
+These runs were made during development, so the code has changed since. [Performance](../../docs/performance.md) has the current
+figures.
 
 ```sh
 make bench-origin    # needs nginx on PATH; ARGS="--parts overload" runs one part
