@@ -44,21 +44,21 @@ Status FileSystem::WriteFile(const Path& path, std::string_view bytes) {
 }
 
 Error SystemError(int error_number, std::string_view verb, const Path& path) {
-  const auto fail = [&](Code code, std::string_view reason) {
+  const auto fail = [&](Code code, Reason::Known reason) {
     return Fail(code, reason, "can't {} {}: {}", verb, path.string(),
                 std::generic_category().message(error_number));
   };
   switch (error_number) {
     case ENOSPC:
     case EDQUOT:
-      return fail(Code::kNoSpace, "disk_full");
+      return fail(Code::kNoSpace, Reason::kDiskFull);
     case ENOENT:
-      return fail(Code::kNotFound, "no_such_file");
+      return fail(Code::kNotFound, Reason::kNoSuchFile);
     case EACCES:
     case EPERM:
-      return fail(Code::kDenied, "permission_denied");
+      return fail(Code::kDenied, Reason::kPermissionDenied);
     default:
-      return fail(Code::kIo, "disk_error");
+      return fail(Code::kIo, Reason::kDiskError);
   }
 }
 

@@ -7,7 +7,7 @@ namespace lacuna {
 Error UnknownFormat(Code code, std::string_view what, std::string_view found,
                     std::string_view known) {
   constexpr size_t kFoundBytesMax = 32;
-  return Fail(code, "unknown_format",
+  return Fail(code, Reason::kUnknownFormat,
               "{} has format {}, and this release reads format {}; upgrade the older Lacuna", what,
               Printable(found.substr(0, kFoundBytesMax)), known);
 }

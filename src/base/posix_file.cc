@@ -40,7 +40,7 @@ class PosixFile final : public File {
           TEMP_FAILURE_RETRY(::pread(descriptor_, buffer.data(), buffer.size(), Offset(offset)));
       LACUNA_TRY(Checked(count, "read", path_));
       if (count == 0) {
-        return Fail(Code::kCorrupt, "short_file", "{} ends before byte {}", path_.string(),
+        return Fail(Code::kCorrupt, Reason::kShortFile, "{} ends before byte {}", path_.string(),
                     offset + buffer.size());
       }
       buffer = buffer.subspan(count);
@@ -87,7 +87,7 @@ class PosixFile final : public File {
   Status Lock() override {
     const int returned = ::flock(descriptor_, LOCK_EX | LOCK_NB);
     if (returned < 0 && errno == EWOULDBLOCK) {
-      return Fail(Code::kConflict, "locked", "another process holds {}", path_.string());
+      return Fail(Code::kConflict, Reason::kLocked, "another process holds {}", path_.string());
     }
     return Checked(returned, "lock", path_);
   }

@@ -5,9 +5,8 @@
 
 namespace lacuna {
 
-Error FormatError(Code code, std::string_view reason, std::string_view format,
-                  std::format_args args) {
-  return {code, std::string(reason), std::vformat(format, args)};
+Error FormatError(Code code, Reason reason, std::string_view format, std::format_args args) {
+  return {code, std::move(reason), std::vformat(format, args)};
 }
 
 Error WithContext(std::string_view context, Error error) {

@@ -12,6 +12,8 @@
 #include <utility>
 #include <variant>
 
+#include "base/reason.h"
+
 namespace lacuna {
 
 enum class Code : uint8_t {
@@ -31,19 +33,18 @@ enum class Code : uint8_t {
 
 struct Error {
   Code code = Code::kInvalid;
-  std::string reason;   // Short and stable, in snake_case, for programs.
+  Reason reason;
   std::string message;  // A sentence that names the bad value and says what to do.
 };
 
 // For Fail(). It is out of line because each file that formats inline takes seconds longer to
 // build.
-Error FormatError(Code code, std::string_view reason, std::string_view format,
-                  std::format_args args);
+Error FormatError(Code code, Reason reason, std::string_view format, std::format_args args);
 
 template <typename... Args>
-[[nodiscard]] Error Fail(Code code, std::string_view reason, std::format_string<Args...> format,
+[[nodiscard]] Error Fail(Code code, Reason reason, std::format_string<Args...> format,
                          Args&&... args) {
-  return FormatError(code, reason, format.get(), std::make_format_args(args...));
+  return FormatError(code, std::move(reason), format.get(), std::make_format_args(args...));
 }
 
 // The same error, with "`context`: " before its message.

@@ -89,7 +89,7 @@ Status Database::Initialize(int format_version, const std::string& schema) {
   LACUNA_TRY(Query("PRAGMA journal_mode = WAL", [&](const SqlRow& row) { mode = row.Bytes(0); }));
   if (mode != "wal") {
     return Fail(
-        Code::kIo, "disk_error",
+        Code::kIo, Reason::kDiskError,
         "{} can't have a write-ahead log, and is in mode '{}'; put it on a local file system",
         path_.string(), mode);
   }
@@ -144,7 +144,7 @@ Status Database::Step(sqlite3_stmt* statement, const RowHandler& on_row) {
 }
 
 Status Database::Checked(int code) const {
-  const auto fail = [&](Code kind, std::string_view reason) {
+  const auto fail = [&](Code kind, Reason::Known reason) {
     return Fail(kind, reason, "database {}: {}", path_.string(), sqlite3_errmsg(connection_));
   };
   switch (code) {
@@ -153,14 +153,14 @@ Status Database::Checked(int code) const {
       return {};
     case SQLITE_CORRUPT:
     case SQLITE_NOTADB:
-      return fail(Code::kCorrupt, "damaged_database");
+      return fail(Code::kCorrupt, Reason::kDamagedDatabase);
     case SQLITE_FULL:
-      return fail(Code::kNoSpace, "disk_full");
+      return fail(Code::kNoSpace, Reason::kDiskFull);
     case SQLITE_BUSY:
     case SQLITE_CONSTRAINT:
-      return fail(Code::kConflict, "database_conflict");
+      return fail(Code::kConflict, Reason::kDatabaseConflict);
     default:
-      return fail(Code::kIo, "disk_error");
+      return fail(Code::kIo, Reason::kDiskError);
   }
 }
 

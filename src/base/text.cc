@@ -120,8 +120,8 @@ Result<uint64_t> ParseSize(std::string_view text) {
   const auto quantity = TakeQuantity(rest);
   const auto scale = quantity ? BytesPer(quantity->unit) : std::nullopt;
   if (!quantity || !scale || !rest.empty() || quantity->number * *scale >= 0x1p63) {
-    return Fail(Code::kInvalid, "bad_size", "'{}' is not a size; write one like 500G or 1.5 TiB",
-                text);
+    return Fail(Code::kInvalid, Reason::kBadSize,
+                "'{}' is not a size; write one like 500G or 1.5 TiB", text);
   }
   return static_cast<uint64_t>(std::llround(quantity->number * *scale));
 }
@@ -136,7 +136,7 @@ Result<Duration> ParseDuration(std::string_view text) {
     const auto quantity = TakeQuantity(rest);
     const auto scale = quantity ? SecondsPer(quantity->unit) : std::nullopt;
     if (!quantity || !scale || seconds + (quantity->number * *scale) > kSecondsMax) {
-      return Fail(Code::kInvalid, "bad_duration",
+      return Fail(Code::kInvalid, Reason::kBadDuration,
                   "'{}' is not a length of time; write one like 90s, 12h or 7d", text);
     }
     seconds += quantity->number * *scale;

@@ -10,8 +10,6 @@
 namespace lacuna::cli {
 namespace {
 
-constexpr std::string_view kSettingMissing = "setting_missing";
-
 int ExitCode(Code code) {
   switch (code) {
     case Code::kMissing:
@@ -30,8 +28,10 @@ void ExitOnError(const Status& status) {
   if (status.ok()) return;
   const Error& error = status.error();
   std::string label = "error";
-  if (error.code == Code::kMissing) label = std::format("refused as missing ({})", error.reason);
-  if (error.code == Code::kStale) label = std::format("refused as stale ({})", error.reason);
+  if (error.code == Code::kMissing) {
+    label = std::format("refused as missing ({})", error.reason.name());
+  }
+  if (error.code == Code::kStale) label = std::format("refused as stale ({})", error.reason.name());
   std::cerr << std::format("lacuna: {}: {}\n", label, PrintableLines(error.message));
   throw CLI::RuntimeError(ExitCode(error.code));
 }
@@ -62,7 +62,9 @@ std::string UsageError(const CLI::App& app, const CLI::ParseError& error) {
 Status RunWithConfig(const Path& file, CLI::App& command, const std::function<Status()>& run) {
   if (!file.empty()) LACUNA_TRY(ApplyConfigFile(file, command));
   Status status = run();
-  if (status.ok() || status.error().reason != kSettingMissing || file.empty()) return status;
+  if (status.ok() || status.error().reason != Reason::kSettingMissing || file.empty()) {
+    return status;
+  }
   // It may be another role's file, found in a default place.
   return WithContext(file.string(), status.error());
 }
@@ -135,7 +137,7 @@ CLI::Validator AsSize() {
 
 Status RequireSetting(bool present, const std::string& name) {
   if (present) return {};
-  return Fail(Code::kInvalid, kSettingMissing,
+  return Fail(Code::kInvalid, Reason::kSettingMissing,
               "'{}' is not set; pass --{}, or name a config file with --config or LACUNA_CONFIG",
               ConfigKey(name), name);
 }

@@ -27,14 +27,14 @@ Status CheckKeys(const toml::table& table, CLI::App& command) {
   for (const auto& [key, value] : table) {
     const auto line = key.source().begin.line;
     if (value.is_table()) {
-      return Fail(Code::kInvalid, "bad_config",
+      return Fail(Code::kInvalid, Reason::kBadConfig,
                   "line {}: '{}' starts a section, and this file has none; write each setting as "
                   "key = value",
                   line, key.str());
     }
     if (std::ranges::find(keys, key.str()) == keys.end()) {
-      return Fail(Code::kInvalid, "unknown_key", "line {}: unknown key '{}'{}", line, key.str(),
-                  DidYouMean(key.str(), keys));
+      return Fail(Code::kInvalid, Reason::kUnknownKey, "line {}: unknown key '{}'{}", line,
+                  key.str(), DidYouMean(key.str(), keys));
     }
   }
   return {};
@@ -66,7 +66,7 @@ Status Apply(const std::string& text, const Path& folder, CLI::App& command) {
   try {
     table = toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return Fail(Code::kInvalid, "bad_config",
+    return Fail(Code::kInvalid, Reason::kBadConfig,
                 "line {}: {}; the file is UTF-8 TOML, as in disk_budget = \"500G\"",
                 error.source().begin.line, error.description());
   }
@@ -78,7 +78,7 @@ Status Apply(const std::string& text, const Path& folder, CLI::App& command) {
       AddValues(*node, folder, *option);
       if (!option->empty()) option->run_callback();
     } catch (const CLI::Error& error) {
-      return Fail(Code::kInvalid, "bad_config", "line {}: {}", node->source().begin.line,
+      return Fail(Code::kInvalid, Reason::kBadConfig, "line {}: {}", node->source().begin.line,
                   error.what());
     }
   }

@@ -20,7 +20,7 @@ Result<std::string> ReadUserFile(const Path& path) {
   }
   if (file.bad()) return SystemError(errno, "read", path);
   if (file.eof()) return bytes;
-  return Fail(Code::kInvalid, "too_large", "{} has more than {}; is it the right file?",
+  return Fail(Code::kInvalid, Reason::kTooLarge, "{} has more than {}; is it the right file?",
               path.string(), FormatSize(kBytesMax));
 }
 

@@ -59,7 +59,7 @@ class Chunks final : public Waiter {
         return first_slots_[file] + static_cast<size_t>(found - listed.begin());
       }
     }
-    return Fail(Code::kInvalid, "chunk_not_in_fill", "chunk {} of file {} is not in this fill",
+    return Fail(Code::kInvalid, Reason::kChunkNotInFill, "chunk {} of file {} is not in this fill",
                 chunk, file);
   }
 
@@ -318,8 +318,8 @@ class ChunkFill final : public Fill {
   }
 
   static bool IsLostChunk(const Error& error) {
-    return error.reason == "chunk_damaged" || error.reason == "chunk_absent" ||
-           error.reason == "fill_incomplete";
+    return error.reason == Reason::kChunkDamaged || error.reason == Reason::kChunkAbsent ||
+           error.reason == Reason::kFillIncomplete;
   }
 
   Transfers& transfers_;

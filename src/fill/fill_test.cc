@@ -183,7 +183,7 @@ TEST_F(FillTest, AFillThatLeavesStopsOnlyWhatNobodyElseNeeds) {
   EXPECT_TRUE(order->stop().stop_requested());
   const auto rest = supplier_.Next();
   ASSERT_EQ(rest->pieces().size(), 1);
-  order->Fail(Fail(Code::kCancelled, "cancelled", "stopped"));
+  order->Fail(Fail(Code::kCancelled, Reason::kCancelled, "stopped"));
   Deliver(*rest);
   ASSERT_OK(second->Finish());
   EXPECT_EQ(Held(), 1);
@@ -193,10 +193,10 @@ TEST_F(FillTest, AFailedOrderIsRefusedAsMissingAndHoldsNothing) {
   const auto fill = Start({1, 4, 7});
   const auto order = supplier_.Next();
   Deliver(*order, 0, 2);
-  order->Fail(Fail(Code::kOverloaded, "overloaded", "come back later"));
+  order->Fail(Fail(Code::kOverloaded, Reason::kOverloaded, "come back later"));
   const Status status = fill->Finish();
   EXPECT_EQ(status.error().code, Code::kMissing);
-  EXPECT_EQ(status.error().reason, "overloaded");
+  EXPECT_EQ(status.error().reason, Reason::kOverloaded);
   EXPECT_EQ(Held(), 0);
 }
 
@@ -206,8 +206,8 @@ TEST_F(FillTest, AFileThatIsGoneFailsOnlyTheFillThatOrderedFromIt) {
   const auto expired = Start({1, 4});
   const auto live = *StartFill(*mirror_, transfers_, tally_, {{"ticks", merged.footer, {4}}}, {});
   ASSERT_EQ(supplier_.waiting(), 1);
-  supplier_.Next()->Fail(Fail(Code::kMissing, "not_here", "no origin has it"));
-  EXPECT_EQ(expired->Finish().error().reason, "not_here");
+  supplier_.Next()->Fail(Fail(Code::kMissing, Reason::kNotHere, "no origin has it"));
+  EXPECT_EQ(expired->Finish().error().reason, Reason::kNotHere);
   ASSERT_EQ(supplier_.waiting(), 1);
   const auto again = supplier_.Next();
   EXPECT_EQ(again->pieces().front().footer, merged.footer);

@@ -31,7 +31,7 @@ class MirrorFiller final : public Filler {
     LACUNA_ASSIGN(auto roots,
                   Fetch<format::Root>(token.table, PieceKind::kRoot, {{.hash = token.root}}, stop));
     if (roots[0].number != token.number) {
-      return Fail(Code::kNotFound, "no_such_version",
+      return Fail(Code::kNotFound, Reason::kNoSuchVersion,
                   "{} names the root of version {}; copy the token again", token.ToString(),
                   roots[0].number);
     }

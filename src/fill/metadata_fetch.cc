@@ -19,8 +19,8 @@ Status Store(mirror::Mirror& mirror, const std::string& table, const VerifiedPie
   }
   const auto& root = std::get<format::Root>(piece);
   if (root.table != table) {
-    return Fail(Code::kCorrupt, "bad_root", "the root belongs to table {}, not {}; check the token",
-                root.table, table);
+    return Fail(Code::kCorrupt, Reason::kBadRoot,
+                "the root belongs to table {}, not {}; check the token", root.table, table);
   }
   return mirror.PutRoot(root);
 }

@@ -18,7 +18,7 @@ void ExpectNextFormatRefused(std::string bytes, size_t place, const auto& parse)
   ++bytes.at(place);
   const auto parsed = parse(bytes);
   ASSERT_FALSE(parsed.ok());
-  EXPECT_EQ(parsed.error().reason, "unknown_format");
+  EXPECT_EQ(parsed.error().reason, Reason::kUnknownFormat);
   EXPECT_THAT(parsed.error().message, HasSubstr("upgrade"));
 }
 

@@ -17,7 +17,8 @@ Result<VerifiedPiece> VerifyPiece(PieceKind kind, const Piece& piece, std::strin
   switch (kind) {
     case PieceKind::kRoot:
       if (Sha256(bytes) != piece.hash) {
-        return Fail(Code::kCorrupt, "bad_root", "the bytes are not root {}", piece.hash.Hex());
+        return Fail(Code::kCorrupt, Reason::kBadRoot, "the bytes are not root {}",
+                    piece.hash.Hex());
       }
       return widen(format::Root::Parse(bytes));
     case PieceKind::kPage:

@@ -9,6 +9,6 @@ Error AsRefusal(Error error) {
   return error;
 }
 
-Error Cancelled() { return Fail(Code::kCancelled, "cancelled", "the fill was cancelled"); }
+Error Cancelled() { return Fail(Code::kCancelled, Reason::kCancelled, "the fill was cancelled"); }
 
 }  // namespace lacuna::fill

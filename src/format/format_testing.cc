@@ -221,7 +221,9 @@ Result<std::vector<PagePtr>> MemoryPages::Load(std::span<const Digest> ids) {
   std::vector<PagePtr> loaded;
   for (const Digest& id : ids) {
     const auto found = pages.find(id);
-    if (found == pages.end()) return Fail(Code::kNotFound, "no_such_page", "no page {}", id.Hex());
+    if (found == pages.end()) {
+      return Fail(Code::kNotFound, Reason::Named("no_such_page"), "no page {}", id.Hex());
+    }
     loaded.push_back(found->second);
   }
   return loaded;

@@ -91,7 +91,7 @@ Result<int64_t> ParseInstant(std::string_view text) {
   if (in.ok() && in.done() && date.ok()) {
     return (sys_days(date) + time - offset).time_since_epoch().count();
   }
-  return Fail(Code::kInvalid, "bad_version",
+  return Fail(Code::kInvalid, Reason::kBadVersion,
               "'{:.100}' is not a time with its zone; write 2027-01-05T17:00:00Z or "
               "2027-01-05T12:00:00-05:00",
               Printable(text));

@@ -19,11 +19,12 @@ Result<uint8_t> Magic::Read(ByteReader& in) const {
 
 Status Magic::CheckHash(std::string_view bytes, const Digest& id) const {
   if (Sha256(bytes) == id) return {};
-  return Fail(Code::kCorrupt, "hash_mismatch", "{} {} does not match its hash", noun, id.Hex());
+  return Fail(Code::kCorrupt, Reason::kHashMismatch, "{} {} does not match its hash", noun,
+              id.Hex());
 }
 
 Error Magic::Malformed() const {
-  return Fail(Code::kCorrupt, "bad_metadata", "the bytes are not a well-formed {}", noun);
+  return Fail(Code::kCorrupt, Reason::kBadMetadata, "the bytes are not a well-formed {}", noun);
 }
 
 }  // namespace lacuna::format

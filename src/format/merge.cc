@@ -69,7 +69,8 @@ Result<std::string> WriteChangedFields(std::span<const Part> parts, SealRecord& 
   for (const auto& [input, row_groups] : parts) {
     for (const uint32_t row_group : row_groups) {
       if (__builtin_add_overflow(rows, input->rows(row_group), &rows)) {
-        return Fail(Code::kInvalid, "cannot_merge", "the files have too many rows for one file");
+        return Fail(Code::kInvalid, Reason::kCannotMerge,
+                    "the files have too many rows for one file");
       }
     }
     row_group_count += row_groups.size();
@@ -140,11 +141,13 @@ Digest MergeKey(const Footer& footer) {
 }
 
 Result<FooterPtr> MergeFooters(std::span<const FooterPtr> inputs, const MergeOptions& options) {
-  if (inputs.empty()) return Fail(Code::kInvalid, "cannot_merge", "there are no files to merge");
+  if (inputs.empty()) {
+    return Fail(Code::kInvalid, Reason::kCannotMerge, "there are no files to merge");
+  }
   const Digest key = MergeKey(*inputs.front());
   for (const FooterPtr& input : inputs.subspan(1)) {
     if (MergeKey(*input) != key) {
-      return Fail(Code::kInvalid, "cannot_merge", "files {} and {} have different schemas",
+      return Fail(Code::kInvalid, Reason::kCannotMerge, "files {} and {} have different schemas",
                   inputs.front()->id().Hex(), input->id().Hex());
     }
   }

@@ -121,7 +121,7 @@ Result<Root> Root::Parse(std::string_view bytes, const Token& token) {
   LACUNA_TRY(kMagic.CheckHash(bytes, token.root));
   LACUNA_ASSIGN(Root root, Parse(bytes));
   if (root.table != token.table || root.number != token.number) {
-    return Fail(Code::kCorrupt, "wrong_root", "token {} has the hash of version {}@{}",
+    return Fail(Code::kCorrupt, Reason::kWrongRoot, "token {} has the hash of version {}@{}",
                 token.ToString(), root.table, root.number);
   }
   return root;

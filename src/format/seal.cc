@@ -19,7 +19,7 @@ Status CheckFacts(const FileFacts& facts, const Layout& layout) {
                                  return row.size() == layout.columns.size();
                                }));
   if (facts.columns.size() == layout.columns.size() && bounds_fit) return {};
-  return Fail(Code::kInvalid, "facts_mismatch",
+  return Fail(Code::kInvalid, Reason::kFactsMismatch,
               "the engine found {} columns and {} row groups where the footer has {} and {}; if "
               "the file was being written, publish it again",
               facts.columns.size(), facts.bounds.size(), layout.columns.size(),

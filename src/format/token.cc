@@ -34,7 +34,7 @@ std::optional<uint64_t> ParseVersionNumber(std::string_view text) {
 Status CheckTableName(std::string_view name) {
   if (name.empty() || name.size() > kTableNameBytesMax || IsDigit(name.front()) ||
       !std::ranges::all_of(name, IsNameCharacter)) {
-    return Fail(Code::kInvalid, "bad_table_name",
+    return Fail(Code::kInvalid, Reason::kBadTableName,
                 "{} can't name a table: use 1 to {} lower-case letters, digits and underscores, "
                 "not starting with a digit",
                 Quoted(name), kTableNameBytesMax);
@@ -44,8 +44,8 @@ Status CheckTableName(std::string_view name) {
 
 Status CheckFileName(std::string_view name) {
   const auto refuse = [&](std::string_view cause) {
-    return Fail(Code::kInvalid, "bad_file_name", "{} can't name a file, as it {}; rename the file",
-                Quoted(name), cause);
+    return Fail(Code::kInvalid, Reason::kBadFileName,
+                "{} can't name a file, as it {}; rename the file", Quoted(name), cause);
   };
   if (name.empty()) return refuse("is empty");
   if (name.size() > kFileNameBytesMax) {
@@ -63,7 +63,7 @@ Status CheckTagName(std::string_view name) {
   const auto allowed = [](char c) { return IsNameCharacter(c) || c == '.' || c == '-'; };
   if (name.empty() || name.size() > kTagBytesMax || name.front() < 'a' || name.front() > 'z' ||
       !std::ranges::all_of(name, allowed)) {
-    return Fail(Code::kInvalid, "bad_tag",
+    return Fail(Code::kInvalid, Reason::kBadTag,
                 "{} can't be a tag: use 1 to {} letters, digits, '_', '.' and '-', starting with a "
                 "letter",
                 Quoted(name), kTagBytesMax);
@@ -76,7 +76,7 @@ std::string FoldCase(std::string_view name) { return ToLower(name); }
 Result<Token> Token::Parse(std::string_view text) {
   LACUNA_ASSIGN(const VersionName name, VersionName::Parse(text));
   if (std::optional<Token> token = name.token()) return *std::move(token);
-  return Fail(Code::kInvalid, "bad_version",
+  return Fail(Code::kInvalid, Reason::kBadVersion,
               "{} is not a whole token: it lacks '-' and the root's 64 hex digits", Quoted(text));
 }
 
@@ -84,7 +84,8 @@ std::string Token::ToString() const { return VersionName{table, number, root}.To
 
 Result<VersionName> VersionName::Parse(std::string_view text) {
   const auto refuse = [&](std::string_view advice) {
-    return Fail(Code::kInvalid, "bad_version", "{} is not a version: {}", Quoted(text), advice);
+    return Fail(Code::kInvalid, Reason::kBadVersion, "{} is not a version: {}", Quoted(text),
+                advice);
   };
   const size_t at = text.find('@');
   if (at == std::string_view::npos)

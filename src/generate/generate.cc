@@ -27,7 +27,7 @@ constexpr int64_t kOutputBufferBytes = int64_t{1} << 20U;
 
 template <typename... Args>
 Error BadOption(std::format_string<Args...> format, Args&&... args) {
-  return Fail(Code::kInvalid, "bad_option", format, std::forward<Args>(args)...);
+  return Fail(Code::kInvalid, Reason::kBadOption, format, std::forward<Args>(args)...);
 }
 
 Status CheckShape(const Options& options) {
@@ -128,8 +128,8 @@ class TableWriter {
     try {
       written = WriteDraft(draft, file, stop);
     } catch (const parquet::ParquetException& exception) {
-      written = Fail(Code::kIo, "write_failed", "can't write {}: {}", Printable(path.string()),
-                     Printable(exception.what()));
+      written = Fail(Code::kIo, Reason::kWriteFailed, "can't write {}: {}",
+                     Printable(path.string()), Printable(exception.what()));
     }
     if (!written.ok()) {
       LACUNA_TRY(file_system.Remove(draft));
@@ -159,7 +159,7 @@ class TableWriter {
                                 kOutputBufferBytes, arrow::default_memory_pool(), raw));
     const auto writer = parquet::ParquetFileWriter::Open(sink, schema_, properties_);
     for (uint64_t row_group = 0; row_group < options_.row_groups; ++row_group) {
-      if (stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "interrupted");
+      if (stop.stop_requested()) return Fail(Code::kCancelled, Reason::kCancelled, "interrupted");
       parquet::RowGroupWriter* chunks = writer->AppendRowGroup();
       for (const TickColumn& column : columns_) {
         column.write(market, {row_group * options_.rows, options_.rows, IsSmall(column)},
@@ -186,7 +186,7 @@ Result<Totals> Generate(const Options& options, const std::stop_token& stop,
   for (uint64_t index = 0; index < options.files && !options.overwrite; ++index) {
     const Path path = table.PathOf(options.first_file + index);
     if (!PosixFileSystem().Stat(path).ok()) continue;
-    return Fail(Code::kConflict, "file_exists",
+    return Fail(Code::kConflict, Reason::kFileExists,
                 "{} exists; continue after it with --first-file, or pass --overwrite",
                 Printable(path.string()));
   }

@@ -38,8 +38,8 @@ Status Dispatch(const Parts& parts, net::Exchange& exchange, Reply& reply) {
   if (route == kRoutes.end()) {
     const std::string call = std::format("the call {:.100}", head.Path());
     LACUNA_TRY(RefuseOtherFormat(Code::kNotFound, call, head.Path(), "/v1"));
-    return Fail(Code::kNotFound, "no_such_call", "there is no call {:.100}; see docs/host-api.md",
-                head.Path());
+    return Fail(Code::kNotFound, Reason::kNoSuchCall,
+                "there is no call {:.100}; see docs/host-api.md", head.Path());
   }
   if (head.method != route->method) {
     return BadRequest("{} takes {}, not {:.20}", route->path, route->method, head.method);
@@ -83,7 +83,7 @@ std::vector<std::shared_ptr<prometheus::Collectable>> MetricSources(const Parts&
 
 Status CheckHealth(const Parts& parts) {
   if (!parts.mirror.floor().damaged()) return {};
-  return Fail(Code::kStale, "floor_damaged",
+  return Fail(Code::kStale, Reason::kFloorDamaged,
               "the version floor is lost, so latest is refused; run `lacuna accept-history`");
 }
 

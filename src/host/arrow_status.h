@@ -12,7 +12,7 @@ namespace lacuna::host {
 
 inline Status FromArrow(const arrow::Status& status) {
   if (status.ok()) return {};
-  return Fail(Code::kInvalid, "bad_arrow_data", "{}", status.message());
+  return Fail(Code::kInvalid, Reason::kBadArrowData, "{}", status.message());
 }
 
 template <typename T>

@@ -52,8 +52,8 @@ uint64_t DefaultMemoryBytes() {
 Status CheckSocketIsFree(const Path& socket) {
   const auto reply =
       net::CallUnix(socket, {.target = "/health"}, {.deadline = After(std::chrono::seconds(2))});
-  if (!reply.ok() && reply.error().reason != "timeout") return {};
-  return Fail(Code::kConflict, "socket_in_use",
+  if (!reply.ok() && reply.error().reason != Reason::kTimeout) return {};
+  return Fail(Code::kConflict, Reason::kSocketInUse,
               "another host is listening on {}; stop it, or choose another socket",
               socket.string());
 }
@@ -72,8 +72,9 @@ class RunningHost final : public Host {
   Status Open(FileSystem& file_system, HostOptions options) {
     const uint64_t memory = options.memory_bytes.value_or(DefaultMemoryBytes());
     if (memory < kMemoryBytesMin) {
-      return Fail(Code::kInvalid, "bad_setting", "memory_limit is {}, but a host needs at least {}",
-                  FormatSize(memory), FormatSize(kMemoryBytesMin));
+      return Fail(Code::kInvalid, Reason::kBadSetting,
+                  "memory_limit is {}, but a host needs at least {}", FormatSize(memory),
+                  FormatSize(kMemoryBytesMin));
     }
     if (options.threads == 0) options.threads = CoreCount();
     trimmer_.emplace(memory);

@@ -90,7 +90,8 @@ void HostMetrics::QueryEnded(const Status& outcome, Duration took) {
   outcomes_.at(name)->Increment();
   if (outcome.ok()) seconds_.Observe(Seconds(took));
   if (name == "missing" || name == "stale") {
-    refusals_.Add({{"refused", name}, {"reason", outcome.error().reason}}).Increment();
+    refusals_.Add({{"refused", name}, {"reason", std::string(outcome.error().reason.name())}})
+        .Increment();
   }
   running_.Decrement();
 }

@@ -16,7 +16,7 @@ std::string User::Name() const {
 
 Status User::CheckIsOwner(std::string_view act) const {
   if (is_owner()) return {};
-  return Fail(Code::kDenied, "not_owner",
+  return Fail(Code::kDenied, Reason::kNotOwner,
               "others use this host too, so only its owner may {}; ask {}", act, User().Name());
 }
 

@@ -16,7 +16,7 @@ using Kind = Meaning::Kind;
 constexpr int kDepthMax = 200;
 
 [[noreturn]] void Malformed() {
-  throw Failure(Fail(Code::kInvalid, "bad_footer",
+  throw Failure(Fail(Code::kInvalid, Reason::kBadFooter,
                      "its '{}' entry is damaged, so its types are unknown; write the file again",
                      kArrowKey));
 }

@@ -233,7 +233,7 @@ Status Catch(const std::function<Status()>& work) {
   } catch (const Failure& failure) {
     return failure.error;
   } catch (const std::exception& exception) {
-    return Fail(Code::kInvalid, "unreadable", "Arrow can't read it ({})",
+    return Fail(Code::kInvalid, Reason::kUnreadable, "Arrow can't read it ({})",
                 Printable(exception.what()));
   }
 }

@@ -36,7 +36,7 @@ auto Parse(std::string_view writer, std::string_view value, const Read& read) {
   try {
     return read(Json::parse(WithoutNonNumbers(value)));
   } catch (const Json::exception&) {
-    throw Failure(Fail(Code::kInvalid, "bad_footer",
+    throw Failure(Fail(Code::kInvalid, Reason::kBadFooter,
                        "its {} metadata is damaged, so its types are unknown; write the file again",
                        writer));
   }

@@ -91,7 +91,7 @@ class Judge {
   }
 
   [[noreturn]] void Refuse(std::string_view what, std::string_view advice,
-                           std::string_view reason = "unsupported_value") const {
+                           Reason::Known reason = Reason::kUnsupportedValue) const {
     throw Failure(Fail(Code::kInvalid, reason, "its column '{}' has {}; {}",
                        Printable(leaf_.path()->ToDotString()), what, advice));
   }
@@ -169,7 +169,7 @@ class Judge {
     if (has_nanos && far) {
       Refuse("both nanoseconds and times outside the years 1678 to 2261",
              "write it again in microseconds, or with null for those times",
-             "timestamp_out_of_range");
+             Reason::kTimestampOutOfRange);
     }
     return LeafChange{
         instant ? "INT96 instants, now with a time zone" : "INT96 times of far years",

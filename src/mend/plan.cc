@@ -138,7 +138,7 @@ class Planner {
   void LeaveOutDeletedRows() {
     if (deleted_.empty()) return;
     if (deleted_.back() >= input_.rows()) {
-      throw Failure(Fail(Code::kInvalid, "bad_source",
+      throw Failure(Fail(Code::kInvalid, Reason::kBadSource,
                          "its row {} is marked as deleted, but it has only {}", deleted_.back(),
                          input_.rows()));
     }
@@ -162,7 +162,7 @@ class Planner {
     if (found == meanings.end() || std::ranges::all_of(found->second, plain)) return;
     // Columns of one name, or a variant beside an interval.
     throw Failure(
-        Fail(Code::kInvalid, "unsupported_value",
+        Fail(Code::kInvalid, Reason::kUnsupportedValue,
              "its metadata gives the column '{}' types that don't match its fields; write "
              "the file again with those fields as columns of distinct names",
              Printable(column.name())));
@@ -178,7 +178,7 @@ class Planner {
   static void RequireSome(const NodeVector& fields) {
     if (!fields.empty()) return;
     throw Failure(
-        Fail(Code::kInvalid, "unsupported_source",
+        Fail(Code::kInvalid, Reason::kUnsupportedSource,
              "none of the columns that it stores, or no field of one struct, can be matched "
              "to its table's; have the source rewrite it, as a compaction does"));
   }

@@ -11,7 +11,7 @@ Status CheckCanFreeSpace(FileSystem& file_system, const Path& folder) {
   LACUNA_TRY(file_system.Remove(path));
   const Status punched = (*probe)->PunchHole(0, kProbeBytes);
   if (punched.ok() || punched.error().code == Code::kNoSpace) return {};
-  return Fail(Code::kInvalid, "no_hole_punching",
+  return Fail(Code::kInvalid, Reason::kNoHolePunching,
               "the file system of {} can't punch holes, so nothing could ever be evicted ({}); put "
               "`data` on a local one such as ext4 or XFS",
               folder.string(), punched.error().message);

@@ -21,7 +21,7 @@ constexpr uint64_t kSequenceLease = 1'000'000;
 
 Error DamagedError(const Path& folder) {
   return Fail(
-      Code::kStale, "floor_damaged",
+      Code::kStale, Reason::kFloorDamaged,
       "both copies of the version floor in {} are damaged or gone, so this host can't tell "
       "which versions it has answered from; name a version, or run `lacuna accept-history` to "
       "start again from the current ones",
@@ -32,18 +32,18 @@ Status CheckAgainst(const Head& floor, const Head& head) {
   const std::string offered = head.token.ToString();
   const std::string used = floor.token.ToString();
   if (head.uuid != floor.uuid) {
-    return Fail(Code::kStale, "table_replaced",
+    return Fail(Code::kStale, Reason::kTableReplaced,
                 "{} is of another table than {}, which this host has answered from; if the table "
                 "was made anew on purpose, run `lacuna accept-history {}`",
                 offered, used, head.token.table);
   }
   if (head.token.number < floor.token.number) {
-    return Fail(Code::kStale, "overtaken",
+    return Fail(Code::kStale, Reason::kOvertaken,
                 "{} is older than {}, which this host has answered from; run the query again",
                 offered, used);
   }
   if (head.token.number == floor.token.number && head.token.root != floor.token.root) {
-    return Fail(Code::kStale, "history_diverged",
+    return Fail(Code::kStale, Reason::kHistoryDiverged,
                 "{} differs from {}, which this host has answered from; if the history was "
                 "rewritten on purpose, run `lacuna accept-history {}`",
                 offered, used, head.token.table);
@@ -99,7 +99,7 @@ std::string Floor::Encode(const State& state) {
 }
 
 Result<Floor::State> Floor::Decode(std::string_view bytes) {
-  const Error damaged = Fail(Code::kCorrupt, "floor_damaged", "its checksum is wrong");
+  const Error damaged = Fail(Code::kCorrupt, Reason::kFloorDamaged, "its checksum is wrong");
   ByteReader file(bytes);
   const std::string_view magic = file.Raw(kMagic.size());
   const uint32_t version = file.U32();
@@ -226,7 +226,7 @@ Result<uint64_t> Floor::Release(std::span<const Head> heads,
   for (const Head& head : heads) {
     const auto least = state_.least.find(head.token.table);
     if (least != state_.least.end() && head.token.number < least->second.number) {
-      return Fail(Code::kStale, "overtaken",
+      return Fail(Code::kStale, Reason::kOvertaken,
                   "{} is older than {}, which was committed together with a version that this host "
                   "has answered from; run the query again",
                   head.token.ToString(), least->second.ToString());

@@ -39,7 +39,7 @@ TEST_F(FloorTest, FloorAndSequenceOnlyRise) {
   const uint64_t second = Release({At("a", 5)}).value();
   EXPECT_GT(second, first);
   Restart();
-  EXPECT_EQ(Release({At("a", 4)}).error().reason, "overtaken");
+  EXPECT_EQ(Release({At("a", 4)}).error().reason, Reason::kOvertaken);
   EXPECT_GT(Release({At("a", 5)}).value(), second);
 }
 
@@ -61,10 +61,10 @@ TEST_F(FloorTest, AnotherHistoryIsStaleUntilForgotten) {
   ASSERT_OK(Release({At("a", 5), At("b", 5)}));
   Head other = At("a", 5);
   other.token.root = Sha256("fork");
-  EXPECT_EQ(Release({other}).error().reason, "history_diverged");
+  EXPECT_EQ(Release({other}).error().reason, Reason::kHistoryDiverged);
   other = At("a", 9);
   other.uuid = "new";
-  EXPECT_EQ(Release({other}).error().reason, "table_replaced");
+  EXPECT_EQ(Release({other}).error().reason, Reason::kTableReplaced);
   ASSERT_OK(floor_->Forget("a"));
   Restart();
   EXPECT_OK(Release({other}));
@@ -97,8 +97,8 @@ TEST_F(FloorTest, LossOfBothCopiesRefusesUntilAccepted) {
   Restart();
   ASSERT_OK(floor_->Rewrite());
   Restart();
-  EXPECT_EQ(floor_->Get("a").error().reason, "floor_damaged");
-  EXPECT_EQ(Release({At("a", 6)}).error().reason, "floor_damaged");
+  EXPECT_EQ(floor_->Get("a").error().reason, Reason::kFloorDamaged);
+  EXPECT_EQ(Release({At("a", 6)}).error().reason, Reason::kFloorDamaged);
   ASSERT_OK(floor_->AcceptLoss());
   Restart();
   EXPECT_GT(Release({At("a", 2)}).value(), sequence);

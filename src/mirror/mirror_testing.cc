@@ -52,7 +52,9 @@ Result<ChunkCount> RunQuery(Mirror& mirror, const std::string& table,
 }
 
 Result<format::Root> TestVersions::Newest(const std::string& table) {
-  if (table != table_.name) return Fail(Code::kNotFound, "no_such_table", "no table {}", table);
+  if (table != table_.name) {
+    return Fail(Code::kNotFound, Reason::kNoSuchTable, "no table {}", table);
+  }
   return table_.roots.back();
 }
 

@@ -76,7 +76,7 @@ class SeatedAdmission final : public Admission {
 
  private:
   static Error GaveWay() {
-    return Fail(Code::kNoSpace, "over_budget", "a query needed the room of this fetch");
+    return Fail(Code::kNoSpace, Reason::kOverBudget, "a query needed the room of this fetch");
   }
 
   Result<std::unique_ptr<Admission>> OpenAgain() {

@@ -56,7 +56,7 @@ Result<Address> Address::Parse(std::string_view text) {
       return Address{.host = std::string(host), .port = port};
     }
   }
-  return Fail(Code::kInvalid, "bad_address",
+  return Fail(Code::kInvalid, Reason::kBadAddress,
               "'{}' is not an address; write it like origin-1:7700, 10.0.0.1:7700 or [::1]:7700",
               Printable(text));
 }

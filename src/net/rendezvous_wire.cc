@@ -23,7 +23,7 @@ Address ReadAddress(ByteReader& reader) {
 }
 
 Error Malformed(std::string_view what) {
-  return Fail(Code::kInvalid, "bad_message",
+  return Fail(Code::kInvalid, Reason::kBadMessage,
               "the rendezvous {} is malformed; check that hosts and origins run the same release",
               what);
 }

@@ -19,8 +19,8 @@ constexpr uint64_t kPagesBytesPerRequest = kRequestBytesMax / 4;
 constexpr Duration kRestartPause = std::chrono::milliseconds(500);
 
 bool LacksOrigins(const Error& error) {
-  return error.reason == "origins_unreachable" || error.reason == reason::kTooFewOrigins ||
-         error.reason == reason::kOutcomeUnknown;
+  return error.reason == Reason::kOriginsUnreachable || error.reason == Reason::kTooFewOrigins ||
+         error.reason == Reason::kOutcomeUnknown;
 }
 
 enum class Mode : uint8_t { kRead, kReadUntilDeadline, kChange };
@@ -66,7 +66,7 @@ Result<HeadsReply> HeadsOneByOne(Tier& tier, const HeadsRequest& request, const 
     std::vector<std::string> round;
     for (const HeadsRequest::Wanted& wanted : request.tables) {
       const Result<HeadReply> head = tier.Latest(wanted.table, wanted.floor, limit);
-      if (!head.ok() && head.error().reason != reason::kNoSuchTable) return head.error();
+      if (!head.ok() && head.error().reason != Reason::kNoSuchTable) return head.error();
       reply.tables.push_back({.table = wanted.table});
       round.push_back(head.ok() ? head->head.token.ToString() : "");
       if (!head.ok()) continue;
@@ -109,7 +109,7 @@ struct Tier::State {
       if (status.ok() || status.error().code != Code::kUnavailable) reached = true;
       // A conflict settles it: an origin looks for the earlier try before it reports one.
       if (status.ok() || status.error().code == Code::kConflict) return status;
-      if (status.error().reason == reason::kOutcomeUnknown) doubt = status;
+      if (status.error().reason == Reason::kOutcomeUnknown) doubt = status;
       const bool may_wait = reached && limit.deadline == Deadline::max() &&
                             options.restart_patience > Duration() && LacksOrigins(status.error());
       if (may_wait && !gives_up) {
@@ -211,7 +211,7 @@ Result<HeadsReply> Tier::Heads(const HeadsRequest& request, const Limit& limit) 
   auto reply = state_->Ask<HeadsReply>(RequestFor(Call::kHeads, {}, body), mode, limit, check);
   if (reply.ok()) {
     state_->directory.NoteRevision(reply->membership);
-  } else if (reply.error().reason == "no_such_call" && !request.all && !request.time_ms &&
+  } else if (reply.error().reason == Reason::kNoSuchCall && !request.all && !request.time_ms &&
              !request.tag) {
     return HeadsOneByOne(*this, request, limit);
   }

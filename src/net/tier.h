@@ -133,7 +133,7 @@ class Tier {
   Status PutMetadata(std::string_view table, std::span<const std::string_view> pages,
                      const Limit& limit = {});
   // Sends the same commit again while its outcome is unknown. If it stays unknown the reason is
-  // reason::kOutcomeUnknown; any other error means that nothing was committed.
+  // Reason::kOutcomeUnknown; any other error means that nothing was committed.
   Result<CommitReply> Commit(const CommitRequest& request, const Limit& limit = {});
   Result<JointCommitReply> CommitJointly(JointCommitRequest request, const Limit& limit = {});
   Result<Tag> SetTag(const TagRequest& request, const Limit& limit = {});

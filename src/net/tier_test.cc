@@ -15,8 +15,9 @@ using namespace std::chrono_literals;
 using Reply = Faults::Reply;
 
 Faults Paused() { return {.delay = 1h}; }
-Faults Refusing(Code code, std::string_view reason, size_t times = SIZE_MAX) {
-  return {.refusal = Fail(code, reason, "refused: {}", reason), .refusals_max = times};
+Faults Refusing(Code code, Reason::Known reason, size_t times = SIZE_MAX) {
+  return {.refusal = Fail(code, reason, "refused: {}", Reason(reason).name()),
+          .refusals_max = times};
 }
 
 class TierTest : public testing::Test {
@@ -68,7 +69,7 @@ class TierTest : public testing::Test {
       const FileRange& range = ranges_[index];
       EXPECT_EQ(bytes.size(), range.length);
       if (bytes != std::string_view(files_[range.file]).substr(range.offset, range.length)) {
-        return Fail(Code::kCorrupt, "bad_chunk", "bad chunk");
+        return Fail(Code::kCorrupt, Reason::kBadChunk, "bad chunk");
       }
       ++accepted[index];
       return {};
@@ -124,8 +125,8 @@ TEST_F(TierTest, LatestGoesRoundAnyOneBadOrigin) {
   StartTier(3);
   for (const Faults& faults :
        {Paused(), Faults{.reply = Reply::kErrorPage}, Faults{.reply = Reply::kCut},
-        Refusing(Code::kUnavailable, reason::kCatalogUnavailable),
-        Refusing(Code::kOverloaded, "overloaded")}) {
+        Refusing(Code::kUnavailable, Reason::kCatalogUnavailable),
+        Refusing(Code::kOverloaded, Reason::kOverloaded)}) {
     origins_[0]->Set(Faults{});
     Prefer(*origins_[0]);
     origins_[0]->Set(faults);
@@ -151,16 +152,16 @@ TEST_F(TierTest, LateHeadIsUsedAndSilenceEndsAtTheDeadline) {
   EXPECT_EQ(CountCalls(Call::kHead), 1);
   origins_[0]->Set(Paused());
   const Deadline deadline = After(500ms);
-  EXPECT_EQ(tier_->Latest("ticks", {}, {deadline}).error().reason, "timeout");
+  EXPECT_EQ(tier_->Latest("ticks", {}, {deadline}).error().reason, Reason::kTimeout);
   EXPECT_GE(Clock::now(), deadline);
 }
 
 TEST_F(TierTest, LatestOutlastsABriefOutageButNotAVerdict) {
   StartTier(1);
-  origins_[0]->Set(Refusing(Code::kUnavailable, reason::kCatalogUnavailable, 3));
+  origins_[0]->Set(Refusing(Code::kUnavailable, Reason::kCatalogUnavailable, 3));
   EXPECT_OK(tier_->Latest("ticks", {}, {After(30s)}));
-  origins_[0]->Set(Refusing(Code::kNotFound, reason::kNoSuchTable, 1));
-  EXPECT_EQ(tier_->Latest("ticks", {}, {After(30s)}).error().reason, reason::kNoSuchTable);
+  origins_[0]->Set(Refusing(Code::kNotFound, Reason::kNoSuchTable, 1));
+  EXPECT_EQ(tier_->Latest("ticks", {}, {After(30s)}).error().reason, Reason::kNoSuchTable);
 }
 
 TEST_F(TierTest, HostCannotVouchForAHead) {
@@ -317,12 +318,12 @@ TEST_F(TierTest, OverloadIsWaitedOutAsAskedButNotForEver) {
   options_.overload_patience = 2500ms;
   StartTier(1);
   AddFile(3, 1000, {0});
-  origins_[0]->Set(Refusing(Code::kOverloaded, "overloaded", 1));
+  origins_[0]->Set(Refusing(Code::kOverloaded, Reason::kOverloaded, 1));
   ASSERT_OK(ReadAll());
   const std::vector<Deadline> calls = origins_[0]->Calls(Call::kReadRanges);
   ASSERT_EQ(calls.size(), 2);
   EXPECT_GE(calls[1] - calls[0], 1s);
-  origins_[0]->Set(Refusing(Code::kOverloaded, "overloaded"));
+  origins_[0]->Set(Refusing(Code::kOverloaded, Reason::kOverloaded));
   EXPECT_EQ(ReadAll().error().code, Code::kOverloaded);
 }
 
@@ -334,9 +335,9 @@ TEST_F(TierTest, ReadEndsOnAStopADeadlineAStallOrTheSinksError) {
   size_t offers = 0;
   const auto full = [&](size_t, const std::string&) -> Status {
     ++offers;
-    return Fail(Code::kNoSpace, "disk_full", "full");
+    return Fail(Code::kNoSpace, Reason::kDiskFull, "full");
   };
-  EXPECT_EQ(tier_->ReadChunks("ticks", ranges_, full).error().reason, "disk_full");
+  EXPECT_EQ(tier_->ReadChunks("ticks", ranges_, full).error().reason, Reason::kDiskFull);
   EXPECT_EQ(offers, 1);
 
   for (const auto& origin : origins_) origin->Set({.pause_after_bytes = 150'000});
@@ -347,8 +348,8 @@ TEST_F(TierTest, ReadEndsOnAStopADeadlineAStallOrTheSinksError) {
   EXPECT_EQ(tier_->ReadChunks("ticks", ranges_, stopper, {.stop = stop.get_token()}).error().code,
             Code::kCancelled);
   for (const auto& origin : origins_) origin->Set(Paused());
-  EXPECT_EQ(ReadAll({After(100ms)}).error().reason, "timeout");
-  EXPECT_EQ(ReadAll().error().reason, "origins_unreachable");
+  EXPECT_EQ(ReadAll({After(100ms)}).error().reason, Reason::kTimeout);
+  EXPECT_EQ(ReadAll().error().reason, Reason::kOriginsUnreachable);
 }
 
 TEST_F(TierTest, MetadataComesBackCheckedWhateverItsSize) {
@@ -375,7 +376,7 @@ TEST_F(TierTest, NextInRankStandsInForADeadFullOrPausedOrigin) {
   const std::string bytes = RandomBytes(8 << 20);
   const Digest id = Sha256(bytes);
   Rank(id)[0]->Kill();
-  Rank(id)[1]->Set(Refusing(Code::kNoSpace, "disk_full"));
+  Rank(id)[1]->Set(Refusing(Code::kNoSpace, Reason::kDiskFull));
   Rank(id)[3]->Set(Paused());
   ASSERT_OK(Put(bytes));
   EXPECT_EQ(PlacesOf(id), (std::vector<size_t>{2, 4, 5}));
@@ -397,7 +398,7 @@ TEST_F(TierTest, OwnerThatWasOnceSlowStillGetsItsCopy) {
 TEST_F(TierTest, UploadWaitsForABusyOwnerAndClaimSeesIt) {
   StartTier(4);
   const std::vector<BlobId> ids = {{BlobKind::kFile, Sha256("file")}, {.digest = Sha256("other")}};
-  Rank(ids[0].digest)[0]->Set(Refusing(Code::kOverloaded, "overloaded", 1));
+  Rank(ids[0].digest)[0]->Set(Refusing(Code::kOverloaded, Reason::kOverloaded, 1));
   ASSERT_OK(Put("file"));
   EXPECT_EQ(PlacesOf(ids[0].digest), (std::vector<size_t>{0, 1, 2}));
   EXPECT_EQ(*tier_->Claim("ticks", ids), (std::vector<bool>{true, false}));
@@ -406,9 +407,9 @@ TEST_F(TierTest, UploadWaitsForABusyOwnerAndClaimSeesIt) {
 TEST_F(TierTest, UnreadableFileIsTheCallersError) {
   StartTier(4);
   const auto unreadable = [](uint64_t, std::span<char>) -> Status {
-    return Fail(Code::kIo, "unreadable", "unreadable");
+    return Fail(Code::kIo, Reason::kUnreadable, "unreadable");
   };
-  EXPECT_EQ(tier_->PutFile("ticks", {}, 100, unreadable).error().reason, "unreadable");
+  EXPECT_EQ(tier_->PutFile("ticks", {}, 100, unreadable).error().reason, Reason::kUnreadable);
   EXPECT_EQ(tier_->stats().failed_requests, 0);
 }
 
@@ -422,9 +423,9 @@ TEST_F(TierTest, CommitIsRepeatedOrReportedAsUnknown) {
 
   Prefer(*origins_[0]);
   origins_[1]->Kill();
-  EXPECT_EQ(tier_->Commit(request, {After(1s)}).error().reason, reason::kOutcomeUnknown);
+  EXPECT_EQ(tier_->Commit(request, {After(1s)}).error().reason, Reason::kOutcomeUnknown);
   origins_[0]->Kill();
-  EXPECT_EQ(tier_->Commit(request).error().reason, "origins_unreachable");
+  EXPECT_EQ(tier_->Commit(request).error().reason, Reason::kOriginsUnreachable);
 }
 
 }  // namespace

@@ -65,8 +65,8 @@ const CallShape& ShapeOf(Call call) {
 }
 
 Error Malformed(std::string_view what) {
-  return Fail(Code::kCorrupt, "bad_message", "the {} is malformed, or has more than {} items", what,
-              kBatchItemsMax);
+  return Fail(Code::kCorrupt, Reason::kBadMessage, "the {} is malformed, or has more than {} items",
+              what, kBatchItemsMax);
 }
 
 ByteWriter StartBatch(std::string_view magic, size_t items) {
@@ -120,7 +120,7 @@ Result<Route> ParseRoute(std::string_view method, std::string_view path) {
     }
   }
   LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, std::format("the call {:.200}", path), path, "/v1"));
-  return Fail(Code::kInvalid, "no_such_call",
+  return Fail(Code::kInvalid, Reason::kNoSuchCall,
               "an origin has no call {:.10} {:.200}; see docs/origin-api.md", method, path);
 }
 
@@ -225,12 +225,12 @@ Result<std::string> Decompress(std::string_view compressed, uint64_t bytes_max) 
   // The library's two error values are also larger than any limit.
   const uint64_t size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
   if (size > bytes_max || size >= ZSTD_CONTENTSIZE_ERROR) {
-    return Fail(Code::kCorrupt, "bad_message",
+    return Fail(Code::kCorrupt, Reason::kBadMessage,
                 "compressed metadata is malformed, or larger than {} bytes", bytes_max);
   }
   std::string bytes(size, '\0');
   if (ZSTD_decompress(bytes.data(), size, compressed.data(), compressed.size()) != size) {
-    return Fail(Code::kCorrupt, "bad_message", "compressed metadata is damaged");
+    return Fail(Code::kCorrupt, Reason::kBadMessage, "compressed metadata is damaged");
   }
   return bytes;
 }

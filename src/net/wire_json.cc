@@ -62,15 +62,16 @@ nlohmann::json ParseMessage(std::string_view text) {
 int HttpStatusOf(const Error& error) { return OnWire(error.code).http_status; }
 
 std::string EncodeError(const Error& error) {
-  return ToJson(ErrorBody{std::string(OnWire(error.code).name), error.reason, error.message});
+  return ToJson(ErrorBody{std::string(OnWire(error.code).name), std::string(error.reason.name()),
+                          error.message});
 }
 
 Error DecodeError(int http_status, std::string_view body) {
   if (const auto parsed = FromJson<ErrorBody>(body)) {
     const auto* const found = std::ranges::find(kCodes, parsed->code, &CodeOnWire::name);
-    if (found != kCodes.end()) return {found->code, parsed->reason, parsed->message};
+    if (found != kCodes.end()) return {found->code, Reason::Named(parsed->reason), parsed->message};
   }
-  return Fail(Code::kUnavailable, "bad_reply",
+  return Fail(Code::kUnavailable, Reason::kBadReply,
               "the reply has HTTP status {} and is not from a Lacuna origin; check the address",
               http_status);
 }

@@ -81,7 +81,8 @@ Result<Message> FromJson(std::string_view text) {
   try {
     return ParseMessage(text).get<Message>();
   } catch (const std::exception& error) {
-    return Fail(Code::kInvalid, "bad_message", "can't read the message: {:.300}", error.what());
+    return Fail(Code::kInvalid, Reason::kBadMessage, "can't read the message: {:.300}",
+                error.what());
   }
 }
 

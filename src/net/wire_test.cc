@@ -61,7 +61,7 @@ TEST(Wire, MetadataIsCompressedAndBounded) {
 }
 
 TEST(Wire, ErrorsKeepTheirCodeAndAForeignPageIsUnavailable) {
-  const Error full = Fail(Code::kNoSpace, "disk_full", "no room on /data");
+  const Error full = Fail(Code::kNoSpace, Reason::kDiskFull, "no room on /data");
   const Error decoded = DecodeError(HttpStatusOf(full), EncodeError(full));
   EXPECT_EQ(decoded.code, Code::kNoSpace);
   EXPECT_EQ(decoded.message, full.message);

@@ -18,25 +18,25 @@ namespace {
 constexpr int64_t kLeadPerAttemptMs = 50;
 
 Error HeadMoved(const format::Token& token, const TableState& state) {
-  return Fail(Code::kConflict, net::reason::kHeadMoved,
+  return Fail(Code::kConflict, Reason::kHeadMoved,
               "the new version {0}@{1} was not built on the head, which is now {0}@{2}{3}",
               token.table, token.number, state.head, state.dropped() ? " and is dropped" : "");
 }
 
 Status CheckCommitId(const std::string& id) {
   if (!id.empty() && id.size() <= net::kCommitIdBytesMax) return {};
-  return Fail(Code::kInvalid, "bad_commit_id", "a commit id must have 1 to {} bytes, not {}",
+  return Fail(Code::kInvalid, Reason::kBadCommitId, "a commit id must have 1 to {} bytes, not {}",
               net::kCommitIdBytesMax, id.size());
 }
 
 }  // namespace
 
 Error Contended(const std::string& what) {
-  return Fail(Code::kOverloaded, "catalog_busy", "{} keeps changing; try again", what);
+  return Fail(Code::kOverloaded, Reason::kCatalogBusy, "{} keeps changing; try again", what);
 }
 
 Error OutcomeUnknown(const std::string& what, const Error& cause) {
-  return Fail(Code::kUnavailable, net::reason::kOutcomeUnknown,
+  return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
               "the change to {} may have been made, but can't be confirmed: {}", what,
               cause.message);
 }
@@ -47,7 +47,7 @@ Status CheckTablesTogether(const std::vector<std::string>& tables) {
       std::set(tables.begin(), tables.end()).size() == tables.size()) {
     return {};
   }
-  return Fail(Code::kInvalid, "bad_tables", "name 1 to {} tables, each of them once",
+  return Fail(Code::kInvalid, Reason::kBadTables, "name 1 to {} tables, each of them once",
               net::kTablesTogetherMax);
 }
 
@@ -63,7 +63,7 @@ Result<std::vector<net::Version>> Committer::FindAndConfirm(const std::vector<Hi
   const format::Token& token = versions.front().token;
   if (versions.size() < histories.size()) {
     return Fail(
-        Code::kConflict, "commit_id_in_use",
+        Code::kConflict, Reason::kCommitIdInUse,
         "the id '{}' belongs to {}, which was a commit to other tables; choose another --id",
         commit_id, token.ToString());
   }
@@ -92,8 +92,9 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part,
   if (state.head > 0) {
     LACUNA_ASSIGN(const Record head, history.At(state.head));
     if (head.uuid != root.uuid) {
-      return Fail(Code::kInvalid, "other_table", "table {} has UUID {}, and the new version has {}",
-                  token.table, head.uuid, root.uuid);
+      return Fail(Code::kInvalid, Reason::kOtherTable,
+                  "table {} has UUID {}, and the new version has {}", token.table, head.uuid,
+                  root.uuid);
     }
     record.time_ms = head.since_ms() + 1;
   }
@@ -157,8 +158,8 @@ Result<net::JointCommitReply> Committer::CommitJointly(const net::JointCommitReq
   std::optional<Error> no_space;  // etcd may say so of a write that it has made.
   const auto failure = [&](const Error& error) {
     const bool unknown = (moved_heads || in_doubt || no_space) &&
-                         error.reason != net::reason::kHeadMoved &&
-                         error.reason != net::reason::kOutcomeUnknown;
+                         error.reason != Reason::kHeadMoved &&
+                         error.reason != Reason::kOutcomeUnknown;
     return unknown ? OutcomeUnknown(what, error) : error;
   };
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {

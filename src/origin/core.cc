@@ -15,7 +15,7 @@ Result<std::unique_ptr<CatalogStore>> OpenCatalogStore(FileSystem& file_system,
   }
   // It would vouch for the heads that it last saw, while the tier moves on without it.
   if (!ledger.roster().seats.empty()) {
-    return Fail(Code::kInvalid, "tier_folder",
+    return Fail(Code::kInvalid, Reason::kTierFolder,
                 "{} belongs to a tier of origins; set --catalog to the addresses of its etcd",
                 options.data.string());
   }

@@ -106,7 +106,7 @@ class CoreTest : public ::testing::Test {
 TEST_F(CoreTest, ACommitWhoseFileIsAbsentChangesNothing) {
   Replace();
   const Root root = table_.Append(SmallFile(2));
-  EXPECT_EQ(Commit(root, "2").error().reason, net::reason::kBlobsMissing);
+  EXPECT_EQ(Commit(root, "2").error().reason, Reason::kBlobsMissing);
   EXPECT_EQ(Head().token.number, 1);
   Upload(SmallFile(2), "2");
   EXPECT_EQ(Commit(root, "2")->version.publisher, "alice");
@@ -116,9 +116,9 @@ TEST_F(CoreTest, ACommitOnAnotherParentConflicts) {
   Replace();
   Root rival = RollbackTo(1);
   Replace();
-  EXPECT_EQ(Commit(rival, "rival").error().reason, net::reason::kHeadMoved);
+  EXPECT_EQ(Commit(rival, "rival").error().reason, Reason::kHeadMoved);
   rival.number = 3;
-  EXPECT_EQ(Commit(rival, "rival").error().reason, net::reason::kHeadMoved);
+  EXPECT_EQ(Commit(rival, "rival").error().reason, Reason::kHeadMoved);
 }
 
 TEST_F(CoreTest, AllWhoLoseTheRaceToCreateATableAreToldThatItsHeadMoved) {
@@ -136,10 +136,10 @@ TEST_F(CoreTest, AllWhoLoseTheRaceToCreateATableAreToldThatItsHeadMoved) {
     ASSERT_OK(ParallelFor(kRivals, kRivals, [&](size_t i) {
       std::this_thread::sleep_for(i * std::chrono::microseconds(50));
       const auto reply = core_->committer().Commit({roots[i].token(), roots[i].uuid}, "alice", "");
-      outcomes[i] = reply.ok() ? "won" : reply.error().reason;
+      outcomes[i] = reply.ok() ? "won" : reply.error().reason.name();
       return Status();
     }));
-    std::erase(outcomes, net::reason::kHeadMoved);
+    std::erase(outcomes, "head_moved");
     ASSERT_EQ(outcomes, std::vector<std::string>{"won"});
   }
 }
@@ -214,7 +214,7 @@ TEST_F(CoreTest, ARollbackThatRacesASweepIsWholeOrRefused) {
     const auto reply = core_->committer().Commit({rollback.token(), id}, "alice", id);
     sweeper.join();
     if (!reply) {
-      ASSERT_EQ(reply.error().reason, net::reason::kBlobsMissing);
+      ASSERT_EQ(reply.error().reason, Reason::kBlobsMissing);
       continue;
     }
     for (const BlobId& blob : core_->graph().Reach("ticks", {rollback.token().root}).blobs) {
@@ -233,7 +233,7 @@ TEST_F(CoreTest, AnAppendToALargeTableChecksOnlyWhatItAdds) {
   for (uint64_t seed = 0; seed < 3000; ++seed) files.push_back(SmallFile(seed));
   const Root first = table_.Commit(files);
   const Root second = table_.Append(SmallFile(3000));
-  ASSERT_EQ(Commit(first, "1").error().reason, net::reason::kBlobsMissing);
+  ASSERT_EQ(Commit(first, "1").error().reason, Reason::kBlobsMissing);
   ASSERT_OK(core_->PutPages("ticks", "2", {second.Encode()}));
 
   const BlobSet before = core_->graph().Reach("ticks", {first.token().root}).blobs;
@@ -275,7 +275,7 @@ TEST_F(CoreTest, NothingIsFreedWhenEveryRecordIsOldOrGone) {
 
   for (const std::string name : {"catalog", "ledger"}) Copy(name + ".backup", name + ".db");
   Start(/*grace=*/{});
-  EXPECT_EQ(SweepNow().error().reason, "catalog_behind");
+  EXPECT_EQ(SweepNow().error().reason, Reason::kCatalogBehind);
   for (const std::string name : {"catalog", "ledger"}) Lose(name + ".db");
   Start(/*grace=*/{});
   EXPECT_EQ(*SweepNow(), 0);

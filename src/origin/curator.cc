@@ -79,7 +79,7 @@ Result<net::Version> Unexpired(const History& history, uint64_t number) {
   LACUNA_TRY(CheckExists(history, number));
   LACUNA_ASSIGN(net::Version version, Describe(history, number));
   if (!version.expired) return version;
-  return Fail(Code::kStale, "version_expired",
+  return Fail(Code::kStale, Reason::kVersionExpired,
               "{0}@{1} has already expired; `lacuna log {0}` shows the versions that remain",
               history.table(), number);
 }
@@ -110,7 +110,7 @@ Status CheckNothingIsKept(const History& history) {
     }
   }));
   if (cause.empty()) return {};
-  return Fail(Code::kConflict, "table_is_kept",
+  return Fail(Code::kConflict, Reason::kTableIsKept,
               "table {} was not dropped, since {}; add --force to drop that too", history.table(),
               cause);
 }
@@ -120,7 +120,7 @@ Error TagInUse(const std::string& name, const Tag& tag, const net::Identity& pub
   for (const format::Token& token : Describe(name, tag, publisher).versions) {
     versions += std::format("{}{}@{}", versions.empty() ? "" : ", ", token.table, token.number);
   }
-  return Fail(Code::kConflict, "tag_in_use",
+  return Fail(Code::kConflict, Reason::kTagInUse,
               "the tag {} {} {}, and a tag is never moved; choose another name", name,
               tag.removed ? "once named" : "already names",
               versions.empty() ? "versions of other tables" : versions);
@@ -165,7 +165,8 @@ Status Curator::ChangeRetention(const std::string& table, const Edit& edit) {
 Result<net::ExpireReply> Curator::Expire(const std::string& table,
                                          const net::ExpireRequest& request) {
   if (request.keep_last == 0) {
-    return Fail(Code::kInvalid, "bad_rule", "the latest version can't expire; keep at least 1");
+    return Fail(Code::kInvalid, Reason::kBadRule,
+                "the latest version can't expire; keep at least 1");
   }
   net::ExpireReply reply;
   LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
@@ -182,7 +183,7 @@ Result<net::Version> Curator::Keep(const std::string& table, const net::KeepRequ
     LACUNA_ASSIGN(version, Unexpired(history, request.number));
     if (version.kept != request.keep &&
         request.revision.value_or(retention.revision) != retention.revision) {
-      return Fail(Code::kConflict, "table_changed",
+      return Fail(Code::kConflict, Reason::kTableChanged,
                   "what {} keeps has changed since this command began, so it changed nothing",
                   table);
     }
@@ -238,7 +239,7 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
   const std::string& name = request.name;
   LACUNA_TRY(format::CheckTagName(name));
   if (request.id.size() > net::kCommitIdBytesMax) {
-    return Fail(Code::kInvalid, "bad_message", "a tag's id has at most {} bytes",
+    return Fail(Code::kInvalid, Reason::kBadMessage, "a tag's id has at most {} bytes",
                 net::kCommitIdBytesMax);
   }
   for (const auto& wanted : request.tables) LACUNA_TRY(CheckMayPublish(publisher, wanted.table));
@@ -246,7 +247,7 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
     LACUNA_ASSIGN(const Session session, catalog_.Begin());
     const Tag from = ledger_.TagOf(name);
     if (request.tables.empty() && Describe(name, from, publisher).versions.empty()) {
-      return Fail(Code::kNotFound, net::reason::kNoSuchTag,
+      return Fail(Code::kNotFound, Reason::kNoSuchTag,
                   "there is no tag '{}'; `lacuna tags` lists them", name);
     }
     Change change;
@@ -254,11 +255,11 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
     if (from.revision > 0 && to.versions != from.versions) return TagInUse(name, from, publisher);
     if (!std::ranges::all_of(to.versions,
                              [&](auto& of) { return publisher.MayPublish(of.first); })) {
-      return Fail(Code::kDenied, "no_grant",
+      return Fail(Code::kDenied, Reason::kNoGrant,
                   "{} may not publish to every table that the tag {} names", publisher.name, name);
     }
     if (to.removed && !from.removed && request.revision != from.revision) {
-      return Fail(Code::kConflict, "table_changed",
+      return Fail(Code::kConflict, Reason::kTableChanged,
                   "the tag {} was put back after this command began, so it stays", name);
     }
     if (from.revision == 0) to = {to.versions, peers_.NowMs(), publisher.name, request.id};
@@ -285,14 +286,14 @@ Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRe
     if (request.number == 0 || request.number > head) return CheckExists(history, request.number);
     const bool is_dropped = request.number <= retention.dropped_through();
     if (request.undos != retention.undos && (is_dropped || !request.undo)) {
-      return Fail(Code::kConflict, "drop_undone",
+      return Fail(Code::kConflict, Reason::kDropUndone,
                   "a drop of {} was undone after this command began, so it changed nothing", table);
     }
     const auto drop = std::ranges::find_if(
         drops, [&](const origin::Drop& each) { return each.through >= request.number; });
     if (request.number <= retention.freed_through) {
       if (request.undo) {
-        return Fail(Code::kConflict, "grace_ended",
+        return Fail(Code::kConflict, Reason::kGraceEnded,
                     "table {} can't be brought back, since its grace has ended", table);
       }
       last = retention.freed_through;
@@ -339,7 +340,7 @@ Status Curator::Settle(int64_t time_ms) {
       // All the past at once, so that other times need no write.
       to_ms = peers_.NowMs() - 1;
       if (time_ms > to_ms + kSettleWaitMaxMs) {
-        return Fail(Code::kStale, net::reason::kTimeNotSettled,
+        return Fail(Code::kStale, Reason::kTimeNotSettled,
                     "that time has not come yet, so a commit could still change the answer; by the "
                     "origins' clocks it is now {}",
                     FormatWallMicros(to_ms * 1000));
@@ -350,7 +351,7 @@ Status Curator::Settle(int64_t time_ms) {
     }
     const Result<bool> made = Make(session, change, {.settled_ms = to_ms}, "the settled time");
     if (!made) {
-      return Fail(Code::kUnavailable, net::reason::kCatalogUnavailable,
+      return Fail(Code::kUnavailable, Reason::kCatalogUnavailable,
                   "can't settle which versions that time names: {}", made.error().message);
     }
     for (int64_t known = settled_ms_; *made && known < to_ms;) {

@@ -9,7 +9,7 @@
 namespace lacuna::origin {
 
 inline Error NoGrant(const net::Identity& client, std::string_view doing, std::string_view table) {
-  return Fail(Code::kDenied, "no_grant",
+  return Fail(Code::kDenied, Reason::kNoGrant,
               "the certificate of {} {} does not allow {} table {:.200}; ask for one that does",
               net::RoleName(client.role), client.name, doing, table);
 }

@@ -26,7 +26,7 @@ constexpr Duration kCatalogVisitInterval = std::chrono::minutes(1);
 constexpr Duration kCatalogVisitTimeout = std::chrono::seconds(5);
 
 Error BadSetting(std::string_view message) {
-  return Fail(Code::kInvalid, "bad_setting", "{}", message);
+  return Fail(Code::kInvalid, Reason::kBadSetting, "{}", message);
 }
 
 Status CheckTierSettings(const Options& options) {

@@ -19,8 +19,8 @@ Result<TableState> StateOf(const net::RestoreRequest::Table& table) {
       table.dropped_through >= std::max<uint64_t>(table.expired_below, 1) ||
       !std::ranges::all_of(table.spared, in_history) ||
       !std::ranges::all_of(table.kept, in_history)) {
-    return Fail(Code::kInvalid, "bad_message", "the retention of {} names versions that it lacks",
-                table.head.table);
+    return Fail(Code::kInvalid, Reason::kBadMessage,
+                "the retention of {} names versions that it lacks", table.head.table);
   }
   return TableState{.head = head,
                     .root = table.head.root,
@@ -43,8 +43,8 @@ Status EnsureCopies(Core& core, const std::string& table, const TableState& stat
       LACUNA_ASSIGN(const format::Root root,
                     core.graph().ReadRoot({table, record.number, record.root}));
       if (root.parent.value_or(Digest{}) != record.parent || root.uuid != record.uuid) {
-        return Fail(Code::kInvalid, "bad_history", "{}@{} does not follow the version before it",
-                    table, record.number);
+        return Fail(Code::kInvalid, Reason::kBadHistory,
+                    "{}@{} does not follow the version before it", table, record.number);
       }
       roots.push_back(record.root);
     }
@@ -61,7 +61,7 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
   std::vector<Record> records;
   for (const net::Version& version : history.versions) {
     if (version.token.table != table || version.commit_id.size() > net::kCommitIdBytesMax) {
-      return Fail(Code::kInvalid, "bad_message", "{} does not belong in this history",
+      return Fail(Code::kInvalid, Reason::kBadMessage, "{} does not belong in this history",
                   version.token.ToString());
     }
     records.push_back({.number = version.token.number,
@@ -88,7 +88,7 @@ Status Restore(Core& core, const net::RestoreRequest& request) {
     LACUNA_TRY(format::CheckTagName(tag.name));
     for (const format::Token& token : tag.versions) {
       if (token.number > summary.StateOf(token.table).head) {
-        return Fail(Code::kInvalid, "bad_message",
+        return Fail(Code::kInvalid, Reason::kBadMessage,
                     "the tag {} names a version that is not restored", tag.name);
       }
       Tag& ours = summary.tags.try_emplace(tag.name, Tag{{}, tag.time_ms, tag.publisher, "", 1})

@@ -16,7 +16,7 @@ Result<TlsServer> LoadTlsServer(const Path& certificate, const Path& key, const 
   TlsServer server(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   const auto unusable = [](const Path& path) {
     const char* cause = ERR_reason_error_string(ERR_get_error());
-    return Fail(Code::kInvalid, "bad_certificate", "can't use {}: {}", path.string(),
+    return Fail(Code::kInvalid, Reason::kBadCertificate, "can't use {}: {}", path.string(),
                 cause != nullptr ? cause : "it can't be read");
   };
   SSL_CTX_set_min_proto_version(server.get(), TLS1_2_VERSION);

@@ -142,7 +142,7 @@ Result<std::map<std::string, std::string>> ParsePasswords(std::string_view text)
     const size_t colon = line.find(':');
     if (colon == 0 || colon >= line.size() - 1 ||
         !passwords.emplace(line.substr(0, colon), line.substr(colon + 1)).second) {
-      return Fail(Code::kInvalid, "bad_config", "line {} is not USER:PASSWORD for a new user",
+      return Fail(Code::kInvalid, Reason::kBadConfig, "line {} is not USER:PASSWORD for a new user",
                   number);
     }
   }

@@ -8,20 +8,21 @@ namespace lacuna::postgres {
 namespace {
 
 std::string_view StateOf(const Error& error) {
-  static const std::map<std::string_view, std::string_view> kStates = {
-      {"bad_parameters", "22023"}, {"bad_sql", "42000"},       {"bad_time_zone", "22023"},
-      {"bad_version", "22023"},    {"cancelled", "57014"},     {"cut_short", "08006"},
-      {"forbidden", "42501"},      {"no_grant", "42501"},      {"no_host", "08001"},
-      {"no_such_table", "42P01"},  {"not_read_only", "25006"}, {"timed_out", "57014"}};
+  static const std::map<Reason::Known, std::string_view> kStates = {
+      {Reason::kBadParameters, "22023"}, {Reason::kBadSql, "42000"},
+      {Reason::kBadTimeZone, "22023"},   {Reason::kBadVersion, "22023"},
+      {Reason::kCancelled, "57014"},     {Reason::kCutShort, "08006"},
+      {Reason::kForbidden, "42501"},     {Reason::kNoGrant, "42501"},
+      {Reason::kNoHost, "08001"},        {Reason::kNoSuchTable, "42P01"},
+      {Reason::kNotReadOnly, "25006"},   {Reason::kTimedOut, "57014"}};
   // The numbers are those of the command line's exit codes.
   if (error.code == Code::kMissing) return "LA003";
   if (error.code == Code::kStale) return "LA004";
   if (error.message.starts_with("Parser Error")) return "42601";
-  const auto known = kStates.find(error.reason);
+  const auto known = kStates.find(error.reason.known());
   if (known != kStates.end()) return known->second;
-  return error.reason.size() == 5 && std::isdigit(error.reason[0]) != 0
-             ? std::string_view(error.reason)
-             : "XX000";
+  const std::string_view name = error.reason.name();
+  return name.size() == 5 && std::isdigit(name[0]) != 0 ? name : "XX000";
 }
 
 void AppendFields(Message& message, std::string_view severity, std::string_view state,
@@ -87,7 +88,7 @@ void AppendError(std::string& out, std::string_view severity, const Error& error
   const std::string_view state = StateOf(error);
   Message message(out, 'E');
   AppendFields(message, severity, state, error.message);
-  if (state != error.reason) message.Int('D').Text(error.reason);
+  if (state != error.reason.name()) message.Int('D').Text(error.reason.name());
   message.Int('\0');
 }
 

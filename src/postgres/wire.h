@@ -19,7 +19,7 @@ inline constexpr uint32_t kMessageBytesMax = uint32_t{32} << 20;
 template <typename... Args>
 [[nodiscard]] Error SqlError(std::string_view state, std::format_string<Args...> format,
                              Args&&... args) {
-  return {Code::kInvalid, std::string(state), std::format(format, std::forward<Args>(args)...)};
+  return {Code::kInvalid, Reason::Named(state), std::format(format, std::forward<Args>(args)...)};
 }
 Error Malformed(std::string_view what);
 

@@ -145,7 +145,7 @@ bool SameSettings(const format::Root& a, const format::Root& b) {
 Status CheckColumns(const format::Root& root, const std::optional<Snapshot>& head,
                     const Workspace& workspace) {
   if (root.columns.empty()) {
-    return Fail(Code::kInvalid, "no_columns",
+    return Fail(Code::kInvalid, Reason::kNoColumns,
                 "that would leave '{}' with no column; publish a file, or drop fewer", root.table);
   }
   if (!head || head->root.columns != root.columns) LACUNA_TRY(workspace.bind(root.columns));

@@ -25,7 +25,7 @@ Result<std::vector<TableLists>> GroupByTable(const std::vector<Path>& lists) {
     group->lists.push_back(list);
   }
   if (groups.size() <= net::kTablesTogetherMax) return groups;
-  return Fail(Code::kInvalid, "too_many_tables",
+  return Fail(Code::kInvalid, Reason::kTooManyTables,
               "the lists are of {} tables, and a commit takes {}", groups.size(),
               net::kTablesTogetherMax);
 }

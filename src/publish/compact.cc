@@ -157,7 +157,7 @@ Result<std::optional<Draft>> DraftMerges(Table& table, const Snapshot& read,
   Draft draft = DraftAfter(table, head);
   LACUNA_ASSIGN(const auto valid, MergesThatStillApply(table, read.root, draft.root, merges));
   if (valid.empty()) {
-    return Fail(Code::kConflict, "table_changed",
+    return Fail(Code::kConflict, Reason::kTableChanged,
                 "other commits changed the files that were being merged, so nothing was "
                 "committed; compact again");
   }

@@ -127,7 +127,7 @@ Status WriteAll(const Exporter& exporter, std::span<const FileEntry> files,
     const Path path = exporter.PathOf(file);
     folders.insert(path.parent_path());
     if (!paths.insert(path).second) {
-      return Fail(Code::kConflict, "name_in_use",
+      return Fail(Code::kConflict, Reason::kNameInUse,
                   "'{}' would overwrite another file; export them apart with --prefix", file.name);
     }
   }
@@ -164,7 +164,7 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
   const Path unfinished = AbsolutePath(folder) / kUnfinishedFolder;
   if (const auto names = disk.List(folder); names.ok()) {
     if (std::ranges::any_of(*names, [](const auto& name) { return name != kUnfinishedFolder; })) {
-      return Fail(Code::kInvalid, "folder_not_empty",
+      return Fail(Code::kInvalid, Reason::kFolderNotEmpty,
                   "{} is not empty; export to a new folder, so that no other rows mix with the "
                   "version's",
                   folder.string());

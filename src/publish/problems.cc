@@ -34,7 +34,7 @@ Status Problems::ToStatus() const {
   std::vector<std::string> lines;
   lines.reserve(errors_.size());
   for (const Error& error : errors_) {
-    lines.push_back(std::format("{} [{}]", error.message, error.reason));
+    lines.push_back(std::format("{} [{}]", error.message, error.reason.name()));
   }
   std::ranges::sort(lines);
   Error all = errors_.front();

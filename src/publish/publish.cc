@@ -42,7 +42,7 @@ Result<StagedList> ReadStagedList(const Path& path) {
   LACUNA_TRY(CheckStagedListFormat(path, bytes));
   StagedList list = DecodeStagedList(bytes);
   if (list.complete && format::CheckTableName(list.table).ok()) return list;
-  return Fail(Code::kInvalid, "bad_staged_list",
+  return Fail(Code::kInvalid, Reason::kBadStagedList,
               "{} is not a whole list from `lacuna publish --stage`; copy or stage it again",
               path.string());
 }
@@ -283,7 +283,7 @@ class Publication {
     }
     order_.keys = request_.sort_by.value_or(order_.keys);
     if (order_.keys.empty() && request_.row_group_rows != 0) {
-      return Fail(Code::kInvalid, "no_order",
+      return Fail(Code::kInvalid, Reason::kNoOrder,
                   "the table has no order, so --row-group-rows needs --sort-by");
     }
     if (order_.keys.empty() || request_.row_group_rows != 0)
@@ -321,8 +321,9 @@ class Publication {
   Status ReadList(const Path& path) {
     LACUNA_ASSIGN(StagedList list, ReadStagedList(path));
     if (list.table != table_.name()) {
-      return Fail(Code::kInvalid, "bad_staged_list", "{} was staged for the table '{}', not '{}'",
-                  path.string(), list.table, table_.name());
+      return Fail(Code::kInvalid, Reason::kBadStagedList,
+                  "{} was staged for the table '{}', not '{}'", path.string(), list.table,
+                  table_.name());
     }
     if (const Status added = AddOptions(list.options, request_); !added.ok()) {
       return WithContext(path.native(), added.error());
@@ -338,7 +339,7 @@ class Publication {
   Status Include(StagedFile file) {
     const auto [earlier, first] = included_.emplace(file.entry.name, file.published_id());
     if (earlier->second != file.published_id()) {
-      return Fail(Code::kInvalid, "duplicate_name",
+      return Fail(Code::kInvalid, Reason::kDuplicateName,
                   "two different files are staged under the name '{}'; stage them with --base",
                   file.entry.name);
     }
@@ -404,10 +405,10 @@ class Publication {
 
   Status CheckHead(const std::optional<Snapshot>& head) const {
     if (request_.if_absent && head) {
-      return Fail(Code::kConflict, "table_changed", "another command has made the table");
+      return Fail(Code::kConflict, Reason::kTableChanged, "another command has made the table");
     }
     if (!required_head_ || (head && head->version.token == required_head_->token)) return {};
-    return Fail(Code::kConflict, "table_changed",
+    return Fail(Code::kConflict, Reason::kTableChanged,
                 "{} is no longer the latest version, so nothing was committed", request_.if_latest);
   }
 
@@ -511,7 +512,7 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
     LACUNA_ASSIGN(const std::string start,
                   file->ReadString(0, std::min<uint64_t>(info->size, 1024)));
     if (DecodeStagedList(start).table.empty()) {
-      return Fail(Code::kInvalid, "not_a_staged_list",
+      return Fail(Code::kInvalid, Reason::kNotAStagedList,
                   "--stage would overwrite {}; give it the name of a new file", list.string());
     }
   }

@@ -21,11 +21,11 @@ std::vector<std::string> NamesOf(std::span<const Removal> removals) {
 
 Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& named) {
   if (!removal.id) {
-    return Fail(Code::kNotFound, "no_such_file",
+    return Fail(Code::kNotFound, Reason::kNoSuchFile,
                 "the table has no file of that name; `lacuna files` lists them");
   }
   if (named && named->id == *removal.id) return {};
-  return Fail(Code::kConflict, "file_replaced",
+  return Fail(Code::kConflict, Reason::kFileReplaced,
               "another commit has {} that file; start again from the latest version",
               named ? "replaced" : "removed");
 }
@@ -52,7 +52,7 @@ Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change
   if (change.split) return removed;
   for (const auto& [name, split] : removed.splits) {
     problems.Check("--remove " + split.parts.front().name,
-                   Fail(Code::kConflict, "file_compacted",
+                   Fail(Code::kConflict, Reason::kFileCompacted,
                         "a compaction has merged that file into '{}'; add --split-compacted to "
                         "write that one again without it",
                         name));
@@ -65,7 +65,7 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
   // A sync goes by names and ids, which stay, so it would call the table equal to its source.
   LACUNA_ASSIGN(const bool synced, IsSynced(table, root.tree));
   if (synced) {
-    return Fail(Code::kInvalid, "synced_table",
+    return Fail(Code::kInvalid, Reason::kSyncedTable,
                 "'{}' is a copy that `lacuna sync` keeps; delete the rows at its source",
                 root.table);
   }
@@ -85,14 +85,14 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
 
 Status CheckBasis(const format::Root& basis, const format::Root& head, bool replace_all) {
   if (replace_all && basis.tree.files != head.tree.files) {
-    return Fail(Code::kConflict, "table_changed",
+    return Fail(Code::kConflict, Reason::kTableChanged,
                 "the table's files have changed since, and --replace-all would lose that; start "
                 "again from the latest version");
   }
   for (const format::Column& column : basis.columns) {
     const format::Column* now = format::FindSameColumn(head.columns, column);
     if (now != nullptr && now->IsStoredAs(column.name, head.number)) continue;
-    return Fail(Code::kConflict, "table_changed",
+    return Fail(Code::kConflict, Reason::kTableChanged,
                 "the column '{}' has been {} since; start again from the latest version",
                 column.name, now == nullptr ? "dropped" : "renamed");
   }
@@ -118,7 +118,7 @@ Status CheckNoRowsDeleted(Table& table, const format::Root& basis, const format:
     const auto& after = now[i];
     if (!before || !after || before->id != after->id || before->entry.id == after->entry.id)
       continue;
-    return Fail(Code::kConflict, "file_replaced",
+    return Fail(Code::kConflict, Reason::kFileReplaced,
                 "the rows of '{}' may have changed since; start again from the latest version",
                 names[i]);
   }
@@ -183,7 +183,7 @@ Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Ch
       return true;
     }
   }
-  return Fail(Code::kConflict, "already_published",
+  return Fail(Code::kConflict, Reason::kAlreadyPublished,
               "some of these files would be left out as published already, and --delete-where "
               "might take their rows away; give only new files, or none");
 }

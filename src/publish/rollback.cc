@@ -9,7 +9,7 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
   const std::string operation = std::format("rollback to {}", target.token.number);
   const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     if (!head || head->version.token != seen.token) {
-      return Fail(Code::kConflict, "table_changed",
+      return Fail(Code::kConflict, Reason::kTableChanged,
                   "another commit landed meanwhile, so nothing was rolled back; look at `lacuna "
                   "log {}` and try again",
                   table.name());

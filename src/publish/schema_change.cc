@@ -45,7 +45,7 @@ Result<Column> RequireColumn(std::span<const Column> columns, const std::string&
   names.reserve(columns.size());
   for (const Column& column : columns) names.push_back(column.name);
   const std::string guess = DidYouMean(name, names);
-  return Fail(Code::kNotFound, "no_such_column", "the table has no column '{}'{}", name,
+  return Fail(Code::kNotFound, Reason::kNoSuchColumn, "the table has no column '{}'{}", name,
               guess.empty() ? "; `lacuna schema` lists them" : guess);
 }
 
@@ -97,7 +97,8 @@ Status SchemaChange::Drop(const std::string& name, std::span<const StagedFile> i
     std::ranges::copy(OpenNames(*column), std::back_inserter(root_.dropped_columns));
     std::erase(root_.columns, *column);
   } else if (const Column* renamed = Find(name)) {
-    return Fail(Code::kNotFound, "no_such_column", "that column is now named '{}'", renamed->name);
+    return Fail(Code::kNotFound, Reason::kNoSuchColumn, "that column is now named '{}'",
+                renamed->name);
   } else {
     if (!SomeFileHas(incoming, name)) return column.error();
     root_.dropped_columns.push_back(name);
@@ -129,7 +130,7 @@ Status SchemaChange::Rename(const std::string& from, const std::string& to) {
   Column& column = root_.columns[places_.at(FoldCase(from))];
   if (const Column* other = format::FindColumn(root_.columns, to);
       other != nullptr && other != &column) {
-    return Fail(Code::kConflict, "column_exists",
+    return Fail(Code::kConflict, Reason::kColumnExists,
                 "the table already has a column '{}'; rename or drop that one first", other->name);
   }
   if (Find(to) != &column) {
@@ -144,7 +145,7 @@ Status SchemaChange::Rename(const std::string& from, const std::string& to) {
 
 Status SchemaChange::Revive(const std::string& name, std::span<const StagedFile> incoming) {
   if (asked_to_drop_.contains(FoldCase(name))) {
-    return Fail(Code::kInvalid, "drop_and_add",
+    return Fail(Code::kInvalid, Reason::kDropAndAdd,
                 "a command that drops a column can't also add it, since running it twice would "
                 "lose values; use two commands");
   }
@@ -205,7 +206,7 @@ Status SchemaChange::CheckNames(const StagedFile& file) {
     const auto [other, first] = used.emplace(column, name);
     if (!first) {
       const bool current = format::SameColumnName(name, column->name);
-      return Fail(Code::kInvalid, "column_twice",
+      return Fail(Code::kInvalid, Reason::kColumnTwice,
                   "it has both '{}' and '{}', which are names of one column; add `--add-column {}` "
                   "to make that a column of its own",
                   other->second, name, current ? other->second : name);
@@ -277,7 +278,7 @@ Status SchemaChange::AdmitColumn(const std::string& name, const ColumnValues& gi
     LACUNA_ASSIGN(const std::optional<std::string> type, TypeFor(tally, given));
     if (!type) {
       return Fail(
-          Code::kInvalid, "type_mismatch",
+          Code::kInvalid, Reason::kTypeMismatch,
           "its column '{0}' is {1}, but the table's is {2}, and no type holds the values of "
           "both; give it another name, or write it as {2} if that keeps its values. If the "
           "table's older files were misread, `lacuna check` finds them",

@@ -28,14 +28,14 @@ bool SameFile(const StagedFile& file, const NamedFile& named) {
 }
 
 Error NameInUse(const StagedFile& file, const NamedFile& named) {
-  return Fail(Code::kConflict, "name_in_use",
+  return Fail(Code::kConflict, Reason::kNameInUse,
               "the table already has a different file named '{0}'{1}; add `--remove {0}` to "
               "replace it, or give this one another name",
               file.entry.name, named.absorbed ? ", merged into " + named.entry.name : "");
 }
 
 Error RowsInDoubt(const Twin& twin) {
-  return Fail(Code::kConflict, "rows_in_doubt",
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "it has the same bytes as '{}'{}, so nothing tells whether it doubles rows or takes "
               "the place of what this command removes; leave it out, or add --allow-duplicates",
               twin.name, twin.successor.empty() ? "" : ", which a re-sort replaced");

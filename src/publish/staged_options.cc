@@ -25,8 +25,8 @@ constexpr auto kTexts = std::to_array<Named<std::string>>({
 Status Agree(const StagedOption& option, const std::string& given, std::string& value) {
   if (value.empty()) value = given;
   if (value == given) return {};
-  return Fail(Code::kInvalid, "bad_staged_list", "it has --{} {}, and another has {}", option.name,
-              Printable(given), Printable(value));
+  return Fail(Code::kInvalid, Reason::kBadStagedList, "it has --{} {}, and another has {}",
+              option.name, Printable(given), Printable(value));
 }
 
 template <typename Item>
@@ -54,7 +54,7 @@ Status AddOption(const StagedOption& option, PublishRequest& request) {
   } else if (option.name == "partition-type") {
     return Agree(option, option.detail, request.partition_types[option.value]);
   } else {
-    return Fail(Code::kInvalid, "unknown_format",
+    return Fail(Code::kInvalid, Reason::kUnknownFormat,
                 "it has --{}, which this release lacks; upgrade it", Printable(option.name));
   }
   return {};
@@ -91,7 +91,7 @@ Status AddOptions(const StagedOptions& options, PublishRequest& request) {
       ((removes ? 1 : 0) + (deletes ? 1 : 0) + (request.replace_all ? 1 : 0) <= 1)) {
     return {};
   }
-  return Fail(Code::kInvalid, "bad_staged_list",
+  return Fail(Code::kInvalid, Reason::kBadStagedList,
               "one table's change can have only one of --remove, --delete-where and --replace-all");
 }
 

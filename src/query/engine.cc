@@ -93,22 +93,22 @@ Error Describe(const std::exception& exception, const EngineOptions& options) {
   const std::string& message = error.RawMessage();
   switch (error.Type()) {
     case duck::ExceptionType::OUT_OF_MEMORY:
-      return Fail(Code::kMissing, "out_of_memory",
+      return Fail(Code::kMissing, Reason::kOutOfMemory,
                   "the query does not fit in the engine's {} of memory and {} of spill space; "
                   "narrow it, or raise the host's limits ({})",
                   FormatSize(options.memory_bytes_max),
                   FormatSize(options.spill_folder.empty() ? 0 : options.spill_bytes_max),
                   message.substr(0, message.find('\n')));
     case duck::ExceptionType::PERMISSION:
-      return {Code::kInvalid, "forbidden", message};
+      return {Code::kInvalid, Reason::kForbidden, message};
     case duck::ExceptionType::IO:
-      return {Code::kIo, "engine_io", message};
+      return {Code::kIo, Reason::kEngineIo, message};
     case duck::ExceptionType::INTERNAL:
-      return Fail(Code::kInvalid, "engine_bug",
+      return Fail(Code::kInvalid, Reason::kEngineBug,
                   "the SQL engine failed: {}; please report this query",
                   message.substr(0, message.find('\n')));
     default:
-      return {Code::kInvalid, "bad_sql", error.Message()};
+      return {Code::kInvalid, Reason::kBadSql, error.Message()};
   }
 }
 
@@ -123,7 +123,7 @@ class Engine::Impl {
     try {
       if (!database_) database_ = OpenDatabase(options_);
     } catch (const std::exception& exception) {
-      return Fail(Code::kIo, "engine_start", "the SQL engine did not start: {}",
+      return Fail(Code::kIo, Reason::kEngineStart, "the SQL engine did not start: {}",
                   duck::ErrorData(exception).RawMessage());
     }
     return database_.get();
@@ -150,7 +150,7 @@ class Engine::Impl {
       duck::Connection connection(*database);
       QueryState::Attach(*connection.context, query);
       const std::stop_callback cancel(stop, [&] {
-        query->Stop({Code::kCancelled, "cancelled", "the query was cancelled"});
+        query->Stop({Code::kCancelled, Reason::kCancelled, "the query was cancelled"});
         connection.Interrupt();
       });
       try {

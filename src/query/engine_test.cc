@@ -19,7 +19,7 @@ using ::testing::StartsWith;
 
 constexpr uint64_t kRows = 200'000;
 
-Status Refusal() { return Fail(Code::kMissing, "injected", "refused"); }
+Status Refusal() { return Fail(Code::kMissing, Reason::Named("injected"), "refused"); }
 
 const format::TestFile& Numbers() {
   static const auto file = MakeFile(std::format("SELECT i, i % 3 AS m FROM range({}) t(i)", kRows));

@@ -39,13 +39,13 @@ void SetTimeZone(duck::ClientContext& context, const std::string& zone) {
     duck::ClientConfig::GetConfig(context).set_variables["TimeZone"] = std::move(value);
   } catch (const duck::Exception&) {
     QueryState::Of(context).Check(
-        Fail(Code::kInvalid, "bad_time_zone",
+        Fail(Code::kInvalid, Reason::kBadTimeZone,
              "\"{}\" is not a time zone; use an IANA name such as America/New_York", zone));
   }
 }
 
-InputTable ReadInput(duck::ClientContext& context, ArrowArrayStream& stream,
-                     std::string_view reason, const std::string& what) {
+InputTable ReadInput(duck::ClientContext& context, ArrowArrayStream& stream, Reason::Known reason,
+                     const std::string& what) {
   try {
     return ReadArrow(context, stream);
   } catch (const duck::OutOfMemoryException&) {
@@ -60,18 +60,20 @@ InputTable ReadInput(duck::ClientContext& context, ArrowArrayStream& stream,
 void ReadUserTables(duck::ClientContext& context, const std::vector<UserTable>& tables) {
   QueryState& query = QueryState::Of(context);
   for (const auto& [name, rows] : tables) {
-    InputTable table = ReadInput(context, *rows, "bad_table", std::format("table \"{}\"", name));
+    InputTable table =
+        ReadInput(context, *rows, Reason::kBadTable, std::format("table \"{}\"", name));
     if (query.user_tables.emplace(name, std::move(table)).second) continue;
-    query.Check(Fail(Code::kInvalid, "bad_table", "two tables are named \"{}\"; rename one", name));
+    query.Check(
+        Fail(Code::kInvalid, Reason::kBadTable, "two tables are named \"{}\"; rename one", name));
   }
 }
 
 Parameters ReadParameters(duck::ClientContext& context, ArrowArrayStream* stream) {
   Parameters parameters;
   if (stream == nullptr) return parameters;
-  const InputTable table = ReadInput(context, *stream, "bad_parameters", "the parameters");
+  const InputTable table = ReadInput(context, *stream, Reason::kBadParameters, "the parameters");
   if (table.rows->Count() != 1) {
-    QueryState::Of(context).Check(Fail(Code::kInvalid, "bad_parameters",
+    QueryState::Of(context).Check(Fail(Code::kInvalid, Reason::kBadParameters,
                                        "the parameters have {} rows; send exactly one",
                                        table.rows->Count()));
   }
@@ -86,11 +88,11 @@ void CheckParameters(QueryState& query, const duck::SQLStatement& statement,
                      const Parameters& parameters) {
   for (const auto& [name, position] : statement.named_param_map) {
     if (parameters.contains(name)) continue;
-    query.Check(Fail(Code::kInvalid, "bad_parameters", "parameter ${} has no value", name));
+    query.Check(Fail(Code::kInvalid, Reason::kBadParameters, "parameter ${} has no value", name));
   }
   for (const auto& [name, value] : parameters) {
     if (statement.named_param_map.contains(name)) continue;
-    query.Check(Fail(Code::kInvalid, "bad_parameters",
+    query.Check(Fail(Code::kInvalid, Reason::kBadParameters,
                      "a value was given for parameter ${}, which the SQL does not use", name));
   }
 }

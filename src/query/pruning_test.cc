@@ -268,7 +268,7 @@ TEST_F(PruningTest, ExplainStartsNoFill) {
 }
 
 TEST_F(PruningTest, FetchDecodesNothingUnlessTheDataDecides) {
-  host_.on_read = [] { return Status(Fail(Code::kIo, "read", "a chunk was read")); };
+  host_.on_read = [] { return Status(Fail(Code::kIo, Reason::Named("read"), "a chunk was read")); };
   Trace trace = host_.Run({.sql = "SELECT price FROM ticks WHERE id < 4096", .mode = Mode::kFetch});
   EXPECT_OK(trace.status);
   EXPECT_THAT(trace.fills, ElementsAre(4));

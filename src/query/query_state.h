@@ -34,7 +34,7 @@ struct SharedFill {
 };
 
 inline bool IsOverBudget(const Status& status) {
-  return !status.ok() && status.error().reason == "over_budget";
+  return !status.ok() && status.error().reason == Reason::kOverBudget;
 }
 
 // Thread-safe, except for the public members, which only the thread that called Run may change.

@@ -51,7 +51,9 @@ class TestHost::Call : public Source, public Sink {
     ++trace.resolves;
     std::vector<std::shared_ptr<const format::Root>> roots;
     for (const std::string& name : tables) {
-      if (!host_.tables_.contains(name)) return Fail(Code::kNotFound, "no_table", "no {}", name);
+      if (!host_.tables_.contains(name)) {
+        return Fail(Code::kNotFound, Reason::Named("no_table"), "no {}", name);
+      }
       roots.push_back(std::make_shared<format::Root>(host_.tables_.at(name).roots.back()));
     }
     return roots;
@@ -94,7 +96,8 @@ class TestHost::Call : public Source, public Sink {
 
   Status CheckSize(const ScanSize& size) override {
     if (size.bytes_missing <= host_.scan_bytes_max) return {};
-    return Fail(Code::kMissing, "too_large", "{} bytes of {}", size.bytes_missing, size.table);
+    return Fail(Code::kMissing, Reason::kTooLarge, "{} bytes of {}", size.bytes_missing,
+                size.table);
   }
 
   Status Explain(std::span<const format::FileChunks> needs) override {

@@ -29,7 +29,9 @@ struct Trace {
   uint64_t resolves = 0;
   bool sent_before_durable = false;
 
-  std::string reason() const { return status.ok() ? "" : status.error().reason; }
+  std::string reason() const {
+    return std::string(status.ok() ? "" : status.error().reason.name());
+  }
 };
 
 class TestHost {

@@ -154,7 +154,7 @@ bool CreatesTemporaryType(const duck::unique_ptr<duck::SQLStatement>& step) {
 Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
   QueryState& query = QueryState::Of(context);
   if (sql.size() > kSqlBytesMax) {
-    query.Check(Fail(Code::kInvalid, "sql_too_long",
+    query.Check(Fail(Code::kInvalid, Reason::kSqlTooLong,
                      "the SQL is {}, over the limit of {}; pass long lists as parameters",
                      FormatSize(sql.size()), FormatSize(kSqlBytesMax)));
   }
@@ -162,7 +162,7 @@ Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
   duck::Parser parser(context.GetParserOptions());
   parser.ParseQuery(sql);
   if (parser.statements.size() != 1) {
-    query.Check(Fail(Code::kInvalid, "bad_sql", "the SQL has {} statements; send exactly one",
+    query.Check(Fail(Code::kInvalid, Reason::kBadSql, "the SQL has {} statements; send exactly one",
                      parser.statements.size()));
   }
   Statement statement = SplitPivot(std::move(parser.statements[0]));
@@ -172,7 +172,7 @@ Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
   }
   if (read->type != StatementType::SELECT_STATEMENT ||
       !std::ranges::all_of(statement.preparations, CreatesTemporaryType)) {
-    query.Check(Fail(Code::kInvalid, "not_read_only",
+    query.Check(Fail(Code::kInvalid, Reason::kNotReadOnly,
                      "{} statements are not allowed: a host answers only queries that read. "
                      "Tables are changed with `lacuna publish`",
                      duck::StatementTypeToString(read->type)));

@@ -30,7 +30,7 @@ class Disk::OpenFile final : public File {
   Status Read(uint64_t offset, std::span<char> buffer) const override {
     const std::scoped_lock lock(disk_.mutex_);
     if (offset > node_.contents.size() || buffer.size() > node_.contents.size() - offset) {
-      return Fail(Code::kCorrupt, "short_file", "{} ends before byte {}", path_.string(),
+      return Fail(Code::kCorrupt, Reason::kShortFile, "{} ends before byte {}", path_.string(),
                   offset + buffer.size());
     }
     node_.contents.Read(offset, buffer);
@@ -81,7 +81,7 @@ class Disk::OpenFile final : public File {
     const std::scoped_lock lock(disk_.mutex_);
     locked_ = locked_ || disk_.locked_.insert(id_).second;
     if (locked_) return {};
-    return Fail(Code::kConflict, "locked", "another process holds {}", path_.string());
+    return Fail(Code::kConflict, Reason::kLocked, "another process holds {}", path_.string());
   }
 
   Result<FileInfo> Stat() const override {

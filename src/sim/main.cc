@@ -47,7 +47,7 @@ bool Run(const std::string& name, std::unique_ptr<Workload> (*make)(), const Set
   }
   std::map<std::string, std::pair<uint64_t, std::string>> by_reason;
   for (const auto& [i, error] : failures) {
-    ++by_reason.try_emplace(error.reason, 0, error.message).first->second.first;
+    ++by_reason.try_emplace(std::string(error.reason.name()), 0, error.message).first->second.first;
   }
   for (const auto& [reason, first] : by_reason) {
     std::cout << std::format("  FAILED {} times with {}, first at {}\n", first.first, reason,

@@ -88,13 +88,14 @@ class MirrorWorkload final : public Workload {
     LACUNA_ASSIGN(const RawMirror raw, ReadRawMirror(disk, kFolder, TheSource().files));
     if (!std::ranges::includes(raw.held, promises.held) ||
         !std::ranges::includes(raw.held, promises.pinned)) {
-      return Fail(Code::kCorrupt, "confirmed_lost", "something that was confirmed is not held");
+      return Fail(Code::kCorrupt, Reason::Named("confirmed_lost"),
+                  "something that was confirmed is not held");
     }
     const auto there = static_cast<size_t>(
         std::ranges::count_if(fill_, [&](const Digest& hash) { return raw.held.contains(hash); }));
     if (there != 0 && there != fill_.size()) {
-      return Fail(Code::kCorrupt, "partial_fill", "{} of a fill's {} new chunks are held", there,
-                  fill_.size());
+      return Fail(Code::kCorrupt, Reason::Named("partial_fill"),
+                  "{} of a fill's {} new chunks are held", there, fill_.size());
     }
     return CheckRestart(disk, promises, raw);
   }
@@ -126,18 +127,19 @@ class MirrorWorkload final : public Workload {
     LACUNA_ASSIGN(const auto second, restarted->floor().Get("b"));
     const uint64_t floor = first ? first->token.number : 0;
     if (floor < promises.floor || floor != (second ? second->token.number : 0)) {
-      return Fail(Code::kCorrupt, "floor_lowered", "the floor is {} after a release of {}", floor,
-                  promises.floor);
+      return Fail(Code::kCorrupt, Reason::Named("floor_lowered"),
+                  "the floor is {} after a release of {}", floor, promises.floor);
     }
     LACUNA_ASSIGN(const uint64_t sequence, restarted->floor().Release({}));
     if (sequence <= promises.sequence) {
-      return Fail(Code::kCorrupt, "sequence_reused", "release {} came again", sequence);
+      return Fail(Code::kCorrupt, Reason::Named("sequence_reused"), "release {} came again",
+                  sequence);
     }
     LACUNA_TRY(restarted->Tidy());
     const uint64_t allocated = mirror::AllocatedBytes(disk, Path(kFolder) / "mirror");
     if (allocated == raw.needed_bytes && restarted->usage().database_rebuilds == 0) return {};
-    return Fail(Code::kCorrupt, "space_leaked", "{} bytes stay allocated for {} that are held",
-                allocated, raw.needed_bytes);
+    return Fail(Code::kCorrupt, Reason::Named("space_leaked"),
+                "{} bytes stay allocated for {} that are held", allocated, raw.needed_bytes);
   }
 
   Status Open(FileSystem& disk, Random& random) {
@@ -203,7 +205,7 @@ class MirrorWorkload final : public Workload {
     return tight_ ? MayEvict(action) : action();
   }
   static Status UnlessOverBudget(const Status& status) {
-    return !status.ok() && status.error().reason == "over_budget" ? Status() : status;
+    return !status.ok() && status.error().reason == Reason::kOverBudget ? Status() : status;
   }
 
   static std::set<Digest> Hashes(std::span<const Wish> wishes) {

@@ -75,7 +75,8 @@ Result<std::set<BlobId>> ReadRawBlobs(FileSystem& disk) {
                       Digest::FromHex(name.substr(0, 2 * Digest::kSize)).value_or(Digest())};
     LACUNA_ASSIGN(const std::string bytes, disk.ReadFile(folder / name));
     if (bytes != TheSource().contents.at(blob)) {
-      return Fail(Code::kCorrupt, "name_without_bytes", "blob {} has wrong bytes", name);
+      return Fail(Code::kCorrupt, Reason::Named("name_without_bytes"), "blob {} has wrong bytes",
+                  name);
     }
     blobs.insert(blob);
   }
@@ -113,18 +114,19 @@ class OriginWorkload final : public Workload {
     LACUNA_ASSIGN(const origin::TableState state, ReadState(*core));
     if (disk.Stat(Path(kFolder) / "catalog.db.damaged").ok() ||
         disk.Stat(Path(kFolder) / "ledger.db.damaged").ok()) {
-      return Fail(Code::kCorrupt, "database_damaged", "a cut damaged a database");
+      return Fail(Code::kCorrupt, Reason::Named("database_damaged"), "a cut damaged a database");
     }
     const uint64_t told = moment == Moment::kAfterStep ? after_ : during_;
     if (state.head < told) {
-      return Fail(Code::kCorrupt, "confirmed_lost", "the head is {} after {} was given out",
-                  state.head, told);
+      return Fail(Code::kCorrupt, Reason::Named("confirmed_lost"),
+                  "the head is {} after {} was given out", state.head, told);
     }
     for (uint64_t number = 1; number <= state.head; ++number) {
       const auto is_there = [&](const BlobId& blob) { return blobs.contains(blob); };
       if (state.retention.Expired(number)) continue;
       if (std::ranges::all_of(TheSource().versions[number].blobs, is_there)) continue;
-      return Fail(Code::kCorrupt, "blob_lost", "version {} is kept, and lacks a blob", number);
+      return Fail(Code::kCorrupt, Reason::Named("blob_lost"),
+                  "version {} is kept, and lacks a blob", number);
     }
     return {};
   }

@@ -21,14 +21,16 @@ Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
                  const format::TestFile& source, RawMirror& raw) {
   const Path path = folder / "mirror" / (row.table + "." + row.id.Hex());
   const Result<std::string> bytes = disk.ReadFile(path);
-  if (!bytes.ok())
-    return Fail(Code::kCorrupt, "file_gone", "{} has a row, and is gone", path.string());
+  if (!bytes.ok()) {
+    return Fail(Code::kCorrupt, Reason::Named("file_gone"), "{} has a row, and is gone",
+                path.string());
+  }
   std::set<uint64_t> blocks;
   const auto check = [&](format::ByteRange range, const Digest& hash) -> Status {
     if (bytes->size() < range.end() ||
         bytes->compare(range.offset, range.length, source.bytes, range.offset, range.length) != 0) {
-      return Fail(Code::kCorrupt, "bit_without_bytes", "{} is held at byte {}, with wrong bytes",
-                  path.string(), range.offset);
+      return Fail(Code::kCorrupt, Reason::Named("bit_without_bytes"),
+                  "{} is held at byte {}, with wrong bytes", path.string(), range.offset);
     }
     for (uint64_t block = range.offset / kBlockBytes; block * kBlockBytes < range.end(); ++block) {
       blocks.insert(block);
@@ -65,7 +67,9 @@ Result<RawMirror> ReadRawMirror(FileSystem& disk, const Path& folder,
   for (const Row& row : rows) {
     const auto source = std::ranges::find(
         files, row.id, [](const format::TestFile& file) { return file.footer->id(); });
-    if (source == files.end()) return Fail(Code::kCorrupt, "unknown_file", "a row names no file");
+    if (source == files.end()) {
+      return Fail(Code::kCorrupt, Reason::Named("unknown_file"), "a row names no file");
+    }
     LACUNA_TRY(CheckFile(disk, folder, row, *source, raw));
   }
   return raw;

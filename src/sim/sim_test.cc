@@ -244,7 +244,7 @@ TEST_F(MirrorOnDiskTest, DiskThatOthersFillEvictsNothingEvenAtARestart) {
   ASSERT_OK(mirror::RunQuery(*mirror_, "ticks", {&held, 1}));
   const uint64_t capacity = disk_.Space("/")->total_bytes;
   disk_.SetCapacity(disk_.Snapshot().AllocatedBytes());
-  EXPECT_EQ(Query().error().reason, "disk_full");
+  EXPECT_EQ(Query().error().reason, Reason::kDiskFull);
   Restart();
   ASSERT_OK(mirror_->Tidy());
   disk_.SetCapacity(capacity);

@@ -72,7 +72,7 @@ Status AddFolder(Store& store, const std::string& url, const std::vector<std::st
     }
   }
   if (found.files.size() > before) return {};
-  return Fail(Code::kInvalid, "no_files", "there is no Parquet file in {}", Printable(url));
+  return Fail(Code::kInvalid, Reason::kNoFiles, "there is no Parquet file in {}", Printable(url));
 }
 
 Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url,
@@ -97,7 +97,7 @@ Status NameBelow(const Path& base, std::vector<publish::InputFile>& files) {
   LACUNA_ASSIGN(const std::string top, NormalUrl(base.native()));
   for (publish::InputFile& file : files) {
     if (!file.path.native().starts_with(top + "/")) {
-      return Fail(Code::kInvalid, "outside_base", "{} is not below --base {}",
+      return Fail(Code::kInvalid, Reason::kOutsideBase, "{} is not below --base {}",
                   Printable(file.path.native()), Printable(top));
     }
     file.name = file.path.native().substr(top.size() + 1);

@@ -35,7 +35,7 @@ format::PartitionValue PartitionValueOf(const SourceColumn& column,
 Result<std::string> FollowUrl(std::string_view root, std::string_view target) {
   LACUNA_ASSIGN(std::string url, NormalUrl(target));
   if (IsS3(url) || !IsS3(root)) return url;
-  return Fail(Code::kInvalid, "bad_source",
+  return Fail(Code::kInvalid, Reason::kBadSource,
               "it is in a bucket, but names {}, a file of this machine; write the table again with "
               "its files in the bucket",
               Printable(url));
@@ -46,15 +46,15 @@ Status CatchBadMetadata(std::string_view where, const std::function<Status()>& r
   try {
     return read();
   } catch (const std::exception& exception) {
-    return Fail(Code::kInvalid, "bad_source", "{} is damaged ({}); have its writer repair it",
+    return Fail(Code::kInvalid, Reason::kBadSource, "{} is damaged ({}); have its writer repair it",
                 Printable(where),
                 Printable(std::string_view(exception.what()).substr(0, kCauseBytesMax)));
   }
 }
 
 Error Unsupported(std::string_view what, std::string_view advice) {
-  return Fail(Code::kInvalid, "unsupported_source", "the source has {}, which sync can't apply; {}",
-              Printable(what), advice);
+  return Fail(Code::kInvalid, Reason::kUnsupportedSource,
+              "the source has {}, which sync can't apply; {}", Printable(what), advice);
 }
 
 }  // namespace lacuna::sync

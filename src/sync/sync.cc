@@ -112,7 +112,7 @@ Result<publish::Outcome> Attempt(publish::Table& table, Store& store, const std:
 }
 
 bool SourceHasMoved(const Error& error) {
-  return error.reason == "source_changed" || error.reason == "file_changed" ||
+  return error.reason == Reason::kSourceChanged || error.reason == Reason::kFileChanged ||
          error.code == Code::kNotFound;
 }
 
@@ -126,7 +126,7 @@ Result<publish::Outcome> Sync(publish::Table& table, Store& store, const std::st
     std::string state;
     Result<publish::Outcome> outcome = Attempt(table, store, url, settings, workspace, state);
     if (outcome.ok() || attempt == kAttemptsMax) return outcome;
-    const bool raced = outcome.error().reason == "table_changed";
+    const bool raced = outcome.error().reason == Reason::kTableChanged;
     // A snapshot that lacks a file twice will lack it for good.
     const bool stuck = attempt > 1 && state == last_state &&
                        (!state.empty() || outcome.error().code == Code::kNotFound);

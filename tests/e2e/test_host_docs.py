@@ -42,25 +42,38 @@ def test_host_api(variables, shared_cluster):
     assert "[12000]" in run_examples("host-api.md", "sh", variables, folder)
 
 
-def test_every_refusal_of_the_host_is_documented():
-    page = (ROOT / "docs/refusals.md").read_text()
-    sources = [
-        path.read_text()
-        for folder in ("host", "query", "fill")
-        for path in (ROOT / "src" / folder).rglob("*.cc")
-        if "_test" not in path.name
-    ]
-    pattern = r'(?:Code::k(?:Missing|Stale),|OffTheFloor\()\s*"(\w+)"'
-    reasons = set(re.findall(pattern, "".join(sources)))
-    assert "latest_unconfirmed" in reasons
-    assert {reason for reason in reasons if f"`{reason}`" not in page} == set()
+def listed_reasons():
+    """From reason_list.h: by the manual's heading, or None, each enumerator's name."""
+    groups = {}
+    for group in (ROOT / "src/base/reason_list.h").read_text().split("\n\n")[1:]:
+        heading = re.match(r'// The manual\'s table "(\w+)"', group)
+        reasons = re.findall(r'^LACUNA_REASON\((\w+), "(\w+)"\)$', group, re.MULTILINE)
+        groups[heading and heading[1]] = dict(reasons)
+    return groups
 
 
-def test_every_documented_reason_exists():
+def product_sources(*folders):
+    paths = [path for folder in folders for path in (ROOT / "src" / folder).rglob("*.*")]
+    return "".join(path.read_text() for path in paths if "_test" not in path.name)
+
+
+@pytest.mark.parametrize("heading", ["Stale", "Missing", "Errors"])
+def test_the_manuals_tables_of_reasons_are_the_enums(heading):
     page = (ROOT / "docs/refusals.md").read_text()
-    cells = re.findall(r"^\| ((?:`\w+`(?:, )?)+) \|", page, re.MULTILINE)
-    reasons = set(re.findall(r"\w+", " ".join(cells)))
-    paths = [path for path in (ROOT / "src").rglob("*.*") if "_test" not in path.name]
-    sources = "".join(path.read_text() for path in paths)
-    assert "latest_unconfirmed" in reasons
-    assert {reason for reason in reasons if f'"{reason}"' not in sources} == set()
+    section = page.split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    cells = re.findall(r"^\| ((?:`\w+`(?:, )?)+) \|", section, re.MULTILINE)
+    assert set(re.findall(r"\w+", " ".join(cells))) == set(listed_reasons()[heading].values())
+
+
+def test_every_refusal_of_the_host_is_in_the_manuals_tables():
+    pattern = r"(?:Code::k(?:Missing|Stale),|OffTheFloor\()\s*Reason::(k\w+)"
+    refusals = set(re.findall(pattern, product_sources("host", "query", "fill")))
+    assert "kLatestUnconfirmed" in refusals
+    assert refusals & set(listed_reasons()[None]) == set()
+
+
+def test_every_listed_reason_is_used():
+    sources = product_sources(".").replace((ROOT / "src/base/reason_list.h").read_text(), "")
+    for group in listed_reasons().values():
+        for enumerator, name in group.items():
+            assert f"Reason::{enumerator}" in sources or f'"{name}"' in sources

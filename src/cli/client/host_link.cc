@@ -31,13 +31,13 @@ class ReplyReader {
     if (error_) return *error_;
     if (end_) return std::move(*end_);
     if (transfer.ok() && !framed_) return Failure(Json::parse(unread_, nullptr, false));
-    if (!transfer.ok() && !framed_ && transfer.error().reason != "closed") {
+    if (!transfer.ok() && !framed_ && transfer.error().reason != Reason::kClosed) {
       const bool denied = transfer.error().code == Code::kDenied;
-      return Fail(Code::kUnavailable, "no_host", "{}; {}", transfer.error().message,
+      return Fail(Code::kUnavailable, Reason::kNoHost, "{}; {}", transfer.error().message,
                   denied ? "run this as the host's owner, or see `socket_for_group`"
                          : "start `lacuna host`, or name its config with --config");
     }
-    return Fail(Code::kUnavailable, "cut_short",
+    return Fail(Code::kUnavailable, Reason::kCutShort,
                 "the host stopped before the end of its reply, so any output is incomplete; check "
                 "its log and try again");
   }
@@ -70,14 +70,15 @@ class ReplyReader {
 
   Error Failure(const Json& failure) {
     if (!failure.is_object()) {
-      return Fail(Code::kCorrupt, "bad_reply", "the socket's reply is not that of a Lacuna host");
+      return Fail(Code::kCorrupt, Reason::kBadReply,
+                  "the socket's reply is not that of a Lacuna host");
     }
     if (handlers_.on_failure) handlers_.on_failure(failure);
     const std::string refused = failure.value("refused", "");
     Code code = Code::kInvalid;
     if (refused == "missing") code = Code::kMissing;
     if (refused == "stale") code = Code::kStale;
-    return {code, failure.value("reason", ""), failure.value("message", "")};
+    return {code, Reason::Named(failure.value("reason", "")), failure.value("message", "")};
   }
 
   const ReplyHandlers& handlers_;
@@ -102,7 +103,7 @@ Result<Json> HostLink::Call(std::string_view name, Json request,
   try {
     if (!request.is_null()) body = request.dump();
   } catch (const Json::type_error&) {
-    return Fail(Code::kInvalid, "bad_request", "the SQL or an argument is not UTF-8 text");
+    return Fail(Code::kInvalid, Reason::kBadRequest, "the SQL or an argument is not UTF-8 text");
   }
   ReplyReader reader(handlers);
   const Status transfer = net::CallUnix(

@@ -55,7 +55,7 @@ struct SqlArguments {
     const Json parsed = Json::parse(params, nullptr, false);
     if (!parsed.empty()) request["params"] = params;  // As text, since parsing rounds fractions.
     if (parsed.is_structured()) return request;
-    return Fail(Code::kInvalid, "bad_parameters",
+    return Fail(Code::kInvalid, Reason::kBadParameters,
                 R"(--params takes JSON such as '[100, "AAPL"]', not {})", params);
   }
 };
@@ -85,8 +85,8 @@ Status RunQuery(const QueryArguments& arguments) {
   const std::string& format = arguments.format;
   const uint64_t terminal_width = TerminalWidth();
   if (terminal_width > 0 && (format == "arrow" || format == "parquet")) {
-    return Fail(Code::kInvalid, "binary_to_terminal", "{} is binary; send it to a file or a pipe",
-                format);
+    return Fail(Code::kInvalid, Reason::kBinaryToTerminal,
+                "{} is binary; send it to a file or a pipe", format);
   }
   LACUNA_ASSIGN(Json request, arguments.sql.Request());
   const bool for_spreadsheet = format == "csv" && WritesToFile() && !arguments.keep_formulas;

@@ -78,7 +78,7 @@ Status WriteSvg(const StatusArguments& arguments) {
     LACUNA_ASSIGN(const Json status, link.Call("status", nullptr));
     const std::vector<std::string> tables = TablesToDraw(status);
     if (tables.empty()) {
-      return Fail(Code::kNotFound, "not_held",
+      return Fail(Code::kNotFound, Reason::kNotHeld,
                   "this host holds nothing to draw; run a query first");
     }
     table = tables.front();
@@ -103,7 +103,7 @@ Status RunStatus(const StatusArguments& arguments) {
         "picture", {{"table", table}, {"width", CellsForTerminal(width)}});
     if (picture.ok()) {
       std::cout << '\n' << DrawForTerminal(*picture);
-    } else if (!arguments.table.empty() || picture.error().reason != "not_held") {
+    } else if (!arguments.table.empty() || picture.error().reason != Reason::kNotHeld) {
       return picture.error();
     }
   }

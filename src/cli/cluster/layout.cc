@@ -26,7 +26,7 @@ Result<toml::table> ParseToml(const std::string& text, std::string_view source) 
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return Fail(Code::kInvalid, "bad_config", "{}: {}", source, error.description());
+    return Fail(Code::kInvalid, Reason::kBadConfig, "{}: {}", source, error.description());
   }
 }
 
@@ -163,7 +163,7 @@ Result<ClusterLayout> PrepareCluster(const ClusterOptions& options, PortKeeper& 
   const size_t hosts_before = CountExisting(options.directory, Role::kHost);
   const size_t origins = options.origins.value_or(std::max<size_t>(origins_before, 1));
   if (origins_before != 0 && origins != origins_before) {
-    return Fail(Code::kInvalid, "cluster_differs",
+    return Fail(Code::kInvalid, Reason::kClusterDiffers,
                 "{} holds a cluster with --origins {}, not {}; leave the flag out or use another "
                 "folder",
                 options.directory.string(), origins_before, origins);

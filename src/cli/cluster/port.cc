@@ -22,7 +22,7 @@ Result<std::string> PortKeeper::Choose() {
   for (int attempt = 0; attempt < 1000; ++attempt) {
     if (const uint16_t port = ports(random); Bind(port)) return std::format("127.0.0.1:{}", port);
   }
-  return Fail(Code::kUnavailable, "no_free_port",
+  return Fail(Code::kUnavailable, Reason::kNoFreePort,
               "found no free loopback port; ask for fewer nodes, or raise `ulimit -n`");
 }
 

@@ -51,10 +51,12 @@ Status WaitUntilReady(RunningNode& running, const std::stop_token& stop) {
   const Deadline deadline = After(kStartTimeout);
   while (running.process.Running() && Clock::now() < deadline) {
     if (IsReady(node)) return {};
-    if (!SleepFor(kPollInterval, stop)) return Fail(Code::kCancelled, "cancelled", "interrupted");
+    if (!SleepFor(kPollInterval, stop)) {
+      return Fail(Code::kCancelled, Reason::kCancelled, "interrupted");
+    }
   }
-  return Fail(Code::kUnavailable, "node_not_ready", "{} did not start. {} ends:\n{}", node.name,
-              node.log().string(), LogTail(node));
+  return Fail(Code::kUnavailable, Reason::kNodeNotReady, "{} did not start. {} ends:\n{}",
+              node.name, node.log().string(), LogTail(node));
 }
 
 // Each role starts once those that it depends on are ready.

@@ -31,7 +31,7 @@ struct PostgresArguments {
 Result<postgres::Door> LoadDoor(const PostgresArguments& arguments) {
   if (arguments.tls_cert.empty() || arguments.tls_key.empty() ||
       (arguments.passwords.empty() && arguments.client_ca.empty())) {
-    return Fail(Code::kInvalid, "bad_config",
+    return Fail(Code::kInvalid, Reason::kBadConfig,
                 "--tcp needs --tls-cert and --tls-key, and either --passwords or --client-ca");
   }
   postgres::Door door;
@@ -41,7 +41,7 @@ Result<postgres::Door> LoadDoor(const PostgresArguments& arguments) {
   LACUNA_ASSIGN(const std::string text, ReadUserFile(arguments.passwords));
   if (struct stat file{};
       ::stat(arguments.passwords.c_str(), &file) == 0 && (file.st_mode & S_IRWXO) != 0) {
-    return Fail(Code::kInvalid, "bad_config", "anyone can open {}; run chmod 600 on it",
+    return Fail(Code::kInvalid, Reason::kBadConfig, "anyone can open {}; run chmod 600 on it",
                 arguments.passwords.string());
   }
   auto passwords = postgres::ParsePasswords(text);

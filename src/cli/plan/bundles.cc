@@ -55,7 +55,7 @@ class Writer {
     const std::string& name = machine.identity.name;
     if (const auto found = unrevoked_.find(name);
         found != unrevoked_.end() && found->second.empty()) {
-      return Fail(Code::kConflict, "revoked",
+      return Fail(Code::kConflict, Reason::kRevoked,
                   "line {}: '{}' has been shut out; remove the line, or let it back in with "
                   "`lacuna cert issue`",
                   machine.line, name);
@@ -63,7 +63,7 @@ class Writer {
     const Path config = options_.out / name / kConfigFile;
     if (const auto text = PosixFileSystem().ReadFile(config);
         text.ok() && !text->starts_with(kBanner)) {
-      return Fail(Code::kConflict, "foreign_config",
+      return Fail(Code::kConflict, Reason::kForeignConfig,
                   "{} was not written by this command; move it, or choose another --out",
                   config.string());
     }

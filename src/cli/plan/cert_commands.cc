@@ -59,8 +59,9 @@ Status RunIssue(const Arguments& arguments) {
   const Path bundle = arguments.out.empty() ? Path(request.identity.name) : arguments.out;
   if (const auto present = net::ReadCertificate(bundle / "cert.pem");
       present.ok() && present->identity.name != request.identity.name) {
-    return Fail(Code::kConflict, "bundle_in_use", "{} is the bundle of '{}'; choose another --out",
-                bundle.string(), present->identity.name);
+    return Fail(Code::kConflict, Reason::kBundleInUse,
+                "{} is the bundle of '{}'; choose another --out", bundle.string(),
+                present->identity.name);
   }
   LACUNA_ASSIGN(const net::TlsFiles files, authority.Issue(request, bundle));
   LACUNA_ASSIGN(const auto narrowed, authority.RevokeWiderThan({&request.identity, 1}));
@@ -84,7 +85,7 @@ Status RunRenew(const Arguments& arguments) {
     // The grants come from the authority's own record: the bundle has been on another machine.
     const auto record = std::ranges::find(issued, present.serial, &IssuedCertificate::serial);
     if (record == issued.end() || record->revoked) {
-      return Fail(Code::kDenied, "not_renewable",
+      return Fail(Code::kDenied, Reason::kNotRenewable,
                   "the certificate in {} {}, so nothing was renewed; use `lacuna cert issue`",
                   bundle.string(),
                   record == issued.end() ? "is not this authority's" : "is revoked");

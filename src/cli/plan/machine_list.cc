@@ -22,7 +22,7 @@ constexpr size_t kProblemsShownMax = 20;
 
 template <typename... Args>
 Error Bad(std::format_string<Args...> format, Args&&... args) {
-  return Fail(Code::kInvalid, "bad_machine_list", format, std::forward<Args>(args)...);
+  return Fail(Code::kInvalid, Reason::kBadMachineList, format, std::forward<Args>(args)...);
 }
 
 // Double quotes keep spaces and '#' in a word.

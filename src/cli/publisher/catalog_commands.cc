@@ -121,7 +121,7 @@ Result<uint64_t> LastDropped(publish::Table& table, uint64_t head) {
     }
   }
   if (low > 0) return low;
-  return Fail(Code::kInvalid, "not_dropped", "table {} has not been dropped", table.name());
+  return Fail(Code::kInvalid, Reason::kNotDropped, "table {} has not been dropped", table.name());
 }
 
 std::string DropOutcome(const net::DropReply& reply, bool undo) {

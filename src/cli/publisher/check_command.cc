@@ -48,8 +48,8 @@ Status RunCheck(Session& session, const CheckArguments& arguments) {
   }
   const std::string checked = std::format("{} of {}", Count(files.size(), "file"), token);
   if (!findings.empty()) {
-    return Fail(Code::kInvalid, "check_failed", "found {} in {}", Count(findings.size(), "problem"),
-                checked);
+    return Fail(Code::kInvalid, Reason::kCheckFailed, "found {} in {}",
+                Count(findings.size(), "problem"), checked);
   }
   session.Tell("found nothing wrong in " + checked);
   return {};

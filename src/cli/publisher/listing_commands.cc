@@ -25,7 +25,7 @@ void Tell(const std::string& text) { std::cerr << std::format("lacuna: {}\n", Pr
 
 Status Print(const std::string& text) {
   if (std::cout << text << '\n' << std::flush) return {};
-  return Fail(Code::kIo, "output_failed", "can't write to standard output");
+  return Fail(Code::kIo, Reason::kOutputFailed, "can't write to standard output");
 }
 
 // Empty for what an expired version lacks.

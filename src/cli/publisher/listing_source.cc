@@ -45,8 +45,8 @@ Result<Json> ListingSource::Ask(const FromHost& from_host,
   const bool publishes = own.ok() && own->identity.role == net::Role::kPublisher;
   if (!publishes && (link_.has_socket() || connection_.cert.empty())) {
     Result<Json> reply = from_host();
-    const bool no_host = !reply.ok() && (reply.error().reason == "no_host" ||
-                                         reply.error().reason == "no_such_call");
+    const bool no_host = !reply.ok() && (reply.error().reason == Reason::kNoHost ||
+                                         reply.error().reason == Reason::kNoSuchCall);
     if (!no_host || !own.ok()) return reply;
   }
   LACUNA_ASSIGN(const net::TierOptions options, LoadTierOptions(connection_));

@@ -54,7 +54,7 @@ Status ReadRemoveList(const Path& path, std::vector<std::string>& names) {
     if (!line.empty()) names.push_back(line);
   }
   if (names.size() > before) return {};
-  return Fail(Code::kInvalid, "empty_remove_list",
+  return Fail(Code::kInvalid, Reason::kEmptyRemoveList,
               "{} names no file; leave out --remove-list to only add files", path.string());
 }
 
@@ -64,7 +64,7 @@ Status ReadPartitionType(const std::string& choice, std::map<std::string, std::s
   std::erase(type, ' ');
   for (char& letter : type) letter = std::toupper(letter, std::locale::classic());
   if (equals == std::string::npos || !publish::IsPartitionType(type)) {
-    return Fail(Code::kInvalid, "bad_partition_type",
+    return Fail(Code::kInvalid, Reason::kBadPartitionType,
                 "'{}' is not COLUMN=TYPE, where TYPE is VARCHAR, DATE, TIMESTAMP, BOOLEAN, "
                 "DOUBLE, DECIMAL(WIDTH,SCALE) or an integer type",
                 choice);
@@ -76,7 +76,7 @@ Status ReadPartitionType(const std::string& choice, std::map<std::string, std::s
 Result<std::pair<std::string, std::string>> ReadRename(const std::string& text) {
   const size_t equals = text.rfind('=');
   if (equals == std::string::npos || equals + 1 == text.size() || Printable(text) != text) {
-    return Fail(Code::kInvalid, "bad_rename", "'{}' is not OLD=NEW, in printable text", text);
+    return Fail(Code::kInvalid, Reason::kBadRename, "'{}' is not OLD=NEW, in printable text", text);
   }
   return std::pair(text.substr(0, equals), text.substr(equals + 1));
 }

@@ -67,7 +67,7 @@ void Session::Tell(const std::string& text) {
 Status Session::Print(const std::string& text) {
   bar_.Erase();
   if (std::cout << text << '\n' << std::flush) return {};
-  return Fail(Code::kIo, "output_failed", "can't write to standard output");
+  return Fail(Code::kIo, Reason::kOutputFailed, "can't write to standard output");
 }
 
 Result<std::vector<format::FileEntry>> Session::Select(const format::Root& root,

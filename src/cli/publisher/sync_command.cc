@@ -27,7 +27,7 @@ struct SyncArguments : TableArguments {
 bool IsWorthWaitingOut(const Error& error, bool first_round) {
   const bool is_lasting =
       error.code == Code::kInvalid || error.code == Code::kDenied || error.code == Code::kNotFound;
-  return error.reason != "output_failed" && !(first_round && is_lasting);
+  return error.reason != Reason::kOutputFailed && !(first_round && is_lasting);
 }
 
 Status Watch(Session& session, sync::Store& store, const std::string& url,

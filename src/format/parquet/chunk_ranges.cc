@@ -55,7 +55,7 @@ Result<Claim> ReadClaim(std::string_view encoded_chunk) {
   for (Field field; reader.NextWholeField(field);) {
     if (field.id == column_chunk::kCryptoMetadata) return Encrypted();
     if (field.id == column_chunk::kFilePath && !thrift::Binary(field).empty()) {
-      return Fail(Code::kInvalid, "external_chunks",
+      return Fail(Code::kInvalid, Reason::kExternalChunks,
                   "the file only points to data in '{}', as a _metadata summary does; publish the "
                   "data files themselves",
                   Printable(thrift::Binary(field).substr(0, 200)));
@@ -68,8 +68,7 @@ Result<Claim> ReadClaim(std::string_view encoded_chunk) {
   return claim;
 }
 
-Error BadChunk(const Layout& layout, size_t index, std::string_view reason,
-               std::string_view cause) {
+Error BadChunk(const Layout& layout, size_t index, Reason::Known reason, std::string_view cause) {
   const size_t leaf = index % layout.leaf_count;
   const auto column = std::ranges::find_if(layout.columns, [&](const FileColumn& candidate) {
     return leaf < candidate.first_leaf + candidate.leaf_count;
@@ -183,7 +182,7 @@ Result<ChunkClaims> ReadChunkClaims(const Layout& layout, uint64_t footer_offset
     const bool has_bytes =
         claim.length > 0 && claim.start() >= kFirstDataOffset && start < footer_offset;
     if (!has_bytes && claim.values > 0) {
-      return BadChunk(layout, index, "truncated",
+      return BadChunk(layout, index, Reason::kTruncated,
                       "lies outside the file's data, so it is truncated");
     }
     claims.ranges.push_back(has_bytes ? ByteRange{start, static_cast<uint64_t>(claim.length)}
@@ -207,21 +206,23 @@ Result<std::vector<ByteRange>> FindTrueRanges(const ByteSource& file, uint64_t f
     LACUNA_ASSIGN(const PageWalker::Walk walk, walker.Follow(claimed, claims.values[index], limit));
 
     if (walk.damaged) {
-      return BadChunk(layout, index, "bad_checksum", "has a page that differs from its checksum");
+      return BadChunk(layout, index, Reason::kBadChecksum,
+                      "has a page that differs from its checksum");
     }
     if (walk.values_left > 0 && walk.end < claimed.end()) {
       if (!walk.overran && walk.end < limit) {
-        return BadChunk(layout, index, "bad_chunk", "has a damaged page header");
+        return BadChunk(layout, index, Reason::kBadChunk, "has a damaged page header");
       }
-      return is_last ? BadChunk(layout, index, "truncated", "is truncated")
-                     : BadChunk(layout, index, "overlapping_chunks", "overlaps another chunk");
+      return is_last
+                 ? BadChunk(layout, index, Reason::kTruncated, "is truncated")
+                 : BadChunk(layout, index, Reason::kOverlappingChunks, "overlaps another chunk");
     }
     // The pages may go on past the claimed end: parquet-mr up to 1.2.8 left the dictionary's
     // header out of the length (PARQUET-816, nation.dict-malformed.parquet). If they stop short
     // of it, the rest is padding that readers will ask for.
     ranges[index].length = std::max(walk.end, std::min(claimed.end(), limit)) - claimed.offset;
     if (ranges[index].length > kChunkBytesMax) {
-      return BadChunk(layout, index, "chunk_too_large",
+      return BadChunk(layout, index, Reason::kChunkTooLarge,
                       std::format("takes {}, so it needs smaller row groups to stay under {}",
                                   FormatSize(ranges[index].length), FormatSize(kChunkBytesMax)));
     }

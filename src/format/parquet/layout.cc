@@ -178,7 +178,7 @@ class LayoutParser {
 };
 
 Error Truncated(std::string_view sign) {
-  return Fail(Code::kInvalid, "truncated",
+  return Fail(Code::kInvalid, Reason::kTruncated,
               "the file is truncated: {}; if it is still being written, wait, and otherwise copy "
               "it again",
               sign);
@@ -205,7 +205,7 @@ Result<std::string> ReadTail(const ByteSource& file) {
                 file.ReadString(0, std::min<uint64_t>(file.size, kParquetMagic.size())));
   if (start == kEncryptedMagic) return Encrypted();
   if (start != kParquetMagic) {
-    return Fail(Code::kInvalid, "not_parquet", "the file is not Parquet: {}",
+    return Fail(Code::kInvalid, Reason::kNotParquet, "the file is not Parquet: {}",
                 start.empty() ? "it is empty" : "it does not start with PAR1");
   }
   if (file.size < kParquetMagic.size() + kFooterEndBytes) return Truncated("it has no footer");
@@ -224,16 +224,16 @@ Result<std::string> ReadTail(const ByteSource& file) {
 }
 
 Error BadFooter(std::string_view cause) {
-  return Fail(Code::kInvalid, "bad_footer", "the Parquet footer is damaged: {}", cause);
+  return Fail(Code::kInvalid, Reason::kBadFooter, "the Parquet footer is damaged: {}", cause);
 }
 
 Error Encrypted() {
-  return Fail(Code::kInvalid, "encrypted",
+  return Fail(Code::kInvalid, Reason::kEncrypted,
               "the file is encrypted, which Lacuna does not support; publish a decrypted copy");
 }
 
 Error FooterTooLarge(uint64_t bytes) {
-  return Fail(Code::kInvalid, "footer_too_large",
+  return Fail(Code::kInvalid, Reason::kFooterTooLarge,
               "the footer takes {}, over the limit of {}; write files with fewer row groups",
               FormatSize(bytes), FormatSize(kFooterBytesMax));
 }

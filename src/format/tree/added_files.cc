@@ -72,7 +72,7 @@ struct Buried {
 };
 
 Error RowsMixed(const Root& earlier, const Buried& file) {
-  return Fail(Code::kInvalid, "rows_mixed",
+  return Fail(Code::kInvalid, Reason::kRowsMixed,
               "the rows of '{}' can no longer be told from those of {}@{}, since '{}' has both and "
               "was changed; compare the two versions with EXCEPT ALL",
               file.name, earlier.table, earlier.number, file.found.entry.name);

@@ -184,7 +184,7 @@ class Rewriter {
     }
     for (const PagePtr& page : made_) {
       if (page->bytes().size() <= kPageBytesMax) continue;
-      return Fail(Code::kInvalid, "too_many_columns",
+      return Fail(Code::kInvalid, Reason::kTooManyColumns,
                   "a page of the version would take {}, over the limit of {}; use fewer columns",
                   FormatSize(page->bytes().size()), FormatSize(kPageBytesMax));
     }

@@ -16,7 +16,7 @@ Result<std::vector<PagePtr>> LoadPages(std::span<const Digest> ids, PageSource& 
 }
 
 Error BadTree(std::string_view cause) {
-  return Fail(Code::kCorrupt, "bad_metadata", "the version's tree is malformed: {}", cause);
+  return Fail(Code::kCorrupt, Reason::kBadMetadata, "the version's tree is malformed: {}", cause);
 }
 
 size_t ChildFor(std::span<const Page::Child> children, const std::string& key) {

@@ -42,7 +42,7 @@ class ChangePlanner {
   Status Plan(const TreeEdit& edit) {
     for (const std::string& name : edit.forget) {
       if (live_.contains(name)) {
-        return Fail(Code::kInvalid, "not_absorbed",
+        return Fail(Code::kInvalid, Reason::kNotAbsorbed,
                     "'{}' is a file of its own, so remove it instead", Printable(name));
       }
       names_[name] = std::nullopt;
@@ -101,7 +101,9 @@ class ChangePlanner {
   // Returns their positions, in order.
   Result<std::vector<uint64_t>> TakeOutAll(std::span<const std::string> names,
                                            const FileEntry* absorber) {
-    if (names.empty()) return Fail(Code::kInvalid, "no_inputs", "there are no files to replace");
+    if (names.empty()) {
+      return Fail(Code::kInvalid, Reason::kNoInputs, "there are no files to replace");
+    }
     std::vector<uint64_t> positions;
     for (const std::string& name : names) {
       LACUNA_ASSIGN(const uint64_t position, TakeOut(name, absorber));
@@ -121,13 +123,13 @@ class ChangePlanner {
   }
 
   static Error NoSuchFile(const std::string& name) {
-    return Fail(Code::kNotFound, "no_such_file",
+    return Fail(Code::kNotFound, Reason::kNoSuchFile,
                 "the table has no file '{}'; `lacuna files` lists those that it has",
                 Printable(name));
   }
 
   static Error NameInUse(const std::string& name) {
-    return Fail(Code::kConflict, "name_in_use",
+    return Fail(Code::kConflict, Reason::kNameInUse,
                 "two files would be named '{}'; rename one, or replace the old one with --remove",
                 Printable(name));
   }

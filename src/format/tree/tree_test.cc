@@ -71,7 +71,7 @@ class TreeTest : public ::testing::Test {
     return FindFiles(tree_, pages_, {&name, 1}).value().at(0);
   }
   std::string Refusal(const TreeEdit& edit) {
-    return EditTree(tree_, columns_, edit, pages_).error().reason;
+    return std::string(EditTree(tree_, columns_, edit, pages_).error().reason.name());
   }
 
   std::vector<Column> columns_ = {{0, "time", "BIGINT", 1}};

@@ -32,7 +32,7 @@ Result<std::shared_ptr<void>> CountWatcher() {
   static std::atomic<size_t> watchers = 0;
   std::shared_ptr<void> counted(nullptr, [](void*) { --watchers; });
   if (++watchers <= kWatchersMax) return counted;
-  return Fail(Code::kMissing, "host_busy", "this host has {} watchers already; end some",
+  return Fail(Code::kMissing, Reason::kHostBusy, "this host has {} watchers already; end some",
               kWatchersMax);
 }
 
@@ -84,7 +84,9 @@ Status Watch(const Call& call) {
     }
     call.parts.notices.AwaitHead(
         table, notice, refused ? std::min(deadline, After(kWatchRetryPause)) : deadline, call.stop);
-    if (call.stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "the watch ended");
+    if (call.stop.stop_requested()) {
+      return Fail(Code::kCancelled, Reason::kCancelled, "the watch ended");
+    }
     if (Clock::now() < deadline) continue;
     return call.reply.EndWith(
         {{"version", after}, {"problem", refused ? Json(latest.error().message) : Json()}});

@@ -45,7 +45,7 @@ std::optional<Known> Recollect(const Parts& parts, const std::string& table) {
 
 bool IsSilence(const Error& error) {
   return error.code == Code::kUnavailable || error.code == Code::kOverloaded ||
-         error.reason == "latest_unconfirmed";
+         error.reason == Reason::kLatestUnconfirmed;
 }
 
 net::Limit LimitFor(const Call& call, bool knows_something) {
@@ -54,7 +54,7 @@ net::Limit LimitFor(const Call& call, bool knows_something) {
 
 Error AsRefusal(const Error& error) {
   if (!IsSilence(error) || error.code == Code::kStale) return error;
-  return Fail(Code::kStale, "latest_unconfirmed",
+  return Fail(Code::kStale, Reason::kLatestUnconfirmed,
               "no origin answered ({}), and this host knows nothing to show instead",
               error.message);
 }
@@ -109,7 +109,8 @@ Result<Opened> Open(const Call& call, const std::string& table, std::string at) 
   if (at.find_first_not_of("0123456789") == std::string::npos) at = table + '@' + at;
   LACUNA_ASSIGN(const NamedVersions named, ParseNamedVersions({&at, 1}));
   if (!named.For(table)) {
-    return Fail(Code::kInvalid, "other_table", "{} is not a version of '{}'", Printable(at), table);
+    return Fail(Code::kInvalid, Reason::kOtherTable, "{} is not a version of '{}'", Printable(at),
+                table);
   }
   Hindsight hindsight;
   LACUNA_ASSIGN(const auto pinned,

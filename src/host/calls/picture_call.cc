@@ -36,7 +36,9 @@ class Painter {
   // Only a footer says which chunks are which column's, so it reads that of each file with a chunk.
   Status Paint(size_t threads, const std::stop_token& stop) {
     return ParallelFor(placed_.size(), threads, [&](size_t index) -> Status {
-      if (stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "the client has gone");
+      if (stop.stop_requested()) {
+        return Fail(Code::kCancelled, Reason::kCancelled, "the client has gone");
+      }
       PaintFile(placed_[index]);
       return {};
     });
@@ -145,7 +147,7 @@ Result<std::shared_ptr<const format::Root>> FindRoot(const Parts& parts, const s
     if (usage.table != text) others.push_back(usage.table);
   }
   const std::string hint = DidYouMean(text, others);
-  return Fail(Code::kNotFound, "not_held", "this host has no version of '{}' to draw{}", text,
+  return Fail(Code::kNotFound, Reason::kNotHeld, "this host has no version of '{}' to draw{}", text,
               hint.empty() ? "; query it first, or name a version that was read" : hint);
 }
 

@@ -51,7 +51,7 @@ Status ListQueries(const Call& call) {
     Json& described = ended.emplace_back(describer.Describe(query));
     described["outcome"] = OutcomeName(outcome);
     if (outcome.ok()) continue;
-    described["reason"] = outcome.error().reason;
+    described["reason"] = outcome.error().reason.name();
     described["message"] = outcome.error().message;
   }
   return call.reply.EndWith({{"running", std::move(running)}, {"ended", std::move(ended)}});

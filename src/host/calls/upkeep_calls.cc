@@ -18,7 +18,7 @@ Status CheckIsHeld(mirror::Mirror& mirror, const std::string& table) {
   for (const mirror::TableUsage& usage : usages) tables.push_back(usage.table);
   for (const mirror::Head& floor : mirror.floor().List()) tables.push_back(floor.token.table);
   if (std::ranges::find(tables, table) != tables.end()) return {};
-  return Fail(Code::kNotFound, "not_held", "this host holds nothing of '{}'{}", table,
+  return Fail(Code::kNotFound, Reason::kNotHeld, "this host holds nothing of '{}'{}", table,
               DidYouMean(table, tables));
 }
 

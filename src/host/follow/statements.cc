@@ -27,7 +27,7 @@ Result<std::vector<Statement>> LoadStatements(FileSystem& file_system, const Pat
     Result<Saved> saved = net::FromJson<Saved>(std::string_view(*text).substr(kTag.size()));
     if (saved.ok()) return std::move(saved->follows);
   }
-  return Fail(Code::kCorrupt, "follows_damaged", "{} is damaged; run `lacuna follow` again",
+  return Fail(Code::kCorrupt, Reason::kFollowsDamaged, "{} is damaged; run `lacuna follow` again",
               path.string());
 }
 

@@ -19,23 +19,23 @@ constexpr size_t kResolvedNamesMax = 10'000;
 // Whether an origin gave this error as its answer, as opposed to giving none.
 bool IsAnswer(const Error& error) {
   // A server that can't prove that it is an origin has said nothing.
-  if (error.reason == "wrong_role" || error.reason == "bad_certificate") return false;
+  if (error.reason == Reason::kWrongRole || error.reason == Reason::kBadCertificate) return false;
   return error.code == Code::kNotFound || error.code == Code::kDenied ||
          error.code == Code::kStale || error.code == Code::kCancelled;
 }
 
 Error Unconfirmed(std::string_view what, const Error& cause) {
-  return Fail(Code::kStale, "latest_unconfirmed",
+  return Fail(Code::kStale, Reason::kLatestUnconfirmed,
               "no origin confirmed {} within {} ({}); try again, or name a version", what,
               FormatDuration(kConfirmTimeout), cause.message);
 }
 
 Error Dropped(std::string_view table) {
-  return Fail(Code::kNotFound, net::reason::kTableDropped,
+  return Fail(Code::kNotFound, Reason::kTableDropped,
               "the table '{}' has been dropped; ask its publisher", table);
 }
 
-Error OffTheFloor(std::string_view reason, const format::Token& floor, std::string_view finding) {
+Error OffTheFloor(Reason::Known reason, const format::Token& floor, std::string_view finding) {
   return Fail(
       Code::kStale, reason,
       "this host has seen {} as the latest, but {}; if the origins were meant to go back, run "
@@ -47,11 +47,11 @@ Status CheckAgainstFloor(const net::HeadsReply::Found& found, const format::Toke
   const format::Token& head = found.version->token;
   if (head == floor) return {};
   if (head.number < floor.number) {
-    return OffTheFloor("head_behind", floor,
+    return OffTheFloor(Reason::kHeadBehind, floor,
                        std::format("the origins' latest is only version {}", head.number));
   }
   if (head.number == floor.number || !found.descends) {
-    return OffTheFloor("history_diverged", floor,
+    return OffTheFloor(Reason::kHistoryDiverged, floor,
                        std::format("the origins' version {} does not come from it", head.number));
   }
   return {};
@@ -69,12 +69,12 @@ net::HeadsRequest RequestAt(const format::VersionName& name) {
 Error Expired(const net::Version& version) {
   const format::Token& token = version.token;
   if (version.dropped) {
-    return Fail(Code::kStale, kVersionExpired,
+    return Fail(Code::kStale, Reason::kVersionExpired,
                 "{} is of a table that was dropped, and this host does not hold all that the query "
                 "needs",
                 token.ToString());
   }
-  return Fail(Code::kStale, kVersionExpired,
+  return Fail(Code::kStale, Reason::kVersionExpired,
               "{} has expired, and this host does not hold all that the query needs; choose a "
               "version from `lacuna log {}`",
               token.ToString(), token.table);
@@ -82,7 +82,7 @@ Error Expired(const net::Version& version) {
 
 Status CheckServed(const format::Token& token, const net::Version& version) {
   if (version.token != token) {
-    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+    return Fail(Code::kNotFound, Reason::kNoSuchVersion,
                 "the origins have no {}; their version {} is {}", token.ToString(), token.number,
                 version.token.ToString());
   }
@@ -122,7 +122,7 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
     const auto& [table, floor] = request.tables[i];
     const std::optional<net::Version>& head = reply.tables[i].version;
     if (i < tables.size() && floor && head && head->uuid != uuids[i]) {
-      return OffTheFloor("table_replaced", *floor,
+      return OffTheFloor(Reason::kTableReplaced, *floor,
                          "the origins now have another table of that name");
     }
     LACUNA_TRY(CheckHead(reply.tables[i], floor, limit.stop));
@@ -174,7 +174,7 @@ Status Heads::CheckHead(const net::HeadsReply::Found& found,
   if (found.dropped) return Dropped(found.table);
   if (!floor) return found.version ? Status() : NoSuchTable(found.table, stop);
   if (found.version) return CheckAgainstFloor(found, *floor);
-  return OffTheFloor("head_behind", *floor, "the origins no longer have that table");
+  return OffTheFloor(Reason::kHeadBehind, *floor, "the origins no longer have that table");
 }
 
 Result<format::Token> Heads::AskTagOrTime(const format::VersionName& name,
@@ -192,7 +192,7 @@ Result<format::Token> Heads::AskTagOrTime(const format::VersionName& name,
   if (!reply.ok()) {
     if (IsAnswer(reply.error())) return reply.error();
     if (known) return *known;
-    return Fail(Code::kMissing, kOriginsUnreachable,
+    return Fail(Code::kMissing, Reason::kOriginsUnreachable,
                 "no origin said which version {} is ({}); try again when one can be reached", text,
                 reply.error().message);
   }
@@ -200,7 +200,7 @@ Result<format::Token> Heads::AskTagOrTime(const format::VersionName& name,
   const std::optional<net::Version>& version = reply->tables.front().version;
   if (!version) {
     if (name.time_ms) return NoSuchTable(name.table, limit.stop);
-    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+    return Fail(Code::kNotFound, Reason::kNoSuchVersion,
                 "the tag '{}' names no version of '{}'; name one for that table too", name.tag,
                 name.table);
   }
@@ -240,9 +240,9 @@ Result<format::Token> Heads::AskNumber(const format::VersionName& name, const ne
     return version->token;
   }
   const Error& error = version.error();
-  if (error.reason == net::reason::kNoSuchTable) return NoSuchTable(name.table, limit.stop);
+  if (error.reason == Reason::kNoSuchTable) return NoSuchTable(name.table, limit.stop);
   if (IsAnswer(error)) return error;
-  return Fail(Code::kMissing, kOriginsUnreachable,
+  return Fail(Code::kMissing, Reason::kOriginsUnreachable,
               "this host has never read {}, and no origin said which version that is ({}); try "
               "again when one can be reached",
               name.ToString(), error.message);
@@ -257,7 +257,7 @@ Result<std::shared_ptr<const format::Root>> Heads::LoadRoot(const format::Token&
     root = std::make_shared<const format::Root>(std::move(*fetched));
   }
   if (root->number != token.number) {
-    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+    return Fail(Code::kNotFound, Reason::kNoSuchVersion,
                 "{} has the hash of version {}; copy the token again", token.ToString(),
                 root->number);
   }
@@ -303,7 +303,7 @@ std::map<std::string, format::Token> Heads::PinsOf(const std::string& table) con
 Error Heads::NoSuchTable(const std::string& table, const std::stop_token& stop) {
   const auto names = ListTables({After(kBestEffortTimeout), stop});
   const std::string hint = names.ok() ? DidYouMean(table, *names) : "";
-  return Fail(Code::kNotFound, net::reason::kNoSuchTable, "there is no table '{}'{}", table,
+  return Fail(Code::kNotFound, Reason::kNoSuchTable, "there is no table '{}'{}", table,
               hint.empty() ? "; SHOW TABLES lists them" : hint);
 }
 
@@ -311,14 +311,15 @@ Status Heads::CheckStillServed(const format::Token& token, const std::stop_token
   const Result<net::Version> version =
       tier_.Resolve(token.table, token.number, {After(kBestEffortTimeout), stop});
   // An operator has to read a stopped table's histories in order to choose one.
-  if (!version.ok() && version.error().reason == net::reason::kTableConflict) return {};
+  if (!version.ok() && version.error().reason == Reason::kTableConflict) return {};
   if (!version.ok()) return IsAnswer(version.error()) ? version.status() : Status();
   return CheckServed(token, *version);
 }
 
 Error Heads::Diagnose(const format::Token& token, Error error, const std::stop_token& stop) {
-  const bool all_answered = error.reason == net::reason::kNotHere;
-  if (!all_answered && error.reason != kOriginsUnreachable && error.reason != kHoldersDown) {
+  const bool all_answered = error.reason == Reason::kNotHere;
+  if (!all_answered && error.reason != Reason::kOriginsUnreachable &&
+      error.reason != Reason::kHoldersDown) {
     return error;
   }
   // Reporting a loss is worth waiting out an election. A host that is offline should not wait.
@@ -326,12 +327,12 @@ Error Heads::Diagnose(const format::Token& token, Error error, const std::stop_t
   const Result<net::Version> version = tier_.Resolve(token.table, token.number, {deadline, stop});
   if (version.ok()) {
     if (const Status served = CheckServed(token, *version); !served.ok()) return served.error();
-    if (!all_answered && tier_.AnyOriginDown()) error.reason = kHoldersDown;
+    if (!all_answered && tier_.AnyOriginDown()) error.reason = Reason::kHoldersDown;
     return error;
   }
   if (IsAnswer(version.error())) return version.error();
   if (!all_answered) return error;
-  return Fail(Code::kMissing, kOriginsUnreachable,
+  return Fail(Code::kMissing, Reason::kOriginsUnreachable,
               "the origins lack part of {}, and none could say whether it has expired ({}); try "
               "again when the catalog is back",
               token.ToString(), version.error().message);
@@ -358,7 +359,7 @@ Result<uint64_t> Heads::Release(std::vector<Pinned> heads, const std::stop_token
     }
     lock.unlock();
     if (!floor || !Descends(head, *floor, stop)) {
-      return Fail(Code::kStale, kOvertaken,
+      return Fail(Code::kStale, Reason::kOvertaken,
                   "newer versions of {} kept overtaking this query; name a version, which can't be "
                   "overtaken",
                   head.token.table);
@@ -449,7 +450,7 @@ std::optional<format::Token> Heads::NewestKnown(const std::string& table) const 
 Result<format::Root> Heads::Newest(const std::string& table) {
   const std::optional<format::Token> token = NewestKnown(table);
   if (!token) {
-    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+    return Fail(Code::kNotFound, Reason::kNoSuchVersion,
                 "this host knows no version of {}; query it first", table);
   }
   return filler_.Root(*token, stopping_.get_token());

@@ -27,14 +27,8 @@ namespace lacuna::host {
 // How long one query may wait for origins to name its versions, for all its tables together.
 inline constexpr Duration kConfirmTimeout = std::chrono::seconds(5);
 
-inline constexpr std::string_view kOriginsUnreachable = "origins_unreachable";
-// Its case where the tier answers and serves the version, but not from an origin that has the
-// bytes. Such an origin is likely restarting. Clients are not told this reason.
-inline constexpr std::string_view kHoldersDown = "holders_down";
-
 // The two refusals after which a query for the latest version is worth running again.
 inline constexpr std::string_view kOvertaken = "overtaken";
-inline constexpr std::string_view kVersionExpired = "version_expired";
 
 // A version that a query reads.
 struct Pinned {
@@ -82,7 +76,7 @@ class Heads final : public mirror::VersionSource {
   Error Diagnose(const format::Token& token, Error error, const std::stop_token& stop);
 
   // Raises the floors to these latest versions, all or none, and returns the sequence number.
-  // Refuses with kOvertaken if a floor has moved to a version that a head does not descend from.
+  // Refuses as overtaken if a floor has moved to a version that a head does not descend from.
   Result<uint64_t> Release(std::vector<Pinned> heads, const std::stop_token& stop);
 
   // Moves the table's floor to the origins' head, wherever that is, and returns it. Empty if the

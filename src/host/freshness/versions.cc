@@ -31,7 +31,7 @@ std::vector<format::Token> OfTable(std::vector<format::Token> tokens, const std:
 Status CheckCanBeTag(const std::string& name) {
   if (format::CheckTagName(name).ok()) return {};
   if (format::LooksLikeInstant(name)) return format::ParseInstant(name).status();
-  return Fail(Code::kInvalid, "bad_version",
+  return Fail(Code::kInvalid, Reason::kBadVersion,
               "'{}' is not a version: give TABLE@NUMBER, a token, a tag, a time or a pin's name",
               Printable(name));
 }
@@ -115,14 +115,14 @@ Status Versions::PinLatestLocked(const net::Limit& limit) {
   const std::vector<std::string> tables(hindsight_.latest.begin(), hindsight_.latest.end());
   Result<std::vector<Pinned>> heads = heads_.PinLatest(tables, limit);
   if (!heads.ok()) {
-    latest_expired_ = heads.error().reason == kVersionExpired;
+    latest_expired_ = heads.error().reason == Reason::kVersionExpired;
     return heads.error();
   }
   for (Pinned& head : *heads) {
     const std::string table = head.token.table;
     if (pinned_.contains(table) && pinned_.at(table).token != head.token) {
-      return Fail(Code::kStale, kOvertaken, "{} changed while the query was planned; run it again",
-                  table);
+      return Fail(Code::kStale, Reason::kOvertaken,
+                  "{} changed while the query was planned; run it again", table);
     }
     moment_[table] = std::move(head);
   }
@@ -139,7 +139,7 @@ Result<Pinned> Versions::PinNamed(const format::VersionName& name, const net::Li
   const Status is_tag = CheckCanBeTag(name.tag);
   Result<Pinned> tagged = is_tag.ok() ? heads_.PinNamed(name, limit) : is_tag.error();
   if (tagged.ok() || in_pin.empty()) return tagged;
-  return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+  return Fail(Code::kNotFound, Reason::kNoSuchVersion,
               "the pin '{}' has no version of '{}'; add one with `lacuna fetch --pin`, or name one",
               Printable(name.tag), name.table);
 }
@@ -172,7 +172,7 @@ Error Versions::Diagnose(Error error) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [table, pinned] : pinned_) {
     Error cause = heads_.Diagnose(pinned.token, error, stop_);
-    if (cause.reason == kVersionExpired) {
+    if (cause.reason == Reason::kVersionExpired) {
       latest_expired_ = latest_expired_ || pinned.latest;
       return cause;
     }
@@ -204,7 +204,7 @@ Status Versions::CheckUnusedNamesLocked() {
     if (pinned_.contains(table) || name.root) continue;
     const Result<Pinned> unused = PinNamed(name, {After(kConfirmTimeout), stop_});
     if (unused.ok() || unused.error().code != Code::kNotFound) continue;
-    if (unused.error().reason == net::reason::kNoSuchTable || !name.tag.empty()) {
+    if (unused.error().reason == Reason::kNoSuchTable || !name.tag.empty()) {
       return unused.error();
     }
   }
@@ -214,13 +214,13 @@ Status Versions::CheckUnusedNamesLocked() {
 bool Versions::PrepareToRunAgain(const Error& error) {
   const std::scoped_lock lock(mutex_);
   if (released_) return false;
-  if (error.code == Code::kStale && (error.reason == kOvertaken || latest_expired_)) {
+  if (error.code == Code::kStale && (error.reason == Reason::kOvertaken || latest_expired_)) {
     // Each run that meets further tables is nearer to asking for them all at once.
     const bool met_more = latest_foreseen_ > 0 && hindsight_.latest.size() > latest_foreseen_;
     return met_more || hindsight_.times_overtaken++ < kTimesOvertakenMax;
   }
   const bool lacking = error.code == Code::kMissing || error.code == Code::kUnavailable ||
-                       error.reason == kVersionExpired;
+                       error.reason == Reason::kVersionExpired;
   if (!lacking || !PinHasOlderVersionsLocked()) return false;
   ++hindsight_.pinned_versions_tried;
   return true;
@@ -228,7 +228,7 @@ bool Versions::PrepareToRunAgain(const Error& error) {
 
 bool Versions::WorthWaiting(const Error& error) const {
   const std::scoped_lock lock(mutex_);
-  return !released_ && error.reason == kHoldersDown;
+  return !released_ && error.reason == Reason::kHoldersDown;
 }
 
 Json Versions::Tokens() const {

@@ -35,8 +35,8 @@ class Versions {
   // Those that the tag, time or pin for all tables has, if one was named.
   Result<std::vector<std::string>> ListTables();
   // Each name is a VersionName, or else a table, which is read at the version that the user named
-  // or at its latest. Refuses with kOvertaken if a latest version that was pinned earlier is not
-  // from the same moment as these.
+  // or at its latest. Refuses with Reason::kOvertaken if a latest version that was pinned earlier
+  // is not from the same moment as these.
   Result<std::vector<Pinned>> Pin(std::span<const std::string> names);
 
   // Call when a fill has to fetch for this table. Fails if a named version of it has expired.

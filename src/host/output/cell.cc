@@ -75,7 +75,7 @@ class Printers {
 
  private:
   static Result<CellPrinter> For(const arrow::Array& array) {
-    return Fail(Code::kInvalid, "unsupported_type",
+    return Fail(Code::kInvalid, Reason::kUnsupportedType,
                 "values of type {} can't be written as text; cast them, or use the arrow format",
                 array.type()->ToString());
   }

@@ -33,7 +33,7 @@ Result<const Format*> FindFormat(std::string_view name) {
   for (const Format& format : kFormats) {
     if (format.name == name) return &format;
   }
-  return Fail(Code::kInvalid, "bad_request",
+  return Fail(Code::kInvalid, Reason::kBadRequest,
               "there is no format '{}'; choose table, csv, spreadsheet, json, arrow or parquet",
               name);
 }

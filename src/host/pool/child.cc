@@ -70,7 +70,7 @@ Result<pid_t> AwaitHello(Link& link) {
   const std::optional<Message> hello =
       IsReadable(link, kHelloMillisecondsMax) ? link.Receive(0) : std::nullopt;
   if (hello && hello->kind == Kind::kHello) return static_cast<pid_t>(hello->tag);
-  return Fail(Code::kIo, "no_worker", "the new process ended or hung as it started");
+  return Fail(Code::kIo, Reason::kNoWorker, "the new process ended or hung as it started");
 }
 
 siginfo_t Await(pid_t pid, int options) {
@@ -135,7 +135,7 @@ Result<std::unique_ptr<Child>> Spawner::StartWorker() {
     Result<std::unique_ptr<Child>> worker = Fork();
     if (worker.ok()) return worker;
     if (starts < kStartsMax) continue;
-    return Fail(Code::kMissing, "no_worker",
+    return Fail(Code::kMissing, Reason::kNoWorker,
                 "the host can't start a process to run SQL ({}); see its log, and its limits on "
                 "processes and open files",
                 worker.error().message);

@@ -24,7 +24,7 @@ Result<std::shared_ptr<const format::Root>> AddedRows::Between(const Pinned& ear
                                                                const PageLoader& load,
                                                                std::vector<Digest>& roots_used) {
   if (earlier.token.number > later.token.number) {
-    return Fail(Code::kInvalid, "bad_version",
+    return Fail(Code::kInvalid, Reason::kBadVersion,
                 "rows_since was given version {1} of {0}, but the query reads {0} at version {2}",
                 later.token.table, earlier.token.number, later.token.number);
   }

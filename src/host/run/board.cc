@@ -17,7 +17,7 @@ Status QueryBoard::Enter(Activity& activity) {
   size_t stalled = 0;
   for (const Activity* other : std::views::values(running_)) stalled += other->stalled ? 1 : 0;
   if (running_.size() - std::min(stalled, kQueriesStalledMax) >= kQueriesRunningMax) {
-    return Fail(Code::kMissing, "host_busy",
+    return Fail(Code::kMissing, Reason::kHostBusy,
                 "this host is already running {} queries; try again when some have ended",
                 kQueriesRunningMax);
   }
@@ -56,11 +56,12 @@ std::vector<EndedQuery> QueryBoard::Ended(const User& viewer) const {
 }
 
 Status QueryBoard::Cancel(uint64_t id, const User& user) {
-  const Error why = Fail(Code::kCancelled, "cancelled", "{} cancelled the query", user.Name());
+  const Error why =
+      Fail(Code::kCancelled, Reason::kCancelled, "{} cancelled the query", user.Name());
   const MutexLock lock(mutex_);
   const auto found = running_.find(id);
   if (found == running_.end() || !user.MaySee(found->second->user())) {
-    return Fail(Code::kNotFound, "no_such_query",
+    return Fail(Code::kNotFound, Reason::kNoSuchQuery,
                 "no query {} {}is running; `lacuna ps` lists those that are", id,
                 user.is_owner() ? "" : "of yours ");
   }

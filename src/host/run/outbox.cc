@@ -48,7 +48,7 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   const uint64_t size = block.size();
   if (size == 0 || (piece_bytes == 0) == (piece_bytes_left_ == 0) ||
       size > piece_bytes + piece_bytes_left_) {
-    return Fail(Code::kInvalid, "engine_bug",
+    return Fail(Code::kInvalid, Reason::kEngineBug,
                 "a worker garbled its answer; please report this query");
   }
   piece_bytes_left_ += piece_bytes - size;
@@ -72,7 +72,7 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
     if (memory_bytes_ <= kMemoryBytesMax) return true;
     if (ready_ > 0 || writing_since_) return false;
     if (memory_bytes_ <= piece_bytes_max || SpoolLocked(kSpoolBytesMax)) return true;
-    status_ = Fail(Code::kMissing, "out_of_memory",
+    status_ = Fail(Code::kMissing, Reason::kOutOfMemory,
                    "one batch of the result fits neither in memory nor on the disk; select smaller "
                    "values, or raise memory_limit or disk_budget");
     return true;
@@ -96,7 +96,7 @@ Status Outbox::Await(std::unique_lock<std::mutex>& lock, const Waiter& waiter,
     const Duration stalled_for = writing_since_ ? Clock::now() - *writing_since_ : Duration();
     set_stalled(stalled_for >= kStalledAfter);
     if (waiter.stop.stop_requested()) {
-      status_ = Fail(Code::kCancelled, "cancelled", "the query was cancelled");
+      status_ = Fail(Code::kCancelled, Reason::kCancelled, "the query was cancelled");
     } else if (const Status relieved = RelieveLocked(stalled_for); !relieved.ok()) {
       if (!done()) status_ = relieved;
     } else {
@@ -118,7 +118,7 @@ Status Outbox::RelieveLocked(Duration stalled_for) {
     return {};
   }
   if (SpoolLocked(kSpoolBytesMax) || std::min(stalled_for, others_wait) < kGiveUpAfter) return {};
-  return Fail(Code::kMissing, "reader_stalled",
+  return Fail(Code::kMissing, Reason::kReaderStalled,
               "the client read nothing for {} while other queries waited, and the rest of the "
               "answer does not fit on the disk; run it again into a file, or add a LIMIT",
               FormatDuration(stalled_for));
@@ -202,7 +202,7 @@ Status Outbox::Deliver(Block& block) {
   if (block.bytes.empty()) {
     LACUNA_ASSIGN(block.bytes, spool_->ReadString(block.offset, block.size));
     if (FastHash(block.bytes) != block.hash) {
-      return Fail(Code::kCorrupt, "spool_damaged",
+      return Fail(Code::kCorrupt, Reason::kSpoolDamaged,
                   "the disk damaged an answer that was waiting to be read; run the query again");
     }
   }

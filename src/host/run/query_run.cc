@@ -134,7 +134,7 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
       pause = std::min(2 * pause, kHolderPauseMax);
       continue;
     }
-    if (error.reason == kHoldersDown) error.reason = kOriginsUnreachable;
+    if (error.reason == Reason::kHoldersDown) error.reason = Reason::kOriginsUnreachable;
     if (error.code != Code::kStale) return error;
     return OfferLastConfirmed(std::move(error), attempt.versions(), run);
   }
@@ -142,7 +142,7 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
 
 void CancelAfter(Duration timeout, Activity& activity, const std::stop_token& stop) {
   if (!SleepFor(timeout, stop)) return;
-  activity.Cancel(Fail(Code::kCancelled, "timed_out",
+  activity.Cancel(Fail(Code::kCancelled, Reason::kTimedOut,
                        "the query had not ended after {}; narrow it, or give it a longer timeout",
                        FormatDuration(timeout)));
 }
@@ -150,7 +150,7 @@ void CancelAfter(Duration timeout, Activity& activity, const std::stop_token& st
 Result<Json> RunUntilCancelled(const Run& run, Activity& activity, const AttemptTask& task) {
   LACUNA_TRY(run.parts.board.Enter(activity));
   const std::stop_callback client_left(run.asker.stop, [&activity] {
-    activity.Cancel(Fail(Code::kCancelled, "cancelled", "the query was cancelled"));
+    activity.Cancel(Fail(Code::kCancelled, Reason::kCancelled, "the query was cancelled"));
   });
   const Duration timeout = run.spec.timeout.value_or(run.parts.query_timeout);
   std::optional<BackgroundJob> timer;
@@ -175,7 +175,7 @@ Result<Json> RunAttempts(const Run& run, const AttemptTask& task) {
   if (run.spec.ahead) return reply;
   run.parts.metrics.QueryEnded(reply.status(), activity.timeline.Read().total);
   if (!reply.ok() && (reply.error().code == Code::kMissing || reply.error().code == Code::kStale)) {
-    spdlog::warn("refused a query ({}): {}", reply.error().reason, reply.error().message);
+    spdlog::warn("refused a query ({}): {}", reply.error().reason.name(), reply.error().message);
   }
   return reply;
 }

@@ -147,14 +147,14 @@ Status QuerySource::CheckSize(const query::ScanSize& size) {
   if (size.bytes_missing == 0) return {};
   const uint64_t budget = parts_.mirror.usage().budget_bytes;
   if (size.bytes_needed > budget && !in_series_) {
-    return Fail(Code::kMissing, "over_budget",
+    return Fail(Code::kMissing, Reason::kOverBudget,
                 "this query needs {} of {}, and the disk budget is {}; read fewer rows or columns, "
                 "or raise disk_budget",
                 FormatSize(size.bytes_needed), size.table, FormatSize(budget));
   }
   const uint64_t to_fetch = fills_.totals().bytes_missing + size.bytes_missing;
   if (to_fetch > options_.fetch_limit_bytes) {
-    return Fail(Code::kMissing, "fetch_limit",
+    return Fail(Code::kMissing, Reason::kFetchLimit,
                 "this query would fetch {} of {}, and the limit is {}; read fewer rows or columns, "
                 "or pass a higher --fetch-limit",
                 FormatSize(to_fetch), size.table, FormatSize(options_.fetch_limit_bytes));

@@ -19,10 +19,10 @@ Result<WorkerPool::Lease> AwaitWorker(const SessionParts& session, WorkerPool::T
 
 bool MightFareBetter(const Error& error, const Worker& worker, bool was_new) {
   if (worker.answering) return false;
-  if (error.reason == kOutOfMemory) return worker.crowded;
+  if (error.reason == Reason::kOutOfMemory) return worker.crowded;
   // An earlier query may have done the harm.
-  if (error.reason == kEngineCrashed) return !was_new;
-  return error.reason == kWorkerLost;
+  if (error.reason == Reason::kEngineCrashed) return !was_new;
+  return error.reason == Reason::kWorkerLost;
 }
 
 }  // namespace
@@ -46,14 +46,14 @@ Result<query::Outcome> RunInWorker(const SessionParts& session, const QuerySpec&
     session.activity.worker = 0;
     if (outcome.ok()) return outcome;
     const Error& error = outcome.error();
-    if (error.reason == kEngineCrashed || error.reason == kWorkerLost) {
+    if (error.reason == Reason::kEngineCrashed || error.reason == Reason::kWorkerLost) {
       spdlog::warn("query {} lost its worker: {}", session.activity.id.load(), error.message);
     }
-    crashes += error.reason == kEngineCrashed ? 1 : 0;
+    crashes += error.reason == Reason::kEngineCrashed ? 1 : 0;
     if (workers == kWorkersPerJobMax || crashes > 1 || !MightFareBetter(error, *worker, was_new)) {
       return outcome;
     }
-    if (error.reason == kOutOfMemory) turn = WorkerPool::Turn::kAlone;
+    if (error.reason == Reason::kOutOfMemory) turn = WorkerPool::Turn::kAlone;
     session.parts.metrics.QueryRestarted();
   }
 }

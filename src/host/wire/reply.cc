@@ -22,13 +22,13 @@ Description Describe(const Error& error) {
     case Code::kStale:
       return {409, "refused", "stale"};
     case Code::kInvalid:
-      return {error.reason == "too_large" ? 413 : 400, "error", "invalid"};
+      return {error.reason == Reason::kTooLarge ? 413 : 400, "error", "invalid"};
     case Code::kDenied:
       return {403, "error", "denied"};
     case Code::kNotFound:
       return {404, "error", "not_found"};
     case Code::kCancelled:
-      return {error.reason == "timed_out" ? 408 : 499, "error", "cancelled"};
+      return {error.reason == Reason::kTimedOut ? 408 : 499, "error", "cancelled"};
     default:
       return {500, "error", "failed"};
   }
@@ -37,7 +37,7 @@ Description Describe(const Error& error) {
 // A write fails only if the client has left or has stopped reading.
 Status Sent(const Status& status) {
   if (status.ok()) return {};
-  return Fail(Code::kCancelled, "cancelled", "the query was cancelled");
+  return Fail(Code::kCancelled, Reason::kCancelled, "the query was cancelled");
 }
 
 }  // namespace
@@ -69,7 +69,7 @@ void Reply::BeginAnswer(std::string_view content_type, const Json& versions, con
 
 Status Reply::BeginPiece(uint64_t bytes) {
   if (bytes > std::numeric_limits<uint32_t>::max()) {
-    return Fail(Code::kInvalid, "too_large",
+    return Fail(Code::kInvalid, Reason::kTooLarge,
                 "one batch of the result is over 4 GB; select smaller values");
   }
   const std::scoped_lock lock(mutex_);
@@ -106,8 +106,9 @@ Status Reply::EndWith(const Json& body) {
 
 void Reply::EndWithError(const Error& error) {
   const Description description = Describe(error);
-  Json body = {
-      {description.key, description.value}, {"reason", error.reason}, {"message", error.message}};
+  Json body = {{description.key, description.value},
+               {"reason", error.reason.name()},
+               {"message", error.message}};
   if (error.code == Code::kStale) body["last_confirmed"] = last_confirmed_;
 
   const std::scoped_lock lock(mutex_);

@@ -53,7 +53,7 @@ class Request {
 
 template <typename... Args>
 [[nodiscard]] Error BadRequest(std::format_string<Args...> format, Args&&... args) {
-  return Fail(Code::kInvalid, "bad_request", format, std::forward<Args>(args)...);
+  return Fail(Code::kInvalid, Reason::kBadRequest, format, std::forward<Args>(args)...);
 }
 
 }  // namespace lacuna::host

@@ -86,7 +86,7 @@ Result<Json> ParseRequestJson(std::string_view text) {
   const JsonOutline outline = OutlineRequest(text);
   if (outline.depth > kJsonDepthMax + 1) return TooDeep();
   if (outline.values > kValuesMax) {
-    return Fail(Code::kInvalid, "too_large",
+    return Fail(Code::kInvalid, Reason::kTooLarge,
                 "the request has over {} values besides its 'params'; send fewer", kValuesMax);
   }
   std::string rest;

@@ -8,7 +8,7 @@ Result<std::shared_ptr<void>> RequestMemory::Claim(uint64_t bytes) {
   uint64_t before = bytes_;
   do {
     if (bytes > bytes_max_ - before) {
-      return Fail(Code::kMissing, "host_busy",
+      return Fail(Code::kMissing, Reason::kHostBusy,
                   "this request has {}, and running queries' requests already take {} of the {} "
                   "allowed; try again when some have ended, or raise memory_limit",
                   FormatSize(bytes), FormatSize(before), FormatSize(bytes_max_));

@@ -112,7 +112,7 @@ Result<UserData> ParamsFromJson(const Json& params) {
     const std::string name = params.is_array() ? std::to_string(columns.size() + 1) : key;
     const auto type = TypeOf({&value});
     if (!type) {
-      return Fail(Code::kInvalid, "bad_parameters",
+      return Fail(Code::kInvalid, Reason::kBadParameters,
                   "parameter {} needs over 38 digits; round it, or add e0 to make it a DOUBLE",
                   name);
     }
@@ -120,7 +120,7 @@ Result<UserData> ParamsFromJson(const Json& params) {
     AppendValue(row, value, *type);
     const auto column = arrow::json::ArrayFromJSONString(type, '[' + row + ']');
     if (!column.ok()) {
-      return Fail(Code::kInvalid, "bad_parameters",
+      return Fail(Code::kInvalid, Reason::kBadParameters,
                   "parameter {} must be a scalar or a list of one type, not {:.100}", name, row);
     }
     fields.push_back(arrow::field(name, (*column)->type()));

@@ -116,7 +116,9 @@ Status Presence::Recreate() {
 
 Status Presence::Use(const Body& body) {
   const std::scoped_lock lock(mutex_);
-  if (damaged_) return Fail(Code::kCorrupt, "damaged_database", "{} is damaged", path_.string());
+  if (damaged_) {
+    return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "{} is damaged", path_.string());
+  }
   Status status = body(*database_);
   // We never break a constraint ourselves.
   if (!status.ok() &&
@@ -374,7 +376,7 @@ Status Presence::Check() {
     LACUNA_TRY(database.Query("PRAGMA integrity_check(1)",
                               [&](const SqlRow& row) { verdict = row.Bytes(0); }));
     if (verdict != "ok") {
-      return Fail(Code::kCorrupt, "damaged_database", "{}: {}", path_.string(), verdict);
+      return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "{}: {}", path_.string(), verdict);
     }
     LACUNA_TRY(database.Run("DELETE FROM places WHERE file NOT IN (SELECT key FROM files)"));
     return database.Run(

@@ -183,7 +183,7 @@ Status SparseFile::Stage(const MapChange& change, Update& update) {
   if (change.hold_footer || !hold.empty()) hold.push_back(footer_slot());
   for (const uint32_t index : hold) {
     if (slots_[index].state < State::kDurable) {
-      return Fail(Code::kMissing, "fill_incomplete",
+      return Fail(Code::kMissing, Reason::kFillIncomplete,
                   "part {} of {} has not been written, or was lost; run the query again", index,
                   name_.ToString());
     }

@@ -119,7 +119,7 @@ TEST_F(EvictionTest, FillThatCannotFitEvictsNothing) {
   needed.reserve(kBudgetFiles);
   for (int i = 0; i < kBudgetFiles; ++i) needed.push_back(File(i).AllChunks(kTable));
   const auto refused = mirror_->Begin(needed);
-  EXPECT_EQ(refused.error().reason, "over_budget");
+  EXPECT_EQ(refused.error().reason, Reason::kOverBudget);
   EXPECT_NE(refused.error().message.find("of ticks"), std::string::npos);
   EXPECT_EQ(HeldChunks(), 3 * kChunks);
   Sweep(1);
@@ -158,7 +158,7 @@ TEST_F(EvictionTest, SpillCountsAgainstTheBudget) {
   Sweep(kBudgetFiles);
   const auto spill = mirror_->Reserve(kBudget / 2).value();
   EXPECT_LE(FolderBytes(), kBudget / 2);
-  EXPECT_EQ(mirror_->Reserve(kBudget / 2).error().reason, "over_budget");
+  EXPECT_EQ(mirror_->Reserve(kBudget / 2).error().reason, Reason::kOverBudget);
 }
 
 TEST_F(EvictionTest, FootersAloneStayWithinTheBudget) {

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kSettleWaitMax = std::chrono::milliseconds(100);
 constexpr Duration kLookAgainMin = std::chrono::milliseconds(10);
 
-Error Cancelled() { return Fail(Code::kCancelled, "cancelled", "the fill was cancelled"); }
+Error Cancelled() { return Fail(Code::kCancelled, Reason::kCancelled, "the fill was cancelled"); }
 
 bool LacksRoom(const Result<std::shared_ptr<Admission>>& outcome) {
   return !outcome.ok() && outcome.error().code == Code::kNoSpace;
@@ -95,7 +95,7 @@ Tenancy::Outcome Tenancy::AwaitRoom(Seat& seat, Error refusal) {
     const bool overdue = Clock::now() >= *due;
     const Neighbours others = SurveyLocked(seat, overdue);
     // No eviction mends a full disk, so only running fills' reservations are worth waiting for.
-    const bool disk_full = refusal.reason == "disk_full";
+    const bool disk_full = refusal.reason == Reason::kDiskFull;
     if (disk_full && (Clock::now() >= disk_deadline || fills_ + reservations_ == 0)) return refusal;
     const bool would_fit = others.staying_bytes + seat.bytes_ < budget_.bytes();
     const bool take_all = !disk_full && (others.staying == 0 || (overdue && would_fit));

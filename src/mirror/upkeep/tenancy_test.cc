@@ -40,7 +40,7 @@ class TenancyTest : public MirrorFixture {
       while (true) {
         LACUNA_TRY(Supply(*admission, wishes));
         Status status = admission->Commit();
-        if (status.ok() || status.error().reason != "fill_incomplete") return status;
+        if (status.ok() || status.error().reason != Reason::kFillIncomplete) return status;
       }
     }
 
@@ -116,7 +116,7 @@ TEST_F(TenancyTest, QueryWhoseOwnFillsDoNotFitIsRefused) {
   Fill second(1);
   ASSERT_OK(first.Begin(*mirror_, tenant));
   ASSERT_OK(second.Begin(*mirror_, tenant));
-  EXPECT_EQ(Fill(2).Begin(*mirror_, tenant).error().reason, "over_budget");
+  EXPECT_EQ(Fill(2).Begin(*mirror_, tenant).error().reason, Reason::kOverBudget);
 }
 
 TEST_F(TenancyTest, WaitCanBeCancelledAndFootersNeverWait) {
@@ -137,14 +137,14 @@ TEST_F(TenancyTest, FetchingAheadYieldsAtOnceAndEvictsNothingWarmer) {
   ASSERT_OK(ahead.Begin(*mirror_, {Purpose::kAhead}));
   Fill later(2);
   ASSERT_OK(later.Begin(*mirror_));
-  EXPECT_EQ(ahead.Finish().error().reason, "over_budget");
+  EXPECT_EQ(ahead.Finish().error().reason, Reason::kOverBudget);
 
   running.admission.reset();
   later.admission.reset();
   for (int use = 0; use < 2; ++use) {
     for (const int number : {0, 2}) ASSERT_OK(Fill(number).Begin(*mirror_));
   }
-  EXPECT_EQ(Fill(3).Begin(*mirror_, {Purpose::kAhead}).error().reason, "over_budget");
+  EXPECT_EQ(Fill(3).Begin(*mirror_, {Purpose::kAhead}).error().reason, Reason::kOverBudget);
   for (const TestFile& file : running.files) EXPECT_EQ(Lacking(file), 0);
 }
 

@@ -53,12 +53,12 @@ class RoundTrip {
     while (true) {
       LACUNA_CO_ASSIGN(const auto pieces, writer.Next());
       const Status sent = co_await stream_.Write(pieces, options_.stall_timeout, options_.deadline);
-      if (!sent.ok()) co_return sent.error().reason == "closed" ? Status() : sent;
+      if (!sent.ok()) co_return sent.error().reason == Reason::kClosed ? Status() : sent;
       sent_all_ = writer.done();
       if (sent_all_) co_return Status();
       if (Clock::now() >= options_.deadline) co_return TimedOut();
       const Status early = co_await Receive(Clock::now());
-      if (early.ok() || early.error().reason != "timeout") co_return early;
+      if (early.ok() || early.error().reason != Reason::kTimeout) co_return early;
     }
   }
 
@@ -85,13 +85,16 @@ class HttpClient::Impl {
       if (!stream) {
         Result<std::unique_ptr<Stream>> opened = co_await Connect(address, options);
         // "unreachable" promises that nothing was sent, and the first try may have arrived.
-        if (!opened.ok() && repeating && opened.error().reason == "unreachable") co_return Closed();
+        if (!opened.ok() && repeating && opened.error().reason == Reason::kUnreachable) {
+          co_return Closed();
+        }
         LACUNA_CO_ASSIGN(stream, std::move(opened));
       }
       RoundTrip trip(*stream, request, options);
       const Status status = co_await trip.Run(address.ToString(), sink);
       if (status.ok() && trip.reusable()) KeepIdle(address, std::move(stream));
-      const bool found_dead = !status.ok() && status.error().reason == "closed" && !trip.heard();
+      const bool found_dead =
+          !status.ok() && status.error().reason == Reason::kClosed && !trip.heard();
       if (!found_dead || !may_repeat || repeating) co_return status;
       stream.reset();
     }

@@ -94,7 +94,7 @@ class BeastParser final : public MessageReader::Parser, private http::basic_pars
 };
 
 Error BadMessage(std::string_view cause) {
-  return Fail(Code::kCorrupt, "bad_http", "the message is not valid HTTP/1.1: {}", cause);
+  return Fail(Code::kCorrupt, Reason::kBadHttp, "the message is not valid HTTP/1.1: {}", cause);
 }
 
 void AppendText(std::string_view text, std::string& out) {
@@ -207,7 +207,7 @@ Status BodyFramer::Frame(std::string_view piece, std::vector<std::string_view>& 
     return {};
   }
   if (piece.size() > *remaining_) {
-    return Fail(Code::kInvalid, "bad_length", "the body is longer than its declared length");
+    return Fail(Code::kInvalid, Reason::kBadLength, "the body is longer than its declared length");
   }
   *remaining_ -= piece.size();
   out.push_back(piece);
@@ -218,8 +218,8 @@ Status BodyFramer::End(std::vector<std::string_view>& out) const {
   if (!remaining_) {
     out.emplace_back("0\r\n\r\n");
   } else if (*remaining_ > 0) {
-    return Fail(Code::kInvalid, "bad_length", "the body ended {} bytes before its declared length",
-                *remaining_);
+    return Fail(Code::kInvalid, Reason::kBadLength,
+                "the body ended {} bytes before its declared length", *remaining_);
   }
   return {};
 }

@@ -21,7 +21,7 @@ Result<std::string> ReadResponse(std::string_view wire, size_t step) {
     LACUNA_ASSIGN(const bool ended, Deliver(reader, CollectInto(response, 1000)));
     if (ended) return response.body;
   }
-  return Fail(Code::kUnavailable, "short", "short");
+  return Fail(Code::kUnavailable, Reason::Named("short"), "short");
 }
 
 TEST(MessageReader, NoPrefixOfAResponseIsComplete) {

@@ -28,7 +28,7 @@ std::string_view RequestHead::Path() const {
 ResponseSink CollectInto(Response& response, uint64_t body_bytes_max) {
   const auto check = [body_bytes_max](uint64_t size) -> Status {
     if (size <= body_bytes_max) return {};
-    return Fail(Code::kInvalid, "too_large", "the reply is larger than the limit of {}",
+    return Fail(Code::kInvalid, Reason::kTooLarge, "the reply is larger than the limit of {}",
                 FormatSize(body_bytes_max));
   };
   return {.on_head =

@@ -67,7 +67,7 @@ Result<std::unique_ptr<HttpServer>> StartMetricsServer(MetricsOptions options) {
   ServerOptions server{.listen = options.listen, .blocking_threads_max = 1, .connections_max = 64};
   if (!IsLoopback(options.listen)) {
     if (!options.tls) {
-      return Fail(Code::kInvalid, "bad_address",
+      return Fail(Code::kInvalid, Reason::kBadAddress,
                   "metrics on {} would leave the machine without TLS; use a loopback address",
                   options.listen.ToString());
     }

@@ -165,7 +165,7 @@ class Server final : public HttpServer {
 
   void NoteFailedHandshake(const Address& remote, const Error& error) {
     // A port check, or a client that found a faster origin.
-    if (error.code == Code::kCancelled || error.reason == "closed") return;
+    if (error.code == Code::kCancelled || error.reason == Reason::kClosed) return;
     // Only the 1st, 2nd, 4th and so on, so that one bad client can't fill the log.
     if (const uint64_t count = ++handshakes_failed_; std::has_single_bit(count)) {
       spdlog::warn("failed handshake {} was with {}: {}", count, remote.ToString(), error.message);

@@ -131,7 +131,7 @@ class ServerExchange final : public AsyncExchange {
       if (piece.empty()) co_return body;
       body += piece;
     }
-    co_return Fail(Code::kInvalid, "too_large", "the request is larger than the limit of {}",
+    co_return Fail(Code::kInvalid, Reason::kTooLarge, "the request is larger than the limit of {}",
                    FormatSize(bytes_max));
   }
 

@@ -23,8 +23,9 @@ using namespace std::chrono_literals;
 
 void Echo(Exchange& exchange) {
   const Result<std::string> body = exchange.ReadBody(32 << 20);
-  static_cast<void>(exchange.Respond(body.ok() ? Response{.body = *body}
-                                               : Response{413, {}, body.error().reason}));
+  static_cast<void>(
+      exchange.Respond(body.ok() ? Response{.body = *body}
+                                 : Response{413, {}, std::string(body.error().reason.name())}));
 }
 
 void WaitForStop(const std::stop_token& stop) { SleepFor(60s, stop); }
@@ -107,7 +108,7 @@ TEST_P(HttpTest, ResponseCutShortIsAnError) {
   for (const char* target : {"/declared", "/chunked"}) {
     const auto response = Call({.target = target});
     ASSERT_FALSE(response.ok());
-    EXPECT_EQ(response.error().reason, "closed");
+    EXPECT_EQ(response.error().reason, Reason::kClosed);
   }
 }
 
@@ -135,7 +136,7 @@ TEST_P(HttpTest, RefusesAHugeRequestWithoutTakingIt) {
 TEST_P(HttpTest, LimitsHeadsAndCollectedResponses) {
   Serve(Echo);
   EXPECT_EQ(Call({.headers = {{"Big", std::string(100'000, 'x')}}})->status, 400);
-  EXPECT_EQ(Call({.body = "12345"}, {.response_bytes_max = 4}).error().reason, "too_large");
+  EXPECT_EQ(Call({.body = "12345"}, {.response_bytes_max = 4}).error().reason, Reason::kTooLarge);
 }
 
 TEST_P(HttpTest, HandlerThatThrowsOrSaysNothingGives500) {
@@ -170,8 +171,8 @@ TEST_P(HttpTest, StoppingACallStopsItsHandler) {
 
 TEST_P(HttpTest, SilenceEndsAtTheDeadlineOrTheStallTimeout) {
   Serve([](Exchange& exchange) { WaitForStop(exchange.stop_token()); });
-  EXPECT_EQ(Call({}, {.deadline = After(100ms)}).error().reason, "timeout");
-  EXPECT_EQ(Call({}, {.stall_timeout = 100ms}).error().reason, "timeout");
+  EXPECT_EQ(Call({}, {.deadline = After(100ms)}).error().reason, Reason::kTimeout);
+  EXPECT_EQ(Call({}, {.stall_timeout = 100ms}).error().reason, Reason::kTimeout);
 }
 
 TEST_P(HttpTest, StalledReaderHoldsBackTheWriterAndIsDropped) {
@@ -185,7 +186,7 @@ TEST_P(HttpTest, StalledReaderHoldsBackTheWriterAndIsDropped) {
       status = exchange.Write(piece);
       written += piece.size();
     }
-    EXPECT_EQ(status.error().reason, "timeout");
+    EXPECT_EQ(status.error().reason, Reason::kTimeout);
     dropped.count_down();
   });
   const ResponseSink stalled{.on_head = [&](const ResponseHead&) {
@@ -259,10 +260,12 @@ TEST_F(TlsHttpTest, DropsClientsThatNeverSpeakAndRefusesPastTheLimit) {
 }
 
 TEST_F(TlsHttpTest, ServesMetricsAndHealth) {
-  const auto metrics = *StartMetricsServer(
-      {.listen = {"127.0.0.1", 0},
-       .health = []() -> Status { return Fail(Code::kNoSpace, "full", "the disk is full"); },
-       .tls = host_});
+  const auto metrics =
+      *StartMetricsServer({.listen = {"127.0.0.1", 0},
+                           .health = []() -> Status {
+                             return Fail(Code::kNoSpace, Reason::Named("full"), "the disk is full");
+                           },
+                           .tls = host_});
   HttpClient plain({});
   EXPECT_NE(
       plain.Call(AddressOf(*metrics), {.target = "/metrics"})->body.find("certificate_expiry"),

@@ -117,7 +117,7 @@ class Race {
     if (outcome.kind == Kind::kBusy) {
       const Deadline free = origins_.BusyUntil(runner.address);
       if (free < patience_end_) runner.due = free;
-    } else if (question_.persistent && outcome.error.reason != "certificate_refused") {
+    } else if (question_.persistent && outcome.error.reason != Reason::kCertificateRefused) {
       runner.due = After(Jitter(runner.retry));
       runner.retry = std::min(2 * runner.retry, kRetryMax);
     }
@@ -140,7 +140,7 @@ class Race {
   Error Late() const {
     const std::vector<Error> failures = Failures();
     Error error = failures.empty() ? TimedOut() : Exhausted(failures);
-    if (error.reason == "origins_unreachable") error.reason = "timeout";
+    if (error.reason == Reason::kOriginsUnreachable) error.reason = Reason::kTimeout;
     return error;
   }
 
@@ -159,12 +159,12 @@ class Race {
 };
 
 bool LeavesDoubt(const Outcome& outcome) {
-  if (outcome.answered) return outcome.error.reason == reason::kOutcomeUnknown;
-  return outcome.error.reason != "unreachable" && outcome.error.code != Code::kDenied;
+  if (outcome.answered) return outcome.error.reason == Reason::kOutcomeUnknown;
+  return outcome.error.reason != Reason::kUnreachable && outcome.error.code != Code::kDenied;
 }
 
 Error Unknown(const Error& last) {
-  return Fail(Code::kUnavailable, reason::kOutcomeUnknown,
+  return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
               "the request may or may not have taken effect, and is safe to repeat: {}",
               last.message);
 }

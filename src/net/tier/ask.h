@@ -24,7 +24,7 @@ struct Question {
 Task<Status> AskAny(Origins& origins, std::vector<Address> order, Question question, Limit limit);
 
 // For changes. Asks one origin at a time. Once a request may have arrived without its answer coming
-// back, it goes on for a while, and then fails with reason::kOutcomeUnknown.
+// back, it goes on for a while, and then fails with Reason::kOutcomeUnknown.
 Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question question,
                        Limit limit);
 

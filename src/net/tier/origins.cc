@@ -37,7 +37,7 @@ Duration RetryWait(const Headers& headers) {
 bool IsAboutOneOrigin(const Error& error) {
   return error.code == Code::kUnavailable || error.code == Code::kIo ||
          error.code == Code::kNoSpace || error.code == Code::kCancelled ||
-         error.reason == reason::kNotHere;
+         error.reason == Reason::kNotHere;
 }
 
 }  // namespace
@@ -85,7 +85,7 @@ Outcome Origins::Judge(const Address& origin, const Status& status, const Respon
     return {};
   }
   Error error = status.ok() ? DecodeError(refusal.status, refusal.body) : status.error();
-  const bool answered = status.ok() && error.reason != "bad_reply";
+  const bool answered = status.ok() && error.reason != Reason::kBadReply;
   if (status.ok() && (error.code == Code::kOverloaded || (!answered && refusal.status == 503))) {
     ++counters_.overloaded_replies;
     error.code = Code::kOverloaded;
@@ -235,18 +235,20 @@ Request RequestFor(Call call, std::string_view table, std::string_view body, con
 
 Error Exhausted(const std::vector<Error>& failures, size_t answered) {
   if (failures.empty()) {
-    return Fail(Code::kInvalid, "no_origins",
+    return Fail(Code::kInvalid, Reason::kNoOrigins,
                 "no origin is configured; set `origins` to one or more HOST:PORT");
   }
   // What an origin said about us, or about itself, tells more than a dead connection.
   // But if only a few refuse our certificate, the fault is theirs: a wrong clock does that.
-  const auto refused = [](const Error& failure) { return failure.reason == "certificate_refused"; };
+  const auto refused = [](const Error& failure) {
+    return failure.reason == Reason::kCertificateRefused;
+  };
   const auto refusals = static_cast<size_t>(std::ranges::count_if(failures, refused));
   if (2 * refusals >= failures.size() + answered) return *std::ranges::find_if(failures, refused);
   for (const Error& failure : failures) {
     if (failure.code == Code::kOverloaded || failure.code == Code::kNoSpace ||
-        failure.code == Code::kIo || failure.reason == reason::kCatalogUnavailable ||
-        failure.reason == reason::kTooFewOrigins) {
+        failure.code == Code::kIo || failure.reason == Reason::kCatalogUnavailable ||
+        failure.reason == Reason::kTooFewOrigins) {
       return failure;
     }
   }
@@ -256,12 +258,12 @@ Error Exhausted(const std::vector<Error>& failures, size_t answered) {
     causes += (i > 0 ? "; " : "") + failures[i].message;
   }
   if (failures.size() > kShownMax) causes += std::format("; {} more", failures.size() - kShownMax);
-  return Fail(Code::kUnavailable, "origins_unreachable",
+  return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
               "can't reach an origin ({}); check the network and `lacuna cluster status`", causes);
 }
 
 Error BadReply(std::string_view what) {
-  return Fail(Code::kUnavailable, "bad_reply", "its reply {}", what);
+  return Fail(Code::kUnavailable, Reason::kBadReply, "its reply {}", what);
 }
 
 }  // namespace lacuna::net

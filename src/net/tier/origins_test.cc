@@ -6,12 +6,12 @@ namespace lacuna::net {
 namespace {
 
 TEST(ExhaustedTest, OneOriginWithAWrongClockDoesNotCondemnOurCertificate) {
-  const Error refused = Fail(Code::kDenied, "certificate_refused", "not yet valid");
-  const Error down = Fail(Code::kUnavailable, "unreachable", "connection refused");
-  EXPECT_EQ(Exhausted({refused}, 4).reason, "origins_unreachable");
-  EXPECT_EQ(Exhausted({refused, down, down}).reason, "origins_unreachable");
-  EXPECT_EQ(Exhausted({refused}).reason, "certificate_refused");
-  EXPECT_EQ(Exhausted({down, refused, refused}).reason, "certificate_refused");
+  const Error refused = Fail(Code::kDenied, Reason::kCertificateRefused, "not yet valid");
+  const Error down = Fail(Code::kUnavailable, Reason::kUnreachable, "connection refused");
+  EXPECT_EQ(Exhausted({refused}, 4).reason, Reason::kOriginsUnreachable);
+  EXPECT_EQ(Exhausted({refused, down, down}).reason, Reason::kOriginsUnreachable);
+  EXPECT_EQ(Exhausted({refused}).reason, Reason::kCertificateRefused);
+  EXPECT_EQ(Exhausted({down, refused, refused}).reason, Reason::kCertificateRefused);
 }
 
 }  // namespace

@@ -98,7 +98,7 @@ void Sources::NoteOutcome(size_t member, Outcome outcome) {
     (too_late ? state.out : state.overloaded) = std::move(outcome.error);
   } else if (outcome.kind == Outcome::Kind::kFailed) {
     // One more chance covers a restart or a reset, but silence has had its time.
-    if (std::exchange(state.failed_before, true) || outcome.error.reason == "timeout") {
+    if (std::exchange(state.failed_before, true) || outcome.error.reason == Reason::kTimeout) {
       state.out = std::move(outcome.error);
     }
     state.rest_until = After(Jitter(kRestAfterFailure));
@@ -115,11 +115,11 @@ Error Sources::Unobtainable(size_t item) const {
   }
   if (!failures.empty()) return Exhausted(failures, items_[item].ruled_out.size());
   if (items_[item].damaged) {
-    return Fail(Code::kCorrupt, "copies_damaged",
+    return Fail(Code::kCorrupt, Reason::kCopiesDamaged,
                 "every copy of {} that the origins gave is damaged; see `lacuna cluster status`",
                 what);
   }
-  return Fail(Code::kMissing, reason::kNotHere, "no origin has {}; see `lacuna cluster status`",
+  return Fail(Code::kMissing, Reason::kNotHere, "no origin has {}; see `lacuna cluster status`",
               what);
 }
 

@@ -77,7 +77,7 @@ class Spreader {
       outcome = co_await courier_(origin, indexes, has_stand_in);
       if (outcome.kind == Kind::kBusy && origins_.BusyUntil(origin) < patience_end) {
         co_await SleepUntil(origins_.BusyUntil(origin), limit_.stop);
-      } else if (outcome.error.reason != "closed" || !std::exchange(second_chance, false)) {
+      } else if (outcome.error.reason != Reason::kClosed || !std::exchange(second_chance, false)) {
         break;
       }
     }
@@ -95,7 +95,7 @@ class Spreader {
     Error error = Exhausted(failures_);
     const size_t left = roster_.placement.active() - failures_.size();
     if (left == 0) return error;
-    if (error.reason == "origins_unreachable") error.reason = reason::kTooFewOrigins;
+    if (error.reason == Reason::kOriginsUnreachable) error.reason = Reason::kTooFewOrigins;
     return WithContext(
         std::format("{} copies are needed, and only {} of the origins can take one", copies_, left),
         std::move(error));
@@ -117,7 +117,7 @@ class Spreader {
 Task<Status> Spread(Origins& origins, const Roster& roster, std::span<const Digest> blobs,
                     size_t copies, Courier courier, Limit limit) {
   if (roster.placement.active() == 0) {
-    co_return Fail(Code::kUnavailable, reason::kTooFewOrigins,
+    co_return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
                    "every origin is retiring; add one that takes new copies");
   }
   Spreader spreader(origins, roster, blobs, copies, courier, limit);

@@ -36,7 +36,7 @@ constexpr size_t kNameBytesMax = 253;
 Result<std::unique_ptr<File>> LockFolder(const Path& folder) {
   LACUNA_ASSIGN(auto lock, PosixFileSystem().Open(folder / kLockFile, OpenMode::kCreate));
   if (!lock->Lock().ok()) {
-    return Fail(Code::kConflict, "authority_busy",
+    return Fail(Code::kConflict, Reason::kAuthorityBusy,
                 "another command is changing the authority in {}; try again", folder.string());
   }
   return lock;
@@ -54,19 +54,20 @@ Result<KeyedCertificate> ReadRoot(const Path& folder, std::string_view key_file)
       return KeyedCertificate{std::move(certificate), std::move(key)};
     }
   }
-  return Fail(Code::kInvalid, "bad_credentials",
+  return Fail(Code::kInvalid, Reason::kBadCredentials,
               "{} and {} in {} don't belong together; restore the folder", key_file,
               kCertificateFile, folder.string());
 }
 
 Status ValidateGrants(const Identity& identity) {
   if (identity.role != Role::kPublisher && !identity.publish_tables.empty()) {
-    return Fail(Code::kInvalid, "bad_grant", "'{}' has the role {}, and only a publisher publishes",
-                identity.name, RoleName(identity.role));
+    return Fail(Code::kInvalid, Reason::kBadGrant,
+                "'{}' has the role {}, and only a publisher publishes", identity.name,
+                RoleName(identity.role));
   }
   if (identity.read_tables.size() + identity.publish_tables.size() > kGrantsMax) {
-    return Fail(Code::kInvalid, "bad_grant", "'{}' has more than {} grants; grant '*' instead",
-                identity.name, kGrantsMax);
+    return Fail(Code::kInvalid, Reason::kBadGrant,
+                "'{}' has more than {} grants; grant '*' instead", identity.name, kGrantsMax);
   }
   for (const auto* grants : {&identity.read_tables, &identity.publish_tables}) {
     for (const std::string& table : *grants) {
@@ -83,7 +84,7 @@ Authority::Authority(std::shared_ptr<const State> state) : state_(std::move(stat
 Result<Authority> Authority::Create(const Path& folder) {
   FileSystem& files = PosixFileSystem();
   const Error exists = Fail(
-      Code::kConflict, "authority_exists",
+      Code::kConflict, Reason::kAuthorityExists,
       "{} already holds an authority's ca.pem; use it, or choose a new folder", folder.string());
   if (Exists(folder / kCertificateFile)) return exists;
   LACUNA_TRY(files.MakeDirectories(folder / kIssuedFolder));
@@ -93,7 +94,7 @@ Result<Authority> Authority::Create(const Path& folder) {
   // unless it has issued something.
   LACUNA_ASSIGN(const auto issued, files.List(folder / kIssuedFolder));
   if (!issued.empty()) {
-    return Fail(Code::kConflict, "authority_exists",
+    return Fail(Code::kConflict, Reason::kAuthorityExists,
                 "the authority in {} has lost its ca.pem; copy it back from any bundle",
                 folder.string());
   }
@@ -110,7 +111,7 @@ Result<Authority> Authority::Create(const Path& folder) {
 
 Result<Authority> Authority::Open(const Path& folder) {
   if (!Exists(folder / kKeyFile)) {
-    return Fail(Code::kNotFound, "no_authority",
+    return Fail(Code::kNotFound, Reason::kNoAuthority,
                 "{} holds no authority ({} is absent); name the folder that issued the "
                 "cluster's certificates",
                 folder.string(), kKeyFile);
@@ -133,19 +134,19 @@ Status Authority::Validate(const CertificateRequest& request) {
   };
   if (name.empty() || name.size() > kNameBytesMax || name.front() == '.' || name.front() == '-' ||
       !std::ranges::all_of(name, allowed)) {
-    return Fail(Code::kInvalid, "bad_name",
+    return Fail(Code::kInvalid, Reason::kBadName,
                 "'{}' can't name a certificate; use up to {} letters, digits and . - _ @",
                 Printable(name), kNameBytesMax);
   }
   for (const std::string& address : request.addresses) {
     if (IsReserved(address) || (!IsIpAddress(address) && !IsDnsName(address))) {
-      return Fail(Code::kInvalid, "bad_address",
+      return Fail(Code::kInvalid, Reason::kBadAddress,
                   "'{}' is not a machine's IP address or DNS name (give it without a port)",
                   Printable(address));
     }
   }
   if (request.lifetime <= seconds(0) || request.lifetime > kAuthorityLifetime) {
-    return Fail(Code::kInvalid, "bad_lifetime",
+    return Fail(Code::kInvalid, Reason::kBadLifetime,
                 "a lifetime of {} s is not possible; give from one second to 20 years",
                 request.lifetime.count());
   }
@@ -158,7 +159,7 @@ Result<TlsFiles> Authority::Issue(const CertificateRequest& request, const Path&
   TlsFiles paths = {
       .ca = bundle / kCertificateFile, .cert = bundle / "cert.pem", .key = bundle / "key.pem"};
   if (Exists(bundle / kKeyFile)) {
-    return Fail(Code::kInvalid, "bad_bundle",
+    return Fail(Code::kInvalid, Reason::kBadBundle,
                 "{} holds an authority's key, which must reach no node; choose another folder",
                 bundle.string());
   }
@@ -167,7 +168,7 @@ Result<TlsFiles> Authority::Issue(const CertificateRequest& request, const Path&
   if (const auto present = files.ReadFile(paths.ca);
       present.ok() &&
       present->find(CertificatePem(state_->fleet.certificate)) == std::string::npos) {
-    return Fail(Code::kConflict, "other_authority",
+    return Fail(Code::kConflict, Reason::kOtherAuthority,
                 "{} belongs to another authority; remove that bundle or choose another folder",
                 paths.ca.string());
   }
@@ -209,7 +210,7 @@ Result<size_t> Authority::Revoke(std::string_view name) const {
     if (certificate.identity.name == name) serials.insert(certificate.serial);
   }
   if (serials.empty()) {
-    return Fail(Code::kNotFound, "no_certificate", "no certificate was issued to '{}'{}",
+    return Fail(Code::kNotFound, Reason::kNoCertificate, "no certificate was issued to '{}'{}",
                 Printable(name), DidYouMean(name, names));
   }
   LACUNA_TRY(AddRevocations(serials));

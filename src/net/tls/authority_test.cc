@@ -69,16 +69,16 @@ TEST_F(AuthorityTest, NeverOverwritesAnAuthorityOrAnothersBundle) {
   EXPECT_EQ(Authority::OpenOrCreate(folder).error().code, Code::kConflict);
   const TestAuthority other;
   EXPECT_EQ(other.authority().Issue({host_->identity()}, issuer_.BundleOf("host")).error().reason,
-            "other_authority");
+            Reason::kOtherAuthority);
 }
 
 TEST_F(AuthorityTest, OnlyAnOriginOfTheSameAuthorityIsBelieved) {
   EXPECT_OK(CallAs(host_));
   server_ = ServeGrants(issuer_.Issue(Role::kHost, "pretender"));
-  EXPECT_EQ(CallAs(host_).error().reason, "wrong_role");
+  EXPECT_EQ(CallAs(host_).error().reason, Reason::kWrongRole);
   const TestAuthority other;
   server_ = ServeGrants(other.Issue(Role::kOrigin, "stranger"));
-  EXPECT_EQ(CallAs(host_).error().reason, "bad_certificate");
+  EXPECT_EQ(CallAs(host_).error().reason, Reason::kBadCertificate);
   EXPECT_EQ(server_->stats().requests, 0);
 }
 
@@ -92,7 +92,7 @@ TEST_F(AuthorityTest, ServerRefusesStrangersAndPlainText) {
       *files.ReadFile(bundle / "ca.pem") + *files.ReadFile(issuer_.BundleOf("host") / "ca.pem")));
   const auto trusting =
       TlsContext::Load({bundle / "ca.pem", bundle / "cert.pem", bundle / "key.pem"});
-  EXPECT_EQ(CallAs(*trusting).error().reason, "certificate_refused");
+  EXPECT_EQ(CallAs(*trusting).error().reason, Reason::kCertificateRefused);
   EXPECT_FALSE(CallAs(nullptr).ok());
   EXPECT_EQ(server_->stats().requests, 0);
 }

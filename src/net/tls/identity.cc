@@ -20,7 +20,7 @@ std::string_view RoleName(Role role) { return kRoleNames.at(static_cast<size_t>(
 Result<Role> ParseRole(std::string_view name) {
   const auto* found = std::ranges::find(kRoleNames, name);
   if (found == kRoleNames.end()) {
-    return Fail(Code::kInvalid, "bad_role",
+    return Fail(Code::kInvalid, Reason::kBadRole,
                 "'{}' is not a role; use host, publisher, origin or catalog", name);
   }
   return static_cast<Role>(found - kRoleNames.begin());

@@ -51,7 +51,7 @@ Status CheckOwnCertificate(SSL_CTX* context, X509* certificate, const TlsFiles& 
   X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), certificate, nullptr);
   if (X509_verify_cert(check.get()) == 1) return {};
   ERR_clear_error();
-  return Fail(Code::kDenied, "bad_credentials",
+  return Fail(Code::kDenied, Reason::kBadCredentials,
               "{} is not valid under the authority {}: {}; issue it again with `lacuna cert issue`",
               files.cert.string(), files.ca.string(),
               X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
@@ -78,7 +78,7 @@ Result<Credentials> ReadCredentials(const TlsFiles& files) {
   LACUNA_TRY(CheckOwnCertificate(context, certificate, files));
   if (SSL_CTX_use_cert_and_key(context, certificate, key.get(), nullptr, 1) != 1) {
     ERR_clear_error();
-    return Fail(Code::kInvalid, "bad_credentials",
+    return Fail(Code::kInvalid, Reason::kBadCredentials,
                 "{} is not the key of {}; copy both from the same bundle", files.key.string(),
                 files.cert.string());
   }

@@ -40,7 +40,7 @@ Result<BioPtr> OpenPem(const Path& file) {
 
 Error NotPem(const Path& file, std::string_view what) {
   ERR_clear_error();
-  return Fail(Code::kInvalid, "bad_credentials",
+  return Fail(Code::kInvalid, Reason::kBadCredentials,
               "{} is not {} in PEM form; copy it again from the bundle that `lacuna cert` wrote",
               file.string(), what);
 }
@@ -124,7 +124,7 @@ Result<Identity> IdentityOf(const X509& certificate) {
   }
   const Result<Role> role = ParseRole(roles.size() == 1 ? roles.front() : "");
   if (!role.ok() || identity.name.empty()) {
-    return Fail(Code::kDenied, "bad_certificate",
+    return Fail(Code::kDenied, Reason::kBadCertificate,
                 "the certificate has no Lacuna role and name; issue one with `lacuna cert issue`");
   }
   identity.role = *role;
@@ -163,7 +163,7 @@ Result<std::vector<RevocationList>> ParseRevocations(std::string_view pem,
     });
     ERR_clear_error();
     if (!genuine) {
-      return Fail(Code::kInvalid, "bad_credentials",
+      return Fail(Code::kInvalid, Reason::kBadCredentials,
                   "{} is not signed by this cluster's authority; copy it again from there", source);
     }
     lists.push_back(Describe(list.get()));

@@ -63,7 +63,7 @@ bool IsCertificateAlert(int reason) {
 }
 
 Error BadPeer(std::string_view cause) {
-  return Fail(Code::kDenied, "bad_certificate",
+  return Fail(Code::kDenied, Reason::kBadCertificate,
               "its certificate is not accepted ({}); both sides need a current certificate from "
               "the same authority",
               cause);
@@ -148,7 +148,7 @@ Status Channel::AdoptPeer() {
   peer_expires_ = ExpiryOf(*certificate);
   tls_->NotePeer({peer_->role, peer_->name, peer_serial_, peer_expires_});
   if (server_role_ && peer_->role != *server_role_) {
-    return Fail(Code::kDenied, "wrong_role",
+    return Fail(Code::kDenied, Reason::kWrongRole,
                 "the server '{}' has the role {}, not {}; check the address", peer_->name,
                 RoleName(peer_->role), RoleName(*server_role_));
   }
@@ -179,11 +179,11 @@ Error Channel::TlsFailure() {
   const char* text = ERR_reason_error_string(error);
   const std::string_view cause = text != nullptr ? text : "unknown cause";
   if (IsCertificateAlert(reason)) {
-    return Fail(Code::kDenied, "certificate_refused",
+    return Fail(Code::kDenied, Reason::kCertificateRefused,
                 "it refused the certificate of '{}' ({}); ask the operator for a new one",
                 tls_->identity().name, cause);
   }
-  return Fail(Code::kUnavailable, "tls_failed", "TLS failed: {}", cause);
+  return Fail(Code::kUnavailable, Reason::kTlsFailed, "TLS failed: {}", cause);
 }
 
 bool Channel::has_buffered_input() const {

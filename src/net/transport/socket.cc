@@ -45,8 +45,9 @@ Address AddressFrom(int (*get)(int, sockaddr*, socklen_t*), int fd) {
 
 Error UnixError(std::string_view verb, const fs::path& path) {
   const bool denied = errno == EACCES || errno == EPERM;
-  return Fail(denied ? Code::kDenied : Code::kUnavailable, denied ? "denied" : "unreachable",
-              "can't {} the socket {}: {}", verb, path.string(), ErrnoText());
+  return Fail(denied ? Code::kDenied : Code::kUnavailable,
+              denied ? Reason::kDenied : Reason::kUnreachable, "can't {} the socket {}: {}", verb,
+              path.string(), ErrnoText());
 }
 
 // A socket's address holds 107 bytes of path. A longer path is reached through a descriptor of
@@ -66,7 +67,7 @@ Result<UnixEndpoint> FindUnixEndpoint(std::string_view verb, const fs::path& pat
     name = std::format("/proc/self/fd/{}/{}", found.folder.fd(), path.filename().string());
   }
   if (name.empty() || name.size() >= sizeof address.sun_path) {
-    return Fail(Code::kInvalid, "bad_socket_path",
+    return Fail(Code::kInvalid, Reason::kBadSocketPath,
                 "'{}' can't be a socket; give it a file name of 1 to 80 bytes", path.string());
   }
   std::memcpy(address.sun_path, name.data(), name.size());
@@ -79,12 +80,12 @@ Status RemoveLeftoverSocket(const fs::path& path) {
   struct stat info{};
   if (lstat(path.c_str(), &info) != 0) return {};
   if (!S_ISSOCK(info.st_mode)) {
-    return Fail(Code::kInvalid, "bad_socket_path",
+    return Fail(Code::kInvalid, Reason::kBadSocketPath,
                 "{} exists and is not a socket; choose another path", path.string());
   }
   const Result<Socket> probe = ConnectUnix(path);
   if (probe.ok() || probe.error().code == Code::kDenied) {
-    return Fail(Code::kConflict, "address_in_use",
+    return Fail(Code::kConflict, Reason::kAddressInUse,
                 "another process listens on {}; stop it or choose another path", path.string());
   }
   if (unlink(path.c_str()) != 0) return UnixError("replace", path);
@@ -149,10 +150,10 @@ Result<Socket> ListenTcp(const Address& address) {
       return created;
     }
     const bool in_use = errno == EADDRINUSE;
-    failure =
-        Fail(in_use ? Code::kConflict : Code::kInvalid, in_use ? "address_in_use" : "bad_address",
-             "can't listen on {}: {}; choose a free port on an address of this machine",
-             address.ToString(), ErrnoText());
+    failure = Fail(in_use ? Code::kConflict : Code::kInvalid,
+                   in_use ? Reason::kAddressInUse : Reason::kBadAddress,
+                   "can't listen on {}: {}; choose a free port on an address of this machine",
+                   address.ToString(), ErrnoText());
     if (in_use) break;
   }
   return failure;
@@ -192,13 +193,13 @@ Deadline Sooner(Deadline deadline, std::chrono::milliseconds wait) {
 }
 
 Error Unreachable(std::string_view cause) {
-  return Fail(Code::kUnavailable, "unreachable", "{}", cause);
+  return Fail(Code::kUnavailable, Reason::kUnreachable, "{}", cause);
 }
-Error TimedOut() { return Fail(Code::kUnavailable, "timeout", "no answer in time"); }
+Error TimedOut() { return Fail(Code::kUnavailable, Reason::kTimeout, "no answer in time"); }
 Error Closed() {
-  return Fail(Code::kUnavailable, "closed",
+  return Fail(Code::kUnavailable, Reason::kClosed,
               "the connection closed before the message was complete");
 }
-Error Cancelled() { return Fail(Code::kCancelled, "cancelled", "cancelled"); }
+Error Cancelled() { return Fail(Code::kCancelled, Reason::kCancelled, "cancelled"); }
 
 }  // namespace lacuna::net

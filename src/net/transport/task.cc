@@ -25,7 +25,7 @@ Status RunHere(Task<> task) {
     // The first timer makes Asio open its descriptors, which is the one step that can fail.
     const asio::steady_timer first(*context);
   } catch (const boost::system::system_error& error) {
-    return Fail(Code::kUnavailable, "no_descriptors",
+    return Fail(Code::kUnavailable, Reason::kNoDescriptors,
                 "can't use the network: {}; raise the limit on open files", error.code().message());
   }
   Spawn(context->get_executor(), std::move(task));

@@ -27,8 +27,8 @@ constexpr Duration kSurveyInterval = std::chrono::seconds(1);
 constexpr size_t kProcessesMax = 32;
 
 Error Unavailable(std::string_view cause) {
-  return Fail(Code::kUnavailable, net::reason::kCatalogUnavailable,
-              "can't vouch for the catalog: {}", cause);
+  return Fail(Code::kUnavailable, Reason::kCatalogUnavailable, "can't vouch for the catalog: {}",
+              cause);
 }
 
 }  // namespace
@@ -237,7 +237,9 @@ Status Catalog::Join(Session session) {
   Roster to = from;
   to.seats[peers_.self()] = {};
   LACUNA_ASSIGN(const bool joined, Swap(session, Change().Set(from, to)));
-  if (!joined) return Fail(Code::kUnavailable, "catalog_busy", "the list of origins is changing");
+  if (!joined) {
+    return Fail(Code::kUnavailable, Reason::kCatalogBusy, "the list of origins is changing");
+  }
   ledger_.Apply({{.roster = to}});
   peers_.SetRoster(to);
   spdlog::info("joined the tier as {}", peers_.self());
@@ -278,7 +280,7 @@ Result<Catalog::Snapshot> Catalog::Read(const std::string& table) {
 
 Result<bool> Catalog::Swap(Session session, const Change& change) {
   Result<bool> swapped = store_->Swap(session, change.transaction());
-  if (!swapped && swapped.error().reason == net::reason::kCatalogFull) full_ = true;
+  if (!swapped && swapped.error().reason == Reason::kCatalogFull) full_ = true;
   return swapped;
 }
 
@@ -342,7 +344,7 @@ Status Catalog::GatherWitnesses(const Mark& mark, const Status& own) {
                 return witnesses.size() >= needed;
               }});
   if (witnesses.size() >= needed) return {};
-  return Fail(Code::kUnavailable, "too_few_ledgers",
+  return Fail(Code::kUnavailable, Reason::kTooFewLedgers,
               "only {} of the {} origins needed stored the {} ({})", witnesses.size(), needed,
               mark.table.empty() ? "catalog's latest change" : "commit record", cause);
 }
@@ -382,13 +384,13 @@ Status Catalog::SetStanding(const std::string& address, Standing standing) {
     }
     const auto seat = to.seats.find(address);
     if (seat == to.seats.end()) {
-      return Fail(Code::kNotFound, "no_such_origin",
+      return Fail(Code::kNotFound, Reason::kNoSuchOrigin,
                   "{} was never in the tier; `lacuna cluster status` lists the addresses", address);
     }
     seat->second = {standing, seat->second.revision + 1};
     if (to.With(Standing::kActive).empty()) {
-      return Fail(Code::kInvalid, "last_origin", "{} is the last active origin; add another first",
-                  address);
+      return Fail(Code::kInvalid, Reason::kLastOrigin,
+                  "{} is the last active origin; add another first", address);
     }
     LACUNA_ASSIGN(const bool swapped,
                   Swap(position->session, Change().Set(catalog.summary.roster, to)));

@@ -86,7 +86,7 @@ TEST_F(CatalogTest, QuestionsAreNotAnsweredByAReadThatBeganBeforeThemAndShareThe
 }
 
 TEST_F(CatalogTest, AReadThatHangsFailsItsQuestionsInsteadOfHoldingThem) {
-  EXPECT_EQ(catalog_->Refresh().error().reason, net::reason::kCatalogUnavailable);
+  EXPECT_EQ(catalog_->Refresh().error().reason, Reason::kCatalogUnavailable);
   EXPECT_FALSE(catalog_->health().ok());
   slow_->let_go.release();
   EXPECT_OK(catalog_->Refresh());

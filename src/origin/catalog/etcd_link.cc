@@ -51,7 +51,7 @@ Result<Reply> Parse(const net::Response& response) {
   if (response.status != 200) {
     Reply refused{.refusal = RefusalIn(response.body)};
     if (refused.refusal != Reply::Refusal::kNone) return refused;
-    return Fail(Code::kUnavailable, "etcd_error", "status {}: {:.200}", response.status,
+    return Fail(Code::kUnavailable, Reason::kEtcdError, "status {}: {:.200}", response.status,
                 response.body);
   }
   try {
@@ -69,7 +69,7 @@ Result<Reply> Parse(const net::Response& response) {
     }
     return reply;
   } catch (const std::exception& error) {
-    return Fail(Code::kUnavailable, "etcd_error", "unreadable reply: {:.200}", error.what());
+    return Fail(Code::kUnavailable, Reason::kEtcdError, "unreadable reply: {:.200}", error.what());
   }
 }
 

@@ -54,9 +54,9 @@ bool DecodeChange(const std::string& change, std::vector<Entry>& writes) {
 Error Refused(Reply::Refusal refusal) {
   if (refusal == Reply::Refusal::kFull) return CatalogFull();
   if (refusal == Reply::Refusal::kCompacted) {
-    return Fail(Code::kUnavailable, "etcd_error", "etcd compacted its history during a read");
+    return Fail(Code::kUnavailable, Reason::kEtcdError, "etcd compacted its history during a read");
   }
-  return Fail(Code::kInvalid, "catalog_entry_too_large",
+  return Fail(Code::kInvalid, Reason::kCatalogEntryTooLarge,
               "a table's entry is too large for etcd; release some of its kept or tagged versions");
 }
 
@@ -207,7 +207,8 @@ class EtcdStore final : public CatalogStore {
 
  private:
   static Error Ended() {
-    return Fail(Code::kUnavailable, "session_ended", "the link to etcd or its leader changed");
+    return Fail(Code::kUnavailable, Reason::kSessionEnded,
+                "the link to etcd or its leader changed");
   }
 
   bool OpenLocked(Session session) const { return link_ && session == Session{session_}; }
@@ -288,7 +289,7 @@ class EtcdStore final : public CatalogStore {
 }  // namespace
 
 Error CatalogFull() {
-  return Fail(Code::kNoSpace, net::reason::kCatalogFull,
+  return Fail(Code::kNoSpace, Reason::kCatalogFull,
               "etcd is full and has raised its NOSPACE alarm, so no table can be changed; compact "
               "and defragment it, then run `etcdctl alarm disarm` (docs/catalog.md, \"A full "
               "etcd\")");

@@ -26,7 +26,7 @@ std::string RecordKey(const std::string& table, uint64_t number) {
 }
 
 Error Damaged(const Entry& entry, std::string_view cause) {
-  return Fail(Code::kCorrupt, "damaged_catalog", "catalog key {}: {}", entry.key, cause);
+  return Fail(Code::kCorrupt, Reason::kDamagedCatalog, "catalog key {}: {}", entry.key, cause);
 }
 
 template <typename Value>

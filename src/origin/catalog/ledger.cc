@@ -40,7 +40,8 @@ Result<std::vector<Record>> History::Range(uint64_t first, uint64_t last) const 
     const std::scoped_lock lock(ledger_->mutex_);
     const Ledger::Table& table = ledger_->TableLocked(table_);
     if (table.state->verdicts != state_->verdicts || table.state->head < last) {
-      return Fail(Code::kUnavailable, "catalog_busy", "table {} is changing its history", table_);
+      return Fail(Code::kUnavailable, Reason::kCatalogBusy, "table {} is changing its history",
+                  table_);
     }
     for (const Record& record : table.recent) {
       if (record.number >= first && record.number <= last) recent.push_back(record);
@@ -148,7 +149,7 @@ Result<std::vector<Record>> Ledger::ReadDisk(const std::string& table, uint64_t 
   if (first > last) return std::vector<Record>();
   LACUNA_ASSIGN(std::vector<Record> records, ReadRecords(*store_, kSession, table, first, last));
   if (records.size() == last - first + 1) return records;
-  return Fail(Code::kCorrupt, "damaged_database",
+  return Fail(Code::kCorrupt, Reason::kDamagedDatabase,
               "this origin's ledger lacks some of versions {} to {} of table {}", first, last,
               table);
 }
@@ -226,7 +227,7 @@ Result<std::vector<Record>> Ledger::Staged(const std::string& table, uint64_t fi
                                            uint64_t last) const {
   Result<std::vector<Record>> records = ReadDisk(table, std::max<uint64_t>(first - 1, 1), last);
   if (!records) {
-    return Fail(Code::kConflict, "history_not_staged",
+    return Fail(Code::kConflict, Reason::kHistoryNotStaged,
                 "this origin was not given all of the history of {}; run the command again", table);
   }
   Digest parent;

@@ -93,7 +93,7 @@ TEST_F(LedgerTest, AHistoryThatConflictsOverwritesNothingUntilAVerdict) {
   ASSERT_OK(Follow(theirs));
   Open();
   EXPECT_EQ(*ledger_->Of("t").Range(1, 300), ours);
-  EXPECT_EQ(ReadHead(*ledger_, "t", {}).error().reason, net::reason::kTableConflict);
+  EXPECT_EQ(ReadHead(*ledger_, "t", {}).error().reason, Reason::kTableConflict);
 
   ASSERT_OK(Follow(theirs, /*verdicts=*/1));
   Open();
@@ -110,7 +110,7 @@ TEST_F(LedgerTest, RecordsThatDoNotLeadToTheHeadAreNeitherTakenNorAConflict) {
   ASSERT_OK(Follow(Chain(3)));
   std::vector<Record> broken = Chain(9, "other");
   broken[6] = Chain(7).back();
-  EXPECT_EQ(Follow(broken).error().reason, "no_records");
+  EXPECT_EQ(Follow(broken).error().reason, Reason::kNoRecords);
   EXPECT_EQ(ReadHead(*ledger_, "t", {})->head.token.number, 3);
 }
 

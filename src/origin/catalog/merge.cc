@@ -19,11 +19,12 @@ using Source = std::function<Result<std::vector<Record>>(uint64_t first, uint64_
 Result<std::vector<Record>> Page(const Source& source, uint64_t first, uint64_t last) {
   LACUNA_ASSIGN(std::vector<Record> records, source(first, last));
   if (records.size() == last - first + 1) return records;
-  return Fail(Code::kNotFound, "no_records", "it lacks some of versions {} to {}", first, last);
+  return Fail(Code::kNotFound, Reason::kNoRecords, "it lacks some of versions {} to {}", first,
+              last);
 }
 
 Error Broken() {
-  return Fail(Code::kCorrupt, "no_records", "its records do not lead to that version");
+  return Fail(Code::kCorrupt, Reason::kNoRecords, "its records do not lead to that version");
 }
 
 class Merger {
@@ -108,7 +109,7 @@ class Merger {
       cause = error.message;
     }
     return Fail(
-        Code::kUnavailable, "no_records",
+        Code::kUnavailable, Reason::kNoRecords,
         "{} has version {} of table {}, and no origin supplies the records before it ({}); "
         "start those that are down. If none has them, replace the catalog with an empty one",
         from_, tip.number, table, cause);

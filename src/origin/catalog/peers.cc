@@ -41,7 +41,7 @@ class AnyStop {
 };
 
 Error NoAnswer(const std::string& address, const Error& cause) {
-  return Fail(Code::kUnavailable, "no_answer", "origin {} does not answer{}", address,
+  return Fail(Code::kUnavailable, Reason::kNoAnswer, "origin {} does not answer{}", address,
               cause.code == Code::kCancelled ? "" : ": " + cause.message);
 }
 

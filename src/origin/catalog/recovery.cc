@@ -128,7 +128,7 @@ Status Recovery::Judge() {
       "it may have been restored from a backup, for all that the origins that answer can tell";
   if (evidence_.catalog_behind) cause = "it has lost changes";
   if (evidence_.roster.seats.empty()) cause = "it is empty";
-  return Fail(Code::kUnavailable, "too_few_ledgers",
+  return Fail(Code::kUnavailable, Reason::kTooFewLedgers,
               "{}, so the tier waits for {}, which may have later commits. Start them. If they are "
               "gone for good, `lacuna cluster recover --without {}` drops them as `lacuna cluster "
               "forget` does, and gives up any commit that only they have",
@@ -218,7 +218,7 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
   LACUNA_TRY(ReadCatalog());
   Hear();
   if (awaited_ = Awaited(evidence_); !awaited_.empty()) {
-    return Fail(Code::kConflict, "too_few_ledgers",
+    return Fail(Code::kConflict, Reason::kTooFewLedgers,
                 "{} may have more of table {}; start them, or `lacuna cluster forget` them, first",
                 fmt::format("{}", fmt::join(awaited_, ", ")), keep.table);
   }
@@ -228,8 +228,8 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
     // Perhaps this is the repeat of a request whose answer was lost.
     LACUNA_ASSIGN(const bool kept, ours.Contains({keep.number, keep.root}));
     if (kept) return format::Token{keep.table, ours.state().head, ours.state().root};
-    return Fail(Code::kConflict, "no_conflict", "table {} has one history, and {} is not in it",
-                keep.table, keep.ToString());
+    return Fail(Code::kConflict, Reason::kNoConflict,
+                "table {} has one history, and {} is not in it", keep.table, keep.ToString());
   }
   Contents chosen;
   LACUNA_ASSIGN(TableState state, LongestWith(keep));
@@ -244,7 +244,7 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
 Status Recovery::Import(Summary summary) {
   LACUNA_TRY(ReadCatalog());
   const auto in_use = [](std::string_view kind, const std::string& name) {
-    return Fail(Code::kConflict, "table_exists",
+    return Fail(Code::kConflict, Reason::kTableExists,
                 "the tier has another {} {}, so nothing was restored", kind, name);
   };
   for (auto& [table, state] : summary.tables) {
@@ -294,7 +294,7 @@ Result<TableState> Recovery::LongestWith(const format::Token& keep) {
   const bool is_a_rival = std::ranges::any_of(
       ours.state().rivals, [&](const auto& rival) { return rival.second == tip; });
   if (with.empty() || !is_a_rival) {
-    return Fail(Code::kInvalid, "no_such_history",
+    return Fail(Code::kInvalid, Reason::kNoSuchHistory,
                 "{} does not end a history that a member has; `lacuna cluster status` lists them",
                 keep.ToString());
   }

@@ -43,7 +43,7 @@ Status SqliteStore::VisitLocked(std::string_view from, std::string_view to,
       },
       from, to));
   if (intact) return {};
-  return Fail(Code::kCorrupt, "damaged_database", "database {}: an entry fails its checksum",
+  return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "database {}: an entry fails its checksum",
               path_.string());
 }
 

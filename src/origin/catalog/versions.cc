@@ -16,11 +16,11 @@ Status CheckVersion(const History& history, std::optional<uint64_t> number) {
   const std::string& table = history.table();
   const uint64_t head = history.state().head;
   if (head == 0) {
-    return Fail(Code::kNotFound, net::reason::kNoSuchTable,
+    return Fail(Code::kNotFound, Reason::kNoSuchTable,
                 "there is no table {}; `lacuna tables` lists them", table);
   }
   if (number && (*number == 0 || *number > head)) {
-    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+    return Fail(Code::kNotFound, Reason::kNoSuchVersion,
                 "there is no version {0}@{1}; the latest is {0}@{2}", table, *number, head);
   }
   return {};
@@ -62,7 +62,7 @@ std::string FormatMillis(int64_t time_ms) {
 Error BeforeItBegan(const History& history, int64_t time_ms) {
   const Result<Record> first = history.At(1);
   if (!first) return first.error();
-  return Fail(Code::kNotFound, net::reason::kBeforeTableBegan,
+  return Fail(Code::kNotFound, Reason::kBeforeTableBegan,
               "table {} did not exist at {}; its first version is from {}", history.table(),
               FormatMillis(std::max<int64_t>(time_ms, 0)), FormatMillis(first->time_ms));
 }
@@ -96,7 +96,7 @@ class HeadsReader {
     tag_ = ledger_.TagOf(name);
     const bool visible = !Describe(name, tag_, reader_).versions.empty();
     if (visible && !tag_.removed) return {};
-    return Fail(Code::kNotFound, net::reason::kNoSuchTag, "{} '{:.200}'; `lacuna tags` lists them",
+    return Fail(Code::kNotFound, Reason::kNoSuchTag, "{} '{:.200}'; `lacuna tags` lists them",
                 visible ? "there is no longer a tag" : "there is no tag", Printable(name));
   }
 
@@ -190,7 +190,7 @@ Status CheckOneHistory(const History& history) {
     list += std::format("{}{} (on {})", list.empty() ? "" : " and ",
                         format::Token{history.table(), tip.number, tip.root}.ToString(), names);
   }
-  return Fail(Code::kStale, net::reason::kTableConflict,
+  return Fail(Code::kStale, Reason::kTableConflict,
               "table {} is stopped, since it has histories that conflict: {}. An operator must "
               "choose one with `lacuna cluster resolve TOKEN`",
               history.table(), list);
@@ -201,10 +201,10 @@ Status CheckExists(const History& history, std::optional<uint64_t> number) {
   if (!history.state().dropped()) return {};
   const auto& drops = history.state().retention.drops;
   if (drops.empty()) {
-    return Fail(Code::kNotFound, net::reason::kTableDropped, "table {} has been dropped",
+    return Fail(Code::kNotFound, Reason::kTableDropped, "table {} has been dropped",
                 history.table());
   }
-  return Fail(Code::kNotFound, net::reason::kTableDropped,
+  return Fail(Code::kNotFound, Reason::kTableDropped,
               "table {0} has been dropped; until {1}, `lacuna drop {0} --undo` brings it back",
               history.table(), FormatWallMicros(drops.back().ends_ms * 1000));
 }
@@ -240,7 +240,7 @@ Result<net::HeadReply> ReadHead(const Ledger& ledger, const std::string& table,
 Result<net::HeadsReply> ReadHeads(const Ledger& ledger, const net::HeadsRequest& request,
                                   const net::Identity& reader) {
   if (request.tag && request.time_ms) {
-    return Fail(Code::kInvalid, "bad_message", "give a time or a tag, not both");
+    return Fail(Code::kInvalid, Reason::kBadMessage, "give a time or a tag, not both");
   }
   return HeadsReader(ledger, request, reader).Read();
 }

@@ -46,11 +46,11 @@ class Copies::Tally {
         std::format("{} {} of table {}", worst->blob.kind == BlobKind::kFile ? "file" : "page",
                     worst->blob.digest.Hex(), table_);
     if (holders == 0) {
-      return Fail(Code::kMissing, net::reason::kBlobsMissing,
+      return Fail(Code::kMissing, Reason::kBlobsMissing,
                   "no origin that answers has {}, so nothing was committed; publish it again",
                   blob);
     }
-    return Fail(Code::kUnavailable, net::reason::kTooFewOrigins,
+    return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
                 "{} needs {} copies and only {} can be made, so nothing was committed{}; see "
                 "`lacuna cluster status`",
                 blob, placement_->copies(), holders,

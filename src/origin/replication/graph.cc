@@ -11,7 +11,7 @@ namespace {
 constexpr int kRootLevel = 256;
 
 Error Unreadable(const std::string& table, const Digest& page) {
-  return Fail(Code::kMissing, net::reason::kBlobsMissing,
+  return Fail(Code::kMissing, Reason::kBlobsMissing,
               "page {} of table {} is malformed, or no origin that answers has it, so nothing was "
               "committed; check "
               "`lacuna cluster status`, then publish again",

@@ -25,8 +25,9 @@ Result<net::CommitReply> Commit(Core& core, const CatalogCall& call,
   LACUNA_ASSIGN(const std::string stage, StageOf(call.request));
   // The grant was checked for the table in the path.
   if (request.token.table != call.route.table) {
-    return Fail(Code::kInvalid, "other_table", "the token is for table {}, and the path for {}",
-                request.token.table, call.route.table);
+    return Fail(Code::kInvalid, Reason::kOtherTable,
+                "the token is for table {}, and the path for {}", request.token.table,
+                call.route.table);
   }
   return core.committer().Commit(request, call.client.name, stage);
 }
@@ -121,7 +122,7 @@ Result<std::string> AnswerRecords(const Ledger& ledger, std::string_view body) {
   const History history = ledger.Of(request.table);
   LACUNA_ASSIGN(const bool contained, history.Contains(request.through));
   if (!contained) {
-    return Fail(Code::kNotFound, "no_records", "it does not have that version {}",
+    return Fail(Code::kNotFound, Reason::kNoRecords, "it does not have that version {}",
                 request.through.number);
   }
   RecordsReply reply;

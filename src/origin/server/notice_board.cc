@@ -31,7 +31,7 @@ std::optional<format::Token> HeadOf(const Ledger& ledger, const std::string& tab
 }
 
 Error BadId() {
-  return Fail(Code::kInvalid, "bad_message", "an id may have up to {} bytes", kIdBytesMax);
+  return Fail(Code::kInvalid, Reason::kBadMessage, "an id may have up to {} bytes", kIdBytesMax);
 }
 
 }  // namespace
@@ -89,8 +89,8 @@ class NoticeBoard::Tables {
     }
     const bool is_new = !table.spreads.contains(id);
     if (is_new && table.spreads.size() >= kSpreadsMax) {
-      return Fail(Code::kOverloaded, "overloaded", "{} publishes of {} are spreading already",
-                  kSpreadsMax, request.table);
+      return Fail(Code::kOverloaded, Reason::kOverloaded,
+                  "{} publishes of {} are spreading already", kSpreadsMax, request.table);
     }
     auto& [news, ends_at, left_open] = table.spreads[id];
     left_open = request.left_open;
@@ -222,7 +222,7 @@ net::Task<Status> NoticeBoard::Listen(net::AsyncExchange& exchange) {
   LACUNA_CO_ASSIGN(auto request, net::FromJson<net::NoticeRequest>(body));
   if (request.listener.size() > kIdBytesMax) co_return BadId();
   if (request.tables.size() > net::kNoticeTablesMax) {
-    co_return Fail(Code::kInvalid, "bad_message", "a host may listen to {} tables at once",
+    co_return Fail(Code::kInvalid, Reason::kBadMessage, "a host may listen to {} tables at once",
                    net::kNoticeTablesMax);
   }
   std::erase_if(request.tables, [&](const auto& entry) {
@@ -251,8 +251,8 @@ net::Task<Status> NoticeBoard::Listen(net::AsyncExchange& exchange) {
 net::Task<Status> NoticeBoard::Spread(net::AsyncExchange& exchange) {
   const net::Identity& client = *exchange.peer();
   const auto denied = [&](std::string_view table) {
-    return Fail(Code::kDenied, "no_grant", "the certificate of {} does not allow publishing to {}",
-                client.name, table);
+    return Fail(Code::kDenied, Reason::kNoGrant,
+                "the certificate of {} does not allow publishing to {}", client.name, table);
   };
   if (client.role != net::Role::kPublisher) co_return denied("any table");
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kSpreadRequestBytesMax));

@@ -50,13 +50,13 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
 Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,
                                        const StandingRequest& request) {
   if (core.peers().lone()) {
-    return Fail(Code::kInvalid, "lone_origin", "a lone origin has no tier to leave or join");
+    return Fail(Code::kInvalid, Reason::kLoneOrigin, "a lone origin has no tier to leave or join");
   }
   if (request.standing == Standing::kForgotten) {
     for (const net::OriginStatus& origin : GatherStatus(core, steward).origins) {
       if (origin.address != request.address || !origin.reachable) continue;
       if (origin.retiring && origin.surveyed && origin.surplus_copies == 0) continue;
-      return Fail(Code::kConflict, "origin_in_use",
+      return Fail(Code::kConflict, Reason::kOriginInUse,
                   "{0} is running and may have copies that others lack; run `lacuna cluster retire "
                   "{0}` and wait until `lacuna cluster status` shows it as retired",
                   request.address);

@@ -55,7 +55,8 @@ class Turn {
     ticket_.emplace(turns, exchange.peer()->name, [&decided] { decided.Notify(); });
     if (ticket_->state() == State::kWaiting) co_await decided.Wait(After(kQueueWaitMax));
     if (ticket_->state() == State::kAdmitted) co_return Status();
-    co_return Fail(Code::kOverloaded, "overloaded", "the origin is overloaded; try again shortly");
+    co_return Fail(Code::kOverloaded, Reason::kOverloaded,
+                   "the origin is overloaded; try again shortly");
   }
 
  private:
@@ -106,7 +107,7 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
   notices_.LookAtHeads();
   if (served) co_return;
   const Error& error = served.error();
-  failures_.Add(error.reason);
+  failures_.Add(error.reason.name());
   if (error.code == Code::kIo || error.code == Code::kNoSpace || error.code == Code::kDenied) {
     spdlog::warn("{}: {}", exchange.request().Path(), error.message);
   }
@@ -271,7 +272,8 @@ Task<Status> Router::Introduce(net::AsyncExchange& exchange, std::string table) 
 Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
   using Reply = Result<std::string>;
   if (exchange.peer()->role != net::Role::kOrigin) {
-    return Refuse(Fail(Code::kDenied, "no_grant", "only an origin may call {}...", kTierPrefix));
+    return Refuse(
+        Fail(Code::kDenied, Reason::kNoGrant, "only an origin may call {}...", kTierPrefix));
   }
   const std::string_view path = exchange.request().Path();
   if (path == kStatusPath) {
@@ -308,7 +310,7 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   using Reply = Result<std::string>;
   const net::Identity& client = *exchange.peer();
   if (client.role != net::Role::kOrigin && !client.MayPublish(net::kAllTables)) {
-    return Refuse(Fail(Code::kDenied, "no_grant",
+    return Refuse(Fail(Code::kDenied, Reason::kNoGrant,
                        "changing the tier takes the certificate of an origin, or of a publisher "
                        "of every table, and {} is neither",
                        client.name));

@@ -58,7 +58,7 @@ TEST_F(BlobStoreTest, ACollectorSparesWhatWasHeldAfterItBegan) {
 
 TEST_F(BlobStoreTest, ADamagedCopyIsServedButNotCountedUntilReplaced) {
   ASSERT_OK(Put(file_.bytes));
-  store_->MarkDamaged("ticks", blob_, Fail(Code::kCorrupt, "bad_chunk", "a test says so"));
+  store_->MarkDamaged("ticks", blob_, Fail(Code::kCorrupt, Reason::kBadChunk, "a test says so"));
   EXPECT_FALSE(Held());
   EXPECT_OK(store_->OpenBlob("ticks", blob_));
   ASSERT_OK(Put(file_.bytes));
@@ -74,7 +74,8 @@ TEST_F(BlobStoreTest, AnUploadThatCannotFitNamesTheDisk) {
 }
 
 TEST_F(BlobStoreTest, ASecondProcessIsRefusedTheFolder) {
-  EXPECT_EQ(BlobStore::Open(PosixFileSystem(), scratch_.path()).error().reason, "folder_in_use");
+  EXPECT_EQ(BlobStore::Open(PosixFileSystem(), scratch_.path()).error().reason,
+            Reason::kFolderInUse);
 }
 
 }  // namespace

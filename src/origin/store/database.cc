@@ -17,7 +17,7 @@ Result<std::unique_ptr<Database>> OpenChecked(FileSystem& file_system, const Pat
   LACUNA_TRY(
       database->Query("PRAGMA quick_check(1)", [&](const SqlRow& row) { verdict = row.Bytes(0); }));
   if (verdict == "ok") return database;
-  return Fail(Code::kCorrupt, "damaged_database", "database {}: {}", path.string(), verdict);
+  return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "database {}: {}", path.string(), verdict);
 }
 
 Status SetAside(FileSystem& file_system, const Path& path, const Error& damage) {

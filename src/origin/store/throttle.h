@@ -25,7 +25,7 @@ class Throttle {
     paid_until_ = std::max(paid_until_, now - kBurst) + std::chrono::duration_cast<Duration>(cost);
     if (paid_until_ > now) SleepFor(paid_until_ - now, stop_);
     if (!stop_.stop_requested()) return {};
-    return Fail(Code::kCancelled, "stopping", "the origin is stopping");
+    return Fail(Code::kCancelled, Reason::kStopping, "the origin is stopping");
   }
 
   uint64_t spent_bytes() const { return spent_bytes_; }

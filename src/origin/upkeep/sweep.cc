@@ -53,7 +53,7 @@ Status CheckNoLaterRoot(Core& core, const std::string& table, const std::vector<
     const auto bytes = core.store().ReadMetadata(table, page);
     const auto root = bytes ? format::Root::Parse(*bytes) : bytes.error();
     if (!root || root->number <= head) continue;
-    return Fail(Code::kStale, "catalog_behind",
+    return Fail(Code::kStale, Reason::kCatalogBehind,
                 "this disk has version {} of table {}, and the catalog ends at {}; nothing of the "
                 "table is freed until the catalog has passed it",
                 root->number, table, head);
@@ -72,7 +72,7 @@ Status ChangeEpoch(Catalog& catalog, const std::string& table) {
     LACUNA_ASSIGN(now, catalog.Read(table));
     if (now.state.epoch > epoch) return {};
   }
-  return Fail(Code::kOverloaded, "catalog_busy", "table {} keeps changing", table);
+  return Fail(Code::kOverloaded, Reason::kCatalogBusy, "table {} keeps changing", table);
 }
 
 Status DropEndedStages(Core& core, const std::string& table, const Inventory& inventory) {

@@ -63,7 +63,7 @@ class Backer {
     LACUNA_ASSIGN(const net::ClusterStatus status, tier_.GetClusterStatus());
     for (const net::OriginStatus& origin : status.origins) {
       if (origin.conflicts.empty()) continue;
-      return Fail(Code::kConflict, net::reason::kTableConflict,
+      return Fail(Code::kConflict, Reason::kTableConflict,
                   "a table is stopped, as `lacuna cluster status` shows; name the others to back "
                   "them up without it");
     }
@@ -78,12 +78,12 @@ class Backer {
     if (earlier.size() > versions.size() ||
         (!earlier.empty() && earlier.back().token != versions[earlier.size() - 1].token)) {
       return Fail(
-          Code::kConflict, "other_history",
+          Code::kConflict, Reason::kOtherHistory,
           "{} has {}, which the tier lacks, so nothing was changed; back up to a new folder",
           request_.folder.string(), earlier.back().token.ToString());
     }
     if (versions.back().expired) {
-      return Fail(Code::kMissing, net::reason::kNotHere, "{} expired as the backup began",
+      return Fail(Code::kMissing, Reason::kNotHere, "{} expired as the backup began",
                   head.ToString());
     }
     for (size_t i = 0; i < earlier.size() && !request_.prune; ++i) {
@@ -155,7 +155,7 @@ Result<std::vector<BackupTally>> Backup(net::Tier& tier, const BackupRequest& re
   LACUNA_ASSIGN(const BackupFolder folder, BackupFolder::OpenToWrite(request.folder));
   for (int attempt = 1;; ++attempt) {
     auto tallies = Backer(tier, folder, request, workspace).Run();
-    if (tallies || tallies.error().reason != net::reason::kNotHere || attempt == kAttemptsMax) {
+    if (tallies || tallies.error().reason != Reason::kNotHere || attempt == kAttemptsMax) {
       return tallies;
     }
   }

@@ -19,7 +19,7 @@ constexpr const char* kLockName = "backup.lock";
 FileSystem& Disk() { return PosixFileSystem(); }
 
 Result<BackupIndex> ParseIndex(const std::string& text) {
-  const auto damaged = [] { return Fail(Code::kCorrupt, "damaged_backup", "it is damaged"); };
+  const auto damaged = [] { return Fail(Code::kCorrupt, Reason::kDamagedBackup, "it is damaged"); };
   const size_t body = text.find('\n') + 1;
   const std::string_view view = text;
   if (view.substr(0, body) != std::format("{} {}\n", kMagic, Sha256(view.substr(body)).Hex())) {
@@ -49,7 +49,7 @@ Result<BackupFolder> BackupFolder::OpenToWrite(const Path& path) {
   std::erase(names, "lost+found");
   if (!names.empty() &&
       std::ranges::count(names, kLockName) + std::ranges::count(names, kIndexName) == 0) {
-    return Fail(Code::kInvalid, "not_a_backup",
+    return Fail(Code::kInvalid, Reason::kNotABackup,
                 "{} has other things in it; give a new or empty folder, or an earlier backup",
                 path.string());
   }
@@ -63,7 +63,7 @@ Result<BackupFolder> BackupFolder::OpenToWrite(const Path& path) {
 Result<BackupFolder> BackupFolder::OpenToRead(const Path& path) {
   const Result<FileInfo> index = Disk().Stat(path / kIndexName);
   if (index) return BackupFolder(path);
-  return Fail(Code::kInvalid, "not_a_backup", "{} holds no finished backup: {}", path.string(),
+  return Fail(Code::kInvalid, Reason::kNotABackup, "{} holds no finished backup: {}", path.string(),
               index.error().message);
 }
 
@@ -99,7 +99,7 @@ Result<std::string> BackupFolder::ReadPage(const std::string& table, const Diges
   const Path path = PathOf(table, {net::BlobKind::kPage, id});
   LACUNA_ASSIGN(std::string bytes, Disk().ReadFile(path));
   if (Sha256(bytes) == id) return bytes;
-  return Fail(Code::kCorrupt, "damaged_backup", "{} is damaged", path.string());
+  return Fail(Code::kCorrupt, Reason::kDamagedBackup, "{} is damaged", path.string());
 }
 
 Status BackupFolder::WriteBlob(const std::string& table, const net::BlobId& blob,

@@ -38,7 +38,7 @@ Result<bool> IsWanted(net::Tier& tier, const format::Token& head) {
   const net::HeadsReply::Found& found = reply.tables.front();
   if (!found.version && !found.dropped) return true;
   if (found.version && found.descends) return false;
-  return Fail(Code::kConflict, "table_exists",
+  return Fail(Code::kConflict, Reason::kTableExists,
               "the tier has {} table {}, so nothing was restored; restore onto an empty tier, or "
               "name the other tables",
               found.dropped ? "dropped a" : "another", head.table);
@@ -99,7 +99,7 @@ Result<std::vector<BackupTally>> Restore(net::Tier& tier, const Path& path,
   LACUNA_ASSIGN(BackupIndex index, folder.ReadIndex());
   for (const std::string& table : tables) {
     if (index.tables.contains(table)) continue;
-    return Fail(Code::kNotFound, net::reason::kNoSuchTable, "{} has no table '{}'", path.string(),
+    return Fail(Code::kNotFound, Reason::kNoSuchTable, "{} has no table '{}'", path.string(),
                 Printable(table));
   }
   std::erase_if(index.tables, [&](const auto& table) {

@@ -46,7 +46,7 @@ std::optional<std::string> FindCaseTwins(const format::Footer& footer) {
 Status RefuseCaseTwins(const format::Footer& footer) {
   const std::optional<std::string> twins = FindCaseTwins(footer);
   if (!twins) return {};
-  return Fail(Code::kInvalid, "case_twins",
+  return Fail(Code::kInvalid, Reason::kCaseTwins,
               "SQL ignores case, so it can't tell the columns {} apart; rename one in the file",
               *twins);
 }

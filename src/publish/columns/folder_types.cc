@@ -53,7 +53,7 @@ Result<std::string> Choose(format::Root& root, Column& column, const std::string
   if (type == column.type) return "";
   LACUNA_ASSIGN(const std::span<FileEntry> files, staying());
   if (SomeFileStores(files, column)) {
-    return Fail(Code::kInvalid, "bad_partition",
+    return Fail(Code::kInvalid, Reason::kBadPartition,
                 "files store the column '{}' themselves, so it stays {}", column.name, column.type);
   }
   const std::string before = column.type;
@@ -81,7 +81,7 @@ Error Undecided(const Column& column, const std::string& text, bool can_be_text)
     advice += std::format(", or `--partition-type '{}={}'` to read such values as numbers",
                           column.name, column.type);
   }
-  return Fail(Code::kInvalid, "bad_partition",
+  return Fail(Code::kInvalid, Reason::kBadPartition,
               "a folder gives '{}' for the column '{}', which is {} and can't keep that; {}", text,
               column.name, column.type, advice);
 }

@@ -205,13 +205,13 @@ Result<std::vector<format::PartitionValue>> PartitionOf(std::string_view file_na
     std::optional<format::PartitionValue> value = ParsePartitionFolder(folder);
     if (!value) continue;
     if (const std::string all = value->column + value->text.value_or(""); Printable(all) != all) {
-      return Fail(Code::kInvalid, "bad_partition",
+      return Fail(Code::kInvalid, Reason::kBadPartition,
                   "the folder '{}' does not unescape to printable UTF-8; rename it", folder);
     }
     if (std::ranges::any_of(values, [&](const format::PartitionValue& earlier) {
           return format::SameColumnName(earlier.column, value->column);
         })) {
-      return Fail(Code::kInvalid, "bad_partition",
+      return Fail(Code::kInvalid, Reason::kBadPartition,
                   "two of its folders give a value for '{}'; rename one", value->column);
     }
     values.push_back(*std::move(value));
@@ -264,7 +264,7 @@ Result<format::TypedPartitionValue> ReadPartitionValue(format::PartitionValue va
   }
   const std::optional<format::Value> parsed = ParseValue(*value.text, type);
   if (!parsed) {
-    return Fail(Code::kInvalid, "bad_partition",
+    return Fail(Code::kInvalid, Reason::kBadPartition,
                 "its folder gives '{}' for the column '{}', which is {}; rename the folder, "
                 "or choose another type with --partition-type",
                 *value.text, value.column, type);

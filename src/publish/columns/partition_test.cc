@@ -22,8 +22,8 @@ TEST(Partition, FoldersGiveValuesAndFileNamesDoNot) {
 }
 
 TEST(Partition, RefusesAmbiguousAndUnprintableFolders) {
-  EXPECT_EQ(PartitionOf("a=1/A=2/f").error().reason, "bad_partition");
-  EXPECT_EQ(PartitionOf("a=%ff/f").error().reason, "bad_partition");
+  EXPECT_EQ(PartitionOf("a=1/A=2/f").error().reason, Reason::kBadPartition);
+  EXPECT_EQ(PartitionOf("a=%ff/f").error().reason, Reason::kBadPartition);
 }
 
 TEST(Partition, InferenceLosesNothing) {

@@ -137,16 +137,16 @@ Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
   for (Duration wait = kBackOffMin; Clock::now() < deadline;
        wait = std::min(wait * 2, kBackOffMax)) {
     Result<std::vector<Outcome>> outcome = Attempt(parts, commit_id);
-    if (!outcome.ok() && outcome.error().reason == net::reason::kOutcomeUnknown) {
-      return Fail(Code::kUnavailable, net::reason::kOutcomeUnknown,
+    if (!outcome.ok() && outcome.error().reason == Reason::kOutcomeUnknown) {
+      return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
                   "the commit may or may not have been made ({}). Run the same command again: it "
                   "will not be applied twice. The commit's id is {}",
                   outcome.error().message, commit_id);
     }
-    if (outcome.ok() || outcome.error().reason != net::reason::kHeadMoved) return outcome;
+    if (outcome.ok() || outcome.error().reason != Reason::kHeadMoved) return outcome;
     SleepFor(Jitter(wait), {});
   }
-  return Fail(Code::kConflict, "contended",
+  return Fail(Code::kConflict, Reason::kContended,
               "other commits to '{}'{} kept getting there first for {}; nothing was committed, so "
               "run the command again",
               parts.front().table.name(), parts.size() > 1 ? " or the other tables" : "",
@@ -155,12 +155,12 @@ Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
 
 Result<std::optional<net::Version>> FindCommit(Table& table, const std::string& commit_id) {
   Result<std::optional<net::Version>> found = table.tier().FindCommit(table.name(), commit_id);
-  if (!found.ok() && found.error().reason == net::reason::kNoSuchTable) return std::nullopt;
+  if (!found.ok() && found.error().reason == Reason::kNoSuchTable) return std::nullopt;
   return found;
 }
 
 Error CommitIdInUse(const net::Version& earlier) {
-  return Fail(Code::kConflict, "commit_id_in_use",
+  return Fail(Code::kConflict, Reason::kCommitIdInUse,
               "the id '{}' belongs to {}, which made a different change; choose another --id",
               earlier.commit_id, earlier.token.ToString());
 }

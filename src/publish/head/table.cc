@@ -21,12 +21,12 @@ Error NoSuchTable(net::Tier& tier, const std::string& name) {
     for (const net::Version& head : tables->heads) names.push_back(head.token.table);
   }
   const std::string guess = DidYouMean(name, names);
-  return Fail(Code::kNotFound, net::reason::kNoSuchTable, "there is no table '{}'{}", name,
+  return Fail(Code::kNotFound, Reason::kNoSuchTable, "there is no table '{}'{}", name,
               guess.empty() ? "; `lacuna tables` lists them" : guess);
 }
 
 bool IsNoSuchTable(const Status& status) {
-  return !status.ok() && status.error().reason == net::reason::kNoSuchTable;
+  return !status.ok() && status.error().reason == Reason::kNoSuchTable;
 }
 
 Result<net::Version> ResolveTagOrTime(net::Tier& tier, const format::VersionName& name) {
@@ -35,11 +35,10 @@ Result<net::Version> ResolveTagOrTime(net::Tier& tier, const format::VersionName
   LACUNA_ASSIGN(const net::HeadsReply reply, tier.Heads(request, {After(kHeadPatience)}));
   if (const auto& version = reply.tables.front().version) return *version;
   if (reply.tables.front().dropped) {
-    return Fail(Code::kNotFound, net::reason::kTableDropped, "table {} has been dropped",
-                name.table);
+    return Fail(Code::kNotFound, Reason::kTableDropped, "table {} has been dropped", name.table);
   }
   if (name.time_ms) return NoSuchTable(tier, name.table);
-  return Fail(Code::kNotFound, net::reason::kNoSuchVersion, "the tag '{}' names no version of '{}'",
+  return Fail(Code::kNotFound, Reason::kNoSuchVersion, "the tag '{}' names no version of '{}'",
               name.tag, name.table);
 }
 
@@ -48,7 +47,7 @@ Result<net::Version> ResolveTagOrTime(net::Tier& tier, const format::VersionName
 Result<std::optional<Snapshot>> Table::Head() {
   const Result<net::HeadReply> reply = tier_.Latest(name_, std::nullopt, {After(kHeadPatience)});
   std::optional<net::Version> last;
-  if (!reply.ok() && reply.error().reason == net::reason::kTableDropped) {
+  if (!reply.ok() && reply.error().reason == Reason::kTableDropped) {
     LACUNA_ASSIGN(const auto newest, tier_.History(name_, {.limit = 1}, {After(kHeadPatience)}));
     if (!newest.front().dropped) return Head();
     last = newest.front();
@@ -79,12 +78,12 @@ Result<net::Version> Table::Resolve(std::string_view version) {
   LACUNA_ASSIGN(const auto wanted,
                 format::VersionName::Parse(bare ? std::format("{}@{}", name_, version) : version));
   if (wanted.table != name_) {
-    return Fail(Code::kInvalid, "other_table", "{} is not a version of '{}'", version, name_);
+    return Fail(Code::kInvalid, Reason::kOtherTable, "{} is not a version of '{}'", version, name_);
   }
   if (wanted.number == 0) return ResolveTagOrTime(tier_, wanted);
   LACUNA_ASSIGN(net::Version found, tier_.Resolve(name_, wanted.number));
   if (wanted.root && *wanted.root != found.token.root) {
-    return Fail(Code::kNotFound, net::reason::kNoSuchVersion,
+    return Fail(Code::kNotFound, Reason::kNoSuchVersion,
                 "{} is not in the table's history, which has {} instead", version,
                 found.token.ToString());
   }
@@ -98,11 +97,11 @@ Result<Snapshot> Table::Open(std::string_view version) {
 
 Result<Snapshot> Table::Open(const net::Version& version) {
   if (version.dropped) {
-    return Fail(Code::kStale, "version_expired", "{}@{} is of a table that has been dropped", name_,
-                version.token.number);
+    return Fail(Code::kStale, Reason::kVersionExpired, "{}@{} is of a table that has been dropped",
+                name_, version.token.number);
   }
   if (version.expired) {
-    return Fail(Code::kStale, "version_expired",
+    return Fail(Code::kStale, Reason::kVersionExpired,
                 "{}@{} has expired; `lacuna log {}` shows the versions that remain", name_,
                 version.token.number, name_);
   }

@@ -59,7 +59,7 @@ bool HasRowsToMiss(const Path& path) {
 Status CheckUnchanged(const InputFile& input) {
   const Result<struct stat> now = StatOf(input.path);
   if (now.ok() && StampOf(*now) == input.stamp) return {};
-  return Fail(Code::kInvalid, "file_changed",
+  return Fail(Code::kInvalid, Reason::kFileChanged,
               "it changed while it was being published; publish it once its writer has finished");
 }
 
@@ -71,12 +71,13 @@ class Finder {
     LACUNA_ASSIGN(const struct stat info, StatOf(path));
     if (S_ISREG(info.st_mode)) return AddFile(path, path.filename(), info);
     if (!S_ISDIR(info.st_mode)) {
-      return Fail(Code::kInvalid, "not_a_file", "{} is neither a file nor a folder", path.string());
+      return Fail(Code::kInvalid, Reason::kNotAFile, "{} is neither a file nor a folder",
+                  path.string());
     }
     const size_t seen_before = seen_;
     LACUNA_TRY(AddFolder(path, {}, info));
     if (seen_ > seen_before) return {};
-    return Fail(Code::kInvalid, "no_files",
+    return Fail(Code::kInvalid, Reason::kNoFiles,
                 "there is no Parquet file in {}; name a file itself to publish it whatever it is "
                 "called",
                 path.string());
@@ -88,8 +89,8 @@ class Finder {
   Status AddFolder(const Path& folder, const Path& prefix, const struct stat& info) {
     const std::pair identity(info.st_dev, info.st_ino);
     if (std::ranges::find(ancestors_, identity) != ancestors_.end()) {
-      return Fail(Code::kInvalid, "folder_loop", "{} links to a folder above it; remove the link",
-                  folder.string());
+      return Fail(Code::kInvalid, Reason::kFolderLoop,
+                  "{} links to a folder above it; remove the link", folder.string());
     }
     ancestors_.push_back(identity);
     LACUNA_ASSIGN(std::vector<std::string> names, PosixFileSystem().List(folder));
@@ -128,15 +129,15 @@ class Finder {
     if (!base_.empty()) {
       name = AbsolutePath(path).lexically_relative(AbsolutePath(base_));
       if (name.empty() || *name.begin() == "..") {
-        return Fail(Code::kInvalid, "outside_base", "{} is not below --base {}", path.string(),
-                    base_.string());
+        return Fail(Code::kInvalid, Reason::kOutsideBase, "{} is not below --base {}",
+                    path.string(), base_.string());
       }
     }
     const auto [place, added] = places_.emplace(name.string(), found_.files.size());
     if (added) found_.files.push_back({path, AbsolutePath(path), name.string(), StampOf(info)});
     const InputFile& first = found_.files[place->second];
     if (first.stamp == StampOf(info)) return {};
-    return Fail(Code::kInvalid, "duplicate_name",
+    return Fail(Code::kInvalid, Reason::kDuplicateName,
                 "{} and {} would both be named '{}'; publish the folder above them, or give it as "
                 "--base",
                 first.path.string(), path.string(), first.name);

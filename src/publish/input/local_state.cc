@@ -94,7 +94,7 @@ void PendingCommit::Settle(Table& table, const Workspace& workspace, const Outco
 }
 
 Error RetryUndone(const net::Version& earlier) {
-  return Fail(Code::kConflict, "retry_undone",
+  return Fail(Code::kConflict, Reason::kRetryUndone,
               "nothing was committed: an interrupted run of this command made version {} at {}, "
               "and a later commit has changed what it did. If this was a retry, there is nothing "
               "left to do. To make the change again, add `--id {}` [retry_undone]",

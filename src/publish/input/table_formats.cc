@@ -35,7 +35,7 @@ std::optional<Sign> SignIn(const Path& folder) {
 }
 
 Error Refusal(const Path& folder, const Sign& sign) {
-  return Fail(Code::kInvalid, "table_format",
+  return Fail(Code::kInvalid, Reason::kTableFormat,
               "{} holds {} table (it has {}), whose files keep rows that were deleted or replaced. "
               "Copy a Delta or Iceberg table with `lacuna sync`, or write its current rows out as "
               "Parquet. To take files as they are, add --plain-files",

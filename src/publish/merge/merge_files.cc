@@ -75,7 +75,7 @@ std::string UnitedValueSet(std::span<const FileEntry> inputs, const format::Colu
 }
 
 Error Mismatch(std::string_view what) {
-  return Fail(Code::kCorrupt, "compaction_mismatch",
+  return Fail(Code::kCorrupt, Reason::kCompactionMismatch,
               "the merged file differs from its inputs in its {}, so nothing was committed; leave "
               "these files out with --where or --prefix",
               what);

@@ -88,8 +88,8 @@ Result<std::vector<Part>> FindParts(const format::Footer& merged, std::span<cons
       return other.name == wanted.name && other.id == wanted.id;
     });
     if (part == parts.end()) {
-      return Fail(Code::kNotFound, "no_such_part", "it does not record where the rows of '{}' are",
-                  wanted.name);
+      return Fail(Code::kNotFound, Reason::kNoSuchPart,
+                  "it does not record where the rows of '{}' are", wanted.name);
     }
     found.push_back(*part);
   }

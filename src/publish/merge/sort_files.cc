@@ -43,7 +43,7 @@ Result<format::FooterPtr> SortFiles(Table& table, const format::Root& root,
   const format::Footer& first = *footers.front();
   const bool mixed = IsMixed(first);
   if (!mixed && first.FindColumn(kPartColumn)) {
-    return Fail(Code::kInvalid, "reserved_column", "a re-sort needs the name '{}' for itself",
+    return Fail(Code::kInvalid, Reason::kReservedColumn, "a re-sort needs the name '{}' for itself",
                 kPartColumn);
   }
   const format::MergeOptions options = mixed ? format::MergeOptions() : JoinParts(files, footers);

@@ -26,7 +26,7 @@ Status CheckColumnsBind(std::span<const format::Column> columns) {
         ->bind_context.AddGenericBinding(0, "table", names, types);
     return {};
   } catch (const std::exception& exception) {
-    return Fail(Code::kInvalid, "unreadable_column",
+    return Fail(Code::kInvalid, Reason::kUnreadableColumn,
                 "no query could read a table with {} ({}); write that column as another type, or "
                 "leave it out with --drop-column",
                 subject, EngineMessage(exception));

@@ -43,12 +43,12 @@ Status CatchBadSql(const Clause& clause, const std::function<Status()>& work) {
   } catch (const std::exception& exception) {
     const duck::ErrorData error(exception);
     if (error.Type() == duck::ExceptionType::OUT_OF_MEMORY) {
-      return Fail(Code::kNoSpace, "out_of_memory",
+      return Fail(Code::kNoSpace, Reason::kOutOfMemory,
                   "the sort ran out of memory or temporary space ({}); raise --sort-memory, or "
                   "choose another --temp-dir",
                   EngineMessage(exception));
     }
-    return Fail(Code::kInvalid, "bad_sql", "{} {}: {}",
+    return Fail(Code::kInvalid, Reason::kBadSql, "{} {}: {}",
                 clause.kind == Clause::Kind::kOrder ? "sorting by" : "the condition", clause.text,
                 error.RawMessage());
   }

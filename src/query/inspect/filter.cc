@@ -41,7 +41,7 @@ Result<format::NodeFilter> CompileFileFilter(const std::string& condition,
     return [filter = std::make_shared<FileFilter>(condition, columns)](
                const format::TreeNode& node) { return filter->MayMatch(node); };
   } catch (const std::exception& exception) {
-    return Fail(Code::kInvalid, "bad_sql", "the condition {}: {}", condition,
+    return Fail(Code::kInvalid, Reason::kBadSql, "the condition {}: {}", condition,
                 duck::ErrorData(exception).RawMessage());
   }
 }

@@ -85,7 +85,7 @@ TEST_F(InspectTest, DamageInAnyPageMakesTheFileUnreadable) {
   bytes.replace(4, 64, 64, '\xff');
   const auto facts = InspectFile(format::ByteSource::Of(bytes), 1);
   ASSERT_FALSE(facts.ok());
-  EXPECT_EQ(facts.error().reason, "unreadable");
+  EXPECT_EQ(facts.error().reason, Reason::kUnreadable);
 }
 
 TEST_F(InspectTest, ARewrittenFileHasTheColumnsAskedFor) {

@@ -94,7 +94,7 @@ Status ChooseOptionalNanoseconds(InputParquet& file, size_t threads_max) {
     LACUNA_TRY(Survey(file, whole, column, threads_max, leaves));
     for (const auto& [leaf, found] : leaves) {
       if (!found.has_digits || !found.out_of_range) continue;
-      return Fail(Code::kInvalid, "timestamp_out_of_range",
+      return Fail(Code::kInvalid, Reason::kTimestampOutOfRange,
                   "its INT96 column '{}' has both nanoseconds and times outside the years 1678 to "
                   "2261, and no type holds both; write it again in microseconds, or with null for "
                   "those times",

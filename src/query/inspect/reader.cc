@@ -160,7 +160,7 @@ Status CatchUnreadable(const std::function<Status()>& read) {
   try {
     return read();
   } catch (const std::exception& exception) {
-    return Fail(Code::kInvalid, "unreadable", "the SQL engine can't read it ({})",
+    return Fail(Code::kInvalid, Reason::kUnreadable, "the SQL engine can't read it ({})",
                 EngineMessage(exception));
   }
 }

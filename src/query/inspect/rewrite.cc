@@ -185,7 +185,7 @@ Status RewriteFile(const format::ByteSource* input, std::span<const publish::Exp
     }
     return file->Sync();
   } catch (const std::exception& exception) {
-    return Fail(Code::kIo, "rewrite_failed", "can't write it with the version's columns ({})",
+    return Fail(Code::kIo, Reason::kRewriteFailed, "can't write it with the version's columns ({})",
                 EngineMessage(exception));
   }
 }

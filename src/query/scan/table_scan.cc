@@ -98,7 +98,7 @@ std::string TableName(ClientContext& context, const std::string& typed) {
   std::string name = format::FoldCase(typed);
   if (!format::CheckTableName(name).ok()) {
     QueryState::Of(context).Check(Fail(
-        Code::kInvalid, "forbidden",
+        Code::kInvalid, Reason::kForbidden,
         "\"{}\" is not a table's name, and SQL can't read files. SHOW TABLES lists what it can "
         "read",
         typed));

@@ -250,7 +250,7 @@ void TreeWalk::OpenFront(const Amount& amount) {
 // Row groups are told apart by their first row, and counts are answered from the totals.
 void TreeWalk::CheckRows(const Item& opened, uint64_t rows_found) {
   if (rows_found == opened.row_group.rows) return;
-  query_.Check(Fail(Code::kCorrupt, "bad_tree",
+  query_.Check(Fail(Code::kCorrupt, Reason::kBadTree,
                     "version {} of {} counts {} rows in a part that has {}; publish it again",
                     shape_.table->root->number, shape_.table->root->table, opened.row_group.rows,
                     rows_found));

@@ -62,7 +62,7 @@ Result<std::optional<Segment>> SegmentOf(const std::vector<Object>& listing) {
     if (version < next) continue;
     if (version > next) {
       return Fail(
-          Code::kNotFound, "bad_source",
+          Code::kNotFound, Reason::kBadSource,
           "its Delta log has version {}, but neither version {} nor a checkpoint after that",
           version, next);
     }

@@ -36,7 +36,7 @@ Result<std::optional<Object>> FindLatest(Store& store, const std::string& root) 
   for (const uint64_t number : {numbered.rbegin()->first, uint64_t{0}}) {
     if (numbered.count(number) < 2) continue;
     return Fail(
-        Code::kInvalid, "ambiguous_source",
+        Code::kInvalid, Reason::kAmbiguousSource,
         "{}/metadata has several files of the number {}, and only the table's catalog knows "
         "which counts; give the .metadata.json file that it names as the source",
         Printable(root), number);

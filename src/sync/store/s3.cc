@@ -41,8 +41,8 @@ struct Place {
 };
 
 Error Changed(const std::string& url) {
-  return Fail(Code::kConflict, "source_changed", "{} was overwritten while it was being copied",
-              Printable(url));
+  return Fail(Code::kConflict, Reason::kSourceChanged,
+              "{} was overwritten while it was being copied", Printable(url));
 }
 
 // Of the server's words only the error's name is passed on, since the rest can quote a request's
@@ -53,7 +53,7 @@ Error Explain(const Aws::S3::S3Error& error, const std::string& url) {
   const std::string said = name.empty() ? std::format("HTTP {}", status) : name;
   switch (error.GetResponseCode()) {
     case HttpResponseCode::NOT_FOUND:
-      return Fail(Code::kNotFound, "source_missing", "{} does not exist ({})", Printable(url),
+      return Fail(Code::kNotFound, Reason::kSourceMissing, "{} does not exist ({})", Printable(url),
                   said);
     case HttpResponseCode::PRECONDITION_FAILED:
     case HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE:
@@ -61,13 +61,13 @@ Error Explain(const Aws::S3::S3Error& error, const std::string& url) {
     case HttpResponseCode::FORBIDDEN:
     case HttpResponseCode::UNAUTHORIZED:
       return Fail(
-          Code::kDenied, "source_denied",
+          Code::kDenied, Reason::kSourceDenied,
           "can't read {} ({}); check the AWS credentials, and that they may list the bucket "
           "and get its objects",
           Printable(url), said);
     default:
       return Fail(
-          Code::kUnavailable, "source_unreachable",
+          Code::kUnavailable, Reason::kSourceUnreachable,
           "can't read {} ({}); check AWS_ENDPOINT_URL and AWS_REGION, or try again", Printable(url),
           error.GetErrorType() == Aws::S3::S3Errors::NETWORK_CONNECTION ? "no answer" : said);
   }
@@ -172,7 +172,7 @@ class S3::Client : public Aws::S3::S3Client {
         return objects;
       const std::string& token = outcome.GetResult().GetNextContinuationToken();
       if (token.empty() || token == page.GetContinuationToken()) {
-        return Fail(Code::kUnavailable, "source_unreachable",
+        return Fail(Code::kUnavailable, Reason::kSourceUnreachable,
                     "the server cut the listing of {} short, and gave no way to go on",
                     Printable(request.folder));
       }

@@ -17,7 +17,7 @@ Result<publish::FetchedFile> OpenLocal(const Object& object) {
   opened.check_unchanged = [&file = *opened.file, before, object]() -> Status {
     LACUNA_ASSIGN(const FileInfo now, file.Stat());
     if (now.size == object.size && now.modified_nanos == before.modified_nanos) return {};
-    return Fail(Code::kConflict, "source_changed",
+    return Fail(Code::kConflict, Reason::kSourceChanged,
                 "{} is not the file of {} bytes that its table describes", Printable(object.url),
                 object.size);
   };
@@ -41,13 +41,13 @@ Result<std::string> NormalUrl(std::string_view text) {
   const std::string scheme = ToLower(text.substr(0, end));
   const std::string_view rest = text.substr(end + 3);
   if (scheme != "s3" && scheme != "s3a" && scheme != "s3n") {
-    return Fail(Code::kInvalid, "unsupported_source",
+    return Fail(Code::kInvalid, Reason::kUnsupportedSource,
                 "{}:// addresses can't be read; give a path, or s3://BUCKET/FOLDER",
                 Printable(scheme));
   }
   const std::string_view bucket = rest.substr(0, rest.find('/'));
   if (bucket.empty() || bucket.find_first_of(":@") != std::string_view::npos) {
-    return Fail(Code::kInvalid, "bad_source",
+    return Fail(Code::kInvalid, Reason::kBadSource,
                 "an address is s3://BUCKET/FOLDER; give credentials as for any AWS tool, and a "
                 "server in AWS_ENDPOINT_URL");
   }
