@@ -20,7 +20,8 @@ set(patterns base/*.cc format/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/t
     net/tls/authority.cc net/tls/identity.cc net/tls/signing.cc net/tls/x509.cc fill/peer/message.cc
     host/wire/request*.cc host/wire/json_outline.cc publish/input/staged_file.cc cli/config_file.cc cli/user_file.cc
     cli/plan/machine_list.cc postgres/catalog.cc postgres/parameters.cc postgres/session_state.cc
-    postgres/settings.cc postgres/wire.cc postgres/words.cc)
+    postgres/settings.cc postgres/wire.cc postgres/words.cc
+    mend/calendar.cc mend/variant_json.cc sync/delta/roaring.cc sync/iceberg/avro.cc)
 list(TRANSFORM patterns PREPEND ${root}/src/)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
@@ -40,3 +41,4 @@ foreach(source IN LISTS fuzzers)
   add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE parsers -fsanitize=fuzzer)
 endforeach()
+target_link_libraries(lake_fuzzer PRIVATE Parquet::parquet_shared)

@@ -149,6 +149,31 @@ class Seeds {
     }
   }
 
+  void AddLakeFiles() const {
+    using namespace std::string_literals;
+    const auto counted = [](const std::string& bytes) {
+      ByteWriter out;
+      out.Varint(bytes.size() * 2);
+      return out.Take() + bytes;
+    };
+    const std::string schema =
+        R"({"type":"record","fields":[{"name":"a","type":["null","long","string"]},)"
+        R"({"name":"b","type":{"type":"map","values":{"type":"array","items":"float"}}}]})";
+    const std::string marker(16, 'm');
+    Add("lake", "aObj\1\2" + counted("avro.schema") + counted(schema) + "\0"s + marker + "\2" +
+                    counted("\2\6\2\2k\2four\0\0"s) + marker);
+
+    ByteWriter rows;
+    rows.U8('r');
+    rows.U16(2);
+    for (const uint32_t word : {1'681'511'377, 1, 0, 0, 12'346, 1, 1 << 16, 16, (7 << 16) + 3}) {
+      rows.U32(word);
+    }
+    Add("lake", rows.view());
+
+    Add("lake", "v\5\1\1\0\1k\2\1\0\0\6\3\1\0\2\14\7"s);  // {"k":[7]}
+  }
+
   void AddLocalRecords() const {
     using publish::StagedListEncoder;
     const publish::StagedFile file{
@@ -205,5 +230,6 @@ int main(int argc, char** argv) {
   seeds.AddPeerMessages();
   seeds.AddTierMessages();
   seeds.AddRequests();
+  seeds.AddLakeFiles();
   seeds.AddLocalRecords();
 }

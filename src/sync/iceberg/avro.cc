@@ -1,15 +1,16 @@
 #include "sync/iceberg/avro.h"
 
 #include <arrow/util/compression.h>
+#include <arrow/util/crc32.h>
 #include <parquet/exception.h>
 
 #include <bit>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <stdexcept>
 #include <vector>
 
 #include "base/bytes.h"
+#include "sync/require.h"
 
 namespace lacuna::sync {
 namespace {
@@ -18,12 +19,11 @@ using Json = nlohmann::json;
 
 constexpr int kDepthMax = 100;
 constexpr size_t kInflatedBytesMax = size_t{1} << 30;
+constexpr size_t kSnappyRatioMax = 22;  // Its longest copy gives 64 bytes for 3.
 constexpr size_t kSyncBytes = 16;
 constexpr int kFirstPartitionId = 1000;
 
-void Require(bool sound, const char* otherwise = "it is not whole Avro") {
-  if (!sound) throw std::runtime_error(otherwise);
-}
+void RequireWhole(bool sound) { Require(sound, "it is not whole Avro"); }
 
 const uint8_t* Raw(std::string_view bytes) {
   return reinterpret_cast<const uint8_t*>(bytes.data());
@@ -60,15 +60,17 @@ std::string DecompressBlock(std::string_view block, const std::string& codec) {
   }
   Require(codec == "snappy", "its compression is unknown");
   const uint64_t size = ByteReader(block).Varint();
-  Require(size < kInflatedBytesMax && block.size() > 4);
+  RequireWhole(block.size() > 4 && size <= block.size() * kSnappyRatioMax);
   std::string out(size, '\0');
   PARQUET_ASSIGN_OR_THROW(const auto snappy,
                           arrow::util::Codec::Create(arrow::Compression::SNAPPY));
-  // A checksum follows.
   PARQUET_THROW_NOT_OK(snappy
                            ->Decompress(std::ssize(block) - 4, Raw(block), std::ssize(out),
                                         reinterpret_cast<uint8_t*>(out.data()))
                            .status());
+  const uint32_t checksum = __builtin_bswap32(ByteReader(block.substr(block.size() - 4)).U32());
+  Require(checksum == arrow::internal::crc32(0, out.data(), out.size()),
+          "it differs from its checksum");
   return out;
 }
 
@@ -100,7 +102,7 @@ class SchemaParser {
   explicit SchemaParser(const std::set<std::string>& unwanted) : unwanted_(unwanted) {}
 
   Type Parse(const Json& json, int depth) {
-    Require(depth < kDepthMax);
+    RequireWhole(depth < kDepthMax);
     if (json.is_string()) return named_.at(json);
     Type type{Kind::kUnion};
     if (json.is_array()) {
@@ -186,7 +188,7 @@ class Decoder {
     for (int64_t count = Integer(); count != 0; count = Integer()) {
       if (count < 0) Integer();  // The block's size.
       const uint64_t items = count < 0 ? 0 - static_cast<uint64_t>(count) : count;
-      Require(items <= in_.rest().size());
+      RequireWhole(items <= in_.rest().size());
       for (uint64_t i = 0; i < items; ++i) {
         const std::string_view key = type.kind == Kind::kMap ? Bytes() : "";
         Json* item = out;
@@ -208,23 +210,23 @@ void ForEachAvroRecord(std::string_view file, const std::set<std::string>& unwan
   Json header;
   outer.Read({Kind::kMap, {{Kind::kString}}}, &header);
   const std::string_view marker = outer.in().Raw(kSyncBytes);
-  Require(outer.in().ok());
+  RequireWhole(outer.in().ok());
   const Type type =
       SchemaParser(unwanted).Parse(Json::parse(header.at("avro.schema").get<std::string>()), 0);
   while (!outer.in().done()) {
     const int64_t count = outer.Integer();
     const std::string_view stored = outer.Bytes();
-    Require(outer.in().Raw(kSyncBytes) == marker);
+    RequireWhole(outer.in().Raw(kSyncBytes) == marker);
     const std::string block = DecompressBlock(stored, header.value("avro.codec", ""));
-    Require(count <= std::ssize(block));
+    RequireWhole(count <= std::ssize(block));
     Decoder records(block);
     for (int64_t i = 0; i < count; ++i) {
       Json record;
       records.Read(type, &record);
-      Require(records.in().ok());
+      RequireWhole(records.in().ok());
       visit(std::move(record));
     }
-    Require(records.in().done());
+    RequireWhole(records.in().done());
   }
 }
 
