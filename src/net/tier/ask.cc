@@ -1,8 +1,10 @@
 #include "net/tier/ask.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 
+#include "net/transport/race.h"
 #include "net/transport/socket.h"
 
 namespace lacuna::net {
@@ -22,15 +24,14 @@ Outcome Accept(const Question& question, const Address& from, const Response& re
   return {Kind::kFailed, WithContext(from.ToString(), accepted.error())};
 }
 
-class Race {
+// One call of AskAny().
+class Inquiry {
  public:
-  Race(Origins& origins, const std::vector<Address>& order, const Question& question,
-       const Limit& limit, const Executor& executor)
+  Inquiry(Origins& origins, const std::vector<Address>& order, const Question& question,
+          const Limit& limit, const Executor& executor)
       : origins_(origins),
         question_(question),
-        limit_(limit),
-        executor_(executor),
-        changed_(executor),
+        race_(executor, limit.deadline, limit.stop),
         hedge_delay_(std::max(origins.HedgeDelay(),
                               question.prefers_first ? kSilenceOfTheDead : Duration())),
         patience_end_(Sooner(limit.deadline, origins.options().overload_patience)) {
@@ -38,73 +39,58 @@ class Race {
   }
 
   Task<Status> Run() {
-    const std::stop_callback on_stop(limit_.stop, [this] { changed_.Notify(); });
-    while (!verdict_) {
-      if (limit_.stop.stop_requested()) {
-        verdict_ = Cancelled();
-      } else if (Clock::now() >= limit_.deadline) {
-        verdict_ = Late();
-      } else if (const std::optional<Deadline> wake = StartWhatIsDue()) {
-        co_await changed_.Wait(std::min(*wake, limit_.deadline));
-      } else {
-        verdict_ = Exhausted(Failures());
-      }
-    }
-    ended_.request_stop();
-    while (running_ > 0) co_await changed_.Wait();
-    co_return *verdict_;
+    if (runners_.empty()) co_return Exhausted({});
+    const Race::Hedging hedging{.next_due = [this] { return NextRunner().due; },
+                                .start_next = [this] { return Start(NextRunner()); }};
+    co_await race_.Hedge(hedging, std::bind_front(&Inquiry::End, this));
+    co_return verdict_;
   }
 
  private:
   struct Runner {
     Address address;
     std::optional<Deadline> started;  // Set while it runs.
-    Deadline due;                     // Deadline::max(): never again.
+    Deadline due;                     // Deadline::max() while it runs, or if never again.
     Duration retry = kRetryFirst;
     std::optional<Error> failure;
   };
 
-  // Returns when to look again, or nothing if nobody is left to ask or wait for.
-  std::optional<Deadline> StartWhatIsDue() {
-    while (true) {
-      Runner* next = nullptr;
-      for (Runner& runner : runners_) {
-        if (!runner.started && (next == nullptr || runner.due < next->due)) next = &runner;
-      }
-      Deadline due = next != nullptr ? next->due : Deadline::max();
-      if (running_ > 0) due = std::max(due, next_hedge_);
-      if (due == Deadline::max() && running_ == 0) return std::nullopt;
-      if (next == nullptr || due > Clock::now()) return due;
-      if (running_++ > 0) ++origins_.counters().hedges;
-      // Each further silence makes it likelier that the trouble is ours, or everyone's.
-      next_hedge_ = After(hedge_delay_ * (1U << std::min<size_t>(running_ - 1, 8)));
-      next->started = Clock::now();
-      Spawn(executor_, Ask(*next));
-    }
+  Runner& NextRunner() { return *std::ranges::min_element(runners_, {}, &Runner::due); }
+
+  Duration Start(Runner& runner) {
+    const size_t silent = race_.running();
+    if (silent > 0) ++origins_.counters().hedges;
+    runner.started = Clock::now();
+    runner.due = Deadline::max();
+    race_.Start(std::bind_front(&Inquiry::Ask, this, std::ref(runner)));
+    // Each further silence makes it likelier that the trouble is ours, or everyone's.
+    return hedge_delay_ * (1U << std::min<size_t>(silent, 8));
   }
 
-  Task<> Ask(Runner& runner) {
-    // A reply that needs no waiting would otherwise end this inside StartWhatIsDue(), which would
-    // then send the same request again.
-    co_await Yield();
+  void End(Race::End end) {
+    if (end == Race::End::kStopped) verdict_ = Cancelled();
+    if (end == Race::End::kLate) verdict_ = Late();
+    if (end == Race::End::kExhausted) verdict_ = Exhausted(Failures());
+  }
+
+  Task<> Ask(Runner& runner, std::stop_token stop) {
     Response response;
-    CallOptions options{.stop = ended_.get_token()};
+    CallOptions options{.stop = std::move(stop)};
     options.stall_timeout =
         question_.persistent ? std::chrono::milliseconds::max() : origins_.options().stall_timeout;
     Outcome outcome = co_await origins_.Send(runner.address, question_.request,
                                              CollectInto(response, kRequestBytesMax), options);
-    if (!verdict_) {
+    if (!race_.over()) {
       if (outcome.kind == Kind::kDone) outcome = Accept(question_, runner.address, response);
       Record(runner, std::move(outcome));
     }
     runner.started.reset();
-    --running_;
-    changed_.Notify();
   }
 
   void Record(Runner& runner, Outcome outcome) {
     if (outcome.kind == Kind::kDone || outcome.kind == Kind::kFinal) {
       verdict_ = outcome.kind == Kind::kDone ? Status() : Status(std::move(outcome.error));
+      race_.Settle();
       origins_.NoteAnswerTime(Clock::now() - *runner.started);
       for (const Runner& other : runners_) {
         if (!other.started || other.started >= runner.started) continue;
@@ -113,7 +99,6 @@ class Race {
       }
       return;
     }
-    runner.due = Deadline::max();
     if (outcome.kind == Kind::kBusy) {
       const Deadline free = origins_.BusyUntil(runner.address);
       if (free < patience_end_) runner.due = free;
@@ -122,7 +107,7 @@ class Race {
       runner.retry = std::min(2 * runner.retry, kRetryMax);
     }
     runner.failure = std::move(outcome.error);
-    next_hedge_ = Clock::now();
+    race_.HedgeNow();
   }
 
   std::vector<Error> Failures() const {
@@ -146,16 +131,11 @@ class Race {
 
   Origins& origins_;
   const Question& question_;
-  const Limit& limit_;
-  const Executor executor_;
-  const Signal changed_;
+  Race race_;
   const Duration hedge_delay_;
   const Deadline patience_end_;
   std::vector<Runner> runners_;
-  size_t running_ = 0;
-  Deadline next_hedge_;
-  std::stop_source ended_;
-  std::optional<Status> verdict_;
+  Status verdict_;
 };
 
 bool LeavesDoubt(const Outcome& outcome) {
@@ -172,8 +152,8 @@ Error Unknown(const Error& last) {
 }  // namespace
 
 Task<Status> AskAny(Origins& origins, std::vector<Address> order, Question question, Limit limit) {
-  Race race(origins, order, question, limit, co_await boost::asio::this_coro::executor);
-  co_return co_await race.Run();
+  Inquiry inquiry(origins, order, question, limit, co_await boost::asio::this_coro::executor);
+  co_return co_await inquiry.Run();
 }
 
 Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question question,

@@ -3,6 +3,7 @@
 #include "net/tier/read.h"
 
 #include <algorithm>
+#include <functional>
 #include <list>
 #include <map>
 #include <ranges>
@@ -12,6 +13,7 @@
 #include "net/tier/lane.h"
 #include "net/tier/share_out.h"
 #include "net/tier/sources.h"
+#include "net/transport/race.h"
 #include "net/transport/socket.h"
 
 namespace lacuna::net {
@@ -36,30 +38,14 @@ class Read {
       : origins_(origins),
         roster_(roster),
         job_(job),
-        executor_(executor),
-        changed_(executor),
+        race_(executor, job.limit.deadline, job.limit.stop),
         hedge_delay_(origins.HedgeDelay()),
         sources_(origins, roster, job.batch),
         waiting_(std::ranges::count(job.accepted, false)) {}
 
   Task<Status> Run() {
-    const std::stop_callback on_stop(job_.limit.stop, [this] { changed_.Notify(); });
-    for (Deadline next_tick = After(hedge_delay_ / kTicksPerHedge); waiting_ > 0 && !failure_;) {
-      if (job_.limit.stop.stop_requested()) {
-        failure_ = Cancelled();
-      } else if (Clock::now() >= job_.limit.deadline) {
-        failure_ = sources_.Late();
-      } else if (Clock::now() >= replan_at_) {
-        Dispatch();
-      } else if (Clock::now() >= next_tick) {
-        Tick();
-        next_tick = After(hedge_delay_ / kTicksPerHedge);
-      } else {
-        co_await changed_.Wait(std::min({next_tick, replan_at_, job_.limit.deadline}));
-      }
-    }
-    for (Lane& lane : lanes_) Drop(lane, /*blame=*/lane.doubted && waiting_ == 0);
-    while (!lanes_.empty()) co_await changed_.Wait();
+    if (waiting_ == 0) race_.Settle();
+    co_await race_.Run(std::bind_front(&Read::Plan, this), std::bind_front(&Read::End, this));
     co_await sources_.ReportDamage(job_.table);
     co_return waiting_ == 0 ? Status() : Status(*failure_);
   }
@@ -67,8 +53,29 @@ class Read {
  private:
   // Planning.
 
+  Deadline Plan() {
+    if (Clock::now() >= replan_at_) {
+      Dispatch();
+    } else if (Clock::now() >= next_tick_) {
+      Tick();
+      next_tick_ = After(hedge_delay_ / kTicksPerHedge);
+    }
+    return std::min(next_tick_, replan_at_);
+  }
+
+  void GiveUp(Error error) {
+    failure_ = std::move(error);
+    race_.Settle();
+  }
+
+  void End(Race::End end) {
+    if (end == Race::End::kStopped) failure_ = Cancelled();
+    if (end == Race::End::kLate) failure_ = sources_.Late();
+    for (Lane& lane : lanes_) Drop(lane, /*blame=*/lane.doubted && waiting_ == 0);
+  }
+
   void Replan() {
-    if (std::exchange(replan_at_, Deadline()) != Deadline()) changed_.Notify();
+    if (std::exchange(replan_at_, Deadline()) != Deadline()) race_.Wake();
   }
 
   Standings CurrentStandings() const {
@@ -106,7 +113,7 @@ class Read {
       std::vector<size_t> candidates = sources_.Candidates(item, standings);
       const auto may_yet_answer = [&](const Lane& lane) { return Owes(lane, item); };
       if (candidates.empty() && std::ranges::none_of(lanes_, may_yet_answer)) {
-        failure_ = sources_.Unobtainable(item);
+        GiveUp(sources_.Unobtainable(item));
         return;
       }
       std::erase_if(candidates, [&](size_t member) {
@@ -138,7 +145,8 @@ class Read {
 
   Lane& Start(size_t member, std::vector<size_t> items) {
     Lane& lane = lanes_.emplace_back(Lane{.member = member, .items = std::move(items)});
-    Spawn(executor_, Drive(std::prev(lanes_.end())));
+    // Each lane has a token of its own, since it can be dropped alone.
+    race_.Start([this, at = std::prev(lanes_.end())](const std::stop_token&) { return Drive(at); });
     return lane;
   }
 
@@ -148,14 +156,13 @@ class Read {
   }
 
   Task<> Drive(std::list<Lane>::iterator lane) {
-    co_await Yield();  // So that lanes_ does not change under the code that started this one.
     ++origins_.counters().reads_running;
     Outcome outcome = co_await Fetch(*lane);
     if (lane->bytes_received >= kRateSampleBytesMin) origins_.NoteRate(lane->MeanRate());
     if (!lane->dropped()) {
       if (lane->probed && outcome.kind == Kind::kDone) JudgeProbe(*lane);
       if (outcome.kind == Kind::kFinal) {
-        failure_ = std::move(outcome.error);
+        GiveUp(std::move(outcome.error));
       } else {
         sources_.NoteOutcome(lane->member, std::move(outcome));
       }
@@ -163,7 +170,6 @@ class Read {
     --origins_.counters().reads_running;
     lanes_.erase(lane);
     replan_at_ = Deadline();
-    changed_.Notify();
   }
 
   Task<Outcome> Fetch(Lane& lane) {
@@ -219,12 +225,12 @@ class Read {
     if (taken.ok()) {
       job_.accepted[item] = true;
       sources_.NoteDelivered(lane.member);
-      if (--waiting_ == 0) changed_.Notify();
+      if (--waiting_ == 0) race_.Settle();
     } else if (!failure_ && taken.error().code == Code::kCorrupt) {
       Reject(lane, item);
     } else {
       job_.sink_failed = job_.sink_failed || !failure_;
-      failure_ = taken.error();
+      GiveUp(taken.error());
       Drop(lane, /*blame=*/false);
       return taken;
     }
@@ -355,14 +361,14 @@ class Read {
   Origins& origins_;
   const Roster& roster_;
   ReadJob& job_;
-  const Executor executor_;
-  const Signal changed_;
+  Race race_;
   const Duration hedge_delay_;
   Sources sources_;
   size_t waiting_;
   std::list<Lane> lanes_;       // Oldest first.
   std::set<size_t> no_faster_;  // Members whose probes have lost.
   Deadline replan_at_;
+  Deadline next_tick_ = After(hedge_delay_ / kTicksPerHedge);
   Patience patience_;
   RateMeter link_;  // All of the Tier's reads together.
   std::optional<Error> failure_;

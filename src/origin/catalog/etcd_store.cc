@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "base/clock.h"
+#include "net/transport/race.h"
 #include "net/wire.h"
 #include "origin/catalog/etcd_link.h"
 
@@ -69,56 +70,40 @@ struct Answer {
 // A call, and while it is silent a probe over a new link each second. The first answer wins. The
 // call is never given up for a probe that has not answered: if all of etcd is slow, a new link
 // would only add a handshake and a check of the ledgers.
-class Race {
- public:
-  Race(std::function<LinkPtr()> next_link, const net::Executor& executor)
-      : next_link_(std::move(next_link)), executor_(executor), changed_(executor) {}
-
-  net::Task<Result<Answer>> Run(LinkPtr link, Call call, Duration silence) {
-    Start(std::move(link), std::move(call));
-    for (Deadline hedge = After(silence); running_ > 0;) {
-      if (winner_ || hedge >= deadline_) {
-        co_await changed_.Wait();
-      } else if (Clock::now() < hedge) {
-        co_await changed_.Wait(hedge);
-      } else {
-        Start(next_link_(), etcd::KeyCall(kProbeKey, 0));
-        hedge = After(kProbeSilence);
-      }
-    }
-    if (winner_) co_return *std::move(winner_);
-    co_return first_failure_.error();
-  }
-
- private:
-  void Start(LinkPtr link, Call call) {
-    ++running_;
-    net::Spawn(executor_, Ask(std::move(link), std::move(call)));
-  }
-
-  net::Task<> Ask(LinkPtr link, Call call) {
+net::Task<Result<Answer>> AskOrProbe(LinkPtr first_link, Call call, Duration silence,
+                                     std::function<LinkPtr()> next_link) {
+  const Deadline deadline = After(kTimeout);
+  net::Race race(co_await boost::asio::this_coro::executor);
+  std::optional<Answer> winner;
+  Status first_failure;
+  const auto ask = [&](LinkPtr link, Call asked, std::stop_token stop) -> net::Task<> {
     const Deadline began = Clock::now();
-    const net::CallOptions options{.deadline = deadline_, .stop = won_.get_token()};
-    Result<Reply> reply = co_await link->Ask(std::move(call), options);
-    if (reply && !winner_) {
-      winner_ = {link, *std::move(reply), Clock::now() - began};
-      won_.request_stop();
-    } else if (!reply && first_failure_.ok()) {
-      first_failure_ = WithContext("etcd at " + link->member().ToString(), reply.error());
+    const net::CallOptions options{.deadline = deadline, .stop = std::move(stop)};
+    Result<Reply> reply = co_await link->Ask(std::move(asked), options);
+    if (reply && !winner) {
+      winner = {link, *std::move(reply), Clock::now() - began};
+      race.Settle();
+    } else if (!reply && first_failure.ok()) {
+      first_failure = WithContext("etcd at " + link->member().ToString(), reply.error());
     }
-    --running_;
-    changed_.Notify();
-  }
-
-  const std::function<LinkPtr()> next_link_;
-  const net::Executor executor_;
-  const net::Signal changed_;
-  const Deadline deadline_ = After(kTimeout);
-  std::stop_source won_;
-  size_t running_ = 0;
-  std::optional<Answer> winner_;
-  Status first_failure_;
-};
+  };
+  const auto next_due = [&] {
+    const bool worth_a_probe = race.running() > 0 && Clock::now() < deadline;
+    return first_link || worth_a_probe ? Deadline() : Deadline::max();
+  };
+  const auto start_next = [&] {
+    if (first_link) {
+      race.Start(std::bind_front(ask, std::exchange(first_link, nullptr), std::move(call)));
+      return silence;
+    }
+    race.Start(std::bind_front(ask, next_link(), etcd::KeyCall(kProbeKey, 0)));
+    return kProbeSilence;
+  };
+  const net::Race::Hedging hedging{next_due, start_next};
+  co_await race.Hedge(hedging);
+  if (winner) co_return *std::move(winner);
+  co_return first_failure.error();
+}
 
 class EtcdStore final : public CatalogStore {
  public:
@@ -246,16 +231,12 @@ class EtcdStore final : public CatalogStore {
     return std::make_shared<Link>(tls_, members_[next_member_++ % members_.size()]);
   }
 
-  net::Task<Result<Answer>> RaceLocked(Call call, Duration silence) {
-    Race race([this] { return NextLinkLocked(); }, co_await boost::asio::this_coro::executor);
-    LinkPtr link = link_ ? link_ : NextLinkLocked();
-    co_return co_await race.Run(std::move(link), std::move(call), silence);
-  }
-
   // If the link has changed afterwards, the reply is a probe's.
   Result<Reply> CallLocked(Call call, Duration silence) {
     silence = std::clamp(2 * last_latency_, silence, kSilenceMax);
-    Result<Answer> answer = net::RunHere(RaceLocked(std::move(call), silence));
+    Result<Answer> answer =
+        net::RunHere(AskOrProbe(link_ ? link_ : NextLinkLocked(), std::move(call), silence,
+                                [this] { return NextLinkLocked(); }));
     last_latency_ = answer ? answer->latency : Duration();
     if (!answer) {
       link_.reset();

@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/bytes.h"
 #include "net/http/client.h"
+#include "net/transport/race.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
@@ -46,48 +48,6 @@ Error NoAnswer(const std::string& address, const Error& cause) {
 }
 
 }  // namespace
-
-// One call of Ask().
-class Peers::Round {
- public:
-  Round(Peers& peers, const std::vector<Question>& questions, const Patience& patience)
-      : peers_(peers),
-        questions_(questions),
-        patience_(patience),
-        answers_(questions.size(), Error{}) {}
-
-  std::vector<Result<std::string>> Run() {
-    std::vector<net::Task<>> tasks;
-    for (size_t i = 0; i < questions_.size(); ++i) {
-      if (peers_.IsUp(questions_[i].address)) expected_.insert(i);
-      tasks.push_back(AskOne(i));
-    }
-    if (tasks.empty()) return {};
-    const Status ran = net::RunHere(net::All(std::move(tasks)));
-    if (!ran) answers_.assign(questions_.size(), ran.error());
-    return std::move(answers_);
-  }
-
- private:
-  net::Task<> AskOne(size_t index) {
-    answers_[index] =
-        co_await peers_.Call(questions_[index], patience_.timeout, give_up_.get_token());
-    expected_.erase(index);
-    if (expected_.empty()) all_expected_.request_stop();
-    if (patience_.enough && patience_.enough(index, answers_[index])) {
-      co_await net::SleepUntil(After(kLinger), all_expected_.get_token());
-      give_up_.request_stop();
-    }
-  }
-
-  Peers& peers_;
-  const std::vector<Question>& questions_;
-  const Patience& patience_;
-  std::vector<Result<std::string>> answers_;
-  std::set<size_t> expected_;  // Unanswered, and put to origins that are up.
-  std::stop_source all_expected_;
-  std::stop_source give_up_;
-};
 
 Peers::Peers(const Options& options, const Roster& roster)
     : self_(options.advertise),
@@ -234,7 +194,26 @@ net::Task<Result<std::string>> Peers::Call(const Question& question,
 
 std::vector<Result<std::string>> Peers::Ask(const std::vector<Question>& questions,
                                             const Patience& patience) {
-  return Round(*this, questions, patience).Run();
+  if (questions.empty()) return {};
+  std::vector<Result<std::string>> answers(questions.size(), Error{});
+  const Status ran = net::RunHere(Gather(questions, patience, answers));
+  if (!ran) answers.assign(questions.size(), ran.error());
+  return answers;
+}
+
+net::Task<> Peers::Gather(const std::vector<Question>& questions, const Patience& patience,
+                          std::vector<Result<std::string>>& answers) {
+  const auto ask = [&](size_t index, std::stop_token give_up) -> net::Task<bool> {
+    answers[index] = co_await Call(questions[index], patience.timeout, std::move(give_up));
+    co_return patience.enough&& patience.enough(index, answers[index]);
+  };
+  std::vector<net::Race::Voter> voters;
+  voters.reserve(questions.size());
+  for (size_t i = 0; i < questions.size(); ++i) {
+    voters.push_back({.expected = IsUp(questions[i].address), .ask = std::bind_front(ask, i)});
+  }
+  net::Race race(co_await boost::asio::this_coro::executor);
+  co_await race.Gather(std::move(voters), kLinger);
 }
 
 Status Peers::Download(const std::string& address, const std::string& target,

@@ -82,13 +82,14 @@ class Peers {
   void Shutdown() { shutdown_.request_stop(); }
 
  private:
-  class Round;
   struct Liveness {
     std::optional<Deadline> down_since;
     std::stop_source up;              // Stopped while it is down.
     std::optional<int64_t> clock_ms;  // Its wall clock, less this origin's monotonic one.
   };
 
+  net::Task<> Gather(const std::vector<Question>& questions, const Patience& patience,
+                     std::vector<Result<std::string>>& answers);
   void SetUp(const std::string& address, bool up);
   std::stop_token WhileUp(const std::string& address);
 
