@@ -171,11 +171,7 @@ class Day:
         plan = HostConnection(self.machine.nodes()[0].socket).call("/v1/explain", {"sql": sql})
         size = plan["tables"][TICKS]["bytes_needed"]
         start = self._start_of(scene) + min(FLOOR_LEAD_S, scene.seconds / 2)
-        target = self.machine.out / "floor"
-        try:
-            gauges.plain_transfer(self.machine, len(self._cast(scene)), size, start, target)
-        finally:
-            target.unlink(missing_ok=True)
+        gauges.plain_transfer(self.machine, len(self._cast(scene)), size, start, self.machine.out)
 
 
 def _join(threads: list[threading.Thread]) -> None:

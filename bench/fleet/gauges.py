@@ -5,9 +5,10 @@ import os
 import re
 import socket
 import subprocess
-import threading
+import tempfile
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,7 @@ from harness.metrics import metric_sum
 from harness.node import Node
 
 FLOOR_PORT = 7600
+FLOOR_STREAMS = 8  # One alone would measure the path between two machines, and not their links.
 
 
 def _counters(machine: Machine, node: Node) -> dict[str, Any]:
@@ -87,45 +89,47 @@ def verify(machine: Machine) -> None:
         machine.record("verifications", host=host.name, reply=reply)
 
 
-def _receive(connection: socket.socket, target: Path | None) -> int:
+def _send(address: tuple[str, int], size: int, start: float) -> None:
+    sleep_until(start)
+    with socket.create_connection(address) as connection:
+        block = memoryview(bytes(1 << 20))
+        for offset in range(0, size, len(block)):
+            connection.sendall(block[: size - offset])
+
+
+def _receive(listener: socket.socket, folder: Path | None) -> int:
     buffer = memoryview(bytearray(1 << 20))
-    sizes = iter(lambda: connection.recv_into(buffer), 0)
-    if not target:
-        return sum(sizes)
-    with target.open("wb") as file:
-        received = sum(file.write(buffer[:size]) for size in sizes)
-        file.flush()
-        os.fsync(file.fileno())
+    with listener.accept()[0] as connection:
+        sizes = iter(lambda: connection.recv_into(buffer), 0)
+        if not folder:
+            return sum(sizes)
+        with tempfile.TemporaryFile(dir=folder) as file:
+            received = sum(file.write(buffer[:size]) for size in sizes)
+            file.flush()
+            os.fsync(file.fileno())
     return received
 
 
 def plain_transfer(
-    machine: Machine, machines: int, bytes_per_host: int, start: float, target: Path | None = None
+    machine: Machine, machines: int, bytes_per_host: int, start: float, folder: Path | None = None
 ) -> None:
-    """Each of the first `machines` host machines sends its hosts' bytes to the next, over TCP.
-
-    The receiver drops them, or writes them to `target` and syncs it once.
-    """
+    """Each of the first `machines` host machines sends its hosts' bytes over TCP, in equal shares
+    to the next few. The receivers drop them, or write and sync them in `folder`."""
     ring = machine.addresses("host")[:machines]
     if machine.address not in ring:
         return
-    total = bytes_per_host * len(machine.fleet[machine.address])
-
-    def send() -> None:
-        following = ring[(ring.index(machine.address) + 1) % len(ring)]
-        sleep_until(start)
-        with socket.create_connection((following, FLOOR_PORT)) as connection:
-            block = memoryview(bytes(1 << 20))
-            for offset in range(0, total, len(block)):
-                connection.sendall(block[: total - offset])
-
-    with socket.create_server((machine.address, FLOOR_PORT)) as listener:
+    place, port = ring.index(machine.address), FLOOR_PORT + bool(folder)
+    following = (ring[place + 1 :] + ring[:place])[:FLOOR_STREAMS] or ring
+    share = bytes_per_host * len(machine.fleet[machine.address]) // len(following)
+    with (
+        socket.create_server((machine.address, port)) as listener,
+        ThreadPoolExecutor(2 * len(following)) as pool,
+    ):
         listener.settimeout(start - time.time() + 60)
-        sender = threading.Thread(target=send)
-        sender.start()
-        connection, _ = listener.accept()
-        received = _receive(connection, target)
+        sends = [pool.submit(_send, (other, port), share, start) for other in following]
+        received = sum(pool.map(lambda _: _receive(listener, folder), following))
         seconds = time.time() - start
-        sender.join()
-    by = "plain TCP to disk" if target else "plain TCP"
+        for send in sends:
+            send.result()
+    by = "plain TCP to disk" if folder else "plain TCP"
     machine.record("transfers", by=by, start=start, bytes=received, seconds=seconds)

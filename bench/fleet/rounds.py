@@ -68,7 +68,7 @@ class Round:
             self.machine.start({"disk_budget": "7G"} if self.machine.role == "host" else {})
             if self.machine.role == "publisher":
                 self._set_up(parts)
-            self.clock += self.options.set_up * (1.5 if "followed" in parts else 1)
+            self.clock += self.options.set_up * (2 if "followed" in parts else 1)
             self._herd("cold", COLD, self.options.herd)
             if "followed" in parts:
                 self._follow()
@@ -142,20 +142,18 @@ class Round:
             elif self.machine.role == "host":
                 host = HostConnection(self.machine.nodes()[0].socket)
                 old = host.call("/v1/watch", {"table": self.table})["version"]
-                watch = {"table": self.table, "after": old}
-                wait_until(lambda: host.call("/v1/watch", watch)["version"] != old, "a commit", 120)
+                watch = {"table": self.table, "after": old, "wait_seconds": self.options.spread}
+                assert host.call("/v1/watch", watch)["version"] != old, "the commit came too late"
                 self._ask(name, SPREAD, time.time())
 
 
 def _floors(machine: Machine, name: str, size: int, start: float, duration_s: float) -> float:
-    stored = machine.data / "floor"
-    for part, target in (("memory", None), ("disk", stored)):
+    for part, folder in (("memory", None), ("disk", machine.data)):
         gauges.sample(machine, f"{name} {part}", "before", [])
-        gauges.plain_transfer(machine, len(machine.fleet), size, start + GAP_S, target)
+        gauges.plain_transfer(machine, len(machine.fleet), size, start + GAP_S, folder)
         start += GAP_S + duration_s
         sleep_until(start)
         gauges.sample(machine, f"{name} {part}", "after", [])
-    stored.unlink(missing_ok=True)
     return start
 
 
@@ -171,9 +169,9 @@ def parse_arguments() -> argparse.Namespace:
     add_kind = parser.add_subparsers(dest="kind", required=True).add_parser
 
     add = add_kind("sources", help="once, before the rounds: make the data").add_argument
-    add("--rows", type=int, default=78_800, help="in a row group")
+    add("--rows", type=int, default=80_000, help="in a row group")
     add("--row-groups", type=int, default=25, help="in a file")
-    add("--unread-columns", type=int, default=16, help="more large columns in the spread files")
+    add("--unread-columns", type=int, default=8, help="more large columns in the spread files")
     add = add_kind("lacuna", help="a cold herd, and then the parts named").add_argument
     add("name", help="also the table's name")
     add("--parts", nargs="+", choices=["followed", "spread", "warm"], default=[])
