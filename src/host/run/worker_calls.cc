@@ -10,14 +10,14 @@ namespace {
 // The sizes first, then the bytes. Returns the memory that they take once parsed.
 template <typename T>
 uint64_t AddWanted(const std::vector<std::shared_ptr<const T>>& items,
-                   const std::vector<bool>& wanted, CallReply& reply) {
+                   std::span<const Supply> supplies, CallReply& reply) {
   uint64_t memory_bytes = 0;
   for (size_t i = 0; i < items.size(); ++i) {
-    if (!wanted[i]) continue;
+    if (supplies[i] != Supply::kCached) memory_bytes += items[i]->memory_bytes();
+    if (supplies[i] != Supply::kReply) continue;
     reply.head.U64(items[i]->bytes().size());
     reply.tail.emplace_back(items[i]->bytes());
     reply.owners.push_back(items[i]);
-    memory_bytes += items[i]->memory_bytes();
   }
   return memory_bytes;
 }
@@ -97,21 +97,21 @@ Status WorkerCalls::Metadata(Kind kind, ByteReader& in, CallReply& reply) {
   const std::string table(in.String());
   std::vector<format::FileEntry> files(in.Count(Digest::kSize));
   std::vector<Digest> ids;
-  std::vector<bool> wanted;
+  std::vector<Supply> supplies;
   for (format::FileEntry& file : files) {
     file.id = ids.emplace_back(in.Hash());
     file.footer_size = in.Varint();
-    wanted.push_back(in.U8() == 1);
+    supplies.push_back(static_cast<Supply>(in.U8()));
   }
   if (!in.done() || !format::CheckTableName(table).ok()) return Garbled();
   if (kind == Kind::kFooters) {
     LACUNA_ASSIGN(const auto footers, Footers(table, files));
-    worker_.cached_bytes += AddWanted(footers, wanted, reply);
+    worker_.cached_bytes += AddWanted(footers, supplies, reply);
     return {};
   }
   const Timeline::Wait wait(timeline_, Phase::kMetadata);
   LACUNA_ASSIGN(const auto pages, source_.Pages(table, ids));
-  worker_.cached_bytes += AddWanted(pages, wanted, reply);
+  worker_.cached_bytes += AddWanted(pages, supplies, reply);
   return {};
 }
 

@@ -56,6 +56,13 @@ enum class Kind : uint8_t {
   kDone,   // a Status, then the rows, the foresight and the advice
 };
 
+// For each page or footer that a worker names.
+enum class Supply : uint8_t {
+  kCached,  // The daemon only notes its use.
+  kMirror,  // The worker will read it from the mirror, once the daemon has replied.
+  kReply,
+};
+
 struct WorkerSettings {
   query::EngineOptions engine;  // Each worker spills to its own folder below this one's.
   Path mirror_folder;           // of the sparse files

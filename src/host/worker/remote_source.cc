@@ -1,6 +1,7 @@
 #include "host/worker/remote_source.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/parallel.h"
@@ -9,8 +10,100 @@
 namespace lacuna::host {
 namespace {
 
-constexpr size_t kParseThreadsMax = 8;
+constexpr size_t kParseThreadsMax = 16;
 constexpr size_t kBytesPerParseThread = size_t{256} << 10;
+
+size_t ThreadsFor(size_t bytes) {
+  return std::min({1 + (bytes / kBytesPerParseThread), kParseThreadsMax, CoreCount()});
+}
+
+// One call's pages or footers. Each step deals with those that the earlier ones left lacking.
+template <typename T>
+class Lookup {
+ public:
+  using Ptr = std::shared_ptr<const T>;
+  using Cache = LruMap<Digest, Ptr>;
+
+  // Of a page, `wanted` has only the id.
+  Lookup(Daemon& daemon, Kind kind, const std::string& table,
+         std::span<const format::FileEntry> wanted)
+      : daemon_(daemon), kind_(kind), table_(table), wanted_(wanted), found_(wanted.size()) {}
+
+  // Returns whether it has them all.
+  bool FindIn(Cache& cache, std::mutex& mutex) {
+    const std::scoped_lock lock(mutex);
+    for (size_t i = 0; i < wanted_.size(); ++i) {
+      if (const Ptr* cached = cache.Find(wanted_[i].id)) found_[i] = *cached;
+    }
+    return Lacking().empty();
+  }
+
+  std::vector<Ptr> Note() {
+    daemon_.Note(kind_, Request(Supply::kCached));
+    return std::move(found_);
+  }
+
+  // `read` may return null.
+  Status Read(const std::function<Ptr(const format::FileEntry&)>& read) {
+    LACUNA_TRY(daemon_.Call(kind_, Request(Supply::kMirror)));
+    const std::vector<size_t> lacking = Lacking();
+    size_t bytes = 0;
+    for (const size_t i : lacking) bytes += wanted_[i].footer_size;
+    return ParallelFor(lacking.size(), ThreadsFor(bytes), [&](size_t i) {
+      found_[lacking[i]] = read(wanted_[lacking[i]]);
+      return Status();
+    });
+  }
+
+  Status Receive() {
+    const std::vector<size_t> lacking = Lacking();
+    if (lacking.empty()) return {};
+    LACUNA_ASSIGN(const std::string reply, daemon_.Call(kind_, Request(Supply::kReply)));
+    ByteReader in(reply);
+    std::vector<uint64_t> sizes(lacking.size());
+    for (uint64_t& size : sizes) size = in.U64();
+    std::vector<std::string_view> bytes;
+    bytes.reserve(sizes.size());
+    for (const uint64_t size : sizes) bytes.push_back(in.Raw(size));
+    return ParallelFor(lacking.size(), ThreadsFor(reply.size()), [&](size_t i) -> Status {
+      LACUNA_ASSIGN(found_[lacking[i]], T::Parse(std::string(bytes[i]), wanted_[lacking[i]].id));
+      return {};
+    });
+  }
+
+  std::vector<Ptr> KeepIn(Cache& cache, std::mutex& mutex) {
+    const std::scoped_lock lock(mutex);
+    for (const Ptr& item : found_) cache.Put(item->id(), item, item->memory_bytes());
+    return std::move(found_);
+  }
+
+ private:
+  std::vector<size_t> Lacking() const {
+    std::vector<size_t> lacking;
+    for (size_t i = 0; i < found_.size(); ++i) {
+      if (!found_[i]) lacking.push_back(i);
+    }
+    return lacking;
+  }
+
+  std::string Request(Supply of_lacking) const {
+    ByteWriter out;
+    out.String(table_);
+    out.Varint(wanted_.size());
+    for (size_t i = 0; i < wanted_.size(); ++i) {
+      out.Hash(wanted_[i].id);
+      out.Varint(wanted_[i].footer_size);
+      out.U8(static_cast<uint8_t>(found_[i] ? Supply::kCached : of_lacking));
+    }
+    return out.Take();
+  }
+
+  Daemon& daemon_;
+  const Kind kind_;
+  const std::string& table_;
+  const std::span<const format::FileEntry> wanted_;
+  std::vector<Ptr> found_;
+};
 
 }  // namespace
 
@@ -44,63 +137,26 @@ Status RemoteSource::Confirm() {
   return {};
 }
 
-template <typename T>
-Result<std::vector<std::shared_ptr<const T>>> RemoteSource::Load(Kind kind,
-                                                                 const std::string& table,
-                                                                 std::span<const Wanted> wanted,
-                                                                 Cache<T>& cache) {
-  std::vector<std::shared_ptr<const T>> found(wanted.size());
-  std::vector<size_t> lacking;
-  ByteWriter out;
-  out.String(table);
-  out.Varint(wanted.size());
-  std::unique_lock lock(parsed_.mutex);
-  for (size_t i = 0; i < wanted.size(); ++i) {
-    if (const auto* const cached = cache.Find(wanted[i].id)) {
-      found[i] = *cached;
-    } else {
-      lacking.push_back(i);
-    }
-    out.Hash(wanted[i].id);
-    out.Varint(wanted[i].bytes);
-    out.U8(found[i] ? 0 : 1);
-  }
-  lock.unlock();
-  if (lacking.empty()) {
-    daemon_.Note(kind, out.view());
-    return found;
-  }
-
-  LACUNA_ASSIGN(const std::string reply, daemon_.Call(kind, out.view()));
-  ByteReader in(reply);
-  std::vector<uint64_t> sizes(lacking.size());
-  for (uint64_t& size : sizes) size = in.U64();
-  std::vector<std::string_view> bytes;
-  bytes.reserve(sizes.size());
-  for (const uint64_t size : sizes) bytes.push_back(in.Raw(size));
-  const size_t threads =
-      std::min({1 + (reply.size() / kBytesPerParseThread), kParseThreadsMax, CoreCount()});
-  LACUNA_TRY(ParallelFor(lacking.size(), threads, [&](size_t i) -> Status {
-    LACUNA_ASSIGN(found[lacking[i]], T::Parse(std::string(bytes[i]), wanted[lacking[i]].id));
-    return {};
-  }));
-  lock.lock();
-  for (const size_t i : lacking) cache.Put(wanted[i].id, found[i], found[i]->memory_bytes());
-  return found;
-}
-
 Result<std::vector<format::PagePtr>> RemoteSource::Pages(const std::string& table,
                                                          std::span<const Digest> ids) {
-  std::vector<Wanted> wanted;
-  for (const Digest& id : ids) wanted.push_back({id});
-  return Load<format::Page>(Kind::kPages, table, wanted, parsed_.pages);
+  std::vector<format::FileEntry> wanted;
+  for (const Digest& id : ids) wanted.push_back({.id = id});
+  Lookup<format::Page> lookup(daemon_, Kind::kPages, table, wanted);
+  if (lookup.FindIn(parsed_.pages, parsed_.mutex)) return lookup.Note();
+  LACUNA_TRY(lookup.Receive());
+  return lookup.KeepIn(parsed_.pages, parsed_.mutex);
 }
 
 Result<std::vector<format::FooterPtr>> RemoteSource::Footers(
     const std::string& table, std::span<const format::FileEntry> files) {
-  std::vector<Wanted> wanted;
-  for (const format::FileEntry& file : files) wanted.push_back({file.id, file.footer_size});
-  return Load<format::Footer>(Kind::kFooters, table, wanted, parsed_.footers);
+  Lookup<format::Footer> lookup(daemon_, Kind::kFooters, table, files);
+  if (lookup.FindIn(parsed_.footers, parsed_.mutex)) return lookup.Note();
+  // Several threads can read the files at once, and the link would pass one footer at a time.
+  LACUNA_TRY(
+      lookup.Read([&](const format::FileEntry& file) { return chunks_.ReadFooter(table, file); }));
+  // The mirror lacks a footer that was damaged, or that it had no room for.
+  LACUNA_TRY(lookup.Receive());
+  return lookup.KeepIn(parsed_.footers, parsed_.mutex);
 }
 
 Result<std::unique_ptr<fill::Fill>> RemoteSource::StartFill(std::vector<format::FileChunks> needs,

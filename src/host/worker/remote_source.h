@@ -50,18 +50,6 @@ class RemoteSource final : public query::Source {
   Status Explain(std::span<const format::FileChunks> needs) override;
 
  private:
-  struct Wanted {
-    Digest id;
-    uint64_t bytes = 0;  // if known
-  };
-  template <typename T>
-  using Cache = LruMap<Digest, std::shared_ptr<const T>>;
-
-  template <typename T>
-  Result<std::vector<std::shared_ptr<const T>>> Load(Kind kind, const std::string& table,
-                                                     std::span<const Wanted> wanted,
-                                                     Cache<T>& cache);
-
   Daemon& daemon_;
   ParsedMetadata& parsed_;
   ChunkReader chunks_;
