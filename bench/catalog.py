@@ -8,16 +8,12 @@ from pathlib import Path
 
 from bench.figures import print_table
 from bench.tier import milliseconds, publish_ms
+from harness import memory
 from harness.cluster import Cluster
 from harness.commits import Committer
-from harness.node import Node
 from harness.tier import etcdctl, wait_settled
 
 SETTINGS = {"metadata_cache": "1M"}
-
-
-def resident_mb(node: Node) -> float:
-    return int(Path(f"/proc/{node.pid}/status").read_text().split("VmRSS:")[1].split()[0]) / 1000
 
 
 def by_tables(folder: Path, counts: list[int]) -> None:
@@ -50,15 +46,18 @@ def by_versions(folder: Path, versions: int) -> None:
             committer.commit("t")
             if number % 100 == 0:
                 cluster.run("expire", "t", "--older-than=0", "--keep-last=5")
-            if number % (versions // 5) == 0:
-                found = etcdctl(cluster.catalogs[0], "get", "--prefix", "lacuna/", "--keys-only")
+            if number % (versions // 10) == 0:
+                etcd = cluster.catalogs[0]
+                found = etcdctl(etcd, "get", "--prefix", "lacuna/", "--keys-only")
                 ledger = sum(each.stat().st_size for each in cluster.origin.data.glob("ledger.*"))
                 rows.append(
                     {
                         "Versions": number,
-                        "Origin's memory, MB": resident_mb(cluster.origin),
+                        "Origin's memory, MB": memory.private_bytes(cluster.origin.pid) / 1e6,
                         "Its ledger, MB": ledger / 1e6,
                         "Keys in etcd": len(found.split()),
+                        "Its memory, MB": memory.private_bytes(etcd.pid) / 1e6,
+                        "Its file, MB": (etcd.data / "member/snap/db").stat().st_size / 1e6,
                     }
                 )
     print_table(rows)

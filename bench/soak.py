@@ -1,6 +1,8 @@
-"""Keeps a host with default settings at work, and prints its memory every few minutes.
+"""Keeps a cluster with default settings at work, and prints its memory every few minutes.
 
-The table stays the same size: each new file replaces the oldest. Every answer is checked.
+The table stays the same size: each new file replaces the oldest, and old versions expire. Every
+answer is checked. Sizes are in MB. Those of single processes leave out the pages of their files,
+"whole host" has the daemon, its workers and their code, and "workers" counts those started so far.
 """
 
 import argparse
@@ -21,7 +23,7 @@ from harness.host_client import HostConnection
 FILES = 20
 ROWS = 20_000
 COLUMNS = 6
-QUERIES_PER_PUBLISH = 200
+VERSIONS_PER_CLEANUP = 50
 
 
 class Table:
@@ -64,36 +66,56 @@ def ask(connection: HostConnection, table: Table, draw: random.Random) -> None:
     assert reply.get("rows") == rows, f"{sql}: {str(reply)[:500]}"
 
 
+def megabytes(cluster: Cluster) -> dict[str, float]:
+    host = cluster.host.pid
+    sizes = {
+        "daemon": memory.private_bytes(host),
+        "whole host": memory.family_bytes(host),
+        "origin": max(memory.private_bytes(origin.pid) for origin in cluster.origins),
+    }
+    if cluster.catalogs:
+        etcd = cluster.catalogs[0]
+        sizes["etcd"] = memory.private_bytes(etcd.pid)
+        sizes["etcd's file"] = (etcd.data / "member/snap/db").stat().st_size
+    return {name: size / 1e6 for name, size in sizes.items()}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser("bench.soak", description=__doc__)
     parser.add_argument("--minutes", type=float, default=60)
     parser.add_argument("--rate", type=float, default=20, help="queries a second, at most")
+    parser.add_argument("--queries", type=int, default=5, help="between two publishes")
+    parser.add_argument("--origins", type=int, default=1)
     parser.add_argument("--lines", type=int, default=20)
     options = parser.parse_args()
     draw = random.Random(1)
     with (
         tempfile.TemporaryDirectory(prefix="lacuna-soak-") as scratch,
-        Cluster(Path(scratch, "cluster")) as cluster,
+        Cluster(Path(scratch, "cluster"), origins=options.origins) as cluster,
     ):
         host, table = cluster.host, Table(cluster, Path(scratch))
         connection = HostConnection(host.socket)
-        print("minutes  queries  daemon MB  with children MB  descriptors  workers started")
+        titles = ["minutes", "queries", "versions", "descriptors", "workers", *megabytes(cluster)]
+        print("".join(f"{title:>12}" for title in titles))
         start, queries = time.monotonic(), 0
         for line in range(1, options.lines + 1):
             while time.monotonic() - start < line * options.minutes * 60 / options.lines:
                 ask(connection, table, draw)
-                if (queries := queries + 1) % QUERIES_PER_PUBLISH == 0:
+                if (queries := queries + 1) % options.queries == 0:
                     table.publish()
+                if queries % (options.queries * VERSIONS_PER_CLEANUP) == 0:
+                    cluster.run("expire", "t", "--older-than=0", f"--keep-last={FILES}")
                     host.run("evict", "--all", *draw.choice([[], ["--superseded"]]))
                 time.sleep(1 / options.rate)
-            print(
-                f"{(time.monotonic() - start) / 60:7.1f}  {queries:7}  "
-                f"{memory.held_bytes([host.pid]) / 1e6:9.0f}  "
-                f"{memory.family_bytes(host.pid) / 1e6:16.0f}  "
-                f"{len(list(Path(f'/proc/{host.pid}/fd').iterdir())):11}  "
-                f"{host.status().get('workers_started', 0):15}",
-                flush=True,
-            )
+            counts = [
+                round((time.monotonic() - start) / 60),
+                queries,
+                table.files[-1][0] + 1,
+                len(list(Path(f"/proc/{host.pid}/fd").iterdir())),
+                host.status()["workers_started"],
+            ]
+            sizes = "".join(f"{size:12.1f}" for size in megabytes(cluster).values())
+            print("".join(f"{count:12}" for count in counts) + sizes, flush=True)
 
 
 if __name__ == "__main__":

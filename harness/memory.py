@@ -32,6 +32,11 @@ def _kilobytes(text: str, key: str) -> int:
     return int(text.split(f"\n{key}:")[1].split()[0]) if f"\n{key}:" in text else 0
 
 
+def private_bytes(pid: int) -> int:
+    """What a process holds besides the pages of files."""
+    return _kilobytes(_read(Path(f"/proc/{pid}/status")), "RssAnon") * 1024
+
+
 def held_bytes(pids: list[int]) -> int:
     """Each private page once, however many forks share it, and the most code that any has used."""
     rollups = [_read(Path(f"/proc/{pid}/smaps_rollup")) for pid in pids]

@@ -46,6 +46,19 @@ TEST(LruMap, ForgetsTheLeastRecentlyUsedByWeight) {
   EXPECT_TRUE(map.values().empty());
 }
 
+TEST(LruMap, ForgetsWhatHasGoneUnusedHoweverMuchRoomItHas) {
+  static Deadline now;
+  LruMap<int, int, +[] { return now; }> map(1000, std::chrono::seconds(10));
+  for (int second = 0; second <= 100; ++second) {
+    now += std::chrono::seconds(1);
+    map.Put(second, second, 1);
+    ASSERT_NE(map.Find(0), nullptr);
+  }
+  EXPECT_EQ(std::ranges::distance(map.values()), 12);
+  EXPECT_TRUE(map.Contains(90));
+  EXPECT_FALSE(map.Contains(89));
+}
+
 TEST(ThreadPool, RunsAsManyJobsAtOnceAsItHasThreads) {
   std::latch all_running(5);
   ThreadPool pool(4);

@@ -6,22 +6,27 @@
 #include <ranges>
 #include <utility>
 
+#include "base/clock.h"
+
 namespace lacuna {
 
 // A map that forgets its least recently used entries once their weights pass a limit.
-// Not thread-safe.
-template <typename Key, typename Value>
+// Each Put() also forgets those that have gone unused for `idle_max`, so that a steady flow of
+// entries which are soon dead does not fill it. Not thread-safe.
+template <typename Key, typename Value, Deadline (*Now)() = Clock::now>
 class LruMap {
  public:
-  explicit LruMap(uint64_t weight_max) : weight_max_(weight_max) {}
+  explicit LruMap(uint64_t weight_max, Duration idle_max = Duration::max())
+      : weight_max_(weight_max), idle_max_(idle_max) {}
   LruMap(const LruMap&) = delete;
   LruMap& operator=(const LruMap&) = delete;
 
-  // Counts as a use. Null if the key is absent, and good until the next Put() or Clear().
+  // Counts as a use. Null if the key is absent, and good until the map next changes.
   Value* Find(const Key& key) {
     const auto found = places_.find(key);
     if (found == places_.end()) return nullptr;
     entries_.splice(entries_.end(), entries_, found->second);
+    found->second->used_at = Now();
     return &found->second->value;
   }
 
@@ -30,10 +35,16 @@ class LruMap {
 
   // Replaces any entry of this key. One that is over the limit by itself empties the map.
   void Put(const Key& key, Value value, uint64_t weight) {
-    if (const auto old = places_.find(key); old != places_.end()) Erase(old->second);
-    places_.emplace(key, entries_.insert(entries_.end(), {key, std::move(value), weight}));
+    Erase(key);
+    const Deadline now = Now();
+    places_.emplace(key, entries_.insert(entries_.end(), {key, std::move(value), weight, now}));
     weight_ += weight;
     while (weight_ > weight_max_) Erase(entries_.begin());
+    while (!entries_.empty() && now - entries_.front().used_at > idle_max_) Erase(entries_.begin());
+  }
+
+  void Erase(const Key& key) {
+    if (const auto found = places_.find(key); found != places_.end()) Erase(found->second);
   }
 
   void Clear() {
@@ -49,6 +60,7 @@ class LruMap {
     Key key;
     Value value;
     uint64_t weight = 0;
+    Deadline used_at;
   };
   using Place = std::list<Entry>::iterator;
 
@@ -59,6 +71,7 @@ class LruMap {
   }
 
   const uint64_t weight_max_;
+  const Duration idle_max_;
   std::list<Entry> entries_;  // Least recently used first.
   std::map<Key, Place> places_;
   uint64_t weight_ = 0;

@@ -179,7 +179,7 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
              files, pages, ledger, evictor, survey, clock),
       tenancy(budget, options.room_wait),
-      janitor(options, disk, presence, files, ledger, budget),
+      janitor(options, disk, presence, files, pages, ledger, budget),
       errands(options.tidy_interval > Duration::zero()) {}
 
 Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -219,7 +219,7 @@ format::FooterPtr Mirror::GetFooter(const std::string& table, const Digest& id) 
 }
 
 Status Mirror::PutRoot(const format::Root& root) {
-  parts_->pages.Put(root);
+  if (parts_->pages.Put(root)) parts_->janitor.NoteNewVersion(root.table);
   return AfterPuttingPages(*parts_);
 }
 

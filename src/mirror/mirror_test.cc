@@ -209,6 +209,37 @@ TEST_F(MetadataTest, ParsedFootersLeaveMemory) {
   EXPECT_NE(mirror_->GetFooter(kTable, first_id), nullptr);
 }
 
+TEST_F(MetadataTest, WhatOnlyOldVersionsUsedLeavesMemoryAndStaysHeld) {
+  const TestFile old = File(0);
+  format::Root root = format::TestTable().Append(old);
+  const auto hold = [&](const std::string& table, int64_t number) {
+    const TestFile file = File(number);
+    const Wish wish{&file, {}};
+    EXPECT_OK(RunQuery(*mirror_, table, {&wish, 1}));
+    return std::pair(file.footer->id(), std::weak_ptr(file.footer));
+  };
+  const auto [unused_id, unused] = hold(kTable, 0);
+  const auto [used_id, used] = hold(kTable, 1);
+  const auto [other_id, of_another_table] = hold("other", 2);
+  const format::Token first = root.token();
+  ASSERT_OK(mirror_->PutRoot(root));
+  const std::weak_ptr first_root = mirror_->GetRoot(kTable, first.root);
+
+  for (int version = 0; version < 130; ++version) {
+    root.parent = root.token().root;
+    ++root.number;
+    ASSERT_OK(mirror_->PutRoot(root));
+    ASSERT_NE(mirror_->GetFooter(kTable, used_id), nullptr);
+    ASSERT_OK(mirror_->Tidy());
+  }
+  EXPECT_TRUE(unused.expired());
+  EXPECT_TRUE(first_root.expired());
+  EXPECT_FALSE(used.expired());
+  EXPECT_FALSE(of_another_table.expired());
+  EXPECT_EQ(Fetches(old), 0);
+  EXPECT_EQ(mirror_->Recall(kTable, 1), first);
+}
+
 TEST_F(CarryTest, CompactionCostsNoFetchAndNoSecondCopy) {
   const std::vector<TestFile> inputs = {File(0), File(1)};
   const TestFile merged = format::MergeTestFiles(inputs);

@@ -43,6 +43,8 @@ class Shelf {
   };
   static constexpr uint64_t kPlacesMax = 65'536;
   static constexpr uint64_t kCompressedBytesMax = uint64_t{16} << 20U;
+  // Both are of use only while a herd lasts.
+  static constexpr Duration kIdleTimeMax = std::chrono::minutes(2);
 
   SharedBytes Read(const std::string& table, PieceKind kind, const Digest& hash);
   std::optional<Place> FindPlace(const std::string& table, const Digest& hash);
@@ -54,8 +56,8 @@ class Shelf {
   const std::shared_ptr<std::atomic<uint64_t>> loaded_bytes_ =
       std::make_shared<std::atomic<uint64_t>>(0);
   std::mutex mutex_;
-  LruMap<Key, Place> places_{kPlacesMax};
-  LruMap<Key, SharedBytes> compressed_{kCompressedBytesMax};
+  LruMap<Key, Place> places_{kPlacesMax, kIdleTimeMax};
+  LruMap<Key, SharedBytes> compressed_{kCompressedBytesMax, kIdleTimeMax};
 };
 
 }  // namespace lacuna::fill::peer

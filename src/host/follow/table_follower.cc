@@ -149,7 +149,10 @@ Status TableFollower::Advance(const RootPtr& root) {
   // What was spread is now alive, and what a rewrite has removed is no longer wanted.
   for (const format::FileEntry& file : diff->added) means_.mirror.Revive(table_, file.id);
   std::set<Digest> removed;
-  for (const format::FileEntry& file : diff->removed) removed.insert(file.id);
+  for (const format::FileEntry& file : diff->removed) {
+    removed.insert(file.id);
+    usefulness_.Forget(file.id);
+  }
   std::erase_if(to_rewarm_, [&](auto& file) { return removed.contains(file.footer->id()); });
   if (change.rewritten.empty()) return {};
   Log("planning after a rewrite", PlanRewarm(hot, std::move(change.rewritten)));

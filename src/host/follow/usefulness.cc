@@ -20,7 +20,8 @@ std::vector<format::FileChunks> Usefulness::Fetching(std::span<const format::Fil
       lacking.back().chunks.push_back(file.chunks[i]);
       fetched_bytes_ += length;
     }
-    const size_t weight = unread.size() + 1;
+    if (unread.empty()) continue;
+    const size_t weight = unread.size();
     unread_.Put(file.footer->id(), std::move(unread), weight);
   }
   return lacking;
@@ -38,6 +39,7 @@ uint64_t Usefulness::Remove(const Digest& file, std::span<const uint32_t> chunks
   for (size_t i = 0; unread != nullptr && !unread->empty() && i < chunks.size(); ++i) {
     if (const auto chunk = unread->extract(chunks[i])) bytes += chunk.mapped();
   }
+  if (unread != nullptr && unread->empty()) Forget(file);
   return bytes;
 }
 

@@ -24,6 +24,8 @@ class Usefulness {
   void Read(const Digest& file, std::span<const uint32_t> chunks) {
     read_bytes_ += Remove(file, chunks);
   }
+  // For a file that the table no longer has.
+  void Forget(const Digest& file) { unread_.Erase(file); }
 
   uint64_t fetched_bytes() const { return fetched_bytes_; }
   uint64_t read_bytes() const { return read_bytes_; }

@@ -24,7 +24,9 @@ constexpr Duration kIdleTimeMax = seconds(30);
 // much beyond its cache is worn, and is replaced once it has been idle, or is this old.
 constexpr uint64_t kWornBytes = 64'000'000;
 constexpr Duration kWornAgeMax = std::chrono::minutes(5);
-constexpr size_t kRootsMax = 256;
+// A worker that has been sent this many is replaced, since most of its cache is then of old
+// versions.
+constexpr uint64_t kRootsMax = 256;
 // A worker's page tables, and the template's pages that it has written and so copied.
 constexpr uint64_t kUnseenWorkerBytes = 4'000'000;
 
@@ -112,7 +114,7 @@ WorkerPool::Lease WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
 
 void WorkerPool::GiveBack(WorkerPtr worker) {
   // The engine keeps its spill folder, and much memory, until it ends.
-  const bool keep = worker->reusable && worker->roots.size() <= kRootsMax &&
+  const bool keep = worker->reusable && worker->roots_sent <= kRootsMax &&
                     !PosixFileSystem().Stat(settings_.SpillFolderOf(worker->process->pid())).ok();
   const MutexLock lock(mutex_);
   std::erase(busy_, worker);

@@ -28,6 +28,7 @@ struct Worker {
   std::unique_ptr<Child> process;
   const Clock::time_point born = Clock::now();
   uint64_t jobs_done = 0;
+  uint64_t roots_sent = 0;
   uint64_t cached_bytes = 0;  // of all the pages and footers that it was sent, once parsed
   bool reusable = false;      // It is between jobs.
   // As in the worker's ParsedMetadata.

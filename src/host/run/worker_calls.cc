@@ -88,6 +88,7 @@ Status WorkerCalls::Resolve(ByteReader& in, CallReply& reply) {
   LACUNA_ASSIGN(const auto roots, source_.Resolve(tables));
   for (size_t i = 0; i < tables.size(); ++i) {
     const bool known = std::exchange(worker_.roots[tables[i]], roots[i]) == roots[i];
+    worker_.roots_sent += known ? 0 : 1;
     reply.head.String(known ? "" : roots[i]->Encode());
   }
   return {};

@@ -30,9 +30,11 @@ std::mutex& FileSet::LoadMutex(const FileName& name) {
 SparseFilePtr FileSet::Peek(const FileName& name) {
   const MutexLock lock(mutex_);
   for (auto [entry, end] = by_id_.equal_range(name.id); entry != end; ++entry) {
-    if ((*entry->second)->name().table != name.table) continue;
-    files_.splice(files_.end(), files_, entry->second);
-    return *entry->second;
+    auto& [place, recent] = entry->second;
+    if ((*place)->name().table != name.table) continue;
+    files_.splice(files_.end(), files_, place);
+    recent = true;
+    return *place;
   }
   return nullptr;
 }
@@ -42,7 +44,7 @@ std::vector<SparseFilePtr> FileSet::PeekAll(std::span<const Digest> ids) {
   std::vector<SparseFilePtr> found;
   for (const Digest& id : ids) {
     for (auto [entry, end] = by_id_.equal_range(id); entry != end; ++entry) {
-      found.push_back(*entry->second);
+      found.push_back(*entry->second.place);
     }
   }
   return found;
@@ -50,7 +52,7 @@ std::vector<SparseFilePtr> FileSet::PeekAll(std::span<const Digest> ids) {
 
 SparseFilePtr FileSet::Insert(SparseFilePtr file) {
   const MutexLock lock(mutex_);
-  by_id_.emplace(file->name().id, files_.insert(files_.end(), file));
+  by_id_.emplace(file->name().id, Entry{files_.insert(files_.end(), file)});
   memory_bytes_ += file->memory_bytes();
   return file;
 }
@@ -152,6 +154,16 @@ std::vector<SparseFilePtr> FileSet::Surplus() {
   return surplus;
 }
 
+std::vector<SparseFilePtr> FileSet::Unused(const std::string& table) {
+  const MutexLock lock(mutex_);
+  std::vector<SparseFilePtr> unused;
+  for (auto& [place, recent] : std::views::values(by_id_)) {
+    if ((*place)->name().table != table || place->use_count() > 1) continue;
+    if (!std::exchange(recent, false)) unused.push_back(*place);
+  }
+  return unused;
+}
+
 void FileSet::Unload(std::vector<SparseFilePtr> files) {
   const MutexLock lock(mutex_);
   for (SparseFilePtr& given : files) {
@@ -162,13 +174,13 @@ void FileSet::Unload(std::vector<SparseFilePtr> files) {
     if (chores.hold_footer || chores.punch || chores.leftovers_since) continue;
     const auto [first, end] = by_id_.equal_range(file->name().id);
     const auto entry =
-        std::find_if(first, end, [&](const auto& other) { return *other.second == file; });
+        std::find_if(first, end, [&](const auto& other) { return *other.second.place == file; });
     if (!file->Held(file->footer_slot())) {
       const std::string heat = file->SaveHeat();
       evicted_heat_.Put(file->name(), heat, kEvictedFileBytes + heat.size());
     }
     memory_bytes_ -= file->memory_bytes();
-    files_.erase(entry->second);
+    files_.erase(entry->second.place);
     by_id_.erase(entry);
   }
 }

@@ -40,12 +40,19 @@ class FileSet {
   std::vector<SparseFilePtr> Loaded();
   // If the cache is over its bound, the unused files that should leave it.
   std::vector<SparseFilePtr> Surplus();
+  // The table's files that nobody uses, or has looked up since the last such call.
+  std::vector<SparseFilePtr> Unused(const std::string& table);
   // Takes out of memory those of `files` that nobody else refers to and that have no unheld bytes.
   void Unload(std::vector<SparseFilePtr> files);
   // Replaces the presence database with an empty one. No transaction may be running.
   Status Rebuild();
 
  private:
+  struct Entry {
+    std::list<SparseFilePtr>::iterator place;
+    bool recent = true;  // looked up since the last Unused
+  };
+
   std::mutex& LoadMutex(const FileName& name);
   Result<format::FooterPtr> ReadFooter(const FileRow& row);
   Status RemoveDamaged(const FileRow& row, const Error& cause);
@@ -60,8 +67,7 @@ class FileSet {
 
   Mutex mutex_;
   std::list<SparseFilePtr> files_ LACUNA_GUARDED_BY(mutex_);  // least recently used first
-  std::unordered_multimap<Digest, std::list<SparseFilePtr>::iterator> by_id_
-      LACUNA_GUARDED_BY(mutex_);
+  std::unordered_multimap<Digest, Entry> by_id_ LACUNA_GUARDED_BY(mutex_);
   std::atomic<uint64_t> memory_bytes_ = 0;
   // The heat of files that were evicted whole, so that a query which recurs adds to it.
   LruMap<FileName, std::string> evicted_heat_ LACUNA_GUARDED_BY(mutex_);

@@ -115,13 +115,12 @@ void Ledger::DropUnheld(SparseFile& file) {
   file.DropUnclaimed();
 }
 
-void Ledger::TrimCache() {
-  std::vector<SparseFilePtr> surplus = files_.Surplus();
-  if (surplus.empty()) return;
-  Status status = Reclaim(surplus);
-  if (status.ok()) status = Save(surplus, Heat::kSave);
+void Ledger::Unload(std::vector<SparseFilePtr> files) {
+  if (files.empty()) return;
+  Status status = Reclaim(files);
+  if (status.ok()) status = Save(files, Heat::kSave);
   if (!status.ok()) spdlog::warn("{}", status.error().message);
-  files_.Unload(std::move(surplus));
+  files_.Unload(std::move(files));
 }
 
 Status Ledger::Write(const SparseFilePtr& file, const format::VerifiedChunk& chunk) {

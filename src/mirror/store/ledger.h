@@ -68,7 +68,9 @@ class Ledger {
   // Turns the file's unheld, unclaimed chunks into holes, for a later Reclaim to punch.
   void DropUnheld(SparseFile& file);
   // Brings the files in memory back within their bound.
-  void TrimCache();
+  void TrimCache() { Unload(files_.Surplus()); }
+  // Saves the files, and takes out of memory those that nobody else refers to.
+  void Unload(std::vector<SparseFilePtr> files);
 
   // Writes a claimed chunk. If the file has been deleted, starts it again from all holes.
   Status Write(const SparseFilePtr& file, const format::VerifiedChunk& chunk);

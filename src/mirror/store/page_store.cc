@@ -28,7 +28,7 @@ Result<PageStore::Entry> PageStore::Get(const FileName& name, const Parser& pars
   {
     const MutexLock lock(mutex_);
     if (Entry* cached = cache_.Find(name)) {
-      cached->used = true;
+      cached->used = cached->recent = true;
       return *cached;
     }
     if (const auto pending = pending_.find(name); pending != pending_.end()) {
@@ -77,22 +77,24 @@ Result<std::optional<Digest>> PageStore::FindRoot(const std::string& table, uint
   return presence_.FindRoot(table, number);
 }
 
-void PageStore::Put(const format::Root& root) {
+bool PageStore::Put(const format::Root& root) {
   const std::string bytes = root.Encode();
-  Add(RootEntry({root.table, Sha256(bytes)}, root, bytes.size()), root.number, bytes);
+  return Add(RootEntry({root.table, Sha256(bytes)}, root, bytes.size()), root.number, bytes);
 }
 
 void PageStore::Put(const std::string& table, const format::PagePtr& page) {
   Add(PageEntry({table, page->id()}, page), 0, page->bytes());
 }
 
-void PageStore::Add(const Entry& entry, uint64_t number, std::string_view bytes) {
+bool PageStore::Add(const Entry& entry, uint64_t number, std::string_view bytes) {
   const MutexLock lock(mutex_);
+  const bool cached = cache_.Contains(entry.name);
   // A root that is already held is written again, since its number may have been forgotten.
-  if ((number == 0 && cache_.Contains(entry.name)) || pending_.contains(entry.name)) return;
+  if ((number == 0 && cached) || pending_.contains(entry.name)) return false;
   pending_.emplace(entry.name, PageRow{entry.name, number, Now(), std::string(bytes)});
   pending_bytes_ += bytes.size();
   CacheLocked(entry);
+  return !cached;
 }
 
 void PageStore::CacheLocked(const Entry& entry) {
@@ -131,6 +133,16 @@ void PageStore::Committed(const Update& update) {
 void PageStore::DropCache() {
   const MutexLock lock(mutex_);
   cache_.Clear();
+}
+
+void PageStore::ForgetUnused(const std::string& table) {
+  const MutexLock lock(mutex_);
+  std::vector<FileName> unused;
+  for (Entry& entry : cache_.values()) {
+    if (entry.name.table != table) continue;
+    if (!std::exchange(entry.recent, false)) unused.push_back(entry.name);
+  }
+  for (const FileName& name : unused) cache_.Erase(name);
 }
 
 }  // namespace lacuna::mirror

@@ -32,7 +32,8 @@ class PageStore {
   Result<RootPtr> GetRoot(const FileName& name);
   Result<format::PagePtr> GetPage(const FileName& name);
   Result<std::optional<Digest>> FindRoot(const std::string& table, uint64_t number);
-  void Put(const format::Root& root);
+  // Returns whether it is new to the cache.
+  bool Put(const format::Root& root);
   void Put(const std::string& table, const format::PagePtr& page);
 
   bool AnyPending(std::span<const Digest> ids) const;
@@ -42,6 +43,8 @@ class PageStore {
   void Committed(const Update& update);
   // Call it after removing pages from the database, so that none seems held because it is cached.
   void DropCache();
+  // Takes the table's entries out of the cache, unless they were used since the last such call.
+  void ForgetUnused(const std::string& table);
 
  private:
   struct Entry {
@@ -49,14 +52,15 @@ class PageStore {
     RootPtr root;
     format::PagePtr page;
     uint64_t memory_bytes = 0;
-    bool used = false;
+    bool used = false;   // since its use was last saved
+    bool recent = true;  // used since the last ForgetUnused
   };
 
   static Entry RootEntry(FileName name, format::Root root, size_t encoded_bytes);
   static Entry PageEntry(FileName name, format::PagePtr page);
   template <typename Parser>
   Result<Entry> Get(const FileName& name, const Parser& parse);
-  void Add(const Entry& entry, uint64_t number, std::string_view bytes);
+  bool Add(const Entry& entry, uint64_t number, std::string_view bytes);
   void CacheLocked(const Entry& entry) LACUNA_REQUIRES(mutex_);
   Rank Now() const { return RankOf(static_cast<float>(clock_.now()), false); }
 

@@ -16,15 +16,19 @@ namespace {
 
 // A crash forgets at most this much use, which only makes eviction a little less wise.
 constexpr Duration kHeatSaveInterval = std::chrono::seconds(30);
+// What has not been used for this many of its table's versions, or twice as many, leaves memory.
+// Otherwise the caches would fill with what only old versions have.
+constexpr uint64_t kUnusedVersionsMax = 64;
 
 }  // namespace
 
 Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files,
-                 Ledger& ledger, Budget& budget)
+                 PageStore& pages, Ledger& ledger, Budget& budget)
     : options_(options),
       disk_(disk),
       presence_(presence),
       files_(files),
+      pages_(pages),
       ledger_(ledger),
       budget_(budget),
       heat_due_(After(kHeatSaveInterval)) {
@@ -45,6 +49,26 @@ void Janitor::Wake() {
   const MutexLock lock(mutex_);
   awake_ = true;
   woken_.notify_one();
+}
+
+void Janitor::NoteNewVersion(const std::string& table) {
+  const MutexLock lock(mutex_);
+  ++new_versions_[table];
+}
+
+void Janitor::ForgetUnused() {
+  std::vector<std::string> due;
+  {
+    const MutexLock lock(mutex_);
+    for (auto& [table, versions] : new_versions_) {
+      if (versions >= kUnusedVersionsMax) due.push_back(table);
+    }
+    for (const std::string& table : due) new_versions_.erase(table);
+  }
+  for (const std::string& table : due) {
+    pages_.ForgetUnused(table);
+    ledger_.Unload(files_.Unused(table));
+  }
 }
 
 void Janitor::Run(const std::stop_token& stop) {
@@ -72,6 +96,7 @@ Status Janitor::Tidy(const std::stop_token& stop) {
       LACUNA_TRY(ledger_.Reclaim(loaded, std::max(Deadline(), After(-options_.leftover_wait))));
       LACUNA_TRY(ledger_.Save(loaded, save_heat ? Ledger::Heat::kSave : Ledger::Heat::kSkip));
     }
+    ForgetUnused();
     ledger_.TrimCache();
     LACUNA_TRY(presence_.IndexPlaces([&](Duration last_transaction) {
       // The database's lock is not fair, so queries would wait for the whole backlog.

@@ -4,9 +4,11 @@
 #include <atomic>
 #include <condition_variable>
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <stop_token>
+#include <string>
 #include <thread>
 
 #include "base/clock.h"
@@ -14,6 +16,7 @@
 #include "base/result.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/ledger.h"
+#include "mirror/store/page_store.h"
 #include "mirror/store/presence.h"
 #include "mirror/store/sparse_file.h"
 #include "mirror/types.h"
@@ -25,8 +28,8 @@ namespace lacuna::mirror {
 class Janitor {
  public:
   // Starts the background thread, if the options ask for one.
-  Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files, Ledger& ledger,
-          Budget& budget);
+  Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files, PageStore& pages,
+          Ledger& ledger, Budget& budget);
   Janitor(const Janitor&) = delete;
   Janitor& operator=(const Janitor&) = delete;
   // Stops the thread, then frees leftovers and saves heat.
@@ -34,6 +37,8 @@ class Janitor {
 
   // Has the background thread tidy now.
   void Wake();
+  // Versions are the clock by which a table's unused pages and files leave memory.
+  void NoteNewVersion(const std::string& table);
   // With a `stop`, it is background work: it leaves the database free half of the time.
   Status Tidy(const std::stop_token& stop = {});
   // Compares the folder with the database and frees what a crash left, once for each database.
@@ -43,6 +48,7 @@ class Janitor {
 
  private:
   void Run(const std::stop_token& stop);
+  void ForgetUnused();
   Status Scan();
   Status Inspect(const FileName& name);
   Result<ChunkCount> VerifyFile(const FileName& name, const std::stop_token& stop);
@@ -53,6 +59,7 @@ class Janitor {
   Disk& disk_;
   Presence& presence_;
   FileSet& files_;
+  PageStore& pages_;
   Ledger& ledger_;
   Budget& budget_;
 
@@ -63,6 +70,8 @@ class Janitor {
   Mutex mutex_;
   std::condition_variable_any woken_;
   bool awake_ LACUNA_GUARDED_BY(mutex_) = false;
+  // By table, since ForgetUnused last dealt with it.
+  std::map<std::string, uint64_t> new_versions_ LACUNA_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

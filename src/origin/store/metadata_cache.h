@@ -13,12 +13,12 @@
 
 namespace lacuna::origin {
 
-// Thread-safe. The least recently used items go first.
+// Thread-safe. The least recently used items go first, and none stays for long unused.
 class MetadataCache {
  public:
   using Item = std::shared_ptr<const std::string>;  // As net::AppendMetadataItem() writes it.
 
-  MetadataCache(BlobStore& store, uint64_t bytes_max) : store_(store), items_(bytes_max) {}
+  MetadataCache(BlobStore& store, uint64_t bytes_max);
 
   // Never waits for the disk. Null unless it is cached.
   Item Find(const std::string& table, const BlobId& blob);
