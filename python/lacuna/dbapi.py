@@ -19,12 +19,12 @@ import lacuna
 from lacuna._frames import with_durations
 from lacuna._host import At, Timeout
 from lacuna._inputs import Params
+from lacuna._tuples import Row, tuples_of
 
 apilevel = "2.0"
 threadsafety = 2
 paramstyle = "qmark"
 
-Row = tuple[Any, ...]
 Date, Time, Timestamp, Binary = datetime.date, datetime.time, datetime.datetime, bytes
 
 
@@ -124,14 +124,14 @@ class Rows:
 
     @cached_property
     def _tuples(self) -> list[Row]:
-        return _tuples_of(self._table)
+        return tuples_of(self._table)
 
     def __len__(self) -> int:
         return len(self._table)
 
     def __getitem__(self, index: Any) -> Any:
         # Polars looks at the first row, which must not cost the conversion of all.
-        return _tuples_of(self._table[:1])[0] if index == 0 else self._tuples[index]
+        return tuples_of(self._table[:1])[0] if index == 0 else self._tuples[index]
 
     def __iter__(self) -> Iterator[Row]:
         return iter(self._tuples)
@@ -144,12 +144,6 @@ class Rows:
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self._table.__arrow_c_stream__(requested_schema)
-
-
-def _tuples_of(table: pa.Table) -> list[Row]:
-    # Python has no time of day in nanoseconds.
-    columns = (c.cast(pa.string()) if c.type == pa.time64("ns") else c for c in table.columns)
-    return list(zip(*(column.to_pylist() for column in columns), strict=True))
 
 
 class Cursor:

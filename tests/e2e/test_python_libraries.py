@@ -147,6 +147,23 @@ def test_pandas_and_polars_read_through_the_dbapi(shared_cluster, source):
         assert frame.equals(source.select("id", "ts").head(50).to_pandas())
 
 
+@pytest.mark.parametrize("zone", ["UTC", "America/New_York"])
+def test_a_cursors_values_are_those_of_arrow(shared_cluster, source, zone):
+    # `moment` crosses the night on which New York's clocks go back, and 1970.
+    sql = """
+        SELECT *, TIMESTAMPTZ '2026-11-01 04:00:00Z' + to_seconds(id * 7.000001) AS moment,
+          make_timestamp(999 - id) AS naive, make_timestamp_ns(999 - id), id % 3 = 0,
+          (id % 200 - 100)::TINYINT, (id % 256)::UTINYINT, (-id)::SMALLINT, (id * 32)::USMALLINT,
+          (id * 2e6)::UINTEGER, 18446744073709551615 - id::UBIGINT, NULL::BIGINT
+        FROM mixed ORDER BY id"""
+    with lacuna.dbapi.connect(shared_cluster.host.config, time_zone=zone) as connection:
+        table = connection.host.sql(sql).to_arrow()
+        cursor = connection.cursor().execute(sql)
+        rows = [*cursor.fetchmany(3), *cursor.fetchmany(501), *cursor.fetchall()]
+    expected = zip(*(column.to_pylist() for column in table.columns), strict=True)
+    assert list(map(repr, rows)) == list(map(repr, expected))
+
+
 def test_a_cursor_follows_the_standard(shared_cluster, source):
     connection = lacuna.dbapi.connect(shared_cluster.host.config)
     cursor = connection.cursor().execute("SELECT id FROM mixed WHERE id < ?", [6])

@@ -1,0 +1,74 @@
+"""Arrow rows as Python tuples.
+
+The values are those of `to_pylist`, which makes an Arrow scalar of each cell on the way and so
+takes ten times as long as these shortcuts for the common types.
+"""
+
+import datetime
+import sys
+from collections.abc import Iterable
+from itertools import repeat
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+Row = tuple[Any, ...]
+
+_SHORTCUT_ROWS_MIN = 100
+_FORMATS: dict[pa.DataType, Any] = {
+    pa.int8(): "b",
+    pa.uint8(): "B",
+    pa.int16(): "h",
+    pa.uint16(): "H",
+    pa.int32(): "i",
+    pa.uint32(): "I",
+    pa.int64(): "q",
+    pa.uint64(): "Q",
+    pa.float32(): "f",
+    pa.float64(): "d",
+}
+_OFTEN_REPEATED = (pa.string(), pa.large_string(), pa.date32(), pa.bool_())
+
+
+def tuples_of(table: pa.Table) -> list[Row]:
+    rows: list[Row] = []
+    for batch in table.to_batches():
+        rows += zip(*map(_values, batch.columns), strict=True)
+    return rows
+
+
+def _values(array: pa.Array) -> Iterable[Any]:
+    if array.type == pa.time64("ns"):
+        array = array.cast(pa.string())  # Python has no time of day in nanoseconds.
+    values: Iterable[Any]
+    if len(array) < _SHORTCUT_ROWS_MIN or not _has_shortcut(array.type):
+        values = array.to_pylist()
+    elif array.null_count:
+        present = iter(_values(array.drop_null()))
+        values = [next(present) if valid else None for valid in _values(array.is_valid())]
+    elif array.type in _FORMATS:
+        numbers = memoryview(array.buffers()[1])[array.offset * array.type.byte_width :]
+        values = numbers[: len(array) * array.type.byte_width].cast(_FORMATS[array.type]).tolist()
+    elif array.type in _OFTEN_REPEATED:
+        coded = pc.dictionary_encode(array)
+        values = map(coded.dictionary.to_pylist().__getitem__, _values(coded.indices))
+    elif array.type.unit == "ns":
+        values = array.to_pandas()
+    else:
+        values = _datetimes(array)
+    return values
+
+
+def _has_shortcut(kind: pa.DataType) -> bool:
+    if pa.types.is_timestamp(kind):
+        # Only pandas has a value for nanoseconds.
+        return bool(kind.unit == "us" or (kind.unit == "ns" and "pandas" in sys.modules))
+    return kind in _FORMATS or kind in _OFTEN_REPEATED
+
+
+def _datetimes(array: pa.Array) -> Iterable[datetime.datetime]:
+    zone = array[0].as_py().tzinfo
+    spans = map(datetime.timedelta, repeat(0), repeat(0), _values(array.view(pa.int64())))
+    clocks = map(datetime.datetime(1970, 1, 1, tzinfo=zone).__add__, spans)
+    return clocks if zone is None else map(zone.fromutc, clocks)
