@@ -25,8 +25,8 @@ struct MergeOptions {
 
 // Returns the sealed footer of the merged file, which needs no data to compute. That file is
 // kParquetMagic, then every chunk that is not omitted, by input and index with nothing between,
-// then the footer's bytes(). Page indexes and bloom filters are left out. Pass the file through a
-// FileChecker as it is written. Fails with kInvalid if there is no input or the keys differ.
+// then the footer's bytes(). Page indexes and bloom filters are left out. Pass the file through
+// CheckFile once it is written. Fails with kInvalid if there is no input or the keys differ.
 Result<FooterPtr> MergeFooters(std::span<const FooterPtr> inputs, const MergeOptions& options = {});
 
 }  // namespace lacuna::format

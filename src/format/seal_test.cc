@@ -156,23 +156,15 @@ TEST(FileCheck, NoticesAChangeToAnyByte) {
     const Result<FooterPtr> checked = CheckFile(ByteSource::Of(damaged), file.footer->id());
     ASSERT_FALSE(checked.ok()) << offset;
     EXPECT_EQ(checked.error().code, Code::kCorrupt);
-    FileChecker checker(file.footer);
-    ASSERT_OK(checker.Update(damaged));
-    EXPECT_FALSE(checker.Finish().ok()) << offset;
+    EXPECT_FALSE(CheckFile(ByteSource::Of(damaged), file.footer->id(), 4).ok()) << offset;
   }
 }
 
-TEST(FileCheck, TakesPiecesOfAnySizeAndNoticesAWrongLength) {
+TEST(FileCheck, NoticesAWrongLength) {
   const TestFile file = MakeTestFile();
-  for (const size_t piece : {1, 7, 823, 100'000}) {
-    FileChecker checker(file.footer);
-    for (size_t offset = 0; offset < file.bytes.size(); offset += piece) {
-      ASSERT_OK(checker.Update(file.bytes.substr(offset, piece)));
-    }
-    EXPECT_OK(checker.Finish());
-  }
-  EXPECT_FALSE(FileChecker(file.footer).Finish().ok());
-  EXPECT_FALSE(FileChecker(file.footer).Update(file.bytes + "x").ok());
+  EXPECT_OK(CheckFile(ByteSource::Of(file.bytes), file.footer->id(), 4));
+  EXPECT_FALSE(CheckFile(ByteSource::Of(file.bytes + "x"), file.footer->id()).ok());
+  EXPECT_FALSE(CheckFile(ByteSource::Of(file.bytes.substr(1)), file.footer->id()).ok());
   EXPECT_FALSE(CheckFile(ByteSource::Of("PAR1" + file.bytes), file.footer->id()).ok());
 }
 

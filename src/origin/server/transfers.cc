@@ -215,25 +215,43 @@ net::Task<Status> Transfers::GetFile(net::AsyncExchange& exchange, const net::Ro
                                 WriteRanges(exchange, route.table, "", {&range, 1}));
 }
 
+// One piece is written while the next arrives, since each takes most of a core.
+net::Task<Status> Transfers::Receive(net::AsyncExchange& exchange, BlobStore::Upload& upload) {
+  std::string arriving;
+  std::string arrived;
+  Status received;
+  Status written;
+  bool ended = false;
+  const auto receive = [&]() -> net::Task<> {
+    while (received && written && !ended && arriving.size() < kWriteBytes) {
+      const Result<std::string_view> piece = co_await exchange.ReadSome();
+      received = piece.status();
+      if (piece) arriving += *piece;
+      ended = piece && piece->empty();
+    }
+  };
+  const auto write = [&]() -> net::Task<> {
+    written = co_await Blocking(exchange, [&] { return upload.Append(arrived); });
+    bytes_received_ += arrived.size();
+    arrived.clear();
+  };
+  for (co_await receive(); received && written && !arriving.empty();) {
+    arrived.swap(arriving);
+    std::vector<net::Task<>> both;
+    both.push_back(write());
+    both.push_back(receive());
+    co_await net::All(std::move(both));
+  }
+  co_return written ? received : written;
+}
+
 net::Task<Status> Transfers::PutFile(net::AsyncExchange& exchange, const net::Route& route) {
   LACUNA_CO_ASSIGN(const std::string stage, StageOf(exchange.request()));
   const std::optional<uint64_t> size = exchange.request().content_length;
   if (!size) co_return Fail(Code::kInvalid, "no_length", "an upload needs a Content-Length");
   LACUNA_CO_ASSIGN(auto upload,
                    co_await Blocking(exchange, [&] { return core_.store().BeginUpload(*size); }));
-  std::string buffer;
-  Status status;
-  for (bool ended = false; status && !ended;) {
-    const Result<std::string_view> piece = co_await exchange.ReadSome();
-    status = piece.status();
-    if (!status) break;
-    buffer += *piece;
-    ended = piece->empty();
-    if (buffer.size() < kWriteBytes && !ended) continue;
-    status = co_await Blocking(exchange, [&] { return upload->Append(buffer); });
-    bytes_received_ += buffer.size();
-    buffer.clear();
-  }
+  Status status = co_await Receive(exchange, *upload);
   co_await exchange.Offload([&] {
     if (status) status = core_.PutFile(route.table, stage, route.file, *upload);
     upload.reset();

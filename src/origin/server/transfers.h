@@ -43,6 +43,7 @@ class Transfers {
                                    Digest file);
   net::Task<std::vector<bool>> FindRanges(net::AsyncExchange& exchange, const std::string& table,
                                           const std::vector<net::FileRange>& ranges);
+  net::Task<Status> Receive(net::AsyncExchange& exchange, BlobStore::Upload& upload);
   net::Task<Status> Write(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WritePaced(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WriteMetadata(net::AsyncExchange& exchange, const std::string& table,

@@ -17,6 +17,8 @@ constexpr const char* kBlobsFolder = "blobs";
 constexpr const char* kUploadsFolder = "uploads";
 constexpr size_t kOpenFilesMax = 256;
 constexpr size_t kPageSyncsAtOnce = 8;
+constexpr size_t kCheckThreadsMax = 8;
+constexpr uint64_t kCheckBytesPerThread = uint64_t{16} << 20;
 constexpr uint64_t kDefaultReserveBytesMax = 1'000'000'000;
 
 std::string NameOf(const BlobId& blob) {
@@ -207,7 +209,9 @@ Status BlobStore::Install(Upload& upload, const std::string& table, const Digest
                 upload.written_, upload.size_);
   }
   LACUNA_ASSIGN(const auto source, format::ByteSource::Of(*upload.file_));
-  if (const auto checked = format::CheckFile(source, id); !checked) {
+  const size_t threads =
+      std::min({1 + (upload.size_ / kCheckBytesPerThread), kCheckThreadsMax, CoreCount()});
+  if (const auto checked = format::CheckFile(source, id, threads); !checked) {
     return WithContext(std::format("the upload is not file {}", id.Hex()), checked.error());
   }
   const BlobId blob{BlobKind::kFile, id};
