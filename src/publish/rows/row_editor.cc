@@ -80,7 +80,8 @@ Result<EditedFile> RowEditor::WriteAndCheck(const SealedFile& input, const RowMa
   auto after = fingerprint(edited.sealed.bytes, none);
   LACUNA_ASSIGN(edited.facts, workspace_.inspect(edited.sealed.bytes, options.threads_max,
                                                  input.footer->columns()));
-  LACUNA_ASSIGN(edited.sealed.footer, format::Seal(edited.sealed.bytes, edited.facts));
+  LACUNA_ASSIGN(edited.sealed.footer,
+                format::Seal(edited.sealed.bytes, edited.facts, options.threads_max));
   LACUNA_ASSIGN(const uint64_t found, after.get());
   LACUNA_ASSIGN(const uint64_t expected, before.get());
   const auto& own = input.footer->columns();

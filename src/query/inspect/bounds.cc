@@ -28,29 +28,41 @@ format::Value ToValue(const T& value, int64_t units_per_step) {
 }
 
 template <typename T>
+bool IsNan(const T& value) {
+  if constexpr (std::is_floating_point_v<T>) return std::isnan(value);
+  return false;
+}
+
+// It runs for every cell that is published, so the main loop keeps all its state in registers.
+template <typename T>
 Bounds BoundsOfValues(const duckdb::UnifiedVectorFormat& vector, size_t count,
                       int64_t units_per_step) {
   const T* values = duckdb::UnifiedVectorFormat::GetData<T>(vector);
-  Bounds bounds = Bounds::NoRows();
-  T low{};
-  T high{};
+  const auto counts = [&](size_t index) {
+    return vector.validity.RowIsValid(index) && !IsNan(values[index]);
+  };
+  size_t first = 0;
+  while (first < count && !counts(vector.sel->get_index(first))) ++first;
+  T low = first < count ? values[vector.sel->get_index(first)] : T{};
+  T high = low;
+  bool has_null = false;
+  bool has_nan = false;
   for (size_t row = 0; row < count; ++row) {
     const size_t index = vector.sel->get_index(row);
     if (!vector.validity.RowIsValid(index)) {
-      bounds.may_have_null = true;
+      has_null = true;
       continue;
     }
-    const T& value = values[index];
-    if constexpr (std::is_floating_point_v<T>) {
-      if (std::isnan(value)) {
-        bounds.may_have_nan = true;
-        continue;
-      }
-    }
-    if (!bounds.may_have_value || value < low) low = value;
-    if (!bounds.may_have_value || high < value) high = value;
-    bounds.may_have_value = true;
+    // A NaN is neither lower nor higher.
+    const T value = values[index];
+    has_nan |= IsNan(value);
+    low = value < low ? value : low;
+    high = high < value ? value : high;
   }
+  Bounds bounds = Bounds::NoRows();
+  bounds.may_have_null = has_null;
+  bounds.may_have_nan = has_nan;
+  bounds.may_have_value = first < count;
   if (bounds.may_have_value) {
     bounds.min = ToValue(low, units_per_step);
     bounds.max = ToValue(high, units_per_step);
