@@ -464,6 +464,10 @@ Result<std::unique_ptr<Admission>> OpenFill(Parts& parts,
                                             const Tenant& tenant) {
   auto fill = std::make_unique<FillAdmission>(parts, tenant);
   LACUNA_TRY(fill->Open(needed));
+  if (const uint64_t bytes = fill->coverage().lacking.bytes; tenant.passing && bytes > 0) {
+    // If it fails, the next fill makes its own room and reports why it can't.
+    parts.errands.Add([&parts, bytes] { static_cast<void>(parts.budget.FreeBehindScan(bytes)); });
+  }
   return fill;
 }
 

@@ -19,6 +19,8 @@ constexpr uint64_t kDiskMarginBytesMax = uint64_t{1} << 30U;
 constexpr uint64_t kSlackShare = 64;
 // The room that is kept ready is at most this share of the budget.
 constexpr uint64_t kReadyShareMax = 3;
+// A scan that is larger than the budget has room made for this many of its fills at once.
+constexpr uint64_t kFillsReady = 4;
 // In half-lives. The chunks that one routine leaves behind are about equally warm.
 constexpr float kLeadTolerance = 0.25;
 // Roots and pages are small and every query needs them, so they are evicted only past this share.
@@ -191,20 +193,31 @@ Status Budget::KeepRoomReady() {
   if (!been_full_ || busy || -ExcessBytes() >= ready || used_bytes() == readied_at_bytes_) {
     return {};
   }
+  LACUNA_TRY(EvictAhead(ready, Dead::kFindFirst, [&] { return Spare(ready); }));
+  LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
+  readied_at_bytes_ = used_bytes();
+  return {};
+}
+
+Status Budget::FreeBehindScan(uint64_t fill_bytes) {
+  const uint64_t ready = std::min(kFillsReady * fill_bytes, bytes_ / kReadyShareMax);
+  if (-ExcessBytes() >= static_cast<int64_t>(ready - (ready / kFillsReady))) return {};
+  return EvictAhead(static_cast<int64_t>(ready), Dead::kAsKnown,
+                    [] { return Evictor::Scope{.rank_below = RankOf(0, false) + 1}; });
+}
+
+Status Budget::EvictAhead(int64_t ready_bytes, Dead dead,
+                          const std::function<Evictor::Scope()>& scope) {
   {
-    const Turn turn = TakeTurn(ready, Dead::kFindFirst);
-    const int64_t short_bytes = ready + ExcessBytes();
+    const Turn turn = TakeTurn(ready_bytes, dead);
+    const int64_t short_bytes = ready_bytes + ExcessBytes();
     if (short_bytes <= 0) return {};
-    LACUNA_ASSIGN(EvictionPlan plan,
-                  evictor_.Plan(short_bytes + (bytes_ / kSlackShare), Spare(ready)));
+    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(short_bytes + (bytes_ / kSlackShare), scope()));
     EvictReport report;
     LACUNA_TRY(evictor_.Apply(std::move(plan), report, Evictor::Punch::kLater));
   }
   // The slow part, for which no fill has to wait.
-  LACUNA_TRY(ledger_.Reclaim(files_.Loaded(), Deadline()));
-  LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
-  readied_at_bytes_ = used_bytes();
-  return {};
+  return ledger_.Reclaim(files_.Loaded(), Deadline());
 }
 
 }  // namespace lacuna::mirror

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -55,6 +56,8 @@ class Budget {
   // Once the mirror has been full, evicts what is spare ahead of need, so that a fill as large as
   // the recent ones does not wait for that.
   Status KeepRoomReady();
+  // The same for the next fills of a passing scan. It takes only what is dead or was never used.
+  Status FreeBehindScan(uint64_t fill_bytes);
 
  private:
   int64_t DiskSpareBytes() const;
@@ -62,6 +65,8 @@ class Budget {
   int64_t ExcessBytes() const { return static_cast<int64_t>(used_bytes() - bytes_); }
   void GrowDefault();
   Evictor::Scope Spare(uint64_t fill_bytes) const;
+  // `scope` is called in a turn.
+  Status EvictAhead(int64_t ready_bytes, Dead dead, const std::function<Evictor::Scope()>& scope);
   Status EvictExcess(std::string_view purpose, const Evictor::Scope& scope);
   Error OverBudget(std::string_view purpose, uint64_t short_bytes) const;
 

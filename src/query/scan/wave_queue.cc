@@ -71,8 +71,8 @@ void WaveQueue::DoChores() {
   if (query_.series_fill_bytes() == 0) return;
   FinishOne(1);
   if (starting_ahead_.exchange(true)) return;
-  const MutexLock starting(starting_);
-  StartAhead();
+  // Threads that find another at it start nothing, so one for each call would use up the lead.
+  for (uint64_t started = 0; started <= kWavesAhead && StartAhead();) ++started;
   starting_ahead_ = false;
 }
 
@@ -106,17 +106,19 @@ void WaveQueue::StartFirst() {
 }
 
 // It starts one at most, since Next may be waiting for that.
-void WaveQueue::StartAhead() {
-  if (waiting_.empty()) return;
+bool WaveQueue::StartAhead() {
+  const MutexLock starting(starting_);
+  if (waiting_.empty()) return false;
   const uint64_t bytes_max = query_.series_fill_bytes();
   uint64_t bytes = BytesOf(waiting_.front());
   {
     const MutexLock lock(mutex_);
     for (const Started& started : started_) bytes += started.bytes;
-    if (started_.size() >= kWavesAhead || bytes > kWavesAhead * bytes_max) return;
+    if (started_.size() >= kWavesAhead || bytes > kWavesAhead * bytes_max) return false;
   }
   const Status status = StartOne(bytes_max);
   if (!IsOverBudget(status)) query_.Check(status);
+  return status.ok();
 }
 
 Status WaveQueue::StartOne(uint64_t bytes_max) {

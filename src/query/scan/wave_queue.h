@@ -45,7 +45,7 @@ class WaveQueue {
   uint64_t BytesOf(const RowGroup& row_group) const;
   bool HasStarted();
   void StartFirst() LACUNA_REQUIRES(starting_);
-  void StartAhead() LACUNA_REQUIRES(starting_);
+  bool StartAhead();
   Status StartOne(uint64_t bytes_max) LACUNA_REQUIRES(starting_);
   bool FinishOne(size_t waves_left);
   bool AwaitRelease();
