@@ -155,6 +155,26 @@ TEST_F(TenancyTest, PassingScanEvictsOnlyItsOwnChunks) {
   for (const TestFile& kept : Fill(0).files) EXPECT_EQ(Lacking(kept), 0);
 }
 
+TEST_F(TenancyTest, RoomIsFreedBehindAPassingScanButNotFromWhatWasUsed) {
+  const Tenant scan{.passing = true};
+  int used = 0;
+  int passed = 100;
+  for (const int used_files : {2, 9}) {
+    for (; used < used_files; ++used) Fetches(File(used));
+    for (int step = 0; step < 12; ++step) {
+      const TestFile file = File(passed++);
+      const Wish wish{&file, {}};
+      auto fill = mirror_->Begin({file.AllChunks(kTable)}, {}, scan).value();
+      ASSERT_OK(Supply(*fill, {&wish, 1}));
+      ASSERT_OK(fill->Commit());
+      fill.reset();
+      ASSERT_OK(mirror_->Tidy());
+    }
+    for (int number = 0; number < used; ++number) EXPECT_EQ(Lacking(File(number)), 0);
+    EXPECT_LE(HeldChunks(), 9 * kChunks);
+  }
+}
+
 TEST_F(TenancyTest, StagedChunksGoFirstUnlessAVersionTakesThem) {
   for (const bool committed : {false, true}) {
     ASSERT_OK(mirror_->Evict({}));
