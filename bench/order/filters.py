@@ -5,6 +5,7 @@ The product has none. These are Parquet's own, written by pyarrow and probed her
 
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
@@ -13,7 +14,7 @@ import pyarrow.parquet as pq
 from bench.order.lookups import HOURS, column_mb
 from bench.order.market import ranked_symbols, write_hour
 
-Words = npt.NDArray[np.uint64]
+Words = npt.NDArray[Any]  # of uint64, whose arithmetic wraps
 
 ABSENT_IDS = 200_000
 PIECE_BYTES = 4096

@@ -1,6 +1,7 @@
-"""The public suites. Their text is not ours, so it comes from DuckDB's generators and ../shared."""
+"""The public suites. Their text is not ours: it comes from DuckDB's generators and $CLICKBENCH."""
 
 import json
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -12,7 +13,7 @@ from harness.program import ROOT
 
 HERE = Path(__file__).parent
 # queries.sql and create.sql, from the folder duckdb/ of github.com/ClickHouse/ClickBench.
-CLICKBENCH = ROOT.parent / "shared/clickbench"
+CLICKBENCH = Path(os.environ.get("CLICKBENCH", ROOT.parent / "shared/clickbench"))
 HITS_A_FILE = 1_000_000
 
 
