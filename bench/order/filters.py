@@ -40,7 +40,7 @@ def xxh64(ids: Words) -> Words:
     hashes = hashes * PRIMES[0] + PRIMES[3]
     hashes = (hashes ^ hashes >> 33) * PRIMES[1]
     hashes = (hashes ^ hashes >> 29) * PRIMES[2]
-    return hashes ^ hashes >> 32
+    return np.asarray(hashes ^ hashes >> 32)
 
 
 def may_have(bits: bytes, ids: Words) -> npt.NDArray[np.bool]:
