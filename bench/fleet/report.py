@@ -71,7 +71,7 @@ def _spent(samples: list[Record], load: str) -> dict[str, list[float]]:
                 for key in node:
                     spent[f"{role} {key}"].append(node[key] - old[key])
                 spent[f"{role} memory"].append(node["peak_memory_bytes"] / 1e6)
-                if role == "host":
+                if "disk_budget" in old:  # A host of Lacuna, and not of libtorrent.
                     spent["fullness"].append(old["disk_bytes"] / old["disk_budget"])
         ticks = {
             key: count - first["processors"][key] for key, count in after["processors"].items()

@@ -33,6 +33,7 @@ UNREAD_SIGNALS = [
 ]
 GAP_S = 1.5  # For a commit of staged files, or for the samples on either side of a load.
 CLEAR_S = 4  # For deleting a round's data.
+WATCH_S = 60  # The longest that a host allows.
 
 
 def make_sources(folder: Path, options: argparse.Namespace) -> None:
@@ -142,7 +143,7 @@ class Round:
             elif self.machine.role == "host":
                 host = HostConnection(self.machine.nodes()[0].socket)
                 old = host.call("/v1/watch", {"table": self.table})["version"]
-                watch = {"table": self.table, "after": old, "wait_seconds": self.options.spread}
+                watch = {"table": self.table, "after": old, "wait_seconds": WATCH_S}
                 assert host.call("/v1/watch", watch)["version"] != old, "the commit came too late"
                 self._ask(name, SPREAD, time.time())
 
