@@ -2,8 +2,9 @@
 
 #include <condition_variable>
 #include <format>
-#include <mutex>
 #include <random>
+
+#include "base/mutex.h"
 
 namespace lacuna {
 
@@ -18,9 +19,9 @@ std::string FormatWallMicros(int64_t micros) {
 }
 
 bool SleepFor(Duration wait, const std::stop_token& stop) {
-  std::mutex mutex;
+  Mutex mutex;
   std::condition_variable_any wake;
-  std::unique_lock lock(mutex);
+  MutexLock lock(mutex);
   wake.wait_for(lock, stop, wait, [] { return false; });
   return !stop.stop_requested();
 }

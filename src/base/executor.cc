@@ -6,7 +6,6 @@
 #include <condition_variable>
 #include <csignal>
 #include <deque>
-#include <mutex>
 #include <utility>
 #include <vector>
 
@@ -115,20 +114,20 @@ void RunInBackground(std::function<void()> job) {
 
 struct BackgroundJob::State {
   std::stop_source stop;
-  std::mutex running;
+  Mutex running;
 };
 
 BackgroundJob::BackgroundJob(std::function<void(const std::stop_token&)> job)
     : state_(std::make_shared<State>()) {
   RunInBackground([state = state_, job = std::move(job)] {
-    const std::scoped_lock lock(state->running);
+    const MutexLock lock(state->running);
     if (!state->stop.stop_requested()) job(state->stop.get_token());
   });
 }
 
 BackgroundJob::~BackgroundJob() {
   state_->stop.request_stop();
-  const std::scoped_lock ended(state_->running);
+  const MutexLock ended(state_->running);
 }
 
 }  // namespace lacuna

@@ -7,7 +7,7 @@
 namespace lacuna {
 
 void ThreadPool::Run(std::function<void()> job) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (stopped_) return;
   jobs_.push_back(std::move(job));
   if (threads_ == threads_max_) return;
@@ -16,13 +16,13 @@ void ThreadPool::Run(std::function<void()> job) {
 }
 
 void ThreadPool::Stop() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   stopped_ = true;
-  ended_.wait(lock, [this] { return threads_ == 0; });
+  ended_.wait(lock.native(), [this]() LACUNA_REQUIRES(mutex_) { return threads_ == 0; });
 }
 
 void ThreadPool::Work() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!stopped_ && !jobs_.empty()) {
     std::function<void()> job = std::move(jobs_.front());
     jobs_.pop_front();

@@ -5,7 +5,8 @@
 #include <cstddef>
 #include <deque>
 #include <functional>
-#include <mutex>
+
+#include "base/mutex.h"
 
 namespace lacuna {
 
@@ -26,11 +27,11 @@ class ThreadPool {
   void Work();
 
   const size_t threads_max_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable ended_;
-  std::deque<std::function<void()>> jobs_;
-  size_t threads_ = 0;  // that it has asked the executor for
-  bool stopped_ = false;
+  std::deque<std::function<void()>> jobs_ LACUNA_GUARDED_BY(mutex_);
+  size_t threads_ LACUNA_GUARDED_BY(mutex_) = 0;  // that it has asked the executor for
+  bool stopped_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace lacuna

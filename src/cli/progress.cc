@@ -17,7 +17,7 @@ ProgressBar::ProgressBar(std::string label)
 void ProgressBar::Update(uint64_t done_bytes, uint64_t total_bytes) {
   constexpr int kCells = 24;
   if (!on_terminal_ || total_bytes == 0) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const Clock::time_point now = Clock::now();
   if (now < next_draw_) return;
   next_draw_ = now + std::chrono::milliseconds(100);
@@ -32,7 +32,7 @@ void ProgressBar::Update(uint64_t done_bytes, uint64_t total_bytes) {
 }
 
 void ProgressBar::Erase() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(visible_, false)) std::cerr << "\r\x1b[K";
 }
 

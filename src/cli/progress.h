@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <string>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace lacuna::cli {
 
@@ -25,9 +25,9 @@ class ProgressBar {
   const std::string label_;
   const bool on_terminal_;
   const Clock::time_point start_ = Clock::now();
-  std::mutex mutex_;
-  Clock::time_point next_draw_ = start_ + std::chrono::milliseconds(300);
-  bool visible_ = false;
+  Mutex mutex_;
+  Clock::time_point next_draw_ LACUNA_GUARDED_BY(mutex_) = start_ + std::chrono::milliseconds(300);
+  bool visible_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace lacuna::cli

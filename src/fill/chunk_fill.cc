@@ -5,10 +5,10 @@
 #include <condition_variable>
 #include <deque>
 #include <map>
-#include <mutex>
 #include <string>
 #include <utility>
 
+#include "base/mutex.h"
 #include "fill/refusal.h"
 
 namespace lacuna::fill {
@@ -35,7 +35,9 @@ class Chunks final : public Waiter {
   }
 
   mirror::Admission& admission() { return *admission_; }
-  const format::FileChunks& FileOf(size_t slot) const {
+  // These two read only what never changes after the constructor.
+  uint32_t ChunkOf(size_t slot) const LACUNA_UNCHECKED { return slots_[slot].index; }
+  const format::FileChunks& FileOf(size_t slot) const LACUNA_UNCHECKED {
     return files_[groups_[slots_[slot].group].ref.file];
   }
 
@@ -68,7 +70,7 @@ class Chunks final : public Waiter {
   std::map<std::string, std::vector<Need>> AwaitLacking() {
     std::map<std::string, std::vector<Need>> needs;
     const bool lacks_any = !admission_->Wanted().empty();
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (size_t slot = 0; lacks_any && slot < slots_.size(); ++slot) {
       if (slots_[slot].awaited || Has(slot)) continue;
       slots_[slot].awaited = true;
@@ -84,7 +86,7 @@ class Chunks final : public Waiter {
   }
 
   void CountAsMissing(const mirror::ChunkCount& damaged) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     progress_.chunks_missing += damaged.chunks;
     progress_.bytes_missing += damaged.bytes;
   }
@@ -107,26 +109,27 @@ class Chunks final : public Waiter {
   }
 
   void Failed(const Error& error) override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!error_) error_ = AsRefusal(error);
     changed_.notify_all();
   }
 
   Status WaitFor(size_t slot, const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     slots_[slot].watched = true;
-    return WaitLocked(lock, stop, [&] { return !slots_[slot].awaited; });
+    return WaitLocked(lock, stop, [&]() LACUNA_REQUIRES(mutex_) { return !slots_[slot].awaited; });
   }
 
   Status WaitForAll(const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    return WaitLocked(lock, stop, [&] { return awaited_ == 0; });
+    MutexLock lock(mutex_);
+    return WaitLocked(lock, stop, [&]() LACUNA_REQUIRES(mutex_) { return awaited_ == 0; });
   }
 
   Result<std::vector<RowGroupRef>> TakeComplete(size_t count_max, const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     groups_watched_ = true;
-    LACUNA_TRY(WaitLocked(lock, stop, [&] { return !complete_.empty() || awaited_ == 0; }));
+    LACUNA_TRY(WaitLocked(
+        lock, stop, [&]() LACUNA_REQUIRES(mutex_) { return !complete_.empty() || awaited_ == 0; }));
     const auto end =
         complete_.begin() + static_cast<ptrdiff_t>(std::min(count_max, complete_.size()));
     std::vector<RowGroupRef> taken(complete_.begin(), end);
@@ -135,7 +138,7 @@ class Chunks final : public Waiter {
   }
 
   FillProgress progress() const {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return progress_;
   }
 
@@ -153,7 +156,7 @@ class Chunks final : public Waiter {
     bool reported = false;
   };
 
-  void AddSlots(size_t file) {
+  void AddSlots(size_t file) LACUNA_REQUIRES(mutex_) {
     first_slots_.push_back(slots_.size());
     for (const uint32_t index : files_[file].chunks) {
       const RowGroupRef ref{file, index / files_[file].footer->leaf_count()};
@@ -164,18 +167,18 @@ class Chunks final : public Waiter {
 
   bool Has(size_t slot) const {
     const format::Footer& footer = *FileOf(slot).footer;
-    const uint32_t index = slots_[slot].index;
+    const uint32_t index = ChunkOf(slot);
     return footer.chunk_range(index).length == 0 || admission_->Has(footer, index);
   }
 
   Status Store(size_t slot, const format::VerifiedChunk& arrived) {
     if (Has(slot)) return {};  // Another fill has written it.
-    LACUNA_ASSIGN(const auto chunk, arrived.As(FileOf(slot).footer, slots_[slot].index));
+    LACUNA_ASSIGN(const auto chunk, arrived.As(FileOf(slot).footer, ChunkOf(slot)));
     return admission_->Write(chunk);
   }
 
   void Settle(size_t place, std::optional<Source> source) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     Slot& slot = slots_[place];
     const uint64_t bytes = FileOf(place).footer->chunk_range(slot.index).length;
     if (source == Source::kOrigin) progress_.bytes_from_origins += bytes;
@@ -192,13 +195,15 @@ class Chunks final : public Waiter {
     }
   }
 
-  void ReportIfCompleteLocked(Group& group) {
+  void ReportIfCompleteLocked(Group& group) LACUNA_REQUIRES(mutex_) {
     if (group.awaited == 0 && !std::exchange(group.reported, true)) complete_.push_back(group.ref);
   }
 
   template <typename Ready>
-  Status WaitLocked(std::unique_lock<std::mutex>& lock, const std::stop_token& stop, Ready ready) {
-    changed_.wait(lock, stop, [&] { return error_.has_value() || ready(); });
+  Status WaitLocked(MutexLock& lock, const std::stop_token& stop, Ready ready)
+      LACUNA_REQUIRES(mutex_) {
+    changed_.wait(lock, stop,
+                  [&]() LACUNA_REQUIRES(mutex_) { return error_.has_value() || ready(); });
     if (stop.stop_requested()) return Cancelled();
     if (error_) return *error_;
     return {};
@@ -208,17 +213,17 @@ class Chunks final : public Waiter {
   const std::unique_ptr<mirror::Admission> admission_;
   std::vector<size_t> first_slots_;  // By file.
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable_any changed_;
-  std::vector<Slot> slots_;
-  std::vector<Group> groups_;
-  std::deque<RowGroupRef> complete_;
-  size_t awaited_ = 0;
-  bool started_ = false;
+  std::vector<Slot> slots_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<Group> groups_ LACUNA_GUARDED_BY(mutex_);
+  std::deque<RowGroupRef> complete_ LACUNA_GUARDED_BY(mutex_);
+  size_t awaited_ LACUNA_GUARDED_BY(mutex_) = 0;
+  bool started_ LACUNA_GUARDED_BY(mutex_) = false;
   std::atomic<size_t> lost_count_ = 0;
-  bool groups_watched_ = false;
-  std::optional<Error> error_;
-  FillProgress progress_;
+  bool groups_watched_ LACUNA_GUARDED_BY(mutex_) = false;
+  std::optional<Error> error_ LACUNA_GUARDED_BY(mutex_);
+  FillProgress progress_ LACUNA_GUARDED_BY(mutex_);
 };
 
 class ChunkFill final : public Fill {

@@ -2,9 +2,9 @@
 
 #include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <utility>
 
+#include "base/mutex.h"
 #include "fill/refusal.h"
 
 namespace lacuna::fill {
@@ -63,21 +63,22 @@ class MetadataWaiter final : public Waiter {
   }
 
   void Failed(const Error& error) override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     error_ = error;
     changed_.notify_all();
   }
 
   Result<std::vector<VerifiedPiece>> Wait(const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, stop, [this] { return absent_ == 0 || error_.has_value(); });
+    MutexLock lock(mutex_);
+    changed_.wait(lock, stop,
+                  [this]() LACUNA_REQUIRES(mutex_) { return absent_ == 0 || error_.has_value(); });
     if (absent_ == 0) return std::move(results_);
     return error_ ? AsRefusal(*error_) : Cancelled();
   }
 
  private:
   void Keep(size_t slot, VerifiedPiece piece) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     results_[slot] = std::move(piece);
     if (--absent_ == 0) changed_.notify_all();
   }
@@ -86,11 +87,11 @@ class MetadataWaiter final : public Waiter {
   const std::string table_;
   const PieceKind kind_;
   const std::vector<Piece> pieces_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any changed_;
-  std::vector<VerifiedPiece> results_;
-  size_t absent_;
-  std::optional<Error> error_;
+  std::vector<VerifiedPiece> results_ LACUNA_GUARDED_BY(mutex_);
+  size_t absent_ LACUNA_GUARDED_BY(mutex_);
+  std::optional<Error> error_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace

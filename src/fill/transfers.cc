@@ -5,6 +5,8 @@
 #include <set>
 #include <utility>
 
+#include "base/mutex.h"
+
 namespace lacuna::fill {
 
 Order::Order(Transfers& transfers, std::string table, PieceKind kind, std::vector<Piece> pieces)
@@ -36,7 +38,7 @@ void Transfers::Join(const std::shared_ptr<Waiter>& waiter, const std::string& t
 
   std::shared_ptr<Order> order;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     std::vector<Piece> pieces;
     for (size_t at = 0; at < fresh.size(); ++at) {
       const auto transfer = transfers_.find({table, kind, fresh[at].piece.hash});
@@ -57,7 +59,7 @@ void Transfers::Join(const std::shared_ptr<Waiter>& waiter, const std::string& t
 std::vector<Need> Transfers::AddClaims(const std::shared_ptr<Waiter>& waiter,
                                        const std::string& table, PieceKind kind,
                                        std::vector<Need> needs) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   std::vector<std::pair<Transfer*, bool>> joined;  // And whether it is new.
   std::set<std::shared_ptr<Order>> overtaken;
   for (const Need& need : needs) {
@@ -69,11 +71,12 @@ std::vector<Need> Transfers::AddClaims(const std::shared_ptr<Waiter>& waiter,
       overtaken.insert(transfer.order);
     }
   }
-  std::erase_if(overtaken, [&](const std::shared_ptr<Order>& order) {
-    order->ahead_ = std::ranges::any_of(order->pieces(), [&](const Piece& piece) {
-      const Transfer* transfer = FindLocked(*order, piece);
-      return transfer != nullptr && !Urgent(*transfer);
-    });
+  std::erase_if(overtaken, [&](const std::shared_ptr<Order>& order) LACUNA_REQUIRES(mutex_) {
+    order->ahead_ =
+        std::ranges::any_of(order->pieces(), [&](const Piece& piece) LACUNA_REQUIRES(mutex_) {
+          const Transfer* transfer = FindLocked(*order, piece);
+          return transfer != nullptr && !Urgent(*transfer);
+        });
     return !order->ahead();
   });
   std::vector<Need> fresh;
@@ -83,7 +86,7 @@ std::vector<Need> Transfers::AddClaims(const std::shared_ptr<Waiter>& waiter,
     transfer->order = nullptr;
     fresh.push_back(std::move(needs[at]));
   }
-  Replace(overtaken, std::move(lock));
+  Replace(overtaken, lock);
   return fresh;
 }
 
@@ -95,17 +98,16 @@ bool Transfers::Urgent(const Transfer& transfer) {
 
 void Transfers::Leave(const Waiter& waiter) {
   std::set<std::shared_ptr<Order>> given_up;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (auto& [key, transfer] : transfers_) {
     std::erase_if(transfer.claims,
                   [&](const Claim& claim) { return claim.waiter.get() == &waiter; });
     if (transfer.order && transfer.claims.empty()) given_up.insert(transfer.order);
   }
-  Replace(given_up, std::move(lock));
+  Replace(given_up, lock);
 }
 
-void Transfers::Replace(const std::set<std::shared_ptr<Order>>& orders,
-                        std::unique_lock<std::mutex> lock) {
+void Transfers::Replace(const std::set<std::shared_ptr<Order>>& orders, MutexLock& lock) {
   std::vector<std::shared_ptr<Order>> remainders;
   remainders.reserve(orders.size());
   for (const auto& order : orders) remainders.push_back(ReorderLocked(*order));
@@ -157,7 +159,7 @@ std::shared_ptr<Order> Transfers::ReorderLocked(const Order& order) {
 
 void Transfers::Complete(const Order& order, const Piece& piece, const VerifiedPiece& verified,
                          Source source) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Transfer* transfer = FindLocked(order, piece);
   if (transfer == nullptr) return;
   transfer->order = nullptr;
@@ -177,7 +179,7 @@ void Transfers::Fail(Order& order, const Error& error) {
   std::set<std::shared_ptr<Waiter>> failed;
   std::vector<std::shared_ptr<Order>> remainders;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto fails = [&](const Claim& claim) {
       // Compared without a lock(), whose result might be the last reference.
       const bool ordered =

@@ -13,6 +13,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "fill/piece.h"
 
@@ -127,16 +128,18 @@ class Transfers {
 
   static Key KeyOf(const Order& order, const Piece& piece);
   // Null unless `order` still has to deliver the piece.
-  Transfer* FindLocked(const Order& order, const Piece& piece);
+  Transfer* FindLocked(const Order& order, const Piece& piece) LACUNA_REQUIRES(mutex_);
   // Returns the needs that the caller must order.
   std::vector<Need> AddClaims(const std::shared_ptr<Waiter>& waiter, const std::string& table,
                               PieceKind kind, std::vector<Need> needs);
   static bool Urgent(const Transfer& transfer);
-  // Stops the orders, and supplies what others still need of them.
-  void Replace(const std::set<std::shared_ptr<Order>>& orders, std::unique_lock<std::mutex> lock);
+  // Stops the orders, and supplies what others still need of them. Unlocks `lock`.
+  void Replace(const std::set<std::shared_ptr<Order>>& orders, MutexLock& lock)
+      LACUNA_REQUIRES(mutex_) LACUNA_UNCHECKED;
   std::shared_ptr<Order> OrderLocked(const std::string& table, PieceKind kind,
-                                     std::vector<Piece> pieces, std::weak_ptr<Waiter> orderer);
-  std::shared_ptr<Order> ReorderLocked(const Order& order);
+                                     std::vector<Piece> pieces, std::weak_ptr<Waiter> orderer)
+      LACUNA_REQUIRES(mutex_);
+  std::shared_ptr<Order> ReorderLocked(const Order& order) LACUNA_REQUIRES(mutex_);
   void Complete(const Order& order, const Piece& piece, const VerifiedPiece& verified,
                 Source source);
   void Fail(Order& order, const Error& error);
@@ -144,8 +147,8 @@ class Transfers {
   Supplier* supplier_ = nullptr;
   std::atomic<uint64_t> chunk_bytes_from_origins_ = 0;
   std::atomic<uint64_t> bad_pieces_ = 0;
-  std::mutex mutex_;
-  std::unordered_map<Key, Transfer, KeyHash> transfers_;
+  Mutex mutex_;
+  std::unordered_map<Key, Transfer, KeyHash> transfers_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::fill

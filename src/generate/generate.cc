@@ -9,9 +9,9 @@
 
 #include <algorithm>
 #include <map>
-#include <mutex>
 #include <sstream>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "generate/market.h"
@@ -192,11 +192,11 @@ Result<Totals> Generate(const Options& options, const std::stop_token& stop,
   }
   LACUNA_TRY(PosixFileSystem().MakeDirectories(options.directory));
 
-  std::mutex mutex;
+  Mutex mutex;
   Totals totals;
   const auto write = [&](size_t index) -> Status {
     LACUNA_ASSIGN(const uint64_t bytes, table.Write(options.first_file + index, stop));
-    const std::scoped_lock lock(mutex);
+    const MutexLock lock(mutex);
     totals = {totals.files + 1, totals.rows + (uint64_t{options.row_groups} * options.rows),
               totals.bytes + bytes};
     if (on_file) on_file(totals);

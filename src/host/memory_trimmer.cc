@@ -28,8 +28,9 @@ MemoryTrimmer::MemoryTrimmer(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {
 }
 
 void MemoryTrimmer::TrimIfNearLimit() {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || Clock::now() < next_look_) return;
+  if (!mutex_.try_lock()) return;
+  const MutexLock lock(mutex_, std::adopt_lock);
+  if (Clock::now() < next_look_) return;
   if (OwnResidence().private_bytes > limit_bytes_ / 5) ::malloc_trim(0);
   next_look_ = After(kLookInterval);
 }

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace lacuna::host {
 
@@ -23,8 +23,8 @@ class MemoryTrimmer {
 
  private:
   const uint64_t limit_bytes_;
-  std::mutex mutex_;
-  Deadline next_look_;
+  Mutex mutex_;
+  Deadline next_look_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

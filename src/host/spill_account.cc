@@ -21,10 +21,10 @@ SpillAccount::SpillAccount(mirror::Mirror& mirror, const WorkerPool& workers)
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 std::shared_ptr<void> SpillAccount::Watch() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (queries_++ == 0) query_began_.notify_one();
   return {nullptr, [this](void*) {
-            const std::scoped_lock ending(mutex_);
+            const MutexLock ending(mutex_);
             --queries_;
           }};
 }
@@ -39,8 +39,9 @@ bool SpillAccount::TrySpool(uint64_t bytes) {
 void SpillAccount::Run(const std::stop_token& stop) {
   while (SleepFor(kInterval, stop)) {
     Settle(bytes());
-    std::unique_lock lock(mutex_);
-    query_began_.wait(lock, stop, [this] { return queries_ > 0 || !steps_.empty(); });
+    MutexLock lock(mutex_);
+    query_began_.wait(lock, stop,
+                      [this]() LACUNA_REQUIRES(mutex_) { return queries_ > 0 || !steps_.empty(); });
   }
 }
 

@@ -6,10 +6,10 @@
 #include <condition_variable>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "host/pool/pool.h"
 #include "mirror/mirror.h"
 
@@ -42,9 +42,9 @@ class SpillAccount {
   const uint64_t spool_bytes_max_;
   std::atomic<uint64_t> spooled_bytes_ = 0;
   std::vector<std::shared_ptr<void>> steps_;  // Reservations. Only the thread touches them.
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any query_began_;
-  uint64_t queries_ = 0;
+  uint64_t queries_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::jthread thread_;
 };
 

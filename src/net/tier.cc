@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
-#include <mutex>
 
 #include "base/bytes.h"
+#include "base/mutex.h"
 #include "net/tier/ask.h"
 #include "net/tier/directory.h"
 #include "net/tier/read.h"
@@ -167,7 +167,7 @@ struct Tier::State {
   }
 
   std::string StageOf(std::string_view table) {
-    const std::scoped_lock lock(mutex);
+    const MutexLock lock(mutex);
     std::string& stage = stages[std::string(table)];
     if (stage.empty()) stage = HexEncode(RandomBytes(16));
     return stage;
@@ -181,7 +181,7 @@ struct Tier::State {
   Origins origins;
   Directory directory{origins};
   std::atomic<bool> reached = false;
-  std::mutex mutex;
+  Mutex mutex;
   std::map<std::string, std::string> stages;  // By table.
 };
 
@@ -378,7 +378,7 @@ Result<CommitReply> Tier::Commit(const CommitRequest& request, const Limit& limi
   const auto check = [&](const CommitReply& reply) { return CheckTable(reply.version, table); };
   auto reply = state_->Ask<CommitReply>(
       state_->Staged(table, RequestFor(Call::kCommit, table, body)), Mode::kChange, limit, check);
-  const std::scoped_lock lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   if (reply.ok()) state_->stages.erase(table);
   return reply;
 }
@@ -396,7 +396,7 @@ Result<JointCommitReply> Tier::CommitJointly(JointCommitRequest request, const L
   LACUNA_ASSIGN(JointCommitReply reply,
                 state_->Ask<JointCommitReply>(RequestFor(Call::kJointCommit, {}, body),
                                               Mode::kChange, limit, check));
-  const std::scoped_lock lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   for (const auto& part : request.parts) state_->stages.erase(part.token.table);
   return reply;
 }

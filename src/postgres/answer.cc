@@ -23,15 +23,17 @@ class Answer::Listener final : public arrow::ipc::Listener {
   Listener(Answer& answer, std::stop_token stop) : answer_(answer), stop_(std::move(stop)) {}
 
   arrow::Status OnSchemaDecoded(std::shared_ptr<arrow::Schema> schema) override {
-    const std::lock_guard lock(answer_.mutex_);
+    const MutexLock lock(answer_.mutex_);
     answer_.schema_ = std::move(schema);
     answer_.changed_.notify_all();
     return arrow::Status::OK();
   }
 
   arrow::Status OnRecordBatchDecoded(std::shared_ptr<arrow::RecordBatch> batch) override {
-    std::unique_lock lock(answer_.mutex_);
-    const auto has_room = [this] { return answer_.batches_.size() < kBatchesAheadMax; };
+    MutexLock lock(answer_.mutex_);
+    const auto has_room = [this]() LACUNA_REQUIRES(answer_.mutex_) {
+      return answer_.batches_.size() < kBatchesAheadMax;
+    };
     if (!answer_.changed_.wait(lock, stop_, has_room)) return arrow::Status::Cancelled("");
     answer_.batches_.push_back(std::move(batch));
     answer_.changed_.notify_all();
@@ -56,14 +58,17 @@ Result<std::unique_ptr<Answer>> Answer::Start(const CallHost& call_host, host::J
   } catch (const std::system_error& error) {
     return SqlError("53000", "no thread is left for the query ({}); try again", error.what());
   }
-  std::unique_lock lock(self.mutex_);
-  LACUNA_TRY(self.Wait(lock, patience, [&self] { return self.schema_ || self.end_; }));
+  MutexLock lock(self.mutex_);
+  LACUNA_TRY(self.Wait(lock, patience, [&self]() LACUNA_REQUIRES(self.mutex_) {
+    return self.schema_ || self.end_;
+  }));
   if (!self.schema_) return self.end_.value_or(Status()).error();
   return answer;
 }
 
 std::unique_ptr<Answer> Answer::Of(std::shared_ptr<arrow::RecordBatch> rows) {
   std::unique_ptr<Answer> answer(new Answer());
+  const MutexLock lock(answer->mutex_);
   answer->schema_ = rows->schema();
   answer->batches_.push_back(std::move(rows));
   answer->end_.emplace();
@@ -96,14 +101,13 @@ void Answer::Receive(const CallHost& call_host, host::Json request, const std::s
                      },
                  .stop = stop})
           .status();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (end.ok() && !schema_) end = Malformed("answer from the host");
   end_ = std::move(end);
   changed_.notify_all();
 }
 
-Status Answer::Wait(std::unique_lock<std::mutex>& lock, const Patience& patience,
-                    const std::function<bool()>& ready) {
+Status Answer::Wait(MutexLock& lock, const Patience& patience, const std::function<bool()>& ready) {
   LACUNA_TRY(patience());
   while (!changed_.wait_for(lock, kPatienceInterval, ready)) LACUNA_TRY(patience());
   return {};
@@ -111,8 +115,9 @@ Status Answer::Wait(std::unique_lock<std::mutex>& lock, const Patience& patience
 
 Result<std::shared_ptr<arrow::RecordBatch>> Answer::Next(int64_t rows_max,
                                                          const Patience& patience) {
-  std::unique_lock lock(mutex_);
-  LACUNA_TRY(Wait(lock, patience, [this] { return !batches_.empty() || end_; }));
+  MutexLock lock(mutex_);
+  LACUNA_TRY(
+      Wait(lock, patience, [this]() LACUNA_REQUIRES(mutex_) { return !batches_.empty() || end_; }));
   if (batches_.empty()) {
     LACUNA_TRY(end_.value_or(Status()));
     return nullptr;

@@ -7,12 +7,12 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string_view>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "host/json.h"
 
@@ -54,17 +54,16 @@ class Answer {
   Answer() = default;
 
   void Receive(const CallHost& call_host, host::Json request, const std::stop_token& stop);
-  Status Wait(std::unique_lock<std::mutex>& lock, const Patience& patience,
-              const std::function<bool()>& ready);
+  Status Wait(MutexLock& lock, const Patience& patience, const std::function<bool()>& ready);
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any changed_;
   // These two never change once Start has returned.
   std::shared_ptr<arrow::Schema> schema_;
   host::Json versions_ = host::Json::object();
   bool versions_taken_ = false;
-  std::deque<std::shared_ptr<arrow::RecordBatch>> batches_;
-  std::optional<Status> end_;
+  std::deque<std::shared_ptr<arrow::RecordBatch>> batches_ LACUNA_GUARDED_BY(mutex_);
+  std::optional<Status> end_ LACUNA_GUARDED_BY(mutex_);
   std::jthread receiver_;
 };
 

@@ -9,13 +9,13 @@
 #include <atomic>
 #include <csignal>
 #include <list>
-#include <mutex>
 #include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
 
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "postgres/session.h"
 #include "postgres/wire.h"
 
@@ -51,7 +51,7 @@ class Server {
     const int on = 1;
     ::setsockopt(socket.fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
     ::setsockopt(socket.fd(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     clients_.remove_if([](const Client& client) { return client.done.load(); });
     if (clients_.size() >= options_.connections_max + kArrivalsMax) return;
     Client& client = clients_.emplace_back();
@@ -77,7 +77,7 @@ class Server {
     connection.SetDeadline(After(kLoginWaitMax));
     LACUNA_ASSIGN(const Login login, LogIn(connection, door));
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (login.cancel_key) {
         for (Client& client : clients_) {
           if (client.key == *login.cancel_key) client.cancelled = true;
@@ -97,8 +97,8 @@ class Server {
 
   const ServerOptions& options_;
   const std::stop_token stop_;
-  std::mutex mutex_;
-  std::list<Client> clients_;
+  Mutex mutex_;
+  std::list<Client> clients_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace

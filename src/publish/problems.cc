@@ -12,24 +12,27 @@ bool Problems::Check(std::string_view subject, const Status& status) {
   Error error = WithContext(subject, status.error());
   // A line break in a file's name must not pass for the start of another problem.
   error.message = Printable(error.message);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   errors_.push_back(std::move(error));
   return false;
 }
 
 bool Problems::Take(const Problems& other) {
-  const std::scoped_lock lock(mutex_, other.mutex_);
-  errors_.insert(errors_.end(), other.errors_.begin(), other.errors_.end());
-  return !other.errors_.empty();
+  MutexLock theirs(other.mutex_);
+  const std::vector<Error> errors = other.errors_;
+  theirs.unlock();
+  const MutexLock lock(mutex_);
+  errors_.insert(errors_.end(), errors.begin(), errors.end());
+  return !errors.empty();
 }
 
 bool Problems::empty() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return errors_.empty();
 }
 
 Status Problems::ToStatus() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (errors_.empty()) return {};
   std::vector<std::string> lines;
   lines.reserve(errors_.size());

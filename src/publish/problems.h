@@ -1,10 +1,10 @@
 // Gathers what is wrong with each file, so that one run reports them all.
 #pragma once
 
-#include <mutex>
 #include <string_view>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 
 namespace lacuna::publish {
@@ -21,8 +21,8 @@ class Problems {
   Status ToStatus() const;
 
  private:
-  mutable std::mutex mutex_;
-  std::vector<Error> errors_;
+  mutable Mutex mutex_;
+  std::vector<Error> errors_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::publish

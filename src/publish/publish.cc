@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <unordered_map>
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/mutex.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/tree.h"
 #include "net/placement.h"
@@ -26,12 +26,12 @@ namespace {
 // A commit may be drafted many times.
 Workspace WithoutRepeatedNotes(Workspace workspace) {
   struct Told {
-    std::mutex mutex;
+    Mutex mutex;
     std::set<std::string> notes;
   };
   workspace.note = [tell = workspace.note,
                     told = std::make_shared<Told>()](const std::string& note) {
-    const std::scoped_lock lock(told->mutex);
+    const MutexLock lock(told->mutex);
     if (told->notes.insert(note).second) tell(note);
   };
   return workspace;
@@ -294,7 +294,7 @@ class Publication {
 
   Result<bool> HasRowsOf(const StagedFile& file) {
     if (file.entry.rows == 0 || removed_.contains(file.entry.name)) return false;
-    const std::scoped_lock lock(contents_mutex_);
+    const MutexLock lock(contents_mutex_);
     if (!contents_) {
       LACUNA_ASSIGN(Contents contents, Contents::Open(start_.tree, table_, removed_));
       contents_.emplace(std::move(contents));
@@ -421,8 +421,9 @@ class Publication {
   std::optional<net::Version> required_head_;
   std::set<std::string> removed_;
   std::unordered_map<std::string, Digest> included_;
-  std::mutex contents_mutex_;
-  std::optional<Contents> contents_;  // of start_, once it is needed
+  Mutex contents_mutex_;
+  // Of start_, once it is needed.
+  std::optional<Contents> contents_ LACUNA_GUARDED_BY(contents_mutex_);
   bool writing_ = false;
   std::unordered_map<Digest, format::FooterPtr> splits_;  // by what was planned
   RowRemover remover_{table_, workspace_};

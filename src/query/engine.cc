@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "duckdb/parallel/task_scheduler.hpp"
@@ -119,7 +120,7 @@ class Engine::Impl {
   explicit Impl(EngineOptions options) : options_(std::move(options)) {}
 
   Result<duck::DuckDB*> Database() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     try {
       if (!database_) database_ = OpenDatabase(options_);
     } catch (const std::exception& exception) {
@@ -170,8 +171,8 @@ class Engine::Impl {
  private:
   const EngineOptions options_;
   std::once_flag started_;
-  std::mutex mutex_;
-  std::unique_ptr<duck::DuckDB> database_;
+  Mutex mutex_;
+  std::unique_ptr<duck::DuckDB> database_ LACUNA_GUARDED_BY(mutex_);
 };
 
 Engine::Engine(EngineOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <atomic>
 #include <limits>
-#include <mutex>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/resident_memory.h"
 #include "duckdb/storage/buffer/buffer_pool.hpp"
 #include "query/engine.h"
@@ -35,7 +35,7 @@ class MemoryBook {
  public:
   void Start() { idle_bytes_ = OwnResidence().private_bytes; }
   void SetPool(const duck::shared_ptr<duck::BufferPool>& pool) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     pool_ = pool;
     ballast_bytes_ = 0;
   }
@@ -49,7 +49,7 @@ class MemoryBook {
              cap - (cap / parts);
     };
     if (within(kReliefParts)) return true;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (Clock::now() < next_purge_ && within(kMarginParts)) return true;
     Allocator::FlushAll();
     if (!within(kMarginParts)) ReturnFreedMemory();
@@ -60,7 +60,7 @@ class MemoryBook {
 
   void DropBallast() {
     if (ballast_bytes_ == 0) return;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     SqueezePoolLocked(std::numeric_limits<int64_t>::max());
   }
 
@@ -71,7 +71,7 @@ class MemoryBook {
   // Charges the buffer pool for what it does not count, and for what other queries hold, so that
   // the process is within `goal_bytes` when the pool is full. It then spills sooner. Evicting from
   // here could deadlock, since the pool allocates while it holds a block's lock.
-  void SqueezePoolLocked(uint64_t goal_bytes) {
+  void SqueezePoolLocked(uint64_t goal_bytes) LACUNA_REQUIRES(mutex_) {
     const auto pool = pool_.lock();
     if (!pool) return;
     const auto size = static_cast<int64_t>(pool->GetMaxMemory());
@@ -83,9 +83,9 @@ class MemoryBook {
   }
 
   std::atomic<uint64_t> idle_bytes_ = 0;  // resident before the first query; 0 if there is no cap
-  std::mutex mutex_;
-  Deadline next_purge_;
-  duck::weak_ptr<duck::BufferPool> pool_;
+  Mutex mutex_;
+  Deadline next_purge_ LACUNA_GUARDED_BY(mutex_);
+  duck::weak_ptr<duck::BufferPool> pool_ LACUNA_GUARDED_BY(mutex_);
   std::atomic<int64_t> ballast_bytes_ = 0;
 };
 

@@ -21,14 +21,14 @@ QueryState& QueryState::Of(duck::ClientContext& context) {
 
 void QueryState::Stop(Error error) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!error_) error_ = std::move(error);
   }
   stop_.request_stop();
 }
 
 std::optional<Error> QueryState::error() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return error_;
 }
 
@@ -44,8 +44,9 @@ void QueryState::ThrowIfStopped() const {
 }
 
 void QueryState::PinTables(std::vector<std::string> names) {
-  const std::lock_guard lock(tables_mutex_);
-  std::erase_if(names, [&](const std::string& name) { return tables_.contains(name); });
+  const MutexLock lock(tables_mutex_);
+  std::erase_if(names, [&](const std::string& name)
+                           LACUNA_REQUIRES(tables_mutex_) { return tables_.contains(name); });
   if (names.empty()) return;
   ThrowIfStopped();
   auto roots = Take(source_.Resolve(names));
@@ -61,7 +62,7 @@ void QueryState::PinTables(std::vector<std::string> names) {
 
 std::shared_ptr<const Table> QueryState::FindTable(const std::string& name) {
   PinTables({name});
-  const std::lock_guard lock(tables_mutex_);
+  const MutexLock lock(tables_mutex_);
   return tables_.at(name);
 }
 
@@ -94,7 +95,7 @@ Result<std::shared_ptr<SharedFill>> QueryState::TryStartFill(
   if (needs.empty()) return nullptr;
   LACUNA_ASSIGN(auto fill, source_.StartFill(std::move(needs), stop_.get_token()));
   auto shared = std::make_shared<SharedFill>(std::move(fill));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(fills_, [](const auto& fill) { return fill.expired(); });
   fills_.push_back(shared);
   unfinished_.push_back(shared);
@@ -102,7 +103,7 @@ Result<std::shared_ptr<SharedFill>> QueryState::TryStartFill(
 }
 
 void QueryState::FinishFill(const std::shared_ptr<SharedFill>& shared) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (std::ranges::find(unfinished_, shared) == unfinished_.end()) return;
   lock.unlock();
   // A fill stays listed until it is durable, so that a second caller waits for it too.
@@ -112,13 +113,14 @@ void QueryState::FinishFill(const std::shared_ptr<SharedFill>& shared) {
 }
 
 void QueryState::FinishFills() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   std::vector<std::shared_ptr<SharedFill>> fills = unfinished_;
   lock.unlock();
   for (auto& shared : fills) FinishFill(std::exchange(shared, nullptr));
 }
 
-void QueryState::Close() {
+// The engine's threads have left the query, and a fill's end must not come under the lock.
+void QueryState::Close() LACUNA_UNCHECKED {
   for (const auto& weak : fills_) {
     if (const auto shared = weak.lock()) shared->fill.reset();
   }

@@ -4,7 +4,6 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -12,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/parser/tableref.hpp"
 #include "query/duck.h"
@@ -100,13 +100,13 @@ class QueryState : public duck::ClientContextState {
   std::atomic<uint64_t> serial_ = 0;
   std::atomic<uint64_t> series_fill_bytes_ = 0;
 
-  std::mutex tables_mutex_;
-  std::map<std::string, std::shared_ptr<const Table>> tables_;
+  Mutex tables_mutex_;
+  std::map<std::string, std::shared_ptr<const Table>> tables_ LACUNA_GUARDED_BY(tables_mutex_);
 
-  mutable std::mutex mutex_;
-  std::optional<Error> error_;
-  std::vector<std::shared_ptr<SharedFill>> unfinished_;
-  std::vector<std::weak_ptr<SharedFill>> fills_;
+  mutable Mutex mutex_;
+  std::optional<Error> error_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<std::shared_ptr<SharedFill>> unfinished_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<std::weak_ptr<SharedFill>> fills_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::query

@@ -23,12 +23,12 @@ class Disk::OpenFile final : public File {
   OpenFile& operator=(const OpenFile&) = delete;
   ~OpenFile() override {
     if (!locked_) return;
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     disk_.locked_.erase(id_);
   }
 
   Status Read(uint64_t offset, std::span<char> buffer) const override {
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     if (offset > node_.contents.size() || buffer.size() > node_.contents.size() - offset) {
       return Fail(Code::kCorrupt, Reason::kShortFile, "{} ends before byte {}", path_.string(),
                   offset + buffer.size());
@@ -38,7 +38,7 @@ class Disk::OpenFile final : public File {
   }
 
   Status Write(uint64_t offset, std::string_view bytes) override {
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     Status status = disk_.AnnounceLocked("write", path_);
     if (!status.ok()) {
       // Linux copies a page at a time.
@@ -50,14 +50,14 @@ class Disk::OpenFile final : public File {
   }
 
   Status Resize(uint64_t size) override {
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     LACUNA_TRY(disk_.AnnounceLocked("resize", path_));
     node_.contents.Resize(size);
     return {};
   }
 
   Status PunchHole(uint64_t offset, uint64_t length) override {
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     LACUNA_TRY(disk_.AnnounceLocked("punch", path_));
     node_.contents.Punch(offset, length);
     return {};
@@ -67,7 +67,7 @@ class Disk::OpenFile final : public File {
   void StartWriteBack(uint64_t /*offset*/, uint64_t /*length*/) override {}
 
   Status Sync() override {
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     Status status = disk_.AnnounceLocked("sync", path_);
     if (status.ok()) {
       node_.contents.Sync();
@@ -78,14 +78,14 @@ class Disk::OpenFile final : public File {
   }
 
   Status Lock() override {
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     locked_ = locked_ || disk_.locked_.insert(id_).second;
     if (locked_) return {};
     return Fail(Code::kConflict, Reason::kLocked, "another process holds {}", path_.string());
   }
 
   Result<FileInfo> Stat() const override {
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     return InfoOf(node_);
   }
 
@@ -98,12 +98,12 @@ class Disk::OpenFile final : public File {
 };
 
 void Disk::Observe(Observer observer) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   observer_ = std::move(observer);
 }
 
 Tree Disk::Snapshot() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return tree_;
 }
 
@@ -133,7 +133,7 @@ Result<NodeId> Disk::CreateLocked(const Path& path, bool is_folder) {
 }
 
 Result<std::unique_ptr<File>> Disk::Open(const Path& path, OpenMode mode) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool create = mode == OpenMode::kCreate || mode == OpenMode::kReplace;
   LACUNA_ASSIGN(const NodeId id, create ? CreateLocked(path, false) : FindLocked(path));
   Contents& contents = tree_.nodes.at(id).contents;
@@ -145,13 +145,13 @@ Result<std::unique_ptr<File>> Disk::Open(const Path& path, OpenMode mode) {
 }
 
 Result<FileInfo> Disk::Stat(const Path& path) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   LACUNA_ASSIGN(const NodeId id, FindLocked(path));
   return InfoOf(tree_.nodes.at(id));
 }
 
 Result<std::vector<std::string>> Disk::List(const Path& directory) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   LACUNA_ASSIGN(const NodeId id, FindLocked(directory));
   std::vector<std::string> names;
   for (const auto& [name, child] : tree_.nodes.at(id).folder.names()) names.push_back(name);
@@ -159,12 +159,12 @@ Result<std::vector<std::string>> Disk::List(const Path& directory) {
 }
 
 Status Disk::MakeDirectory(const Path& directory) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return CreateLocked(directory, true).status();
 }
 
 Status Disk::Rename(const Path& from, const Path& to) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   LACUNA_ASSIGN(const NodeId id, FindLocked(from));
   LACUNA_ASSIGN(Folder* const source, ParentLocked(from));
   LACUNA_ASSIGN(Folder* const target, ParentLocked(to));
@@ -179,7 +179,7 @@ Status Disk::Rename(const Path& from, const Path& to) {
 }
 
 Status Disk::Remove(const Path& path) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::optional<NodeId> id = tree_.Find(path);
   if (!id) return {};
   if (!tree_.nodes.at(*id).folder.names().empty()) return SystemError(ENOTEMPTY, "remove", path);
@@ -190,7 +190,7 @@ Status Disk::Remove(const Path& path) {
 }
 
 Status Disk::SyncDirectory(const Path& directory) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   LACUNA_ASSIGN(const NodeId id, FindLocked(directory));
   LACUNA_TRY(AnnounceLocked("sync", directory));
   tree_.nodes.at(id).folder.Sync();
@@ -198,7 +198,7 @@ Status Disk::SyncDirectory(const Path& directory) {
 }
 
 Result<DiskSpace> Disk::Space(const Path& /*path*/) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const uint64_t capacity = capacity_bytes_;
   return DiskSpace{capacity, capacity - std::min(capacity, tree_.AllocatedBytes())};
 }

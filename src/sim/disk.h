@@ -5,13 +5,13 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/file.h"
+#include "base/mutex.h"
 #include "sim/random.h"
 #include "sim/tree.h"
 #include "sim/vfs.h"
@@ -53,17 +53,17 @@ class Disk final : public FileSystem {
  private:
   class OpenFile;
 
-  Status AnnounceLocked(std::string_view verb, const Path& path);
-  Result<NodeId> FindLocked(const Path& path) const;
-  Result<Folder*> ParentLocked(const Path& path);
-  Result<NodeId> CreateLocked(const Path& path, bool is_folder);
+  Status AnnounceLocked(std::string_view verb, const Path& path) LACUNA_REQUIRES(mutex_);
+  Result<NodeId> FindLocked(const Path& path) const LACUNA_REQUIRES(mutex_);
+  Result<Folder*> ParentLocked(const Path& path) LACUNA_REQUIRES(mutex_);
+  Result<NodeId> CreateLocked(const Path& path, bool is_folder) LACUNA_REQUIRES(mutex_);
 
   std::atomic<uint64_t> capacity_bytes_ = uint64_t{1} << 30U;
-  std::mutex mutex_;
-  Tree tree_;
-  Random random_;
-  Observer observer_;
-  std::set<NodeId> locked_;
+  Mutex mutex_;
+  Tree tree_ LACUNA_GUARDED_BY(mutex_);
+  Random random_ LACUNA_GUARDED_BY(mutex_);
+  Observer observer_ LACUNA_GUARDED_BY(mutex_);
+  std::set<NodeId> locked_ LACUNA_GUARDED_BY(mutex_);
   Vfs vfs_{*this};
 };
 

@@ -6,9 +6,9 @@
 #include <exception>
 #include <iostream>
 #include <map>
-#include <mutex>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "sim/workloads_testing.h"
 
@@ -24,12 +24,12 @@ struct Settings {
 // Returns whether every trial passed.
 bool Run(const std::string& name, std::unique_ptr<Workload> (*make)(), const Settings& settings) {
   const Deadline start = Clock::now();
-  std::mutex mutex;
+  Mutex mutex;
   Tally tally;
   std::map<uint64_t, Error> failures;
   LACUNA_CHECK(ParallelFor(settings.seeds, settings.threads, [&](size_t i) {
                  const Result<Tally> trial = RunTrial(*make(), settings.first_seed + i);
-                 const std::scoped_lock lock(mutex);
+                 const MutexLock lock(mutex);
                  if (trial.ok()) {
                    tally += *trial;
                  } else {

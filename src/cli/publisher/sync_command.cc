@@ -1,9 +1,9 @@
 // `sync`.
 #include <cstdlib>
-#include <mutex>
 #include <set>
 #include <stop_token>
 
+#include "base/mutex.h"
 #include "cli/command.h"
 #include "cli/publisher/output.h"
 #include "sync/sync.h"
@@ -34,11 +34,11 @@ Status Watch(Session& session, sync::Store& store, const std::string& url,
              const SyncArguments& arguments) {
   // A sync may be cut off anywhere, and the next one resumes it.
   const std::stop_callback on_stop(StopOnSignal(), [] { std::_Exit(0); });
-  std::mutex mutex;
+  Mutex mutex;
   std::set<std::string> told;
   publish::Workspace workspace = session.workspace();
   workspace.note = [&](const std::string& note) {
-    const std::scoped_lock lock(mutex);
+    const MutexLock lock(mutex);
     if (told.size() > kNotesRememberedMax) told.clear();
     if (told.insert(note).second) session.Tell(note);
   };

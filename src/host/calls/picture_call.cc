@@ -2,10 +2,10 @@
 // tree that this host does not hold is drawn as holes.
 
 #include <algorithm>
-#include <mutex>
 #include <unordered_map>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "format/file_entry.h"
@@ -46,6 +46,7 @@ class Painter {
 
   // For each column and cell, the percentage of row groups held. Only none is 0, and only all 100.
   Json Columns() const {
+    const MutexLock lock(mutex_);
     Json columns = Json::array();
     for (size_t column = 0; column < held_.size(); ++column) {
       if (root_.columns[column].partition) continue;  // It has no chunks.
@@ -105,7 +106,7 @@ class Painter {
     for (const format::Column& column : root_.columns) {
       suppliers.push_back(format::SupplyingColumn(placed.entry, *footer, column));
     }
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (size_t column = 0; column < suppliers.size(); ++column) {
       const std::optional<uint32_t>& supplier = suppliers[column];
       if (!supplier) continue;
@@ -125,8 +126,9 @@ class Painter {
   const uint64_t width_;
   std::unordered_map<Digest, const mirror::FilePresence*> files_;
   std::vector<PlacedFile> placed_;
-  std::mutex mutex_;
-  std::vector<std::vector<uint64_t>> held_;  // Row groups, by column and cell.
+  mutable Mutex mutex_;
+  // Row groups, by column and cell.
+  std::vector<std::vector<uint64_t>> held_ LACUNA_GUARDED_BY(mutex_);
   uint64_t held_bytes_ = 0;
 };
 

@@ -73,12 +73,12 @@ Notices::Notices(net::Tier& tier)
 Notices::~Notices() = default;
 
 void Notices::SetFollower(std::function<void()> on_news) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   state_->on_news = std::move(on_news);
 }
 
 void Notices::Follow(const std::string& table, Deadline until) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Deadline before = std::exchange(state_->tables[table].followed_until, until);
   if (before > Clock::now() || until <= Clock::now()) return;
   state_->outdated.request_stop();
@@ -86,26 +86,27 @@ void Notices::Follow(const std::string& table, Deadline until) {
 }
 
 std::optional<format::Token> Notices::Head(const std::string& table) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = state_->tables.find(table);
   return found == state_->tables.end() ? std::nullopt : found->second.head;
 }
 
 void Notices::AwaitHead(const std::string& table, const std::optional<format::Token>& seen,
                         Deadline deadline, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto [entry, is_new] = state_->tables.try_emplace(table);
   entry->second.watched_until = std::max(entry->second.watched_until, deadline + kWatchLinger);
   if (is_new) {
     state_->outdated.request_stop();
     changed_.notify_all();
   }
-  changed_.wait_until(lock, stop, deadline, [&] { return state_->tables[table].head != seen; });
+  changed_.wait_until(lock, stop, deadline,
+                      [&]() LACUNA_REQUIRES(mutex_) { return state_->tables[table].head != seen; });
 }
 
 std::vector<net::SpreadNews> Notices::Spreads(const std::string& table) const {
   std::vector<net::SpreadNews> spreads;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto found = state_->tables.find(table); found != state_->tables.end()) {
     for (const auto& [id, news] : found->second.spreads) spreads.push_back(news);
   }
@@ -113,7 +114,7 @@ std::vector<net::SpreadNews> Notices::Spreads(const std::string& table) const {
 }
 
 void Notices::ReportDone(const std::string& table, const std::string& spread, uint64_t files) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = state_->tables.find(table);
   if (found == state_->tables.end() || !found->second.spreads.contains(spread)) return;
   if (std::exchange(found->second.done[spread], files) == files) return;
@@ -130,8 +131,10 @@ void Notices::Run(const std::stop_token& stop) {
   std::minstd_rand random(std::random_device{}());
   for (Duration pause = kRetryPauseFirst;; pause = std::min(2 * pause, kRetryPauseMax)) {
     {
-      std::unique_lock lock(mutex_);
-      if (!changed_.wait(lock, stop, [&] { return state_->AnyInterest(); })) return;
+      MutexLock lock(mutex_);
+      if (!changed_.wait(lock, stop,
+                         [&]() LACUNA_REQUIRES(mutex_) { return state_->AnyInterest(); }))
+        return;
     }
     const Clock::time_point start = Clock::now();
     const Result<std::vector<net::Address>> origins = state_->link.Origins(stop);
@@ -144,7 +147,7 @@ void Notices::Run(const std::stop_token& stop) {
 }
 
 Status Notices::ListenAt(const net::Address& origin, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (state_->AnyInterest() && !stop.stop_requested()) {
     net::NoticeRequest request{.listener = state_->listener};
     for (const auto& [name, table] : state_->tables) {

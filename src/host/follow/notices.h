@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -13,6 +12,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "format/token.h"
 #include "net/tier.h"
 
@@ -52,9 +52,9 @@ class Notices {
   void Run(const std::stop_token& stop);
   Status ListenAt(const net::Address& origin, const std::stop_token& stop);
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable_any changed_;
-  const std::unique_ptr<State> state_;
+  const std::unique_ptr<State> state_;  // Under mutex_, but for its link.
   std::jthread thread_;
 };
 

@@ -143,7 +143,7 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
     return {};
   }));
 
-  const std::scoped_lock lock(heard_mutex_);
+  const MutexLock lock(heard_mutex_);
   for (const Pinned& head : heads) {
     Heard& heard = heard_[head.token.table];
     if (heard.latest && heard.latest->number > head.token.number) continue;
@@ -180,7 +180,7 @@ Status Heads::CheckHead(const net::HeadsReply::Found& found,
 Result<format::Token> Heads::AskTagOrTime(const format::VersionName& name,
                                           const net::Limit& limit) {
   const std::string text = name.ToString();
-  std::unique_lock lock(heard_mutex_);
+  MutexLock lock(heard_mutex_);
   const std::optional<format::Token> known =
       resolved_.contains(text) ? std::optional(resolved_.at(text)) : std::nullopt;
   lock.unlock();
@@ -227,7 +227,7 @@ Result<Pinned> Heads::PinNamed(const format::VersionName& name, const net::Limit
     LACUNA_TRY(mirror_.PutRoot(*root));
   }
 
-  const std::scoped_lock lock(heard_mutex_);
+  const MutexLock lock(heard_mutex_);
   std::optional<format::Token>& named = heard_[name.table].named;
   if (!named || named->number < token->number) named = token;
   return Pinned{.token = *token, .root = std::move(root)};
@@ -349,7 +349,7 @@ Result<uint64_t> Heads::Release(std::vector<Pinned> heads, const std::stop_token
 
   // An origin vouched for each head against the floor as it was. Other queries may have moved
   // that since, and the head must descend from where it is now.
-  std::unique_lock lock(release_mutex_);
+  MutexLock lock(release_mutex_);
   for (size_t i = 0; i < heads.size();) {
     Pinned& head = heads[i];
     LACUNA_ASSIGN(const std::optional<format::Token> floor, FloorOf(head.token.table));
@@ -400,7 +400,8 @@ Result<std::optional<format::Token>> Heads::AcceptHistory(const std::string& tab
     return NoSuchTable(table, stop);
   }
 
-  const std::scoped_lock lock(release_mutex_, heard_mutex_);
+  const MutexLock releasing(release_mutex_);
+  const MutexLock lock(heard_mutex_);
   resolved_.clear();
   // Numbers go first: a crash after that leaves the old floor, and the command can be repeated.
   LACUNA_TRY(mirror_.ForgetNumbers(table));
@@ -419,7 +420,7 @@ Result<std::optional<format::Token>> Heads::AcceptHistory(const std::string& tab
 
 std::optional<Heads::Confirmed> Heads::LastConfirmed(const std::string& table) const {
   {
-    const std::scoped_lock lock(heard_mutex_);
+    const MutexLock lock(heard_mutex_);
     const auto heard = heard_.find(table);
     if (heard != heard_.end() && heard->second.latest) {
       return Confirmed{*heard->second.latest, Clock::now() - heard->second.confirmed_at};
@@ -441,7 +442,7 @@ std::optional<Heads::Confirmed> Heads::Fallback(const std::string& table) const 
 std::optional<format::Token> Heads::NewestKnown(const std::string& table) const {
   std::optional<format::Token> newest;
   if (const auto confirmed = LastConfirmed(table)) newest = confirmed->token;
-  const std::scoped_lock lock(heard_mutex_);
+  const MutexLock lock(heard_mutex_);
   const auto heard = heard_.find(table);
   if (heard == heard_.end() || !heard->second.named) return newest;
   return newest && newest->number >= heard->second.named->number ? newest : heard->second.named;

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -14,6 +13,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "fill/filler.h"
 #include "format/root.h"
@@ -129,10 +129,11 @@ class Heads final : public mirror::VersionSource {
   fill::Filler& filler_;
   std::stop_source stopping_;
   // Held from the last look at the floors until they are raised. Never held over the network.
-  std::mutex release_mutex_;
-  mutable std::mutex heard_mutex_;
-  std::map<std::string, Heard> heard_;
-  std::map<std::string, format::Token> resolved_;  // By TABLE@TAG or TABLE@TIME.
+  Mutex release_mutex_;
+  mutable Mutex heard_mutex_;
+  std::map<std::string, Heard> heard_ LACUNA_GUARDED_BY(heard_mutex_);
+  // By TABLE@TAG or TABLE@TIME.
+  std::map<std::string, format::Token> resolved_ LACUNA_GUARDED_BY(heard_mutex_);
 };
 
 }  // namespace lacuna::host

@@ -54,7 +54,7 @@ Result<std::vector<std::string>> Versions::ListTables() {
     if (!tables.empty()) return std::vector(tables.begin(), tables.end());
     LACUNA_TRY(CheckCanBeTag(at->tag));
   }
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Clock::time_point start = Clock::now();
   auto names = heads_.ListTables({start + kConfirmTimeout - waited_, stop_}, at);
   waited_ += Clock::now() - start;
@@ -62,7 +62,7 @@ Result<std::vector<std::string>> Versions::ListTables() {
 }
 
 Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> names) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   LACUNA_CHECK(!released_);
   std::vector<Wanted> named;
   bool ask_latest = false;
@@ -96,7 +96,8 @@ Status Versions::PinAllLocked(std::span<const Wanted> named, bool ask_latest,
                               const net::Limit& limit) {
   std::vector<Pinned> found(named.size());
   std::vector<Status> outcomes(named.size() + (ask_latest ? 1 : 0));
-  const auto pin = [&](size_t i) -> Status {
+  // The caller holds the lock on behalf of all that run this.
+  const auto pin = [&](size_t i) LACUNA_UNCHECKED -> Status {
     if (i == named.size()) return PinLatestLocked(limit);
     LACUNA_ASSIGN(found[i], PinNamed(named[i].name, limit));
     return {};
@@ -158,7 +159,7 @@ bool Versions::PinHasOlderVersionsLocked() const {
 }
 
 Status Versions::CheckMayFetch(const std::string& table) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [key, pinned] : pinned_) {
     if (pinned.token.table != table || pinned.latest) continue;
     if (checked_for_expiry_.insert(key).second) {
@@ -169,7 +170,7 @@ Status Versions::CheckMayFetch(const std::string& table) {
 }
 
 Error Versions::Diagnose(Error error) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [table, pinned] : pinned_) {
     Error cause = heads_.Diagnose(pinned.token, error, stop_);
     if (cause.reason == Reason::kVersionExpired) {
@@ -182,7 +183,7 @@ Error Versions::Diagnose(Error error) {
 }
 
 Result<Json> Versions::Release() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<Pinned> latest;
   for (const auto& [table, pinned] : pinned_) {
     if (pinned.latest) latest.push_back(pinned);
@@ -212,7 +213,7 @@ Status Versions::CheckUnusedNamesLocked() {
 }
 
 bool Versions::PrepareToRunAgain(const Error& error) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (released_) return false;
   if (error.code == Code::kStale && (error.reason == Reason::kOvertaken || latest_expired_)) {
     // Each run that meets further tables is nearer to asking for them all at once.
@@ -227,12 +228,12 @@ bool Versions::PrepareToRunAgain(const Error& error) {
 }
 
 bool Versions::WorthWaiting(const Error& error) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return !released_ && error.reason == Reason::kHoldersDown;
 }
 
 Json Versions::Tokens() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Json tokens = Json::object();
   for (const auto& [key, pinned] : pinned_) {
     const format::Token& token = pinned.token;
@@ -249,12 +250,12 @@ Json Versions::Tokens() const {
 }
 
 Duration Versions::time_waited() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return waited_;
 }
 
 std::map<std::string, Heads::Confirmed> Versions::LastConfirmed() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::map<std::string, Heads::Confirmed> confirmed;
   for (const std::string& table : hindsight_.latest) {
     if (const auto last = heads_.Fallback(table)) confirmed.emplace(table, *last);

@@ -2,13 +2,13 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <set>
 #include <span>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/token.h"
 #include "host/freshness/heads.h"
@@ -65,24 +65,26 @@ class Versions {
     format::VersionName name;
   };
 
-  Status PinAllLocked(std::span<const Wanted> named, bool ask_latest, const net::Limit& limit);
-  Status PinLatestLocked(const net::Limit& limit);
+  Status PinAllLocked(std::span<const Wanted> named, bool ask_latest, const net::Limit& limit)
+      LACUNA_REQUIRES(mutex_);
+  Status PinLatestLocked(const net::Limit& limit) LACUNA_REQUIRES(mutex_);
   Result<Pinned> PinNamed(const format::VersionName& name, const net::Limit& limit) const;
-  bool PinHasOlderVersionsLocked() const;
-  Status CheckUnusedNamesLocked();
+  bool PinHasOlderVersionsLocked() const LACUNA_REQUIRES(mutex_);
+  Status CheckUnusedNamesLocked() LACUNA_REQUIRES(mutex_);
 
   Heads& heads_;
   const NamedVersions& named_;
   const std::stop_token stop_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   Hindsight& hindsight_;
-  const size_t latest_foreseen_;          // The size of hindsight_.latest at the start.
-  std::map<std::string, Pinned> moment_;  // Of each table in hindsight_.latest, once asked for.
-  std::map<std::string, Pinned> pinned_;  // What the query reads, by key.
-  std::set<std::string> checked_for_expiry_;
-  Duration waited_{};
-  bool latest_expired_ = false;
-  bool released_ = false;
+  const size_t latest_foreseen_;  // The size of hindsight_.latest at the start.
+  // Of each table in hindsight_.latest, once asked for.
+  std::map<std::string, Pinned> moment_ LACUNA_GUARDED_BY(mutex_);
+  std::map<std::string, Pinned> pinned_ LACUNA_GUARDED_BY(mutex_);  // What the query reads, by key.
+  std::set<std::string> checked_for_expiry_ LACUNA_GUARDED_BY(mutex_);
+  Duration waited_ LACUNA_GUARDED_BY(mutex_){};
+  bool latest_expired_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool released_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace lacuna::host

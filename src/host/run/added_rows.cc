@@ -41,7 +41,7 @@ Result<std::shared_ptr<const format::Root>> AddedRows::Between(const Pinned& ear
                 format::EditTree({}, later.root->columns, edit, pages));
   auto root = std::make_shared<format::Root>(*later.root);
   root->tree = made.tree;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const format::PagePtr& page : made.pages) made_up_.emplace(page->id(), page);
   return root;
 }
@@ -50,7 +50,7 @@ Result<std::vector<format::PagePtr>> AddedRows::Pages(std::span<const Digest> id
                                                       const PageLoader& load) {
   std::vector<format::PagePtr> pages(ids.size());
   std::vector<Digest> real;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (size_t i = 0; i < ids.size(); ++i) {
     if (const auto found = made_up_.find(ids[i]); found != made_up_.end()) {
       pages[i] = found->second;

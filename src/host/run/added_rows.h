@@ -3,13 +3,13 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <stop_token>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/root.h"
 #include "format/tree/page.h"
@@ -35,8 +35,8 @@ class AddedRows {
  private:
   Heads& heads_;
   const std::stop_token stop_;
-  std::mutex mutex_;
-  std::unordered_map<Digest, format::PagePtr> made_up_;
+  Mutex mutex_;
+  std::unordered_map<Digest, format::PagePtr> made_up_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

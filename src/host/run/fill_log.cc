@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/mutex.h"
+
 namespace lacuna::host {
 namespace {
 
@@ -22,12 +24,12 @@ Json CountsOf(const fill::FillProgress& progress) {
 
 class FillLog::LoggedFill final : public fill::Fill {
  public:
-  LoggedFill(std::shared_ptr<fill::Fill> fill, std::mutex& mutex, Entry& entry)
+  LoggedFill(std::shared_ptr<fill::Fill> fill, Mutex& mutex, Entry& entry)
       : fill_(std::move(fill)), mutex_(mutex), entry_(entry) {}
   LoggedFill(const LoggedFill&) = delete;
   LoggedFill& operator=(const LoggedFill&) = delete;
   ~LoggedFill() override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     entry_.last = fill_->Progress();
     entry_.live = nullptr;
   }
@@ -41,26 +43,26 @@ class FillLog::LoggedFill final : public fill::Fill {
   std::vector<fill::BorrowedChunk> Borrowed() const override { return fill_->Borrowed(); }
   Status Finish() override {
     LACUNA_TRY(fill_->Finish());
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!std::exchange(entry_.finished, true)) entry_.took = Clock::now() - entry_.start;
     return {};
   }
 
  private:
   std::shared_ptr<fill::Fill> fill_;
-  std::mutex& mutex_;
+  Mutex& mutex_;
   Entry& entry_;
 };
 
 std::unique_ptr<fill::Fill> FillLog::Add(std::shared_ptr<fill::Fill> fill) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Entry& entry = entries_.emplace_back();
   entry.live = fill.get();
   return std::make_unique<LoggedFill>(std::move(fill), mutex_, entry);
 }
 
 FillLog::Totals FillLog::totals() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Totals totals;
   for (const Entry& entry : entries_) {
     const fill::FillProgress progress = entry.Progress();
@@ -75,7 +77,7 @@ FillLog::Totals FillLog::totals() const {
 }
 
 Json FillLog::Stats() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Json stats = CountsOf({});
   Json fills = Json::array();
   for (const Entry& entry : entries_) {

@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
-#include <mutex>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "fill/fill.h"
 #include "host/json.h"
 
@@ -40,8 +40,8 @@ class FillLog {
     fill::FillProgress Progress() const { return live != nullptr ? live->Progress() : last; }
   };
 
-  mutable std::mutex mutex_;
-  std::deque<Entry> entries_;
+  mutable Mutex mutex_;
+  std::deque<Entry> entries_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

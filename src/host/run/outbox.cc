@@ -36,11 +36,11 @@ uint64_t InWholeFileBlocks(uint64_t bytes) {
 }  // namespace
 
 Outbox::~Outbox() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   DropUnbegunLocked();
   closed_ = true;
   changed_.notify_all();
-  changed_.wait(lock, [this] { return !sending_; });
+  changed_.wait(lock, [this]() LACUNA_REQUIRES(mutex_) { return !sending_; });
   parts_.spill.Unspool(spooled_bytes_);
 }
 
@@ -58,7 +58,7 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   if (bytes_added_ <= kDirectBytesMax && size == piece_bytes) return Deliver(added);
   bytes_added_ += kDirectBytesMax;
 
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   blocks_.push_back(std::move(added));
   memory_bytes_ += size;
   if (piece_bytes_left_ == 0) {
@@ -68,7 +68,7 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   }
   const uint64_t piece_bytes_max =
       std::max(kMemoryBytesMax, parts_.workers.memory_bytes_max() / kPiecePartsOfMemory);
-  return Await(lock, waiter, [&] {
+  return Await(lock, waiter, [&]() LACUNA_REQUIRES(mutex_) {
     if (memory_bytes_ <= kMemoryBytesMax) return true;
     if (ready_ > 0 || writing_since_) return false;
     if (memory_bytes_ <= piece_bytes_max || SpoolLocked(kSpoolBytesMax)) return true;
@@ -80,12 +80,12 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
 }
 
 Status Outbox::Drain(const Waiter& waiter) {
-  std::unique_lock lock(mutex_);
-  return Await(lock, waiter, [this] { return ready_ == 0 && !writing_since_; });
+  MutexLock lock(mutex_);
+  return Await(lock, waiter,
+               [this]() LACUNA_REQUIRES(mutex_) { return ready_ == 0 && !writing_since_; });
 }
 
-Status Outbox::Await(std::unique_lock<std::mutex>& lock, const Waiter& waiter,
-                     const std::function<bool()>& done) {
+Status Outbox::Await(MutexLock& lock, const Waiter& waiter, const std::function<bool()>& done) {
   const Timeline::Wait wait(waiter.activity.timeline, Phase::kClient);
   const auto set_stalled = [&](bool stalled) {
     if (waiter.activity.stalled.exchange(stalled) != stalled && waiter.on_stall) {
@@ -100,7 +100,8 @@ Status Outbox::Await(std::unique_lock<std::mutex>& lock, const Waiter& waiter,
     } else if (const Status relieved = RelieveLocked(stalled_for); !relieved.ok()) {
       if (!done()) status_ = relieved;
     } else {
-      changed_.wait_for(lock, waiter.stop, kLookInterval, [&] { return !status_.ok() || done(); });
+      changed_.wait_for(lock, waiter.stop, kLookInterval,
+                        [&]() LACUNA_REQUIRES(mutex_) { return !status_.ok() || done(); });
     }
   }
   if (!writing_since_) set_stalled(false);
@@ -167,9 +168,9 @@ void Outbox::DropUnbegunLocked() {
 }
 
 void Outbox::Send() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (Status sent; sent.ok();) {
-    changed_.wait(lock, [this] { return ready_ > 0 || closed_; });
+    changed_.wait(lock, [this]() LACUNA_REQUIRES(mutex_) { return ready_ > 0 || closed_; });
     if (ready_ == 0) break;
     Block block = std::move(blocks_.front());
     blocks_.pop_front();

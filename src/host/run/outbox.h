@@ -10,12 +10,12 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
 
 #include "base/file.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "host/listener.h"
 #include "host/parts.h"
@@ -54,12 +54,12 @@ class Outbox {
     uint64_t hash = 0;
   };
 
-  Status Await(std::unique_lock<std::mutex>& lock, const Waiter& waiter,
-               const std::function<bool()>& done);
-  Status RelieveLocked(Duration stalled_for);
-  bool SpoolLocked(uint64_t own_bytes_max);
-  bool OpenSpoolLocked();
-  void DropUnbegunLocked();
+  Status Await(MutexLock& lock, const Waiter& waiter, const std::function<bool()>& done)
+      LACUNA_REQUIRES(mutex_);
+  Status RelieveLocked(Duration stalled_for) LACUNA_REQUIRES(mutex_);
+  bool SpoolLocked(uint64_t own_bytes_max) LACUNA_REQUIRES(mutex_);
+  bool OpenSpoolLocked() LACUNA_REQUIRES(mutex_);
+  void DropUnbegunLocked() LACUNA_REQUIRES(mutex_);
   void Send();
   Status Free(const Block& block);
   Status Deliver(Block& block);
@@ -69,15 +69,16 @@ class Outbox {
   uint64_t bytes_added_ = 0;
   uint64_t piece_bytes_left_ = 0;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any changed_;
-  Status status_;
-  std::deque<Block> blocks_;
-  size_t ready_ = 0;  // The first blocks, whose pieces are whole.
-  uint64_t memory_bytes_ = 0;
-  std::optional<Clock::time_point> writing_since_;
-  bool sending_ = false;  // The other thread has started, and has not ended.
-  bool closed_ = false;
+  Status status_ LACUNA_GUARDED_BY(mutex_);
+  std::deque<Block> blocks_ LACUNA_GUARDED_BY(mutex_);
+  size_t ready_ LACUNA_GUARDED_BY(mutex_) = 0;  // The first blocks, whose pieces are whole.
+  uint64_t memory_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::optional<Clock::time_point> writing_since_ LACUNA_GUARDED_BY(mutex_);
+  // The other thread has started, and has not ended.
+  bool sending_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool closed_ LACUNA_GUARDED_BY(mutex_) = false;
 
   std::unique_ptr<File> spool_;
   uint64_t spool_end_ = 0;

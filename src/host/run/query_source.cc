@@ -103,7 +103,7 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   LACUNA_TRY(CheckFill(needs));
   const std::set<std::string> tables = TablesOf(needs);
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (options_.will_pin) chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
     if (!in_series_) parts_.follower.Observe(newest_roots_, needs, options_.purpose);
   }
@@ -123,7 +123,7 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
     }
   }
   if (options_.will_pin) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     fills_to_pin_.push_back(fill);
   }
   return fills_.Add(std::move(fill));
@@ -173,7 +173,7 @@ Result<uint64_t> QuerySource::BeginSeries() {
 }
 
 Status QuerySource::Explain(std::span<const format::FileChunks> needs) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const format::FileChunks& file : needs) {
     std::vector<uint32_t>& seen = explained_[{file.table, file.footer->id()}];
     format::FileChunks unseen{file.table, file.footer, {}};
@@ -197,7 +197,7 @@ Status QuerySource::Explain(std::span<const format::FileChunks> needs) {
 
 Json QuerySource::Explanation() const {
   const Json tokens = versions_.Tokens();
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Json tables = Json::object();
   for (const auto& [version, token] : tokens.items()) {
     const std::string table = version.substr(0, version.find('@'));
@@ -214,7 +214,7 @@ Json QuerySource::Explanation() const {
 }
 
 void QuerySource::NoteRoot(const std::shared_ptr<const format::Root>& root) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto known = std::ranges::find(newest_roots_, root->table, &format::Root::table);
   if (known == newest_roots_.end()) {
     newest_roots_.push_back(root);
@@ -224,12 +224,12 @@ void QuerySource::NoteRoot(const std::shared_ptr<const format::Root>& root) {
 }
 
 void QuerySource::NoteMetadata(std::span<const Digest> ids) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   metadata_.insert(metadata_.end(), ids.begin(), ids.end());
 }
 
 Status QuerySource::FlushMetadata() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (metadata_flushed_ == metadata_.size()) return {};
   LACUNA_TRY(parts_.mirror.Flush(std::span(metadata_).subspan(metadata_flushed_)));
   metadata_flushed_ = metadata_.size();
@@ -237,7 +237,7 @@ Status QuerySource::FlushMetadata() {
 }
 
 Status QuerySource::Pin(const std::string& name) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   LACUNA_TRY(parts_.mirror.Pin(name, chunks_to_pin_, metadata_));
   // Before the pin, another query may have taken over the room of an early fill.
   for (const auto& fill : fills_to_pin_) LACUNA_TRY(fill->Finish());

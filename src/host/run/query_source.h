@@ -5,12 +5,12 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <stop_token>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "host/freshness/versions.h"
 #include "host/json.h"
 #include "host/parts.h"
@@ -81,15 +81,17 @@ class QuerySource final : public query::Source {
 
   std::atomic<bool> in_series_ = false;
 
-  mutable std::mutex mutex_;
-  std::vector<std::shared_ptr<const format::Root>> newest_roots_;  // one for each table
-  std::vector<Digest> metadata_;
-  size_t metadata_flushed_ = 0;
-  std::vector<format::FileChunks> chunks_to_pin_;
-  std::vector<std::shared_ptr<fill::Fill>> fills_to_pin_;
-  std::map<std::string, Need> needs_;
+  mutable Mutex mutex_;
+  // One for each table.
+  std::vector<std::shared_ptr<const format::Root>> newest_roots_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<Digest> metadata_ LACUNA_GUARDED_BY(mutex_);
+  size_t metadata_flushed_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::vector<format::FileChunks> chunks_to_pin_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<std::shared_ptr<fill::Fill>> fills_to_pin_ LACUNA_GUARDED_BY(mutex_);
+  std::map<std::string, Need> needs_ LACUNA_GUARDED_BY(mutex_);
   // Scans of a self-join can name the same chunk, which is fetched once.
-  std::map<std::pair<std::string, Digest>, std::vector<uint32_t>> explained_;
+  std::map<std::pair<std::string, Digest>, std::vector<uint32_t>> explained_
+      LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

@@ -49,15 +49,16 @@ Reply::Reply(net::Exchange& exchange)
 
 void Reply::Progress(uint64_t bytes_done, uint64_t bytes_total) {
   // A write to a client that has stopped reading holds the lock.
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || !framed_ || ended_ || piece_bytes_left_ > 0) return;
+  if (!mutex_.try_lock()) return;
+  const MutexLock lock(mutex_, std::adopt_lock);
+  if (!framed_ || ended_ || piece_bytes_left_ > 0) return;
   AddFrameLocked(FrameKind::kProgress, {{"bytes_done", bytes_done}, {"bytes_total", bytes_total}});
   // A client that has gone is noticed through the exchange's stop token.
   static_cast<void>(FlushLocked());
 }
 
 void Reply::BeginAnswer(std::string_view content_type, const Json& versions, const Json& releases) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (framed_) {
     AddFrameLocked(FrameKind::kHead, {{"versions", versions}, {"releases", releases}});
     return;
@@ -72,14 +73,14 @@ Status Reply::BeginPiece(uint64_t bytes) {
     return Fail(Code::kInvalid, Reason::kTooLarge,
                 "one batch of the result is over 4 GB; select smaller values");
   }
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (framed_) unsent_.body += FrameHead(FrameKind::kData, bytes);
   piece_bytes_left_ = bytes;
   return {};
 }
 
 Status Reply::Data(std::string_view bytes) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   piece_bytes_left_ -= bytes.size();
   if (unsent_.body.size() + bytes.size() <= kUnsentBytesMax &&
       (piece_bytes_left_ > 0 || !in_piece_)) {
@@ -92,14 +93,14 @@ Status Reply::Data(std::string_view bytes) {
 }
 
 Status Reply::EndAnswer(const Json& stats) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (framed_) AddFrameLocked(FrameKind::kEnd, stats);
   return EndLocked();
 }
 
 Status Reply::EndWith(const Json& body) {
   if (framed_) return EndAnswer(body);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   unsent_ = {.headers = {{"Content-Type", kJsonType}}, .body = Dump(body) + '\n'};
   return EndLocked();
 }
@@ -111,7 +112,7 @@ void Reply::EndWithError(const Error& error) {
                {"message", error.message}};
   if (error.code == Code::kStale) body["last_confirmed"] = last_confirmed_;
 
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (ended_ || (head_sent_ && (!framed_ || in_piece_))) return;
   if (head_sent_) {
     unsent_.body.clear();

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <string>
 #include <string_view>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "host/json.h"
 #include "host/listener.h"
@@ -37,19 +37,19 @@ class Reply final : public Listener {
   void EndWithError(const Error& error);
 
  private:
-  void AddFrameLocked(FrameKind kind, const Json& payload);
-  Status FlushLocked();
-  Status EndLocked();
+  void AddFrameLocked(FrameKind kind, const Json& payload) LACUNA_REQUIRES(mutex_);
+  Status FlushLocked() LACUNA_REQUIRES(mutex_);
+  Status EndLocked() LACUNA_REQUIRES(mutex_);
 
   net::Exchange& exchange_;
   const bool framed_;
-  std::mutex mutex_;
-  net::Response unsent_;
   Json last_confirmed_ = Json::object();
-  uint64_t piece_bytes_left_ = 0;
-  bool in_piece_ = false;  // The client has some of a piece, and not all.
-  bool head_sent_ = false;
-  bool ended_ = false;
+  Mutex mutex_;
+  net::Response unsent_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t piece_bytes_left_ LACUNA_GUARDED_BY(mutex_) = 0;
+  bool in_piece_ LACUNA_GUARDED_BY(mutex_) = false;  // The client has some of a piece, and not all.
+  bool head_sent_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool ended_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace lacuna::host

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "format/footer.h"
 
@@ -42,7 +43,7 @@ class WriteBackBatch {
 
 struct DescriptorCache::Entry {
   Path path;
-  std::mutex sync_mutex;
+  Mutex sync_mutex;
 
   // Guarded by the cache's mutex. Each copy of `file` is a lease, which holds off closing.
   std::shared_ptr<File> file;
@@ -56,7 +57,7 @@ struct DescriptorCache::Entry {
 
 Result<std::shared_ptr<File>> DescriptorCache::Lease(const EntryPtr& entry, OpenMode mode) {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (entry->file) {
       open_.splice(open_.end(), open_, entry->place);
       return entry->file;
@@ -64,7 +65,7 @@ Result<std::shared_ptr<File>> DescriptorCache::Lease(const EntryPtr& entry, Open
   }
   MakeRoom();
   LACUNA_ASSIGN(std::unique_ptr<File> opened, file_system_.Open(entry->path, mode));
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!entry->file) {
     entry->file = std::move(opened);
     entry->place = open_.insert(open_.end(), entry);
@@ -73,7 +74,7 @@ Result<std::shared_ptr<File>> DescriptorCache::Lease(const EntryPtr& entry, Open
 }
 
 void DescriptorCache::MakeRoom() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (open_.size() >= descriptors_max_) {
     const auto clean = std::ranges::find_if(
         open_, [](const EntryPtr& entry) { return entry->idle() && !entry->written; });
@@ -96,8 +97,8 @@ void DescriptorCache::MakeRoom() {
 }
 
 void DescriptorCache::Sync(Entry& entry) {
-  const std::scoped_lock one_syncer(entry.sync_mutex);
-  std::unique_lock lock(mutex_);
+  const MutexLock one_syncer(entry.sync_mutex);
+  MutexLock lock(mutex_);
   if (!std::exchange(entry.written, false)) return;
   const std::shared_ptr<File> file = entry.file;
   lock.unlock();
@@ -123,7 +124,7 @@ CachedFile::~CachedFile() { Close(); }
 const Path& CachedFile::path() const { return entry_->path; }
 
 void CachedFile::Close() {
-  const std::scoped_lock lock(cache_.mutex_);
+  const MutexLock lock(cache_.mutex_);
   cache_.CloseLocked(*entry_);
 }
 
@@ -133,7 +134,7 @@ Status CachedFile::Create() {
 }
 
 void CachedFile::Reopen() {
-  const std::scoped_lock lock(cache_.mutex_);
+  const MutexLock lock(cache_.mutex_);
   if (entry_->idle() && !entry_->written) cache_.CloseLocked(*entry_);
 }
 
@@ -151,7 +152,7 @@ Status CachedFile::Read(uint64_t offset, std::span<char> buffer) {
 Status CachedFile::Write(uint64_t offset, std::string_view bytes) {
   LACUNA_ASSIGN(const auto file, cache_.Lease(entry_, OpenMode::kWrite));
   LACUNA_TRY(file->Write(offset, bytes));
-  std::unique_lock lock(cache_.mutex_);
+  MutexLock lock(cache_.mutex_);
   entry_->written = true;
   if (bytes.size() < kWriteBackBytesMin) return {};
   const format::ByteRange batch = entry_->write_back.Add(offset, bytes.size());
@@ -169,7 +170,7 @@ Status CachedFile::PunchHole(uint64_t offset, uint64_t length) {
 
 Status CachedFile::Sync() {
   cache_.Sync(*entry_);
-  const std::scoped_lock lock(cache_.mutex_);
+  const MutexLock lock(cache_.mutex_);
   return std::exchange(entry_->sync_outcome, {});
 }
 

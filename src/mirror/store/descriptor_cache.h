@@ -5,11 +5,11 @@
 #include <cstdint>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string_view>
 
 #include "base/file.h"
+#include "base/mutex.h"
 #include "base/result.h"
 
 namespace lacuna::mirror {
@@ -31,13 +31,13 @@ class DescriptorCache {
   void MakeRoom();
   // Leaves a failure in the entry.
   void Sync(Entry& entry);
-  void CloseLocked(Entry& entry);
+  void CloseLocked(Entry& entry) LACUNA_REQUIRES(mutex_);
 
   FileSystem& file_system_;
   const size_t descriptors_max_;
   const size_t sync_threads_max_;
-  std::mutex mutex_;
-  std::list<EntryPtr> open_;  // least recently used first
+  Mutex mutex_;
+  std::list<EntryPtr> open_ LACUNA_GUARDED_BY(mutex_);  // least recently used first
 };
 
 // A file that is opened on demand. Linux may forget a write error once a file is closed, so the

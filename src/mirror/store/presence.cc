@@ -79,7 +79,9 @@ std::optional<FileName> FileName::Parse(std::string_view text) {
 
 Result<std::unique_ptr<Presence>> Presence::Open(FileSystem& file_system, Path path) {
   std::unique_ptr<Presence> presence(new Presence(file_system, std::move(path)));
+  MutexLock lock(presence->mutex_);
   const Status connected = presence->ConnectLocked();
+  lock.unlock();
   if (!connected.ok() && connected.error().code != Code::kCorrupt) return connected.error();
   // On a full disk this fails, and what is held can still be read.
   if (connected.ok()) std::ignore = presence->Settle();
@@ -98,7 +100,7 @@ Status Presence::ConnectLocked() {
 Status Presence::Recreate() {
   spdlog::warn("{} is damaged; starting an empty one, so chunks and pins must be fetched again",
                path_.string());
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   damaged_ = true;
   database_.reset();
   // The old log must be gone for good before there is a new database to replay it into.
@@ -115,7 +117,7 @@ Status Presence::Recreate() {
 }
 
 Status Presence::Use(const Body& body) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (damaged_) {
     return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "{} is damaged", path_.string());
   }
@@ -166,13 +168,13 @@ Status Presence::Measure(Database& database) {
   LACUNA_ASSIGN(const uint64_t pages, QueryNumber(database, "PRAGMA page_count"));
 
   totals.database_bytes = (pages * kDatabasePageBytes) + std::max(log_bytes_max_, LogBytes());
-  const std::scoped_lock lock(totals_mutex_);
+  const MutexLock lock(totals_mutex_);
   totals_ = totals;
   return {};
 }
 
 Totals Presence::totals() const {
-  const std::scoped_lock lock(totals_mutex_);
+  const MutexLock lock(totals_mutex_);
   return totals_;
 }
 

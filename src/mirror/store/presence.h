@@ -6,7 +6,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -14,6 +13,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "base/sqlite.h"
 #include "mirror/store/heat.h"
@@ -159,7 +159,7 @@ class Presence {
   Status Use(const Body& body);
   enum class Effect : uint8_t { kKeeps, kRemoves };
   Status Transact(const Body& body, Effect effect = Effect::kKeeps);
-  Status ConnectLocked();
+  Status ConnectLocked() LACUNA_REQUIRES(mutex_);
   Status LogPlaces(Database& database, std::span<const PlaceChange> changes);
   Status Measure(Database& database);
   uint64_t LogBytes() const;
@@ -167,8 +167,8 @@ class Presence {
 
   FileSystem& file_system_;
   const Path path_;
-  std::mutex mutex_;
-  std::unique_ptr<Database> database_;
+  Mutex mutex_;
+  std::unique_ptr<Database> database_ LACUNA_GUARDED_BY(mutex_);
   uint64_t log_bytes_max_ = uint64_t{4} << 20U;
   std::atomic<bool> damaged_ = false;
   // The last process may have been killed between writing a commit and syncing it.
@@ -176,8 +176,8 @@ class Presence {
   std::atomic<bool> removal_in_doubt_ = false;
   std::atomic<bool> places_logged_ = true;
   std::atomic<uint64_t> rebuilds_ = 0;
-  mutable std::mutex totals_mutex_;
-  Totals totals_;
+  mutable Mutex totals_mutex_;
+  Totals totals_ LACUNA_GUARDED_BY(totals_mutex_);
 };
 
 }  // namespace lacuna::mirror

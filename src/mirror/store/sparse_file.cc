@@ -142,7 +142,7 @@ Status SparseFile::Read(uint32_t index, std::span<char> buffer) {
 }
 
 Status SparseFile::Sync() {
-  const std::scoped_lock one_syncer(sync_mutex_);
+  const MutexLock one_syncer(sync_mutex_);
   MutexLock lock(mutex_);
   // What is written from here on may miss this sync, so it waits for the next.
   ReplaceLocked(State::kWritten, State::kSyncing);

@@ -4,7 +4,6 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <shared_mutex>
 #include <span>
@@ -182,7 +181,7 @@ class SparseFile {
   CachedFile file_;
   std::atomic<uint64_t> asked_ = 0;
 
-  std::mutex sync_mutex_;
+  Mutex sync_mutex_;
   // Shared by writes, and exclusive for whatever frees bytes, so that no punch hits a new write.
   std::shared_mutex layout_mutex_;
 
@@ -193,8 +192,8 @@ class SparseFile {
   Deadline leftovers_since_ LACUNA_GUARDED_BY(mutex_);
   bool dirty_holes_ LACUNA_GUARDED_BY(mutex_) = false;  // holes may have allocated blocks
   bool footer_evicted_ LACUNA_GUARDED_BY(mutex_) = false;
-  bool footer_lost_ LACUNA_GUARDED_BY(mutex_) =
-      false;  // to a failed sync, after a query may have used it
+  // To a failed sync, after a query may have used it.
+  bool footer_lost_ LACUNA_GUARDED_BY(mutex_) = false;
   bool retired_ LACUNA_GUARDED_BY(mutex_) = false;
   bool row_stale_ LACUNA_GUARDED_BY(mutex_) = false;
   bool heat_stale_ LACUNA_GUARDED_BY(mutex_) = false;

@@ -23,7 +23,7 @@ bool Errands::Finish() {
 }
 
 bool Errands::RunOne() {
-  const std::scoped_lock running(running_mutex_);
+  const MutexLock running(running_mutex_);
   std::function<void()> errand;
   {
     const MutexLock lock(mutex_);

@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <functional>
-#include <mutex>
 
 #include "base/mutex.h"
 #include "base/thread_pool.h"
@@ -25,7 +24,7 @@ class Errands {
   bool RunOne();
 
   const bool background_;
-  std::mutex running_mutex_;
+  Mutex running_mutex_;
   Mutex mutex_;
   std::deque<std::function<void()>> waiting_ LACUNA_GUARDED_BY(mutex_);
   ThreadPool thread_{1};

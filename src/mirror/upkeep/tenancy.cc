@@ -33,20 +33,20 @@ Tenancy::Seat::~Seat() {
 
 std::shared_ptr<Admission> Tenancy::Seat::Peek() {
   used_at_ = Clock::now();
-  const std::scoped_lock lock(fill_mutex_);
+  const MutexLock lock(fill_mutex_);
   return fill_;
 }
 
 Result<std::shared_ptr<Admission>> Tenancy::Seat::Take() {
   if (auto fill = Peek()) return fill;
-  const std::scoped_lock one_taker(take_mutex_);
+  const MutexLock one_taker(take_mutex_);
   if (auto fill = Peek()) return fill;
   return tenancy_.Admit(*this);
 }
 
 std::shared_ptr<Admission> Tenancy::Seat::Exchange(std::shared_ptr<Admission> fill) {
   used_at_ = Clock::now();
-  const std::scoped_lock lock(fill_mutex_);
+  const MutexLock lock(fill_mutex_);
   return std::exchange(fill_, std::move(fill));
 }
 

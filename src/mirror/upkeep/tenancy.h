@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <stop_token>
 #include <utility>
@@ -57,9 +56,9 @@ class Tenancy {
     const Opener open_;
     const std::stop_token stop_;
     std::atomic<Deadline> used_at_;
-    std::mutex take_mutex_;
-    std::mutex fill_mutex_;
-    std::shared_ptr<Admission> fill_;
+    Mutex take_mutex_;
+    Mutex fill_mutex_;
+    std::shared_ptr<Admission> fill_ LACUNA_GUARDED_BY(fill_mutex_);
   };
 
   Tenancy(const Budget& budget, Duration patience) : budget_(budget), patience_(patience) {}
@@ -99,8 +98,8 @@ class Tenancy {
   std::condition_variable_any changed_;
   std::set<Seat*> seated_ LACUNA_GUARDED_BY(mutex_);
   std::set<Ticket> queue_ LACUNA_GUARDED_BY(mutex_);
-  uint64_t fills_ LACUNA_GUARDED_BY(mutex_) =
-      0;  // that have claims: those seated, and any that are opening or ending
+  // That have claims: those seated, and any that are opening or ending.
+  uint64_t fills_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t reservations_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t departures_ LACUNA_GUARDED_BY(mutex_) = 0;
   bool taking_over_ LACUNA_GUARDED_BY(mutex_) = false;  // nobody else may open a fill

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <atomic>
 #include <list>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "net/http/codec.h"
 #include "net/transport/stream.h"
 
@@ -101,7 +101,7 @@ class HttpClient::Impl {
   }
 
   bool HasIdle(const Address& address) const {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return std::ranges::any_of(
         idle_, [&](const Idle& idle) { return idle.address == address && !IsSpent(idle); });
   }
@@ -127,7 +127,7 @@ class HttpClient::Impl {
   }
 
   std::unique_ptr<Stream> TakeIdle(const Address& address) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     while (true) {
       const auto found = std::ranges::find(idle_, address, &Idle::address);
       if (found == idle_.end()) return nullptr;
@@ -139,7 +139,7 @@ class HttpClient::Impl {
 
   void KeepIdle(const Address& address, std::unique_ptr<Stream> stream) {
     stream->Detach();
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     idle_.push_front({address, std::move(stream), Sooner(Deadline::max(), options_.idle_timeout)});
     while (!idle_.empty() &&
            (idle_.size() > options_.idle_connections_max || Clock::now() >= idle_.back().expires)) {
@@ -149,8 +149,8 @@ class HttpClient::Impl {
 
   const ClientOptions options_;
   std::atomic<bool> dialled_ = false;
-  mutable std::mutex mutex_;
-  std::list<Idle> idle_;  // Most recently used first.
+  mutable Mutex mutex_;
+  std::list<Idle> idle_ LACUNA_GUARDED_BY(mutex_);  // Most recently used first.
 };
 
 HttpClient::HttpClient(ClientOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}

@@ -9,7 +9,7 @@
 namespace lacuna::net {
 
 Result<std::shared_ptr<const Roster>> Directory::Current(const Limit& limit) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (roster_ && !std::exchange(stale_, false)) return roster_;
   // An old roster is better than a long wait for a new one.
   constexpr auto kRefreshWaitMax = std::chrono::seconds(1);
@@ -39,25 +39,25 @@ Status Directory::Adopt(const Address& from, Membership membership) {
     LACUNA_ASSIGN(Address address, Address::Parse(member.address));
     roster.addresses.push_back(std::move(address));
   }
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   roster_ = std::make_shared<const Roster>(std::move(roster));
   return {};
 }
 
 void Directory::NoteRevision(uint64_t revision) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (roster_ && roster_->revision != revision) stale_ = true;
 }
 
 void Directory::MarkStale() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   stale_ = true;
 }
 
 std::vector<Address> Directory::AnyOrder() const {
   std::vector<Address> order = origins_.options().seeds;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (roster_) order.insert(order.end(), roster_->addresses.begin(), roster_->addresses.end());
   }
   std::ranges::sort(order);

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "net/tier/origins.h"
 #include "net/tier/roster.h"
 
@@ -31,9 +31,9 @@ class Directory {
   Status Adopt(const Address& from, Membership membership);
 
   Origins& origins_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const Roster> roster_;
-  bool stale_ = false;
+  mutable Mutex mutex_;
+  std::shared_ptr<const Roster> roster_ LACUNA_GUARDED_BY(mutex_);
+  bool stale_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace lacuna::net

@@ -77,7 +77,7 @@ Task<Outcome> Origins::Send(Address origin, Request request, ResponseSink sink,
 
 Outcome Origins::Judge(const Address& origin, const Status& status, const Response& refusal) {
   if (status.ok() && refusal.status == 200) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     answered_last_ = origin;
     health_[origin].down_until = {};
     // A slow origin answers too, so only one that has served its time starts afresh.
@@ -89,7 +89,7 @@ Outcome Origins::Judge(const Address& origin, const Status& status, const Respon
   if (status.ok() && (error.code == Code::kOverloaded || (!answered && refusal.status == 503))) {
     ++counters_.overloaded_replies;
     error.code = Code::kOverloaded;
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     health_[origin].busy_until = After(RetryWait(refusal.headers));
     return {Outcome::Kind::kBusy, WithContext(origin.ToString(), std::move(error)), answered};
   }
@@ -142,7 +142,7 @@ Task<Outcome> Origins::SendWatched(Address origin, Request request, ResponseSink
 }
 
 void Origins::Suspect(const Address& origin) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Health& health = health_[origin];
   if (Clock::now() < health.suspect_until) return;
   health.suspect_until = After(Jitter(kSuspicionFirst * (1U << health.strikes)));
@@ -150,7 +150,7 @@ void Origins::Suspect(const Address& origin) {
 }
 
 Origins::Health Origins::HealthOf(const Address& origin) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = health_.find(origin);
   return found != health_.end() ? found->second : Health();
 }
@@ -161,7 +161,7 @@ bool Origins::IsSuspect(const Address& origin) const {
 
 void Origins::MarkDown(const Address& origin) {
   Suspect(origin);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Health& health = health_[origin];
   // An earlier suspicion may be about to end.
   health.suspect_until = std::max(health.suspect_until, After(kSuspicionFirst / 2));
@@ -173,13 +173,13 @@ bool Origins::IsDown(const Address& origin) const {
 }
 
 bool Origins::AnyDown() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::ranges::any_of(health_,
                              [](const auto& of) { return Clock::now() < of.second.down_until; });
 }
 
 bool Origins::AnsweredLast(const Address& origin) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return origin == answered_last_;
 }
 
@@ -188,44 +188,44 @@ Deadline Origins::BusyUntil(const Address& origin) const { return HealthOf(origi
 void Origins::NoteCrowd(const Headers& headers) {
   const auto text = headers.Find(kCrowdHeader);
   if (!text) return;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::from_chars(text->begin(), text->end(), crowd_);
   crowd_until_ = After(1s);
 }
 
 uint32_t Origins::Crowd() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return Clock::now() < crowd_until_ ? crowd_ : 0;
 }
 
 Duration Origins::HedgeDelay() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::clamp<Duration>(2 * answer_time_, options_.hedge_delay, 3 * options_.hedge_delay);
 }
 
 void Origins::NoteAnswerTime(Duration time) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   answer_time_ = (answer_time_ + std::min<Duration>(time, 3 * options_.hedge_delay)) / 2;
 }
 
 double Origins::ExpectedRate() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return expected_rate_;
 }
 
 void Origins::NoteRate(double bytes_per_second) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   expected_rate_ = std::max(expected_rate_, bytes_per_second);
 }
 
 void Origins::NoteFutileProbes(double bytes_per_second) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   expected_rate_ = bytes_per_second;
   next_probe_ = After(kRestAfterFutileProbe);
 }
 
 bool Origins::MayProbe() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return Clock::now() >= next_probe_;
 }
 

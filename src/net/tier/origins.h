@@ -5,10 +5,10 @@
 #include <atomic>
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "net/http/client.h"
 #include "net/tier.h"
 #include "net/transport/task.h"
@@ -97,14 +97,14 @@ class Origins {
   const TierOptions options_;
   HttpClient client_;
   Counters counters_;
-  mutable std::mutex mutex_;
-  std::map<Address, Health> health_;
-  Address answered_last_;
-  Duration answer_time_{};
-  double expected_rate_;
-  Deadline next_probe_;
-  uint32_t crowd_ = 0;
-  Deadline crowd_until_;
+  mutable Mutex mutex_;
+  std::map<Address, Health> health_ LACUNA_GUARDED_BY(mutex_);
+  Address answered_last_ LACUNA_GUARDED_BY(mutex_);
+  Duration answer_time_ LACUNA_GUARDED_BY(mutex_){};
+  double expected_rate_ LACUNA_GUARDED_BY(mutex_);
+  Deadline next_probe_ LACUNA_GUARDED_BY(mutex_);
+  uint32_t crowd_ LACUNA_GUARDED_BY(mutex_) = 0;
+  Deadline crowd_until_ LACUNA_GUARDED_BY(mutex_);
 };
 
 // `body` must outlive the request.

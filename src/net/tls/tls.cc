@@ -5,12 +5,12 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
-#include <mutex>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "net/tls/revocations.h"
 #include "net/tls/x509.h"
 
@@ -105,6 +105,63 @@ class TlsContext::Impl {
 
   // Adopts whichever of the credentials and the revocation list load.
   Status Load() {
+    const MutexLock lock(mutex_);
+    return LoadLocked();
+  }
+
+  // Calls `read` on the current state, under the lock.
+  template <typename Read>
+  auto With(const Read& read) {
+    const MutexLock lock(mutex_);
+    if (Clock::now() >= next_refresh_) {
+      RefreshLocked();
+      SaveLocked();
+    }
+    return read(credentials_, revocations_);
+  }
+
+  void RememberIn(const Path& folder) {
+    const MutexLock lock(mutex_);
+    remembered_file_ = folder / kRememberedFileName;
+    if (const Status loaded = LoadRevocations(remembered_file_); !loaded.ok()) {
+      spdlog::warn("ignoring {}", loaded.error().message);
+    }
+    SaveLocked();
+  }
+
+  Status Learn(std::string_view pem) {
+    const MutexLock lock(mutex_);
+    LACUNA_ASSIGN(const bool news, revocations_.Add(pem, credentials_.authorities, "the list"));
+    if (news) spdlog::info("learned of revocations: now {}", revocations_.serials().size());
+    SaveLocked();
+    return {};
+  }
+
+  void Note(SeenCertificate certificate) {
+    const MutexLock lock(mutex_);
+    SeenCertificate& last = seen_[certificate.name];
+    if (last.expires < certificate.expires || revocations_.serials().contains(last.serial)) {
+      last = std::move(certificate);
+    }
+  }
+
+  std::vector<SeenCertificate> Seen() {
+    return With([&](const Credentials& /*own*/, const KnownRevocations& revoked)
+                    LACUNA_REQUIRES(mutex_) {
+                      std::vector<SeenCertificate> valid;
+                      for (const auto& [name, last] : seen_) {
+                        if (!revoked.serials().contains(last.serial)) valid.push_back(last);
+                      }
+                      return valid;
+                    });
+  }
+
+ private:
+  std::string CurrentFingerprint() const {
+    return Fingerprint({files_.ca, files_.cert, files_.key, revocation_file_});
+  }
+
+  Status LoadLocked() LACUNA_REQUIRES(mutex_) {
     fingerprint_ = CurrentFingerprint();
     next_refresh_ = After(kRefreshInterval);
     Result<Credentials> read = ReadCredentials(files_);
@@ -114,65 +171,14 @@ class TlsContext::Impl {
     return credentials.ok() ? revocations : credentials;
   }
 
-  // Calls `read` on the current state, under the lock.
-  template <typename Read>
-  auto With(const Read& read) {
-    const std::scoped_lock lock(mutex_);
-    if (Clock::now() >= next_refresh_) {
-      RefreshLocked();
-      SaveLocked();
-    }
-    return read(credentials_, revocations_);
-  }
-
-  void RememberIn(const Path& folder) {
-    const std::scoped_lock lock(mutex_);
-    remembered_file_ = folder / kRememberedFileName;
-    if (const Status loaded = LoadRevocations(remembered_file_); !loaded.ok()) {
-      spdlog::warn("ignoring {}", loaded.error().message);
-    }
-    SaveLocked();
-  }
-
-  Status Learn(std::string_view pem) {
-    const std::scoped_lock lock(mutex_);
-    LACUNA_ASSIGN(const bool news, revocations_.Add(pem, credentials_.authorities, "the list"));
-    if (news) spdlog::info("learned of revocations: now {}", revocations_.serials().size());
-    SaveLocked();
-    return {};
-  }
-
-  void Note(SeenCertificate certificate) {
-    const std::scoped_lock lock(mutex_);
-    SeenCertificate& last = seen_[certificate.name];
-    if (last.expires < certificate.expires || revocations_.serials().contains(last.serial)) {
-      last = std::move(certificate);
-    }
-  }
-
-  std::vector<SeenCertificate> Seen() {
-    return With([&](const Credentials& /*own*/, const KnownRevocations& revoked) {
-      std::vector<SeenCertificate> valid;
-      for (const auto& [name, last] : seen_) {
-        if (!revoked.serials().contains(last.serial)) valid.push_back(last);
-      }
-      return valid;
-    });
-  }
-
- private:
-  std::string CurrentFingerprint() const {
-    return Fingerprint({files_.ca, files_.cert, files_.key, revocation_file_});
-  }
-
-  Status LoadRevocations(const Path& file) {
+  Status LoadRevocations(const Path& file) LACUNA_REQUIRES(mutex_) {
     const Result<std::string> pem = PosixFileSystem().ReadFile(file);
     if (!pem.ok()) return pem.error().code == Code::kNotFound ? Status() : pem.status();
     return revocations_.Add(*pem, credentials_.authorities, file.string()).status();
   }
 
   // Under the lock, so that no certificate is refused now and served after a crash.
-  void SaveLocked() {
+  void SaveLocked() LACUNA_REQUIRES(mutex_) {
     if (remembered_file_.empty() || remembered_digest_ == revocations_.digest()) return;
     const Status saved = PosixFileSystem().WriteFile(remembered_file_, revocations_.Pem());
     if (saved.ok()) remembered_digest_ = revocations_.digest();
@@ -180,10 +186,10 @@ class TlsContext::Impl {
     save_failing_ = !saved.ok();
   }
 
-  void RefreshLocked() {
+  void RefreshLocked() LACUNA_REQUIRES(mutex_) {
     next_refresh_ = After(kRefreshInterval);
     if (CurrentFingerprint() == fingerprint_) return;
-    if (const Status loaded = Load(); loaded.ok()) {
+    if (const Status loaded = LoadLocked(); loaded.ok()) {
       spdlog::info("reloaded {} and {} revocations", files_.cert.string(),
                    revocations_.serials().size());
     } else {
@@ -193,15 +199,15 @@ class TlsContext::Impl {
 
   const TlsFiles files_;
   const Path revocation_file_;
-  std::mutex mutex_;
-  Credentials credentials_;
-  KnownRevocations revocations_;
-  Path remembered_file_;
-  std::string remembered_digest_;
-  bool save_failing_ = false;
-  std::map<std::string, SeenCertificate> seen_;  // By name.
-  std::string fingerprint_;
-  Deadline next_refresh_;
+  Mutex mutex_;
+  Credentials credentials_ LACUNA_GUARDED_BY(mutex_);
+  KnownRevocations revocations_ LACUNA_GUARDED_BY(mutex_);
+  Path remembered_file_ LACUNA_GUARDED_BY(mutex_);
+  std::string remembered_digest_ LACUNA_GUARDED_BY(mutex_);
+  bool save_failing_ LACUNA_GUARDED_BY(mutex_) = false;
+  std::map<std::string, SeenCertificate> seen_ LACUNA_GUARDED_BY(mutex_);  // By name.
+  std::string fingerprint_ LACUNA_GUARDED_BY(mutex_);
+  Deadline next_refresh_ LACUNA_GUARDED_BY(mutex_);
 };
 
 TlsContext::TlsContext(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

@@ -2,10 +2,10 @@
 
 #include <future>
 #include <map>
-#include <mutex>
 #include <system_error>
 
 #include "base/executor.h"
+#include "base/mutex.h"
 #include "net/transport/readiness.h"
 
 namespace lacuna::net {
@@ -20,9 +20,9 @@ bool IsReady(const std::shared_future<Endpoints>& lookup) {
 // getaddrinfo() can't be cancelled, so it runs on a thread that nobody waits for. Callers share a
 // lookup in progress, which bounds those threads at one for each name.
 std::shared_future<Endpoints> StartLookup(const Address& address) {
-  static std::mutex mutex;
+  static Mutex mutex;
   static std::map<Address, std::shared_future<Endpoints>> lookups;
-  const std::scoped_lock lock(mutex);
+  const MutexLock lock(mutex);
   std::erase_if(lookups, [](const auto& entry) { return IsReady(entry.second); });
   std::shared_future<Endpoints>& lookup = lookups[address];
   if (!lookup.valid()) {

@@ -46,7 +46,7 @@ Catalog::~Catalog() = default;
 
 void Catalog::Enqueue(Callback done, Deadline gives_up) {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     waiters_.push_back({std::move(done), reads_, gives_up});
   }
   asked_.notify_one();
@@ -77,7 +77,7 @@ void Catalog::Serve(const std::stop_token& stop) {
     const auto asked_before = [&](const Waiter& waiter) { return waiter.reads_before < read; };
     const Status status = ReadOnce();
     {
-      const std::scoped_lock lock(mutex_);
+      const MutexLock lock(mutex_);
       failure_ = status ? "" : status.error().message;
     }
     if (!status) {
@@ -90,15 +90,16 @@ void Catalog::Serve(const std::stop_token& stop) {
     }
     patience_ends.reset();
     Answer({}, asked_before);
-    std::unique_lock lock(mutex_);
-    asked_.wait_for(lock, stop, kPollInterval, [&] { return !waiters_.empty(); });
+    MutexLock lock(mutex_);
+    asked_.wait_for(lock, stop, kPollInterval,
+                    [&]() LACUNA_REQUIRES(mutex_) { return !waiters_.empty(); });
   }
 }
 
 void Catalog::Watch(const std::stop_token& stop) {
   const auto overdue = [](const Waiter& waiter) { return waiter.gives_up <= Clock::now(); };
   while (SleepFor(kWatchInterval, stop)) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (std::ranges::none_of(waiters_, overdue)) continue;
     const Error cause = Unavailable(failure_.empty() ? "it does not answer" : failure_);
     lock.unlock();
@@ -109,7 +110,7 @@ void Catalog::Watch(const std::stop_token& stop) {
 void Catalog::Answer(const Status& status, const std::function<bool(const Waiter&)>& which) {
   std::vector<Waiter> answered;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (status && !health_) spdlog::info("the catalog is up to date");
     if (!status && health_) spdlog::warn("{}", status.error().message);
     health_ = status;
@@ -121,12 +122,12 @@ void Catalog::Answer(const Status& status, const std::function<bool(const Waiter
 }
 
 Status Catalog::health() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return health_;
 }
 
 std::vector<std::string> Catalog::awaited() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return awaited_;
 }
 
@@ -142,7 +143,7 @@ void Catalog::Survey(const std::stop_token& stop) {
 // They were running before a read that this origin trusts, so they serve the same catalog.
 Status Catalog::NoteProcesses(const std::vector<std::string>& processes) {
   const auto with_them = [&] {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     std::pair change(vouched_, vouched_);
     std::vector<std::string>& all = change.second.processes;
     for (const std::string& process : processes) {
@@ -158,9 +159,9 @@ Status Catalog::NoteProcesses(const std::vector<std::string>& processes) {
 }
 
 Status Catalog::ReadOnce() {
-  const std::scoped_lock changing(changing_);
+  const MutexLock changing(changing_);
   if (recovery_wanted_.exchange(false)) followed_ = {};
-  std::unique_lock reading(reading_);
+  MutexLock reading(reading_);
   LACUNA_ASSIGN(const CatalogStore::Position position, store_->Probe());
   if (position.session == followed_.session) {
     LACUNA_ASSIGN(const bool agrees, Follow(position));
@@ -190,13 +191,13 @@ Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
 
 void Catalog::NoteRead(const Contents& catalog) {
   followed_.revision = catalog.revision;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   vouched_roster_.Merge(catalog.summary.roster);
   if (catalog.vouched) vouched_ = *catalog.vouched;
 }
 
 Recovery Catalog::NewRecovery(Session session) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return {{*store_, ledger_, peers_, reading_}, session, vouched_roster_};
 }
 
@@ -205,7 +206,7 @@ Status Catalog::Check(Session session) {
   const Status checked = recovery.Run();
   versions_restored_ += recovery.versions_restored();
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     awaited_ = recovery.awaited();
   }
   // Another member may have run without a break.
@@ -248,7 +249,7 @@ Status Catalog::Join(Session session) {
 
 Result<format::Token> Catalog::Resolve(const format::Token& keep) {
   LACUNA_ASSIGN(const Session session, Begin());
-  std::unique_lock changing(changing_);
+  MutexLock changing(changing_);
   followed_ = {};
   LACUNA_ASSIGN(format::Token head, NewRecovery(session).Resolve(keep));
   changing.unlock();
@@ -257,13 +258,13 @@ Result<format::Token> Catalog::Resolve(const format::Token& keep) {
 }
 
 Status Catalog::Stage(const std::string& table, const std::vector<Record>& records) {
-  const std::scoped_lock changing(changing_);
+  const MutexLock changing(changing_);
   return ledger_.Of(table).state().head > 0 ? Status() : ledger_.Stage(table, records);
 }
 
 Status Catalog::Import(const Summary& summary) {
   LACUNA_ASSIGN(const Session session, Begin());
-  const std::scoped_lock changing(changing_);
+  const MutexLock changing(changing_);
   followed_ = {};
   return NewRecovery(session).Import(summary);
 }
@@ -297,7 +298,7 @@ LedgerReply Catalog::Testify(const LedgerRequest& request) {
   // Read first: the summary then has all that made them so.
   LedgerReply reply{.instance = peers_.instance(), .whole = ledger_.whole()};
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     reply.vouched = vouched_roster_;
   }
   if (request.fingerprint == ledger_.fingerprint()) {
@@ -370,7 +371,7 @@ Status Catalog::SetStanding(const std::string& address, Standing standing) {
     if (known) known = Confirm({.roster = confirmed});
     if (!known && standing != Standing::kForgotten) return Unavailable(known.error().message);
 
-    const std::scoped_lock changing(changing_);  // Or a check could end the session meanwhile.
+    const MutexLock changing(changing_);  // Or a check could end the session meanwhile.
     const auto position = store_->Probe();
     if (!position) return Unavailable(position.error().message);
     LACUNA_ASSIGN(const Contents catalog, ReadContents(*store_, position->session));

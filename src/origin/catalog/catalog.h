@@ -6,11 +6,11 @@
 #include <condition_variable>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "format/token.h"
 #include "origin/catalog/catalog_store.h"
 #include "origin/catalog/keys.h"
@@ -96,10 +96,10 @@ class Catalog {
   Status Await(Deadline gives_up);
   void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
   Status ReadOnce();
-  Result<bool> Follow(const CatalogStore::Position& position);
-  Status Check(Session session);
+  Result<bool> Follow(const CatalogStore::Position& position) LACUNA_REQUIRES(changing_);
+  Status Check(Session session) LACUNA_REQUIRES(changing_);
   Recovery NewRecovery(Session session);
-  void NoteRead(const Contents& catalog);
+  void NoteRead(const Contents& catalog) LACUNA_REQUIRES(changing_);
   Status Join(Session session);
   Status Reached(const Mark& mark);
   Status GatherWitnesses(const Mark& mark, const Status& own);
@@ -115,17 +115,17 @@ class Catalog {
   std::atomic<uint64_t> versions_restored_ = 0;
 
   // These three are taken in this order.
-  std::mutex changing_;              // Held by whoever changes the ledger.
-  CatalogStore::Position followed_;  // Under changing_.
-  std::mutex reading_;               // See Recovery::Parts.
-  mutable std::mutex mutex_;
+  Mutex changing_;  // Held by whoever changes the ledger.
+  CatalogStore::Position followed_ LACUNA_GUARDED_BY(changing_);
+  Mutex reading_;  // See Recovery::Parts.
+  mutable Mutex mutex_;
   std::condition_variable_any asked_;
-  std::vector<Waiter> waiters_;
-  Status health_;
-  std::string failure_;  // Of the last read, if it failed.
-  std::vector<std::string> awaited_;
-  Vouched vouched_;
-  Roster vouched_roster_;  // See Testimony.
+  std::vector<Waiter> waiters_ LACUNA_GUARDED_BY(mutex_);
+  Status health_ LACUNA_GUARDED_BY(mutex_);
+  std::string failure_ LACUNA_GUARDED_BY(mutex_);  // Of the last read, if it failed.
+  std::vector<std::string> awaited_ LACUNA_GUARDED_BY(mutex_);
+  Vouched vouched_ LACUNA_GUARDED_BY(mutex_);
+  Roster vouched_roster_ LACUNA_GUARDED_BY(mutex_);  // See Testimony.
 
   std::jthread reader_;
   std::jthread watchdog_;  // Answers those who have waited too long for a read that hangs.

@@ -8,11 +8,11 @@
 
 #include <algorithm>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <sstream>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "net/transport/race.h"
 #include "net/wire.h"
 #include "origin/catalog/etcd_link.h"
@@ -114,7 +114,7 @@ class EtcdStore final : public CatalogStore {
         next_member_(member) {}
 
   Result<Position> Probe() override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     LACUNA_ASSIGN(newest_change_, CallLocked(etcd::KeyCall(kChangeKey, probed_), kProbeSilence));
     if (newest_change_.refusal != Reply::Refusal::kNone) return Refused(newest_change_.refusal);
     probed_ = revision_;
@@ -159,7 +159,7 @@ class EtcdStore final : public CatalogStore {
     Transaction copied = transaction;
     copied.writes.push_back({std::string(kChangeKey), EncodeChange(transaction.writes)});
     const Call call = etcd::TransactionCall(copied);
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!OpenLocked(session)) return false;
     const LinkPtr link = link_;
     LACUNA_ASSIGN(const Reply reply, CallLocked(call, kCallSilence));
@@ -169,7 +169,7 @@ class EtcdStore final : public CatalogStore {
   }
 
   Result<std::string> Process(Session session) override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (OpenLocked(session) && !link_->process()) {
       LACUNA_TRY(CallLocked(etcd::ProcessCall(), kCallSilence));
     }
@@ -178,7 +178,7 @@ class EtcdStore final : public CatalogStore {
   }
 
   void MoveOn() override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     link_.reset();
   }
 
@@ -196,10 +196,12 @@ class EtcdStore final : public CatalogStore {
                 "the link to etcd or its leader changed");
   }
 
-  bool OpenLocked(Session session) const { return link_ && session == Session{session_}; }
+  bool OpenLocked(Session session) const LACUNA_REQUIRES(mutex_) {
+    return link_ && session == Session{session_};
+  }
 
   Result<Reply> Read(Session session, Call call) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!OpenLocked(session)) return Ended();
     LACUNA_ASSIGN(Reply reply, CallLocked(std::move(call), kCallSilence));
     if (!OpenLocked(session)) return Ended();
@@ -207,7 +209,7 @@ class EtcdStore final : public CatalogStore {
   }
 
   Reply TakeNewestChange() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return std::exchange(newest_change_, {});
   }
 
@@ -227,16 +229,16 @@ class EtcdStore final : public CatalogStore {
     if (!process.empty()) condition.processes.push_back(process);
   }
 
-  LinkPtr NextLinkLocked() {
+  LinkPtr NextLinkLocked() LACUNA_REQUIRES(mutex_) {
     return std::make_shared<Link>(tls_, members_[next_member_++ % members_.size()]);
   }
 
   // If the link has changed afterwards, the reply is a probe's.
-  Result<Reply> CallLocked(Call call, Duration silence) {
+  Result<Reply> CallLocked(Call call, Duration silence) LACUNA_REQUIRES(mutex_) {
     silence = std::clamp(2 * last_latency_, silence, kSilenceMax);
     Result<Answer> answer =
         net::RunHere(AskOrProbe(link_ ? link_ : NextLinkLocked(), std::move(call), silence,
-                                [this] { return NextLinkLocked(); }));
+                                [this]() LACUNA_REQUIRES(mutex_) { return NextLinkLocked(); }));
     last_latency_ = answer ? answer->latency : Duration();
     if (!answer) {
       link_.reset();
@@ -256,15 +258,15 @@ class EtcdStore final : public CatalogStore {
   const std::vector<net::Address> members_;
   std::vector<LinkPtr> surveyed_;  // By member. Only for Survey().
 
-  std::mutex mutex_;
-  size_t next_member_;
-  LinkPtr link_;
-  uint64_t session_ = 0;
-  std::string reign_;
-  int64_t revision_ = 0;
-  int64_t probed_ = 0;   // The revision at the last probe.
-  Reply newest_change_;  // What that probe brought.
-  Duration last_latency_{};
+  Mutex mutex_;
+  size_t next_member_ LACUNA_GUARDED_BY(mutex_);
+  LinkPtr link_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t session_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::string reign_ LACUNA_GUARDED_BY(mutex_);
+  int64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
+  int64_t probed_ LACUNA_GUARDED_BY(mutex_) = 0;   // The revision at the last probe.
+  Reply newest_change_ LACUNA_GUARDED_BY(mutex_);  // What that probe brought.
+  Duration last_latency_ LACUNA_GUARDED_BY(mutex_){};
 };
 
 }  // namespace

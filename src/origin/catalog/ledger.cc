@@ -37,7 +37,7 @@ Result<std::vector<Record>> History::Range(uint64_t first, uint64_t last) const 
   LACUNA_CHECK(first > 0 && last <= state_->head);
   std::vector<Record> recent;
   {
-    const std::scoped_lock lock(ledger_->mutex_);
+    const MutexLock lock(ledger_->mutex_);
     const Ledger::Table& table = ledger_->TableLocked(table_);
     if (table.state->verdicts != state_->verdicts || table.state->head < last) {
       return Fail(Code::kUnavailable, Reason::kCatalogBusy, "table {} is changing its history",
@@ -79,7 +79,7 @@ Result<bool> History::Contains(const Tip& tip) const {
 Result<std::optional<Record>> History::Find(const std::string& commit_id) const {
   uint64_t number = 0;
   {
-    const std::scoped_lock lock(ledger_->mutex_);
+    const MutexLock lock(ledger_->mutex_);
     for (const Record& record : ledger_->TableLocked(table_).recent) {
       if (record.commit_id == commit_id) number = record.number;
     }
@@ -95,7 +95,7 @@ Result<std::optional<Record>> History::Find(const std::string& commit_id) const 
 }
 
 std::vector<std::string> History::TagsOf(uint64_t number) const {
-  const std::scoped_lock lock(ledger_->mutex_);
+  const MutexLock lock(ledger_->mutex_);
   const auto [first, last] = ledger_->TableLocked(table_).tags.equal_range(number);
   std::vector<std::string> names;
   for (auto tag = first; tag != last; ++tag) names.push_back(tag->second);
@@ -120,6 +120,8 @@ Result<std::unique_ptr<Ledger>> Ledger::Load(FileSystem& file_system, const Path
     LACUNA_ASSIGN(update.newest[table].emplace_back(), ledger->ReadIndexedHead(table, state.head));
   }
   ledger->Apply(std::move(update));
+  const MutexLock flushing(ledger->flush_mutex_);
+  const MutexLock lock(ledger->mutex_);
   for (auto& [name, table] : ledger->tables_) table.flushed_through = table.state->head;
   ledger->unflushed_tables_.clear();
   ledger->unflushed_entries_.clear();
@@ -160,14 +162,14 @@ const Ledger::Table& Ledger::TableLocked(const std::string& table) const {
 }
 
 History Ledger::Of(const std::string& table) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return {*this, table, TableLocked(table).state};
 }
 
 std::vector<History> Ledger::Of(const std::vector<std::string>& tables, bool all) const {
   std::vector<History> histories;
   histories.reserve(tables.size());
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const std::string& table : tables) {
     histories.emplace_back(*this, table, TableLocked(table).state);
   }
@@ -180,38 +182,38 @@ std::vector<History> Ledger::Of(const std::vector<std::string>& tables, bool all
 }
 
 Tag Ledger::TagOf(const std::string& name) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = tags_.find(name);
   return found == tags_.end() ? Tag() : found->second;
 }
 
 std::map<std::string, Tag> Ledger::tags() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return tags_;
 }
 
 Roster Ledger::roster() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return roster_;
 }
 
 int64_t Ledger::settled_ms() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return settled_ms_;
 }
 
 std::set<std::string> Ledger::conflicts() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return conflicts_;
 }
 
 uint64_t Ledger::fingerprint() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return fingerprint_;
 }
 
 Summary Ledger::Summarize() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Summary summary{roster_, {}, tags_, settled_ms_};
   for (const auto& [name, table] : tables_) summary.tables[name] = *table.state;
   return summary;
@@ -268,8 +270,10 @@ void Ledger::SetTagLocked(const std::string& name, Tag tag) {
 
 void Ledger::Apply(Update update) {
   Summary& summary = update.summary;
-  const auto note = [&](Entry entry) { unflushed_entries_[entry.key] = std::move(entry.value); };
-  const std::scoped_lock lock(mutex_);
+  const auto note = [&](Entry entry) LACUNA_REQUIRES(mutex_) {
+    unflushed_entries_[entry.key] = std::move(entry.value);
+  };
+  const MutexLock lock(mutex_);
   for (auto& [name, newest] : update.newest) {
     Table& table = tables_[name];
     // What was staged lies between. Its writer flushed the ledger first.
@@ -290,7 +294,7 @@ void Ledger::Apply(Update update) {
 }
 
 Status Ledger::SetAside(const std::string& table, const TableState& state) {
-  const std::scoped_lock flushing(flush_mutex_);
+  const MutexLock flushing(flush_mutex_);
   LACUNA_TRY(FlushLocked());
   const History history = Of(table);
   const uint64_t head = history.state().head;
@@ -305,7 +309,7 @@ Status Ledger::SetAside(const std::string& table, const TableState& state) {
     LACUNA_TRY(store_->Put(entries));
   }
   LACUNA_TRY(store_->Put({EntryOf(table, state)}));
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   tables_[table].recent.clear();
   tables_[table].flushed_through = state.head;
   SetStateLocked(table, state);
@@ -313,7 +317,7 @@ Status Ledger::SetAside(const std::string& table, const TableState& state) {
 }
 
 Status Ledger::Flush() {
-  const std::scoped_lock flushing(flush_mutex_);
+  const MutexLock flushing(flush_mutex_);
   return FlushLocked();
 }
 
@@ -323,7 +327,7 @@ Status Ledger::FlushLocked() {
   const bool whole = whole_;
   if (whole && !whole_flushed_) entries.push_back({std::string(kWholeKey), "1"});
   std::map<std::string, uint64_t> heads;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   auto others = std::exchange(unflushed_entries_, {});
   for (const auto& [key, value] : others) entries.push_back({key, value});
   for (const std::string& name : std::exchange(unflushed_tables_, {})) {

@@ -6,12 +6,12 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "origin/catalog/records.h"
 #include "origin/catalog/sqlite_store.h"
 
@@ -109,27 +109,28 @@ class Ledger {
   Result<std::vector<Record>> ReadDisk(const std::string& table, uint64_t first,
                                        uint64_t last) const;
   Result<Record> ReadIndexedHead(const std::string& table, uint64_t head);
-  const Table& TableLocked(const std::string& table) const;
-  void SetStateLocked(const std::string& name, TableState state);
-  void SetTagLocked(const std::string& name, Tag tag);
-  Status FlushLocked();
+  const Table& TableLocked(const std::string& table) const LACUNA_REQUIRES(mutex_);
+  void SetStateLocked(const std::string& name, TableState state) LACUNA_REQUIRES(mutex_);
+  void SetTagLocked(const std::string& name, Tag tag) LACUNA_REQUIRES(mutex_);
+  Status FlushLocked() LACUNA_REQUIRES(flush_mutex_);
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   const Table empty_;
-  std::map<std::string, Table> tables_;
-  std::map<std::string, Tag> tags_;
-  Roster roster_;
-  int64_t settled_ms_ = 0;
-  std::set<std::string> conflicts_;
-  uint64_t fingerprint_ = 0;
-  std::set<std::string> unflushed_tables_;
-  std::map<std::string, std::string> unflushed_entries_;  // All that is not about a table.
+  std::map<std::string, Table> tables_ LACUNA_GUARDED_BY(mutex_);
+  std::map<std::string, Tag> tags_ LACUNA_GUARDED_BY(mutex_);
+  Roster roster_ LACUNA_GUARDED_BY(mutex_);
+  int64_t settled_ms_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::set<std::string> conflicts_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t fingerprint_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::set<std::string> unflushed_tables_ LACUNA_GUARDED_BY(mutex_);
+  // All that is not about a table.
+  std::map<std::string, std::string> unflushed_entries_ LACUNA_GUARDED_BY(mutex_);
   std::atomic<bool> whole_ = false;
   std::atomic<uint64_t> changes_ = 0;
 
-  std::mutex flush_mutex_;  // Taken before mutex_.
+  Mutex flush_mutex_;  // Taken before mutex_.
   const std::unique_ptr<SqliteStore> store_;
-  bool whole_flushed_ = false;
+  bool whole_flushed_ LACUNA_GUARDED_BY(flush_mutex_) = false;
 };
 
 }  // namespace lacuna::origin

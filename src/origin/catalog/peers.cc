@@ -73,24 +73,24 @@ void Peers::SetRoster(const Roster& roster) {
   if (membership.members.empty()) {
     for (const std::string& address : seeds_) membership.members.push_back({address});
   }
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   // 52 bits, so that it survives any JSON library.
   revision_ = FastHash(net::Encode(membership)) >> 12U;
   placement_ = std::make_shared<const net::Placement>(std::move(membership.members));
 }
 
 std::shared_ptr<const net::Placement> Peers::placement() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return placement_;
 }
 
 net::Membership Peers::membership() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return {placement_->members(), revision_, lone_};
 }
 
 uint64_t Peers::membership_revision() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return revision_;
 }
 
@@ -110,14 +110,14 @@ void Peers::Ping() {
 
 void Peers::NoteClock(const std::string& address, int64_t time_ms, Deadline asked) {
   if (time_ms == 0 || Clock::now() - asked > kClockReplyMax) return;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   liveness_[address].clock_ms = time_ms - MonotonicMs();
 }
 
 int64_t Peers::NowMs() const {
   const int64_t own_ms = WallMicros() / 1000;
   std::vector<int64_t> clocks = {own_ms};
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const net::Member& member : placement_->members()) {
     const auto found = liveness_.find(member.address);
     if (found == liveness_.end() || found->second.down_since) continue;
@@ -130,7 +130,7 @@ int64_t Peers::NowMs() const {
 }
 
 void Peers::SetUp(const std::string& address, bool up) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
   if (up != liveness.down_since.has_value() || shutdown_.stop_requested()) return;
   if (up) {
@@ -145,13 +145,13 @@ void Peers::SetUp(const std::string& address, bool up) {
 }
 
 bool Peers::IsUp(const std::string& address) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = liveness_.find(address);
   return found == liveness_.end() || !found->second.down_since;
 }
 
 std::set<std::string> Peers::DownFor(Duration least) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::set<std::string> down;
   for (const auto& [address, liveness] : liveness_) {
     if (liveness.down_since && Clock::now() - *liveness.down_since >= least) down.insert(address);
@@ -160,7 +160,7 @@ std::set<std::string> Peers::DownFor(Duration least) const {
 }
 
 std::stop_token Peers::WhileUp(const std::string& address) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return liveness_[address].up.get_token();
 }
 

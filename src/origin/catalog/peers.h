@@ -4,13 +4,13 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "net/http/http.h"
 #include "net/placement.h"
 #include "net/transport/task.h"
@@ -100,10 +100,10 @@ class Peers {
   std::unique_ptr<net::HttpClient> client_;  // Null for a lone origin.
   std::stop_source shutdown_;
 
-  mutable std::mutex mutex_;
-  std::shared_ptr<const net::Placement> placement_;
-  uint64_t revision_ = 0;
-  std::map<std::string, Liveness> liveness_;
+  mutable Mutex mutex_;
+  std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::map<std::string, Liveness> liveness_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

@@ -55,7 +55,7 @@ Status Recovery::Run() {
 }
 
 Status Recovery::ReadCatalog() {
-  const std::scoped_lock lock(reading_);
+  const MutexLock lock(reading_);
   LACUNA_ASSIGN(catalog_, ReadContents(store_, session_));
   return MergeCatalog(ledger_, peers_, store_, session_, catalog_);
 }

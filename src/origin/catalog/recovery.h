@@ -3,10 +3,10 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/token.h"
 #include "origin/catalog/keys.h"
@@ -24,7 +24,7 @@ class Recovery {
     CatalogStore& store;
     Ledger& ledger;
     Peers& peers;
-    std::mutex& reading;  // Held from the start of a read of the catalog until the ledger has it.
+    Mutex& reading;  // Held from the start of a read of the catalog until the ledger has it.
   };
 
   // `vouched` is as in Testimony.
@@ -60,7 +60,7 @@ class Recovery {
   CatalogStore& store_;
   Ledger& ledger_;
   Peers& peers_;
-  std::mutex& reading_;
+  Mutex& reading_;
   const Session session_;
   const Roster vouched_;
 

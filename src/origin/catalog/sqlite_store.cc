@@ -18,13 +18,14 @@ uint64_t Checksum(const Entry& entry) { return FastHash(entry.value, FastHash(en
 Result<std::unique_ptr<SqliteStore>> SqliteStore::Open(FileSystem& file_system, const Path& path) {
   LACUNA_ASSIGN(auto database, OpenChecked(file_system, path, kSchema));
   std::unique_ptr<SqliteStore> store(new SqliteStore(std::move(database), path));
+  const MutexLock lock(store->mutex_);
   LACUNA_TRY(store->VisitLocked("", "\xff\xff", [](const Entry&) {}));
   return store;
 }
 
 Result<CatalogStore::Scanned> SqliteStore::Scan(Session /*session*/, std::string_view from,
                                                 std::string_view to) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Scanned scanned{.revision = revision_};
   LACUNA_TRY(
       VisitLocked(from, to, [&](Entry entry) { scanned.entries.push_back(std::move(entry)); }));
@@ -48,7 +49,7 @@ Status SqliteStore::VisitLocked(std::string_view from, std::string_view to,
 }
 
 Result<std::string> SqliteStore::Get(const std::string& key) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return GetLocked(key);
 }
 
@@ -60,7 +61,7 @@ Result<std::string> SqliteStore::GetLocked(const std::string& key) {
 
 Result<std::optional<std::vector<Entry>>> SqliteStore::Changes(Session /*session*/, int64_t after,
                                                                int64_t through) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const int64_t forgotten = revision_ - std::ssize(changes_);
   if (after < forgotten) return std::nullopt;
   std::vector<Entry> writes;
@@ -71,7 +72,7 @@ Result<std::optional<std::vector<Entry>>> SqliteStore::Changes(Session /*session
 }
 
 Result<bool> SqliteStore::Swap(Session /*session*/, const Transaction& transaction) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Entry& entry : transaction.expected) {
     LACUNA_ASSIGN(const std::string value, GetLocked(entry.key));
     if (value != entry.value) return false;
@@ -89,14 +90,14 @@ Result<bool> SqliteStore::Swap(Session /*session*/, const Transaction& transacti
 }
 
 Status SqliteStore::Put(const std::vector<Entry>& entries) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   changes_.clear();
   return WriteLocked(entries, {});
 }
 
 Status SqliteStore::WriteLocked(const std::vector<Entry>& entries,
                                 const std::vector<Transaction::Range>& erasures) {
-  Status status = database_->Transaction([&]() -> Status {
+  Status status = database_->Transaction([&]() LACUNA_REQUIRES(mutex_) -> Status {
     for (const Entry& entry : entries) {
       LACUNA_TRY(database_->Run("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", entry.key,
                                 entry.value, Checksum(entry)));

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <deque>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/sqlite.h"
 #include "origin/catalog/catalog_store.h"
 
@@ -34,16 +34,17 @@ class SqliteStore final : public CatalogStore {
       : database_(std::move(database)), path_(std::move(path)) {}
 
   Status VisitLocked(std::string_view from, std::string_view to,
-                     const std::function<void(Entry)>& visit);
-  Result<std::string> GetLocked(const std::string& key);
+                     const std::function<void(Entry)>& visit) LACUNA_REQUIRES(mutex_);
+  Result<std::string> GetLocked(const std::string& key) LACUNA_REQUIRES(mutex_);
   Status WriteLocked(const std::vector<Entry>& entries,
-                     const std::vector<Transaction::Range>& erasures);
+                     const std::vector<Transaction::Range>& erasures) LACUNA_REQUIRES(mutex_);
 
-  std::mutex mutex_;
-  const std::unique_ptr<Database> database_;
+  Mutex mutex_;
+  const std::unique_ptr<Database> database_ LACUNA_PT_GUARDED_BY(mutex_);
   const Path path_;
-  std::atomic<int64_t> revision_ = 0;       // So that a probe never waits for a sync.
-  std::deque<std::vector<Entry>> changes_;  // Of the last revisions, if Swap() made them.
+  std::atomic<int64_t> revision_ = 0;  // So that a probe never waits for a sync.
+  // Of the last revisions, if Swap() made them.
+  std::deque<std::vector<Entry>> changes_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

@@ -48,7 +48,7 @@ Graph::LinksById Graph::Load(const std::string& table, const std::vector<Digest>
   LinksById loaded;
   std::vector<Digest> unknown;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const LinksById& known = known_[table];
     for (const Digest& id : ids) {
       if (const auto found = known.find(id); found != known.end()) {
@@ -63,7 +63,7 @@ Graph::LinksById Graph::Load(const std::string& table, const std::vector<Digest>
       const std::shared_ptr<const Links> links = Parse(std::move(bytes));
       if (!links) continue;
       loaded[id] = links;
-      const std::scoped_lock lock(mutex_);
+      const MutexLock lock(mutex_);
       known_[table][id] = links;
     }
   }
@@ -90,7 +90,7 @@ Graph::Closure Graph::Reach(const std::string& table, const std::vector<Digest>&
       for (const Digest& file : links->files) closure.blobs.insert({BlobKind::kFile, file});
     }
   }
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(known_[table], [&](const auto& entry) {
     return !closure.blobs.contains({BlobKind::kPage, entry.first});
   });

@@ -3,13 +3,13 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <unordered_map>
 #include <unordered_set>
 #include <vector>
 
+#include "base/mutex.h"
 #include "format/root.h"
 #include "origin/replication/fetcher.h"
 
@@ -57,8 +57,8 @@ class Graph {
   void Expand(const std::string& table, const std::vector<Digest>& ids, Side& side);
 
   Fetcher& fetcher_;
-  std::mutex mutex_;
-  std::map<std::string, LinksById> known_;  // By table.
+  Mutex mutex_;
+  std::map<std::string, LinksById> known_ LACUNA_GUARDED_BY(mutex_);  // By table.
 };
 
 }  // namespace lacuna::origin

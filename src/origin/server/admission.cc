@@ -7,7 +7,7 @@ namespace lacuna::origin {
 Admission::Ticket::Ticket(Admission& admission, std::string client,
                           std::function<void()> on_decided)
     : admission_(admission), client_(std::move(client)) {
-  const std::scoped_lock lock(admission_.mutex_);
+  const MutexLock lock(admission_.mutex_);
   Client& ours = admission_.clients_[client_];
   if (ours.waiting.empty()) ours.waiting_since = ++admission_.clock_;
   ours.waiting.push_back(this);
@@ -22,7 +22,7 @@ Admission::Ticket::Ticket(Admission& admission, std::string client,
 }
 
 Admission::Ticket::~Ticket() {
-  const std::scoped_lock lock(admission_.mutex_);
+  const MutexLock lock(admission_.mutex_);
   Client& ours = admission_.clients_[client_];
   on_decided_ = nullptr;
   if (state_ == State::kWaiting) admission_.DecideLocked(ours, *this, State::kRefused);
@@ -35,12 +35,12 @@ Admission::Ticket::~Ticket() {
 }
 
 Admission::Ticket::State Admission::Ticket::state() const {
-  const std::scoped_lock lock(admission_.mutex_);
+  const MutexLock lock(admission_.mutex_);
   return state_;
 }
 
 Admission::Load Admission::load() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return load_;
 }
 

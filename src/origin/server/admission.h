@@ -5,8 +5,9 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <string>
+
+#include "base/mutex.h"
 
 namespace lacuna::origin {
 
@@ -58,18 +59,19 @@ class Admission {
     uint64_t waiting_since = 0;  // Its arrival or its last turn, by clock_.
   };
 
-  bool MayTakeLocked(const Client& client) const;
-  void DecideLocked(Client& client, Ticket& ticket, Ticket::State state);
-  void AdmitWaitersLocked();
-  void ShedLocked(Client& newcomer);
+  bool MayTakeLocked(const Client& client) const LACUNA_REQUIRES(mutex_);
+  void DecideLocked(Client& client, Ticket& ticket, Ticket::State state) LACUNA_REQUIRES(mutex_);
+  void AdmitWaitersLocked() LACUNA_REQUIRES(mutex_);
+  void ShedLocked(Client& newcomer) LACUNA_REQUIRES(mutex_);
 
   const size_t turns_;
   const size_t queue_max_;
 
-  mutable std::mutex mutex_;
-  std::map<std::string, Client> clients_;  // Only those with a turn or a place.
-  Load load_;
-  uint64_t clock_ = 0;
+  mutable Mutex mutex_;
+  // Only those with a turn or a place.
+  std::map<std::string, Client> clients_ LACUNA_GUARDED_BY(mutex_);
+  Load load_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t clock_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace lacuna::origin

@@ -2,9 +2,10 @@
 
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <string>
 #include <string_view>
+
+#include "base/mutex.h"
 
 namespace lacuna::origin {
 
@@ -14,20 +15,20 @@ class Counts {
   using Values = std::map<std::string, uint64_t, std::less<>>;
 
   void Add(std::string_view label, uint64_t amount = 1) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     auto found = values_.find(label);
     if (found == values_.end()) found = values_.emplace(label, 0).first;
     found->second += amount;
   }
 
   Values values() const {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return values_;
   }
 
  private:
-  mutable std::mutex mutex_;
-  Values values_;
+  mutable Mutex mutex_;
+  Values values_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

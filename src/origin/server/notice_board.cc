@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <utility>
 
+#include "base/mutex.h"
 #include "net/notice_wire.h"
 #include "origin/catalog/versions.h"
 #include "origin/server/replies.h"
@@ -42,7 +42,7 @@ class NoticeBoard::Tables {
   explicit Tables(const Ledger& ledger) : ledger_(ledger) {}
 
   void Join(const net::NoticeRequest& request, const net::Signal& signal) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [name, cursor] : request.tables) {
       Table& table = tables_[name];
       LookLocked(name, table);
@@ -56,14 +56,14 @@ class NoticeBoard::Tables {
   }
 
   void Leave(const net::NoticeRequest& request, const net::Signal& signal) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [name, cursor] : request.tables) tables_.at(name).waiting.erase(&signal);
   }
 
   // Between Join and Leave.
   net::NoticeReply NewsFor(const net::NoticeRequest& request) const {
     net::NoticeReply reply;
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [name, cursor] : request.tables) {
       const Table& table = tables_.at(name);
       if (table.head == cursor.head && !(cursor.follows && SpreadsDiffer(table, cursor))) continue;
@@ -79,7 +79,7 @@ class NoticeBoard::Tables {
   }
 
   Result<net::SpreadReply> Spread(const net::SpreadRequest& request) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     Table& table = tables_[request.table];
     LookLocked(request.table, table);
     const std::string& id = request.news.id;
@@ -108,12 +108,12 @@ class NoticeBoard::Tables {
   }
 
   void LookAtHeads() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (auto& [name, table] : tables_) LookLocked(name, table);
   }
 
   void DropSilent() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto silent = [now = Clock::now()](const auto& entry) {
       return entry.second.ends_at < now;
     };
@@ -158,7 +158,7 @@ class NoticeBoard::Tables {
            });
   }
 
-  void LookLocked(const std::string& name, Table& table) {
+  void LookLocked(const std::string& name, Table& table) LACUNA_REQUIRES(mutex_) {
     const std::optional<format::Token> head = HeadOf(ledger_, name);
     if (std::exchange(table.head, head) == head) return;
     std::erase_if(table.spreads, [](const auto& entry) { return entry.second.left_open; });
@@ -166,8 +166,8 @@ class NoticeBoard::Tables {
   }
 
   const Ledger& ledger_;
-  mutable std::mutex mutex_;
-  std::map<std::string, Table> tables_;
+  mutable Mutex mutex_;
+  std::map<std::string, Table> tables_ LACUNA_GUARDED_BY(mutex_);
 };
 
 // One request's place among those that wait.

@@ -30,22 +30,24 @@ Result<std::unique_ptr<Leases>> Leases::Open(FileSystem& file_system, const Path
 }
 
 Status Leases::Load() {
-  return database_->Query(
-      "SELECT name, stage, max(time_us) FROM leases GROUP BY name, stage", [&](const SqlRow& row) {
-        const Duration age = std::chrono::microseconds(WallMicros() - row.Int(2));
-        const Duration left =
-            std::clamp(grace_ - age, std::min(grace_, kGraceAfterRestart), grace_);
-        renewals_[{std::string(row.Bytes(0)), std::string(row.Bytes(1))}] = {row.Int(2),
-                                                                             After(left)};
-      });
+  const MutexLock lock(mutex_);
+  return database_->Query("SELECT name, stage, max(time_us) FROM leases GROUP BY name, stage",
+                          [&](const SqlRow& row) LACUNA_REQUIRES(mutex_) {
+                            const Duration age =
+                                std::chrono::microseconds(WallMicros() - row.Int(2));
+                            const Duration left = std::clamp(
+                                grace_ - age, std::min(grace_, kGraceAfterRestart), grace_);
+                            renewals_[{std::string(row.Bytes(0)), std::string(row.Bytes(1))}] = {
+                                row.Int(2), After(left)};
+                          });
 }
 
 Status Leases::Add(const std::string& table, const std::string& stage,
                    std::span<const BlobId> blobs) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const int64_t now_us = WallMicros();
   renewals_[{table, stage}] = {now_us, After(grace_)};
-  return database_->Transaction([&]() -> Status {
+  return database_->Transaction([&]() LACUNA_REQUIRES(mutex_) -> Status {
     for (const BlobId& blob : blobs) {
       LACUNA_TRY(database_->Run("INSERT OR REPLACE INTO leases VALUES (?, ?, ?, ?, ?)", table,
                                 stage, static_cast<int>(blob.kind), blob.digest, now_us));
@@ -55,7 +57,7 @@ Status Leases::Add(const std::string& table, const std::string& stage,
 }
 
 Result<std::vector<Leases::Stage>> Leases::List(const std::string& table) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<Stage> stages;
   for (auto it = renewals_.lower_bound({table, ""});
        it != renewals_.end() && it->first.first == table; ++it) {
@@ -72,14 +74,14 @@ Result<std::vector<Leases::Stage>> Leases::List(const std::string& table) {
 }
 
 std::set<std::string> Leases::Tables() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::set<std::string> tables;
   for (const auto& [key, renewal] : renewals_) tables.insert(key.first);
   return tables;
 }
 
 Status Leases::Drop(const std::string& table, const Stage& stage) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = renewals_.find({table, stage.name});
   if (found == renewals_.end() || found->second.wall_us != stage.renewed_us) return {};
   LACUNA_TRY(database_->Run("DELETE FROM leases WHERE name = ? AND stage = ?", table, stage.name));

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <span>
 #include <string>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/sqlite.h"
 #include "origin/store/blob_store.h"
 
@@ -48,10 +48,11 @@ class Leases {
 
   Status Load();
 
-  std::mutex mutex_;
-  const std::unique_ptr<Database> database_;
+  Mutex mutex_;
+  const std::unique_ptr<Database> database_ LACUNA_PT_GUARDED_BY(mutex_);
   const Duration grace_;
-  std::map<std::pair<std::string, std::string>, Renewal> renewals_;  // By table and stage.
+  // By table and stage.
+  std::map<std::pair<std::string, std::string>, Renewal> renewals_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

@@ -22,7 +22,7 @@ Scrubber::Scrubber(BlobStore& store, const Options& options, std::stop_token sto
       throttle_(options.scrub_bytes_per_s, stop_) {}
 
 void Scrubber::Suspect(const std::string& table, std::span<const BlobId> blobs) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const BlobId& blob : blobs) {
     if (suspects_.size() < kSuspectsMax) suspects_.emplace(table, blob);
   }
@@ -57,7 +57,7 @@ Result<std::vector<Scrubber::Copy>> Scrubber::ListCopies() {
 }
 
 void Scrubber::CheckSuspects() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::set<Copy> suspects = std::exchange(suspects_, {});
   lock.unlock();
   for (const Copy& copy : suspects) Check(copy);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <set>
 #include <span>
 #include <stop_token>
@@ -10,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "origin/options.h"
 #include "origin/store/blob_store.h"
 #include "origin/store/throttle.h"
@@ -42,8 +42,8 @@ class Scrubber {
   Throttle throttle_;
   Deadline next_pass_;
 
-  std::mutex mutex_;
-  std::set<Copy> suspects_;
+  Mutex mutex_;
+  std::set<Copy> suspects_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

@@ -52,24 +52,24 @@ Steward::Circumstances Steward::Now() const {
 
 void Steward::Tick() {
   const Deadline began = Clock::now();
-  // Only this thread writes last_.
-  if (began < not_before_ || (began < due_ && Now() == last_.circumstances)) return;
+  MutexLock lock(mutex_);
+  const Survey last = last_;  // Only this thread writes it.
+  lock.unlock();
+  if (began < not_before_ || (began < due_ && Now() == last.circumstances)) return;
   if (!core_.catalog().Refresh()) return;
 
   Survey survey{.circumstances = Now()};
-  if (survey.circumstances != last_.circumstances) last_change_ = began;
+  if (survey.circumstances != last.circumstances) last_change_ = began;
   const auto note = [&](const Status& status) {
     if (!status && status.error().code != Code::kCancelled) survey.problem = status.error().message;
   };
   auto all_chores = SurveyDisk(survey);
   note(all_chores.status());
   survey.complete = survey.complete && all_chores.ok();
-  const std::string old_problem = last_.problem;
-  {
-    const std::scoped_lock lock(mutex_);
-    last_ = survey;
-    if (survey.missing > 0 && last_.problem.empty()) last_.problem = old_problem;
-  }
+  lock.lock();
+  last_ = survey;
+  if (survey.missing > 0 && last_.problem.empty()) last_.problem = last.problem;
+  lock.unlock();
 
   uint64_t unreadable = 0;
   const Deadline slice_ends = After(kFetchSlice);
@@ -80,14 +80,14 @@ void Steward::Tick() {
     unreadable += unsupplied ? *unsupplied : 0;
   }
 
-  if (!survey.problem.empty() && survey.problem != old_problem) spdlog::warn("{}", survey.problem);
+  if (!survey.problem.empty() && survey.problem != last.problem) spdlog::warn("{}", survey.problem);
   const bool settled =
       survey.complete && survey.missing == 0 && survey.surplus == 0 && survey.problem.empty();
   not_before_ = began + (kRestPerBlob * survey.needed);
   const Duration retry = std::max(kRetryInterval, (began - last_change_) / 8);
   due_ = began + (settled ? survey_interval_ : std::min(retry, survey_interval_));
   due_ = std::min(due_, survey.grace_ends);
-  const std::scoped_lock lock(mutex_);
+  lock.lock();
   last_.problem = survey.problem;
   unreadable_ = unreadable;
 }
@@ -176,7 +176,7 @@ Result<uint64_t> Steward::FetchMissing(const Chores& chores, Deadline deadline) 
                   core_.fetcher().Pull(chores.table, rest.first(count), &throttle_));
     rest = rest.subspan(count);
     unsupplied += count - copied;
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     last_.missing -= copied;
   }
   return unsupplied;
@@ -185,7 +185,7 @@ Result<uint64_t> Steward::FetchMissing(const Chores& chores, Deadline deadline) 
 void Steward::CheckDisk() {
   const Result<uint64_t> free_bytes = core_.store().FreeBytes();
   const Status room = core_.store().CheckRoom(0);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   disk_free_bytes_ = free_bytes ? *free_bytes : 0;
   disk_ = room;
 }
@@ -201,7 +201,7 @@ net::OriginStatus Steward::status() const {
     trouble = CheckOneHistory(core_.ledger().Of(*conflicts.begin()));
   }
   const std::vector<std::string> awaited = core_.catalog().awaited();
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (trouble) trouble = disk_;
   return {.address = core_.peers().self(),
           .reachable = true,

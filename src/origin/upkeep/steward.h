@@ -5,12 +5,12 @@
 
 #include <atomic>
 #include <cstdint>
-#include <mutex>
 #include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "net/wire.h"
 #include "origin/core.h"
 #include "origin/store/throttle.h"
@@ -80,11 +80,11 @@ class Steward {
   Deadline due_;
   Deadline last_change_;
 
-  mutable std::mutex mutex_;
-  Survey last_{.complete = false};
-  uint64_t unreadable_ = 0;
-  uint64_t disk_free_bytes_ = 0;
-  Status disk_;
+  mutable Mutex mutex_;
+  Survey last_ LACUNA_GUARDED_BY(mutex_){.complete = false};
+  uint64_t unreadable_ LACUNA_GUARDED_BY(mutex_) = 0;
+  uint64_t disk_free_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  Status disk_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

@@ -53,7 +53,7 @@ Result<std::optional<Snapshot>> Table::Head() {
     last = newest.front();
   }
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     dropped_ = last;
   }
   if (last || IsNoSuchTable(reply.status())) return std::nullopt;
@@ -63,7 +63,7 @@ Result<std::optional<Snapshot>> Table::Head() {
 }
 
 std::optional<net::Version> Table::dropped() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return dropped_;
 }
 
@@ -122,7 +122,7 @@ Result<std::vector<format::Root>> Table::Roots(std::span<const format::Token> to
 }
 
 Result<std::vector<format::PagePtr>> Table::Load(std::span<const Digest> ids) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (page_bytes_ > kPageCacheBytesMax) {
     pages_.clear();
     page_bytes_ = 0;
@@ -131,7 +131,7 @@ Result<std::vector<format::PagePtr>> Table::Load(std::span<const Digest> ids) {
   for (const Digest& id : ids) {
     if (!pages_.contains(id)) wanted.push_back({net::BlobKind::kPage, id});
   }
-  const auto keep = [&](size_t i, std::string bytes) -> Status {
+  const auto keep = [&](size_t i, std::string bytes) LACUNA_REQUIRES(mutex_) -> Status {
     LACUNA_ASSIGN(format::PagePtr page, format::Page::Parse(std::move(bytes), wanted[i].digest));
     page_bytes_ += page->memory_bytes();
     pages_[wanted[i].digest] = std::move(page);

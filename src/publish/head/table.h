@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +9,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/footer.h"
 #include "format/root.h"
@@ -58,10 +58,10 @@ class Table : public format::PageSource {
   net::Tier& tier_;
   const std::string name_;
   const std::string publisher_;
-  mutable std::mutex mutex_;
-  std::optional<net::Version> dropped_;
-  std::unordered_map<Digest, format::PagePtr> pages_;
-  size_t page_bytes_ = 0;
+  mutable Mutex mutex_;
+  std::optional<net::Version> dropped_ LACUNA_GUARDED_BY(mutex_);
+  std::unordered_map<Digest, format::PagePtr> pages_ LACUNA_GUARDED_BY(mutex_);
+  size_t page_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace lacuna::publish

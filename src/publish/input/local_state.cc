@@ -123,14 +123,14 @@ const StagedFile* ResumeLog::Find(const InputFile& input) const {
 }
 
 void ResumeLog::Add(const StagedFile& file) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!file_) return;
   const std::string record = encoder_.Add(file);
   if (file_->Write(size_, record).ok()) size_ += record.size();
 }
 
 void ResumeLog::Discard() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (file_) std::ignore = PosixFileSystem().Remove(path_);
   file_.reset();
 }

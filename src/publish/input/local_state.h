@@ -4,12 +4,12 @@
 
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <unordered_map>
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "publish/head/commit.h"
 #include "publish/input/staged_file.h"
 #include "publish/workspace.h"
@@ -62,10 +62,10 @@ class ResumeLog {
  private:
   const Path path_;
   std::unordered_map<std::string, StagedFile> earlier_;  // by source
-  std::mutex mutex_;
-  std::unique_ptr<File> file_;  // null if another process has it
-  uint64_t size_ = 0;
-  StagedListEncoder encoder_;
+  Mutex mutex_;
+  std::unique_ptr<File> file_ LACUNA_GUARDED_BY(mutex_);  // null if another process has it
+  uint64_t size_ LACUNA_GUARDED_BY(mutex_) = 0;
+  StagedListEncoder encoder_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::publish

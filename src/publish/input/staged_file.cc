@@ -137,7 +137,7 @@ class Decoder {
 std::shared_ptr<const FileSchema> SchemaPool::Intern(
     std::vector<format::FileFacts::Column> columns) {
   const Digest digest = Sha256(EncodeColumns(columns));
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::shared_ptr<const FileSchema>& schema = schemas_[digest];
   if (!schema) schema = std::make_shared<const FileSchema>(std::move(columns), digest);
   return schema;

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "format/file_entry.h"
 #include "format/seal.h"
 #include "publish/input/input_files.h"
@@ -30,8 +30,8 @@ class SchemaPool {
   std::shared_ptr<const FileSchema> Intern(std::vector<format::FileFacts::Column> columns);
 
  private:
-  std::mutex mutex_;
-  std::unordered_map<Digest, std::shared_ptr<const FileSchema>> schemas_;
+  Mutex mutex_;
+  std::unordered_map<Digest, std::shared_ptr<const FileSchema>> schemas_ LACUNA_GUARDED_BY(mutex_);
 };
 
 // It depends on no version, so it can be committed on top of any, and is far smaller than a footer.

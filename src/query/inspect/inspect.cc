@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "format/value_set.h"
 #include "mend/durations.h"
@@ -98,13 +98,13 @@ Status DecodeAll(const InputParquet& file, size_t threads_max, format::FileFacts
   const std::vector<ScanArea> pieces = SplitIntoPieces(file.metadata(), facts.columns.size());
   std::vector<std::atomic<bool>> not_whole(facts.columns.size());
   std::vector<ValueGatherer> texts(facts.columns.size());
-  std::mutex texts_mutex;
+  Mutex texts_mutex;
   LACUNA_TRY(ParallelFor(pieces.size(), threads_max, [&](size_t i) {
     return CatchUnreadable([&] {
       const ScanArea& piece = pieces[i];
       std::vector<ValueGatherer> own(piece.end_column - piece.first_column);
       Decode(file, piece, facts, not_whole, own);
-      const std::scoped_lock lock(texts_mutex);
+      const MutexLock lock(texts_mutex);
       for (size_t column = 0; column < own.size(); ++column)
         texts[piece.first_column + column].Add(own[column]);
       return Status();

@@ -116,7 +116,7 @@ class QueueCollector : public duck::PhysicalResultCollector {
 }  // namespace
 
 bool ResultQueue::HasRoom(uint64_t part, const duck::InterruptState& task) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (bytes_ < bytes_max_) return true;
   // Later parts can fill the queue, and can't leave it before the first. So that one may go on.
   if (part <= first_open_part_ && !HasReadyPieceLocked()) return true;
@@ -125,14 +125,14 @@ bool ResultQueue::HasRoom(uint64_t part, const duck::InterruptState& task) {
 }
 
 void ResultQueue::Push(uint64_t part, Piece piece) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   bytes_ += piece.bytes;
   parts_[part].push_back(std::move(piece));
   if (part <= first_open_part_) NotifyLocked();
 }
 
 void ResultQueue::Advance(uint64_t part) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (part <= first_open_part_) return;
   first_open_part_ = part;
   NotifyLocked();
@@ -142,12 +142,12 @@ void ResultQueue::Advance(uint64_t part) {
 void ResultQueue::Close() { Advance(kNoPart); }
 
 bool ResultQueue::closed() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return first_open_part_ == kNoPart;
 }
 
 std::optional<ResultQueue::Piece> ResultQueue::Pop() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!HasReadyPieceLocked()) return std::nullopt;
   const auto first = parts_.begin();
   Piece piece = std::move(first->second.front());
@@ -160,12 +160,12 @@ std::optional<ResultQueue::Piece> ResultQueue::Pop() {
 }
 
 void ResultQueue::Wait(std::chrono::microseconds time_max) {
-  std::unique_lock lock(mutex_);
-  change_.wait_for(lock, time_max, [&] { return changed_; });
+  MutexLock lock(mutex_);
+  change_.wait_for(lock.native(), time_max, [&]() LACUNA_REQUIRES(mutex_) { return changed_; });
   changed_ = false;
 }
 
-void ResultQueue::WakeTasks(std::unique_lock<std::mutex>& lock) {
+void ResultQueue::WakeTasks(MutexLock& lock) {
   const auto tasks = std::exchange(waiting_, {});
   // A call spins until its task has been set aside, which may need the lock.
   lock.unlock();

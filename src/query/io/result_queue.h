@@ -8,10 +8,10 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "duckdb/common/arrow/arrow_wrapper.hpp"
 #include "duckdb/parallel/interrupt.hpp"
 #include "query/duck.h"
@@ -45,18 +45,19 @@ class ResultQueue {
   bool closed() const;
 
  private:
-  void WakeTasks(std::unique_lock<std::mutex>& lock);
-  bool HasReadyPieceLocked() const;
-  void NotifyLocked();
+  // Unlocks `lock`.
+  void WakeTasks(MutexLock& lock) LACUNA_REQUIRES(mutex_) LACUNA_UNCHECKED;
+  bool HasReadyPieceLocked() const LACUNA_REQUIRES(mutex_);
+  void NotifyLocked() LACUNA_REQUIRES(mutex_);
 
   const size_t bytes_max_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable change_;
-  bool changed_ = false;
-  std::map<uint64_t, std::deque<Piece>> parts_;  // none is empty
-  uint64_t first_open_part_ = 0;
-  size_t bytes_ = 0;
-  std::vector<duck::InterruptState> waiting_;
+  bool changed_ LACUNA_GUARDED_BY(mutex_) = false;
+  std::map<uint64_t, std::deque<Piece>> parts_ LACUNA_GUARDED_BY(mutex_);  // none is empty
+  uint64_t first_open_part_ LACUNA_GUARDED_BY(mutex_) = 0;
+  size_t bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::vector<duck::InterruptState> waiting_ LACUNA_GUARDED_BY(mutex_);
 };
 
 // Makes the connection's next query send its rows to `queue`.

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <limits>
-#include <mutex>
 #include <numeric>
 #include <optional>
 #include <utility>
 
+#include "base/mutex.h"
 #include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/execution/operator/join/physical_join.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
@@ -129,7 +129,7 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
   duck::SinkCombineResultType Combine(duck::ExecutionContext& /*context*/,
                                       duck::OperatorSinkCombineInput& input) const override {
     auto& right = input.global_state.Cast<Right>();
-    const std::lock_guard lock(right.mutex);
+    const MutexLock lock(right.mutex);
     right.shares.push_back(std::move(input.local_state.Cast<RightThread>().rows));
     return duck::SinkCombineResultType::FINISHED;
   }
@@ -138,7 +138,7 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
                                   duck::ClientContext& context,
                                   duck::OperatorSinkFinalizeInput& input) const override {
     auto& right = input.global_state.Cast<Right>();
-    const std::lock_guard lock(right.mutex);
+    const MutexLock lock(right.mutex);
     right.index.emplace(context, std::move(right.shares));
     return duck::SinkFinalizeType::READY;
   }
@@ -150,7 +150,7 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
     auto& thread = state.Cast<LeftThread>();
     if (thread.index == nullptr) {
       auto& right = sink_state->Cast<Right>();
-      const std::lock_guard lock(right.mutex);
+      const MutexLock lock(right.mutex);
       thread.index = &right.index.value();
     }
     const AsofIndex& index = *thread.index;
@@ -179,7 +179,7 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
 
  private:
   struct Right : duck::GlobalSinkState {
-    std::mutex mutex;
+    Mutex mutex;
     std::vector<std::unique_ptr<AsofRows>> shares;
     std::optional<AsofIndex> index;
   };

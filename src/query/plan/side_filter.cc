@@ -4,10 +4,10 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression/bound_conjunction_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
@@ -32,7 +32,7 @@ class SideRows : public Watcher {
   explicit SideRows(std::vector<ColumnBinding> columns) : columns_(std::move(columns)) {}
 
   bool Observe(duck::DataChunk& values) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (rows_.size() + values.size() > kCopiesMax) return false;
     for (size_t row = 0; row < values.size(); ++row) rows_.push_back(ValuesAt(values, row));
     return true;
@@ -40,7 +40,7 @@ class SideRows : public Watcher {
 
   // Step 1. It leaves the filter as it is if that would take more than `copies_left`.
   ExpressionPtr Expand(ExpressionPtr filter, size_t& copies_left) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!saw_all() || rows_.size() > copies_left) return filter;
     copies_left /= std::max<size_t>(rows_.size(), 1);
     duck::vector<ExpressionPtr> copies;
@@ -56,8 +56,8 @@ class SideRows : public Watcher {
 
  private:
   const std::vector<ColumnBinding> columns_;
-  mutable std::mutex mutex_;
-  std::vector<KeyRow> rows_;
+  mutable Mutex mutex_;
+  std::vector<KeyRow> rows_ LACUNA_GUARDED_BY(mutex_);
 };
 
 // Replaces each part under AND and OR. Null stands for true, from `replace` and in the result.

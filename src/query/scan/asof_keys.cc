@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/mutex.h"
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "query/scan/examine.h"
 #include "query/scan/tree_walk.h"
@@ -101,12 +102,14 @@ class StartSearch {
         Note(Rows(values, comparisons_, time_), values.size());
         return true;
       });
+      const MutexLock lock(mutex_);
       if (starts_.size() < firsts_.size()) continue;
       // Row groups with nothing later than the earliest start can improve on none.
       const auto starts = std::views::values(starts_);
       const Moment& earliest = *std::ranges::min_element(starts, {}, &Moment::order);
       walk.StopAt(latest_first.LastIn(BoundsOfValue(earliest.value)), /*keep_ties=*/false);
     }
+    const MutexLock lock(mutex_);
     duck::vector<duck::Value> values;
     for (const auto& [key, start] : starts_) values.push_back(start.value);
     return values;
@@ -123,7 +126,7 @@ class StartSearch {
       size_t& best = latest.try_emplace(first->first, row).first->second;
       if (rows.time(row) > rows.time(best)) best = row;
     }
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [key, row] : latest) {
       Moment& start = starts_[key];
       if (rows.time(row) > start.order) start = rows.MomentAt(row);
@@ -133,8 +136,9 @@ class StartSearch {
   const std::vector<KeyComparison>& comparisons_;
   const KeyComparison& time_;
   boost::unordered_flat_map<std::string_view, std::string_view> firsts_;  // by key
-  std::mutex mutex_;
-  boost::unordered_flat_map<std::string_view, Moment> starts_;  // the best so far
+  Mutex mutex_;
+  // The best so far.
+  boost::unordered_flat_map<std::string_view, Moment> starts_ LACUNA_GUARDED_BY(mutex_);
 };
 
 // Step 2 of the header, for keys that are not empty.
@@ -172,7 +176,7 @@ bool AsofKeys::Observe(duck::DataChunk& values) {
     if (rows.time(row) < rows.time(first)) first = row;
     if (!last || rows.time(row) > rows.time(*last)) last = row;
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (last && (!last_ || rows.time(*last) > last_->order)) last_ = rows.MomentAt(*last);
   if (!keys_) return true;
   for (const auto& [encoded, row] : firsts) {
@@ -190,7 +194,7 @@ bool AsofKeys::Observe(duck::DataChunk& values) {
 
 ExpressionPtr AsofKeys::ToCondition(duck::ClientContext& context, const ScanShape& shape) const {
   if (!saw_all()) return nullptr;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!last_) return AnyOf({});
   duck::vector<ExpressionPtr> all;
   all.push_back(Reaches(time_, *last_));

@@ -14,12 +14,12 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "query/scan/join_keys.h"
 #include "query/scan/scan_shape.h"
 #include "query/scan/watch.h"
@@ -60,9 +60,9 @@ class AsofKeys : public Watcher {
   const KeyComparison time_;
   const bool finds_starts_;
 
-  mutable std::mutex mutex_;
-  std::optional<Keys> keys_ = Keys();  // empty once there are too many
-  std::optional<Moment> last_;         // of all keys
+  mutable Mutex mutex_;
+  std::optional<Keys> keys_ LACUNA_GUARDED_BY(mutex_) = Keys();  // empty once there are too many
+  std::optional<Moment> last_ LACUNA_GUARDED_BY(mutex_);         // of all keys
 };
 
 }  // namespace lacuna::query

@@ -4,9 +4,9 @@
 #include <atomic>
 #include <exception>
 #include <memory>
-#include <mutex>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/parallel/task_scheduler.hpp"
@@ -92,7 +92,7 @@ void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& 
   const size_t threads =
       std::min<size_t>(count, duck::TaskScheduler::GetScheduler(context_).NumberOfThreads());
   std::atomic<size_t> next = 0;
-  std::mutex mutex;
+  Mutex mutex;
   std::exception_ptr failure;
   const Status status = ParallelFor(threads, threads, [&](size_t) {
     try {
@@ -102,7 +102,7 @@ void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& 
       }
     } catch (const std::exception&) {
       next = count;
-      const std::lock_guard lock(mutex);
+      const MutexLock lock(mutex);
       if (!failure) failure = std::current_exception();
     }
     return Status();

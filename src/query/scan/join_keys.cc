@@ -162,7 +162,7 @@ JoinKeys::JoinKeys(std::vector<KeyComparison> comparisons) : comparisons_(std::m
 JoinKeys::~JoinKeys() = default;
 
 bool JoinKeys::Observe(duck::DataChunk& values) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   rows_watched_ += values.size();
   if (rows_watched_ > kRowsWatchedMax) {
     columns_.clear();
@@ -184,7 +184,7 @@ void JoinKeys::NoteRows(duck::DataChunk& values) {
 
 ExpressionPtr JoinKeys::ToCondition() const {
   if (!saw_all()) return nullptr;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   duck::vector<ExpressionPtr> all;
   for (const auto& column : columns_) {
     if (ExpressionPtr matches = column->ToCondition()) all.push_back(std::move(matches));

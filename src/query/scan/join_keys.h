@@ -3,12 +3,12 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "query/duck.h"
 #include "query/scan/scan_shape.h"
 #include "query/scan/watch.h"
@@ -40,14 +40,14 @@ class JoinKeys : public Watcher {
  private:
   class Column;
 
-  void NoteRows(duck::DataChunk& values);
+  void NoteRows(duck::DataChunk& values) LACUNA_REQUIRES(mutex_);
 
   const std::vector<KeyComparison> comparisons_;
-  mutable std::mutex mutex_;
-  std::vector<std::unique_ptr<Column>> columns_;
+  mutable Mutex mutex_;
+  std::vector<std::unique_ptr<Column>> columns_ LACUNA_GUARDED_BY(mutex_);
   // By sort key, while there are several comparisons and few rows.
-  std::optional<std::map<std::string, KeyRow, std::less<>>> rows_;
-  size_t rows_watched_ = 0;
+  std::optional<std::map<std::string, KeyRow, std::less<>>> rows_ LACUNA_GUARDED_BY(mutex_);
+  size_t rows_watched_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace lacuna::query

@@ -95,7 +95,7 @@ bool RowGroupFeed::NextWave() {
 void RowGroupFeed::ApplyCutOff() {
   if (!plan_.on_demand->cut_off) return;
   duck::DynamicFilterData& cut_off = *plan_.on_demand->cut_off;
-  const std::lock_guard lock(cut_off.lock);
+  const std::scoped_lock lock(cut_off.lock);
   if (!cut_off.initialized) return;
   const format::Bounds last = BoundsOfValue(cut_off.filter->Cast<duck::ConstantFilter>().constant);
   walk_->StopAt(plan_.on_demand->key->ranking.LastIn(last), /*keep_ties=*/true);
@@ -103,7 +103,7 @@ void RowGroupFeed::ApplyCutOff() {
 
 std::optional<RowGroupFeed::Task> RowGroupFeed::Next() {
   waves_.DoChores();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   query_.ThrowIfStopped();
   if (given_ == wave_->row_groups.size() && !NextWave()) return std::nullopt;
   const size_t place = awaited_.empty() ? given_ : NextArrival();

@@ -5,10 +5,10 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "duckdb/planner/filter/dynamic_filter.hpp"
 #include "query/scan/probe.h"
 #include "query/scan/watch.h"
@@ -63,25 +63,25 @@ class RowGroupFeed {
  private:
   size_t UsefulThreads(std::span<const RowGroup> row_groups) const;
   size_t OnDemandThreads(duck::ClientContext& context) const;
-  void Adopt(std::shared_ptr<const Wave> wave);
-  bool NextWave();
-  void ApplyCutOff();
-  size_t NextArrival();
+  void Adopt(std::shared_ptr<const Wave> wave) LACUNA_REQUIRES(mutex_);
+  bool NextWave() LACUNA_REQUIRES(mutex_);
+  void ApplyCutOff() LACUNA_REQUIRES(mutex_);
+  size_t NextArrival() LACUNA_REQUIRES(mutex_);
 
   QueryState& query_;
   const ScanShape& shape_;
   const ScanPlan& plan_;
   size_t threads_ = 1;
 
-  std::mutex mutex_;
-  std::optional<TreeWalk> walk_;  // if there can be further waves
-  uint64_t wave_size_ = 1;
-  WaveQueue waves_;
-  std::shared_ptr<const Wave> wave_;
-  size_t given_ = 0;  // of the wave's row groups
-  uint64_t sequence_ = 0;
+  Mutex mutex_;
+  std::optional<TreeWalk> walk_ LACUNA_GUARDED_BY(mutex_);  // if there can be further waves
+  uint64_t wave_size_ LACUNA_GUARDED_BY(mutex_) = 1;
+  WaveQueue waves_;  // Under mutex_, but for DoChores().
+  std::shared_ptr<const Wave> wave_ LACUNA_GUARDED_BY(mutex_);
+  size_t given_ LACUNA_GUARDED_BY(mutex_) = 0;  // of the wave's row groups
+  uint64_t sequence_ LACUNA_GUARDED_BY(mutex_) = 0;
   // By (file in the fill, index), if the wave's row groups are taken as their chunks arrive.
-  std::map<std::pair<size_t, uint32_t>, size_t> awaited_;
+  std::map<std::pair<size_t, uint32_t>, size_t> awaited_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::query

@@ -5,9 +5,9 @@
 
 #include <algorithm>
 #include <map>
-#include <mutex>
 #include <unordered_map>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "mend/calendar.h"
 #include "sync/iceberg/manifests.h"
@@ -70,7 +70,7 @@ Result<DeletedRows> ReadDeletes(Store& store, const IcebergMetadata& metadata,
   if (deletes.empty()) return deleted;
   std::unordered_map<std::string_view, int64_t> sequences;
   for (const IcebergFile& file : files) sequences[file.object.url] = file.sequence;
-  std::mutex mutex;
+  Mutex mutex;
   const auto read = [&](const IcebergFile& file) -> Status {
     DeletedRows by_path;
     LACUNA_TRY(ForEachParquetRow(store, file.object, {"file_path", "pos"}, [&](const Json& row) {
@@ -80,7 +80,7 @@ Result<DeletedRows> ReadDeletes(Store& store, const IcebergMetadata& metadata,
       LACUNA_ASSIGN(const std::string url, IcebergUrl(metadata, path));
       const auto target = sequences.find(url);
       if (target == sequences.end() || target->second > file.sequence) continue;
-      const std::scoped_lock lock(mutex);
+      const MutexLock lock(mutex);
       deleted[url].insert(deleted[url].end(), rows.begin(), rows.end());
     }
     return {};

@@ -83,12 +83,13 @@ Result<Object> Store::Stat(const std::string& url) {
 }
 
 std::shared_ptr<void> Store::Reserve(uint64_t bytes) {
-  std::unique_lock lock(mutex_);
-  released_.wait(
-      lock, [&] { return reserved_bytes_ == 0 || reserved_bytes_ + bytes <= kTemporaryBytesMax; });
+  MutexLock lock(mutex_);
+  released_.wait(lock.native(), [&]() LACUNA_REQUIRES(mutex_) {
+    return reserved_bytes_ == 0 || reserved_bytes_ + bytes <= kTemporaryBytesMax;
+  });
   reserved_bytes_ += bytes;
   return {nullptr, [this, bytes](void*) {
-            const std::scoped_lock guard(mutex_);
+            const MutexLock guard(mutex_);
             reserved_bytes_ -= bytes;
             released_.notify_all();
           }};

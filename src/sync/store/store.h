@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "publish/input/input_files.h"
 #include "sync/store/object.h"
@@ -46,9 +47,9 @@ class Store {
   const size_t jobs_;
   std::once_flag s3_made_;
   std::unique_ptr<S3> s3_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable released_;
-  uint64_t reserved_bytes_ = 0;
+  uint64_t reserved_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace lacuna::sync

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 #include <map>
-#include <mutex>
 #include <utility>
 
 #include "query/duck.h"
@@ -11,6 +10,7 @@
 #include "unicode/calendar.h"
 #include "unicode/tztrans.h"
 // It needs calendar.h, but does not include it.
+#include "base/mutex.h"
 #include "icu-helpers.hpp"
 
 namespace lacuna::query {
@@ -47,9 +47,9 @@ std::vector<Zone::Span> SpansOf(const icu::BasicTimeZone& zone) {
 Zone::Zone(std::vector<Span> spans) : spans_(std::move(spans)) {}
 
 const Zone& Zone::Named(const std::string& name) {
-  static std::mutex mutex;
+  static Mutex mutex;
   static std::map<std::string, Zone> zones;
-  const std::lock_guard lock(mutex);
+  const MutexLock lock(mutex);
   const auto known = zones.find(duck::StringUtil::Lower(name));
   if (known != zones.end()) return known->second;
   std::string given = name;
