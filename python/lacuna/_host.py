@@ -174,7 +174,7 @@ class Host:
         return call_json(self.socket, "files", request)
 
     def snapshot(self, *tables: str, at: At = None) -> Snapshot:
-        """Pins the versions that a query on these tables (by default, all) would read now."""
+        """Fixes the versions that a query on these tables (by default, all) would read now."""
         request = {"tables": tables, "at": self._versions(at)}
         return Snapshot(call_json(self.socket, "resolve", request)["versions"], self._snapshots)
 

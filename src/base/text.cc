@@ -180,6 +180,15 @@ std::string DecodeTextFile(std::string_view bytes) {
   return text;
 }
 
+std::string WithCommas(uint64_t number) {
+  if (number < 1000) return std::to_string(number);
+  return std::format("{},{:03}", WithCommas(number / 1000), number % 1000);
+}
+
+std::string Count(uint64_t count, std::string_view noun) {
+  return std::format("{} {}{}", WithCommas(count), noun, count == 1 ? "" : "s");
+}
+
 size_t CountCharacters(std::string_view text) {
   return static_cast<size_t>(std::ranges::count_if(
       text, [](char byte) { return (static_cast<uint8_t>(byte) & 0xc0U) != 0x80U; }));

@@ -26,6 +26,10 @@ std::string FormatDuration(Duration duration);
 // ends), as UTF-8 with "\n" line ends.
 std::string DecodeTextFile(std::string_view bytes);
 
+// "1 file", "37,500 files".
+std::string Count(uint64_t count, std::string_view noun);
+std::string WithCommas(uint64_t number);
+
 // The code points in UTF-8 text, which is its width wherever columns are aligned.
 size_t CountCharacters(std::string_view text);
 

@@ -20,10 +20,10 @@ Status RunGenerate(const generate::Options& options) {
   };
   LACUNA_ASSIGN(const generate::Totals totals, generate::Generate(options, stop, on_file));
   progress.Erase();
-  std::cerr << std::format("Wrote {} file{} to {}: {} rows of {} columns, {}, in {}\n",
-                           totals.files, totals.files == 1 ? "" : "s",
-                           Printable(options.directory.string()), totals.rows, options.columns,
-                           FormatSize(totals.bytes), FormatDuration(Clock::now() - start));
+  std::cerr << std::format("Wrote {} to {}: {} rows of {} columns, {}, in {}\n",
+                           Count(totals.files, "file"), Printable(options.directory.string()),
+                           totals.rows, options.columns, FormatSize(totals.bytes),
+                           FormatDuration(Clock::now() - start));
   return {};
 }
 

@@ -120,12 +120,12 @@ std::string DescribeExplanation(const Json& reply) {
     for (const std::string token : reply.at("versions")) {
       if (token.starts_with(table + '@')) text += token + '\n';
     }
-    text += std::format(
-        "  needs     {} in {} chunks, of {} row groups in {} files\n"
-        "  held      {} in {} chunks\n  to fetch  {}\n",
-        SizeAt(need, "bytes_needed"), CountAt(need, "chunks_needed"), CountAt(need, "row_groups"),
-        CountAt(need, "files"), SizeAt(need, "bytes_held"), CountAt(need, "chunks_held"),
-        SizeAt(need, "bytes_to_fetch"));
+    text +=
+        std::format("  needs     {} in {}, of {} in {}\n  held      {} in {}\n  to fetch  {}\n",
+                    SizeAt(need, "bytes_needed"), Count(CountAt(need, "chunks_needed"), "chunk"),
+                    Count(CountAt(need, "row_groups"), "row group"),
+                    Count(CountAt(need, "files"), "file"), SizeAt(need, "bytes_held"),
+                    Count(CountAt(need, "chunks_held"), "chunk"), SizeAt(need, "bytes_to_fetch"));
   }
   if (text.empty()) return "The query reads no table.\n";
   if (reply.at("estimate") == "at_most") text += "Values found as it runs may rule more out.\n";

@@ -24,9 +24,9 @@ struct EvictArguments {
 };
 
 std::string DescribeVerification(const Json& reply) {
-  std::string text =
-      std::format("Checked {} in {} chunks of {} files\n", SizeAt(reply, "bytes_checked"),
-                  CountAt(reply, "chunks_checked"), CountAt(reply, "files"));
+  std::string text = std::format("Checked {} in {} of {}\n", SizeAt(reply, "bytes_checked"),
+                                 Count(CountAt(reply, "chunks_checked"), "chunk"),
+                                 Count(CountAt(reply, "files"), "file"));
   const uint64_t chunks = CountAt(reply, "damaged_chunks");
   const uint64_t files = CountAt(reply, "damaged_files");
   const uint64_t pages = CountAt(reply, "damaged_pages");
@@ -35,9 +35,8 @@ std::string DescribeVerification(const Json& reply) {
   } else if (chunks + files + pages == 0) {
     text += "No damage\n";
   } else {
-    text += std::format(
-        "Dropped {} damaged chunks, {} files and {} pages; queries will fetch them again\n", chunks,
-        files, pages);
+    text += std::format("Dropped {}, {} and {}; queries will fetch them again\n",
+                        Count(chunks, "damaged chunk"), Count(files, "file"), Count(pages, "page"));
   }
   if (CountAt(reply, "bytes_reclaimed") > 0) {
     text += std::format("Reclaimed {}\n", SizeAt(reply, "bytes_reclaimed"));

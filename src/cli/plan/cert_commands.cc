@@ -104,9 +104,9 @@ Status RunRevoke(const Arguments& arguments) {
   const std::string& name = arguments.request.identity.name;
   LACUNA_ASSIGN(const size_t count, authority.Revoke(name));
   std::cout << std::format(
-      "Revoked {} certificate{} of {}. Now copy {} beside ca.pem on an origin, which tells all "
+      "Revoked {} of {}. Now copy {} beside ca.pem on an origin, which tells all "
       "other nodes, and on each catalog member.\n",
-      count, count == 1 ? "" : "s", name, Printable(authority.revocation_list().string()));
+      Count(count, "certificate"), name, Printable(authority.revocation_list().string()));
   return {};
 }
 

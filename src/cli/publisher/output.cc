@@ -11,15 +11,6 @@ std::string JsonText(const Json& value) {
   return value.dump(2, ' ', true, Json::error_handler_t::replace);
 }
 
-std::string WithCommas(uint64_t number) {
-  if (number < 1000) return std::to_string(number);
-  return std::format("{},{:03}", WithCommas(number / 1000), number % 1000);
-}
-
-std::string Count(uint64_t count, std::string_view noun) {
-  return std::format("{} {}{}", WithCommas(count), noun, count == 1 ? "" : "s");
-}
-
 std::string LayOut(std::vector<std::vector<std::string>> rows, std::string_view alignment) {
   std::vector<size_t> widths(alignment.size());
   for (std::vector<std::string>& row : rows) {

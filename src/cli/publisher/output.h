@@ -19,10 +19,6 @@ using Json = nlohmann::ordered_json;
 std::string JsonText(const Json& value);
 using publish::VersionJson;
 
-// "1 file", "37,500 files".
-std::string Count(uint64_t count, std::string_view noun);
-std::string WithCommas(uint64_t number);
-
 // Aligns cells under the first row. `alignment` has 'l' or 'r' for each column.
 std::string LayOut(std::vector<std::vector<std::string>> rows, std::string_view alignment);
 

@@ -81,7 +81,7 @@ Status RunExpire(Session& session, const ExpireArguments& arguments) {
   }
   return session.Print(std::format(
       "{} {}{}, leaving {}.\nThe rule keeps the last {}, any that was the latest in the past {}, "
-      "and any marked with `lacuna keep`.",
+      "and any that is tagged or marked with `lacuna keep`.",
       arguments.dry_run ? "Would expire" : "Expired", Count(reply.expired.size(), "version"),
       reply.expired.empty() ? "" : std::format(" ({})", Runs(reply.expired)), reply.remaining,
       arguments.keep_last, FormatDuration(arguments.older_than)));
