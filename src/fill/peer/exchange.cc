@@ -8,7 +8,7 @@ namespace {
 
 // Enough requests keep both the host's link and its neighbours' busy. More only lengthen the queues
 // in which messages wait.
-constexpr uint64_t kWindowChunks = 48;
+constexpr uint64_t kWindowChunks = 32;
 constexpr uint64_t kWindowMetadataPieces = 6;
 constexpr uint64_t kWindowBytesMin = uint64_t{512} << 10U;
 constexpr uint64_t kWindowBytesMax = uint64_t{32} << 20U;
