@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "net/notice_link.h"
+#include "publish/input/upload_window.h"
 
 namespace lacuna::publish {
 namespace {
@@ -19,8 +20,8 @@ constexpr seconds kLastsLeftOpen = std::chrono::hours(1);
 constexpr Duration kRenewInterval = seconds(3);
 constexpr Duration kHoldPollInterval = milliseconds(100);
 constexpr Duration kFarewellWaitMax = milliseconds(200);
-// Two uploads keep the link full while one of them syncs. Small files need more.
-constexpr size_t kUploadsMin = 2;
+constexpr Duration kRatePollInterval = milliseconds(10);
+// Files that are this small a part of the whole need not wait for each other.
 constexpr uint64_t kUploadingShare = 16;
 
 }  // namespace
@@ -32,7 +33,7 @@ struct Spreader::State {
     uint64_t hosts_fetching = 0;
   };
 
-  explicit State(net::Tier& tier) : link(tier) {}
+  explicit State(net::Tier& to) : tier(to), link(to) {}
 
   bool AllTold() const {
     return origins &&
@@ -45,11 +46,14 @@ struct Spreader::State {
     return hosts;
   }
 
+  const net::Tier& tier;
   net::NoticeLink link;
   // The rest is guarded by the spreader's mutex.
   net::SpreadRequest request;
   uint64_t revision = 1;
   std::optional<std::vector<Origin>> origins;
+  UploadWindow window;
+  size_t uploads_waiting = 0;
   size_t uploads = 0;
   uint64_t uploading_bytes = 0;
 };
@@ -77,10 +81,13 @@ Spreader::~Spreader() {
 
 std::shared_ptr<void> Spreader::AwaitUploadTurn(uint64_t bytes, uint64_t total_bytes) {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] {
-    return state_->uploads < kUploadsMin ||
-           state_->uploading_bytes + bytes <= total_bytes / kUploadingShare;
-  });
+  if (state_->uploads_waiting++ == 0) state_->window.Pause();
+  while (state_->uploads >= state_->window.files() &&
+         state_->uploading_bytes + bytes > total_bytes / kUploadingShare) {
+    changed_.wait_for(lock, kRatePollInterval);
+    state_->window.Observe(Clock::now(), state_->tier.stats().uploaded_bytes);
+  }
+  --state_->uploads_waiting;
   ++state_->uploads;
   state_->uploading_bytes += bytes;
   return {nullptr, [this, bytes](void*) {

@@ -155,17 +155,27 @@ class Stager {
     if (!accepted(sorted.status())) return {};
     if (sorted->file) sealed = sorted->sealed;
     if (*upload) {
-      Spreader* const spreader = options_.spreader;
-      auto turn = spreader ? spreader->AwaitUploadTurn(sealed.bytes.size, total_bytes_) : nullptr;
-      const Status sent = Upload(table_, sealed.bytes, *sealed.footer);
-      turn.reset();
+      const Status sent = UploadInTurn(sealed);
       if (!accepted({})) return {};
       if (!sent.ok()) return WithContext(input.path.native(), sent.error());
       if (options_.log != nullptr) options_.log->Add(staged);
-      if (spreader != nullptr) spreader->Add(staged);
+      if (options_.spreader != nullptr) options_.spreader->Add(staged);
     }
     result = std::move(staged);
     return {};
+  }
+
+  // The turn ends with the first copy's last chunk, so the link is not idle while origins sync.
+  Status UploadInTurn(const SealedFile& file) {
+    std::shared_ptr<void> turn;
+    if (options_.spreader != nullptr) {
+      turn = options_.spreader->AwaitUploadTurn(file.bytes.size, total_bytes_);
+    }
+    const auto read = [&](uint64_t offset, std::span<char> buffer) {
+      if (offset + buffer.size() == file.footer->footer_offset()) turn.reset();
+      return file.bytes.read(offset, buffer);
+    };
+    return Upload(table_, {file.bytes.size, read}, *file.footer);
   }
 
   Result<format::FooterPtr> SealAndDescribe(const InputFile& input, const format::ByteSource& data,
