@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
-from follow_support import Hours, rest
+from follow_support import Hours, hour_rows, rest
 from host_support import refusal, relay_for, started
 
 import lacuna
@@ -87,6 +87,19 @@ def test_fetching_ahead_keeps_to_the_budget_and_spares_what_is_in_regular_use(ma
     status = cluster.host.status()
     assert status["chunk_bytes_evicted"] > 0 and status["disk_bytes"] <= 3_000_000
     assert regular.fetched(cluster.host, "d") == 0
+
+
+def test_a_host_without_room_for_a_whole_publish_fetches_what_fits(make_cluster):
+    cluster = make_cluster(disk_budget="20M")
+    host, hours = cluster.host, Hours(cluster)
+    hours.next_rows = lambda: hour_rows(len(hours.published), rows=200_000)
+    hours.teach([host])
+    host.run("fetch", hours.sql(hours=3), "--pin", "taught")
+    pinned = host.status()["held_bytes"]
+
+    hours.append()
+    assert pinned / 12 < hours.followed(host)["bytes_fetched"] < pinned / 3
+    assert host.status()["disk_bytes"] <= 20_000_000
 
 
 def test_what_was_fetched_ahead_is_not_the_latest_until_an_origin_says_so(cluster):

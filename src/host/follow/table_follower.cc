@@ -15,6 +15,8 @@ using mirror::Purpose;
 
 // One publish, spread or rewrite may take this share of the disk budget.
 constexpr uint64_t kBudgetShare = 3;
+// A publish that finds too little room is tried again with one part fewer, of so many.
+constexpr size_t kPublishParts = 8;
 constexpr uint64_t kFooterBytesMax = uint64_t{64} << 20U;  // in hand at once
 constexpr size_t kPublishesWaitingMax = 64;
 constexpr Duration kRetryPause = std::chrono::seconds(5);
@@ -169,7 +171,14 @@ Status TableFollower::FetchPublish(const Predictor::Publish& publish) {
     if (!chunks.empty()) needs.push_back({table_, footer, std::move(chunks)});
   }
   if (needs.empty() || BytesOf(needs) > BytesMax()) return {};
-  return Fetch(std::move(needs), Purpose::kAhead).status();
+  // A fill is all or nothing, so a mirror that is a little short of room needs a smaller one.
+  for (size_t parts = kPublishParts;; --parts) {
+    Status fetched = Fetch(needs, Purpose::kAhead).status();
+    if (fetched.ok() || fetched.error().reason != Reason::kOverBudget || parts == 1) return fetched;
+    for (format::FileChunks& file : needs) {
+      file.chunks.resize(file.chunks.size() - (file.chunks.size() / parts));
+    }
+  }
 }
 
 Status TableFollower::PlanRewarm(HotRows& hot, std::vector<format::FileEntry> files) {
