@@ -85,7 +85,7 @@ class Seeds {
     for (const std::string& message :
          {items, net::EncodeBlobs({{net::BlobKind::kFile, token.root}}),
           net::EncodeRanges({{token.root, 4, 100}}), net::EncodePresence(std::vector<bool>(11)),
-          net::EncodeError({Code::kStale, "expired", "gone"}),
+          net::EncodeError({Code::kStale, Reason::Named("expired"), "gone"}),
           net::PathOf(net::Call::kGetFile, "ticks", token.root),
           net::Encode(net::HeadRequest{token}), net::Encode(net::HeadReply{version}),
           net::Encode(net::HistoryReply{{version}}), net::Encode(net::TableList{{version}}),

@@ -156,7 +156,7 @@ TEST(Database, AFailedTransactionLeavesNothingAndOtherFormatsAreRefused) {
     ASSERT_OK(database->Query("SELECT k FROM t", [&](const SqlRow& row) { keys += row.Bytes(0); }));
     EXPECT_EQ(keys, "kept");
   }
-  EXPECT_EQ(Database::Open(PosixFileSystem(), path, 2, "").error().reason, "unknown_format");
+  EXPECT_EQ(Database::Open(PosixFileSystem(), path, 2, "").error().reason, Reason::kUnknownFormat);
 }
 
 TEST(ParallelFor, RunsEveryTaskOnceAndReportsAnError) {
@@ -167,7 +167,7 @@ TEST(ParallelFor, RunsEveryTaskOnceAndReportsAnError) {
   }));
   EXPECT_EQ(sum, 4950U);
   const auto fail_one = [](size_t index) -> Status {
-    if (index == 3) return Fail(Code::kIo, "test", "task {}", index);
+    if (index == 3) return Fail(Code::kIo, Reason::Named("test"), "task {}", index);
     return {};
   };
   EXPECT_EQ(ParallelFor(100, 8, fail_one).error().message, "task 3");

@@ -7,7 +7,10 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <stop_token>
+#include <utility>
 
 namespace lacuna {
 
@@ -29,6 +32,30 @@ class BackgroundJob {
  private:
   struct State;
   std::shared_ptr<State> state_;
+};
+
+// A value that is worked out in the background, or by Take() if no thread has begun to by then.
+template <typename T>
+class BackgroundValue {
+ public:
+  explicit BackgroundValue(std::function<T()> make)
+      : make_(std::move(make)), job_([this](const std::stop_token&) { Make(); }) {}
+
+  // Call it at most once.
+  T Take() {
+    Make();
+    return *std::move(value_);
+  }
+
+ private:
+  void Make() {
+    std::call_once(made_, [this] { value_.emplace(make_()); });
+  }
+
+  std::function<T()> make_;
+  std::once_flag made_;
+  std::optional<T> value_;
+  BackgroundJob job_;
 };
 
 }  // namespace lacuna

@@ -58,6 +58,7 @@ TEST(Executor, WithNoThreadToBeHadJobsWaitAndLoopsRunOnTheirCaller) {
       return Status();
     }));
     EXPECT_EQ(sum, 4950U);
+    EXPECT_EQ(BackgroundValue<int>([] { return 7; }).Take(), 7);
     const BackgroundJob never([](const std::stop_token&) { ADD_FAILURE(); });
     EXPECT_LT(started, kJobs);
   }

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <deque>
-#include <future>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/executor.h"
 #include "base/parallel.h"
 
 namespace lacuna::fill {
@@ -55,17 +55,17 @@ Status FetchBlobs(net::Tier& tier, Order& order, std::span<const uint32_t> place
 
   // The tier has checked each hash, so no other copy could mend a delivery that fails.
   Status stored;
-  std::deque<std::future<Status>> storing;
+  std::deque<BackgroundValue<Status>> storing;
   const auto wait_until_left = [&](size_t count) {
     for (; storing.size() > count; storing.pop_front()) {
-      if (Status status = storing.front().get(); stored.ok()) stored = std::move(status);
+      if (Status status = storing.front().Take(); stored.ok()) stored = std::move(status);
     }
   };
   const auto start_delivery = [&](size_t at, std::string bytes) {
     wait_until_left(threads - 1);
-    // It is deferred only if no thread can be started.
-    storing.push_back(
-        std::async(std::launch::async | std::launch::deferred, deliver, at, std::move(bytes)));
+    storing.emplace_back([&deliver, at, bytes = std::move(bytes)]() mutable {
+      return deliver(at, std::move(bytes));
+    });
     return Status();
   };
   const Status fetched = tier.GetMetadata(order.table(), blobs, start_delivery, limit);

@@ -29,9 +29,9 @@ void Order::Fail(const Error& error) { transfers_.Fail(*this, error); }
 
 void Transfers::Join(const std::shared_ptr<Waiter>& waiter, const std::string& table,
                      PieceKind kind, std::vector<Need> needs) {
-  std::vector<Need> fresh = AddClaims(waiter, table, kind, std::move(needs));
+  std::vector<Need> fresh = AddInterests(waiter, table, kind, std::move(needs));
   // A piece is stored before its transfer ends, so this catches one that has just ended. It may
-  // read the disk, so others that want the piece meanwhile only add their claims.
+  // read the disk, so others that want the piece meanwhile only add their interests.
   std::vector<bool> found;
   found.reserve(fresh.size());
   for (const Need& need : fresh) found.push_back(waiter->Recheck(need.slot));
@@ -42,10 +42,10 @@ void Transfers::Join(const std::shared_ptr<Waiter>& waiter, const std::string& t
     std::vector<Piece> pieces;
     for (size_t at = 0; at < fresh.size(); ++at) {
       const auto transfer = transfers_.find({table, kind, fresh[at].piece.hash});
-      std::erase_if(transfer->second.claims, [&](const Claim& claim) {
-        return found[at] && claim.waiter == waiter && claim.slot == fresh[at].slot;
+      std::erase_if(transfer->second.interests, [&](const Interest& interest) {
+        return found[at] && interest.waiter == waiter && interest.slot == fresh[at].slot;
       });
-      if (transfer->second.claims.empty()) {
+      if (transfer->second.interests.empty()) {
         transfers_.erase(transfer);
       } else {
         pieces.push_back(std::move(fresh[at].piece));
@@ -56,16 +56,16 @@ void Transfers::Join(const std::shared_ptr<Waiter>& waiter, const std::string& t
   if (order) supplier_->Supply(std::move(order));
 }
 
-std::vector<Need> Transfers::AddClaims(const std::shared_ptr<Waiter>& waiter,
-                                       const std::string& table, PieceKind kind,
-                                       std::vector<Need> needs) {
+std::vector<Need> Transfers::AddInterests(const std::shared_ptr<Waiter>& waiter,
+                                          const std::string& table, PieceKind kind,
+                                          std::vector<Need> needs) {
   MutexLock lock(mutex_);
   std::vector<std::pair<Transfer*, bool>> joined;  // And whether it is new.
   std::set<std::shared_ptr<Order>> overtaken;
   for (const Need& need : needs) {
     const auto [place, is_new] = transfers_.try_emplace({table, kind, need.piece.hash});
     Transfer& transfer = place->second;
-    transfer.claims.push_back({waiter, need.slot, need.piece});
+    transfer.interests.push_back({waiter, need.slot, need.piece});
     joined.emplace_back(&transfer, is_new);
     if (transfer.order && transfer.order->ahead() && waiter->urgency() == Urgency::kQuery) {
       overtaken.insert(transfer.order);
@@ -91,8 +91,8 @@ std::vector<Need> Transfers::AddClaims(const std::shared_ptr<Waiter>& waiter,
 }
 
 bool Transfers::Urgent(const Transfer& transfer) {
-  return std::ranges::any_of(transfer.claims, [](const Claim& claim) {
-    return claim.waiter->urgency() == Urgency::kQuery;
+  return std::ranges::any_of(transfer.interests, [](const Interest& interest) {
+    return interest.waiter->urgency() == Urgency::kQuery;
   });
 }
 
@@ -100,9 +100,9 @@ void Transfers::Leave(const Waiter& waiter) {
   std::set<std::shared_ptr<Order>> given_up;
   MutexLock lock(mutex_);
   for (auto& [key, transfer] : transfers_) {
-    std::erase_if(transfer.claims,
-                  [&](const Claim& claim) { return claim.waiter.get() == &waiter; });
-    if (transfer.order && transfer.claims.empty()) given_up.insert(transfer.order);
+    std::erase_if(transfer.interests,
+                  [&](const Interest& interest) { return interest.waiter.get() == &waiter; });
+    if (transfer.order && transfer.interests.empty()) given_up.insert(transfer.order);
   }
   Replace(given_up, lock);
 }
@@ -148,7 +148,7 @@ std::shared_ptr<Order> Transfers::ReorderLocked(const Order& order) {
   for (const Piece& piece : order.pieces()) {
     const Transfer* transfer = FindLocked(order, piece);
     if (transfer == nullptr) continue;
-    if (transfer->claims.empty()) {
+    if (transfer->interests.empty()) {
       transfers_.erase(KeyOf(order, piece));
     } else {
       needed.push_back(piece);
@@ -164,11 +164,12 @@ void Transfers::Complete(const Order& order, const Piece& piece, const VerifiedP
   if (transfer == nullptr) return;
   transfer->order = nullptr;
   // More waiters may join while the first ones store the piece.
-  while (!transfer->claims.empty()) {
-    std::vector<Claim> claims = std::exchange(transfer->claims, {});
+  while (!transfer->interests.empty()) {
+    std::vector<Interest> interests = std::exchange(transfer->interests, {});
     lock.unlock();
-    for (const Claim& claim : claims) claim.waiter->Arrived(claim.slot, verified, source);
-    claims.clear();
+    for (const Interest& interest : interests)
+      interest.waiter->Arrived(interest.slot, verified, source);
+    interests.clear();
     lock.lock();
   }
   transfers_.erase(KeyOf(order, piece));
@@ -180,23 +181,24 @@ void Transfers::Fail(Order& order, const Error& error) {
   std::vector<std::shared_ptr<Order>> remainders;
   {
     const MutexLock lock(mutex_);
-    const auto fails = [&](const Claim& claim) {
+    const auto fails = [&](const Interest& interest) {
       // Compared without a lock(), whose result might be the last reference.
-      const bool ordered =
-          !order.orderer_.owner_before(claim.waiter) && !claim.waiter.owner_before(order.orderer_);
+      const bool ordered = !order.orderer_.owner_before(interest.waiter) &&
+                           !interest.waiter.owner_before(order.orderer_);
       if (about_one_blob && !ordered) return false;
-      failed.insert(claim.waiter);
+      failed.insert(interest.waiter);
       return true;
     };
     std::map<std::shared_ptr<Waiter>, std::vector<Piece>> still_needed;
     for (const Piece& piece : order.pieces()) {
       Transfer* const transfer = FindLocked(order, piece);
       if (transfer == nullptr) continue;
-      std::erase_if(transfer->claims, fails);
-      if (transfer->claims.empty()) {
+      std::erase_if(transfer->interests, fails);
+      if (transfer->interests.empty()) {
         transfers_.erase(KeyOf(order, piece));
       } else {
-        still_needed[transfer->claims.front().waiter].push_back(transfer->claims.front().piece);
+        still_needed[transfer->interests.front().waiter].push_back(
+            transfer->interests.front().piece);
       }
     }
     for (auto& [waiter, pieces] : still_needed) {

@@ -116,22 +116,22 @@ class Transfers {
   struct KeyHash {
     size_t operator()(const Key& key) const { return key.hash.Prefix(); }
   };
-  struct Claim {
+  struct Interest {
     std::shared_ptr<Waiter> waiter;
     size_t slot;
     Piece piece;  // Equal chunks have other places in other versions.
   };
   struct Transfer {
     std::shared_ptr<Order> order;  // Null while the piece is being looked for or stored.
-    std::vector<Claim> claims;
+    std::vector<Interest> interests;
   };
 
   static Key KeyOf(const Order& order, const Piece& piece);
   // Null unless `order` still has to deliver the piece.
   Transfer* FindLocked(const Order& order, const Piece& piece) LACUNA_REQUIRES(mutex_);
   // Returns the needs that the caller must order.
-  std::vector<Need> AddClaims(const std::shared_ptr<Waiter>& waiter, const std::string& table,
-                              PieceKind kind, std::vector<Need> needs);
+  std::vector<Need> AddInterests(const std::shared_ptr<Waiter>& waiter, const std::string& table,
+                                 PieceKind kind, std::vector<Need> needs);
   static bool Urgent(const Transfer& transfer);
   // Stops the orders, and supplies what others still need of them. Unlocks `lock`.
   void Replace(const std::set<std::shared_ptr<Order>>& orders, MutexLock& lock)

@@ -7,7 +7,8 @@ namespace lacuna::format {
 namespace {
 
 Error Damaged(const Footer& footer, std::string_view cause) {
-  return Fail(Code::kCorrupt, "hash_mismatch", "file {} is damaged: {}", footer.id().Hex(), cause);
+  return Fail(Code::kCorrupt, Reason::kHashMismatch, "file {} is damaged: {}", footer.id().Hex(),
+              cause);
 }
 
 Error WrongSize(const Footer& footer, uint64_t size) {

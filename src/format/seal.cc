@@ -43,7 +43,7 @@ void RecordFacts(const FileFacts& facts, const Layout& layout, SealRecord& recor
 Result<std::vector<uint64_t>> CheckSealable(const ByteSource& file) {
   LACUNA_ASSIGN(const std::string tail, ReadTail(file));
   LACUNA_ASSIGN(const Layout layout, ParseLayout(tail));
-  LACUNA_TRY(ReadChunkClaims(layout, file.size - tail.size()));
+  LACUNA_TRY(ReadStatedChunks(layout, file.size - tail.size()));
   std::vector<uint64_t> rows(layout.row_groups.size());
   std::ranges::transform(layout.row_groups, rows.begin(), &Layout::RowGroup::rows);
   return rows;
@@ -53,9 +53,9 @@ Result<FooterPtr> Seal(const ByteSource& file, const FileFacts& facts, size_t th
   LACUNA_ASSIGN(const std::string tail, ReadTail(file));
   LACUNA_ASSIGN(const Layout layout, ParseLayout(tail));
   const uint64_t footer_offset = file.size - tail.size();
-  LACUNA_ASSIGN(const ChunkClaims claims, ReadChunkClaims(layout, footer_offset));
+  LACUNA_ASSIGN(const StatedChunks stated, ReadStatedChunks(layout, footer_offset));
   LACUNA_TRY(CheckFacts(facts, layout));
-  LACUNA_ASSIGN(const auto ranges, FindTrueRanges(file, footer_offset, layout, claims));
+  LACUNA_ASSIGN(const auto ranges, FindTrueRanges(file, footer_offset, layout, stated));
 
   LACUNA_ASSIGN(RangeHasher::Hashes hashes, HashRanges(file, footer_offset, ranges, threads_max));
 

@@ -17,7 +17,7 @@ namespace {
 
 std::string Refusal(const UnsealedTestFile& file) {
   const Result<FooterPtr> sealed = Seal(ByteSource::Of(file.bytes), file.facts);
-  return sealed.ok() ? "accepted" : sealed.error().reason;
+  return std::string(sealed.ok() ? "accepted" : sealed.error().reason.name());
 }
 
 void ExpectTrueRanges(const TestFileShape& shape, const WriterQuirks& quirks) {
@@ -170,12 +170,14 @@ TEST(FileCheck, NoticesAWrongLength) {
 
 TEST(Footer, RefusesOtherBytesAndUnsealedFooters) {
   const TestFile file = MakeTestFile();
-  EXPECT_EQ(Footer::Parse(file.footer->bytes(), Sha256("other")).error().reason, "hash_mismatch");
+  EXPECT_EQ(Footer::Parse(file.footer->bytes(), Sha256("other")).error().reason,
+            Reason::kHashMismatch);
   const std::string unsealed = MakeUnsealedTestFile().bytes;
-  EXPECT_EQ(Footer::Parse(ReadTail(ByteSource::Of(unsealed)).value()).error().reason, "not_sealed");
+  EXPECT_EQ(Footer::Parse(ReadTail(ByteSource::Of(unsealed)).value()).error().reason,
+            Reason::kNotSealed);
   std::string newer = file.footer->bytes();
   newer[newer.find("1:", newer.find(kSealKey))] = '3';
-  EXPECT_EQ(Footer::Parse(newer).error().reason, "unknown_format");
+  EXPECT_EQ(Footer::Parse(newer).error().reason, Reason::kUnknownFormat);
 }
 
 TEST(VerifiedChunk, RefusesAChunkOfAnotherFileWithEqualOffsets) {

@@ -168,7 +168,7 @@ class RunningHost final : public Host {
     }
     workers_.emplace(std::move(settings), std::max(memory, kMemoryCapBytesMin), helpers_);
     // Spares the first query the start of a worker.
-    LACUNA_ASSIGN(const WorkerPool::Lease first, workers_->Take(WorkerPool::Turn::kShared, {}));
+    LACUNA_ASSIGN(const WorkerPool::Loan first, workers_->Take(WorkerPool::Turn::kShared, {}));
     first->reusable = true;
     return {};
   }

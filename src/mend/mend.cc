@@ -21,18 +21,18 @@ Result<std::vector<format::ByteRange>> CheckPages(const format::ByteSource& file
   LACUNA_ASSIGN(const std::string tail, format::ReadTail(file));
   LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(tail));
   const uint64_t footer_offset = file.size - tail.size();
-  LACUNA_ASSIGN(const format::ChunkClaims claims, format::ReadChunkClaims(layout, footer_offset));
+  LACUNA_ASSIGN(const format::StatedChunks stated, format::ReadStatedChunks(layout, footer_offset));
   bool has_checksums = false;
   const format::Crc32 crc32 = [&](uint32_t crc, std::string_view piece) {
     has_checksums = true;
     return arrow::internal::crc32(crc, piece.data(), piece.size());
   };
-  if (sample && !claims.ranges.empty()) {
-    const format::ChunkClaims first{{claims.ranges.front()}, {claims.values.front()}};
+  if (sample && !stated.ranges.empty()) {
+    const format::StatedChunks first{{stated.ranges.front()}, {stated.values.front()}};
     auto ranges = format::FindTrueRanges(file, footer_offset, layout, first, crc32);
     if (!has_checksums) return ranges;
   }
-  return format::FindTrueRanges(file, footer_offset, layout, claims, crc32);
+  return format::FindTrueRanges(file, footer_offset, layout, stated, crc32);
 }
 
 }  // namespace

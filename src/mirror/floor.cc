@@ -16,7 +16,7 @@ namespace {
 constexpr std::string_view kMagic = "LCNFLOOR";
 constexpr uint32_t kFormatVersion = 2;
 constexpr uint32_t kVersionWithoutLeast = 1;
-// Sequence numbers are leased in blocks, so that a release which moves no floor needs no sync.
+// Sequence numbers are reserved in blocks, so that a release which moves no floor needs no sync.
 constexpr uint64_t kSequenceLease = 1'000'000;
 
 Error DamagedError(const Path& folder) {
@@ -155,7 +155,7 @@ Status Floor::Load(IfAbsent if_absent) {
   // The copy that we rely on may be only in the page cache, and after a failed sync it would stay
   // there. Writing the same bytes over it can't tear it if it is on disk.
   LACUNA_TRY(WriteCopy(copies_[1], Encode(state_)));
-  // On failure the lease stays empty, so the first release tries again.
+  // On failure the block stays empty, so the first release tries again.
   if (const Status saved = SaveLocked(state_); !saved.ok()) {
     spdlog::warn("{}", saved.error().message);
   }

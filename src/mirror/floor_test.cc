@@ -43,7 +43,7 @@ TEST_F(FloorTest, FloorAndSequenceOnlyRise) {
   EXPECT_GT(Release({At("a", 5)}).value(), second);
 }
 
-TEST_F(FloorTest, SequenceRisesPastItsLease) {
+TEST_F(FloorTest, SequenceRisesPastItsBlock) {
   const Head head = At("a", 1);
   uint64_t last = 0;
   for (int i = 0; i < 1'000'100; ++i) last = floor_->Release({&head, 1}).value();

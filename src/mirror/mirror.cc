@@ -32,7 +32,7 @@ Result<std::unique_ptr<File>> LockFolder(FileSystem& file_system, const Path& fo
   if (locked.ok()) return lock;
   if (locked.error().code != Code::kConflict) return locked.error();
   return Fail(
-      Code::kConflict, "folder_in_use",
+      Code::kConflict, Reason::kFolderInUse,
       "another host is already running on {}; stop it, or give this one its own data folder",
       folder.string());
 }
@@ -70,7 +70,7 @@ Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
 // For lookups, to which a failure is the same as absence.
 template <typename Action>
 auto OrNothing(Parts& parts, const Action& action) {
-  auto outcome = parts.ledger.Healing(action);
+  auto outcome = parts.recorder.Healing(action);
   using Value = std::remove_cvref_t<decltype(*outcome)>;
   if (outcome.ok()) return Value(std::move(*outcome));
   spdlog::warn("{}", outcome.error().message);
@@ -79,14 +79,14 @@ auto OrNothing(Parts& parts, const Action& action) {
 
 // A query has its metadata in memory, so a budget that other queries have filled is no obstacle.
 Status UnlessOverBudget(const Status& room) {
-  return !room.ok() && room.error().reason == "over_budget" ? Status() : room;
+  return !room.ok() && room.error().reason == Reason::kOverBudget ? Status() : room;
 }
 
 Status AfterPuttingPages(Parts& parts) {
   if (parts.pages.pending_bytes() > kPendingPageBytesMax) {
-    LACUNA_TRY(parts.ledger.Commit({}));
+    LACUNA_TRY(parts.recorder.Commit({}));
   }
-  return parts.ledger.Healing([&] {
+  return parts.recorder.Healing([&] {
     return UnlessOverBudget(parts.budget.MakeRoom(parts.budget.TakeTurn(0, Budget::Dead::kAsKnown),
                                                   "the list of a version's files"));
   });
@@ -114,7 +114,7 @@ Status StoreFooters(Parts& parts, const std::string& table,
 
 Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& coverage) {
   LACUNA_ASSIGN(const SparseFilePtr file, parts.files.Obtain(needed.table, needed.footer));
-  const auto no_moves = parts.ledger.HoldOffMoves();
+  const auto no_moves = parts.recorder.HoldOffMoves();
   const std::vector<uint32_t> unheld = file->Unheld(needed.chunks);
   LACUNA_ASSIGN(const std::vector<Source> sources,
                 FindSources(parts.presence, parts.files, needed.table, *needed.footer, unheld));
@@ -138,7 +138,7 @@ Result<std::optional<std::string>> ReadPlace(Parts& parts, const Place& place,
   if (!file) return std::nullopt;
   const Claim claim(file, {place.index});
   std::string bytes(file->footer()->chunk_range(place.index).length, '\0');
-  if (!parts.ledger.ReadChecked(file, place.index, bytes).ok()) return std::nullopt;
+  if (!parts.recorder.ReadChecked(file, place.index, bytes).ok()) return std::nullopt;
   return bytes;
 }
 
@@ -172,14 +172,14 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
             options.half_life_budgets * static_cast<double>(folder.budget_bytes)),
       files(disk, presence, options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
       pages(presence, clock, options.cache_bytes / kPageCacheShare),
-      ledger(disk, presence, files, pages, clock, options.io_threads_max),
-      evictor(presence, files, ledger, clock),
-      survey(presence, files, ledger),
+      recorder(disk, presence, files, pages, clock, options.io_threads_max),
+      evictor(presence, files, recorder, clock),
+      survey(presence, files, recorder),
       budget(folder.budget_bytes,
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
-             files, pages, ledger, evictor, survey, clock),
+             files, pages, recorder, evictor, survey, clock),
       tenancy(budget, options.room_wait),
-      janitor(options, disk, presence, files, pages, ledger, budget),
+      janitor(options, disk, presence, files, pages, recorder, budget),
       errands(options.tidy_interval > Duration::zero()) {}
 
 Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -214,7 +214,7 @@ format::FooterPtr Mirror::GetFooter(const std::string& table, const Digest& id) 
   if (!file->Readable(slot)) return nullptr;
   // Not a use, or a footer that one scan looked up thrice would outlast all that is fetched later.
   file->Warm(slot, static_cast<float>(parts_->clock.now()));
-  parts_->ledger.TrimCache();
+  parts_->recorder.TrimCache();
   return file->footer();
 }
 
@@ -229,8 +229,8 @@ Status Mirror::PutPages(const std::string& table, std::span<const format::PagePt
 }
 
 Status Mirror::PutFooters(const std::string& table, std::span<const format::FooterPtr> footers) {
-  Status status = parts_->ledger.Healing([&] { return StoreFooters(*parts_, table, footers); });
-  parts_->ledger.TrimCache();
+  Status status = parts_->recorder.Healing([&] { return StoreFooters(*parts_, table, footers); });
+  parts_->recorder.TrimCache();
   return status;
 }
 
@@ -243,7 +243,7 @@ Status Mirror::Flush(std::span<const Digest> ids) {
     batch[file].hold_footer = true;
   }
   if (batch.empty() && !parts_->pages.AnyPending(ids)) return parts_->presence.SettleRemovals();
-  return parts_->ledger.Commit(batch);
+  return parts_->recorder.Commit(batch);
 }
 
 std::optional<format::Token> Mirror::Recall(const std::string& table, uint64_t number) {
@@ -257,8 +257,8 @@ std::optional<format::Token> Mirror::Recall(const std::string& table, uint64_t n
 }
 
 Status Mirror::ForgetNumbers(const std::string& table) {
-  LACUNA_TRY(parts_->ledger.Commit({}));
-  return parts_->ledger.Healing([&] { return parts_->presence.ForgetNumbers(table); });
+  LACUNA_TRY(parts_->recorder.Commit({}));
+  return parts_->recorder.Healing([&] { return parts_->presence.ForgetNumbers(table); });
 }
 
 Result<std::unique_ptr<Admission>> Mirror::Begin(std::vector<format::FileChunks> needed,
@@ -268,18 +268,18 @@ Result<std::unique_ptr<Admission>> Mirror::Begin(std::vector<format::FileChunks>
 
 Status Mirror::Write(const std::string& table, const format::VerifiedChunk& chunk) {
   const SparseFilePtr file = parts_->files.Peek({table, chunk.footer()->id()});
-  return file ? parts_->ledger.Write(file, chunk) : Status();
+  return file ? parts_->recorder.Write(file, chunk) : Status();
 }
 
 Coverage Mirror::Examine(std::span<const format::FileChunks> needed) {
   Coverage coverage;
   for (const format::FileChunks& file : needed) {
-    if (!parts_->ledger.Healing([&] { return ExamineFile(*parts_, file, coverage); }).ok()) {
+    if (!parts_->recorder.Healing([&] { return ExamineFile(*parts_, file, coverage); }).ok()) {
       for (const uint32_t index : file.chunks) {
         coverage.lacking.Add(file.footer->chunk_range(index).length);
       }
     }
-    parts_->ledger.TrimCache();
+    parts_->recorder.TrimCache();
   }
   return coverage;
 }
@@ -297,10 +297,10 @@ Result<std::string> Mirror::ReadByHash(const std::string& table, const Digest& s
       LACUNA_ASSIGN(bytes, ReadPlace(*parts_, place, sha256));
     }
   }
-  parts_->ledger.TrimCache();
+  parts_->recorder.TrimCache();
   if (bytes) return std::move(*bytes);
-  return Fail(Code::kNotFound, "chunk_absent", "this host has no chunk {} of {}", sha256.Hex(),
-              Printable(table));
+  return Fail(Code::kNotFound, Reason::kChunkAbsent, "this host has no chunk {} of {}",
+              sha256.Hex(), Printable(table));
 }
 
 std::vector<bool> Mirror::HasByHash(const std::string& table, std::span<const Digest> hashes) {
@@ -315,18 +315,18 @@ std::vector<bool> Mirror::HasByHash(const std::string& table, std::span<const Di
 
 FileUses Mirror::Uses(const std::string& table, const Digest& id) {
   const SparseFilePtr file = OrNothing(*parts_, [&] { return parts_->files.Find({table, id}); });
-  parts_->ledger.TrimCache();
+  parts_->recorder.TrimCache();
   return file ? FileUses{file->footer(), file->Uses(parts_->clock.now())} : FileUses();
 }
 
 void Mirror::Revive(const std::string& table, const Digest& id) {
   const SparseFilePtr file = OrNothing(*parts_, [&] { return parts_->files.Find({table, id}); });
   if (file) file->Revive();
-  parts_->ledger.TrimCache();
+  parts_->recorder.TrimCache();
 }
 
 Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes) {
-  return parts_->ledger.Healing([&]() -> Result<std::shared_ptr<void>> {
+  return parts_->recorder.Healing([&]() -> Result<std::shared_ptr<void>> {
     const Budget::Turn turn = parts_->budget.TakeTurn(bytes, Budget::Dead::kFindFirst);
     auto reservation = std::make_shared<Reservation>(*parts_, std::min(bytes, kBudgetBytesMax));
     LACUNA_TRY(parts_->budget.MakeRoom(turn, FormatSize(bytes) + " of a query's working space"));
@@ -346,28 +346,28 @@ Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> 
     }
   }
   const Budget::Turn no_eviction = parts_->budget.TakeTurn(0, Budget::Dead::kAsKnown);
-  return parts_->ledger.Healing([&] { return parts_->presence.Pin(name, lengths); });
+  return parts_->recorder.Healing([&] { return parts_->presence.Pin(name, lengths); });
 }
 
 Status Mirror::Unpin(const std::string& name) {
   LACUNA_ASSIGN(const bool existed,
-                parts_->ledger.Healing([&] { return parts_->presence.Unpin(name); }));
+                parts_->recorder.Healing([&] { return parts_->presence.Unpin(name); }));
   if (existed) return {};
   LACUNA_ASSIGN(const std::vector<PinInfo> pins, Pins());
   std::vector<std::string> names;
   names.reserve(pins.size());
   for (const PinInfo& pin : pins) names.push_back(pin.name);
-  return Fail(Code::kNotFound, "no_such_pin", "there is no pin named '{}'{}", Printable(name),
+  return Fail(Code::kNotFound, Reason::kNoSuchPin, "there is no pin named '{}'{}", Printable(name),
               DidYouMean(name, names));
 }
 
 Result<std::vector<PinInfo>> Mirror::Pins() {
-  return parts_->ledger.Healing([&] { return parts_->presence.ListPins(); });
+  return parts_->recorder.Healing([&] { return parts_->presence.ListPins(); });
 }
 
 Result<EvictReport> Mirror::Evict(const EvictRequest& request) {
   parts_->errands.Finish();
-  return parts_->ledger.Healing([&]() -> Result<EvictReport> {
+  return parts_->recorder.Healing([&]() -> Result<EvictReport> {
     LACUNA_TRY(parts_->janitor.ScanOnce());
     return parts_->budget.Evict(request);
   });
@@ -406,11 +406,11 @@ Usage Mirror::usage() {
 }
 
 Result<std::vector<TableUsage>> Mirror::Tables() {
-  return parts_->ledger.Healing([&] { return parts_->presence.ListTables(); });
+  return parts_->recorder.Healing([&] { return parts_->presence.ListTables(); });
 }
 
 Result<std::vector<FilePresence>> Mirror::Presence(const std::string& table) {
-  return parts_->ledger.Healing([&]() -> Result<std::vector<FilePresence>> {
+  return parts_->recorder.Healing([&]() -> Result<std::vector<FilePresence>> {
     LACUNA_ASSIGN(const std::vector<FileRow> rows, parts_->presence.ListFiles(table));
     std::vector<FilePresence> files;
     for (const FileRow& listed : rows) {

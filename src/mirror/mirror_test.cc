@@ -48,8 +48,8 @@ TEST_F(FillTest, IncompleteFillSetsNoBitAndItsBytesSpareARetry) {
     const auto admission = Begin(file).value();
     ASSERT_OK(admission->Write(file.Verified(0)));
     std::string bytes(file.ChunkBytes(1).size(), '\0');
-    EXPECT_EQ(admission->Read(*file.footer, 1, bytes).error().reason, "chunk_absent");
-    EXPECT_EQ(admission->Commit().error().reason, "fill_incomplete");
+    EXPECT_EQ(admission->Read(*file.footer, 1, bytes).error().reason, Reason::kChunkAbsent);
+    EXPECT_EQ(admission->Commit().error().reason, Reason::kFillIncomplete);
   }
   ASSERT_OK(mirror_->Tidy());
   EXPECT_EQ(HeldChunks(), 0);
@@ -81,7 +81,7 @@ TEST_F(FillTest, OneWriteServesEveryAdmissionAndPeers) {
   const auto first = mirror_->Begin({{kTable, file.footer, {3}}}).value();
   const auto second = mirror_->Begin({{kTable, file.footer, {3}}}).value();
   const Digest hash = file.footer->chunk(3).sha256;
-  EXPECT_EQ(first->Write(file.Verified(4)).error().reason, "chunk_not_admitted");
+  EXPECT_EQ(first->Write(file.Verified(4)).error().reason, Reason::kChunkNotAdmitted);
   ASSERT_OK(mirror_->Write(kTable, file.Verified(3)));
   EXPECT_TRUE(second->Wanted().empty());
   EXPECT_EQ(mirror_->ReadByHash(kTable, hash, file.footer->id(), 3).value(), file.ChunkBytes(3));
@@ -109,7 +109,7 @@ TEST_F(FillTest, SelfJoinNamesAFileTwice) {
 }
 
 TEST_F(FillTest, SecondOpenerIsRefused) {
-  EXPECT_EQ(Mirror::Open(disk_, options_).error().reason, "folder_in_use");
+  EXPECT_EQ(Mirror::Open(disk_, options_).error().reason, Reason::kFolderInUse);
 }
 
 TEST_F(FillTest, FiveThousandFilesNeedFewDescriptors) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <unordered_map>
@@ -10,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "mirror/carry.h"
@@ -60,7 +60,7 @@ class FillAdmission final : public Admission {
   ~FillAdmission() override {
     needs_.clear();
     moves_.clear();
-    parts_.ledger.TrimCache();
+    parts_.recorder.TrimCache();
   }
 
   Status Open(std::span<const format::FileChunks> needed) {
@@ -117,8 +117,8 @@ class FillAdmission final : public Admission {
     for (auto [place, end] = by_id_.equal_range(chunk.footer()->id()); place != end; ++place) {
       const SparseFilePtr& file = needs_[place->second].file();
       if (file->Readable(chunk.index())) continue;
-      LACUNA_TRY(parts_.ledger.Write(file, chunk));
-      const std::scoped_lock lock(fetched_mutex_);
+      LACUNA_TRY(parts_.recorder.Write(file, chunk));
+      const MutexLock lock(fetched_mutex_);
       fetched_.emplace(file->key(), chunk.index());
     }
     return {};
@@ -127,36 +127,36 @@ class FillAdmission final : public Admission {
   Status Read(const format::Footer& footer, uint32_t index, std::span<char> buffer) override {
     LACUNA_ASSIGN(const Need* const need, FindNeed(footer, index));
     if (const Source* const lender = need->Lender(index)) {
-      return parts_.ledger.ReadChecked(lender->file(), lender->index(), buffer);
+      return parts_.recorder.ReadChecked(lender->file(), lender->index(), buffer);
     }
-    return parts_.ledger.ReadChecked(need->file(), index, buffer);
+    return parts_.recorder.ReadChecked(need->file(), index, buffer);
   }
 
   Status DropDamaged() override {
     return ParallelFor(needs_.size(), CopyThreads(), [&](size_t i) -> Status {
       const Need& need = needs_[i];
       for (const auto& [index, source] : need.borrowed) {
-        LACUNA_TRY(parts_.ledger.Recheck(source.file(), source.claim.indexes()));
+        LACUNA_TRY(parts_.recorder.Recheck(source.file(), source.claim.indexes()));
       }
-      return parts_.ledger.Recheck(need.file(), need.claim.indexes());
+      return parts_.recorder.Recheck(need.file(), need.claim.indexes());
     });
   }
 
   Status Commit() override {
-    const std::scoped_lock lock(commit_mutex_);
+    const MutexLock lock(commit_mutex_);
     LACUNA_TRY(CommitLocked());
     committed_ = true;
     return {};
   }
 
  private:
-  Status CommitLocked() {
+  Status CommitLocked() LACUNA_REQUIRES(commit_mutex_) {
     // If the database is replaced on the way, more is unheld than the batch says.
     for (uint64_t rebuilds = parts_.presence.rebuilds();;) {
       LACUNA_ASSIGN(const Batch batch, CheckedChanges());
       if (!std::exchange(use_counted_, true)) CountUse();
       if (batch.empty()) return parts_.presence.SettleRemovals();
-      const Status committed = parts_.ledger.Commit(batch);
+      const Status committed = parts_.recorder.Commit(batch);
       if (!committed.ok() && committed.error().code == Code::kNoSpace && AllHeldSomewhere()) {
         return parts_.presence.SettleRemovals();
       }
@@ -180,8 +180,8 @@ class FillAdmission final : public Admission {
       const Need& need = needs_[place->second];
       if (std::ranges::binary_search(need.claim.indexes(), index)) return &need;
     }
-    return Fail(Code::kInvalid, "chunk_not_admitted", "chunk {} of file {} is not in this fill",
-                index, footer.id().Hex());
+    return Fail(Code::kInvalid, Reason::kChunkNotAdmitted,
+                "chunk {} of file {} is not in this fill", index, footer.id().Hex());
   }
 
   Status ClaimAll(std::span<const format::FileChunks> needed) {
@@ -231,10 +231,10 @@ class FillAdmission final : public Admission {
       const SparseFilePtr& file = need.file();
       // A cached descriptor would let us write on into a file that has been deleted.
       if (file->Readable(file->footer_slot()) && !file->SizeIntact()) {
-        LACUNA_TRY(parts_.ledger.Repair(file, {}));
+        LACUNA_TRY(parts_.recorder.Repair(file, {}));
       }
       // Also for chunks that are written already, or this fill would have to sync another's copies.
-      const auto no_moves = parts_.ledger.HoldOffMoves();
+      const auto no_moves = parts_.recorder.HoldOffMoves();
       LACUNA_ASSIGN(std::vector<Source> sources,
                     FindSources(parts_.presence, parts_.files, file->name().table, *file->footer(),
                                 file->Unheld(need.claim.indexes())));
@@ -317,7 +317,7 @@ class FillAdmission final : public Admission {
     const Source& from = carry.to->borrowed.at(carry.index);
     const SparseFilePtr& to = carry.to->file();
     std::string bytes(Length(from.file(), from.index()), '\0');
-    LACUNA_TRY(parts_.ledger.ReadChecked(from.file(), from.index(), bytes));
+    LACUNA_TRY(parts_.recorder.ReadChecked(from.file(), from.index(), bytes));
     LACUNA_ASSIGN(const auto chunk,
                   format::VerifiedChunk::Verify(to->footer(), from.wanted, std::move(bytes)));
     LACUNA_TRY(to->Write(chunk));
@@ -368,7 +368,7 @@ class FillAdmission final : public Admission {
         } else if (file->Readable(index)) {
           batch[file].hold.push_back(index);
         } else {
-          return Fail(Code::kMissing, "fill_incomplete",
+          return Fail(Code::kMissing, Reason::kFillIncomplete,
                       "chunk {} of {} has not been written, or was lost; run the query again",
                       index, file->name().ToString());
         }
@@ -387,13 +387,15 @@ class FillAdmission final : public Admission {
     std::vector<std::pair<SparseFilePtr, std::vector<uint32_t>>> doubts;
     for (const auto& [key, item] : batch.items()) {
       if (item.change.hold.empty()) continue;
-      const std::scoped_lock lock(fetched_mutex_);
+      const MutexLock lock(fetched_mutex_);
       std::erase_if(doubts.emplace_back(item.file, item.change.hold).second,
-                    [&](uint32_t index) { return fetched_.contains({key, index}); });
+                    [&](uint32_t index) LACUNA_REQUIRES(fetched_mutex_) {
+                      return fetched_.contains({key, index});
+                    });
     }
     const bool reads = std::ranges::any_of(doubts, [](auto& of) { return !of.second.empty(); });
     LACUNA_TRY(ParallelFor(doubts.size(), reads ? CopyThreads() : 1, [&](size_t i) {
-      return parts_.ledger.Recheck(doubts[i].first, doubts[i].second);
+      return parts_.recorder.Recheck(doubts[i].first, doubts[i].second);
     }));
     return Changes();
   }
@@ -404,7 +406,7 @@ class FillAdmission final : public Admission {
   bool AllHeldSomewhere() const {
     return std::ranges::all_of(needs_, [&](const Need& need) {
       const SparseFilePtr& file = need.file();
-      const auto no_moves = parts_.ledger.HoldOffMoves();
+      const auto no_moves = parts_.recorder.HoldOffMoves();
       const std::vector<uint32_t> unheld = file->Unheld(need.claim.indexes());
       const Result<std::vector<Source>> sources =
           FindSources(parts_.presence, parts_.files, file->name().table, *file->footer(), unheld);
@@ -418,7 +420,7 @@ class FillAdmission final : public Admission {
     std::set<SparseFilePtr> files;
     for (const Source& source : moves_) files.insert(source.file());
     moves_.clear();
-    for (const SparseFilePtr& file : files) parts_.ledger.DropUnheld(*file);
+    for (const SparseFilePtr& file : files) parts_.recorder.DropUnheld(*file);
     parts_.janitor.Wake();
   }
 
@@ -449,12 +451,13 @@ class FillAdmission final : public Admission {
   std::vector<Carry> carries_;  // not yet made
   std::atomic<bool> committed_ = false;
 
-  std::mutex fetched_mutex_;
-  std::set<std::pair<int64_t, uint32_t>> fetched_;  // by file key and chunk index
+  Mutex fetched_mutex_;
+  // By file key and chunk index.
+  std::set<std::pair<int64_t, uint32_t>> fetched_ LACUNA_GUARDED_BY(fetched_mutex_);
 
-  std::mutex commit_mutex_;
+  Mutex commit_mutex_;
   std::vector<Source> moves_;  // old copies, to be released by the commit
-  bool use_counted_;
+  bool use_counted_ LACUNA_GUARDED_BY(commit_mutex_);
 };
 
 }  // namespace

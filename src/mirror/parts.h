@@ -5,8 +5,8 @@
 //   1. Tenancy::Seat::take_mutex_, Errands::running_mutex_, FillAdmission::commit_mutex_
 //   2. Janitor::scan_mutex_, then Survey::mutex_, which is held over the network
 //   3. Budget::turn_mutex_
-//   4. Ledger::repair_mutex_, Ledger::moves_mutex_
-//   5. Ledger::reclaim_mutex_, Ledger::transaction_mutex_, then FileSet::load_mutexes_
+//   4. Recorder::repair_mutex_, Recorder::moves_mutex_
+//   5. Recorder::reclaim_mutex_, Recorder::transaction_mutex_, then FileSet::load_mutexes_
 //   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_
 //   7. Presence::mutex_, which is held over the database's calls
 //   8. [Tenancy::mutex_], [FileSet::mutex_], [SparseFile::mutex_], then all others
@@ -20,9 +20,9 @@
 #include "mirror/floor.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/heat.h"
-#include "mirror/store/ledger.h"
 #include "mirror/store/page_store.h"
 #include "mirror/store/presence.h"
+#include "mirror/store/recorder.h"
 #include "mirror/store/sparse_file.h"
 #include "mirror/types.h"
 #include "mirror/upkeep/budget.h"
@@ -52,7 +52,7 @@ struct Parts {
   HeatClock clock;
   FileSet files;
   PageStore pages;
-  Ledger ledger;
+  Recorder recorder;
   Evictor evictor;
   Survey survey;
   Budget budget;

@@ -82,10 +82,10 @@ class SeatedAdmission final : public Admission {
   Result<std::unique_ptr<Admission>> OpenAgain() {
     if (opened_ && tenant_.purpose != Purpose::kQuery) return GaveWay();
     const auto open = [&] { return OpenFill(parts_, needed_, tenant_); };
-    auto fill = parts_.ledger.Healing(open);
+    auto fill = parts_.recorder.Healing(open);
     // Errands have the claims of queries that have ended.
     const bool no_room = !fill.ok() && fill.error().code == Code::kNoSpace;
-    return no_room && parts_.errands.Finish() ? parts_.ledger.Healing(open) : std::move(fill);
+    return no_room && parts_.errands.Finish() ? parts_.recorder.Healing(open) : std::move(fill);
   }
 
   Parts& parts_;

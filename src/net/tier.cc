@@ -269,18 +269,6 @@ Status Tier::GetMetadata(std::string_view table, std::span<const BlobId> blobs,
   return state_->Read(table, *MetadataBatch(blobs), sink, limit);
 }
 
-Result<std::vector<std::string>> Tier::GetMetadata(std::string_view table,
-                                                   std::span<const BlobId> blobs,
-                                                   const Limit& limit) {
-  std::vector<std::string> items(blobs.size());
-  const auto keep = [&](size_t index, std::string bytes) {
-    items[index] = std::move(bytes);
-    return Status();
-  };
-  LACUNA_TRY(GetMetadata(table, blobs, keep, limit));
-  return items;
-}
-
 Status Tier::ReadChunks(std::string_view table, std::span<const FileRange> ranges,
                         const ItemSink& sink, const Limit& limit) {
   return state_->Read(table, *RangeBatch(ranges), sink, limit);

@@ -111,9 +111,6 @@ class Tier {
   // Roots, pages and footers, uncompressed and checked against their digests.
   Status GetMetadata(std::string_view table, std::span<const BlobId> blobs, const ItemSink& sink,
                      const Limit& limit = {});
-  Result<std::vector<std::string>> GetMetadata(std::string_view table,
-                                               std::span<const BlobId> blobs,
-                                               const Limit& limit = {});
   // Each range has the length asked for; the sink must check its hash. Ranges arrive roughly in
   // the order given. A range is held in memory whole.
   Status ReadChunks(std::string_view table, std::span<const FileRange> ranges, const ItemSink& sink,

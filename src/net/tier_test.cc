@@ -79,6 +79,17 @@ class TierTest : public testing::Test {
     return {};
   }
 
+  Result<std::vector<std::string>> GetMetadata(std::span<const BlobId> blobs,
+                                               const Limit& limit = {}) {
+    std::vector<std::string> items(blobs.size());
+    const auto keep = [&](size_t index, std::string bytes) {
+      items[index] = std::move(bytes);
+      return Status();
+    };
+    LACUNA_TRY(tier_->GetMetadata("ticks", blobs, keep, limit));
+    return items;
+  }
+
   // Makes a new client whose one open connection, and so its first choice, is `origin`.
   void Prefer(MockOrigin& origin) {
     options_.seeds = {origin.address()};
@@ -302,7 +313,7 @@ TEST_F(TierTest, LargeFooterGoesRoundACrawlingOrigin) {
   const BlobId footer{BlobKind::kFile, AddFile(1, 20 << 20)};
   Prefer(*origins_[0]);
   origins_[0]->Set({.link = std::make_shared<MockLink>(200e3)});
-  EXPECT_OK(tier_->GetMetadata("ticks", {&footer, 1}, {After(40s)}));
+  EXPECT_OK(GetMetadata({&footer, 1}, {After(40s)}));
 }
 
 TEST_F(TierTest, OriginsThatAreSlowToBeginStillTakeOverFromACrawlingOne) {
@@ -311,7 +322,7 @@ TEST_F(TierTest, OriginsThatAreSlowToBeginStillTakeOverFromACrawlingOne) {
   Prefer(*origins_[0]);
   origins_[0]->Set({.link = std::make_shared<MockLink>(200e3)});
   for (const size_t other : {1, 2}) origins_[other]->Set({.delay = 4 * options_.hedge_delay});
-  EXPECT_OK(tier_->GetMetadata("ticks", {&footer, 1}, {After(40s)}));
+  EXPECT_OK(GetMetadata({&footer, 1}, {After(40s)}));
 }
 
 TEST_F(TierTest, OverloadIsWaitedOutAsAskedButNotForEver) {
@@ -362,9 +373,9 @@ TEST_F(TierTest, MetadataComesBackCheckedWhateverItsSize) {
     EXPECT_EQ(PlacesOf(id.digest), (std::vector<size_t>{0, 1, 2}));
     for (const size_t place : {0, 1}) Rank(id.digest)[place]->Store(id.digest, "other bytes");
   }
-  EXPECT_TRUE(*tier_->GetMetadata("ticks", ids) == pages);
+  EXPECT_TRUE(*GetMetadata(ids) == pages);
   Rank(ids[0].digest)[2]->Store(ids[0].digest, "other bytes");
-  EXPECT_EQ(tier_->GetMetadata("ticks", ids).error().code, Code::kCorrupt);
+  EXPECT_EQ(GetMetadata(ids).error().code, Code::kCorrupt);
 }
 
 // Writes.

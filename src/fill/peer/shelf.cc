@@ -19,24 +19,24 @@ std::string Compressed(const VerifiedPiece& piece) {
 }  // namespace
 
 void Shelf::NoteChunk(const std::string& table, const Piece& chunk) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   places_.Put({chunk.hash, table}, {chunk.footer->id(), chunk.index}, 1);
 }
 
 void Shelf::NoteCompressed(const std::string& table, const Digest& hash, SharedBytes compressed) {
   const uint64_t bytes = compressed->size();
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   compressed_.Put({hash, table}, std::move(compressed), bytes);
 }
 
 std::optional<Shelf::Place> Shelf::FindPlace(const std::string& table, const Digest& hash) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Place* place = places_.Find({hash, table});
   return place ? std::optional(*place) : std::nullopt;
 }
 
 SharedBytes Shelf::FindCompressed(const std::string& table, const Digest& hash) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const SharedBytes* kept = compressed_.Find({hash, table});
   return kept ? *kept : nullptr;
 }

@@ -4,7 +4,6 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
@@ -12,6 +11,7 @@
 
 #include "base/hash.h"
 #include "base/lru_map.h"
+#include "base/mutex.h"
 #include "fill/peer/world.h"
 #include "fill/piece.h"
 #include "mirror/mirror.h"
@@ -55,9 +55,9 @@ class Shelf {
   // Shared, since parcels that are queued on links may outlive the shelf.
   const std::shared_ptr<std::atomic<uint64_t>> loaded_bytes_ =
       std::make_shared<std::atomic<uint64_t>>(0);
-  std::mutex mutex_;
-  LruMap<Key, Place> places_{kPlacesMax, kIdleTimeMax};
-  LruMap<Key, SharedBytes> compressed_{kCompressedBytesMax, kIdleTimeMax};
+  Mutex mutex_;
+  LruMap<Key, Place> places_ LACUNA_GUARDED_BY(mutex_){kPlacesMax, kIdleTimeMax};
+  LruMap<Key, SharedBytes> compressed_ LACUNA_GUARDED_BY(mutex_){kCompressedBytesMax, kIdleTimeMax};
 };
 
 }  // namespace lacuna::fill::peer

@@ -20,7 +20,7 @@ constexpr uint64_t kPageHeaderBytesMax = uint64_t{16} << 20U;
 constexpr int64_t kFirstDataOffset = kParquetMagic.size();
 constexpr int64_t kPageNumberMax = std::numeric_limits<int32_t>::max();
 
-struct Claim {
+struct StatedChunk {
   int64_t values = -1;
   int64_t length = -1;
   int64_t data_offset = 0;
@@ -35,22 +35,22 @@ struct Claim {
   }
 };
 
-Claim ReadColumnMetadata(std::string_view encoded) {
-  Claim claim;
+StatedChunk ReadColumnMetadata(std::string_view encoded) {
+  StatedChunk chunk;
   thrift::Reader reader(encoded);
   for (Field field; reader.NextWholeField(field);) {
-    if (field.id == column_metadata::kNumValues) claim.values = thrift::Integer(field);
-    if (field.id == column_metadata::kTotalCompressedSize) claim.length = thrift::Integer(field);
-    if (field.id == column_metadata::kDataPageOffset) claim.data_offset = thrift::Integer(field);
+    if (field.id == column_metadata::kNumValues) chunk.values = thrift::Integer(field);
+    if (field.id == column_metadata::kTotalCompressedSize) chunk.length = thrift::Integer(field);
+    if (field.id == column_metadata::kDataPageOffset) chunk.data_offset = thrift::Integer(field);
     if (field.id == column_metadata::kDictionaryPageOffset) {
-      claim.dictionary_offset = thrift::Integer(field);
+      chunk.dictionary_offset = thrift::Integer(field);
     }
   }
-  return claim;
+  return chunk;
 }
 
-Result<Claim> ReadClaim(std::string_view encoded_chunk) {
-  Claim claim;
+Result<StatedChunk> ReadStatedChunk(std::string_view encoded_chunk) {
+  StatedChunk chunk;
   thrift::Reader reader(encoded_chunk);
   for (Field field; reader.NextWholeField(field);) {
     if (field.id == column_chunk::kCryptoMetadata) return Encrypted();
@@ -61,11 +61,11 @@ Result<Claim> ReadClaim(std::string_view encoded_chunk) {
                   Printable(thrift::Binary(field).substr(0, 200)));
     }
     if (field.id == column_chunk::kMetadata && field.type == thrift::Type::kStruct) {
-      claim = ReadColumnMetadata(field.value);
+      chunk = ReadColumnMetadata(field.value);
     }
   }
-  if (claim.values < 0 || claim.length < 0) return BadFooter("a chunk has no size or no count");
-  return claim;
+  if (chunk.values < 0 || chunk.length < 0) return BadFooter("a chunk has no size or no count");
+  return chunk;
 }
 
 Error BadChunk(const Layout& layout, size_t index, Reason::Known reason, std::string_view cause) {
@@ -174,36 +174,36 @@ class PageWalker {
 
 }  // namespace
 
-Result<ChunkClaims> ReadChunkClaims(const Layout& layout, uint64_t footer_offset) {
-  ChunkClaims claims;
+Result<StatedChunks> ReadStatedChunks(const Layout& layout, uint64_t footer_offset) {
+  StatedChunks stated;
   for (size_t index = 0; index < layout.chunks.size(); ++index) {
-    LACUNA_ASSIGN(const Claim claim, ReadClaim(layout.chunks[index]));
-    const auto start = static_cast<uint64_t>(claim.start());
+    LACUNA_ASSIGN(const StatedChunk chunk, ReadStatedChunk(layout.chunks[index]));
+    const auto start = static_cast<uint64_t>(chunk.start());
     const bool has_bytes =
-        claim.length > 0 && claim.start() >= kFirstDataOffset && start < footer_offset;
-    if (!has_bytes && claim.values > 0) {
+        chunk.length > 0 && chunk.start() >= kFirstDataOffset && start < footer_offset;
+    if (!has_bytes && chunk.values > 0) {
       return BadChunk(layout, index, Reason::kTruncated,
                       "lies outside the file's data, so it is truncated");
     }
-    claims.ranges.push_back(has_bytes ? ByteRange{start, static_cast<uint64_t>(claim.length)}
+    stated.ranges.push_back(has_bytes ? ByteRange{start, static_cast<uint64_t>(chunk.length)}
                                       : ByteRange{kFirstDataOffset, 0});
-    claims.values.push_back(claim.values);
+    stated.values.push_back(chunk.values);
   }
-  return claims;
+  return stated;
 }
 
 Result<std::vector<ByteRange>> FindTrueRanges(const ByteSource& file, uint64_t footer_offset,
-                                              const Layout& layout, const ChunkClaims& claims,
+                                              const Layout& layout, const StatedChunks& stated,
                                               const Crc32& crc32) {
-  std::vector<ByteRange> ranges = claims.ranges;
+  std::vector<ByteRange> ranges = stated.ranges;
   const std::vector<uint32_t> order = InFileOrder(ranges);
   PageWalker walker(file, crc32);
   for (size_t place = 0; place < order.size(); ++place) {
     const uint32_t index = order[place];
-    const ByteRange claimed = claims.ranges[index];
+    const ByteRange claimed = stated.ranges[index];
     const bool is_last = place + 1 == order.size();
-    const uint64_t limit = is_last ? footer_offset : claims.ranges[order[place + 1]].offset;
-    LACUNA_ASSIGN(const PageWalker::Walk walk, walker.Follow(claimed, claims.values[index], limit));
+    const uint64_t limit = is_last ? footer_offset : stated.ranges[order[place + 1]].offset;
+    LACUNA_ASSIGN(const PageWalker::Walk walk, walker.Follow(claimed, stated.values[index], limit));
 
     if (walk.damaged) {
       return BadChunk(layout, index, Reason::kBadChecksum,

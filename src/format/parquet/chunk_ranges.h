@@ -13,13 +13,13 @@
 
 namespace lacuna::format {
 
-struct ChunkClaims {
+struct StatedChunks {
   std::vector<ByteRange> ranges;  // as the footer has them; they may be wrong at the end
   std::vector<int64_t> values;
 };
 
 // Reads no data. `footer_offset` is where the data ends.
-Result<ChunkClaims> ReadChunkClaims(const Layout& layout, uint64_t footer_offset);
+Result<StatedChunks> ReadStatedChunks(const Layout& layout, uint64_t footer_offset);
 
 // Extends a CRC-32, which starts at 0.
 using Crc32 = std::function<uint32_t(uint32_t crc, std::string_view piece)>;
@@ -28,7 +28,7 @@ using Crc32 = std::function<uint32_t(uint32_t crc, std::string_view piece)>;
 // `crc32`, it also reads each page that has a checksum, and fails with bad_checksum if that
 // differs.
 Result<std::vector<ByteRange>> FindTrueRanges(const ByteSource& file, uint64_t footer_offset,
-                                              const Layout& layout, const ChunkClaims& claims,
+                                              const Layout& layout, const StatedChunks& stated,
                                               const Crc32& crc32 = {});
 
 }  // namespace lacuna::format

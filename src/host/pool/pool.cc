@@ -71,9 +71,10 @@ bool WorkerPool::AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& st
   return admitted && !stop.stop_requested();
 }
 
-Result<WorkerPool::Lease> WorkerPool::Take(Turn turn, const std::stop_token& stop) {
+Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, const std::stop_token& stop) {
   MutexLock lock(mutex_);
-  Result<std::unique_ptr<Child>> process = Fail(Code::kCancelled, "cancelled", "it was cancelled");
+  Result<std::unique_ptr<Child>> process =
+      Fail(Code::kCancelled, Reason::kCancelled, "it was cancelled");
   if (AwaitTurn(lock, turn, stop)) {
     while (!idle_.empty()) {
       WorkerPtr worker = std::move(idle_.back());
@@ -98,7 +99,7 @@ Result<WorkerPool::Lease> WorkerPool::Take(Turn turn, const std::stop_token& sto
   return LendLocked(std::move(worker), turn);
 }
 
-WorkerPool::Lease WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
+WorkerPool::Loan WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
   worker->alone = turn == Turn::kAlone;
   worker->reusable = false;
   worker->answering = false;

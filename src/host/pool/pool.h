@@ -23,7 +23,7 @@
 
 namespace lacuna::host {
 
-// Only the holder of its lease touches it, unless a member says otherwise.
+// Only the holder of its loan touches it, unless a member says otherwise.
 struct Worker {
   std::unique_ptr<Child> process;
   const Clock::time_point born = Clock::now();
@@ -40,7 +40,7 @@ struct Worker {
 
   // The pool tells the holder.
   std::stop_source condemned;  // It took too much memory or spill space, and has been killed.
-  std::atomic<bool> crowded = false;  // Other queries held much memory during this lease.
+  std::atomic<bool> crowded = false;  // Other queries held much memory during this loan.
   std::atomic<uint64_t> memory_bytes = 0;
 
   // The pool's own, under its mutex.
@@ -60,11 +60,11 @@ struct PoolUsage {
   uint64_t workers_condemned = 0;
 };
 
-// Thread-safe. Leases must end before it does.
+// Thread-safe. Loans must end before it does.
 class WorkerPool {
  public:
   // Gives the worker back when it ends. One that is not reusable is then killed.
-  using Lease = std::shared_ptr<Worker>;
+  using Loan = std::shared_ptr<Worker>;
   enum class Turn : uint8_t {
     kShared,
     kAlone,  // For a query that was crowded out. It waits a while for other large ones to end.
@@ -74,9 +74,9 @@ class WorkerPool {
   WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, ThreadPool& helpers);
 
   // Waits for its turn, until there is memory for one more. Fails with kCancelled, or as Spawner.
-  Result<Lease> Take(Turn turn, const std::stop_token& stop);
+  Result<Loan> Take(Turn turn, const std::stop_token& stop);
 
-  // How many leases there are.
+  // How many loans there are.
   size_t busy() const;
   // Whether several queries together are near the limit.
   bool tight() const { return tight_; }
@@ -91,7 +91,7 @@ class WorkerPool {
   using WorkerPtr = std::shared_ptr<Worker>;
 
   bool AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& stop) LACUNA_REQUIRES(mutex_);
-  Lease LendLocked(WorkerPtr worker, Turn turn) LACUNA_REQUIRES(mutex_);
+  Loan LendLocked(WorkerPtr worker, Turn turn) LACUNA_REQUIRES(mutex_);
   void GiveBack(WorkerPtr worker);
   void RetireLocked(WorkerPtr worker) LACUNA_REQUIRES(mutex_);
   void Supervise(const std::stop_token& stop);
@@ -118,8 +118,8 @@ class WorkerPool {
   size_t alone_ LACUNA_GUARDED_BY(mutex_) = 0;     // turns of that kind
   std::vector<WorkerPtr> busy_ LACUNA_GUARDED_BY(mutex_);
   std::deque<WorkerPtr> idle_ LACUNA_GUARDED_BY(mutex_);  // the last to be used is last
-  uint64_t fixed_bytes_ LACUNA_GUARDED_BY(mutex_) =
-      0;  // of the daemon, the template and the program's code
+  // Of the daemon, the template and the program's code.
+  uint64_t fixed_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
   bool watching_ LACUNA_GUARDED_BY(mutex_) = false;
   PoolUsage usage_ LACUNA_GUARDED_BY(mutex_);
   std::jthread supervisor_;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kWorkersPerJobMax = 4;
 
-Result<WorkerPool::Lease> AwaitWorker(const SessionParts& session, WorkerPool::Turn turn) {
+Result<WorkerPool::Loan> AwaitWorker(const SessionParts& session, WorkerPool::Turn turn) {
   const Timeline::Wait wait(session.activity.timeline, Phase::kQueue);
   return session.parts.workers.Take(turn, session.activity.stop());
 }
@@ -38,7 +38,7 @@ Result<query::Outcome> RunInWorker(const SessionParts& session, const QuerySpec&
   WorkerPool::Turn turn = WorkerPool::Turn::kShared;
   for (int workers = 1, crashes = 0;; ++workers) {
     session.parts.trimmer.TrimIfNearLimit();  // What the daemon keeps, no worker can have.
-    LACUNA_ASSIGN(const WorkerPool::Lease worker, AwaitWorker(session, turn));
+    LACUNA_ASSIGN(const WorkerPool::Loan worker, AwaitWorker(session, turn));
     const bool was_new = worker->jobs_done == 0;
     job.rivals = session.parts.workers.busy() - 1;
     session.activity.worker = worker->process->pid();

@@ -21,19 +21,19 @@ Result<Request> Request::Read(net::Exchange& exchange, RequestMemory& memory) {
   const bool framed = exchange.request().headers.Find("Content-Type") == kFramesType;
   const uint64_t limit =
       framed ? memory.bytes_max() : std::min(memory.bytes_max(), kJsonRequestBytesMax);
-  const auto claim = [&memory](uint64_t bytes) {
-    return memory.Claim(bytes > kUncountedBytesMax ? bytes : 0);
+  const auto reserve = [&memory](uint64_t bytes) {
+    return memory.Reserve(bytes > kUncountedBytesMax ? bytes : 0);
   };
   // Before reading, if the length is declared. One that is over the limit fails in ReadBody.
   const uint64_t declared = exchange.request().content_length.value_or(0);
-  LACUNA_ASSIGN(std::shared_ptr<void> claimed, claim(declared <= limit ? declared : 0));
+  LACUNA_ASSIGN(std::shared_ptr<void> reservation, reserve(declared <= limit ? declared : 0));
   LACUNA_ASSIGN(const std::string body, exchange.ReadBody(limit));
   if (body.empty()) return Request();
   if (declared == 0) {
-    LACUNA_ASSIGN(claimed, claim(body.size()));
+    LACUNA_ASSIGN(reservation, reserve(body.size()));
   }
   LACUNA_ASSIGN(Request request, framed ? FromFrames(body) : FromJson(body));
-  request.claim_ = std::move(claimed);
+  request.reservation_ = std::move(reservation);
   return request;
 }
 

@@ -45,7 +45,7 @@ class Request {
   using Test = bool (*)(const Json&);
   const Json* Take(const std::string& key, Test has_type, std::string_view type_name);
 
-  std::shared_ptr<void> claim_;
+  std::shared_ptr<void> reservation_;
   Json object_ = Json::object();
   std::vector<std::string> known_keys_;
   Status status_;

@@ -4,7 +4,7 @@
 
 namespace lacuna::host {
 
-Result<std::shared_ptr<void>> RequestMemory::Claim(uint64_t bytes) {
+Result<std::shared_ptr<void>> RequestMemory::Reserve(uint64_t bytes) {
   uint64_t before = bytes_;
   do {
     if (bytes > bytes_max_ - before) {

@@ -9,7 +9,7 @@
 
 namespace lacuna::host {
 
-// Thread-safe. It must outlive its claims.
+// Thread-safe. It must outlive its reservations.
 class RequestMemory {
  public:
   explicit RequestMemory(uint64_t bytes_max) : bytes_max_(bytes_max) {}
@@ -17,8 +17,8 @@ class RequestMemory {
   uint64_t bytes_max() const { return bytes_max_; }
 
   // Counts `bytes` until the result is destroyed. Fails with kMissing (host_busy) if they don't fit
-  // beside the other claims.
-  Result<std::shared_ptr<void>> Claim(uint64_t bytes);
+  // beside the other reservations.
+  Result<std::shared_ptr<void>> Reserve(uint64_t bytes);
 
  private:
   const uint64_t bytes_max_;

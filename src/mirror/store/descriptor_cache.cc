@@ -45,7 +45,7 @@ struct DescriptorCache::Entry {
   Path path;
   Mutex sync_mutex;
 
-  // Guarded by the cache's mutex. Each copy of `file` is a lease, which holds off closing.
+  // Guarded by the cache's mutex. Each copy of `file` holds off closing.
   std::shared_ptr<File> file;
   std::list<EntryPtr>::iterator place;
   bool written = false;
@@ -55,7 +55,7 @@ struct DescriptorCache::Entry {
   bool idle() const { return file.use_count() == 1; }
 };
 
-Result<std::shared_ptr<File>> DescriptorCache::Lease(const EntryPtr& entry, OpenMode mode) {
+Result<std::shared_ptr<File>> DescriptorCache::Borrow(const EntryPtr& entry, OpenMode mode) {
   {
     const MutexLock lock(mutex_);
     if (entry->file) {
@@ -130,7 +130,7 @@ void CachedFile::Close() {
 
 Status CachedFile::Create() {
   LACUNA_TRY(Remove());
-  return cache_.Lease(entry_, OpenMode::kCreate).status();
+  return cache_.Borrow(entry_, OpenMode::kCreate).status();
 }
 
 void CachedFile::Reopen() {
@@ -145,12 +145,12 @@ Status CachedFile::Remove() {
 }
 
 Status CachedFile::Read(uint64_t offset, std::span<char> buffer) {
-  LACUNA_ASSIGN(const auto file, cache_.Lease(entry_, OpenMode::kWrite));
+  LACUNA_ASSIGN(const auto file, cache_.Borrow(entry_, OpenMode::kWrite));
   return file->Read(offset, buffer);
 }
 
 Status CachedFile::Write(uint64_t offset, std::string_view bytes) {
-  LACUNA_ASSIGN(const auto file, cache_.Lease(entry_, OpenMode::kWrite));
+  LACUNA_ASSIGN(const auto file, cache_.Borrow(entry_, OpenMode::kWrite));
   LACUNA_TRY(file->Write(offset, bytes));
   MutexLock lock(cache_.mutex_);
   entry_->written = true;
@@ -162,7 +162,7 @@ Status CachedFile::Write(uint64_t offset, std::string_view bytes) {
 }
 
 Status CachedFile::PunchHole(uint64_t offset, uint64_t length) {
-  const auto file = cache_.Lease(entry_, OpenMode::kWrite);
+  const auto file = cache_.Borrow(entry_, OpenMode::kWrite);
   if (file.ok()) return (*file)->PunchHole(offset, length);
   // A deleted file has nothing left to free.
   return file.error().code == Code::kNotFound ? Status() : file.status();

@@ -27,7 +27,7 @@ class DescriptorCache {
   struct Entry;
   using EntryPtr = std::shared_ptr<Entry>;
 
-  Result<std::shared_ptr<File>> Lease(const EntryPtr& entry, OpenMode mode);
+  Result<std::shared_ptr<File>> Borrow(const EntryPtr& entry, OpenMode mode);
   void MakeRoom();
   // Leaves a failure in the entry.
   void Sync(Entry& entry);

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/mutex.h"
 #include "format/token.h"
 
 namespace lacuna::mirror {
@@ -23,7 +24,7 @@ FileSet::FileSet(Disk& disk, Presence& presence, uint64_t cache_bytes)
       last_key_(presence.totals().file_key_max),
       evicted_heat_(kEvictedHeatBytesMax) {}
 
-std::mutex& FileSet::LoadMutex(const FileName& name) {
+Mutex& FileSet::LoadMutex(const FileName& name) {
   return load_mutexes_[name.id.Prefix() % load_mutexes_.size()];
 }
 
@@ -68,7 +69,7 @@ Result<format::FooterPtr> FileSet::ReadFooter(const FileRow& row) {
   Result<format::FooterPtr> footer = read();
   if (footer.ok()) return footer;
   // Unlike a failure to open, which may be for want of descriptors, this is the file's fault.
-  return Fail(Code::kCorrupt, "footer_damaged", "{}", footer.error().message);
+  return Fail(Code::kCorrupt, Reason::kFooterDamaged, "{}", footer.error().message);
 }
 
 Status FileSet::RemoveDamaged(const FileRow& row, const Error& cause) {
@@ -83,7 +84,7 @@ Status FileSet::RemoveDamaged(const FileRow& row, const Error& cause) {
 
 Result<SparseFilePtr> FileSet::Find(const FileName& name) {
   if (SparseFilePtr file = Peek(name)) return file;
-  const std::scoped_lock loading(LoadMutex(name));
+  const MutexLock loading(LoadMutex(name));
   if (SparseFilePtr file = Peek(name)) return file;
   LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(name));
   if (!row) return nullptr;
@@ -103,7 +104,7 @@ Result<SparseFilePtr> FileSet::Obtain(const std::string& table, const format::Fo
   const FileName name{table, footer->id()};
   if (SparseFilePtr file = Peek(name)) return file;
   LACUNA_TRY(format::CheckTableName(table));
-  const std::scoped_lock loading(LoadMutex(name));
+  const MutexLock loading(LoadMutex(name));
   if (SparseFilePtr file = Peek(name)) return file;
   LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(name));
   if (row) return Insert(std::make_shared<SparseFile>(disk_, name, row->key, footer, &*row));
@@ -121,7 +122,7 @@ Status FileSet::RemoveIfStray(const std::string& entry) {
   const std::optional<FileName> name = FileName::Parse(entry);
   // We did not make it, so it is not ours to remove.
   if (!name) return {};
-  const std::scoped_lock loading(LoadMutex(*name));
+  const MutexLock loading(LoadMutex(*name));
   if (const SparseFilePtr file = Peek(*name)) return {};
   LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(*name));
   if (row) return {};
@@ -186,7 +187,7 @@ void FileSet::Unload(std::vector<SparseFilePtr> files) {
 }
 
 Status FileSet::Rebuild() {
-  std::vector<std::unique_lock<std::mutex>> no_loads(load_mutexes_.begin(), load_mutexes_.end());
+  std::vector<std::unique_lock<Mutex>> no_loads(load_mutexes_.begin(), load_mutexes_.end());
   for (const SparseFilePtr& file : Loaded()) file->Unrecord();
   return presence_.Recreate();
 }

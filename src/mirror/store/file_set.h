@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <functional>
 #include <list>
-#include <mutex>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -53,7 +52,7 @@ class FileSet {
     bool recent = true;  // looked up since the last Unused
   };
 
-  std::mutex& LoadMutex(const FileName& name);
+  Mutex& LoadMutex(const FileName& name);
   Result<format::FooterPtr> ReadFooter(const FileRow& row);
   Status RemoveDamaged(const FileRow& row, const Error& cause);
   SparseFilePtr Insert(SparseFilePtr file);
@@ -63,7 +62,7 @@ class FileSet {
   const uint64_t cache_bytes_;
   std::atomic<int64_t> last_key_;
   // Held from looking a name up to inserting its file.
-  std::array<std::mutex, 16> load_mutexes_;
+  std::array<Mutex, 16> load_mutexes_;
 
   Mutex mutex_;
   std::list<SparseFilePtr> files_ LACUNA_GUARDED_BY(mutex_);  // least recently used first

@@ -50,7 +50,7 @@ Result<PageStore::Entry> PageStore::Get(const FileName& name, const Parser& pars
 
 Result<PageStore::RootPtr> PageStore::GetRoot(const FileName& name) {
   const auto parse = [&](const std::string& bytes) -> Result<Entry> {
-    if (Sha256(bytes) != name.id) return Fail(Code::kCorrupt, "root_damaged", "wrong hash");
+    if (Sha256(bytes) != name.id) return Fail(Code::kCorrupt, Reason::kRootDamaged, "wrong hash");
     LACUNA_ASSIGN(format::Root root, format::Root::Parse(bytes));
     return RootEntry(name, std::move(root), bytes.size());
   };

@@ -29,7 +29,7 @@ constexpr uint64_t kPageShare = 8;
 }  // namespace
 
 Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
-               PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey,
+               PageStore& pages, Recorder& recorder, Evictor& evictor, Survey& survey,
                const HeatClock& clock)
     : is_default_(kind == Kind::kDefault),
       bytes_(bytes),
@@ -37,7 +37,7 @@ Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSe
       presence_(presence),
       files_(files),
       pages_(pages),
-      ledger_(ledger),
+      recorder_(recorder),
       evictor_(evictor),
       survey_(survey),
       clock_(clock) {
@@ -77,9 +77,9 @@ Budget::Turn Budget::TakeTurn(uint64_t bytes, Dead dead) {
 }
 
 Status Budget::FreeUnheld() {
-  LACUNA_TRY(ledger_.Reclaim(files_.Loaded()));
+  LACUNA_TRY(recorder_.Reclaim(files_.Loaded()));
   if (presence_.totals().page_bytes > bytes_ / kPageShare) {
-    LACUNA_TRY(ledger_.Save({}, Ledger::Heat::kSave));
+    LACUNA_TRY(recorder_.Save({}, Recorder::Heat::kSave));
     LACUNA_TRY(presence_.TrimPages({}, bytes_ / kPageShare / 2));
     pages_.DropCache();
   }
@@ -94,7 +94,7 @@ Status Budget::MakeRoom(const Turn& turn, std::string_view purpose, const Evicto
   const int64_t disk_spare = DiskSpareBytes();
   const int64_t freed = std::max<int64_t>(ExcessBytes(), 0);
   if (disk_spare >= -freed) return EvictExcess(purpose, scope);
-  return Fail(Code::kNoSpace, "disk_full",
+  return Fail(Code::kNoSpace, Reason::kDiskFull,
               "no room for {}: the disk of {} is {} short; free some of it, run `lacuna evict`, or "
               "set a disk_budget that the disk can hold",
               purpose, disk_.folder.string(), FormatSize(-disk_spare - freed));
@@ -133,7 +133,7 @@ Status Budget::Enforce() {
 }
 
 Error Budget::OverBudget(std::string_view purpose, uint64_t short_bytes) const {
-  return Fail(Code::kNoSpace, "over_budget",
+  return Fail(Code::kNoSpace, Reason::kOverBudget,
               "no room for {}: the disk budget of {} is {} short, with all evicted that is not "
               "pinned or in use; narrow the query, remove a pin or raise disk_budget",
               purpose, FormatSize(bytes_), FormatSize(short_bytes));
@@ -142,13 +142,13 @@ Error Budget::OverBudget(std::string_view purpose, uint64_t short_bytes) const {
 Result<EvictReport> Budget::Evict(const EvictRequest& request) {
   const bool everything = !request.dead_only && request.keep_bytes == 0;
   if (!everything) {
-    LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
+    LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
     survey_.Run();
   }
   const Turn turn(turn_mutex_);
   been_full_ = false;
   const uint64_t used_before = used_bytes();
-  LACUNA_TRY(ledger_.Reclaim(files_.Loaded()));
+  LACUNA_TRY(recorder_.Reclaim(files_.Loaded()));
   Evictor::Scope scope{.table = request.table};
   if (request.dead_only) scope.rank_below = 0;
   EvictReport report;
@@ -158,7 +158,7 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
     const uint64_t done_now = report.evicted.chunks + report.files_removed;
     if (std::exchange(done, done_now) == done_now || request.keep_bytes == 0) break;
   }
-  LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
+  LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
   if (everything) {
     LACUNA_TRY(presence_.TrimPages(request.table, 0));
     pages_.DropCache();
@@ -194,7 +194,7 @@ Status Budget::KeepRoomReady() {
     return {};
   }
   LACUNA_TRY(EvictAhead(ready, Dead::kFindFirst, [&] { return Spare(ready); }));
-  LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
+  LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
   readied_at_bytes_ = used_bytes();
   return {};
 }
@@ -217,7 +217,7 @@ Status Budget::EvictAhead(int64_t ready_bytes, Dead dead,
     LACUNA_TRY(evictor_.Apply(std::move(plan), report, Evictor::Punch::kLater));
   }
   // The slow part, for which no fill has to wait.
-  return ledger_.Reclaim(files_.Loaded(), Deadline());
+  return recorder_.Reclaim(files_.Loaded(), Deadline());
 }
 
 }  // namespace lacuna::mirror

@@ -7,11 +7,12 @@
 #include <mutex>
 #include <optional>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "mirror/store/file_set.h"
-#include "mirror/store/ledger.h"
 #include "mirror/store/page_store.h"
 #include "mirror/store/presence.h"
+#include "mirror/store/recorder.h"
 #include "mirror/store/sparse_file.h"
 #include "mirror/types.h"
 #include "mirror/upkeep/evictor.h"
@@ -25,13 +26,13 @@ class Budget {
   // Whether making room may run a survey. One that is made for a survey's own fetches must not.
   enum class Dead : uint8_t { kFindFirst, kAsKnown };
   // Held while reserving, so that two fills never both count on the same room, or both give up.
-  using Turn = std::unique_lock<std::mutex>;
+  using Turn = std::unique_lock<Mutex>;
 
   // A default budget grows when the disk has more room than it had at startup.
   enum class Kind : uint8_t { kGiven, kDefault };
 
   Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
-         PageStore& pages, Ledger& ledger, Evictor& evictor, Survey& survey,
+         PageStore& pages, Recorder& recorder, Evictor& evictor, Survey& survey,
          const HeatClock& clock);
 
   uint64_t bytes() const { return bytes_; }
@@ -76,11 +77,11 @@ class Budget {
   Presence& presence_;
   FileSet& files_;
   PageStore& pages_;
-  Ledger& ledger_;
+  Recorder& recorder_;
   Evictor& evictor_;
   Survey& survey_;
   const HeatClock& clock_;
-  std::mutex turn_mutex_;
+  Mutex turn_mutex_;
   std::atomic<uint64_t> stuck_at_bytes_ = 0;  // what was used when Enforce last gave up
   // How far the warmest victim was above one use: of the last eviction, and of the last query's.
   // They are used only in a turn.

@@ -56,7 +56,7 @@ Result<std::vector<HeldSlot>> Evictor::Candidates(SparseFile& file, double used_
 }
 
 Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
-  LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSave));
+  LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSave));
   LACUNA_ASSIGN(std::vector<FileRow> rows, presence_.ListFiles(scope.table));
   std::ranges::stable_sort(rows, {}, &FileRow::coldest);
   EvictionPlan plan;
@@ -64,7 +64,7 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     const bool enough =
         plan.bytes >= bytes && (plan.victims.empty() || plan.victims.front().rank <= row.coldest);
     if (enough || row.coldest >= scope.rank_below) break;
-    ledger_.TrimCache();
+    recorder_.TrimCache();
     LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name));
     if (!file) continue;
     LACUNA_ASSIGN(const std::vector<HeldSlot> candidates, Candidates(*file, scope.used_before));
@@ -97,14 +97,14 @@ Status Evictor::Apply(EvictionPlan plan, EvictReport& report, Punch punch) {
     if (memory_bytes < kBatchMemoryBytesMax) continue;
     LACUNA_TRY(EvictBatch(std::exchange(batch, {}), report, punch));
     memory_bytes = 0;
-    ledger_.TrimCache();
+    recorder_.TrimCache();
   }
   return EvictBatch(batch, report, punch);
 }
 
 Status Evictor::EvictBatch(const Batch& batch, EvictReport& report, Punch punch) {
   // The bits go first, durably. A crash before the punch leaves rows that are marked loose.
-  LACUNA_TRY(ledger_.Commit(batch));
+  LACUNA_TRY(recorder_.Commit(batch));
   std::vector<SparseFilePtr> files;
   for (const auto& [key, item] : batch.items()) {
     files.push_back(item.file);
@@ -119,7 +119,7 @@ Status Evictor::EvictBatch(const Batch& batch, EvictReport& report, Punch punch)
       evicted_.Add(length);
     }
   }
-  return punch == Punch::kNow ? ledger_.Reclaim(files) : Status();
+  return punch == Punch::kNow ? recorder_.Reclaim(files) : Status();
 }
 
 ChunkCount Evictor::evicted() const {

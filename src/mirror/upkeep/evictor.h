@@ -10,8 +10,8 @@
 #include "base/result.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/heat.h"
-#include "mirror/store/ledger.h"
 #include "mirror/store/presence.h"
+#include "mirror/store/recorder.h"
 #include "mirror/types.h"
 
 namespace lacuna::mirror {
@@ -40,11 +40,11 @@ class Evictor {
     double used_before = std::numeric_limits<double>::max();  // Dead chunks are exempt.
   };
 
-  // kLater leaves the evicted bytes for a Ledger::Reclaim.
+  // kLater leaves the evicted bytes for a Recorder::Reclaim.
   enum class Punch : uint8_t { kNow, kLater };
 
-  Evictor(Presence& presence, FileSet& files, Ledger& ledger, const HeatClock& clock)
-      : presence_(presence), files_(files), ledger_(ledger), clock_(clock) {}
+  Evictor(Presence& presence, FileSet& files, Recorder& recorder, const HeatClock& clock)
+      : presence_(presence), files_(files), recorder_(recorder), clock_(clock) {}
 
   // The coldest slots that are neither pinned nor in use, up to about `bytes`.
   Result<EvictionPlan> Plan(uint64_t bytes, const Scope& scope);
@@ -59,7 +59,7 @@ class Evictor {
 
   Presence& presence_;
   FileSet& files_;
-  Ledger& ledger_;
+  Recorder& recorder_;
   const HeatClock& clock_;
   mutable Mutex mutex_;
   ChunkCount evicted_ LACUNA_GUARDED_BY(mutex_);

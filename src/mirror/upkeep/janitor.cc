@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 
 namespace lacuna::mirror {
@@ -23,13 +24,13 @@ constexpr uint64_t kUnusedVersionsMax = 64;
 }  // namespace
 
 Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files,
-                 PageStore& pages, Ledger& ledger, Budget& budget)
+                 PageStore& pages, Recorder& recorder, Budget& budget)
     : options_(options),
       disk_(disk),
       presence_(presence),
       files_(files),
       pages_(pages),
-      ledger_(ledger),
+      recorder_(recorder),
       budget_(budget),
       heat_due_(After(kHeatSaveInterval)) {
   if (options.tidy_interval > Duration::zero()) {
@@ -40,8 +41,8 @@ Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, FileSet
 Janitor::~Janitor() {
   thread_ = {};
   const std::vector<SparseFilePtr> loaded = files_.Loaded();
-  Status status = ledger_.Reclaim(loaded);
-  if (status.ok()) status = ledger_.Save(loaded, Ledger::Heat::kSave);
+  Status status = recorder_.Reclaim(loaded);
+  if (status.ok()) status = recorder_.Save(loaded, Recorder::Heat::kSave);
   if (!status.ok()) spdlog::warn("closing the mirror: {}", status.error().message);
 }
 
@@ -67,7 +68,7 @@ void Janitor::ForgetUnused() {
   }
   for (const std::string& table : due) {
     pages_.ForgetUnused(table);
-    ledger_.Unload(files_.Unused(table));
+    recorder_.Unload(files_.Unused(table));
   }
 }
 
@@ -87,17 +88,17 @@ void Janitor::Run(const std::stop_token& stop) {
 }
 
 Status Janitor::Tidy(const std::stop_token& stop) {
-  return ledger_.Healing([&]() -> Status {
+  return recorder_.Healing([&]() -> Status {
     LACUNA_TRY(ScanOnce());
     const bool save_heat = Clock::now() >= heat_due_.load();
     if (save_heat) heat_due_ = After(kHeatSaveInterval);
     {
       const std::vector<SparseFilePtr> loaded = files_.Loaded();
-      LACUNA_TRY(ledger_.Reclaim(loaded, std::max(Deadline(), After(-options_.leftover_wait))));
-      LACUNA_TRY(ledger_.Save(loaded, save_heat ? Ledger::Heat::kSave : Ledger::Heat::kSkip));
+      LACUNA_TRY(recorder_.Reclaim(loaded, std::max(Deadline(), After(-options_.leftover_wait))));
+      LACUNA_TRY(recorder_.Save(loaded, save_heat ? Recorder::Heat::kSave : Recorder::Heat::kSkip));
     }
     ForgetUnused();
-    ledger_.TrimCache();
+    recorder_.TrimCache();
     LACUNA_TRY(presence_.IndexPlaces([&](Duration last_transaction) {
       // The database's lock is not fair, so queries would wait for the whole backlog.
       return !stop.stop_possible() || SleepFor(last_transaction, stop);
@@ -108,7 +109,7 @@ Status Janitor::Tidy(const std::stop_token& stop) {
 }
 
 Status Janitor::ScanOnce() {
-  const std::scoped_lock lock(scan_mutex_);
+  const MutexLock lock(scan_mutex_);
   const uint64_t rebuilds = presence_.rebuilds();
   if (scanned_rebuilds_ == rebuilds) return {};
   LACUNA_TRY(Scan());
@@ -136,10 +137,10 @@ Status Janitor::Scan() {
 }
 
 Status Janitor::Inspect(const FileName& name) {
-  ledger_.TrimCache();
+  recorder_.TrimCache();
   // Loading it drops a damaged file, and notices unheld bytes in a sound one.
   LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(name));
-  return file ? ledger_.Reclaim({&file, 1}, Deadline()) : Status();
+  return file ? recorder_.Reclaim({&file, 1}, Deadline()) : Status();
 }
 
 Result<ChunkCount> Janitor::VerifyFile(const FileName& name, const std::stop_token& stop) {
@@ -149,21 +150,23 @@ Result<ChunkCount> Janitor::VerifyFile(const FileName& name, const std::stop_tok
   {
     // Unheld bytes too: a running fill keeps them from being freed, and will then hold them.
     const Claim claim(file, file->ReadableChunks());
-    LACUNA_TRY(ledger_.Repair(file, {}));
+    LACUNA_TRY(recorder_.Repair(file, {}));
     std::vector<uint32_t> suspects;
     std::string buffer;
     for (const uint32_t index : claim.indexes()) {
-      if (stop.stop_requested()) return Fail(Code::kCancelled, "cancelled", "verify was cancelled");
+      if (stop.stop_requested()) {
+        return Fail(Code::kCancelled, Reason::kCancelled, "verify was cancelled");
+      }
       if (!file->Readable(index)) continue;
       LACUNA_ASSIGN(const bool intact, ChunkIntact(*file, index, buffer));
       if (!intact) suspects.push_back(index);
       checked.Add(buffer.size());
     }
     if (!suspects.empty()) {
-      LACUNA_TRY(ledger_.Repair(file, suspects));
+      LACUNA_TRY(recorder_.Repair(file, suspects));
     }
   }
-  LACUNA_TRY(ledger_.Reclaim({&file, 1}));
+  LACUNA_TRY(recorder_.Reclaim({&file, 1}));
   return checked;
 }
 
@@ -177,12 +180,12 @@ Status Janitor::VerifyFiles(const VerifyProgress& progress, const std::stop_toke
   for (const SparseFilePtr& file : files_.Loaded()) held_bytes.try_emplace(file->name());
   const std::vector<std::pair<FileName, uint64_t>> files(held_bytes.begin(), held_bytes.end());
   report.files = rows.size();
-  std::mutex mutex;
+  Mutex mutex;
   uint64_t bytes_done = 0;
   return ParallelFor(files.size(), options_.io_threads_max, [&](size_t i) -> Status {
     LACUNA_ASSIGN(const ChunkCount checked, VerifyFile(files[i].first, stop));
-    ledger_.TrimCache();
-    const std::scoped_lock lock(mutex);
+    recorder_.TrimCache();
+    const MutexLock lock(mutex);
     report.checked += checked;
     bytes_done += files[i].second;
     if (progress) progress(bytes_done, bytes_total);
@@ -195,16 +198,16 @@ Result<VerifyReport> Janitor::Verify(const VerifyProgress& progress, const std::
   const uint64_t damaged_files = disk_.damaged_files;
   const uint64_t rebuilds = presence_.rebuilds();
   VerifyReport report;
-  LACUNA_TRY(ledger_.Healing([&]() -> Status {
+  LACUNA_TRY(recorder_.Healing([&]() -> Status {
     report = {};
     LACUNA_TRY(presence_.Check());
     LACUNA_ASSIGN(report.damaged_pages, presence_.RemoveDamagedPages());
-    LACUNA_TRY(ledger_.Save(files_.Loaded(), Ledger::Heat::kSkip));
+    LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
     LACUNA_TRY(VerifyFiles(progress, stop, report));
     LACUNA_TRY(Scan());
     const std::vector<SparseFilePtr> loaded = files_.Loaded();
-    LACUNA_TRY(ledger_.Reclaim(loaded));
-    return ledger_.Save(loaded, Ledger::Heat::kSkip);
+    LACUNA_TRY(recorder_.Reclaim(loaded));
+    return recorder_.Save(loaded, Recorder::Heat::kSkip);
   }));
   report.damaged_chunks = disk_.damaged_chunks - damaged_chunks;
   report.damaged_files = disk_.damaged_files - damaged_files;

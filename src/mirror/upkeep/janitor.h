@@ -5,7 +5,6 @@
 #include <condition_variable>
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -15,9 +14,9 @@
 #include "base/mutex.h"
 #include "base/result.h"
 #include "mirror/store/file_set.h"
-#include "mirror/store/ledger.h"
 #include "mirror/store/page_store.h"
 #include "mirror/store/presence.h"
+#include "mirror/store/recorder.h"
 #include "mirror/store/sparse_file.h"
 #include "mirror/types.h"
 #include "mirror/upkeep/budget.h"
@@ -29,7 +28,7 @@ class Janitor {
  public:
   // Starts the background thread, if the options ask for one.
   Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files, PageStore& pages,
-          Ledger& ledger, Budget& budget);
+          Recorder& recorder, Budget& budget);
   Janitor(const Janitor&) = delete;
   Janitor& operator=(const Janitor&) = delete;
   // Stops the thread, then frees leftovers and saves heat.
@@ -60,11 +59,11 @@ class Janitor {
   Presence& presence_;
   FileSet& files_;
   PageStore& pages_;
-  Ledger& ledger_;
+  Recorder& recorder_;
   Budget& budget_;
 
-  std::mutex scan_mutex_;
-  std::optional<uint64_t> scanned_rebuilds_;
+  Mutex scan_mutex_;
+  std::optional<uint64_t> scanned_rebuilds_ LACUNA_GUARDED_BY(scan_mutex_);
   std::atomic<Deadline> heat_due_;
 
   Mutex mutex_;

@@ -105,7 +105,7 @@ Status Survey::SurveyTable(const std::string& table, Seen& seen) {
       LACUNA_TRY(Judge(root, row.name));
     }
     seen.last_key = std::max(seen.last_key, row.key);
-    ledger_.TrimCache();
+    recorder_.TrimCache();
   }
   return {};
 }

@@ -11,8 +11,8 @@
 #include "base/result.h"
 #include "format/root.h"
 #include "mirror/store/file_set.h"
-#include "mirror/store/ledger.h"
 #include "mirror/store/presence.h"
+#include "mirror/store/recorder.h"
 #include "mirror/types.h"
 
 namespace lacuna::mirror {
@@ -20,8 +20,8 @@ namespace lacuna::mirror {
 // Thread-safe.
 class Survey {
  public:
-  Survey(Presence& presence, FileSet& files, Ledger& ledger)
-      : presence_(presence), files_(files), ledger_(ledger) {}
+  Survey(Presence& presence, FileSet& files, Recorder& recorder)
+      : presence_(presence), files_(files), recorder_(recorder) {}
 
   void SetSource(VersionSource* source);
   // Marks dead chunks as such. It may fetch pages and footers, so call it with no lock held. It
@@ -42,7 +42,7 @@ class Survey {
 
   Presence& presence_;
   FileSet& files_;
-  Ledger& ledger_;
+  Recorder& recorder_;
   Mutex mutex_;
   VersionSource* source_ LACUNA_GUARDED_BY(mutex_) = nullptr;
   std::map<std::string, Seen> seen_ LACUNA_GUARDED_BY(mutex_);

@@ -63,7 +63,7 @@ Status CheckStage(std::string_view stage) {
       stage.find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz") == std::string_view::npos) {
     return {};
   }
-  return Fail(Code::kInvalid, "bad_stage", "{} must be 1 to {} digits and lower-case letters",
+  return Fail(Code::kInvalid, Reason::kBadStage, "{} must be 1 to {} digits and lower-case letters",
               net::kStageHeader, kStageBytesMax);
 }
 
@@ -77,7 +77,7 @@ net::Task<Status> Transfers::Write(net::AsyncExchange& exchange, std::string_vie
 net::Task<Status> Transfers::WritePaced(net::AsyncExchange& exchange, std::string_view bytes) {
   const auto reserve = [this](size_t count) {
     const std::chrono::duration<double> time(static_cast<double>(count) / send_bytes_per_s_);
-    const std::scoped_lock lock(pace_mutex_);
+    const MutexLock lock(pace_mutex_);
     return paid_until_ = std::max(paid_until_, Clock::now() - kPaceSlice) +
                          std::chrono::duration_cast<Duration>(time);
   };
@@ -202,8 +202,8 @@ net::Task<Status> Transfers::GetFile(net::AsyncExchange& exchange, const net::Ro
   if (const auto header = exchange.request().headers.Find("Range")) {
     const std::optional<net::FileRange> asked = ParseRange(*header, route.file, open->size);
     if (!asked) {
-      co_return Fail(Code::kInvalid, "bad_range", "'{:.100}' is not one range within {} bytes",
-                     *header, open->size);
+      co_return Fail(Code::kInvalid, Reason::kBadRange,
+                     "'{:.100}' is not one range within {} bytes", *header, open->size);
     }
     range = *asked;
     head.status = 206;
@@ -248,7 +248,7 @@ net::Task<Status> Transfers::Receive(net::AsyncExchange& exchange, BlobStore::Up
 net::Task<Status> Transfers::PutFile(net::AsyncExchange& exchange, const net::Route& route) {
   LACUNA_CO_ASSIGN(const std::string stage, StageOf(exchange.request()));
   const std::optional<uint64_t> size = exchange.request().content_length;
-  if (!size) co_return Fail(Code::kInvalid, "no_length", "an upload needs a Content-Length");
+  if (!size) co_return Fail(Code::kInvalid, Reason::kNoLength, "an upload needs a Content-Length");
   LACUNA_CO_ASSIGN(auto upload,
                    co_await Blocking(exchange, [&] { return core_.store().BeginUpload(*size); }));
   Status status = co_await Receive(exchange, *upload);

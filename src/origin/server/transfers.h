@@ -3,9 +3,9 @@
 
 #include <atomic>
 #include <cstdint>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "net/http/async_exchange.h"
 #include "origin/core.h"
 #include "origin/server/counts.h"
@@ -54,8 +54,9 @@ class Transfers {
   Core& core_;
   MetadataCache cache_;
   const double send_bytes_per_s_;
-  std::mutex pace_mutex_;
-  Deadline paid_until_;  // When what has been sent to hosts would have left at that rate.
+  Mutex pace_mutex_;
+  // When what has been sent to hosts would have left at that rate.
+  Deadline paid_until_ LACUNA_GUARDED_BY(pace_mutex_);
   Counts sent_bytes_;
   std::atomic<uint64_t> bytes_received_ = 0;
 };

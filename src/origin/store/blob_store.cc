@@ -44,7 +44,7 @@ Result<std::string> ReadChecked(const BlobStore::OpenFile& open, const BlobId& b
   }
   LACUNA_ASSIGN(auto bytes, open.file->ReadString(0, std::min(open.size, format::kPageBytesMax)));
   if (Sha256(bytes) == blob.digest) return bytes;
-  return Fail(Code::kCorrupt, "bad_page", "its bytes do not match its digest");
+  return Fail(Code::kCorrupt, Reason::kBadPage, "its bytes do not match its digest");
 }
 
 BlobStore::Upload::Upload(BlobStore& store, Path path, uint64_t size)
@@ -62,7 +62,8 @@ BlobStore::Upload::~Upload() {
 
 Status BlobStore::Upload::Append(std::string_view bytes) {
   if (bytes.size() > size_ - written_) {
-    return Fail(Code::kCorrupt, "wrong_size", "the upload is longer than its {} bytes", size_);
+    return Fail(Code::kCorrupt, Reason::kWrongSize, "the upload is longer than its {} bytes",
+                size_);
   }
   LACUNA_TRY(file_->Write(written_, bytes));
   file_->StartWriteBack(written_, bytes.size());
@@ -72,20 +73,20 @@ Status BlobStore::Upload::Append(std::string_view bytes) {
 }
 
 BlobStore::Collector::Collector(BlobStore& store) : store_(store) {
-  const std::scoped_lock lock(store_.names_mutex_);
+  const MutexLock lock(store_.names_mutex_);
   LACUNA_CHECK(!store_.touched_.has_value());
   store_.touched_.emplace();
 }
 
 BlobStore::Collector::~Collector() {
   store_.CloseFiles();
-  const std::scoped_lock lock(store_.names_mutex_);
+  const MutexLock lock(store_.names_mutex_);
   store_.touched_.reset();
 }
 
 // The removal is not synced: a crash may bring back a good copy, and the next sweep finds it.
 Result<bool> BlobStore::Collector::Remove(const std::string& table, const BlobId& blob) {
-  const std::scoped_lock lock(store_.names_mutex_);
+  const MutexLock lock(store_.names_mutex_);
   if (store_.touched_->contains({table, blob})) return false;
   LACUNA_TRY(store_.file_system_.Remove(store_.PathOf(table, blob)));
   store_.damaged_.erase({table, blob});
@@ -106,7 +107,7 @@ Result<std::unique_ptr<BlobStore>> BlobStore::Open(FileSystem& file_system, cons
   LACUNA_ASSIGN(auto lock, file_system.Open(folder / "lock", OpenMode::kCreate));
   if (const Status locked = lock->Lock(); !locked) {
     if (locked.error().code != Code::kConflict) return locked.error();
-    return Fail(Code::kConflict, "folder_in_use",
+    return Fail(Code::kConflict, Reason::kFolderInUse,
                 "another process is using {}; stop it, or give this origin its own --data",
                 folder.string());
   }
@@ -148,7 +149,7 @@ Status BlobStore::CheckRoom(uint64_t size) {
   const uint64_t spoken_for = reserve_bytes_ + promised_bytes_;
   if (free_bytes > spoken_for && size <= free_bytes - spoken_for) return {};
   return Fail(
-      Code::kNoSpace, "disk_full",
+      Code::kNoSpace, Reason::kDiskFull,
       "the disk of {} is full: {} is free and {} of it is reserved, leaving no room for {}; "
       "free space there or run `lacuna expire`",
       folder_.string(), FormatSize(free_bytes), FormatSize(spoken_for),
@@ -178,7 +179,7 @@ Status BlobStore::Name(Upload& upload, const Key& key) {
   LACUNA_TRY(upload.file_->Sync());
   // From here a crash leaves the whole blob or none of it.
   {
-    const std::scoped_lock lock(names_mutex_);
+    const MutexLock lock(names_mutex_);
     const Path path = PathOf(key.first, key.second);
     if (damaged_.contains(key) || !file_system_.Stat(path)) unsynced_.insert(key);
     LACUNA_TRY(file_system_.Rename(upload.path_, path));
@@ -186,26 +187,26 @@ Status BlobStore::Name(Upload& upload, const Key& key) {
     damaged_.erase(key);
   }
   upload.file_.reset();
-  const std::scoped_lock lock(open_mutex_);
+  const MutexLock lock(open_mutex_);
   open_.erase(key);
   return {};
 }
 
 Status BlobStore::SyncNames(const std::string& table, std::span<const BlobId> blobs) {
   LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder / table));
-  const std::scoped_lock lock(names_mutex_);
+  const MutexLock lock(names_mutex_);
   for (const BlobId& blob : blobs) unsynced_.erase({table, blob});
   return {};
 }
 
 bool BlobStore::InDoubt(const Key& key) {
-  const std::scoped_lock lock(names_mutex_);
+  const MutexLock lock(names_mutex_);
   return damaged_.contains(key) || unsynced_.contains(key);
 }
 
 Status BlobStore::Install(Upload& upload, const std::string& table, const Digest& id) {
   if (upload.written_ != upload.size_) {
-    return Fail(Code::kCorrupt, "wrong_size", "the upload ended after {} of its {} bytes",
+    return Fail(Code::kCorrupt, Reason::kWrongSize, "the upload ended after {} of its {} bytes",
                 upload.written_, upload.size_);
   }
   LACUNA_ASSIGN(const auto source, format::ByteSource::Of(*upload.file_));
@@ -236,7 +237,7 @@ std::vector<bool> BlobStore::Hold(const std::string& table, std::span<const Blob
   std::vector<bool> present;
   for (const BlobId& blob : blobs) {
     {
-      const std::scoped_lock lock(names_mutex_);
+      const MutexLock lock(names_mutex_);
       TouchLocked({table, blob});
     }
     // In this order, since a name is in doubt from before it can be seen.
@@ -254,7 +255,7 @@ Result<std::string> BlobStore::ReadMetadata(const std::string& table, const Blob
 
 std::shared_ptr<const BlobStore::OpenFile> BlobStore::FindOpen(const std::string& table,
                                                                const BlobId& blob) {
-  const std::scoped_lock lock(open_mutex_);
+  const MutexLock lock(open_mutex_);
   const auto found = open_.find({table, blob});
   return found == open_.end() ? nullptr : found->second;
 }
@@ -263,25 +264,25 @@ Result<std::shared_ptr<const BlobStore::OpenFile>> BlobStore::OpenBlob(const std
                                                                        const BlobId& blob) {
   auto file = file_system_.Open(PathOf(table, blob), OpenMode::kRead);
   if (!file && file.error().code == Code::kNotFound) {
-    return Fail(Code::kMissing, net::reason::kNotHere,
+    return Fail(Code::kMissing, Reason::kNotHere,
                 "this origin has no copy of {} of table {}; another may", NameOf(blob), table);
   }
   LACUNA_TRY(file);
   LACUNA_ASSIGN(const FileInfo info, (*file)->Stat());
   auto open = std::make_shared<const OpenFile>(*std::move(file), info.size);
-  const std::scoped_lock lock(open_mutex_);
+  const MutexLock lock(open_mutex_);
   if (blob.kind == BlobKind::kFile && open_.size() < kOpenFilesMax) open_[{table, blob}] = open;
   return open;
 }
 
 void BlobStore::CloseFiles() {
   decltype(open_) closing;
-  const std::scoped_lock lock(open_mutex_);
+  const MutexLock lock(open_mutex_);
   closing.swap(open_);
 }
 
 void BlobStore::MarkDamaged(const std::string& table, const BlobId& blob, const Error& damage) {
-  const std::scoped_lock lock(names_mutex_);
+  const MutexLock lock(names_mutex_);
   if (!damaged_.insert({table, blob}).second) return;
   ++damage_count_;
   spdlog::error("{} is damaged: {}", PathOf(table, blob).string(), damage.message);

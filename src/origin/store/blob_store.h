@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <span>
@@ -15,6 +14,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "net/wire.h"
 
@@ -117,7 +117,7 @@ class BlobStore {
   Status Name(Upload& upload, const Key& key);
   Status SyncNames(const std::string& table, std::span<const BlobId> blobs);
   Status SyncAllNames();
-  void TouchLocked(const Key& key);
+  void TouchLocked(const Key& key) LACUNA_REQUIRES(names_mutex_);
   bool InDoubt(const Key& key);
 
   FileSystem& file_system_;
@@ -128,15 +128,16 @@ class BlobStore {
   std::atomic<uint64_t> uploads_begun_ = 0;
   std::atomic<uint64_t> damage_count_ = 0;
 
-  std::mutex names_mutex_;                // Orders each removal against puts and holds.
-  std::optional<std::set<Key>> touched_;  // While there is a Collector.
-  std::set<Key> damaged_;
+  Mutex names_mutex_;  // Orders each removal against puts and holds.
+  // While there is a Collector.
+  std::optional<std::set<Key>> touched_ LACUNA_GUARDED_BY(names_mutex_);
+  std::set<Key> damaged_ LACUNA_GUARDED_BY(names_mutex_);
   // New names that no sync of their folder has covered. One whose sync failed stays until the
   // blob is put again, since a second sync may succeed with nothing written.
-  std::set<Key> unsynced_;
+  std::set<Key> unsynced_ LACUNA_GUARDED_BY(names_mutex_);
 
-  std::mutex open_mutex_;  // Never held across a call to the disk.
-  std::map<Key, std::shared_ptr<const OpenFile>> open_;
+  Mutex open_mutex_;  // Never held across a call to the disk.
+  std::map<Key, std::shared_ptr<const OpenFile>> open_ LACUNA_GUARDED_BY(open_mutex_);
 };
 
 // A page, or a file's footer. Fails unless it matches the blob's digest.

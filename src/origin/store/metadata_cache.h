@@ -4,11 +4,11 @@
 #include <array>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <utility>
 
 #include "base/lru_map.h"
+#include "base/mutex.h"
 #include "origin/store/blob_store.h"
 
 namespace lacuna::origin {
@@ -27,10 +27,10 @@ class MetadataCache {
 
  private:
   BlobStore& store_;
-  std::array<std::mutex, 16> loading_;  // By digest. Also bounds the footers being compressed.
+  std::array<Mutex, 16> loading_;  // By digest. Also bounds the footers being compressed.
 
-  std::mutex mutex_;
-  LruMap<std::pair<std::string, BlobId>, Item> items_;
+  Mutex mutex_;
+  LruMap<std::pair<std::string, BlobId>, Item> items_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

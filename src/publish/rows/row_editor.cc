@@ -1,8 +1,8 @@
 #include "publish/rows/row_editor.h"
 
 #include <algorithm>
-#include <future>
 
+#include "base/executor.h"
 #include "publish/temporary.h"
 
 namespace lacuna::publish {
@@ -21,7 +21,7 @@ Result<EditedFile> RowEditor::Sort(const SealedFile& input, const SortOrder& ord
                                   ? order.row_group_rows
                                   : DefaultRowGroupRows(rows, input.footer->leaf_count());
   if (rows / group_rows >= kFileRowGroupsMax) {
-    return Fail(Code::kInvalid, "too_many_row_groups",
+    return Fail(Code::kInvalid, Reason::kTooManyRowGroups,
                 "its {} rows would make over {} row groups; raise --row-group-rows", rows,
                 kFileRowGroupsMax);
   }
@@ -49,15 +49,17 @@ Result<EditedFile> RowEditor::InTurn(const SealedFile& input, const RowMarks& le
       input.bytes.size + (input.footer->rows() * (input.footer->leaf_count() + 8) * 16);
   const uint64_t memory = std::min(wanted, workspace_.sort_memory);
   {
-    std::unique_lock lock(mutex_);
-    turn_ended_.wait(lock, [&] { return memory_in_use_ + memory <= workspace_.sort_memory; });
+    MutexLock lock(mutex_);
+    turn_ended_.wait(lock.native(), [&]() LACUNA_REQUIRES(mutex_) {
+      return memory_in_use_ + memory <= workspace_.sort_memory;
+    });
     memory_in_use_ += memory;
   }
   const size_t threads = std::clamp<size_t>(memory / kBytesPerThread, 1, workspace_.jobs);
   Result<EditedFile> edited = WriteAndCheck(
       input, left_out,
       {std::move(key_values), threads, workspace_.sort_memory, workspace_.temp_dir}, write);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   memory_in_use_ -= memory;
   turn_ended_.notify_all();
   return edited;
@@ -66,7 +68,7 @@ Result<EditedFile> RowEditor::InTurn(const SealedFile& input, const RowMarks& le
 Result<EditedFile> RowEditor::WriteAndCheck(const SealedFile& input, const RowMarks& left_out,
                                             const MoveOptions& options, const Writer& write) const {
   const auto fingerprint = [&](const format::ByteSource& file, const RowMarks& marks) {
-    return std::async(std::launch::async, [&] {
+    return BackgroundValue<Result<uint64_t>>([&] {
       return workspace_.evaluator->Fingerprint(file, input.footer->columns(), marks,
                                                options.threads_max);
     });
@@ -82,8 +84,8 @@ Result<EditedFile> RowEditor::WriteAndCheck(const SealedFile& input, const RowMa
                                                  input.footer->columns()));
   LACUNA_ASSIGN(edited.sealed.footer,
                 format::Seal(edited.sealed.bytes, edited.facts, options.threads_max));
-  LACUNA_ASSIGN(const uint64_t found, after.get());
-  LACUNA_ASSIGN(const uint64_t expected, before.get());
+  LACUNA_ASSIGN(const uint64_t found, after.Take());
+  LACUNA_ASSIGN(const uint64_t expected, before.Take());
   const auto& own = input.footer->columns();
   const auto same_column = [](const format::FileColumn& a, const format::FileColumn& b) {
     return a.name == b.name && a.type == b.type;
@@ -91,7 +93,7 @@ Result<EditedFile> RowEditor::WriteAndCheck(const SealedFile& input, const RowMa
   if (found != expected ||
       !std::ranges::equal(own, std::span(edited.sealed.footer->columns()).first(own.size()),
                           same_column)) {
-    return Fail(Code::kCorrupt, "rewrite_mismatch",
+    return Fail(Code::kCorrupt, Reason::kRewriteMismatch,
                 "the file that was made of it does not read as the same rows, so it was not used");
   }
   return edited;

@@ -6,9 +6,9 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "format/seal.h"
 #include "publish/rows/evaluator.h"
@@ -46,9 +46,9 @@ class RowEditor {
                                    const MoveOptions& options, const Writer& write) const;
 
   const Workspace& workspace_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable turn_ended_;
-  uint64_t memory_in_use_ = 0;
+  uint64_t memory_in_use_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace lacuna::publish

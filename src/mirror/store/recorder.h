@@ -5,11 +5,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <shared_mutex>
 #include <span>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/heat.h"
@@ -41,12 +41,12 @@ class Batch {
 };
 
 // Thread-safe.
-class Ledger {
+class Recorder {
  public:
   enum class Heat : uint8_t { kSkip, kSave };
 
-  Ledger(Disk& disk, Presence& presence, FileSet& files, PageStore& pages, const HeatClock& clock,
-         size_t threads_max)
+  Recorder(Disk& disk, Presence& presence, FileSet& files, PageStore& pages, const HeatClock& clock,
+           size_t threads_max)
       : disk_(disk),
         presence_(presence),
         files_(files),
@@ -106,9 +106,9 @@ class Ledger {
   const HeatClock& clock_;
   const size_t threads_max_;
   std::shared_mutex moves_mutex_;  // taken before transaction_mutex_
-  std::mutex transaction_mutex_;
-  std::mutex reclaim_mutex_;
-  std::mutex repair_mutex_;
+  Mutex transaction_mutex_;
+  Mutex reclaim_mutex_;
+  Mutex repair_mutex_;
 };
 
 // Whether a claimed chunk reads back with the footer's SHA-256. Fails only if it can't be opened.

@@ -1,4 +1,4 @@
-#include "mirror/store/ledger.h"
+#include "mirror/store/recorder.h"
 
 #include <spdlog/spdlog.h>
 
@@ -22,7 +22,7 @@ bool ReadsBack(SparseFile& file, uint32_t index, std::span<char> buffer) {
 
 }  // namespace
 
-Status Ledger::Commit(const Batch& batch) {
+Status Recorder::Commit(const Batch& batch) {
   const auto commit = [&] { return Healing([&] { return SyncAndRecord(batch); }); };
   const auto holds_chunks = [](const auto& entry) { return !entry.second.change.hold.empty(); };
   Status status = commit();
@@ -30,23 +30,23 @@ Status Ledger::Commit(const Batch& batch) {
   // A file may be dropped as damaged between the two steps. Unlike a chunk, its footer is in
   // memory, so it can be written again.
   for (int rewrites = 0; rewrites < kFooterRewritesMax; ++rewrites) {
-    if (status.ok() || status.error().reason != "fill_incomplete") break;
+    if (status.ok() || status.error().reason != Reason::kFillIncomplete) break;
     status = commit();
   }
   return status;
 }
 
-Status Ledger::SyncAndRecord(const Batch& batch) {
+Status Recorder::SyncAndRecord(const Batch& batch) {
   // The bytes were verified and written already. A crash here leaves some of them, unheld.
   LACUNA_TRY(SyncData(batch));
   const auto moves = [](const auto& entry) { return !entry.second.change.release.empty(); };
   std::unique_lock no_searches(moves_mutex_, std::defer_lock);
   if (std::ranges::any_of(batch.items(), moves)) no_searches.lock();
-  const std::scoped_lock lock(transaction_mutex_);
+  const MutexLock lock(transaction_mutex_);
   return RecordLocked(batch);
 }
 
-Status Ledger::SyncData(const Batch& batch) {
+Status Recorder::SyncData(const Batch& batch) {
   std::vector<SparseFile*> written;
   for (const auto& [key, item] : batch.items()) {
     if (item.change.hold_footer || !item.change.hold.empty()) written.push_back(item.file.get());
@@ -62,7 +62,7 @@ Status Ledger::SyncData(const Batch& batch) {
   return {};
 }
 
-Status Ledger::RecordLocked(const Batch& batch) {
+Status Recorder::RecordLocked(const Batch& batch) {
   Update update;
   update.clock = clock_.now();
   pages_.Stage(update, batch.save_page_use);
@@ -80,7 +80,7 @@ Status Ledger::RecordLocked(const Batch& batch) {
   return status;
 }
 
-Status Ledger::Save(std::span<const SparseFilePtr> files, Heat heat) {
+Status Recorder::Save(std::span<const SparseFilePtr> files, Heat heat) {
   Batch batch;
   batch.save_page_use = heat == Heat::kSave;
   std::vector<Claim> footers;
@@ -94,8 +94,8 @@ Status Ledger::Save(std::span<const SparseFilePtr> files, Heat heat) {
   return Commit(batch);
 }
 
-Status Ledger::Reclaim(std::span<const SparseFilePtr> files, Deadline idle_since) {
-  const std::scoped_lock lock(reclaim_mutex_);
+Status Recorder::Reclaim(std::span<const SparseFilePtr> files, Deadline idle_since) {
+  const MutexLock lock(reclaim_mutex_);
   std::vector<SparseFile*> loose;
   for (const SparseFilePtr& file : files) {
     const SparseFile::Chores chores = file->chores();
@@ -109,13 +109,13 @@ Status Ledger::Reclaim(std::span<const SparseFilePtr> files, Deadline idle_since
   return ParallelFor(loose.size(), threads_max_, [&](size_t i) { return loose[i]->PunchHoles(); });
 }
 
-void Ledger::DropUnheld(SparseFile& file) {
+void Recorder::DropUnheld(SparseFile& file) {
   // A Reclaim that has already settled the database must not punch these.
-  const std::scoped_lock lock(reclaim_mutex_);
+  const MutexLock lock(reclaim_mutex_);
   file.DropUnclaimed();
 }
 
-void Ledger::Unload(std::vector<SparseFilePtr> files) {
+void Recorder::Unload(std::vector<SparseFilePtr> files) {
   if (files.empty()) return;
   Status status = Reclaim(files);
   if (status.ok()) status = Save(files, Heat::kSave);
@@ -123,28 +123,28 @@ void Ledger::Unload(std::vector<SparseFilePtr> files) {
   files_.Unload(std::move(files));
 }
 
-Status Ledger::Write(const SparseFilePtr& file, const format::VerifiedChunk& chunk) {
+Status Recorder::Write(const SparseFilePtr& file, const format::VerifiedChunk& chunk) {
   Status written = file->Write(chunk);
   if (written.ok() || written.error().code != Code::kNotFound) return written;
   LACUNA_TRY(Repair(file, {}));
   return file->Write(chunk);
 }
 
-Status Ledger::ReadChecked(const SparseFilePtr& file, uint32_t index, std::span<char> buffer) {
+Status Recorder::ReadChecked(const SparseFilePtr& file, uint32_t index, std::span<char> buffer) {
   LACUNA_CHECK(buffer.size() == file->footer()->chunk_range(index).length);
   if (!file->Readable(index)) {
-    return Fail(Code::kMissing, "chunk_absent", "chunk {} of {} is not in the mirror", index,
+    return Fail(Code::kMissing, Reason::kChunkAbsent, "chunk {} of {} is not in the mirror", index,
                 file->name().ToString());
   }
   if (ReadsBack(*file, index, buffer)) return {};
   LACUNA_TRY(Repair(file, {&index, 1}));
   // Another reader may have found the damage first, and mended it since.
   if (file->Readable(index) && ReadsBack(*file, index, buffer)) return {};
-  return Fail(Code::kCorrupt, "chunk_damaged", "chunk {} of {} was damaged on disk", index,
+  return Fail(Code::kCorrupt, Reason::kChunkDamaged, "chunk {} of {} was damaged on disk", index,
               file->name().ToString());
 }
 
-Status Ledger::Recheck(const SparseFilePtr& file, std::span<const uint32_t> indexes) {
+Status Recorder::Recheck(const SparseFilePtr& file, std::span<const uint32_t> indexes) {
   if (!file->SizeIntact()) return Repair(file, indexes);
   std::vector<uint32_t> suspects;
   std::string buffer;
@@ -165,8 +165,8 @@ Result<bool> ChunkIntact(SparseFile& file, uint32_t index, std::string& buffer) 
   return false;
 }
 
-Status Ledger::Repair(const SparseFilePtr& file, std::span<const uint32_t> suspects) {
-  const std::scoped_lock one_repair(repair_mutex_);
+Status Recorder::Repair(const SparseFilePtr& file, std::span<const uint32_t> suspects) {
+  const MutexLock one_repair(repair_mutex_);
   if (!file->Readable(file->footer_slot())) return {};
   LACUNA_ASSIGN(const bool footer_intact, file->FooterIntact());
   Batch batch;
@@ -188,7 +188,7 @@ Status Ledger::Repair(const SparseFilePtr& file, std::span<const uint32_t> suspe
     ++disk_.damaged_files;
     spdlog::warn("dropping {}, which is gone or has another footer", file->name().ToString());
   }
-  const std::scoped_lock lock(transaction_mutex_);
+  const MutexLock lock(transaction_mutex_);
   // The bytes are bad whether or not the database can be told so now.
   if (const Status status = RecordLocked(batch); !status.ok()) {
     spdlog::warn("{}", status.error().message);
@@ -197,8 +197,8 @@ Status Ledger::Repair(const SparseFilePtr& file, std::span<const uint32_t> suspe
   return {};
 }
 
-Status Ledger::Heal() {
-  const std::scoped_lock lock(transaction_mutex_);
+Status Recorder::Heal() {
+  const MutexLock lock(transaction_mutex_);
   if (!presence_.damaged()) return {};
   pages_.DropCache();
   return files_.Rebuild();
