@@ -94,7 +94,8 @@ struct TagRequest {
   std::string name;
   std::vector<Wanted> tables;  // Empty: remove the tag.
   std::string id;              // Random. A repeat with this id succeeds though heads have moved.
-  uint64_t revision = 0;  // Of the Tag to remove, so that a late request spares one that is back.
+  // Of the Tag to remove, so that a late request spares one that has been put back.
+  std::optional<uint64_t> revision;
 };
 
 struct TagList {

@@ -135,7 +135,8 @@ LACUNA_MESSAGE(JointCommitRequest, parts, commit_id);
 LACUNA_MESSAGE(JointCommitReply, versions, repeated);
 LACUNA_MESSAGE(Tag, name, versions, time_ms, publisher, revision);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagRequest::Wanted, table, number)
-LACUNA_MESSAGE(TagRequest, name, tables, id, revision);
+LACUNA_GROWN_JSON(TagRequest, (name, tables, id), revision)
+LACUNA_INSTANTIATE(TagRequest);
 LACUNA_MESSAGE(TagList, tags);
 LACUNA_MESSAGE(DropRequest, number, grace_s, force, undo, undos);
 LACUNA_MESSAGE(DropReply, last, ends_ms, followed);

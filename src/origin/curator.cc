@@ -258,7 +258,7 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
       return Fail(Code::kDenied, Reason::kNoGrant,
                   "{} may not publish to every table that the tag {} names", publisher.name, name);
     }
-    if (to.removed && !from.removed && request.revision != from.revision) {
+    if (to.removed && !from.removed && request.revision.value_or(from.revision) != from.revision) {
       return Fail(Code::kConflict, Reason::kTableChanged,
                   "the tag {} was put back after this command began, so it stays", name);
     }

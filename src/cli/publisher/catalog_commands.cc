@@ -80,7 +80,7 @@ Status RunTag(Session& session, const TagArguments& arguments) {
   if (arguments.remove) {
     LACUNA_ASSIGN(const net::TagList list, tier.Tags());
     const auto known = std::ranges::find(list.tags, request.name, &net::Tag::name);
-    if (known != list.tags.end()) request.revision = known->revision;
+    request.revision = known == list.tags.end() ? 0 : known->revision;
   }
   LACUNA_ASSIGN(const net::Tag tag, tier.SetTag(request));
   if (arguments.remove)
