@@ -14,7 +14,7 @@
 #include "query/plan/fill_planner.h"
 #include "query/query_state.h"
 #include "query/sandbox.h"
-#include "query/scan/row_group_reader.h"
+#include "query/scan/chunk_decoders.h"
 #include "query/scan/table_scan.h"
 #include "query/schedulers.h"
 #include "query/types/nanoseconds.h"

@@ -1,8 +1,4 @@
-// Decodes row groups from checked chunks.
-//
-// DuckDB's Parquet decoders are never given a file. Each gets the chunks of its column in memory,
-// straight from Fill::Read, and any read outside them is an error. They see no footer either, so
-// no writer's statistics, page indexes or bloom filters can decide anything.
+// Turns row groups into the rows that pass a scan's filters, decoding no more than those need.
 #pragma once
 
 #include <memory>
@@ -11,9 +7,6 @@
 #include "query/scan/scan_shape.h"
 
 namespace lacuna::query {
-
-// Once for each database, before its file access is locked down.
-void RegisterChunkFileSystem(duck::DatabaseInstance& database);
 
 // For one thread. `shape` must outlive it.
 class RowGroupReader {

@@ -1,0 +1,360 @@
+#include "publish/publication.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "base/bytes.h"
+#include "format/tree/name_prefix.h"
+#include "format/tree/tree.h"
+#include "publish/input/table_formats.h"
+#include "publish/sift.h"
+
+namespace lacuna::publish {
+namespace {
+
+// A commit may be drafted many times.
+Workspace WithoutRepeatedNotes(Workspace workspace) {
+  struct Told {
+    Mutex mutex;
+    std::set<std::string> notes;
+  };
+  workspace.note = [tell = workspace.note,
+                    told = std::make_shared<Told>()](const std::string& note) {
+    const MutexLock lock(told->mutex);
+    if (told->notes.insert(note).second) tell(note);
+  };
+  return workspace;
+}
+
+}  // namespace
+
+Result<StagedList> ReadStagedList(const Path& path) {
+  LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(path));
+  LACUNA_TRY(CheckStagedListFormat(path, bytes));
+  StagedList list = DecodeStagedList(bytes);
+  if (list.complete && format::CheckTableName(list.table).ok()) return list;
+  return Fail(Code::kInvalid, Reason::kBadStagedList,
+              "{} is not a whole list from `lacuna publish --stage`; copy or stage it again",
+              path.string());
+}
+
+Publication::Publication(Table& table, PublishRequest request, const Workspace& workspace)
+    : table_(table), request_(std::move(request)), workspace_(WithoutRepeatedNotes(workspace)) {}
+
+Status Publication::Prepare() {
+  LACUNA_TRY(FindInputs());
+  for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
+  LACUNA_ASSIGN(head_, table_.Head());
+  if (!head_ && inputs_.empty() && change_.files.empty() && !request_.amend)
+    return table_.Resolve("").status();
+  start_ = DraftAfter(table_, head_).root;
+  if (request_.split_compacted) change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
+  change_.replace_all = request_.replace_all;
+  change_.allow_duplicates = request_.allow_duplicates;
+  change_.columns = request_.columns;
+  change_.properties = request_.properties;
+  change_.remarks = request_.remarks;
+  change_.delete_where = request_.delete_where;
+  change_.remover = &remover_;
+  LACUNA_TRY(ChooseOrder());
+  change_.partition_types = request_.partition_types;
+  if (!request_.if_latest.empty()) {
+    LACUNA_ASSIGN(required_head_, table_.Resolve(request_.if_latest));
+  }
+  if (!request_.based_on.empty()) {
+    LACUNA_ASSIGN(Snapshot basis, table_.Open(request_.based_on));
+    change_.based_on = std::move(basis.root);
+  }
+  return ResolveRemovals(change_.based_on ? change_.based_on->tree : start_.tree);
+}
+
+Status Publication::CheckEarly() {
+  std::vector<std::string> names;
+  names.reserve(inputs_.size());
+  for (const InputFile& input : inputs_) names.push_back(input.name);
+  LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
+  if (std::ranges::all_of(found, [](const auto& named) { return named.has_value(); })) return {};
+  LACUNA_TRY(CheckHead(head_));
+  if (change_.removals.empty()) return {};
+  // Edits of columns may name those of files that have not been read yet.
+  const Change removals{
+      .removals = change_.removals, .split = change_.split, .based_on = change_.based_on};
+  Problems problems;
+  std::ignore = DraftChange(table_, head_, removals, workspace_, problems);
+  return problems.ToStatus();
+}
+
+Result<bool> Publication::CheckEarly(const StagedFile& file) const {
+  if (change_.replace_all || request_.amend || !change_.delete_where.empty()) return true;
+  if (!removed_.contains(file.entry.name)) {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
+    if (found.front()) {
+      const Change alone{.files = {file}, .allow_duplicates = change_.allow_duplicates};
+      LACUNA_ASSIGN(const Arrivals arrivals,
+                    SiftFiles(table_, start_.tree, alone, change_.removals));
+      if (!arrivals.refused.empty()) return arrivals.refused.front().second;
+      if (arrivals.files.empty()) return false;
+    }
+  }
+  if (!removed_.empty()) return true;  // The values that stand in its way may be leaving.
+  format::Root root = start_;
+  SchemaChange schema(root, [](const format::Column&) { return true; });
+  Problems judged_later;
+  schema.Edit(change_.columns, {&file, 1}, judged_later);
+  LACUNA_TRY(schema.Admit(file));
+  return true;
+}
+
+Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
+  const format::Tree tree = change_.replace_all ? format::Tree() : start_.tree;
+  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table_, tree, change_, change_.removals));
+  std::erase_if(arrivals.files, [&](const StagedFile* file) { return !CheckEarly(*file).ok(); });
+  return std::move(arrivals.files);
+}
+
+Status Publication::StartSpreading() {
+  if (!request_.spread) return {};
+  Spreader::Replaced replaced{.all = change_.replace_all};
+  const std::vector<std::string> names(removed_.begin(), removed_.end());
+  LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
+  for (const auto& named : found) {
+    if (named) replaced.files.push_back(named->entry.id);
+  }
+  spreader_.emplace(table_.tier(), table_.name(), std::move(replaced),
+                    [this](const StagedFile& file) { return CheckEarly(file).ok(); });
+  return {};
+}
+
+void Publication::HoldForFollowers() {
+  if (!spreader_ || request_.hold == Duration::zero()) return;
+  if (const uint64_t late = spreader_->Hold(request_.hold); late > 0) {
+    workspace_.note(std::format("going on, though {} {} still fetching", late,
+                                late == 1 ? "host is" : "hosts are"));
+  }
+}
+
+void Publication::LeaveSpreadOpen() {
+  if (spreader_) spreader_->LeaveOpen();
+}
+
+Status Publication::StageInputs(StageOptions options, Problems& problems) {
+  format::Root renamed = start_;
+  Problems judged_later;
+  SchemaChange(renamed, {}).Edit({.rename = change_.columns.rename}, {}, judged_later);
+  options.root = &renamed;
+  options.order = order_;
+  options.spreader = spreader_ ? &*spreader_ : nullptr;
+  // Other commands take the place of rows, or ask for them twice.
+  if (!change_.replace_all && !change_.allow_duplicates && !change_.based_on &&
+      change_.delete_where.empty() && !inputs_.empty()) {
+    LACUNA_ASSIGN(const bool old, PredatesContentNotes(start_.tree, table_));
+    if (old) options.has_unmended = std::bind_front(&Publication::HasRowsOf, this);
+  }
+  LACUNA_ASSIGN(auto files, StageFiles(table_, inputs_, options, workspace_, problems));
+  for (StagedFile& file : files) {
+    const std::string source = file.source;
+    problems.Check(source, Include(std::move(file)));
+  }
+  if (request_.amend) request_.amend(change_);
+  return {};
+}
+
+Result<std::optional<Draft>> Publication::DraftOn(const std::optional<Snapshot>& head,
+                                                  Problems& problems) const {
+  LACUNA_ASSIGN(std::optional<Draft> draft,
+                DraftChange(table_, head, change_, workspace_, problems));
+  if (draft) {
+    LACUNA_TRY(CheckHead(head));
+  }
+  return draft;
+}
+
+Status Publication::CheckSameCommit(const net::Version& earlier) const {
+  if (earlier.expired) return {};
+  LACUNA_ASSIGN(const Snapshot snapshot, table_.Open(earlier));
+  LACUNA_ASSIGN(const bool same, Reflects(table_, snapshot.root, change_));
+  const auto where = snapshot.root.remarks.find(kWhereRemark);
+  const bool same_rows =
+      (where == snapshot.root.remarks.end() ? "" : where->second) == change_.delete_where;
+  return same && same_rows ? Status() : CommitIdInUse(earlier);
+}
+
+Status Publication::CheckStillApplied(const net::Version& earlier) const {
+  LACUNA_ASSIGN(const Snapshot latest, table_.Open(""));
+  LACUNA_ASSIGN(const bool applied, Reflects(table_, latest.root, change_));
+  return applied ? Status() : RetryUndone(earlier);
+}
+
+Digest Publication::CommandDigest() const {
+  ByteWriter out;
+  out.String(table_.name());
+  for (const InputFile& input : inputs_) out.String(input.name);
+  for (const Path& list : request_.staged_lists) out.String(list.filename().native());
+  for (const std::string& name : request_.remove) out.String("--remove=" + name);
+  for (const auto& [name, id] : request_.resolved_removals) out.String("--remove=" + name);
+  for (const std::string& name : request_.columns.drop) out.String("--drop-column=" + name);
+  for (const std::string& name : request_.columns.add) out.String("--add-column=" + name);
+  for (const auto& [from, to] : request_.columns.rename) {
+    out.String(std::format("--rename-column={}={}", from, to));
+  }
+  if (!request_.delete_where.empty()) out.String("--delete-where=" + request_.delete_where);
+  // With no files, these are all that tells one command from another.
+  if (inputs_.empty() && request_.staged_lists.empty()) {
+    for (const auto& [name, type] : request_.partition_types)
+      out.String(std::format("{}={}", name, type));
+    for (const auto& [key, value] : request_.properties)
+      out.String(std::format("{}={}", key, value));
+    if (request_.sort_by || request_.row_group_rows != 0) out.String("--sort-by=" + order_.Text());
+  }
+  out.U8(request_.replace_all ? 1 : 0);
+  return Sha256(out.view());
+}
+
+Digest Publication::ContentsDigest() const {
+  ByteWriter out;
+  for (const StagedFile& file : change_.files) {
+    out.String(file.entry.name);
+    out.Hash(file.published_id());
+    for (const auto& value : file.entry.partition) out.String(value.text.value_or(""));
+  }
+  return Sha256(out.view());
+}
+
+Digest Publication::PathsDigest() const {
+  ByteWriter out;
+  out.String(table_.name());
+  for (const Path& path : request_.paths) out.String(AbsolutePath(path).native());
+  out.Raw(request_.inputs_source);
+  out.Raw(order_.Text());
+  return Sha256(out.view());
+}
+
+void Publication::StartWriting() {
+  splitter_.StartWriting();
+  remover_.StartWriting();
+}
+
+StagedOptions Publication::Options() const {
+  PublishRequest resolved = request_;
+  for (const Removal& removal : change_.removals)
+    resolved.resolved_removals[removal.name] = removal.id;
+  if (required_head_) resolved.if_latest = required_head_->token.ToString();
+  if (change_.based_on) resolved.based_on = change_.based_on->token().ToString();
+  return OptionsOf(resolved);
+}
+
+Status Publication::ChooseOrder() {
+  const SortOrder known = SortOrder::Of(start_.properties);
+  order_ = known;
+  // A list that was staged with --sort-by speaks for the command that staged it.
+  for (const StagedFile& file : change_.files) {
+    if (!file.order.keys.empty()) order_ = file.order;
+  }
+  order_.keys = request_.sort_by.value_or(order_.keys);
+  if (order_.keys.empty() && request_.row_group_rows != 0) {
+    return Fail(Code::kInvalid, Reason::kNoOrder,
+                "the table has no order, so --row-group-rows needs --sort-by");
+  }
+  if (order_.keys.empty() || request_.row_group_rows != 0)
+    order_.row_group_rows = request_.row_group_rows;
+  if (order_ != known) change_.properties.merge(order_.Properties());
+  return {};
+}
+
+Result<bool> Publication::HasRowsOf(const StagedFile& file) {
+  if (file.entry.rows == 0 || removed_.contains(file.entry.name)) return false;
+  const MutexLock lock(contents_mutex_);
+  if (!contents_) {
+    LACUNA_ASSIGN(Contents contents, Contents::Open(start_.tree, table_, removed_));
+    contents_.emplace(std::move(contents));
+  }
+  LACUNA_TRY(contents_->Load({&file.entry.id, 1}));
+  LACUNA_ASSIGN(const std::optional<Twin> twin,
+                contents_->Find({file.entry.name, file.entry.id},
+                                Place::Of(file.entry.partition, file.source)));
+  return twin.has_value();
+}
+
+Status Publication::FindInputs() {
+  LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base));
+  for (const std::string& note : NotesOn(found)) workspace_.note(note);
+  inputs_ = std::move(found.files);
+  if (!request_.plain_files) {
+    TableFormatGuard guard;
+    for (const InputFile& input : inputs_) LACUNA_TRY(guard.Check(input.absolute_path));
+  }
+  inputs_.insert(inputs_.end(), request_.inputs.begin(), request_.inputs.end());
+  return {};
+}
+
+Status Publication::ReadList(const Path& path) {
+  LACUNA_ASSIGN(StagedList list, ReadStagedList(path));
+  if (list.table != table_.name()) {
+    return Fail(Code::kInvalid, Reason::kBadStagedList,
+                "{} was staged for the table '{}', not '{}'", path.string(), list.table,
+                table_.name());
+  }
+  if (const Status added = AddOptions(list.options, request_); !added.ok()) {
+    return WithContext(path.native(), added.error());
+  }
+  for (StagedFile& file : list.files) {
+    if (const Status added = Include(std::move(file)); !added.ok()) {
+      return WithContext(path.native(), added.error());
+    }
+  }
+  return {};
+}
+
+Status Publication::Include(StagedFile file) {
+  const auto [earlier, first] = included_.emplace(file.entry.name, file.published_id());
+  if (earlier->second != file.published_id()) {
+    return Fail(Code::kInvalid, Reason::kDuplicateName,
+                "two different files are staged under the name '{}'; stage them with --base",
+                file.entry.name);
+  }
+  if (first) change_.files.push_back(std::move(file));
+  return {};
+}
+
+Result<std::vector<std::string>> Publication::Expand(const format::Tree& tree,
+                                                     const std::string& name) const {
+  std::vector<std::string> below;
+  if (name.ends_with('/')) {
+    LACUNA_ASSIGN(const auto candidates, format::NamesWithPrefix(tree, table_, name));
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, candidates));
+    for (size_t i = 0; i < found.size(); ++i) {
+      if (found[i]) below.push_back(candidates[i]);
+    }
+  }
+  if (below.empty()) below.push_back(name);
+  return below;
+}
+
+Status Publication::ResolveRemovals(const format::Tree& tree) {
+  for (const std::string& name : request_.remove) {
+    LACUNA_ASSIGN(const std::vector<std::string> names, Expand(tree, name));
+    removed_.insert(names.begin(), names.end());
+  }
+  const std::vector<std::string> names(removed_.begin(), removed_.end());
+  LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, names));
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto& named = found[i];
+    change_.removals.push_back({names[i], named ? std::optional(named->id) : std::nullopt});
+  }
+  for (const auto& [name, id] : request_.resolved_removals) {
+    if (removed_.insert(name).second) change_.removals.push_back({name, id});
+  }
+  return {};
+}
+
+Status Publication::CheckHead(const std::optional<Snapshot>& head) const {
+  if (request_.if_absent && head) {
+    return Fail(Code::kConflict, Reason::kTableChanged, "another command has made the table");
+  }
+  if (!required_head_ || (head && head->version.token == required_head_->token)) return {};
+  return Fail(Code::kConflict, Reason::kTableChanged,
+              "{} is no longer the latest version, so nothing was committed", request_.if_latest);
+}
+
+}  // namespace lacuna::publish

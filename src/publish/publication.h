@@ -1,0 +1,101 @@
+// What the commands of publish.h share.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/mutex.h"
+#include "publish/contents.h"
+#include "publish/file_splitter.h"
+#include "publish/input/stage.h"
+#include "publish/publish.h"
+#include "publish/rows/deletion.h"
+#include "publish/staged_options.h"
+
+namespace lacuna::publish {
+
+// Refuses a list that is not whole.
+Result<StagedList> ReadStagedList(const Path& path);
+
+// The state of one command, from finding its files to drafting its version.
+class Publication {
+ public:
+  Publication(Table& table, PublishRequest request, const Workspace& workspace);
+
+  // Finds the files, and reads the version that removals refer to.
+  Status Prepare();
+
+  // Refuses, before a long upload, what is bound to be refused after it. A command whose files
+  // all seem to be in the table may be a retry, which only their bytes can tell.
+  Status CheckEarly();
+
+  // Fails if the table can't take the file, whatever the command's other files are. False if the
+  // table is sure to have it.
+  Result<bool> CheckEarly(const StagedFile& file) const;
+
+  // The files that a commit on the head would add.
+  Result<std::vector<const StagedFile*>> NewFiles() const;
+
+  // For --spread, before StageInputs. The spread ends with the publication, unless it is left open.
+  Status StartSpreading();
+  void HoldForFollowers();
+  void LeaveSpreadOpen();
+  Status StageInputs(StageOptions options, Problems& problems);
+  Result<std::optional<Draft>> DraftOn(const std::optional<Snapshot>& head,
+                                       Problems& problems) const;
+
+  // An id that was used for something else must not pass for a success.
+  Status CheckSameCommit(const net::Version& earlier) const;
+  Status CheckStillApplied(const net::Version& earlier) const;
+
+  // Equal for two runs of the same command on files of the same names.
+  Digest CommandDigest() const;
+  Digest ContentsDigest() const;
+
+  // Equal for two runs on the same paths, even if a bad file was taken out between them.
+  Digest PathsDigest() const;
+
+  // Until this is called, drafts name split files that nobody has written.
+  void StartWriting();
+
+  // All of the change but its files, as it would be read at any later time.
+  StagedOptions Options() const;
+  bool sorts() const { return !order_.keys.empty(); }
+  const std::optional<Snapshot>& head() const { return head_; }
+  const std::vector<StagedFile>& files() const { return change_.files; }
+
+ private:
+  Status ChooseOrder();
+  Result<bool> HasRowsOf(const StagedFile& file);
+  Status FindInputs();
+  Status ReadList(const Path& path);
+  Status Include(StagedFile file);
+
+  // A folder stands for every file published below it, even one that is now merged elsewhere.
+  Result<std::vector<std::string>> Expand(const format::Tree& tree, const std::string& name) const;
+  Status ResolveRemovals(const format::Tree& tree);
+  Status CheckHead(const std::optional<Snapshot>& head) const;
+
+  Table& table_;
+  PublishRequest request_;  // with the options of its lists
+  const Workspace workspace_;
+  std::vector<InputFile> inputs_;
+  std::optional<Snapshot> head_;  // when the command began
+  format::Root start_;            // a draft on top of that
+  std::optional<net::Version> required_head_;
+  std::set<std::string> removed_;
+  std::unordered_map<std::string, Digest> included_;
+  Mutex contents_mutex_;
+  // Of start_, once it is needed.
+  std::optional<Contents> contents_ LACUNA_GUARDED_BY(contents_mutex_);
+  RowRemover remover_{table_, workspace_};
+  FileSplitter splitter_{table_, workspace_, remover_};
+  SortOrder order_;
+  Change change_;
+  std::optional<Spreader> spreader_;
+};
+
+}  // namespace lacuna::publish
