@@ -165,7 +165,6 @@ class StatementRun {
     query_.ThrowIfStopped();
     pending_ = context.PendingQuery(std::move(statement), parameters, false);
     if (pending_->HasError()) pending_->ThrowError();
-    query_.Check(query_.source().Confirm());
   }
 
   const duck::PendingQueryResult& result() const { return *pending_; }

@@ -44,10 +44,6 @@ class Source {
   virtual Result<std::vector<std::shared_ptr<const format::Root>>> Resolve(
       std::span<const std::string> tables) = 0;
 
-  // Resolve may answer with a guess. The engine calls this once a statement is planned, and gives
-  // the sink nothing if it fails.
-  virtual Status Confirm() { return {}; }
-
   // Results are in the order asked.
   virtual Result<std::vector<format::PagePtr>> Pages(const std::string& table,
                                                      std::span<const Digest> ids) = 0;

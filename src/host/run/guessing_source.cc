@@ -6,7 +6,7 @@ namespace lacuna::host {
 
 Result<GuessingSource::Roots> GuessingSource::Resolve(std::span<const std::string> tables) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(asked_, true) || !StartGuessLocked(tables)) {
+  if (std::exchange(asked_, true) || !GuessLocked(tables)) {
     LACUNA_TRY(ConfirmLocked());
     std::vector<std::string> unknown;
     for (const std::string& table : tables) {
@@ -20,7 +20,7 @@ Result<GuessingSource::Roots> GuessingSource::Resolve(std::span<const std::strin
   return roots;
 }
 
-bool GuessingSource::StartGuessLocked(std::span<const std::string> tables) {
+bool GuessingSource::GuessLocked(std::span<const std::string> tables) {
   decltype(roots_) guesses;
   for (const std::string& table : tables) {
     if (named_.For(table)) return false;
@@ -28,20 +28,16 @@ bool GuessingSource::StartGuessLocked(std::span<const std::string> tables) {
   }
   roots_ = std::move(guesses);
   guessed_.assign(tables.begin(), tables.end());
-  const auto ask = std::make_shared<std::packaged_task<Result<Roots>()>>(
-      [this] { return inner_.Resolve(guessed_); });
-  answer_ = ask->get_future();
-  parts_.helpers.Run([ask] { (*ask)(); });
   return true;
 }
 
 Status GuessingSource::ConfirmLocked() {
-  if (answer_.valid()) {
-    const Result<Roots> confirmed = answer_.get();
+  if (const std::vector<std::string> guessed = std::exchange(guessed_, {}); !guessed.empty()) {
+    const Result<Roots> confirmed = inner_.Resolve(guessed);
     answered_ = confirmed.status();
-    for (size_t i = 0; confirmed.ok() && i < guessed_.size(); ++i) {
+    for (size_t i = 0; confirmed.ok() && i < guessed.size(); ++i) {
       // The mirror caches one object for each root. If it has made a second, a run is wasted.
-      if (std::exchange(roots_[guessed_[i]], (*confirmed)[i]) != (*confirmed)[i]) wrong_ = true;
+      if (std::exchange(roots_[guessed[i]], (*confirmed)[i]) != (*confirmed)[i]) wrong_ = true;
     }
   }
   LACUNA_TRY(answered_);

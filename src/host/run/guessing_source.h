@@ -1,7 +1,6 @@
 // Lets the engine bind and optimize a query while an origin is asked for the latest versions.
 #pragma once
 
-#include <future>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -14,22 +13,19 @@
 
 namespace lacuna::host {
 
-// The first Resolve() returns the versions that this host last gave as the latest, and asks `inner`
-// in the background. Every other call first waits for that, and fails unless the guess was right:
-// so nothing is loaded, fetched or answered on a guess. Thread-safe. Its arguments must outlive it.
+// The first Resolve() returns the versions that this host last gave as the latest, and Confirm() asks
+// `inner`. Every other call confirms first, and fails unless the guess was right: so nothing is
+// loaded, fetched or answered on a guess. Thread-safe. Its arguments must outlive it.
 class GuessingSource final : public query::Source {
  public:
   GuessingSource(const Parts& parts, const NamedVersions& named, query::Source& inner)
       : parts_(parts), named_(named), inner_(inner) {}
-  GuessingSource(const GuessingSource&) = delete;
-  GuessingSource& operator=(const GuessingSource&) = delete;
-  ~GuessingSource() override { static_cast<void>(Confirm()); }
 
   // After the engine's run, however it ended. True if the guess was wrong: the next run then gets
   // the confirmed versions, without asking again. Fails if they could not be confirmed.
   Result<bool> MustRunAgain();
 
-  Status Confirm() override;
+  Status Confirm();
   Result<std::vector<std::string>> ListTables() override;
   Result<std::vector<std::shared_ptr<const format::Root>>> Resolve(
       std::span<const std::string> tables) override;
@@ -48,7 +44,7 @@ class GuessingSource final : public query::Source {
   using Roots = std::vector<std::shared_ptr<const format::Root>>;
 
   // Returns whether it could guess them all.
-  bool StartGuessLocked(std::span<const std::string> tables);
+  bool GuessLocked(std::span<const std::string> tables);
   Status ConfirmLocked();
 
   const Parts& parts_;
@@ -57,10 +53,9 @@ class GuessingSource final : public query::Source {
 
   std::mutex mutex_;
   bool asked_ = false;
-  // The guess, and once `answer_` has been taken, the confirmed versions.
+  // The guess, and once an origin has answered, the confirmed versions.
   std::map<std::string, std::shared_ptr<const format::Root>> roots_;
-  std::vector<std::string> guessed_;
-  std::future<Result<Roots>> answer_;
+  std::vector<std::string> guessed_;  // and not yet confirmed
   Status answered_;
   bool wrong_ = false;
 };

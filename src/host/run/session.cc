@@ -86,19 +86,26 @@ class Session {
       stop_.request_stop();
     } else if (message.tag == 0) {
       CallReply unused;
-      if (noted_.ok() && !stop_.stop_requested())
+      if (noted_.ok() && !stop_.stop_requested()) {
         noted_ = calls_.Answer(message.kind, message.body, unused);
-      // The worker would learn of it only at its next call, which may be far off. But after a
-      // publish, a wrong guess must not cost each host its warm worker.
-      if (!noted_.ok() && noted_.error().reason != kOvertaken) return noted_;
+      }
     } else if (!noted_.ok()) {
       Reply(message.tag, noted_, {});
     } else if (calls_.MayWait(message.kind)) {
       AnswerAside(std::move(message));
     } else {
       Answer(message);
+      if (message.kind == Kind::kResolve) ConfirmGuess();
     }
-    return {};
+    // The worker would learn of a failure only at its next call, which may be far off. But after a
+    // publish, a wrong guess must not cost each host its warm worker.
+    return !noted_.ok() && noted_.error().reason == kOvertaken ? Status() : noted_;
+  }
+
+  // The worker plans meanwhile, and nothing else can be done for it until the origin has answered.
+  void ConfirmGuess() {
+    const Timeline::Wait wait(parts_.activity.timeline, Phase::kHeadCheck);
+    noted_ = parts_.source.Confirm();
   }
 
   void Answer(const Message& call) {

@@ -11,6 +11,7 @@
 #include "host/parts.h"
 #include "host/pool/pool.h"
 #include "host/run/activity.h"
+#include "host/run/guessing_source.h"
 #include "host/run/outbox.h"
 #include "host/worker/protocol.h"
 #include "query/engine.h"
@@ -36,7 +37,7 @@ struct AnswerPath {
 struct SessionParts {
   const Parts& parts;
   Activity& activity;
-  query::Source& source;
+  GuessingSource& source;
   const AnswerPath* answer = nullptr;
 };
 

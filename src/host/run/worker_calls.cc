@@ -45,19 +45,15 @@ bool WorkerCalls::MayWait(Kind kind) const {
 
 Status WorkerCalls::Answer(Kind kind, std::string_view body, CallReply& reply) {
   ByteReader in(body);
-  if (kind == Kind::kResolve) return Resolve(in, reply);
-  {
-    const Timeline::Wait wait(timeline_, Phase::kHeadCheck);
-    LACUNA_TRY(source_.Confirm());
-    if (kind == Kind::kListTables) {
+  switch (kind) {
+    case Kind::kResolve:
+      return Resolve(in, reply);
+    case Kind::kListTables: {
+      const Timeline::Wait wait(timeline_, Phase::kHeadCheck);
       LACUNA_ASSIGN(const std::vector<std::string> tables, source_.ListTables());
       WriteTexts(tables, reply.head);
-    }
-  }
-  switch (kind) {
-    case Kind::kListTables:
-    case Kind::kConfirm:
       return {};
+    }
     case Kind::kPages:
     case Kind::kFooters:
       return Metadata(kind, in, reply);

@@ -34,7 +34,6 @@ enum class Kind : uint8_t {
   // A worker's calls. Most stand for the method of query::Source or fill::Fill of that name.
   kListTables,
   kResolve,
-  kConfirm,
   kPages,
   kFooters,
   kStartFill,

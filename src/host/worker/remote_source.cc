@@ -117,7 +117,6 @@ Result<std::vector<std::shared_ptr<const format::Root>>> RemoteSource::Resolve(
     std::span<const std::string> tables) {
   ByteWriter out;
   WriteTexts(tables, out);
-  unconfirmed_ = true;
   LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kResolve, out.view()));
   ByteReader in(reply);
   std::vector<std::shared_ptr<const format::Root>> roots;
@@ -129,12 +128,6 @@ Result<std::vector<std::shared_ptr<const format::Root>>> RemoteSource::Resolve(
     roots.push_back(parsed_.roots.at(table));
   }
   return roots;
-}
-
-// The engine need not wait: if the guess was wrong, the daemon fails the call that releases.
-Status RemoteSource::Confirm() {
-  if (unconfirmed_.exchange(false)) daemon_.Tell(Kind::kConfirm);
-  return {};
 }
 
 Result<std::vector<format::PagePtr>> RemoteSource::Pages(const std::string& table,
@@ -161,9 +154,7 @@ Result<std::vector<format::FooterPtr>> RemoteSource::Footers(
 
 Result<std::unique_ptr<fill::Fill>> RemoteSource::StartFill(std::vector<format::FileChunks> needs,
                                                             std::stop_token stop) {
-  LACUNA_ASSIGN(auto fill, StartRemoteFill(daemon_, chunks_, std::move(needs), stop));
-  unconfirmed_ = false;  // The daemon starts no fill on a guess.
-  return fill;
+  return StartRemoteFill(daemon_, chunks_, std::move(needs), stop);
 }
 
 Result<uint64_t> RemoteSource::MissingBytes(std::span<const format::FileChunks> needs) {

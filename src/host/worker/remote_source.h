@@ -1,7 +1,6 @@
 // The query::Source of a worker, which asks the daemon.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -37,7 +36,6 @@ class RemoteSource final : public query::Source {
   Result<std::vector<std::string>> ListTables() override;
   Result<std::vector<std::shared_ptr<const format::Root>>> Resolve(
       std::span<const std::string> tables) override;
-  Status Confirm() override;
   Result<std::vector<format::PagePtr>> Pages(const std::string& table,
                                              std::span<const Digest> ids) override;
   Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
@@ -53,7 +51,6 @@ class RemoteSource final : public query::Source {
   Daemon& daemon_;
   ParsedMetadata& parsed_;
   ChunkReader chunks_;
-  std::atomic<bool> unconfirmed_ = false;  // Resolve may have answered with a guess.
 };
 
 }  // namespace lacuna::host
