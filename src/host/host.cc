@@ -141,10 +141,11 @@ class RunningHost final : public Host {
       return FetchAhead(*parts_, {.sql = statement.sql, .time_zone = statement.time_zone},
                         {quiet, stop, {statement.user}});
     };
-    LACUNA_ASSIGN(follower_,
-                  follow::Follower::Open(file_system, *mirror_, filler_->Ahead(), *notices_,
-                                         {options.follow, options.fetch_limit_bytes,
-                                          options.data / "follows", heard_of, fetch}));
+    LACUNA_ASSIGN(
+        follower_,
+        follow::Follower::Open(file_system, *mirror_, filler_->Ahead(), *notices_,
+                               {options.follow, options.fetch_limit_bytes, options.data / "follows",
+                                options.data / "habits", heard_of, fetch}));
     return {};
   }
 

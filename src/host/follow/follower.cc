@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "host/follow/saved_habits.h"
 #include "host/follow/table_follower.h"
 
 namespace lacuna::host::follow {
@@ -23,6 +24,8 @@ constexpr size_t kNotedChunksMax = size_t{1} << 20U;
 constexpr size_t kStatementsMax = 256;
 constexpr size_t kStatementNameBytesMax = 256;
 constexpr Duration kStatementRetryPause = std::chrono::seconds(30);
+// A crash forgets what was learnt in this time. By its end, the query that taught it has synced.
+constexpr Duration kSaveDelay = std::chrono::seconds(5);
 
 // What one fill read of one table.
 struct Note {
@@ -49,7 +52,8 @@ class ThreadedFollower final : public Follower {
       : file_system_(file_system),
         options_(std::move(options)),
         means_{mirror, filler, notices, options_, stop_.get_token()},
-        statements_(std::move(statements)) {}
+        statements_(std::move(statements)),
+        habit_file_(file_system, options_.habits_file) {}
   ThreadedFollower(const ThreadedFollower&) = delete;
   ThreadedFollower& operator=(const ThreadedFollower&) = delete;
   ~ThreadedFollower() override { Stop(); }
@@ -205,7 +209,7 @@ class ThreadedFollower final : public Follower {
 
   void Run() {
     ResumeAfterRestart();
-    while (!stop_.stop_requested()) {
+    for (Deadline save_at = Deadline::max(); !stop_.stop_requested();) {
       TakeNotes();
       const Deadline retry_at = StepStatements();
       Deadline next = Deadline::max();
@@ -214,21 +218,45 @@ class ThreadedFollower final : public Follower {
         return entry.second.interest_ends < Clock::now() && !IsStated(entry.first);
       });
       PublishReports();
+      if (Clock::now() >= save_at) {
+        SaveHabits();
+        save_at = Deadline::max();
+      } else {
+        save_at = std::min(save_at, After(kSaveDelay));
+      }
       std::unique_lock lock(mutex_);
       working_ = next != Deadline::max();
-      next = std::min({next, retry_at, After(kInterest)});
+      next = std::min({next, retry_at, save_at, After(kInterest)});
       woken_.wait_until(lock, means_.stop, next, [&] { return awake_; });
       awake_ = false;
       working_ = true;
     }
+    SaveHabits();
   }
 
-  // Habits are learnt afresh, but what is hot is on the disk, and a rewrite may come tonight.
+  void SaveHabits() {
+    SavedHabits habits;
+    for (const auto& [name, table] : tables_) {
+      std::string saved = table.follower.SaveHabits();
+      if (!saved.empty()) habits[name] = {table.follower.root().token().root, std::move(saved)};
+    }
+    habit_file_.Save(std::move(habits));
+  }
+
+  // Even with no habit, what is hot is on the disk, and a rewrite may come tonight.
   void ResumeAfterRestart() {
+    const SavedHabits habits = habit_file_.Load();
     for (const mirror::Head& floor : means_.mirror.floor().List()) {
       const std::chrono::microseconds age(WallMicros() - floor.released_unix_us);
       const RootPtr root = means_.mirror.GetRoot(floor.token.table, floor.token.root);
       if (!root || age > kInterest) continue;
+      if (const auto saved = habits.find(root->table); saved != habits.end()) {
+        const RootPtr reached = means_.mirror.GetRoot(root->table, saved->second.root);
+        if (reached &&
+            !TableOf(reached).follower.RestoreHabits(saved->second.predictor, After(-age))) {
+          tables_.erase(root->table);
+        }
+      }
       TableOf(root).fills = 1;
       means_.notices.Follow(root->table, After(kInterest - age));
     }
@@ -356,6 +384,7 @@ class ThreadedFollower final : public Follower {
   std::vector<format::FileChunks> stated_fetches_;
   std::vector<Statement> running_;
   std::map<StatementKey, Fetched> fetched_;
+  HabitFile habit_file_;
   std::jthread thread_;
 };
 

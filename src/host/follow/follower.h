@@ -32,6 +32,7 @@ struct FollowerOptions {
   bool enabled = true;
   uint64_t fetch_limit_bytes = 0;
   Path statements_file;
+  Path habits_file;
   // These two are called on the follower's thread.
   // Tells eviction of a version, so that it does not take that version's chunks for dead.
   std::function<void(const format::Token&, const std::stop_token&)> heard_of;

@@ -74,4 +74,21 @@ size_t Habit::Reach() const {
   return reach;
 }
 
+void Habit::Save(ByteWriter& out) const {
+  out.Varint(publishes_.size());
+  for (const Publish& publish : publishes_) {
+    out.U8(publish.read ? 1 : 0);
+    out.U8(publish.visited ? 1 : 0);
+    out.Varint(publish.reach);
+  }
+}
+
+Habit Habit::Restore(ByteReader& in, Deadline visited_at) {
+  Habit habit;
+  habit.visited_at_ = visited_at;
+  habit.publishes_.resize(std::clamp<size_t>(in.Count(), 1, kPublishesRemembered));
+  for (Publish& publish : habit.publishes_) publish = {in.U8() == 1, in.U8() == 1, in.Varint()};
+  return habit;
+}
+
 }  // namespace lacuna::host::follow

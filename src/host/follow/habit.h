@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 
+#include "base/bytes.h"
 #include "base/clock.h"
 
 namespace lacuna::host::follow {
@@ -30,6 +31,10 @@ class Habit {
   bool established() const;
   // The furthest back that recent visits have read.
   size_t Reach() const;
+
+  void Save(ByteWriter& out) const;
+  // Reports malformed input through `in`.
+  static Habit Restore(ByteReader& in, Deadline visited_at);
 
  private:
   struct Publish {

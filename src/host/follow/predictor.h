@@ -8,8 +8,11 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/clock.h"
 #include "host/follow/filter_learning.h"
 #include "host/follow/forecast.h"
@@ -60,6 +63,12 @@ class Predictor {
   // The filter that queries on this leaf are known to have, if any.
   std::vector<Filter> FiltersOf(const Leaf& leaf) const;
 
+  // Empty if it has learnt nothing.
+  std::string Save() const;
+  // Takes over what a predictor at the same version saved. `pages` may give null, as for
+  // FilesSince. If `saved` is malformed, it changes nothing and returns false.
+  bool Restore(std::string_view saved, format::PageSource& pages, Deadline visited_at);
+
  private:
   struct File {
     format::FileEntry entry;
@@ -75,6 +84,7 @@ class Predictor {
     uint64_t last = 0;
   };
 
+  static Batch RestoreBatch(ByteReader& in, const std::map<Digest, format::FileEntry>& entries);
   void AddPublish(std::vector<format::FileEntry> files);
   void ObserveFile(const format::Footer& footer, std::span<const uint32_t> chunks, Deadline now);
   std::optional<Span> SpanOfRewrite(

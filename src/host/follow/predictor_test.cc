@@ -20,7 +20,12 @@ TestFile FileAt(int64_t first_row, uint64_t seed = 1) {
 class PredictorTest : public ::testing::Test {
  protected:
   PredictorTest() {
-    const format::Root root = table_.Append(newest_);
+    table_.Append(newest_);
+    Start();
+  }
+
+  void Start() {
+    const format::Root& root = table_.roots.back();
     predictor_.emplace(Predictor::Trust::kLearned, std::make_shared<const format::Root>(root),
                        NewestFiles(root.tree, table_.pages).value(),
                        [this](const Digest& id) { return table_.files.at(id).footer; });
@@ -60,6 +65,24 @@ TEST_F(PredictorTest, ExpectsTheColumnThatIsReadOfEachPublish) {
     EXPECT_THAT(Append(), IsEmpty());
   }
   Read(newest_, {1, 2, 4, 5, 7, 8, 10, 11});
+  EXPECT_EQ(Append(), column);
+}
+
+TEST_F(PredictorTest, GoesOnFromWhatItSavedAndRefusesAnyPartOfThat) {
+  const std::vector<uint32_t> column = {1, 4, 7, 10};
+  EXPECT_THAT(predictor_->Save(), IsEmpty());
+  for (int publish = 0; publish < 3; ++publish) {
+    Append();
+    Read(newest_, column);
+  }
+  const std::string saved = predictor_->Save();
+  Start();
+  for (size_t size = 0; size < saved.size(); ++size) {
+    ASSERT_FALSE(predictor_->Restore(saved.substr(0, size), table_.pages, {})) << size;
+  }
+  EXPECT_THAT(predictor_->Expect({}), IsEmpty());
+  ASSERT_TRUE(predictor_->Restore(saved, table_.pages, {}));
+  EXPECT_EQ(predictor_->Save(), saved);
   EXPECT_EQ(Append(), column);
 }
 

@@ -99,6 +99,11 @@ void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> rea
   for (const ChunksRead& read : reads) usefulness_.Read(read.file, read.chunks);
 }
 
+bool TableFollower::RestoreHabits(std::string_view saved, Deadline visited_at) {
+  HeldPages pages(means_.mirror, table_);
+  return learned_.Restore(saved, pages, visited_at);
+}
+
 Deadline TableFollower::Step() {
   const std::optional<format::Token> head = means_.notices.Head(table_);
   const bool behind = head && head->number > heard_number_;

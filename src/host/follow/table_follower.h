@@ -43,6 +43,9 @@ class TableFollower {
   Usefulness& usefulness() { return usefulness_; }
   // For when the statements have changed.
   void ForgetStated() { stated_.reset(); }
+  // What it has learnt from queries, as for Predictor::Save and Predictor::Restore.
+  std::string SaveHabits() const { return learned_.Save(); }
+  bool RestoreHabits(std::string_view saved, Deadline visited_at);
 
   // Does the most urgent piece of work. Returns when there will be more, short of news.
   Deadline Step();

@@ -78,14 +78,19 @@ Result<TreeDiff> DiffTrees(const format::Tree& before, const format::Tree& after
   return TreeDiff{Except(now, old), Except(old, now)};
 }
 
-Result<std::vector<format::FileEntry>> NewestFiles(const format::Tree& tree,
-                                                   format::PageSource& source) {
+Result<std::vector<format::FileEntry>> FilesSince(const format::Tree& tree, uint64_t version,
+                                                  format::PageSource& source) {
   Side side(tree);
   while (!side.ids.empty() && side.ids.size() <= kPagesMax) {
     LACUNA_TRY(side.Load(source));
-    side.Descend(tree.summary.written_at_max);
+    side.Descend(version);
   }
   return std::move(side.files);
+}
+
+Result<std::vector<format::FileEntry>> NewestFiles(const format::Tree& tree,
+                                                   format::PageSource& source) {
+  return FilesSince(tree, tree.summary.written_at_max, source);
 }
 
 }  // namespace lacuna::host::follow

@@ -20,7 +20,11 @@ struct TreeDiff {
 Result<TreeDiff> DiffTrees(const format::Tree& before, const format::Tree& after,
                            format::PageSource& source);
 
-// The files that were written last. It leaves out those below a page for which `source` gives null.
+// The files that were written at `version` or later. It leaves out those below a page for which
+// `source` gives null.
+Result<std::vector<format::FileEntry>> FilesSince(const format::Tree& tree, uint64_t version,
+                                                  format::PageSource& source);
+// The same, for those that were written last.
 Result<std::vector<format::FileEntry>> NewestFiles(const format::Tree& tree,
                                                    format::PageSource& source);
 
