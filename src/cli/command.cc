@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <malloc.h>
+
 #include <csignal>
 #include <iostream>
 #include <thread>
@@ -163,8 +165,9 @@ std::stop_token StopOnSignal() {
 }
 
 void WaitUntilStopped(const std::stop_token& stop) {
-  while (SleepFor(std::chrono::hours(1), stop)) {
-  }
+  // Each of malloc's arenas keeps the most that its threads ever needed at once. Threads take turns
+  // at all kinds of work, so a daemon would creep up to that peak in every arena.
+  while (SleepFor(std::chrono::minutes(1), stop)) ::malloc_trim(0);
 }
 
 int RunProgram(CLI::App& app, int argc, char** argv) {

@@ -66,6 +66,7 @@ Status RequireSetting(bool present, const std::string& name);
 // Stops on the first SIGINT or SIGTERM; a second one ends the process. Call it before any thread
 // starts.
 std::stop_token StopOnSignal();
+// For a daemon's main thread. Meanwhile it gives freed memory back to the system now and then.
 void WaitUntilStopped(const std::stop_token& stop);
 
 // Parses the command line, runs the command and returns the exit code.
