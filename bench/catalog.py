@@ -1,6 +1,7 @@
 """Whether a commit, an origin's memory or etcd grow with the number of tables or of versions."""
 
 import argparse
+import json
 import statistics
 import tempfile
 from functools import partial
@@ -14,6 +15,8 @@ from harness.commits import Committer
 from harness.tier import etcdctl, wait_settled
 
 SETTINGS = {"metadata_cache": "1M"}
+# etcd drops its history each hour, and a publish every 3 s makes this many versions in that time.
+VERSIONS_PER_COMPACTION = 1200
 
 
 def by_tables(folder: Path, counts: list[int]) -> None:
@@ -41,13 +44,16 @@ def by_tables(folder: Path, counts: list[int]) -> None:
 def by_versions(folder: Path, versions: int) -> None:
     rows = []
     with Cluster(folder / "cluster", origins=3, origin_settings=SETTINGS) as cluster:
-        committer = Committer(cluster)
+        committer, etcd, revision = Committer(cluster), cluster.catalogs[0], 0
         for number in range(1, versions + 1):
             committer.commit("t")
             if number % 100 == 0:
                 cluster.run("expire", "t", "--older-than=0", "--keep-last=5")
+            if number % VERSIONS_PER_COMPACTION == 0:
+                if revision:
+                    etcdctl(etcd, "compact", str(revision))
+                revision = json.loads(etcdctl(etcd, "get", "x", "-w", "json"))["header"]["revision"]
             if number % (versions // 10) == 0:
-                etcd = cluster.catalogs[0]
                 found = etcdctl(etcd, "get", "--prefix", "lacuna/", "--keys-only")
                 ledger = sum(each.stat().st_size for each in cluster.origin.data.glob("ledger.*"))
                 rows.append(

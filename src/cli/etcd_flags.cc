@@ -32,7 +32,9 @@ std::vector<std::string> EtcdFlags(const CatalogMember& member,
       "--experimental-peer-skip-client-san-verification",
       "--client-crl-file=" + file(net::kRevocationFileName),
       "--peer-crl-file=" + file(net::kRevocationFileName), "--pre-vote",
-      "--auto-compaction-retention=1h", "--logger=zap", "--log-level=warn"};
+      // etcd keeps this many writes in memory. Its default of 100,000 takes half a gigabyte.
+      "--snapshot-count=10000", "--auto-compaction-retention=1h", "--logger=zap",
+      "--log-level=warn"};
   for (const std::string_view link : {"--", "--peer-"}) {
     flags.push_back(std::format("{}client-cert-auth", link));
     flags.push_back(std::format("{}trusted-ca-file={}", link, file(net::kTierAuthorityFileName)));
