@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import secrets
+import shutil
 import statistics
 import tempfile
 import time
@@ -30,7 +31,7 @@ def main() -> None:
     parser.add_argument("--herd", type=int, default=8, help="hosts that ask at once")
     parser.add_argument("--rounds", type=int, default=200)
     options = parser.parse_args()
-    programs = {"this": LACUNA, **{name[-12:]: find_program(name) for name in options.others}}
+    programs = {"this": LACUNA, **{name: find_program(name) for name in options.others}}
     with tempfile.TemporaryDirectory(prefix="lacuna-") as scratch, contextlib.ExitStack() as stack:
         seed = secrets.randbelow(10**9)
         files = generate(Path(scratch, "in"), files=12, row_groups=25, rows=options.rows, seed=seed)
@@ -50,11 +51,17 @@ def main() -> None:
             {"ms": "idle MB", **{n: b / 1e6 for n, b in idle.items()}}
         ]
 
-        def compare(title: str, rounds: int, ask_for: Callable[[int], Ask]) -> None:
+        starts: dict[Cluster, list[float]] = {cluster: [] for cluster in clusters.values()}
+
+        def compare(
+            title: str, rounds: int, ask_for: Callable[[int], Ask], prepare: Ask | None = None
+        ) -> None:
             times: dict[str, list[float]] = {name: [] for name in clusters}
             for number in range(rounds):
                 ask, answers = ask_for(number), []
                 for name in list(clusters)[:: 1 if number % 2 else -1]:
+                    if prepare:
+                        prepare(clusters[name], links[name])
                     start = time.perf_counter()
                     answers.append(ask(clusters[name], links[name]))
                     times[name].append((time.perf_counter() - start) * 1000)
@@ -89,12 +96,35 @@ def main() -> None:
                 size += got
             return size >> 24
 
-        compare("cold", 9, main_job)
+        def empty(cluster: Cluster, link: HostConnection) -> None:
+            link.close()
+            cluster.host.stop()
+            shutil.rmtree(cluster.host.data)
+            start = time.perf_counter()
+            cluster.host.start(wait=False)
+            while not cluster.host.listening():
+                assert cluster.host.running()
+                time.sleep(0.001)
+            starts[cluster].append((time.perf_counter() - start) * 1000)
+            time.sleep(0.2)
+
+        compare("cold, empty host", options.rounds // 10, lambda n: main_job(n % 9), empty)
+        table.append(
+            {"ms": "start", **{n: statistics.median(starts[c]) for n, c in clusters.items()}}
+        )
+        for name, cluster in clusters.items():
+            empty(cluster, links[name])
+        compare("cold, footers held", 9, main_job)
         warm = main_job(0)
         compare("warm", options.rounds // 2, lambda _: warm)
         first = links["this"].query("SELECT min(ts)::VARCHAR FROM ticks")["rows"][0][0]
         small = f"SELECT min({names[0]}), max({names[1]}) FROM ticks WHERE ts = '{first}'"
         compare("one row group", options.rounds * 2, plain(small))
+        compare(
+            "500 of those in a row",
+            options.rounds // 20,
+            lambda _: lambda _, link: [link.query(small)["rows"] for _ in range(500)],
+        )
         compare("count(*)", options.rounds * 2, plain("SELECT count(*) FROM ticks"))
         compare("SELECT 1", options.rounds * 2, plain("SELECT 1"))
         compare("Arrow stream", 7, lambda _: stream)

@@ -15,6 +15,7 @@ import pytest
 from host_support import SUM, numbers, publish, sum_of
 
 from harness import memory
+from harness.commits import Committer
 from harness.host_client import HostConnection
 from harness.program import wait_until
 from torture import fuzz_host
@@ -121,6 +122,28 @@ def test_a_worker_that_is_killed_in_mid_answer_gives_an_error_and_no_second_star
         payload = response.read(struct.unpack("<I", head[1:])[0])
     assert kinds.count(b"H") == 1 and kinds[-1] == b"X"
     assert json.loads(payload)["reason"] == "worker_lost"
+
+
+def test_a_worker_gets_from_the_daemon_a_footer_that_is_damaged_on_disk(cluster):
+    host, data = cluster.host, numbers()
+    publish(cluster, data)
+    assert host.query(SUM)["rows"] == sum_of(data)
+    (file,) = (host.data / "mirror").iterdir()
+    with file.open("r+b") as opened:
+        opened.seek(-200, os.SEEK_END)
+        opened.write(bytes(100))
+    (worker,) = memory.children(host.pid, memory.WORKER)
+    os.kill(worker, signal.SIGKILL)
+    assert host.query(SUM)["rows"] == sum_of(data)
+
+
+def test_a_worker_that_has_cached_hundreds_of_versions_is_replaced(cluster):
+    committer, connection = Committer(cluster), HostConnection(cluster.host.socket)
+    for _ in range(300):
+        token = committer.commit("t")
+        assert connection.query("SELECT count(*) FROM t")["versions"] == {"t": token}
+    connection.close()
+    assert 1 < cluster.host.status()["workers_started"] < 10
 
 
 def test_workers_draw_their_own_random_numbers(cluster):

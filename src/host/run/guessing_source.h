@@ -13,9 +13,9 @@
 
 namespace lacuna::host {
 
-// The first Resolve() returns the versions that this host last gave as the latest, and Confirm() asks
-// `inner`. Every other call confirms first, and fails unless the guess was right: so nothing is
-// loaded, fetched or answered on a guess. Thread-safe. Its arguments must outlive it.
+// The first Resolve() returns the versions that this host last gave as the latest, and Confirm()
+// asks `inner`. Every other call confirms first, and fails unless the guess was right: so nothing
+// is loaded, fetched or answered on a guess. Thread-safe. Its arguments must outlive it.
 class GuessingSource final : public query::Source {
  public:
   GuessingSource(const Parts& parts, const NamedVersions& named, query::Source& inner)
