@@ -73,6 +73,19 @@ def test_it_fetches_each_chunk_once_and_spares_what_was_held(cluster):
     assert host.query(HOT)["stats"]["bytes_fetched"] == 0
 
 
+def test_threads_that_lag_do_not_make_it_evict_what_was_held(make_cluster):
+    cluster, hot = make_cluster(disk_budget=BUDGET, threads=8), numbers(groups=16, seed=1)
+    publish(cluster, pa.concat_tables(PARTS[:3]))
+    publish(cluster, hot, table="hot")
+    assert cluster.host.rows(HOT) == sum_of(hot)
+    # Every fourth row group is slow, so each thread would come to be in a fill of its own.
+    slow = f"if(id // {GROUP_ROWS} % 4 = 0, length(sha256(repeat(a::VARCHAR, 100))), 0)"
+    rows = cluster.host.rows(f"SELECT sum({slow}) FROM t")
+    ids = pa.concat_tables(PARTS[:3])["id"].to_pylist()
+    assert rows == [[64 * sum(n // GROUP_ROWS % 4 == 0 for n in ids)]]
+    assert cluster.host.query(HOT)["stats"]["bytes_fetched"] == 0
+
+
 def test_several_at_once_are_all_answered(cluster):
     with concurrent.futures.ThreadPoolExecutor(4) as pool:
         assert list(pool.map(cluster.host.rows, [SUM] * 4)) == [sum_of(*PARTS)] * 4

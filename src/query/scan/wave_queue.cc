@@ -15,6 +15,10 @@ namespace {
 constexpr uint64_t kWavesAhead = 2;
 constexpr uint64_t kWavesBeingRead = 2;
 constexpr size_t kChoreThreads = 2;
+// A thread that lags keeps its wave on the disk. Without a limit, the others' waves would then
+// push out what the host holds for other queries.
+constexpr uint64_t kWavesOnDiskMax = 5;
+constexpr Duration kLagWaitMax = std::chrono::seconds(2);
 constexpr Duration kReleaseWaitMax = std::chrono::seconds(10);
 
 }  // namespace
@@ -29,6 +33,9 @@ uint64_t WaveQueue::BytesOf(const RowGroup& row_group) const {
 
 void WaveQueue::Add(std::vector<RowGroup> row_groups) {
   if (auto fill = query_.StartFillIfItFits(ListNeeds(shape_, row_groups))) {
+    const MutexLock starting(starting_);
+    ForgetReleased();
+    on_disk_.push_back({*fill});
     const MutexLock lock(mutex_);
     started_.push_back({std::make_shared<Wave>(std::move(row_groups), *std::move(fill))});
     return;
@@ -62,8 +69,6 @@ std::shared_ptr<const Wave> WaveQueue::Next() {
   std::shared_ptr<const Wave> wave = std::move(started_.front().wave);
   started_.pop_front();
   if (wave->fill) unfinished_.push_back(wave->fill);
-  std::erase_if(given_, [](const auto& fill) { return fill.expired(); });
-  given_.push_back(wave->fill);
   return wave;
 }
 
@@ -91,7 +96,22 @@ bool WaveQueue::FinishOne(size_t waves_left) {
   return true;
 }
 
+bool WaveQueue::ForgetReleased() {
+  return std::erase_if(on_disk_, [](const OnDisk& wave) { return wave.fill.expired(); }) > 0;
+}
+
+bool WaveQueue::HasShareLeft() {
+  ForgetReleased();
+  uint64_t bytes = std::max(query_.series_fill_bytes(), BytesOf(waiting_.front()));
+  for (const OnDisk& wave : on_disk_) bytes += wave.bytes;
+  return on_disk_.empty() || bytes <= kWavesOnDiskMax * query_.series_fill_bytes();
+}
+
 void WaveQueue::StartFirst() {
+  // A thread may also hold its wave until this one goes on, so one vain wait ends all waiting.
+  while (waits_for_laggards_ && !waiting_.empty() && !HasStarted() && !HasShareLeft()) {
+    waits_for_laggards_ = FinishOne(0) || AwaitRelease(kLagWaitMax);
+  }
   for (uint64_t bytes_max = query_.series_fill_bytes(); !waiting_.empty() && !HasStarted();) {
     const Status status = StartOne(bytes_max);
     if (!IsOverBudget(status)) query_.Check(status);
@@ -99,7 +119,7 @@ void WaveQueue::StartFirst() {
     if (status.ok() || FinishOne(0)) continue;
     if (bytes_max > BytesOf(waiting_.front())) {
       bytes_max /= 2;
-    } else if (!AwaitRelease()) {
+    } else if (!AwaitRelease(kReleaseWaitMax)) {
       query_.Check(status);
     }
   }
@@ -108,7 +128,7 @@ void WaveQueue::StartFirst() {
 // It starts one at most, since Next may be waiting for that.
 bool WaveQueue::StartAhead() {
   const MutexLock starting(starting_);
-  if (waiting_.empty()) return false;
+  if (waiting_.empty() || !HasShareLeft()) return false;
   const uint64_t bytes_max = query_.series_fill_bytes();
   uint64_t bytes = BytesOf(waiting_.front());
   {
@@ -132,18 +152,19 @@ Status WaveQueue::StartOne(uint64_t bytes_max) {
   }
   LACUNA_ASSIGN(auto fill, query_.TryStartFill(ListNeeds(shape_, row_groups)));
   waiting_.erase(waiting_.begin(), waiting_.begin() + std::ssize(row_groups));
+  on_disk_.push_back({fill, bytes});
   const MutexLock lock(mutex_);
   started_.push_back({std::make_shared<Wave>(std::move(row_groups), std::move(fill)), bytes});
   return {};
 }
 
 // Whether the other threads were still reading an earlier wave, and have now finished one.
-bool WaveQueue::AwaitRelease() {
-  const Deadline give_up = After(kReleaseWaitMax);
-  while (!given_.empty() && Clock::now() < give_up) {
-    if (std::erase_if(given_, [](const auto& fill) { return fill.expired(); }) > 0) return true;
+bool WaveQueue::AwaitRelease(Duration wait_max) {
+  const Deadline give_up = After(wait_max);
+  while (!on_disk_.empty() && Clock::now() < give_up) {
+    if (ForgetReleased()) return true;
     query_.ThrowIfStopped();
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    std::this_thread::sleep_for(std::chrono::microseconds(500));
   }
   return false;
 }

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/mutex.h"
 #include "query/scan/wave.h"
 
@@ -42,22 +43,31 @@ class WaveQueue {
     uint64_t bytes = 0;
   };
 
+  struct OnDisk {
+    std::weak_ptr<SharedFill> fill;
+    uint64_t bytes = 0;
+  };
+
   uint64_t BytesOf(const RowGroup& row_group) const;
   bool HasStarted();
   void StartFirst() LACUNA_REQUIRES(starting_);
   bool StartAhead();
   Status StartOne(uint64_t bytes_max) LACUNA_REQUIRES(starting_);
   bool FinishOne(size_t waves_left);
-  bool AwaitRelease();
+  bool ForgetReleased() LACUNA_REQUIRES(starting_);
+  // Whether one more wave would keep the series within its share of the budget.
+  bool HasShareLeft() LACUNA_REQUIRES(starting_);
+  bool AwaitRelease(Duration wait_max) LACUNA_REQUIRES(starting_);
 
   QueryState& query_;
   const ScanShape& shape_;
   size_t threads_max_ = SIZE_MAX;
-  std::vector<std::weak_ptr<SharedFill>> given_;
 
   std::atomic<bool> starting_ahead_ = false;
   Mutex starting_;
   std::deque<RowGroup> waiting_ LACUNA_GUARDED_BY(starting_);
+  std::vector<OnDisk> on_disk_ LACUNA_GUARDED_BY(starting_);
+  bool waits_for_laggards_ LACUNA_GUARDED_BY(starting_) = true;
 
   Mutex mutex_;  // Taken after `starting_`, and never held across a call of the source.
   std::deque<Started> started_ LACUNA_GUARDED_BY(mutex_);
