@@ -3,6 +3,7 @@
 #include <parquet/schema.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 
 #include "base/parallel.h"
@@ -16,6 +17,7 @@ namespace {
 
 // Once rows must spill, smaller runs give more pieces to work on side by side.
 constexpr uint64_t kRunsInMemory = 8;
+constexpr size_t kSpoolFiles = 16;
 
 Status Guarded(const std::function<Status()>& work) {
   try {
@@ -146,32 +148,56 @@ Status Encode(Deal deal, const Leaves& leaves, const MoveOptions& options, size_
   return Run(deal, leaves, options);
 }
 
-// Thread-safe.
+// Temporary bytes, in several files because writes to one file take turns. Thread-safe once open.
 class Spool {
  public:
-  explicit Spool(std::unique_ptr<File> file) : file_(std::move(file)) {}
+  struct Place {
+    File* file = nullptr;
+    format::ByteRange range;
 
-  Result<format::ByteRange> Put(std::string_view bytes) {
-    const format::ByteRange range{size_.fetch_add(bytes.size()), bytes.size()};
-    LACUNA_TRY(file_->Write(range.offset, bytes));
-    return range;
+    Result<std::string> Get() const { return file->ReadString(range.offset, range.length); }
+    Result<std::vector<RowRef>> GetRefs() const {
+      std::vector<RowRef> refs(range.length / sizeof(RowRef));
+      LACUNA_TRY(file->Read(range.offset, {reinterpret_cast<char*>(refs.data()), range.length}));
+      return refs;
+    }
+  };
+
+  Status Open(const Path& folder) {
+    for (Part& part : parts_) {
+      LACUNA_ASSIGN(part.file, OpenTemporary(folder));
+    }
+    return {};
   }
-  Result<format::ByteRange> Put(std::span<const RowRef> refs) {
-    return Put(std::string_view(reinterpret_cast<const char*>(refs.data()), refs.size_bytes()));
+
+  Result<Place> Put(std::string_view bytes) {
+    Part& part = parts_[puts_++ % parts_.size()];
+    const Place place{part.file.get(), {part.size.fetch_add(bytes.size()), bytes.size()}};
+    LACUNA_TRY(part.file->Write(place.range.offset, bytes));
+    return place;
   }
-  Result<std::string> Get(const format::ByteRange& range) const {
-    return file_->ReadString(range.offset, range.length);
-  }
-  Result<std::vector<RowRef>> GetRefs(const format::ByteRange& range) const {
-    std::vector<RowRef> refs(range.length / sizeof(RowRef));
-    LACUNA_TRY(file_->Read(range.offset, {reinterpret_cast<char*>(refs.data()), range.length}));
-    return refs;
+
+  // Freeing a large file's pages takes a while.
+  Status Close(size_t threads_max) {
+    return ParallelFor(parts_.size(), threads_max, [&](size_t i) {
+      parts_[i].file.reset();
+      return Status();
+    });
   }
 
  private:
-  const std::unique_ptr<File> file_;
-  std::atomic<uint64_t> size_ = 0;
+  struct Part {
+    std::unique_ptr<File> file;
+    std::atomic<uint64_t> size = 0;
+  };
+
+  std::array<Part, kSpoolFiles> parts_;
+  std::atomic<size_t> puts_ = 0;
 };
+
+std::string_view BytesOf(std::span<const RowRef> refs) {
+  return {reinterpret_cast<const char*>(refs.data()), refs.size_bytes()};
+}
 
 // Rows that fit in memory go straight from the input's row groups to the output's. Otherwise the
 // input is cut into runs and the output into batches, each of which fits. Each run is dealt into
@@ -200,27 +226,32 @@ class Reorderer {
   }
 
   Status Write(const RowOrder& order) {
-    if (runs_.size() > 1) {
-      LACUNA_ASSIGN(auto file, OpenTemporary(options_.temp_dir));
-      spool_.emplace(std::move(file));
-    }
+    const bool spills = runs_.size() > 1;
+    if (spills) LACUNA_TRY(spool_.Open(options_.temp_dir));
     std::vector<RowRef> refs;
     refs.reserve(std::min(batch_rows_, footer_.rows()));
     LACUNA_TRY(order([&](std::span<const RowRef> next) -> Status {
-      for (const RowRef ref : next) {
-        if (refs.size() == batch_rows_) LACUNA_TRY(PlanBatch(refs));
-        refs.push_back(ref);
+      while (!next.empty()) {
+        if (refs.size() == batch_rows_) LACUNA_TRY(AddBatch(refs));
+        const auto part = next.first(std::min(next.size(), batch_rows_ - refs.size()));
+        refs.insert(refs.end(), part.begin(), part.end());
+        next = next.subspan(part.size());
       }
       return {};
     }));
-    if (!spool_) {
+    if (!spills) {
       LACUNA_TRY(EncodeBatch(DealOf(runs_.front()), refs, 0));
       return builder_.Finish(options_.key_values);
     }
-    LACUNA_TRY(PlanBatch(refs));
+    LACUNA_TRY(AddBatch(refs));
     refs.shrink_to_fit();
+    // A row that is being planned is in two lists, which may have grown to twice their need.
+    const uint64_t planners = options_.memory_bytes_max / (4 * sizeof(RowRef) * batch_rows_);
+    LACUNA_TRY(ParallelFor(batches_.size(), std::clamp<size_t>(planners, 1, options_.threads_max),
+                           [&](size_t batch) { return Plan(batches_[batch]); }));
     for (size_t run = 0; run < runs_.size(); ++run) LACUNA_TRY(SpillRun(run));
     for (size_t batch = 0; batch < batches_.size(); ++batch) LACUNA_TRY(GatherBatch(batch));
+    LACUNA_TRY(spool_.Close(options_.threads_max));
     return builder_.Finish(options_.key_values);
   }
 
@@ -231,9 +262,9 @@ class Reorderer {
     uint64_t rows = 0;
   };
   struct Batch {
-    format::ByteRange order;                // of its rows, with its pieces as the groups
-    std::vector<format::ByteRange> picks;   // by run: the rows of the run that make the piece
-    std::vector<format::ByteRange> pieces;  // by run, then leaf
+    Spool::Place order;                // of its rows; once planned, with its pieces as the groups
+    std::vector<Spool::Place> picks;   // by run: the rows of the run that make the piece
+    std::vector<Spool::Place> pieces;  // by run, then leaf
   };
 
   std::vector<uint64_t> GroupSizes() const {
@@ -249,43 +280,48 @@ class Reorderer {
   }
 
   // Leaves `refs` empty.
-  Status PlanBatch(std::vector<RowRef>& refs) {
+  Status AddBatch(std::vector<RowRef>& refs) {
+    LACUNA_ASSIGN(batches_.emplace_back().order, spool_.Put(BytesOf(refs)));
+    refs.clear();
+    return {};
+  }
+
+  Status Plan(Batch& batch) {
+    LACUNA_ASSIGN(std::vector<RowRef> refs, batch.order.GetRefs());
     std::vector<std::vector<RowRef>> picks(runs_.size());
     for (RowRef& ref : refs) {
       const uint32_t run = run_of_[GroupOf(ref)];
       picks[run].push_back(ref - RefTo(runs_[run].first_group, 0));
       ref = RefTo(run, picks[run].size() - 1);
     }
-    Batch& batch = batches_.emplace_back();
-    LACUNA_ASSIGN(batch.order, spool_->Put(refs));
+    LACUNA_TRY(batch.order.file->Write(batch.order.range.offset, BytesOf(refs)));
     for (const std::vector<RowRef>& pick : picks) {
-      LACUNA_ASSIGN(batch.picks.emplace_back(), spool_->Put(pick));
+      LACUNA_ASSIGN(batch.picks.emplace_back(), spool_.Put(BytesOf(pick)));
     }
     batch.pieces.resize(runs_.size() * leaves_.count());
-    refs.clear();
     return {};
   }
 
   Status SpillRun(size_t run) {
     std::vector<std::vector<RowRef>> picks;
     for (const Batch& batch : batches_) {
-      LACUNA_ASSIGN(picks.emplace_back(), spool_->GetRefs(batch.picks[run]));
+      LACUNA_ASSIGN(picks.emplace_back(), batch.picks[run].GetRefs());
     }
     Deal deal = DealOf(runs_[run]);
     deal.hands.assign(picks.begin(), picks.end());
     deal.take = [&](size_t leaf, size_t batch, const LeafRows& rows) -> Status {
       LACUNA_ASSIGN(batches_[batch].pieces[(run * leaves_.count()) + leaf],
-                    spool_->Put(rows.Serialize()));
+                    spool_.Put(rows.Serialize()));
       return {};
     };
     return Run(deal, leaves_, options_);
   }
 
   Status GatherBatch(size_t batch) {
-    LACUNA_ASSIGN(const std::vector<RowRef> refs, spool_->GetRefs(batches_[batch].order));
+    LACUNA_ASSIGN(const std::vector<RowRef> refs, batches_[batch].order.GetRefs());
     const auto load = [&](size_t leaf, size_t run) -> Result<LeafRows> {
       LACUNA_ASSIGN(const std::string bytes,
-                    spool_->Get(batches_[batch].pieces[(run * leaves_.count()) + leaf]));
+                    batches_[batch].pieces[(run * leaves_.count()) + leaf].Get());
       return LeafRows::Deserialize(leaves_.descriptor(leaf), bytes);
     };
     return EncodeBatch({runs_.size(), refs.size(), load}, refs,
@@ -308,7 +344,7 @@ class Reorderer {
   std::vector<uint32_t> run_of_;  // by row group
   uint64_t batch_rows_ = 0;       // a whole number of row groups, unless there is one run
   std::vector<Batch> batches_;
-  std::optional<Spool> spool_;
+  Spool spool_;
 };
 
 }  // namespace

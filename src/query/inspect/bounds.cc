@@ -1,7 +1,9 @@
 #include "query/inspect/bounds.h"
 
+#include <array>
 #include <cmath>
 #include <type_traits>
+#include <utility>
 
 #include "duckdb/common/operator/comparison_operators.hpp"
 #include "query/types/bound_values.h"
@@ -13,6 +15,8 @@ namespace {
 using duckdb::PhysicalType;
 using format::Bounds;
 using format::Int128;
+
+constexpr size_t kSeenTextsMax = 512;
 
 template <typename T>
 format::Value ToValue(const T& value, int64_t units_per_step) {
@@ -45,6 +49,8 @@ Bounds BoundsOfValues(const duckdb::UnifiedVectorFormat& vector, size_t count,
   while (first < count && !counts(vector.sel->get_index(first))) ++first;
   T low = first < count ? values[vector.sel->get_index(first)] : T{};
   T high = low;
+  // Text is dear to compare, and the rows of a dictionary share its entries.
+  std::array<size_t, std::is_same_v<T, duckdb::string_t> ? kSeenTextsMax : 0> seen{};
   bool has_null = false;
   bool has_nan = false;
   for (size_t row = 0; row < count; ++row) {
@@ -52,6 +58,9 @@ Bounds BoundsOfValues(const duckdb::UnifiedVectorFormat& vector, size_t count,
     if (!vector.validity.RowIsValid(index)) {
       has_null = true;
       continue;
+    }
+    if constexpr (std::is_same_v<T, duckdb::string_t>) {
+      if (std::exchange(seen[index % seen.size()], index + 1) == index + 1) continue;
     }
     // A NaN is neither lower nor higher.
     const T value = values[index];
