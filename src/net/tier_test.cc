@@ -308,6 +308,15 @@ TEST_F(TierTest, CrowdedReadPutsUpWithSlownessButNotWithSilence) {
   EXPECT_OK(ReadAll({.crowded = true}));
 }
 
+TEST_F(TierTest, CrowdedReadsLearnToAvoidASlowOrigin) {
+  StartTier(3);
+  AddFile(5, 20'000);
+  origins_[0]->Set({.link = std::make_shared<MockLink>(100e3)});
+  // A third of them would go there by chance.
+  for (int read = 0; read < 60; ++read) ASSERT_OK(ReadAll({.crowded = true}));
+  EXPECT_LT(origins_[0]->Calls(Call::kReadRanges).size(), 10);
+}
+
 TEST_F(TierTest, LargeFooterGoesRoundACrawlingOrigin) {
   StartTier(3);
   const BlobId footer{BlobKind::kFile, AddFile(1, 20 << 20)};

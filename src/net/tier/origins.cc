@@ -229,6 +229,12 @@ bool Origins::MayProbe() const {
   return Clock::now() >= next_probe_;
 }
 
+double Origins::SwapLastRate(const Address& origin, double bytes_per_second) {
+  const MutexLock lock(mutex_);
+  const auto [other, rate] = std::exchange(last_rate_, {origin, bytes_per_second});
+  return other == origin ? 0 : rate;
+}
+
 Request RequestFor(Call call, std::string_view table, std::string_view body, const Digest& file) {
   return {.method = std::string(MethodOf(call)), .target = PathOf(call, table, file), .body = body};
 }

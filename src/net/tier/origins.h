@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/mutex.h"
@@ -81,6 +82,9 @@ class Origins {
   // No other origin proved faster than `bytes_per_second`, so expect no more, and rest.
   void NoteFutileProbes(double bytes_per_second);
   bool MayProbe() const;
+  // A request to `origin` has ended or been given up. Returns the rate of the one before it, if
+  // that was to another origin, and otherwise zero.
+  double SwapLastRate(const Address& origin, double bytes_per_second);
 
  private:
   struct Health {
@@ -103,6 +107,7 @@ class Origins {
   Duration answer_time_ LACUNA_GUARDED_BY(mutex_){};
   double expected_rate_ LACUNA_GUARDED_BY(mutex_);
   Deadline next_probe_ LACUNA_GUARDED_BY(mutex_);
+  std::pair<Address, double> last_rate_ LACUNA_GUARDED_BY(mutex_);
   uint32_t crowd_ LACUNA_GUARDED_BY(mutex_) = 0;
   Deadline crowd_until_ LACUNA_GUARDED_BY(mutex_);
 };

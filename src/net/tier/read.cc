@@ -29,6 +29,8 @@ constexpr double kProbeMargin = 3;
 // An origin that is slow to begin, at a handshake or a cold disk, may yet be fast.
 constexpr unsigned kProbeWaitTicks = 12 * kTicksPerHedge;
 constexpr double kProbeBytesMin = 64 << 10;
+// Without a probe, the comparison is with another moment, and so needs a wider margin.
+constexpr double kUnprobedMargin = 8;
 // Fewer bytes than this can pass a limited link in one burst.
 constexpr uint64_t kRateSampleBytesMin = 2 << 20;
 
@@ -159,6 +161,7 @@ class Read {
     ++origins_.counters().reads_running;
     Outcome outcome = co_await Fetch(*lane);
     if (lane->bytes_received >= kRateSampleBytesMin) origins_.NoteRate(lane->MeanRate());
+    CompareWithLast(*lane);
     if (!lane->dropped()) {
       if (lane->probed && outcome.kind == Kind::kDone) JudgeProbe(*lane);
       if (outcome.kind == Kind::kFinal) {
@@ -301,6 +304,19 @@ class Read {
           Drop(rival, /*blame=*/rival.doubted && rival.started < winner.started);
         }
       }
+    }
+  }
+
+  // A read that is crowded, or that other hosts overtake, is never probed. The next must still
+  // avoid a slow origin.
+  void CompareWithLast(const Lane& lane) {
+    const bool lasted = Clock::now() - lane.started >= hedge_delay_;
+    if (!lasted && static_cast<double>(lane.bytes_received) < kProbeBytesMin) return;
+    const Address& origin = roster_.addresses[lane.member];
+    const double other_rate = origins_.SwapLastRate(origin, lane.MeanRate());
+    const bool unprobed = job_.limit.crowded || job_.limit.stop.stop_requested();
+    if (lasted && unprobed && !job_.limit.spare && other_rate > kUnprobedMargin * lane.BestRate()) {
+      origins_.Suspect(origin);
     }
   }
 
