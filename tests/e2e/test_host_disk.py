@@ -38,6 +38,16 @@ def part_query(index, column="a"):
     return f"SELECT sum({column}), count(*) FROM t WHERE id BETWEEN {index}000000 AND {index}999999"
 
 
+def test_an_evicted_file_frees_its_blocks_while_a_reader_has_it_open(cluster):
+    publish_parts(cluster, 1)
+    cluster.host.query(SUM)
+    with next(iter(sparse_files(cluster.host))).open("rb") as reader:
+        assert os.fstat(reader.fileno()).st_blocks * 512 > CHUNK_BYTES
+        cluster.host.run("evict", "--all")
+        assert not sparse_files(cluster.host)
+        assert os.fstat(reader.fileno()).st_blocks == 0
+
+
 def test_a_compaction_costs_no_chunk_and_no_second_copy(cluster):
     parts = publish_parts(cluster, 4)
     before = cluster.host.query(SUM)

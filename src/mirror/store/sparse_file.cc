@@ -201,7 +201,13 @@ Status SparseFile::PunchHoles() {
     }
   }
   std::ranges::sort(kept, {}, &format::ByteRange::offset);
-  Status status = kept.empty() ? file_.Remove() : Status();
+  Status status;
+  if (kept.empty()) {
+    // A worker may have the file open, and would keep its blocks for as long as its query runs.
+    // The file goes even if this fails, as it can on a full disk.
+    std::ignore = file_.PunchHole(0, RoundUp(footer_->file_size()));
+    status = file_.Remove();
+  }
   uint64_t free_from = 0;
   for (const format::ByteRange& range : kept) {
     // Only whole blocks: zeroing part of one would free nothing, and rewrite a neighbour's bytes.
