@@ -9,7 +9,7 @@ import datetime
 import os
 import sys
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from typing import Any, NoReturn, Self
 
@@ -24,6 +24,8 @@ from lacuna._tuples import Row, tuples_of
 apilevel = "2.0"
 threadsafety = 2
 paramstyle = "qmark"
+
+_PEEK_ROWS = 4096
 
 Date, Time, Timestamp, Binary = datetime.date, datetime.time, datetime.datetime, bytes
 
@@ -159,6 +161,9 @@ class Cursor:
         self._result: lacuna.Result | None = None
         self._batches: Iterator[pa.RecordBatch] = iter(())
         self._unread = pa.table({})
+        # The first of those as tuples, and how many of them `fetchone` has given since.
+        self._peeked: list[Row] = []
+        self._peeked_given = 0
 
     def execute(self, operation: str, parameters: Params | None = None) -> Self:
         if self.connection.closed:
@@ -175,7 +180,14 @@ class Cursor:
         raise NotSupportedError("a host only reads; pass a list as one parameter", "not_read_only")
 
     def fetchone(self) -> Row | None:
-        return next(iter(self.fetchmany(1)), None)
+        if self._peeked_given < len(self._peeked):
+            self._peeked_given += 1
+            return self._peeked[self._peeked_given - 1]
+        row = next(iter(self.fetchmany(1)), None)
+        # A value that Python can't hold is an error only once its row is asked for.
+        with suppress(ValueError, OverflowError):
+            self._peeked = tuples_of(with_durations(self._unread[:_PEEK_ROWS]))
+        return row
 
     def fetchmany(self, size: int | None = None) -> Rows:
         return self._take(self.arraysize if size is None else size)
@@ -194,6 +206,7 @@ class Cursor:
         if self._result is not None:
             self._result.close()
         self._result = self.description = None
+        self._peeked, self._peeked_given = [], 0
 
     def __iter__(self) -> Iterator[Row]:
         return iter(self.fetchone, None)
@@ -207,7 +220,9 @@ class Cursor:
     def _take(self, count: int) -> Rows:
         if self._result is None:
             raise InterfaceError("the cursor has no result; call execute", "closed")
-        batches, rows = self._unread.to_batches(), len(self._unread)
+        unread = self._unread[self._peeked_given :]
+        self._peeked, self._peeked_given = [], 0
+        batches, rows = unread.to_batches(), len(unread)
         try:
             with _standard_errors():
                 while rows < count and (batch := next(self._batches, None)) is not None:

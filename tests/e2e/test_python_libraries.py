@@ -3,6 +3,7 @@
 import datetime as dt
 import random
 from decimal import Decimal
+from itertools import islice
 
 import pandas as pd
 import polars as pl
@@ -47,7 +48,7 @@ def source_frame():
 
 @pytest.fixture(scope="module")
 def source(shared_cluster, tmp_path_factory):
-    path = tmp_path_factory.mktemp("source") / "mixed.parquet"
+    path = tmp_path_factory.mktemp("mixed") / "mixed.parquet"
     source_frame().write_parquet(path, row_group_size=100)
     shared_cluster.publish("mixed", path)
     return pl.scan_parquet(path).collect()
@@ -159,7 +160,8 @@ def test_a_cursors_values_are_those_of_arrow(shared_cluster, source, zone):
     with lacuna.dbapi.connect(shared_cluster.host.config, time_zone=zone) as connection:
         table = connection.host.sql(sql).to_arrow()
         cursor = connection.cursor().execute(sql)
-        rows = [*cursor.fetchmany(3), *cursor.fetchmany(501), *cursor.fetchall()]
+        rows = [*cursor.fetchmany(3), *cursor.fetchmany(501)]
+        rows += [*islice(cursor, 700), *cursor.fetchmany(5), cursor.fetchone(), *cursor.fetchall()]
     expected = zip(*(column.to_pylist() for column in table.columns), strict=True)
     assert list(map(repr, rows)) == list(map(repr, expected))
 
@@ -174,6 +176,9 @@ def test_a_cursor_follows_the_standard(shared_cluster, source):
         (3,),
     )
     assert (cursor.fetchall(), cursor.fetchall(), cursor.fetchone()) == ([(4,), (5,)], [], None)
+    assert list(cursor.execute("FROM range(150000)")) == [(n,) for n in range(150_000)]
+    cursor.execute("VALUES (DATE '2027-01-05'), ('2027-01-06'), ('12027-01-01')")
+    assert [cursor.fetchone()[0].day, cursor.fetchone()[0].day] == [5, 6]
     with pytest.raises(lacuna.dbapi.ProgrammingError, match="no table"):
         cursor.execute("FROM nothing")
     cursor.execute("SELECT if(range = 9000000, error('late'), range) FROM range(9000001)")
