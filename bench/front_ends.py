@@ -57,6 +57,7 @@ def ways(config: Path, address: str) -> dict[str, Way]:
         "scan_polars": lambda n: int(lazy.filter(pl.col("id") < n).collect()["size"].sum()),
         "polars.read_database": lambda n: int(pl.read_database(sql(n), connection)["size"].sum()),
         "pandas.read_sql": lambda n: int(pd.read_sql(sql(n), connection)["size"].sum()),
+        "a cursor, row by row": lambda n: sum(r[3] for r in connection.cursor().execute(sql(n))),
         "libpq, rows not decoded": through_libpq,
         "psycopg, text": lambda n: through_psycopg(n, binary=False),
         "psycopg, binary": lambda n: through_psycopg(n, binary=True),

@@ -91,7 +91,8 @@ def sync(cluster: Cluster, minio: Minio, url: str, rows: int) -> tuple[float, fl
     return figures
 
 
-def rclone(minio: Minio, url: str, folder: Path, *flags: str) -> float:
+def rclone(minio: Minio, url: str, folder: Path, *flags: str) -> tuple[float, float]:
+    """Its seconds, and those until its files are durable too, as a sync's are when it ends."""
     program = (
         environment(ROOT / ".conda-rclone", ROOT / "bench/rclone-environment.yml") / "bin/rclone"
     )
@@ -106,8 +107,9 @@ def rclone(minio: Minio, url: str, folder: Path, *flags: str) -> float:
         *flags,
     ]
     seconds = measure(line, minio.environment())[0]
+    syncing = measure(["sync", *map(str, folder.iterdir())], minio.environment())[0]
     shutil.rmtree(folder)
-    return seconds
+    return seconds, seconds + syncing
 
 
 def rates(folder: Path, minio: Minio, shape: str) -> list[dict[str, object]]:
@@ -123,13 +125,15 @@ def rates(folder: Path, minio: Minio, shape: str) -> list[dict[str, object]]:
         with Cluster(folder / "cluster", hosts=0) as cluster:
             seconds, cpu, memory = sync(cluster, minio, url, files * row_groups * rows)
         shutil.rmtree(folder / "cluster")
+        copied, durable = rclone(minio, url, folder / "copy")
+        side_by_side, _ = rclone(minio, url, folder / "copy", "--transfers=32")
         results.append(
             {
                 "files": f"{files} x {megabytes / files:.1f} MB",
                 "sync MB/s": megabytes / seconds,
-                "rclone MB/s": megabytes / rclone(minio, url, folder / "copy"),
-                "with 32 transfers": megabytes
-                / rclone(minio, url, folder / "copy", "--transfers=32"),
+                "rclone MB/s": megabytes / copied,
+                "then fsync": megabytes / durable,
+                "with 32 transfers": megabytes / side_by_side,
                 "sync CPU s/GB": cpu * 1000 / megabytes,
                 "sync peak MB": memory,
             }

@@ -7,13 +7,13 @@ from pathlib import Path
 from bench.figures import print_table
 from bench.order.filters import run_filters
 from bench.order.layouts import LAYOUTS, plan_week, run_layout
-from bench.order.lookups import run_lookups
+from bench.order.lookups import run_index, run_lookups
 from bench.order.sorting import SHAPES, run_sorting
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("part", choices=["layouts", "lookups", "filters", "sorting"])
+    parser.add_argument("part", choices=["layouts", "lookups", "filters", "index", "sorting"])
     parser.add_argument("--rows", type=int, help="in each hour (default: 1,000,000, or several)")
     parser.add_argument("--extra-columns", type=int, default=0, help="beyond the eight")
     parser.add_argument("--days", type=int, default=5)
@@ -25,6 +25,8 @@ def main() -> None:
             print_table(run_lookups(folder, rows, options.extra_columns))
         elif options.part == "filters":
             print_table(run_filters(folder, rows))
+        elif options.part == "index":
+            print_table(run_index(folder, rows))
         elif options.part == "sorting":
             results = []
             for shape in [(rows, options.extra_columns)] if options.rows else SHAPES:

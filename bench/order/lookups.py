@@ -49,3 +49,30 @@ def run_lookups(folder: Path, rows: int, extra_columns: int) -> list[dict[str, o
                 results[name][f"{layout}, MB"] = fetched_mb(host)
                 results[name][f"{layout}, metadata"] = host.status()["metadata_bytes_fetched"] / 1e6
     return list(results.values())
+
+
+def run_index(folder: Path, rows: int) -> list[dict[str, object]]:
+    """Lookups by id through a second table, which has only the ids and their times."""
+    files = [write_hour(folder / "lake", 0, h, rows, ranked_symbols(2000)) for h in range(HOURS)]
+    (folder / "ids").mkdir()
+    for file in files:
+        ids = pq.read_table(file, columns=["order_id", "ts"])
+        pq.write_table(ids, folder / "ids" / file.name)
+    wanted = {"absent": 2**61 + 1, "present": ids["order_id"][rows // 2].as_py()}
+    oracle, percent = duckdb.connect(), column_mb(files, "order_id") / 100
+    results: list[dict[str, object]] = []
+    with Cluster(folder / "cluster", hosts=4, peers=False) as cluster:
+        cluster.publish("quotes", *files)
+        cluster.publish("ids", folder / "ids", "--sort-by=order_id", "--row-group-rows=8192")
+        hosts = iter(cluster.hosts)
+        for layout in ("each hour by id", "the day by id"):
+            if layout == "the day by id":
+                cluster.run("compact", "ids", "--sort-by=order_id", "--row-group-rows=16384")
+            results.append({"index": layout})
+            for (name, value), host in zip(wanted.items(), hosts, strict=False):
+                select, test = "SELECT bid, size FROM", f"WHERE order_id = {value}"
+                found = host.rows(f"{select} quotes {test} AND ts IN (SELECT ts FROM ids {test})")
+                expected = oracle.execute(f"{select} '{folder}/lake/*.parquet' {test}").fetchall()
+                assert same_rows(found, expected)
+                results[-1][f"{name} id, % of column"] = fetched_mb(host) / percent
+    return results
