@@ -23,6 +23,8 @@
 
 namespace lacuna::net {
 
+class Timer;
+
 struct TierOptions {
   std::shared_ptr<TlsContext> tls;
   std::vector<Address> seeds;  // Any one that answers is enough to find the rest.
@@ -38,6 +40,10 @@ struct TierOptions {
   Duration restart_patience{};
   std::function<void(const Error&)> on_wait;
   size_t idle_connections_max = 8;
+  // An upload or a change goes on to another origin, if there is one, after a ping this late.
+  std::chrono::milliseconds ping_timeout{1500};
+  // Times the silences of small questions, if not the real clock. It must outlive the Tier.
+  Timer* timer = nullptr;
 };
 
 // What ends a call early, with kUnavailable ("timeout") or kCancelled.

@@ -3,10 +3,12 @@
 
 #include <gtest/gtest.h>
 
+#include "base/mutex.h"
 #include "base/result_testing.h"
 #include "net/net_testing.h"
 #include "net/placement.h"
 #include "net/tier/mock_origin_testing.h"
+#include "net/transport/race.h"
 
 namespace lacuna::net {
 namespace {
@@ -19,6 +21,31 @@ Faults Refusing(Code code, Reason::Known reason, size_t times = SIZE_MAX) {
   return {.refusal = Fail(code, reason, "refused: {}", Reason(reason).name()),
           .refusals_max = times};
 }
+
+// Keeps real time, except that a stall of the test's own process counts for next to nothing. It
+// would otherwise pass for an origin's silence.
+class StallProofTimer final : public Timer {
+ public:
+  Deadline Now() const override {
+    const MutexLock lock(mutex_);
+    const Deadline before = std::exchange(real_, Clock::now());
+    return now_ += std::min(real_ - before, 2 * kStep);
+  }
+  Task<bool> Wait(const Signal& signal, Deadline deadline) override {
+    for (Deadline now = Now(); now < deadline; now = Now()) {
+      const bool notified = co_await signal.Wait(After(std::min(deadline - now, kStep)));
+      if (notified) co_return true;
+    }
+    co_return false;
+  }
+
+ private:
+  static constexpr Duration kStep = 25ms;
+
+  mutable Mutex mutex_;
+  mutable Deadline real_ LACUNA_GUARDED_BY(mutex_) = Clock::now();
+  mutable Deadline now_ LACUNA_GUARDED_BY(mutex_) = Clock::now();
+};
 
 class TierTest : public testing::Test {
  protected:
@@ -121,8 +148,10 @@ class TierTest : public testing::Test {
 
   TestAuthority authority_;
   std::shared_ptr<TlsContext> origin_tls_ = authority_.Issue(Role::kOrigin, "origin");
+  StallProofTimer timer_;
   // Only going round an origin, never waiting it out, can pass a test.
-  TierOptions options_{.tls = authority_.Issue(Role::kPublisher, "client"), .stall_timeout = 1h};
+  TierOptions options_{
+      .tls = authority_.Issue(Role::kPublisher, "client"), .stall_timeout = 1h, .timer = &timer_};
   Membership membership_;
   std::vector<std::unique_ptr<MockOrigin>> origins_;
   std::unique_ptr<Tier> tier_;
@@ -373,6 +402,7 @@ TEST_F(TierTest, ReadEndsOnAStopADeadlineAStallOrTheSinksError) {
 }
 
 TEST_F(TierTest, MetadataComesBackCheckedWhateverItsSize) {
+  options_.ping_timeout = 1h;
   StartTier(5);
   std::vector<std::string> pages;
   std::vector<BlobId> ids(100);
@@ -405,6 +435,7 @@ TEST_F(TierTest, NextInRankStandsInForADeadFullOrPausedOrigin) {
 }
 
 TEST_F(TierTest, OwnerThatWasOnceSlowStillGetsItsCopy) {
+  options_.ping_timeout = 1h;
   StartTier(4);
   const Digest id = Sha256("file");
   Prefer(*Rank(id)[0]);
@@ -416,6 +447,7 @@ TEST_F(TierTest, OwnerThatWasOnceSlowStillGetsItsCopy) {
 }
 
 TEST_F(TierTest, UploadWaitsForABusyOwnerAndClaimSeesIt) {
+  options_.ping_timeout = 1h;
   StartTier(4);
   const std::vector<BlobId> ids = {{BlobKind::kFile, Sha256("file")}, {.digest = Sha256("other")}};
   Rank(ids[0].digest)[0]->Set(Refusing(Code::kOverloaded, Reason::kOverloaded, 1));

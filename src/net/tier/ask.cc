@@ -31,7 +31,8 @@ class Inquiry {
           const Limit& limit, const Executor& executor)
       : origins_(origins),
         question_(question),
-        race_(executor, limit.deadline, limit.stop),
+        timer_(origins.options().timer != nullptr ? *origins.options().timer : Timer::Real()),
+        race_(executor, limit.deadline, limit.stop, timer_),
         hedge_delay_(std::max(origins.HedgeDelay(),
                               question.prefers_first ? kSilenceOfTheDead : Duration())),
         patience_end_(Sooner(limit.deadline, origins.options().overload_patience)) {
@@ -60,7 +61,7 @@ class Inquiry {
   Duration Start(Runner& runner) {
     const size_t silent = race_.running();
     if (silent > 0) ++origins_.counters().hedges;
-    runner.started = Clock::now();
+    runner.started = timer_.Now();
     runner.due = Deadline::max();
     race_.Start(std::bind_front(&Inquiry::Ask, this, std::ref(runner)));
     // Each further silence makes it likelier that the trouble is ours, or everyone's.
@@ -91,11 +92,11 @@ class Inquiry {
     if (outcome.kind == Kind::kDone || outcome.kind == Kind::kFinal) {
       verdict_ = outcome.kind == Kind::kDone ? Status() : Status(std::move(outcome.error));
       race_.Settle();
-      origins_.NoteAnswerTime(Clock::now() - *runner.started);
+      origins_.NoteAnswerTime(timer_.Now() - *runner.started);
       for (const Runner& other : runners_) {
         if (!other.started || other.started >= runner.started) continue;
         origins_.Suspect(other.address);
-        if (Clock::now() - *other.started >= kSilenceOfTheDead) origins_.MarkDown(other.address);
+        if (timer_.Now() - *other.started >= kSilenceOfTheDead) origins_.MarkDown(other.address);
       }
       return;
     }
@@ -103,7 +104,7 @@ class Inquiry {
       const Deadline free = origins_.BusyUntil(runner.address);
       if (free < patience_end_) runner.due = free;
     } else if (question_.persistent && outcome.error.reason != Reason::kCertificateRefused) {
-      runner.due = After(Jitter(runner.retry));
+      runner.due = timer_.Now() + Jitter(runner.retry);
       runner.retry = std::min(2 * runner.retry, kRetryMax);
     }
     runner.failure = std::move(outcome.error);
@@ -131,6 +132,7 @@ class Inquiry {
 
   Origins& origins_;
   const Question& question_;
+  Timer& timer_;
   Race race_;
   const Duration hedge_delay_;
   const Deadline patience_end_;

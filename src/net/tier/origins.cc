@@ -20,7 +20,6 @@ constexpr double kAssumedRate = 4e6;
 constexpr Duration kRestAfterFutileProbe = 10s;
 
 constexpr Duration kPingInterval = 500ms;
-constexpr auto kPingTimeout = 1500ms;
 constexpr auto kWatchedSilenceMax = 30min;
 
 // From one to two times what the origin asked for, so that those refused together don't return
@@ -125,7 +124,7 @@ Task<Outcome> Origins::SendWatched(Address origin, Request request, ResponseSink
       if (std::exchange(moved, false)) continue;
       const Request ping = RequestFor(Call::kMembership);
       const CallOptions options{
-          .stall_timeout = (has_stand_in ? kPingTimeout : options_.stall_timeout),
+          .stall_timeout = (has_stand_in ? options_.ping_timeout : options_.stall_timeout),
           .stop = ended.get_token()};
       Outcome pinged = co_await Send(origin, ping, {}, options);
       if (pinged.kind == Outcome::Kind::kFailed && !pinged.answered && !moved && !outcome) {
