@@ -8,7 +8,7 @@
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
 #include "format/tree/tree_edit.h"
-#include "publish/columns/second_reading.h"
+#include "publish/input/second_reading.h"
 #include "publish/merge/merge_files.h"
 #include "publish/removals.h"
 #include "publish/sift.h"

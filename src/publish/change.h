@@ -12,8 +12,8 @@
 #include "publish/head/commit.h"
 #include "publish/head/table.h"
 #include "publish/input/staged_file.h"
-#include "publish/merge/parts.h"
 #include "publish/problems.h"
+#include "publish/rows/parts.h"
 #include "publish/schema_change.h"
 #include "publish/workspace.h"
 

@@ -8,8 +8,8 @@
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
 #include "publish/merge/merge_files.h"
-#include "publish/merge/parts.h"
 #include "publish/merge/sort_files.h"
+#include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 namespace {

@@ -5,8 +5,8 @@
 #include <unordered_map>
 
 #include "publish/head/table.h"
-#include "publish/merge/parts.h"
-#include "publish/rows/deletion.h"
+#include "publish/merge/deletion.h"
+#include "publish/rows/parts.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {

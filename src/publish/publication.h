@@ -11,8 +11,8 @@
 #include "publish/contents.h"
 #include "publish/file_splitter.h"
 #include "publish/input/stage.h"
+#include "publish/merge/deletion.h"
 #include "publish/publish.h"
-#include "publish/rows/deletion.h"
 #include "publish/staged_options.h"
 
 namespace lacuna::publish {

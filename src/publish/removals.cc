@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "publish/rows/deletion.h"
+#include "publish/merge/deletion.h"
 #include "publish/sift.h"
 
 namespace lacuna::publish {

@@ -10,7 +10,7 @@
 #include "publish/check/doubles.h"
 #include "publish/columns/case_twins.h"
 #include "publish/columns/partition.h"
-#include "publish/merge/parts.h"
+#include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 namespace {

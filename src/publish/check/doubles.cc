@@ -4,7 +4,7 @@
 #include <array>
 #include <set>
 
-#include "publish/merge/parts.h"
+#include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 namespace {

@@ -14,8 +14,8 @@
 #include "mend/mend.h"
 #include "publish/columns/case_twins.h"
 #include "publish/columns/partition.h"
-#include "publish/columns/second_reading.h"
-#include "publish/merge/parts.h"
+#include "publish/input/second_reading.h"
+#include "publish/rows/parts.h"
 #include "publish/rows/row_editor.h"
 #include "publish/temporary.h"
 

@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "format/merge.h"
-#include "publish/merge/parts.h"
+#include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 namespace {

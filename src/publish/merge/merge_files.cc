@@ -8,7 +8,7 @@
 #include "format/seal.h"
 #include "format/value_set.h"
 #include "publish/input/stage.h"
-#include "publish/merge/parts.h"
+#include "publish/rows/parts.h"
 #include "publish/temporary.h"
 
 namespace lacuna::publish {

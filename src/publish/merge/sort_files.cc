@@ -4,7 +4,7 @@
 
 #include "publish/input/stage.h"
 #include "publish/merge/merge_files.h"
-#include "publish/merge/parts.h"
+#include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 namespace {

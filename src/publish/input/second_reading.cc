@@ -1,4 +1,4 @@
-#include "publish/columns/second_reading.h"
+#include "publish/input/second_reading.h"
 
 #include <algorithm>
 #include <ranges>

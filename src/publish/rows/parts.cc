@@ -1,4 +1,4 @@
-#include "publish/merge/parts.h"
+#include "publish/rows/parts.h"
 
 #include <algorithm>
 #include <iterator>

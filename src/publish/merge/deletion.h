@@ -11,7 +11,7 @@
 
 #include "base/result.h"
 #include "publish/head/table.h"
-#include "publish/merge/parts.h"
+#include "publish/rows/parts.h"
 #include "publish/rows/row_editor.h"
 
 namespace lacuna::publish {

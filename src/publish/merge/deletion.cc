@@ -1,4 +1,4 @@
-#include "publish/rows/deletion.h"
+#include "publish/merge/deletion.h"
 
 #include <algorithm>
 #include <atomic>
