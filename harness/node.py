@@ -96,7 +96,15 @@ class Node:
                 pidfd.send_signal(self._handle, number)
 
     def pause(self) -> None:
+        """Returns once it has stopped. Its threads run on until one of them takes the signal."""
         self.send_signal(signal.SIGSTOP)
+
+        def stopped() -> bool:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                return Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2][0] == "T"
+            return False
+
+        wait_until(lambda: stopped() or not self.running(), f"{self.name} to pause")
 
     def resume(self) -> None:
         self.send_signal(signal.SIGCONT)
