@@ -1,10 +1,11 @@
 // Bounds the memory of all requests together, which with users' own tables can be large.
 #pragma once
 
-#include <atomic>
+#include <condition_variable>
 #include <cstdint>
 #include <memory>
 
+#include "base/mutex.h"
 #include "base/result.h"
 
 namespace lacuna::host {
@@ -17,12 +18,14 @@ class RequestMemory {
   uint64_t bytes_max() const { return bytes_max_; }
 
   // Counts `bytes` until the result is destroyed. Fails with kMissing (host_busy) if they don't fit
-  // beside the other reservations.
+  // beside the other reservations within a moment.
   Result<std::shared_ptr<void>> Reserve(uint64_t bytes);
 
  private:
   const uint64_t bytes_max_;
-  std::atomic<uint64_t> bytes_ = 0;
+  Mutex mutex_;
+  std::condition_variable_any freed_;
+  uint64_t bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace lacuna::host
