@@ -19,7 +19,8 @@ class Listener {
   // Before a stale refusal: by table, the version that the user could name instead.
   virtual void OfferLastConfirmed(const Json& /*last_confirmed*/) {}
 
-  // The answer is released. It is called once at most, and then the query never runs again.
+  // The answer has been released, and its first bytes or its end follow. It is called once at most,
+  // and then the query never runs again.
   virtual void BeginAnswer(std::string_view /*content_type*/, const Json& /*versions*/,
                            const Json& /*releases*/) {}
   // The encoded answer comes in pieces, each of which a client may pass on only whole. A piece's

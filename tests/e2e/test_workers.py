@@ -109,6 +109,21 @@ def test_a_query_whose_worker_is_killed_before_its_first_byte_starts_again(clust
     assert host.status()["queries"]["restarted"] == 1
 
 
+def test_a_query_starts_again_even_after_its_release_if_no_byte_has_left(cluster):
+    host = cluster.host
+    token = publish(cluster, numbers())
+    # A table that is cut short is sent only when all its rows have been counted.
+    sql = "SELECT i, (SELECT count(*) FROM t) FROM range(1e15::BIGINT) r(i)"
+    with contextlib.closing(start(host, sql, format="table", max_rows=5)):
+        worker = worker_of(host)
+        wait_until(
+            lambda: [table["floor"] for table in host.status()["tables"]] == [token], "the release"
+        )
+        os.kill(worker, signal.SIGKILL)
+        worker_of(host, other_than=worker)
+    assert host.status()["queries"]["restarted"] == 1
+
+
 def test_a_worker_that_is_killed_in_mid_answer_gives_an_error_and_no_second_start(cluster):
     host = cluster.host
     connection = HostConnection(host.socket)

@@ -63,7 +63,7 @@ Result<std::vector<std::string>> Versions::ListTables() {
 
 Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> names) {
   const MutexLock lock(mutex_);
-  LACUNA_CHECK(!released_);
+  LACUNA_CHECK(!answering_);
   std::vector<Wanted> named;
   bool ask_latest = false;
   for (const std::string& key : names) {
@@ -194,8 +194,12 @@ Result<Json> Versions::Release() {
     LACUNA_ASSIGN(const uint64_t sequence, heads_.Release(latest, stop_));
     for (const Pinned& pinned : latest) releases[pinned.token.table] = sequence;
   }
-  released_ = true;
   return releases;
+}
+
+void Versions::BeginAnswer() {
+  const MutexLock lock(mutex_);
+  answering_ = true;
 }
 
 // A version may be named for a table that the query does not read. But with a mistyped table, as
@@ -214,7 +218,7 @@ Status Versions::CheckUnusedNamesLocked() {
 
 bool Versions::PrepareToRunAgain(const Error& error) {
   const MutexLock lock(mutex_);
-  if (released_) return false;
+  if (answering_) return false;
   if (error.code == Code::kStale && (error.reason == Reason::kOvertaken || latest_expired_)) {
     // Each run that meets further tables is nearer to asking for them all at once.
     const bool met_more = latest_foreseen_ > 0 && hindsight_.latest.size() > latest_foreseen_;
@@ -229,7 +233,7 @@ bool Versions::PrepareToRunAgain(const Error& error) {
 
 bool Versions::WorthWaiting(const Error& error) const {
   const MutexLock lock(mutex_);
-  return !released_ && error.reason == Reason::kHoldersDown;
+  return !answering_ && error.reason == Reason::kHoldersDown;
 }
 
 Json Versions::Tokens() const {

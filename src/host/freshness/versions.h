@@ -45,8 +45,10 @@ class Versions {
   Error Diagnose(Error error);
 
   // The last step before an answer leaves. Returns the sequence number of each table that is read
-  // at its latest. Nothing can be pinned afterwards.
+  // at its latest. A run that is repeated calls it again.
   Result<Json> Release();
+  // The answer's first byte is leaving, so nothing can be pinned or repeated any more.
+  void BeginAnswer();
   // Whether a run that ended in this error is worth repeating on other versions. It counts the try.
   bool PrepareToRunAgain(const Error& error);
   // Whether it could succeed after a wait.
@@ -84,7 +86,7 @@ class Versions {
   std::set<std::string> checked_for_expiry_ LACUNA_GUARDED_BY(mutex_);
   Duration waited_ LACUNA_GUARDED_BY(mutex_){};
   bool latest_expired_ LACUNA_GUARDED_BY(mutex_) = false;
-  bool released_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool answering_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace lacuna::host

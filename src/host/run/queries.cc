@@ -33,15 +33,18 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
       AnswerPath::Released released;
       LACUNA_ASSIGN(released.releases, attempt.Release());
       released.versions = attempt.versions().Tokens();
-      asker.listener.BeginAnswer(found->content_type, released.versions, released.releases);
       return released;
+    };
+    const auto begin = [&](const AnswerPath::Released& released) {
+      attempt.versions().BeginAnswer();
+      asker.listener.BeginAnswer(found->content_type, released.versions, released.releases);
     };
     const auto count = [&](uint64_t rows) -> Result<Json> {
       // A query with several fills goes on loading footers after its release.
       LACUNA_TRY(attempt.source().FlushMetadata());
       return stats = attempt.Stats(rows);
     };
-    const AnswerPath path{release, count, outbox};
+    const AnswerPath path{release, begin, count, outbox};
     const Status ran = attempt.Execute(query::Mode::kRun, format, &path).status();
     const Status sent = outbox.Drain({attempt.activity(), attempt.activity().stop(), {}});
     LACUNA_TRY(ran);

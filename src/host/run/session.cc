@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstring>
 #include <mutex>
+#include <optional>
 #include <utility>
 
 #include "base/text.h"
@@ -79,9 +80,10 @@ class Session {
   Status Take(Message message) {
     if (message.kind == Kind::kData) {
       LACUNA_TRY(noted_);
-      if (!worker_.answering) return Garbled();
+      LACUNA_TRY(BeginAnswer());
       return Send(std::move(message.body), message.tag);
     }
+    if (message.kind == Kind::kResolve && released_) return Garbled();
     if (message.kind == Kind::kAbandon) {
       stop_.request_stop();
     } else if (message.tag == 0) {
@@ -128,7 +130,7 @@ class Session {
   }
 
   Status AboutAnswer(const Message& call, ByteWriter& out) {
-    if (parts_.answer == nullptr || worker_.answering != (call.kind == Kind::kStats)) {
+    if (parts_.answer == nullptr || released_.has_value() != (call.kind == Kind::kStats)) {
       return Garbled();
     }
     if (call.kind == Kind::kStats) {
@@ -137,7 +139,7 @@ class Session {
       return {};
     }
     LACUNA_ASSIGN(const AnswerPath::Released released, parts_.answer->release());
-    worker_.answering = true;
+    released_ = released;
     out.String(Dump(released.versions));
     out.String(Dump(released.releases));
     return {};
@@ -170,8 +172,14 @@ class Session {
     return outcome;
   }
 
+  Status BeginAnswer() {
+    if (!released_) return Garbled();
+    if (!worker_.answering.exchange(true)) parts_.answer->begin(*released_);
+    return {};
+  }
+
   Status EndAnswer(std::string_view format_name, uint64_t rows) {
-    if (!worker_.answering) return Garbled();
+    LACUNA_TRY(BeginAnswer());
     LACUNA_ASSIGN(const Format* format, FindFormat(format_name));
     if (format->needs_stats) return {};
     LACUNA_ASSIGN(const Json stats, parts_.answer->stats(rows));
@@ -217,6 +225,7 @@ class Session {
   std::atomic<bool> killed_ = false;
   WorkerCalls calls_;
   Status noted_;  // The first failure of a call that has no reply.
+  std::optional<AnswerPath::Released> released_;
 
   std::mutex mutex_;
   std::condition_variable call_ended_;

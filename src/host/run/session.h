@@ -30,6 +30,8 @@ struct AnswerPath {
     Json releases;
   };
   std::function<Result<Released>()> release;
+  // Once, before the first block or the end. Until then a lost worker can be replaced quietly.
+  std::function<void(const Released&)> begin;
   std::function<Result<Json>(uint64_t rows)> stats;
   Outbox& outbox;
 };
