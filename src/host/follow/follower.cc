@@ -6,11 +6,11 @@
 #include <condition_variable>
 #include <deque>
 #include <map>
-#include <mutex>
 #include <set>
 #include <thread>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/text.h"
 #include "host/follow/saved_habits.h"
 #include "host/follow/table_follower.h"
@@ -76,7 +76,7 @@ class ThreadedFollower final : public Follower {
     for (const RootPtr& root : roots) {
       Note note = NoteOf(root, needs);
       if (note.reads.empty()) continue;
-      const std::scoped_lock lock(mutex_);
+      const MutexLock lock(mutex_);
       if (purpose != mirror::Purpose::kQuery) {
         stated_notes_.push_back(std::move(note));
       } else if (noted_chunks_ < kNotedChunksMax) {
@@ -89,7 +89,7 @@ class ThreadedFollower final : public Follower {
   }
 
   void Forget(const std::string& table) override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     std::erase_if(notes_, [&](const Note& note) { return note.root->table == table; });
     to_forget_.insert(table);
     WakeLocked();
@@ -97,15 +97,15 @@ class ThreadedFollower final : public Follower {
 
   Result<std::string> Follow(Statement statement) override {
     if (!options_.enabled) {
-      return Fail(Code::kInvalid, "following_off",
+      return Fail(Code::kInvalid, Reason::kFollowingOff,
                   "this host has `follow = false`; remove that setting and restart it");
     }
     if (statement.name.size() > kStatementNameBytesMax || statement.tables.empty()) {
-      return Fail(Code::kInvalid, "bad_request",
+      return Fail(Code::kInvalid, Reason::kBadRequest,
                   "what is followed must read a table, and its name may have {} bytes",
                   kStatementNameBytesMax);
     }
-    const std::scoped_lock one_change(change_mutex_);
+    const MutexLock one_change(change_mutex_);
     std::vector<Statement> statements = Statements();
     const auto same = std::ranges::find_if(statements, [&](const Statement& other) {
       return other.user == statement.user &&
@@ -120,7 +120,7 @@ class ThreadedFollower final : public Follower {
       if (std::ranges::count(statements, name, &Statement::name) == 0) statement.name = name;
     }
     if (statements.size() == kStatementsMax) {
-      return Fail(Code::kInvalid, "too_many_follows",
+      return Fail(Code::kInvalid, Reason::kTooManyFollows,
                   "this host follows {} queries already; `lacuna unfollow` some", kStatementsMax);
     }
     statements.push_back(statement);
@@ -129,14 +129,14 @@ class ThreadedFollower final : public Follower {
   }
 
   Result<Statement> Unfollow(const std::string& name, uint32_t user, bool anyones) override {
-    const std::scoped_lock one_change(change_mutex_);
+    const MutexLock one_change(change_mutex_);
     std::vector<Statement> statements = Statements();
     const auto named = [&](const Statement& of) { return of.name == name || of.sql == name; };
     auto found =
         std::ranges::find_if(statements, [&](auto& of) { return of.user == user && named(of); });
     if (found == statements.end() && anyones) found = std::ranges::find_if(statements, named);
     if (found == statements.end()) {
-      return Fail(Code::kNotFound, "no_such_follow",
+      return Fail(Code::kNotFound, Reason::kNoSuchFollow,
                   "nothing is followed as '{:.100}'; `lacuna status` lists the names",
                   Printable(name));
     }
@@ -147,7 +147,7 @@ class ThreadedFollower final : public Follower {
   }
 
   Report report() const override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     Report report{options_.enabled && (awake_ || working_), table_reports_, {}};
     for (const Statement& statement : statements_) {
       const auto problem = problems_.find(KeyOf(statement));
@@ -172,13 +172,13 @@ class ThreadedFollower final : public Follower {
   };
 
   std::vector<Statement> Statements() const {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return statements_;
   }
 
   Status Replace(std::vector<Statement> statements) {
     LACUNA_TRY(SaveStatements(file_system_, options_.statements_file, statements));
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     statements_ = std::move(statements);
     problems_.clear();
     WakeLocked();
@@ -186,17 +186,17 @@ class ThreadedFollower final : public Follower {
   }
 
   void Wake() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     WakeLocked();
   }
 
-  void WakeLocked() {
+  void WakeLocked() LACUNA_REQUIRES(mutex_) {
     if (!std::exchange(awake_, true)) woken_.notify_one();
   }
 
   // The follower's thread is waiting for the statement meanwhile, but a scan has several threads.
   void CountStatedFill(std::span<const RootPtr> roots, std::span<const format::FileChunks> needs) {
-    const std::scoped_lock lock(stated_fill_mutex_);
+    const MutexLock lock(stated_fill_mutex_);
     for (const RootPtr& root : roots) {
       for (const format::FileChunks& file : needs) {
         if (file.table != root->table) continue;
@@ -224,10 +224,10 @@ class ThreadedFollower final : public Follower {
       } else {
         save_at = std::min(save_at, After(kSaveDelay));
       }
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       working_ = next != Deadline::max();
       next = std::min({next, retry_at, save_at, After(kInterest)});
-      woken_.wait_until(lock, means_.stop, next, [&] { return awake_; });
+      woken_.wait_until(lock, means_.stop, next, [&]() LACUNA_REQUIRES(mutex_) { return awake_; });
       awake_ = false;
       working_ = true;
     }
@@ -277,7 +277,7 @@ class ThreadedFollower final : public Follower {
   }
 
   void TakeNotes() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const std::deque<Note> notes = std::exchange(notes_, {});
     const std::set<std::string> to_forget = std::exchange(to_forget_, {});
     noted_chunks_ = 0;
@@ -298,7 +298,7 @@ class ThreadedFollower final : public Follower {
 
   void AdoptStatements() {
     {
-      const std::scoped_lock lock(mutex_);
+      const MutexLock lock(mutex_);
       if (statements_ == running_) return;
     }
     for (const Statement& statement : std::exchange(running_, Statements())) {
@@ -337,7 +337,7 @@ class ThreadedFollower final : public Follower {
 
   bool Fetch(const Statement& statement) {
     const Status status = options_.fetch(statement, means_.stop);
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     problems_[KeyOf(statement)] = status.ok() ? "" : status.error().message;
     const std::deque<Note> notes = std::exchange(stated_notes_, {});
     lock.unlock();
@@ -356,7 +356,7 @@ class ThreadedFollower final : public Follower {
       TableReport report = table.follower.Report();
       if (!report.columns.empty() || report.bytes_fetched > 0) reports.push_back(std::move(report));
     }
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     table_reports_ = std::move(reports);
   }
 
@@ -365,21 +365,21 @@ class ThreadedFollower final : public Follower {
   std::stop_source stop_;
   const Means means_;
 
-  std::mutex change_mutex_;  // held while the statements are saved
-  mutable std::mutex mutex_;
+  Mutex change_mutex_;  // held while the statements are saved
+  mutable Mutex mutex_;
   std::condition_variable_any woken_;
-  bool awake_ = false;
-  bool working_ = true;
-  std::deque<Note> notes_;
-  size_t noted_chunks_ = 0;
-  std::deque<Note> stated_notes_;
-  std::set<std::string> to_forget_;
-  std::vector<Statement> statements_;
-  std::map<StatementKey, std::string> problems_;
-  std::vector<TableReport> table_reports_;
+  bool awake_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool working_ LACUNA_GUARDED_BY(mutex_) = true;
+  std::deque<Note> notes_ LACUNA_GUARDED_BY(mutex_);
+  size_t noted_chunks_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::deque<Note> stated_notes_ LACUNA_GUARDED_BY(mutex_);
+  std::set<std::string> to_forget_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<Statement> statements_ LACUNA_GUARDED_BY(mutex_);
+  std::map<StatementKey, std::string> problems_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<TableReport> table_reports_ LACUNA_GUARDED_BY(mutex_);
 
   // Only for the follower's thread, and for the statement that it is waiting for.
-  std::mutex stated_fill_mutex_;
+  Mutex stated_fill_mutex_;
   std::map<std::string, Table> tables_;
   std::vector<format::FileChunks> stated_fetches_;
   std::vector<Statement> running_;

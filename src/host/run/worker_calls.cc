@@ -25,7 +25,8 @@ uint64_t AddWanted(const std::vector<std::shared_ptr<const T>>& items,
 }  // namespace
 
 Error Garbled() {
-  return Fail(Code::kInvalid, "engine_bug", "a worker sent nonsense; please report this query");
+  return Fail(Code::kInvalid, Reason::kEngineBug,
+              "a worker sent nonsense; please report this query");
 }
 
 WorkerCalls::WorkerCalls(query::Source& source, Timeline& timeline, Worker& worker,

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "host/worker/remote_fill.h"
 
@@ -30,8 +31,8 @@ class Lookup {
       : daemon_(daemon), kind_(kind), table_(table), wanted_(wanted), found_(wanted.size()) {}
 
   // Returns whether it has them all.
-  bool FindIn(Cache& cache, std::mutex& mutex) {
-    const std::scoped_lock lock(mutex);
+  bool FindIn(Cache& cache, Mutex& mutex) {
+    const MutexLock lock(mutex);
     for (size_t i = 0; i < wanted_.size(); ++i) {
       if (const Ptr* cached = cache.Find(wanted_[i].id)) found_[i] = *cached;
     }
@@ -71,8 +72,8 @@ class Lookup {
     });
   }
 
-  std::vector<Ptr> KeepIn(Cache& cache, std::mutex& mutex) {
-    const std::scoped_lock lock(mutex);
+  std::vector<Ptr> KeepIn(Cache& cache, Mutex& mutex) {
+    const MutexLock lock(mutex);
     for (const Ptr& item : found_) cache.Put(item->id(), item, item->memory_bytes());
     return std::move(found_);
   }
@@ -120,7 +121,7 @@ Result<std::vector<std::shared_ptr<const format::Root>>> RemoteSource::Resolve(
   LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kResolve, out.view()));
   ByteReader in(reply);
   std::vector<std::shared_ptr<const format::Root>> roots;
-  const std::scoped_lock lock(parsed_.mutex);
+  const MutexLock lock(parsed_.mutex);
   for (const std::string& table : tables) {
     if (const std::string_view changed = in.String(); !changed.empty()) {
       parsed_.roots[table] = std::make_shared<format::Root>(*format::Root::Parse(changed));

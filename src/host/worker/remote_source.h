@@ -4,11 +4,11 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "base/lru_map.h"
+#include "base/mutex.h"
 #include "host/worker/chunk_reader.h"
 #include "host/worker/daemon.h"
 #include "query/source.h"
@@ -20,7 +20,7 @@ namespace lacuna::host {
 struct ParsedMetadata {
   explicit ParsedMetadata(uint64_t bytes_max) : pages(bytes_max / 4), footers(bytes_max / 4 * 3) {}
 
-  std::mutex mutex;
+  Mutex mutex;
   // The last that the daemon sent for each name. The daemon keeps the same map.
   std::map<std::string, std::shared_ptr<const format::Root>> roots;
   LruMap<Digest, format::PagePtr> pages;

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "format/seal.h"
 #include "format/token.h"
@@ -85,6 +85,7 @@ class Stager {
       if (staged_[i] || (!options_.keep_going && !problems_.empty())) return {};
       return StageOne(inputs_[i], staged_[i]);
     }));
+    const MutexLock lock(notes_mutex_);
     if (rewritten_ > 0) {
       workspace_.note(
           std::format("{} written again for that; the originals are untouched",
@@ -144,7 +145,7 @@ class Stager {
     const Result<format::FooterPtr> footer = SealAndDescribe(input, data, {}, staged);
     if (!accepted(footer.status())) return {};
     const Result<bool> upload = options_.should_upload(staged);
-    if (!upload.ok() && upload.error().reason == "name_in_use" && mended->file &&
+    if (!upload.ok() && upload.error().reason == Reason::kNameInUse && mended->file &&
         IsPublishedUnmended(input, original, staged)) {
       result = std::move(staged);
       return {};
@@ -219,7 +220,7 @@ class Stager {
   }
 
   void NoteUnmended(const InputFile& input) {
-    const std::scoped_lock lock(notes_mutex_);
+    const MutexLock lock(notes_mutex_);
     --rewritten_;
     if (noted_.insert("unmended").second) {
       workspace_.note(
@@ -262,7 +263,7 @@ class Stager {
     if (mended.is_blank)
       mended.notes.emplace_back("it has no columns and no rows, and is left out");
     // A lake has thousands of files of each kind, and the first speaks for the rest.
-    const std::scoped_lock lock(notes_mutex_);
+    const MutexLock lock(notes_mutex_);
     rewritten_ += static_cast<size_t>(mended.file && !mended.notes.empty());
     for (const std::string& note : mended.notes) {
       if (noted_.size() < kNotesMax && noted_.insert(note).second) {
@@ -311,9 +312,9 @@ class Stager {
   RowEditor editor_{workspace_};
   uint64_t total_bytes_ = 0;
   std::atomic<uint64_t> read_bytes_ = 0;
-  std::mutex notes_mutex_;
-  std::set<std::string> noted_;
-  size_t rewritten_ = 0;
+  Mutex notes_mutex_;
+  std::set<std::string> noted_ LACUNA_GUARDED_BY(notes_mutex_);
+  size_t rewritten_ LACUNA_GUARDED_BY(notes_mutex_) = 0;
 };
 
 }  // namespace

@@ -25,7 +25,7 @@ Status Guarded(const std::function<Status()>& work) {
   } catch (const mend::Failure& failure) {
     return failure.error;
   } catch (const std::exception& exception) {
-    return Fail(Code::kInvalid, "rewrite_failed", "its rows can't be written again ({})",
+    return Fail(Code::kInvalid, Reason::kRewriteFailed, "its rows can't be written again ({})",
                 exception.what());
   }
 }
