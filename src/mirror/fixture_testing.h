@@ -28,6 +28,7 @@ class MirrorFixture : public ::testing::Test {
     options_.folder = scratch_.path() / "data";
     options_.tidy_interval = {};
     options_.room_wait = {};
+    options_.survey_wait = std::chrono::hours(1);
     Restart();
   }
 

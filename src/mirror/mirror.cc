@@ -174,7 +174,7 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       pages(presence, clock, options.cache_bytes / kPageCacheShare),
       recorder(disk, presence, files, pages, clock, options.io_threads_max),
       evictor(presence, files, recorder, clock),
-      survey(presence, files, recorder),
+      survey(presence, files, recorder, options.survey_wait),
       budget(folder.budget_bytes,
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
              files, pages, recorder, evictor, survey, clock),
@@ -327,7 +327,7 @@ void Mirror::Revive(const std::string& table, const Digest& id) {
 
 Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes) {
   return parts_->recorder.Healing([&]() -> Result<std::shared_ptr<void>> {
-    const Budget::Turn turn = parts_->budget.TakeTurn(bytes, Budget::Dead::kFindFirst);
+    const Budget::Turn turn = parts_->budget.TakeTurn(bytes, Budget::Dead::kFindBriefly);
     auto reservation = std::make_shared<Reservation>(*parts_, std::min(bytes, kBudgetBytesMax));
     LACUNA_TRY(parts_->budget.MakeRoom(turn, FormatSize(bytes) + " of a query's working space"));
     return reservation;

@@ -256,8 +256,8 @@ class FillAdmission final : public Admission {
     LACUNA_TRY(parts_.janitor.ScanOnce());
     const uint64_t bytes = coverage_.lacking.bytes + (coverage_.lacking.chunks * 2 * kBlockBytes);
     const bool may_fit = needed_bytes() < parts_.budget.bytes();
-    const Budget::Turn turn =
-        parts_.budget.TakeTurn(bytes, may_fit ? Budget::Dead::kFindFirst : Budget::Dead::kAsKnown);
+    const Budget::Turn turn = parts_.budget.TakeTurn(
+        bytes, may_fit ? Budget::Dead::kFindBriefly : Budget::Dead::kAsKnown);
     for (const Need& need : needs_) need.file()->Reserve(need.Lacking());
     Status room = parts_.budget.MakeRoomForFill(turn, Describe(), bytes, purpose_);
     // Before the next fill's turn, so that it does not count what this one had reserved.

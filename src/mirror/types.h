@@ -36,6 +36,9 @@ struct Options {
   // How long the query that is next in line for room waits for younger or idle ones to release it,
   // before it takes it over. Also how long a fill waits when the disk is full.
   Duration room_wait = std::chrono::seconds(5);
+  // How long fills wait for a survey of what is dead, which may have to fetch many footers. After
+  // that they evict by what is known, and the survey goes on.
+  Duration survey_wait = std::chrono::seconds(1);
   // A query that would copy more than this from other files reads it there, and the copying is left
   // for after its answer.
   uint64_t carry_first_bytes_max = uint64_t{2} << 20U;

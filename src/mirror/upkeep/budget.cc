@@ -73,6 +73,7 @@ Budget::Turn Budget::TakeTurn(uint64_t bytes, Dead dead) {
   const auto over = [&] { return ExcessBytes() + static_cast<int64_t>(bytes) > 0; };
   if (is_default_ && over()) GrowDefault();
   if (dead == Dead::kFindFirst && over()) survey_.Run();
+  if (dead == Dead::kFindBriefly && over()) survey_.RunBriefly();
   return Turn(turn_mutex_);
 }
 

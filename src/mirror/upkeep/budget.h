@@ -23,8 +23,9 @@ namespace lacuna::mirror {
 // Thread-safe.
 class Budget {
  public:
-  // Whether making room may run a survey. One that is made for a survey's own fetches must not.
-  enum class Dead : uint8_t { kFindFirst, kAsKnown };
+  // Whether making room may run a survey. One that is made for a survey's own fetches must not,
+  // and one that a query waits for must be brief.
+  enum class Dead : uint8_t { kFindFirst, kFindBriefly, kAsKnown };
   // Held while reserving, so that two fills never both count on the same room, or both give up.
   using Turn = std::unique_lock<Mutex>;
 

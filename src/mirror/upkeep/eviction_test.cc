@@ -1,3 +1,5 @@
+#include <future>
+#include <latch>
 #include <thread>
 
 #include "mirror/fixture_testing.h"
@@ -230,6 +232,41 @@ TEST_F(EvictionTest, DeadChunksGoFirstHoweverHotAndCompactedOnesAreNotDead) {
   ASSERT_OK(mirror_->Evict({.dead_only = true}));
   EXPECT_FALSE(disk_.Stat(PathOf(files[3])).ok());
   EXPECT_EQ(Lacking(merged) + Lacking(files[2]), 0);
+  mirror_->SetVersionSource(nullptr);
+}
+
+TEST_F(EvictionTest, AFillDoesNotWaitForOriginsToSayWhatIsDead) {
+  class HeldBack final : public VersionSource {
+   public:
+    Result<format::Root> Newest(const std::string& table) override {
+      let_go.wait();
+      return versions.Newest(table);
+    }
+    Result<std::vector<format::PagePtr>> Pages(const std::string& table,
+                                               std::span<const Digest> ids) override {
+      return versions.Pages(table, ids);
+    }
+    Result<std::vector<format::FooterPtr>> Footers(
+        const std::string& table, std::span<const format::FileEntry> files) override {
+      return versions.Footers(table, files);
+    }
+
+    format::TestTable history;
+    TestVersions versions{history};
+    std::latch let_go{1};
+  } source;
+  options_.survey_wait = std::chrono::milliseconds(10);
+  Restart();
+  source.history.Append(File(0));
+  mirror_->SetVersionSource(&source);
+  auto filled = std::async(std::launch::async, [&] {
+    for (int i = 1; mirror_->usage().evicted.chunks < 3 * kChunks; ++i) Fetches(File(i));
+  });
+  EXPECT_EQ(filled.wait_for(std::chrono::seconds(60)), std::future_status::ready);
+  source.let_go.count_down();
+  filled.get();
+  ASSERT_OK(mirror_->Evict({.dead_only = true}));
+  EXPECT_EQ(HeldChunks(), 0);
   mirror_->SetVersionSource(nullptr);
 }
 

@@ -83,6 +83,22 @@ void Survey::Run() {
   }
 }
 
+void Survey::RunBriefly() {
+  const MutexLock lock(job_mutex_);
+  if (!job_due_) {
+    job_due_ = After(brief_wait_);
+    job_.emplace([this](const std::stop_token&) {
+      Run();
+      const MutexLock ending(job_mutex_);
+      job_due_.reset();
+      job_ended_.notify_all();
+    });
+  }
+  const Deadline due = *job_due_;
+  job_ended_.wait_until(job_mutex_, due,
+                        [&]() LACUNA_REQUIRES(job_mutex_) { return job_due_ != due; });
+}
+
 Status Survey::SurveyTable(const std::string& table, Seen& seen) {
   LACUNA_ASSIGN(const format::Root root, source_->Newest(table));
   const Digest root_id = root.token().root;
