@@ -30,13 +30,13 @@ Each was a temporary edit, built, run on seeds 1 to 40 and reverted. None is a s
 | Break | Edit | Seeds that caught it | As |
 |---|---|---|---|
 | Bit set before the data sync | Move the sync from `SparseFile::Sync` to `Finish` | 40 | `bit_without_bytes` |
-| No directory sync | Drop it from `Ledger::RecordLocked` | 40 | `file_gone` |
+| No directory sync | Drop it from `Recorder::RecordLocked` | 40 | `file_gone` |
 | Floor not durable | Drop the sync from `Floor::WriteCopy` | 40 | `floor_damaged` |
 | Floor raised only in memory | `Floor::Release` does not save a raise | 40 | `floor_lowered` |
 | Fill committed in parts | One transaction for each file | 21 | `partial_fill` |
 | Failed sync tried again | A second `Sync` in the descriptor cache | 15 | `bit_without_bytes` |
 | Descriptor closed unsynced | The cache ignores `written` | 30 | `bit_without_bytes` |
-| Punch after a commit that reported failure | Drop `Settle` from `Ledger::Reclaim` | 3 | `bit_without_bytes` |
+| Punch after a commit that reported failure | Drop `Settle` from `Recorder::Reclaim` | 3 | `bit_without_bytes` |
 | Eviction's leftovers forgotten | The scan ignores `loose` | 37 | `space_leaked` |
 | Blob confirmed before it is durable | Drop the sync from `BlobStore::Name` | 40 | `name_without_bytes` |
 | Blob's name not durable | Drop the sync from `BlobStore::SyncNames` | 40 | `blob_lost` |

@@ -66,8 +66,9 @@ class MirrorWorkload final : public Workload {
     during_ = after_;
     fill_.clear();
     if (!mirror_) return {"open", Open(disk, random)};
-    const uint64_t choice = random.Below(112);
-    if (choice >= 108) return {"end of a spread", EndSpread(random)};
+    // A process lives for few steps, so what can befall a spread must come soon.
+    if (!staged_.empty() && random.Percent(60)) return DuringSpread(random);
+    const uint64_t choice = random.Below(116);
     if (choice >= 103) return {"spread", Spread(Wishes(random, 0, kSmallFiles + 3))};
     if (choice >= 100) return {"fetch ahead", FetchAhead(Wishes(random, 0, kSmallFiles + 3))};
     if (choice < 32) return {"fill", Fill(Wishes(random, 0, kSmallFiles), random)};
@@ -129,6 +130,11 @@ class MirrorWorkload final : public Workload {
     if (floor < promises.floor || floor != (second ? second->token.number : 0)) {
       return Fail(Code::kCorrupt, Reason::Named("floor_lowered"),
                   "the floor is {} after a release of {}", floor, promises.floor);
+    }
+    const std::optional<format::Token> least = restarted->floor().Least("unread");
+    if (floor != (least ? least->number : 0)) {
+      return Fail(Code::kCorrupt, Reason::Named("partner_forgotten"),
+                  "the floor is {}, and the unread part of its commit is not noted", floor);
     }
     LACUNA_ASSIGN(const uint64_t sequence, restarted->floor().Release({}));
     if (sequence <= promises.sequence) {
@@ -269,12 +275,20 @@ class MirrorWorkload final : public Workload {
     return {};
   }
 
-  // The publish is committed, or else abandoned.
-  Status EndSpread(Random& random) {
-    const auto staged = std::exchange(staged_, {});
-    if (staged.empty() || random.Percent(50)) return {};
-    for (const Wish& wish : staged.back().first) mirror_->Revive(kTable, wish.file->footer->id());
-    return FetchAhead(staged.back().first);
+  // By a commit, or by a rollback, during which any publish that is spreading goes on.
+  Status MakeNewest(const std::vector<Wish>& wishes) {
+    for (const Wish& wish : wishes) mirror_->Revive(kTable, wish.file->footer->id());
+    return FetchAhead(wishes);
+  }
+
+  Step DuringSpread(Random& random) {
+    const uint64_t choice = random.Below(4);
+    if (choice == 0) return {"rollback", MakeNewest(Wishes(random, 0, kSmallFiles))};
+    const std::vector<Wish> wishes = staged_.back().first;
+    staged_.clear();
+    if (choice == 1) return {"committed spread", MakeNewest(wishes)};
+    if (choice == 2) return {"replaced spread", Spread(Wishes(random, 0, kSmallFiles + 3))};
+    return {"abandoned spread", Evict(random)};
   }
 
   Status Evict(Random& random) {
@@ -283,12 +297,14 @@ class MirrorWorkload final : public Workload {
     return MayEvict([&] { return mirror_->Evict({.keep_bytes = keep}).status(); });
   }
 
-  // Two tables rise together, so that a cut which parts them shows.
+  // Two tables rise together, and a third is committed with them, so that a cut which parts them
+  // shows.
   Status Release(Random& random) {
     LACUNA_ASSIGN(const auto floor, mirror_->floor().Get("a"));
     const uint64_t number = floor ? floor->token.number + random.Below(2) : 1;
     const std::vector heads = {HeadAt("a", number), HeadAt("b", number)};
-    LACUNA_ASSIGN(const uint64_t sequence, mirror_->floor().Release(heads));
+    const format::Token partner = HeadAt("unread", number).token;
+    LACUNA_ASSIGN(const uint64_t sequence, mirror_->floor().Release(heads, {&partner, 1}));
     after_.floor = std::max(after_.floor, number);
     after_.sequence = sequence;
     return {};

@@ -1,4 +1,4 @@
-// Publishing, expiry and sweeps, on all of a lone origin that touches the disk.
+// Publishing to one table or two, expiry and sweeps, on all of a lone origin that touches the disk.
 #include <algorithm>
 #include <set>
 #include <string>
@@ -20,6 +20,9 @@ using origin::Core;
 
 constexpr const char* kFolder = "/origin/data";
 constexpr const char* kTable = "ticks";
+// Every third version of that table is committed together with one of this.
+constexpr const char* kPartner = "quotes";
+constexpr uint64_t kVersionsPerPartner = 3;
 constexpr uint64_t kFiles = 4;
 constexpr uint64_t kVersionsMax = 64;
 constexpr uint64_t kVersionsKept = 2;
@@ -27,8 +30,8 @@ constexpr uint64_t kVersionsKept = 2;
 // Each version replaces the last one's file with another of a few, so a file that a sweep may
 // free is soon published again.
 struct Source {
-  Source() {
-    format::TestTable table(kTable);
+  explicit Source(const std::string& name) {
+    format::TestTable table(name);
     versions.emplace_back();
     for (uint64_t number = 1; number <= kVersionsMax; ++number) {
       const format::TestFile file =
@@ -59,22 +62,23 @@ struct Source {
   std::map<BlobId, std::string> contents;
 };
 
-const Source& TheSource() {
-  static const Source kSource;
-  return kSource;
+const Source& SourceOf(const std::string& table) {
+  static const Source kOfTable(kTable);
+  static const Source kOfPartner(kPartner);
+  return table == kTable ? kOfTable : kOfPartner;
 }
 
 // The blobs that have names. Fails unless each has its right bytes.
-Result<std::set<BlobId>> ReadRawBlobs(FileSystem& disk) {
+Result<std::set<BlobId>> ReadRawBlobs(FileSystem& disk, const std::string& table) {
   std::set<BlobId> blobs;
-  const Path folder = Path(kFolder) / "blobs" / kTable;
+  const Path folder = Path(kFolder) / "blobs" / table;
   const Result<std::vector<std::string>> names = disk.List(folder);
   if (!names.ok()) return blobs;
   for (const std::string& name : *names) {
     const BlobId blob{name.ends_with(".file") ? BlobKind::kFile : BlobKind::kPage,
                       Digest::FromHex(name.substr(0, 2 * Digest::kSize)).value_or(Digest())};
     LACUNA_ASSIGN(const std::string bytes, disk.ReadFile(folder / name));
-    if (bytes != TheSource().contents.at(blob)) {
+    if (bytes != SourceOf(table).contents.at(blob)) {
       return Fail(Code::kCorrupt, Reason::Named("name_without_bytes"), "blob {} has wrong bytes",
                   name);
     }
@@ -90,9 +94,21 @@ Result<std::unique_ptr<Core>> OpenCore(FileSystem& disk) {
   return Core::Open(disk, options);
 }
 
-Result<origin::TableState> ReadState(Core& core) {
-  LACUNA_ASSIGN(const origin::Catalog::Snapshot snapshot, core.catalog().Read(kTable));
+Result<origin::TableState> ReadState(Core& core, const std::string& table) {
+  LACUNA_ASSIGN(const origin::Catalog::Snapshot snapshot, core.catalog().Read(table));
   return snapshot.state;
+}
+
+Status CheckKept(const std::string& table, const origin::TableState& state,
+                 const std::set<BlobId>& blobs) {
+  for (uint64_t number = 1; number <= state.head; ++number) {
+    const auto is_there = [&](const BlobId& blob) { return blobs.contains(blob); };
+    if (state.retention.Expired(number)) continue;
+    if (std::ranges::all_of(SourceOf(table).versions[number].blobs, is_there)) continue;
+    return Fail(Code::kCorrupt, Reason::Named("blob_lost"), "{}@{} is kept, and lacks a blob",
+                table, number);
+  }
+  return {};
 }
 
 class OriginWorkload final : public Workload {
@@ -101,7 +117,9 @@ class OriginWorkload final : public Workload {
     during_ = after_;
     if (!core_) return {"open", Open(disk)};
     const uint64_t choice = random.Below(100);
-    if (choice < 65) return {"publish", Publish()};
+    const bool joint = (after_ + 1) % kVersionsPerPartner == 0;
+    if (choice < 58) return {joint ? "commit across tables" : "publish", Publish(joint)};
+    if (choice < 65) return {"abandoned publish", Abandon()};
     if (choice < 80) return {"expiry", Expire()};
     if (choice < 95) return {"sweep", Sweep()};
     core_.reset();
@@ -109,9 +127,11 @@ class OriginWorkload final : public Workload {
   }
 
   Status Check(FileSystem& disk, Moment moment) const override {
-    LACUNA_ASSIGN(const std::set<BlobId> blobs, ReadRawBlobs(disk));
+    LACUNA_ASSIGN(const std::set<BlobId> blobs, ReadRawBlobs(disk, kTable));
+    LACUNA_ASSIGN(const std::set<BlobId> partner_blobs, ReadRawBlobs(disk, kPartner));
     LACUNA_ASSIGN(const auto core, OpenCore(disk));
-    LACUNA_ASSIGN(const origin::TableState state, ReadState(*core));
+    LACUNA_ASSIGN(const origin::TableState state, ReadState(*core, kTable));
+    LACUNA_ASSIGN(const origin::TableState partner, ReadState(*core, kPartner));
     if (disk.Stat(Path(kFolder) / "catalog.db.damaged").ok() ||
         disk.Stat(Path(kFolder) / "ledger.db.damaged").ok()) {
       return Fail(Code::kCorrupt, Reason::Named("database_damaged"), "a cut damaged a database");
@@ -121,14 +141,12 @@ class OriginWorkload final : public Workload {
       return Fail(Code::kCorrupt, Reason::Named("confirmed_lost"),
                   "the head is {} after {} was given out", state.head, told);
     }
-    for (uint64_t number = 1; number <= state.head; ++number) {
-      const auto is_there = [&](const BlobId& blob) { return blobs.contains(blob); };
-      if (state.retention.Expired(number)) continue;
-      if (std::ranges::all_of(TheSource().versions[number].blobs, is_there)) continue;
-      return Fail(Code::kCorrupt, Reason::Named("blob_lost"),
-                  "version {} is kept, and lacks a blob", number);
+    if (partner.head != state.head / kVersionsPerPartner) {
+      return Fail(Code::kCorrupt, Reason::Named("commit_torn"), "the heads are {} and {}",
+                  state.head, partner.head);
     }
-    return {};
+    LACUNA_TRY(CheckKept(kPartner, partner, partner_blobs));
+    return CheckKept(kTable, state, blobs);
   }
 
   void Die(Moment moment) override {
@@ -140,34 +158,51 @@ class OriginWorkload final : public Workload {
   Status Open(FileSystem& disk) {
     LACUNA_ASSIGN(core_, OpenCore(disk));
     // Hosts may be told of this head at once, and then it is in their floors.
-    LACUNA_ASSIGN(const origin::TableState state, ReadState(*core_));
+    LACUNA_ASSIGN(const origin::TableState state, ReadState(*core_, kTable));
     after_ = std::max(after_, state.head);
     return {};
   }
 
-  Status Put(const BlobId& blob, const std::string& stage) {
-    const std::string& bytes = TheSource().contents.at(blob);
+  Status Put(const std::string& table, const BlobId& blob, const std::string& stage) {
+    const std::string& bytes = SourceOf(table).contents.at(blob);
     // One at a time, since a batch is written by several threads and would not replay.
-    if (blob.kind == BlobKind::kPage) return core_->PutPages(kTable, stage, {bytes});
+    if (blob.kind == BlobKind::kPage) return core_->PutPages(table, stage, {bytes});
     LACUNA_ASSIGN(const auto upload, core_->store().BeginUpload(bytes.size()));
     LACUNA_TRY(upload->Append(bytes.substr(0, bytes.size() / 2)));
     LACUNA_TRY(upload->Append(bytes.substr(bytes.size() / 2)));
-    return core_->PutFile(kTable, stage, blob.digest, *upload);
+    return core_->PutFile(table, stage, blob.digest, *upload);
+  }
+
+  Result<format::Token> Stage(const std::string& table, uint64_t number, const std::string& stage) {
+    const Source::Version& version = SourceOf(table).versions.at(number);
+    LACUNA_ASSIGN(const std::vector<bool> held, core_->Claim(table, stage, version.blobs));
+    for (size_t i = 0; i < held.size(); ++i) {
+      if (held[i]) continue;
+      LACUNA_TRY(Put(table, version.blobs[i], stage));
+    }
+    return version.token;
   }
 
   // After a failure it comes again with the same id, as a publisher does.
-  Status Publish() {
+  Status Publish(bool joint) {
     const uint64_t number = after_ + 1;
-    const Source::Version& version = TheSource().versions.at(number);
     const std::string stage = std::to_string(number);
-    LACUNA_ASSIGN(const std::vector<bool> held, core_->Claim(kTable, stage, version.blobs));
-    for (size_t i = 0; i < held.size(); ++i) {
-      if (held[i]) continue;
-      LACUNA_TRY(Put(version.blobs[i], stage));
+    LACUNA_ASSIGN(const format::Token token, Stage(kTable, number, stage));
+    if (joint) {
+      LACUNA_ASSIGN(const format::Token other,
+                    Stage(kPartner, number / kVersionsPerPartner, stage));
+      LACUNA_TRY(
+          core_->committer().CommitJointly({{{token, stage}, {other, stage}}, stage}, "publisher"));
+    } else {
+      LACUNA_TRY(core_->committer().Commit({token, stage}, "publisher", stage));
     }
-    LACUNA_TRY(core_->committer().Commit({version.token, stage}, "publisher", stage));
     after_ = number;
     return {};
+  }
+
+  // It leaves blobs, perhaps in part, that a later publish will find and rely on.
+  Status Abandon() {
+    return Stage(kPartner, (after_ / kVersionsPerPartner) + 1, "abandoned").status();
   }
 
   Status Expire() {

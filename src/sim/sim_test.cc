@@ -277,10 +277,11 @@ TEST(PowerCutTest, ADatabaseWhoseCreationWasRolledBackNeverComesBackDamaged) {
   }
 }
 
-void RunSeeds(std::unique_ptr<Workload> (*make)(), const std::set<std::string>& kinds) {
+void RunSeeds(std::unique_ptr<Workload> (*make)(), uint64_t seeds,
+              const std::set<std::string>& kinds) {
   spdlog::set_level(spdlog::level::off);
   Tally tally;
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
+  for (uint64_t seed = 1; seed <= seeds; ++seed) {
     const Result<Tally> trial = RunTrial(*make(), seed);
     ASSERT_OK(trial);
     tally += *trial;
@@ -290,11 +291,14 @@ void RunSeeds(std::unique_ptr<Workload> (*make)(), const std::set<std::string>& 
 }
 
 TEST(PowerCutTest, MirrorKeepsItsPromises) {
-  RunSeeds(MakeMirrorWorkload, {"open", "fill", "carry-over", "eviction", "floor", "metadata"});
+  RunSeeds(MakeMirrorWorkload, 16,
+           {"open", "fill", "carry-over", "eviction", "floor", "metadata", "fetch ahead", "spread",
+            "replaced spread", "abandoned spread", "rollback"});
 }
 
 TEST(PowerCutTest, OriginKeepsItsPromises) {
-  RunSeeds(MakeOriginWorkload, {"open", "publish", "expiry", "sweep"});
+  RunSeeds(MakeOriginWorkload, 8,
+           {"open", "publish", "commit across tables", "abandoned publish", "expiry", "sweep"});
 }
 
 }  // namespace
