@@ -6,7 +6,7 @@ LACUNA_SEQUENCES sets how many are run.
 import os
 import random
 import shutil
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import pytest
 from publishing import listing, names, write
@@ -24,6 +24,7 @@ class File:
     rows: tuple
     # A re-sort does not say which output has which hour's rows, so each stands for all its hours.
     hours: frozenset
+    resorted: bool = False
 
 
 class Walk:
@@ -37,6 +38,7 @@ class Walk:
         self.files = {}  # by the name that each was published under
         self.synced = False
         self.emptied = frozenset()  # the hours of files that lost their last rows to a deletion
+        self.deleted = frozenset()  # those of them that no re-sort had mixed with others
         self.history = []
         self.change(*self.hours_as_files(self.some(HOURS)))
 
@@ -63,9 +65,10 @@ class Walk:
         return [self.file(folder + name, file.rows) for name, file in self.files.items()]
 
     def arrive(self, name, hour):
-        self.files = {n: File(f.rows, f.hours - {hour}) for n, f in self.files.items()}
+        self.files = {n: replace(f, hours=f.hours - {hour}) for n, f in self.files.items()}
         self.files[name] = File(tuple(rows_of(hour)), frozenset([hour]))
         self.emptied -= {hour}
+        self.deleted -= {hour}
 
     def rows(self):
         return sorted(row for file in self.files.values() for row in file.rows)
@@ -84,6 +87,7 @@ class Walk:
             return
         found = {row // 10 for (row,) in self.cluster.host.rows(f"SELECT id FROM {self.table}")}
         for hour in set(hours) - held:
+            assert not (hour in found and hour in self.deleted), f"hour {hour} came back"
             known = self.emptied.union(*(file.hours for file in self.files.values()))
             if hour in found or hour not in known:
                 self.arrive(named[hour], hour)
@@ -95,7 +99,7 @@ class Walk:
 
     def replace_all(self):
         self.change(*self.hours_as_files(self.some(HOURS)), "--replace-all")
-        self.synced, self.emptied = False, frozenset()
+        self.synced, self.emptied, self.deleted = False, frozenset(), frozenset()
 
     def resort(self):
         how = self.random.choice(["published names", "published names", "files", "all"])
@@ -120,12 +124,14 @@ class Walk:
             outputs.setdefault(f"{name}.parquet", []).append(row)
         paths = [self.file(f"out/{name}", rows) for name, rows in outputs.items()]
         self.change(*paths, *flags, "--based-on", self.history[-1][0])
-        self.files |= {name: File(tuple(rows), hours) for name, rows in outputs.items()}
+        self.files |= {name: File(tuple(rows), hours, True) for name, rows in outputs.items()}
         for name, rows in outputs.items():
             if rows == rows_of(rows[0] // 10) and name == f"h{rows[0] // 10}.parquet":
                 hour = rows[0] // 10
                 self.files |= {
-                    n: File(f.rows, f.hours - {hour}) for n, f in self.files.items() if n != name
+                    n: replace(f, hours=f.hours - {hour})
+                    for n, f in self.files.items()
+                    if n != name
                 }
         self.synced &= how != "all"
 
@@ -143,10 +149,12 @@ class Walk:
         self.change(f"--delete-where=id BETWEEN {low} AND {high}")
         left = {n: tuple(r for r in f.rows if not low <= r <= high) for n, f in self.files.items()}
         self.emptied = self.emptied.union(*(self.files[n].hours for n in left if not left[n]))
-        self.files = {n: File(rows, self.files[n].hours) for n, rows in left.items() if rows}
+        own = (self.files[n] for n in left if not left[n] and not self.files[n].resorted)
+        self.deleted = self.deleted.union(*(file.hours for file in own))
+        self.files = {n: replace(self.files[n], rows=rows) for n, rows in left.items() if rows}
 
     def rollback(self):
-        token, files, self.synced, self.emptied = self.random.choice(self.history)
+        token, files, self.synced, self.emptied, self.deleted = self.random.choice(self.history)
         self.run("rollback", token)
         self.files = dict(files)
 
@@ -163,6 +171,8 @@ class Walk:
         self.hours_as_files(self.some(HOURS), "source/")
         self.run("sync", self.folder / "source")
         self.synced = True
+        held = {row // 10 for row in self.rows()}
+        self.emptied, self.deleted = self.emptied - held, self.deleted - held
 
     def step(self):
         steps = {self.publish: 5, self.replace_all: 0.5, self.drop: 0.3, self.sync: 0.7}
@@ -175,7 +185,13 @@ class Walk:
         answer = self.cluster.host.query(f"FROM {self.table} ORDER BY id")
         assert answer["rows"] == [[row, f"v{row}"] for row in self.rows()]
         self.history.append(
-            (answer["versions"][self.table], dict(self.files), self.synced, self.emptied)
+            (
+                answer["versions"][self.table],
+                dict(self.files),
+                self.synced,
+                self.emptied,
+                self.deleted,
+            )
         )
 
 
