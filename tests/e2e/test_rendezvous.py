@@ -30,10 +30,16 @@ def ask_in_turn(ticks, hosts):
 
 def test_hosts_that_know_different_origins_meet(ticks):
     cluster = ticks.cluster
-    ticks.append(files=6, rows=ROWS)
-    first, *others = ask_in_turn(ticks, cluster.hosts)
-    assert first == 0 and all(others)
-    assert sum(metric(origin, "announcements_forwarded_total") for origin in cluster.origins) > 0
+    # A host draws the origin that it announces to as it starts, so all may draw the common one.
+    for _ in range(6):
+        ticks.append(files=6, rows=ROWS)
+        first, *others = ask_in_turn(ticks, cluster.hosts)
+        assert first == 0 and all(others)
+        if any(metric(origin, "announcements_forwarded_total") for origin in cluster.origins):
+            return
+        for host in cluster.hosts:
+            host.restart()
+    pytest.fail("no origin ever passed an announcement on")
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
