@@ -101,7 +101,7 @@ Each was a temporary edit in a scratch clone, run once with `--seed 1 --seconds 
 |---|---|---|---|
 | Floor not compared again on release | `Heads::Release` and `Floor::Release` let an older head through | A later release never has an older version | 68 of 5,338 |
 | | | The same by the clients' clocks alone | 3 of 5,364 |
-| No check on read | Drop the hash from `Ledger::ReadChecked` | An answer equals plain DuckDB's | 99 of 4,840 |
+| No check on read | Drop the hash from `Recorder::ReadChecked` | An answer equals plain DuckDB's | 99 of 4,840 |
 | Head served from an origin's memory | The head call skips `WhenFresh` | A latest query sees every confirmed publish | 5 of 4,860, and 60 refusals as `head_behind` |
 | Floor not stored | `Floor::SaveLocked` writes no heads | Restored origins are refused after a restart | 12 of 24: every query of the hosts that restarted |
 | Publish confirmed before its copies exist | Upload one copy, and skip `Copies::Ensure` | **None at first.** Then: three copies at confirmation | 100 of 112 |

@@ -24,6 +24,7 @@ from torture.sources import TABLES, VALUES
 
 TIMEOUT_S = 150
 WATCH_S = 0.4
+COUNTER_LAG_S = 0.1  # An eviction is counted just after it shows.
 STATS_KEPT = ("attempts", "bytes_needed", "bytes_fetched", "bytes_from_peers", "bytes_carried")
 Sighting = tuple[str, int]  # A token, and its newest hour.
 
@@ -92,9 +93,9 @@ class Caller:
         counts = reply["tables"][at.split("@")[0]]
         return self._record("explain", sent, sql=sql, at=at, probe=probe, stage=stage, **counts)
 
-    def upkeep(self, call: str, body: Record | None) -> None:
+    def upkeep(self, call: str, body: Record | None, **notes: Any) -> None:
         sent = time.time()
-        self._record(call, sent, reply=self._call(call, body))
+        self._record(call, sent, reply=self._call(call, body), **notes)
 
 
 class Client:
@@ -111,6 +112,7 @@ class Client:
         self._answered: collections.deque[tuple[Query, str]] = collections.deque(maxlen=60)
         self._fill_watchers: queue.SimpleQueue[queue.SimpleQueue[int]] = queue.SimpleQueue()
         self._beside = ThreadPoolExecutor(1)
+        self._notes_status = False
         self._more_jobs: list[Callable[[threading.Event], None]] = []
         self._rounds: dict[Callable[[str], None], float] = {
             self._latest: 45,
@@ -133,6 +135,10 @@ class Client:
     def keep_following(self) -> None:
         """Random queries show a habit only now and then, so the host is also told what to fetch."""
         self._rounds[self._follow] = 2
+
+    def note_status_around_probes(self) -> None:
+        """For a host that evicts or fetches by itself. Its counters show when it did neither."""
+        self._notes_status = True
 
     def _follow(self, table: str) -> None:
         self.caller.upkeep("status", None)
@@ -252,12 +258,17 @@ class Client:
         token, newest = zipf(self._draw, self._sightings[table][:6])
         query = queries.cold(self._draw, table, newest)
         probe = f"{self.caller.host.name}-{time.time_ns()}"
+        if self._notes_status:
+            self.caller.upkeep("status", None, probe=probe, stage="status before")
         before = self.caller.explain(query.sql, token, probe, "before")
         while not self._fill_watchers.empty():
             self._fill_watchers.get().put(before["bytes_to_fetch"] if before else 0)
         if before:
             self._remember(query, self.caller.ask(query, token, probe=probe))
             self.finish_probe(before)
+        if before and self._notes_status:
+            time.sleep(COUNTER_LAG_S)
+            self.caller.upkeep("status", None, probe=probe, stage="status after")
 
     def _refill(self, table: str) -> None:
         self.caller.upkeep("evict", {"table": table})

@@ -50,26 +50,31 @@ def sign_off(host: Caller) -> None:
 def rewind(rig: Rig, publisher: Publisher, hosts: list[Caller], recorder: Recorder) -> None:
     """Restores all origins and the catalog from a backup, which is the one way to lose a version.
 
-    The hosts have answered from the lost version, and half of them restart. All must refuse the
-    latest: first because it is older, and then, when the numbers have caught up, as a fork.
+    The hosts have answered from one table's part of a lost commit across both, and half of them
+    restart. All must refuse the latest of either: first because it is older, and then, when the
+    numbers have caught up, as a fork.
     """
-    table = TABLES[0]
+    table, unread = TABLES
     tier = rig.names["catalog"] + rig.names["origin"]
-    query = queries.newest_hour(table)
 
-    def append() -> None:
-        wait_until(lambda: publisher.read_log(table) and publisher.append(table), "a publish", 120)
+    def append(name: str) -> None:
+        wait_until(lambda: publisher.read_log(name) and publisher.append(name), "a publish", 120)
+
+    def ask_all(name: str) -> None:
+        each(lambda host: host.ask(queries.newest_hour(name)), hosts)
 
     began = time.time()
     with Faults(rig, {}, tier, random.Random(0)).old_disk():
-        append()
-        each(lambda host: host.ask(query), hosts)
-        publisher.read_log(table)
+        wait_until(lambda: publisher.append_to_all(table), "a commit", 120)
+        ask_all(table)
+        for name in TABLES:
+            publisher.read_log(name)
         times = {"began": began, "applied": began, "lifting": time.time()}
         recorder.write("fault", fault="backup", targets=tier, **times)
         recorder.write("rewind", table=table, lost=publisher.notebook.head(table))
     with Faults(rig, {}, [host.host.name for host in hosts[::2]], random.Random(0)).kill():
         wait_until(lambda: publisher.command("log", table)[0], "the tier", 120)
     for _ in range(3):
-        each(lambda host: host.ask(query), hosts)
-        append()
+        for name in (unread, table):
+            ask_all(name)
+            append(name)

@@ -1,6 +1,8 @@
 """The nodes of a run and their settings, on one machine or on many."""
 
 import random
+import threading
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,8 +13,12 @@ from torture.clients import Caller, Client, Sightings
 from torture.publishers import Notebook, Publisher
 from torture.records import FORMAT, Record, Recorder
 from torture.sources import BALLAST_FILES, SourceFolder
+from torture.straddler import Straddler
+from torture.twins import Twins
 
 AUDITOR = "host-audit"  # Starts empty when the faults are over, and has no peers.
+# These suffer no faults, and each has a client of its own kind.
+TWIN_WITH_PEERS, TWIN_WITHOUT, STRADDLER = SPECIALISTS = ("host-with", "host-without", "host-slow")
 HOSTS_AIMING_AT_COMMITS = 4
 TIGHT_BUDGET_BYTES = 6_000_000
 ROOMY_BUDGET_BYTES = 2_000_000_000
@@ -27,7 +33,7 @@ def role_of(name: str) -> str:
 
 
 def index_of(name: str) -> int:
-    return 0 if name == AUDITOR else int(name.split("-")[1])
+    return 0 if name in (AUDITOR, *SPECIALISTS) else int(name.split("-")[1])
 
 
 def names(role: str, count: int) -> list[str]:
@@ -46,7 +52,7 @@ def follows(host: str) -> bool:
 
 def has_peers(host: str) -> bool:
     """Those without are the yardstick for the others' waits."""
-    return host != AUDITOR and index_of(host) % 8 != 4
+    return host not in (AUDITOR, TWIN_WITHOUT) and index_of(host) % 8 != 4
 
 
 def description(seed: int, machines: dict[str, str], skew_s: float) -> Record:
@@ -105,9 +111,17 @@ class Users:
             client.aim_at_commits(self._notebook.committing_together)
         if follows(host.name):
             client.keep_following()
+        if follows(host.name) or is_tight(host.name):
+            client.note_status_around_probes()
         if self.refill and index_of(host.name) % 2 == 0:
             client.keep_refilling()
         return client
+
+    def specialists(self, nodes: dict[str, Node]) -> list[Callable[[threading.Event], None]]:
+        callers = [self.caller(nodes[name]) for name in (TWIN_WITH_PEERS, TWIN_WITHOUT)]
+        twins = Twins(callers, self._sightings, random.Random(f"{self.seed} twins"))
+        commits = self._notebook.committing_together
+        return [twins.run, Straddler(self.caller(nodes[STRADDLER]), self._sightings, commits).run]
 
     def publisher(self, bundle: Path, prefix: list[str], sources: Path, life: int = 0) -> Publisher:
         draw = random.Random(f"{self.seed} {bundle.name} {life}")

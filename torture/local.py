@@ -60,6 +60,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         nemesis = Nemesis(rig, clients, publishers, options.seed, options.faults)
         callers = [client.caller for client in clients.values()]
         jobs = [job for client in clients.values() for job in client.jobs()]
+        jobs += users.specialists(rig.nodes)
         publishing = [
             partial(each.run, think_s=options.publish_think) for each in publishers.values()
         ]

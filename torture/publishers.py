@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.draws import zipf
-from harness.program import Argument, command_line
+from harness.program import LACUNA, Argument, command_line
 from torture.model import Contents, next_contents
 from torture.queries import HOURS_KEPT
 from torture.records import Record, Recorder
@@ -23,6 +23,7 @@ KEEP_LAST = 20
 ATTEMPTS = 3
 TIMEOUT_S = 150
 NOTHING_COMMITTED = "nothing was committed"
+Steps = dict[Callable[[str], object], float]  # Each takes a table, and has a weight.
 
 
 class Notebook:
@@ -86,15 +87,16 @@ class Publisher:
     notebook: Notebook
     sources: SourceFolder
     draw: random.Random
+    program: Path = LACUNA
     running: list[subprocess.Popen[str]] = dataclasses.field(default_factory=list)
     started: threading.Event = dataclasses.field(default_factory=threading.Event)
     confirmed: threading.Event = dataclasses.field(default_factory=threading.Event)
     on_confirmed: Callable[["Publisher", Record, str], None] | None = None  # Gets intent and token.
 
     def run(self, stop: threading.Event, think_s: float) -> None:
-        steps: dict[Callable[[str], object], float] = {
+        steps: Steps = {
             self.append: 10,
-            self._append_to_all: 8,
+            self.append_to_all: 8,
             self._correct: 4,
             self._add_column: 1,
             self._drop_column: 1,
@@ -111,6 +113,14 @@ class Publisher:
             self._race(self._expire, self._reuse): 2,
             self._race(self._expire, self._rollback_to_oldest): 0.3,
         }
+        self._take(steps, stop, think_s)
+
+    def run_calmly(self, stop: threading.Event, think_s: float) -> None:
+        """Only steps that the last release has too, and that can't fail for a lone publisher."""
+        steps: Steps = {self.append: 10, self._correct: 4, self._resort: 2, self._compact: 2}
+        self._take(steps | {self._rollback: 0.7, self._expire: 1}, stop, think_s)
+
+    def _take(self, steps: Steps, stop: threading.Event, think_s: float) -> None:
         while not stop.wait(self.draw.uniform(0, 2 * think_s)):
             table = zipf(self.draw, TABLES)
             if self.read_log(table):
@@ -118,7 +128,8 @@ class Publisher:
 
     def command(self, *arguments: Argument) -> tuple[Any, str]:
         """The command's JSON output, or None if it failed, and the end of its standard error."""
-        line = self.prefix + command_line(*arguments, "--json", config=self.bundle / "config.toml")
+        config = self.bundle / "config.toml"
+        line = self.prefix + command_line(*arguments, "--json", config=config, program=self.program)
         pipe = subprocess.PIPE
         with subprocess.Popen(line, stdout=pipe, stderr=pipe, text=True) as process:
             self.running.append(process)
@@ -198,13 +209,13 @@ class Publisher:
         flags: list[Argument] = [*map(self.sources.path, add), *more]
         flags += [f"--remove={file_name(hour)}" for hour in remove]
         flags += ["--split-compacted"] if remove else []
-        if add and (notes.get("spread") or self.draw.random() < 0.5):
+        if add and self.program == LACUNA and (notes.get("spread") or self.draw.random() < 0.5):
             flags.append("--spread")
             notes["spread"] = True
         digests = {str(source): self.sources.digest(source) for source in add}
         return self._change(table, step, "publish", *flags, add=digests, remove=remove, **notes)
 
-    def _append_to_all(self, table: str) -> None:
+    def append_to_all(self, table: str) -> bool:
         """One commit across the tables."""
         add = [Source(each, self.notebook.new_hour(each)) for each in TABLES]
         commit_id = self._new_id()
@@ -212,13 +223,14 @@ class Publisher:
         for source, staged in zip(add, lists, strict=True):
             flags = (self.sources.path(source), f"--stage={staged}", self._state_flag())
             if self.command("publish", source.table, *flags)[1]:
-                return
+                return False
         digests = {str(source): self.sources.digest(source) for source in add}
         change = {"step": "together", "command": "commit", "add": digests, "remove": []}
         intent = self.notebook.intend(id=commit_id, table=table, tables=TABLES, **change)
         self.notebook.committing_together.set()
-        self._send(intent, *lists, f"--id={commit_id}", self._state_flag())
+        confirmed = self._send(intent, *lists, f"--id={commit_id}", self._state_flag())
         self.notebook.committing_together.clear()
+        return confirmed
 
     def _add_column(self, table: str) -> None:
         source = Source(table, self.notebook.new_hour(table), wide=True)

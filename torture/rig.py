@@ -19,7 +19,7 @@ from harness.deployment import Placement, write_bundles
 from harness.network import Network
 from harness.node import Node
 from harness.program import ROOT, wait_until
-from torture.layout import AUDITOR, index_of, make_node, names, role_of
+from torture.layout import AUDITOR, SPECIALISTS, index_of, make_node, names, role_of
 
 HOST_LINK_MBIT_S = 20  # Slow enough for a fault to land inside a fill.
 DISK_BYTES = 4 << 30
@@ -52,7 +52,7 @@ class Rig(contextlib.ExitStack):
         self.folder = folder
         self.records = folder / "records"
         self.names = {role: names(role, count) for role, count in counts.items()}
-        self.everyone = [*itertools.chain(*self.names.values()), AUDITOR]
+        self.everyone = [*itertools.chain(*self.names.values()), *SPECIALISTS, AUDITOR]
         self.network: Network | None = None
         self.nodes: dict[str, Node] = {}
         self.liars: dict[str, subprocess.Popen[bytes]] = {}
@@ -63,7 +63,7 @@ class Rig(contextlib.ExitStack):
         self.records.mkdir(parents=True)
         if self._isolated:
             self.network = self.enter_context(Network(self.everyone))
-            self.network.cap(self.names["host"], HOST_LINK_MBIT_S)
+            self.network.cap([*self.names["host"], *SPECIALISTS], HOST_LINK_MBIT_S)
         places = {
             n: (self._address(n), p) for n, p in zip(self.everyone, _free_ports(), strict=False)
         }
@@ -79,6 +79,7 @@ class Rig(contextlib.ExitStack):
                 self._put_behind_liar(name, *places[name])
         for role in ("catalog", "origin", "host"):
             self.start_nodes(self.names[role])
+        self.start_nodes(SPECIALISTS)
 
     def bundle(self, name: str) -> Path:
         return self.folder / "nodes" / name

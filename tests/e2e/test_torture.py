@@ -13,7 +13,7 @@ from harness.program import ROOT, wait_until
 from torture import queries
 from torture.check import check_records
 from torture.gauge import gauging
-from torture.layout import description, names
+from torture.layout import TWIN_WITH_PEERS, TWIN_WITHOUT, description, names
 from torture.records import Recorder
 from torture.sources import TABLES, Source, SourceFolder
 
@@ -53,7 +53,13 @@ class Story:
     def __init__(self, sources):
         self.sources = sources
         self.records = []
-        nodes = [*names("host", 2), *names("origin", 5), *names("catalog", 3)]
+        nodes = [
+            *names("host", 2),
+            TWIN_WITH_PEERS,
+            TWIN_WITHOUT,
+            *names("origin", 5),
+            *names("catalog", 3),
+        ]
         self.add("run", 0, **description(SEED, dict.fromkeys(nodes, "here"), 0))[
             "ballast_files"
         ] = 0
@@ -122,8 +128,8 @@ class Story:
         self.add("version", time, **entry, commit_id=commit_id)
 
     def ask(self, sent, reply, took=0.1, query=QUERY, at=None, **notes):
-        asked = {**vars(query), "host": "host-0", "sent": sent, "at": at}
-        return self.add("query", sent + took, **asked, reply=reply, **notes)
+        asked = {**vars(query), "host": "host-0", "sent": sent, "at": at} | notes
+        return self.add("query", sent + took, **asked, reply=reply)
 
     def rows(self, number):
         path = self.sources.path([ORIGINAL, CORRECTED][number - 1])
@@ -146,10 +152,30 @@ class Story:
         times = {"began": began, "applied": began, "lifting": ended}
         self.add("fault", ended, fault=kind, targets=list(targets or ["host-0"]), **times)
 
-    def probe(self, held_before, held_after):
+    def probe(self, held_before, held_after, host="host-0"):
         for at, stage, held in ((29, "before", held_before), (39, "after", held_after)):
             counts = {"chunks_needed": 16, "chunks_held": held, "bytes_to_fetch": 16 - held}
-            self.add("explain", at, host="host-0", sent=at, probe="p", stage=stage, **counts)
+            self.add("explain", at, host=host, sent=at, probe="p", stage=stage, **counts)
+
+    def probe_on_small_budget(self, held_after, evicted=0, fetched_ahead=0):
+        """That host also follows."""
+        self.probe(4, held_after, "host-1")
+        for at, stage, done in ((28, "status before", 0), (40, "status after", 1)):
+            following = {
+                "busy": False,
+                "tables": [{"name": "t", "bytes_fetched": done * fetched_ahead}],
+            }
+            reply = {"chunk_bytes_evicted": done * evicted, "following": following}
+            self.add("status", at, host="host-1", sent=at, probe="p", stage=stage, reply=reply)
+
+    def twins(self, wait_with_peers):
+        """Without peers, the waits are spread evenly from 0.1 to 0.2 s."""
+        query, reply = queries.count("trades"), self.reply({"trades": token(2)}, [[2400]])
+        for pair in range(600):
+            without = 0.1 + pair % 100 / 1000
+            waits = {TWIN_WITH_PEERS: wait_with_peers(pair, without), TWIN_WITHOUT: without}
+            for host, took in waits.items():
+                self.ask(100 + pair, reply, took, query, token(2), pair=pair, host=host)
 
     def broken_rules(self):
         records = sorted(self.records, key=lambda record: record["time"])
@@ -173,6 +199,24 @@ def test_refusals_and_losses_with_a_cause_pass(story):
     story.refusal(71)
     story.add("stall", 104, machine="here", began=100)
     story.refusal(100)
+    assert story.broken_rules() == []
+
+
+def test_a_killed_worker_says_nothing_of_what_is_held(story):
+    story.answer(25, 2)
+    story.fault("kill_workers", 30, 40)
+    story.refusal(31, "missing", "worker_lost", at=token(2), held_only=True)
+    assert story.broken_rules() == []
+
+
+def test_holes_that_the_budget_made_pass(story):
+    story.probe_on_small_budget(15, evicted=4800)
+    story.answer(30, 2, at=token(2), probe="p", host="host-1")
+    assert story.broken_rules() == []
+
+
+def test_twins_within_the_target_pass(story):
+    story.twins(lambda _, without: 1.1 * without + 0.04)
     assert story.broken_rules() == []
 
 
@@ -378,6 +422,42 @@ def cold_queries_that_peers_hold_up(story):
         plain.update(host="host-1", sql=f"{QUERY.sql} AND {sent} > 0")
 
 
+def a_twin_that_peers_slow_by_a_tenth_of_a_second(story):
+    story.twins(lambda _, without: without + 0.1)
+
+
+def a_twin_that_peers_stall_now_and_then(story):
+    story.twins(lambda pair, without: 0.9 if pair % 25 == 0 else without)
+
+
+def a_lost_worker_that_nobody_killed(story):
+    story.answer(25, 2)
+    story.refusal(31, "missing", "worker_lost", at=token(2), held_only=True)
+
+
+def holes_on_a_small_budget_that_evicted_nothing(story):
+    story.probe_on_small_budget(15, fetched_ahead=4800)
+    story.answer(30, 2, at=token(2), probe="p", host="host-1")
+
+
+def part_of_a_refused_fill_on_a_follower_that_fetched_nothing(story):
+    story.fault("cut", 30, 38, "host-1")
+    story.probe_on_small_budget(6, evicted=4800)
+    story.refusal(30, "missing", "timeout", at=token(2), probe="p", host="host-1")
+
+
+def the_unread_half_of_a_lost_commit(story):
+    story.answer(25, 2)
+    story.add("rewind", 950, table="trades", lost=2)
+    story.counts(960, 99, quotes=1)
+
+
+def a_refusal_just_after_a_hosts_upgrade(story):
+    story.fault("upgrade", 28, 29)
+    story.refusal(30)
+    story.add("upgraded", 100)
+
+
 def a_node_that_crashes(story):
     story.add("crash", 30, node="origin-1", log="internal error")
 
@@ -421,6 +501,13 @@ def a_node_that_crashes(story):
         (a_refusal_long_after_the_fault, "progress: a query is answered"),
         (a_refusal_because_of_a_lying_peer, "progress: a query is answered"),
         (cold_queries_that_peers_hold_up, "10: a query waits"),
+        (a_twin_that_peers_slow_by_a_tenth_of_a_second, "10: the same query"),
+        (a_twin_that_peers_stall_now_and_then, "10: the same query"),
+        (a_lost_worker_that_nobody_killed, "progress: a query is answered"),
+        (holes_on_a_small_budget_that_evicted_nothing, "8: an answered query"),
+        (part_of_a_refused_fill_on_a_follower_that_fetched_nothing, "5: a refused fill"),
+        (the_unread_half_of_a_lost_commit, "9: so is the part"),
+        (a_refusal_just_after_a_hosts_upgrade, "upgrade: a query is answered"),
         (a_node_that_crashes, "progress: no node ends"),
     ],
 )

@@ -11,6 +11,7 @@ from torture.check import (
     progress,
     tally,
     together,
+    upgrading,
     waits,
 )
 from torture.check.history import History
@@ -21,7 +22,8 @@ from torture.records import Record, read_records
 def check_records(records: list[Record]) -> Verdict:
     history = History(records)
     verdict = Verdict()
-    for part in (answers, freshness, holding, commits, together, names, progress, waits, tally):
+    promises = (answers, freshness, holding, commits, together, names, progress, waits, upgrading)
+    for part in (*promises, tally):
         part.check(history, verdict)
     return verdict
 

@@ -61,6 +61,8 @@ def _check_rewind(history: History, verdict: Verdict, rewind: Record) -> None:
     for query in history.after_rewind:
         if query["kind"] == "query" and query["host"] in witnesses:
             rule = "3: origins restored from a backup are refused, after a restart too"
+            if table not in query["tables"]:
+                rule = "9: so is the part of a lost commit that the host had not read"
             verdict.require(rule, query["reply"].get("refused") == "stale", query, query["reply"])
 
 

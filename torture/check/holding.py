@@ -5,6 +5,7 @@ from collections import defaultdict
 
 from torture.check.freshness import CUTS, LOSES_FLOOR
 from torture.check.history import History, is_answer
+from torture.check.progress import ENDS_PROCESS
 from torture.check.verdict import Verdict
 from torture.model import Contents
 from torture.records import Record
@@ -18,7 +19,7 @@ class Losses:
     """The spans in which one host may rightly have lost chunks."""
 
     def __init__(self, history: History, host: str) -> None:
-        self._tight = host in history.run["tight"]
+        self.tight = host in history.run["tight"]
         verifies = [v for v in history["verify"] if v["host"] == host and "files" in v["reply"]]
         self.verifies = verifies
         self._damaged = [
@@ -37,10 +38,9 @@ class Losses:
         return any(began <= end and start <= ended for began, ended in self._damaged)
 
     def possible(self, start: float, end: float) -> bool:
-        return (
-            self._tight
-            or self.damaged(start, end)
-            or any(began <= end and start <= ended for began, ended in self._spans)
+        """Other than to its budget."""
+        return self.damaged(start, end) or any(
+            began <= end and start <= ended for began, ended in self._spans
         )
 
 
@@ -54,16 +54,40 @@ def _check_verifies(verdict: Verdict, losses: Losses) -> None:
             verdict.tallies["held chunks"]["read back"] += reply["chunks_checked"]
 
 
-def _check_probe(verdict: Verdict, losses: Losses, steps: dict[str, Record], follows: bool) -> None:
+def _own_work(history: History, steps: dict[str, Record]) -> tuple[bool, bool]:
+    """Whether the host may have evicted, and may have fetched ahead, during a probe."""
+    host = steps["after"]["host"]
+    tight, follows = host in history.run["tight"], host in history.run.get("following", ())
+    first, last = (steps.get(f"status {stage}") for stage in ("before", "after"))
+    if not (first and last) or history.faults(host, first["sent"], last["time"], ENDS_PROCESS):
+        return tight, follows
+    before, after = first["reply"], last["reply"]
+    if "following" not in before or "following" not in after:
+        return tight, follows
+    ahead = [sum(t["bytes_fetched"] for t in s["following"]["tables"]) for s in (before, after)]
+    return (
+        tight and before["chunk_bytes_evicted"] != after["chunk_bytes_evicted"],
+        follows and (before["following"]["busy"] or ahead[0] != ahead[1]),
+    )
+
+
+def _check_probe(
+    history: History, verdict: Verdict, losses: Losses, steps: dict[str, Record]
+) -> None:
     before, after = steps["before"], steps["after"]
     if losses.possible(before["sent"], after["time"]):
         return
+    evicted, fetched_ahead = _own_work(history, steps)
     reply = steps["query"]["reply"] if "query" in steps else {}
     had, has, needs = before["chunks_held"], after["chunks_held"], before["chunks_needed"]
     detail = f"held {had} before and {has} after, of {needs}"
-    if "rows" in reply:
-        verdict.require("8: an answered query leaves its chunks held", has == needs, after, detail)
-    elif follows:
+    if evicted:
+        if "refused" in reply and not fetched_ahead:
+            verdict.require("5: a refused fill leaves nothing held", has <= had, after, detail)
+    elif "rows" in reply:
+        rule = "8: an answered query leaves its chunks held" + ", on a small budget" * losses.tight
+        verdict.require(rule, has == needs, after, detail)
+    elif fetched_ahead:
         verdict.require("8: fetching ahead takes nothing away", has >= had, after, detail)
     elif had < needs and "refused" in reply:
         verdict.require("5: a refused fill leaves nothing held", has == had, after, detail)
@@ -88,6 +112,7 @@ def _check_repeats(
     def still_held(earlier: Record | None, query: Record) -> bool:
         return (
             earlier is not None
+            and not losses.tight
             and earlier["time"] < query["sent"]
             and not losses.possible(earlier["sent"], query["time"])
         )
@@ -97,7 +122,8 @@ def _check_repeats(
         if query.get("held_only") and still_held(by_token.get((query["sql"], query["at"])), query):
             cut_off = history.faults(query["host"], query["sent"], query["sent"], CUTS)
             rule = "4, 8: what was answered is answered again from held chunks"
-            if "broken" not in reply:
+            # A killed host or worker shows nothing of what is held. Progress judges its cause.
+            if "broken" not in reply and reply.get("reason") != "worker_lost":
                 verdict.require(rule + ", cut off" * bool(cut_off), is_answer(query), query, reply)
         if is_answer(query) and (token := (reply["versions"] or {}).get(query["tables"][0])):
             key = (query["sql"], _sources_read(history, query, token))
@@ -114,15 +140,14 @@ def check(history: History, verdict: Verdict) -> None:
     losses = {host: Losses(history, host) for host in history.nodes("host")}
     probes: dict[str, dict[str, Record]] = defaultdict(dict)
     totals = defaultdict(list)
-    for record in history["explain"] + history["query"]:
+    for record in history["explain"] + history["query"] + history["status"]:
         if "probe" in record:
             probes[record["probe"]][record.get("stage", "query")] = record
         if record.get("shape") == "totals":
             totals[record["host"]].append(record)
     for steps in probes.values():
         if "after" in steps:
-            host = steps["after"]["host"]
-            _check_probe(verdict, losses[host], steps, host in history.run.get("following", ()))
+            _check_probe(history, verdict, losses[steps["after"]["host"]], steps)
     for host, of_host in losses.items():
         _check_verifies(verdict, of_host)
         _check_repeats(history, verdict, of_host, totals[host])
