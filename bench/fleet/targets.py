@@ -2,9 +2,12 @@
 
 from bench.fleet.waits import WARM_BESIDE, WARM_WITHIN, Groups, wait_at
 
+# Machines differ in speed, and a larger herd has more of the slow ones.
+SMALL = "herd, on the small herd's hosts"
 # The measure, its scenes and kind of query, those of what it is compared with, and its limit.
 TARGETS = [
     ("Cold herd over the small one", "cold", "herd", "small", "herd", 1.15),
+    ("The same, on the small herd's hosts alone", "cold", SMALL, "small", "herd", None),
     ("Followed herd over the cold one", "followed", "herd", "cold", "herd", None),
     ("Spread herd over the cold one", "spread", "herd", "cold", "herd", 0.4),
     ("Steady queries over peers off", "peers-on", "steady", "peers-off", "steady", 1.0),
@@ -15,6 +18,17 @@ TARGETS = [
 
 def targets(groups: Groups) -> list[dict[str, object]]:
     """Scenes whose names begin alike are pooled."""
+    small = {
+        reply["host"]
+        for (load, kind), replies in groups.items()
+        for reply in replies
+        if load.startswith("small") and kind == "herd"
+    }
+    groups = groups | {
+        (load, SMALL): [reply for reply in replies if reply["host"] in small]
+        for (load, kind), replies in groups.items()
+        if kind == "herd"
+    }
 
     def p99(scenes: str, wanted: str) -> float:
         pooled = [
