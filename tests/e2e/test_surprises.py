@@ -94,3 +94,14 @@ def test_a_publish_waits_out_the_restart_of_one_of_three_origins(make_cluster, t
         cluster.origins[1].start()
         assert waiting.communicate(timeout=120)[0].startswith("t@2-")
     assert cluster.host.rows(SUM) == sum_of(data, data.slice(1))
+
+
+def test_a_publish_waits_for_an_origin_by_default(make_cluster, tmp_path):
+    cluster, data = make_cluster(origins=3), numbers(1)
+    cluster.publish("t", write(tmp_path / "first.parquet", data.slice(1)))
+    cluster.origins[1].stop()
+    with start(cluster, "publish", "t", write(tmp_path / "a.parquet", data)) as waiting:
+        first_line = waiting.stderr.readline()
+        assert "waiting up to 30" in first_line, first_line
+        cluster.origins[1].start()
+        assert waiting.communicate(timeout=120)[0].startswith("t@2-")
