@@ -83,7 +83,13 @@ class Stager {
     LACUNA_TRY(Resume());
     LACUNA_TRY(ParallelFor(inputs_.size(), workspace_.jobs, [this](size_t i) -> Status {
       if (staged_[i] || (!options_.keep_going && !problems_.empty())) return {};
-      return StageOne(inputs_[i], staged_[i]);
+      const InputFile& input = inputs_[i];
+      const Result<FetchedFile> fetched = Fetch(input);
+      if (!problems_.Check(input.path.native(), fetched.status()) || !fetched->file) return {};
+      in_hand_bytes_ += input.stamp.size;
+      Status staged = StageOne(input, *fetched, staged_[i]);
+      in_hand_bytes_ -= input.stamp.size;
+      return staged;
     }));
     const MutexLock lock(notes_mutex_);
     if (rewritten_ > 0) {
@@ -124,16 +130,15 @@ class Stager {
     return {};
   }
 
-  Status StageOne(const InputFile& input, std::optional<StagedFile>& result) {
-    const Result<FetchedFile> fetched = Fetch(input);
-    if (!problems_.Check(input.path.native(), fetched.status()) || !fetched->file) return {};
+  Status StageOne(const InputFile& input, const FetchedFile& fetched,
+                  std::optional<StagedFile>& result) {
     const auto accepted = [&](const Status& status) {
       // Whatever went wrong with a file that was changing, the change is the cause to report.
-      return problems_.Check(input.path.native(), fetched->check_unchanged()) &&
+      return problems_.Check(input.path.native(), fetched.check_unchanged()) &&
              problems_.Check(input.path.native(), status);
     };
-    const format::ByteSource original = Counted(*fetched->file, input.stamp.size);
-    const Result<mend::Mended> mended = Mend(input, original, fetched->edits);
+    const format::ByteSource original = Counted(*fetched.file, input.stamp.size);
+    const Result<mend::Mended> mended = Mend(input, original, fetched.edits);
     if (!accepted(mended.status()) || mended->is_blank) return {};
     if (mended->file && !mended->notes.empty() && options_.has_unmended) {
       LACUNA_ASSIGN(result, FindUnmended(input, original));
@@ -182,9 +187,10 @@ class Stager {
   Result<format::FooterPtr> SealAndDescribe(const InputFile& input, const format::ByteSource& data,
                                             std::span<const format::FileColumn> types,
                                             StagedFile& staged) {
-    LACUNA_ASSIGN(const format::FileFacts facts,
-                  workspace_.inspect(data, ThreadsFor(input), types));
-    LACUNA_ASSIGN(format::FooterPtr footer, format::Seal(data, facts, ThreadsFor(input)));
+    // Files that are still to come need no thread yet, as while they wait for a download.
+    const size_t threads = ThreadsFor(input, in_hand_bytes_);
+    LACUNA_ASSIGN(const format::FileFacts facts, workspace_.inspect(data, threads, types));
+    LACUNA_ASSIGN(format::FooterPtr footer, format::Seal(data, facts, threads));
     LACUNA_TRY(RefuseCaseTwins(*footer));
     staged = {DescribeByPlace(*footer, facts), SchemaOf(*footer), input.absolute_path, input.stamp};
     AddSecondReadings(*footer, facts, staged);
@@ -249,8 +255,8 @@ class Stager {
   }
 
   // Threads go to files in proportion to their size, so that one huge file uses them all.
-  size_t ThreadsFor(const InputFile& input) const {
-    const double share = static_cast<double>(input.stamp.size) / static_cast<double>(total_bytes_);
+  size_t ThreadsFor(const InputFile& input, uint64_t among_bytes) const {
+    const double share = static_cast<double>(input.stamp.size) / static_cast<double>(among_bytes);
     return std::max<size_t>(static_cast<size_t>(share * static_cast<double>(workspace_.jobs)), 1);
   }
 
@@ -259,7 +265,8 @@ class Stager {
     LACUNA_TRY(format::CheckFileName(input.name));
     LACUNA_TRY(format::CheckSealable(data));
     const auto create = [this] { return OpenTemporary(workspace_.temp_dir); };
-    LACUNA_ASSIGN(mend::Mended mended, mend::Mend(data, ThreadsFor(input), create, edits));
+    LACUNA_ASSIGN(mend::Mended mended,
+                  mend::Mend(data, ThreadsFor(input, total_bytes_), create, edits));
     if (mended.is_blank)
       mended.notes.emplace_back("it has no columns and no rows, and is left out");
     // A lake has thousands of files of each kind, and the first speaks for the rest.
@@ -311,6 +318,7 @@ class Stager {
   SchemaPool schemas_;
   RowEditor editor_{workspace_};
   uint64_t total_bytes_ = 0;
+  std::atomic<uint64_t> in_hand_bytes_ = 0;  // of the files that are being staged
   std::atomic<uint64_t> read_bytes_ = 0;
   Mutex notes_mutex_;
   std::set<std::string> noted_ LACUNA_GUARDED_BY(notes_mutex_);

@@ -23,7 +23,9 @@ using Aws::Http::HttpResponseCode;
 
 // One connection to AWS gives under 100 MB/s, so a large object comes in parts, several at once.
 constexpr uint64_t kPartBytes = uint64_t{16} << 20;
-constexpr size_t kPartsAtOnce = 8;
+constexpr size_t kPartsAtOnce = 16;
+// Of all objects together, unless there are more jobs.
+constexpr size_t kAllPartsAtOnce = 32;
 constexpr size_t kListingsAtOnce = 16;
 constexpr size_t kErrorBytesMax = size_t{16} << 10;
 constexpr size_t kWriteBytes = size_t{512} << 10;
@@ -126,7 +128,7 @@ Aws::S3::S3ClientConfiguration Configuration(size_t connections_max) {
   static const Aws::SDKOptions options;
   std::call_once(started, [] { Aws::InitAPI(options); });
   Aws::S3::S3ClientConfiguration configuration;
-  configuration.maxConnections = static_cast<unsigned>(connections_max * kPartsAtOnce);
+  configuration.maxConnections = static_cast<unsigned>(connections_max);
   configuration.requestTimeoutMs = kStallMillisMax;
   // Other servers than AWS's seldom have a host name for each bucket.
   configuration.useVirtualAddressing =
@@ -205,8 +207,9 @@ class S3::Client : public Aws::S3::S3Client {
   }
 };
 
-S3::S3(size_t connections_max)
-    : client_(std::make_unique<Client>(Configuration(connections_max))) {}
+S3::S3(size_t jobs)
+    : client_(std::make_unique<Client>(Configuration(std::max(jobs, kAllPartsAtOnce)))),
+      turns_(std::max(jobs, kAllPartsAtOnce)) {}
 
 S3::~S3() = default;
 
@@ -243,14 +246,17 @@ Result<Object> S3::Stat(const std::string& url) const {
 
 Status S3::Download(const Object& object, File& out) const {
   Object pinned = object;
+  const auto fetch = [&, download = ++downloads_](uint64_t part) {
+    const auto turn = turns_.Take(download);
+    return client_->DownloadPart(pinned, part, out);
+  };
   const uint64_t first = object.tag.empty() ? 1 : 0;
   if (object.tag.empty()) {
-    LACUNA_ASSIGN(pinned.tag, client_->DownloadPart(object, 0, out));
+    LACUNA_ASSIGN(pinned.tag, fetch(0));
   }
   const uint64_t parts = std::max<uint64_t>((object.size + kPartBytes - 1) / kPartBytes, 1);
-  return ParallelFor(parts - first, kPartsAtOnce, [&](size_t i) {
-    return client_->DownloadPart(pinned, first + i, out).status();
-  });
+  return ParallelFor(parts - first, kPartsAtOnce,
+                     [&](size_t i) { return fetch(first + i).status(); });
 }
 
 }  // namespace lacuna::sync

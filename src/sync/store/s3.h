@@ -1,7 +1,9 @@
 // Reading from S3, with the AWS SDK's usual sources for credentials, region and endpoint.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <vector>
@@ -9,6 +11,7 @@
 #include "base/file.h"
 #include "base/result.h"
 #include "sync/store/object.h"
+#include "sync/store/turns.h"
 
 namespace lacuna::sync {
 
@@ -16,7 +19,7 @@ namespace lacuna::sync {
 // (source_denied), kConflict (source_changed) or kUnavailable (source_unreachable).
 class S3 {
  public:
-  explicit S3(size_t connections_max);
+  explicit S3(size_t jobs);
   ~S3();
 
   // In order of key.
@@ -28,6 +31,8 @@ class S3 {
  private:
   class Client;
   std::unique_ptr<Client> client_;
+  mutable Turns turns_;
+  mutable std::atomic<uint64_t> downloads_ = 0;
 };
 
 }  // namespace lacuna::sync
