@@ -5,11 +5,12 @@ import contextlib
 import functools
 import io
 import json
+import os
 import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,11 +23,17 @@ from bench.ticks import generate
 from harness.cluster import Cluster
 from harness.lake_writer import LakeWriter
 from harness.minio import BUCKET, Minio
+from harness.network import Machine, Network
 from harness.program import ROOT, command_line
 
 RUNS = 3
 STAND_IN = 0x0123456789ABCDEF
-SHAPES = {"hourly": (32, 1, 131_072), "large": (3, 10, 131_072), "small": (2000, 1, 1024)}
+SHAPES = {
+    "hourly": (32, 1, 131_072),
+    "large": (3, 10, 131_072),
+    "many-large": (12, 10, 131_072),
+    "small": (2000, 1, 1024),
+}
 
 METER = """
 import resource, subprocess, sys, time
@@ -91,14 +98,15 @@ def sync(cluster: Cluster, minio: Minio, url: str, rows: int) -> tuple[float, fl
     return figures
 
 
+def rclone_program() -> Path:
+    return environment(ROOT / ".conda-rclone", ROOT / "bench/rclone-environment.yml") / "bin/rclone"
+
+
 def rclone(minio: Minio, url: str, folder: Path, *flags: str) -> tuple[float, float]:
     """Its seconds, and those until its files are durable too, as a sync's are when it ends."""
-    program = (
-        environment(ROOT / ".conda-rclone", ROOT / "bench/rclone-environment.yml") / "bin/rclone"
-    )
     remote = ["--s3-provider=Minio", "--s3-env-auth", f"--s3-endpoint=http://{minio.address}"]
     line = [
-        str(program),
+        str(rclone_program()),
         "copy",
         f":s3:{url.removeprefix('s3://')}",
         str(folder),
@@ -190,20 +198,33 @@ def one_new_file(folder: Path, minio: Minio, kind: str, files: int) -> dict[str,
     }
 
 
+@contextlib.contextmanager
+def behind_a_link(mbit_s: float) -> Iterator[Machine]:
+    """A machine for MinIO. This process moves to another, and stays there."""
+    rclone_program()  # It may have to be installed first.
+    with Network(["store", "publisher"]) as network:
+        network.cap(["store"], mbit_s)
+        with Path("/run/netns", network.machines["publisher"].namespace).open() as namespace:
+            os.setns(namespace, os.CLONE_NEWNET)
+        yield network.machines["store"]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shapes", nargs="*", default=list(SHAPES), choices=SHAPES)
     parser.add_argument("--sources", nargs="*", default=["folder", "delta", "iceberg"])
     parser.add_argument("--files", type=int, default=37_500, help="in each of the sources")
+    parser.add_argument("--mbit", type=float, help="the speed of MinIO's link; needs root")
     options = parser.parse_args()
     results: list[dict[str, object]] = []
     waits = []
-    for name in options.shapes + options.sources:
-        with tempfile.TemporaryDirectory() as folder, Minio(Path(folder, "minio")) as minio:
-            if name in SHAPES:
-                results += rates(Path(folder), minio, name)
-            else:
-                waits.append(one_new_file(Path(folder), minio, name, options.files))
+    with behind_a_link(options.mbit) if options.mbit else contextlib.nullcontext() as machine:
+        for name in options.shapes + options.sources:
+            with tempfile.TemporaryDirectory() as at, Minio(Path(at, "minio"), machine) as minio:
+                if name in SHAPES:
+                    results += rates(Path(at), minio, name)
+                else:
+                    waits.append(one_new_file(Path(at), minio, name, options.files))
     for table in filter(None, (results, waits)):
         print_table(table)
 

@@ -1,4 +1,4 @@
-"""A real S3 server on loopback."""
+"""A real S3 server, on loopback or on a machine of harness.network."""
 
 import os
 import secrets
@@ -9,6 +9,7 @@ from pathlib import Path
 
 from pyarrow import fs
 
+from harness.network import Machine
 from harness.program import ROOT, wait_until
 
 MINIO = ROOT / ".conda-minio/bin/minio"
@@ -23,11 +24,12 @@ os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 class Minio:
     """Use it in a `with` block. It has one bucket, named BUCKET."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, machine: Machine | None = None) -> None:
         self.directory = directory
+        self._enter = machine.enter if machine else []
         self.key, self.secret = secrets.token_hex(8), secrets.token_hex(16)
         with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.address = f"127.0.0.1:{probe.getsockname()[1]}"
+            self.address = f"{machine.address if machine else '127.0.0.1'}:{probe.getsockname()[1]}"
         directory.mkdir(parents=True, exist_ok=True)
         self.start()
         self.files = fs.S3FileSystem(
@@ -50,7 +52,7 @@ class Minio:
             "MINIO_BROWSER": "off",
             "MINIO_CI_CD": "on",  # It would reserve gigabytes of buffers.
         }
-        line = [str(MINIO), "server", "--quiet", "--address", self.address, "data"]
+        line = [*self._enter, str(MINIO), "server", "--quiet", "--address", self.address, "data"]
         with (self.directory / "log").open("a") as log:
             self.process = subprocess.Popen(
                 line, env=settings, cwd=self.directory, stdout=log, stderr=log
