@@ -77,3 +77,22 @@ file that needs mending is also sealed as it is and looked up under that id, whi
 One blur remains. The notes have no dates, so if every output of a re-sort is removed and one is later published again
 under its old name, the inputs count as present again, and are left out with a note. Dating the links would end that, but
 would double an input whose only output was removed and then restored.
+
+## Which output has which input's rows
+
+The history checker, on 64 machines, met the blur that we had accepted. Three hours were re-sorted together, two of the
+outputs were removed, and one of those hours was published again. It was left out with a note, because the third output
+stayed, so the command succeeded and the rows were not in the table.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse as `rows_in_doubt` once some outputs are gone | Removing one old output would stop every job that publishes its whole folder |
+| Pair inputs and outputs by name | A tool may reuse names for other rows |
+| Compare the arriving file's bounds with those of the outputs that stay | A correction that changed values makes them differ, and its input would then be added beside it |
+| **Group inputs and outputs by overlapping bounds at the re-sort, and believe a group only if its rows add up** | Chosen. An input in a group that does not add up stands for all outputs, as before. |
+
+A merged input's bounds come from its own row groups. What is left is a file whose rows may really be partly there, as when a
+day was sorted by symbol into three files and one is removed. It is left out with a note, like a file that lost some rows.
+
+A file that `--delete-where` had emptied was simply removed, so the next hourly run brought its rows back. It now leaves a mark
+in the place of its successors.

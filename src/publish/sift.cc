@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "publish/contents.h"
+#include "publish/families.h"
 
 namespace lacuna::publish {
 namespace {
@@ -105,17 +106,18 @@ class Sifter {
     return doubled ? Status() : contents_.Reclaim(PublishedAs(file), place, resort);
   }
 
-  Arrivals Finish() && {
+  Result<Arrivals> Finish(Table& table) && {
     std::ranges::sort(arrivals_.files);
     if (doubles_ > kDoublesNamedMax) {
       arrivals_.notes.push_back(
           std::format("leaving out {} more such files", doubles_ - kDoublesNamedMax));
     }
     if (doubles_ > 0) arrivals_.notes.emplace_back("--allow-duplicates would add those rows again");
-    std::vector<Published> outputs;
-    outputs.reserve(arrivals_.files.size());
-    for (const StagedFile* file : arrivals_.files) outputs.push_back(PublishedAs(*file));
-    contents_.Replace(replaced_, outputs, returning_);
+    if (const std::optional<format::Root>& basis = change_.based_on) {
+      LACUNA_ASSIGN(const auto families, FindFamilies(table, *basis, replaced_, arrivals_.files));
+      for (const Family& family : families)
+        contents_.Replace(family.inputs, family.outputs, returning_);
+    }
     arrivals_.index_notes = contents_.Notes();
     return std::move(arrivals_);
   }
@@ -198,7 +200,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change&
     if (arrivals.present.contains(names[i])) continue;
     LACUNA_TRY(sifter.Sift(change.files[i], named ? &*named : nullptr));
   }
-  Arrivals sifted = std::move(sifter).Finish();
+  LACUNA_ASSIGN(Arrivals sifted, std::move(sifter).Finish(table));
   sifted.present = std::move(arrivals.present);
   return sifted;
 }

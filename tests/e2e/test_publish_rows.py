@@ -214,12 +214,20 @@ def test_resorts_there_and_back_lose_nothing(cluster, table, tmp_path, names_of)
 
 
 def test_one_output_of_a_resort_is_sorted_back(cluster, table, tmp_path):
-    first = write(tmp_path / "a.parquet", x=[2, 1])
-    cluster.publish(table, first, write(tmp_path / "b.parquet", x=[4, 3]))
-    outputs = {"s": [1, 2], "t": [3, 4]}
+    first = write(tmp_path / "a.parquet", x=[3, 1])
+    cluster.publish(table, first, write(tmp_path / "b.parquet", x=[4, 2]))
+    outputs = {"s": [1, 3], "t": [2, 4]}  # Their bounds don't tell which has the first file's rows.
     resort_into(cluster, table, tmp_path, outputs, "--remove=a.parquet", "--remove=b.parquet")
     assert "rows_in_doubt" in refusal(cluster, "publish", table, first, "--remove=s.parquet")
-    resort_into(cluster, table, tmp_path, {"a": [2, 1]}, "--remove=s.parquet")
+    resort_into(cluster, table, tmp_path, {"a": [3, 1]}, "--remove=s.parquet")
+    assert values(cluster, table) == [1, 2, 3, 4]
+
+
+def test_an_output_is_replaced_with_the_only_file_that_it_came_from(cluster, table, tmp_path):
+    first = write(tmp_path / "a.parquet", x=[2, 1])
+    cluster.publish(table, first, write(tmp_path / "b.parquet", x=[4, 3]))
+    resort_into(cluster, table, tmp_path, {"s": [1, 2], "t": [3, 4]}, "--replace-all")
+    cluster.publish(table, first, "--remove=s.parquet")
     assert values(cluster, table) == [1, 2, 3, 4]
 
 
@@ -251,6 +259,34 @@ def test_a_first_sync_brings_back_deleted_rows(cluster, table, tmp_path, merged)
     cluster.publish(table, "--delete-where", "x = 11")
     cluster.run("sync", table, tmp_path)
     assert values(cluster, table) == [1, 2, 11, 12]
+
+
+@pytest.mark.parametrize("how", ["all", "by name", "merged"])
+@pytest.mark.parametrize(
+    ("outputs", "returns"),
+    [
+        ({"p": [1, 2], "q": [11, 12, 21, 22]}, True),
+        ({"p": [1, 2], "q": [11, 12, 21]}, True),
+        ({"p": [1], "q": [2, 11, 12, 21, 22]}, False),  # Half of the hour stays.
+        ({"p": [1], "q": [11, 12, 21, 22, 2000]}, False),  # So it does here, corrected.
+        ({"p": [111, 112, 121, 122], "q": [101, 102]}, False),
+    ],
+)
+def test_an_hour_returns_once_the_outputs_with_its_rows_are_removed(
+    cluster, tmp_path, how, outputs, returns
+):
+    table = f"rows_return_{abs(hash((how, str(outputs))))}"
+    hours = [write(tmp_path / f"{x}.parquet", x=[x + 2, x + 1]) for x in (0, 10, 20)]
+    cluster.publish(table, *hours)
+    if how == "merged":
+        cluster.run("compact", table)
+    by_name = [*(f"--remove={hour.name}" for hour in hours), "--split-compacted"]
+    resort_into(
+        cluster, table, tmp_path, outputs, *(["--replace-all"] if how == "all" else by_name)
+    )
+    cluster.publish(table, "--remove=p.parquet")
+    cluster.publish(table, *hours)
+    assert values(cluster, table) == [1, 2] * returns + outputs["q"]
 
 
 def test_a_sync_ends_what_a_resort_stood_for(cluster, table, tmp_path):
@@ -286,7 +322,7 @@ def test_an_hour_that_lost_all_its_rows_does_not_come_back(cluster, table, tmp_p
     cluster.publish(table, hours[0], "--allow-duplicates")
     assert values(cluster, table) == sorted([*left, 1, 11, 30])
     assert cluster.run("check", table).returncode == 0
-    if how != "re-sorted":  # There it stands for as long as any of the outputs does.
+    if how != "re-sorted":  # There the other output, whose bounds it overlaps, still stands for it.
         cluster.publish(table, "--remove=1.parquet")
         cluster.publish(table, hours[0])
         assert values(cluster, table) == sorted([*left, 1, 11, 30])
