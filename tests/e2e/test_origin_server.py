@@ -2,6 +2,7 @@
 
 import contextlib
 import resource
+import socket
 import struct
 import subprocess
 from pathlib import Path
@@ -164,6 +165,19 @@ def test_an_overloaded_origin_says_503_and_still_answers_head_checks(cluster, ti
         assert metric(cluster.origin, "failures_total", reason="overloaded") == 5
         assert cluster.host.status()["held_chunks"] == 0
     ticks.assert_latest()
+
+
+def test_a_client_that_hangs_up_uses_no_more_of_the_send_rate(cluster, ticks):
+    """Over a real link, writes succeed until the reset comes back. Half a close holds it off."""
+    cluster.origin.restart(send_rate="250K")
+    with contextlib.ExitStack() as stack:
+        link = stall(cluster, cluster.host.config, stack)
+        assert link.getresponse().length > 20_000_000
+        raw = stack.enter_context(socket.socket(fileno=link.sock.detach()))
+        raw.settimeout(60)
+        raw.shutdown(socket.SHUT_WR)
+        assert len(stack.enter_context(raw.makefile("rb")).read()) < 5_000_000
+    ticks.assert_reads_whole()
 
 
 def on_small_disk(origin):

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "format/tree/page.h"
+#include "net/transport/socket.h"
 #include "origin/server/replies.h"
 
 namespace lacuna::origin {
@@ -84,7 +85,9 @@ net::Task<Status> Transfers::WritePaced(net::AsyncExchange& exchange, std::strin
   const auto slice_bytes = 1 + static_cast<size_t>(send_bytes_per_s_ * Seconds(kPaceSlice));
   for (std::string_view slice; !bytes.empty(); bytes.remove_prefix(slice.size())) {
     slice = bytes.substr(0, slice_bytes);
-    co_await net::SleepUntil(reserve(slice.size()), exchange.stop_token());
+    // Writes to a client that has gone succeed until its reset arrives, and others would pay.
+    const bool wanted = co_await net::SleepUntil(reserve(slice.size()), exchange.stop_token());
+    if (!wanted) co_return net::Closed();
     LACUNA_CO_TRY(co_await exchange.Write(slice));
   }
   co_return Status();
