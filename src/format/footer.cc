@@ -21,7 +21,7 @@ constexpr uint64_t kFooterOffsetMax = uint64_t{1} << 56U;
 constexpr size_t kTypeBytesMax = size_t{64} << 20U;
 
 Error BadSeal(std::string_view cause) {
-  return Fail(Code::kCorrupt, "bad_seal", "the file's seal is damaged: {}", cause);
+  return Fail(Code::kCorrupt, Reason::kBadSeal, "the file's seal is damaged: {}", cause);
 }
 
 size_t Base64Length(size_t bytes) { return (bytes + 2) / 3 * 4; }
@@ -61,7 +61,7 @@ class FooterParser {
   explicit FooterParser(Footer& footer) : footer_(footer) {}
 
   Status Fill(Layout layout) {
-    if (!layout.seal) return Fail(Code::kCorrupt, "not_sealed", "the footer has no seal");
+    if (!layout.seal) return Fail(Code::kCorrupt, Reason::kNotSealed, "the footer has no seal");
     footer_.rows_ = layout.rows;
     footer_.leaf_count_ = layout.leaf_count;
     footer_.columns_ = std::move(layout.columns);
@@ -168,8 +168,8 @@ Result<FooterPtr> Footer::Parse(std::string bytes) {
 
 Result<FooterPtr> Footer::Parse(std::string bytes, const Digest& id) {
   if (Sha256(bytes) != id) {
-    return Fail(Code::kCorrupt, "hash_mismatch", "the footer of file {} does not match its hash",
-                id.Hex());
+    return Fail(Code::kCorrupt, Reason::kHashMismatch,
+                "the footer of file {} does not match its hash", id.Hex());
   }
   return FooterParser::Parse(std::move(bytes), id);
 }
@@ -266,7 +266,7 @@ Result<VerifiedChunk> VerifiedChunk::As(FooterPtr footer, uint32_t index) const 
 }
 
 Error ChunkMismatch(const Footer& footer, uint32_t index) {
-  return Fail(Code::kCorrupt, "hash_mismatch",
+  return Fail(Code::kCorrupt, Reason::kHashMismatch,
               "chunk {} (row group {}) of file {} does not match its hash", index,
               index / footer.leaf_count(), footer.id().Hex());
 }

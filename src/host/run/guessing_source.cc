@@ -5,7 +5,7 @@
 namespace lacuna::host {
 
 Result<GuessingSource::Roots> GuessingSource::Resolve(std::span<const std::string> tables) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(asked_, true) || !GuessLocked(tables)) {
     LACUNA_TRY(ConfirmLocked());
     std::vector<std::string> unknown;
@@ -42,16 +42,17 @@ Status GuessingSource::ConfirmLocked() {
   }
   LACUNA_TRY(answered_);
   if (!wrong_) return {};
-  return Fail(Code::kStale, kOvertaken, "the query was planned for an older version; run it again");
+  return Fail(Code::kStale, Reason::kOvertaken,
+              "the query was planned for an older version; run it again");
 }
 
 Status GuessingSource::Confirm() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return ConfirmLocked();
 }
 
 Result<bool> GuessingSource::MustRunAgain() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (ConfirmLocked().ok()) return false;
   LACUNA_TRY(answered_);
   return std::exchange(wrong_, false);

@@ -3,10 +3,10 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "host/freshness/versions.h"
 #include "host/parts.h"
 #include "query/source.h"
@@ -44,20 +44,20 @@ class GuessingSource final : public query::Source {
   using Roots = std::vector<std::shared_ptr<const format::Root>>;
 
   // Returns whether it could guess them all.
-  bool GuessLocked(std::span<const std::string> tables);
-  Status ConfirmLocked();
+  bool GuessLocked(std::span<const std::string> tables) LACUNA_REQUIRES(mutex_);
+  Status ConfirmLocked() LACUNA_REQUIRES(mutex_);
 
   const Parts& parts_;
   const NamedVersions& named_;
   query::Source& inner_;
 
-  std::mutex mutex_;
-  bool asked_ = false;
+  Mutex mutex_;
+  bool asked_ LACUNA_GUARDED_BY(mutex_) = false;
   // The guess, and once an origin has answered, the confirmed versions.
-  std::map<std::string, std::shared_ptr<const format::Root>> roots_;
-  std::vector<std::string> guessed_;  // and not yet confirmed
-  Status answered_;
-  bool wrong_ = false;
+  std::map<std::string, std::shared_ptr<const format::Root>> roots_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<std::string> guessed_ LACUNA_GUARDED_BY(mutex_);  // and not yet confirmed
+  Status answered_ LACUNA_GUARDED_BY(mutex_);
+  bool wrong_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace lacuna::host

@@ -4,10 +4,10 @@
 #include <condition_variable>
 #include <csignal>
 #include <cstring>
-#include <mutex>
 #include <optional>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/text.h"
 #include "host/freshness/heads.h"
 #include "host/output/encoder.h"
@@ -36,17 +36,17 @@ class Session {
       worker_.process->Kill();
       stop_.request_stop();
     }
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     // A helper may have sent its last reply and not yet have said so. A sound worker leaves no
     // other.
-    const auto all_ended = [this] { return calls_aside_ == 0; };
-    if (call_ended_.wait_for(lock, std::chrono::seconds(1), all_ended)) return;
+    const auto all_ended = [this]() LACUNA_REQUIRES(mutex_) { return calls_aside_ == 0; };
+    if (call_ended_.wait_for(lock.native(), std::chrono::seconds(1), all_ended)) return;
     lock.unlock();
     worker_.reusable = false;
     worker_.process->Kill();
     stop_.request_stop();
     lock.lock();
-    call_ended_.wait(lock, all_ended);
+    call_ended_.wait(lock.native(), all_ended);
   }
 
   Result<query::Outcome> Run(const Job& job, std::span<const std::string_view> inputs) {
@@ -101,7 +101,7 @@ class Session {
     }
     // The worker would learn of a failure only at its next call, which may be far off. But after a
     // publish, a wrong guess must not cost each host its warm worker.
-    return !noted_.ok() && noted_.error().reason == kOvertaken ? Status() : noted_;
+    return !noted_.ok() && noted_.error().reason == Reason::kOvertaken ? Status() : noted_;
   }
 
   // The worker plans meanwhile, and nothing else can be done for it until the origin has answered.
@@ -119,11 +119,11 @@ class Session {
   }
 
   void AnswerAside(Message call) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     ++calls_aside_;
     parts_.parts.helpers.Run([this, call = std::move(call)] {
       Answer(call);
-      const std::scoped_lock ending(mutex_);
+      const MutexLock ending(mutex_);
       --calls_aside_;
       call_ended_.notify_one();
     });
@@ -164,8 +164,8 @@ class Session {
     if (!in.done()) return Garbled();
     ++worker_.jobs_done;
     // A worker that has met one of the engine's bugs, or its limit, may be in any state.
-    worker_.reusable = status.ok() || (status.error().reason != "engine_bug" &&
-                                       status.error().reason != kOutOfMemory);
+    worker_.reusable = status.ok() || (status.error().reason != Reason::kEngineBug &&
+                                       status.error().reason != Reason::kOutOfMemory);
     LACUNA_TRY(noted_);
     LACUNA_TRY(status);
     if (parts_.answer != nullptr) LACUNA_TRY(EndAnswer(job.format, outcome.rows));
@@ -198,7 +198,7 @@ class Session {
   Error WhyLost() const {
     if (auto why = parts_.activity.why_cancelled()) return *std::move(why);
     if (worker_.condemned.stop_requested()) {
-      return Fail(Code::kMissing, kOutOfMemory,
+      return Fail(Code::kMissing, Reason::kOutOfMemory,
                   "the query does not fit in the host's {} of memory and {} of spill space; narrow "
                   "it, or raise the host's limits",
                   FormatSize(pool_.memory_bytes_max()),
@@ -206,11 +206,11 @@ class Session {
     }
     const int signal = worker_.process->AwaitEnd();
     if (signal == SIGKILL || signal == SIGTERM) {
-      return Fail(Code::kMissing, kWorkerLost,
+      return Fail(Code::kMissing, Reason::kWorkerLost,
                   "something outside the host killed the process that ran the query, as the kernel "
                   "does when the machine is out of memory; run it again");
     }
-    return Fail(Code::kInvalid, kEngineCrashed,
+    return Fail(Code::kInvalid, Reason::kEngineCrashed,
                 "the SQL engine crashed on this query ({}), as it does on values or SQL that nest "
                 "very deeply; no other query was affected",
                 signal != 0 ? ::sigdescr_np(signal) : "it exited");
@@ -227,9 +227,9 @@ class Session {
   Status noted_;  // The first failure of a call that has no reply.
   std::optional<AnswerPath::Released> released_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable call_ended_;
-  size_t calls_aside_ = 0;
+  size_t calls_aside_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace

@@ -18,11 +18,6 @@
 
 namespace lacuna::host {
 
-// The reasons of errors that come from a worker's end.
-inline constexpr std::string_view kOutOfMemory = "out_of_memory";
-inline constexpr std::string_view kWorkerLost = "worker_lost";
-inline constexpr std::string_view kEngineCrashed = "engine_crashed";
-
 // For Mode::kRun.
 struct AnswerPath {
   struct Released {

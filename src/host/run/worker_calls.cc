@@ -39,7 +39,7 @@ WorkerCalls::WorkerCalls(query::Source& source, Timeline& timeline, Worker& work
 
 bool WorkerCalls::MayWait(Kind kind) const {
   if (kind == Kind::kTakeComplete || kind == Kind::kRead) return true;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (kind == Kind::kFinish) return fills_.size() > 1;
   return kind == Kind::kStartFill && !fills_.empty();
 }
@@ -117,7 +117,7 @@ Result<std::vector<format::FooterPtr>> WorkerCalls::Footers(
     const std::string& table, std::span<const format::FileEntry> files) {
   const Timeline::Wait wait(timeline_, Phase::kMetadata);
   LACUNA_ASSIGN(auto footers, source_.Footers(table, files));
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const format::FooterPtr& footer : footers) {
     footers_.Put(footer->id(), footer, footer->memory_bytes());
   }
@@ -129,7 +129,7 @@ Result<std::vector<format::FileChunks>> WorkerCalls::Needs(ByteReader& in) {
   if (!in.done()) return Garbled();
   std::vector<format::FileChunks> needs;
   std::map<std::string, std::vector<size_t>> forgotten;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (NamedChunks& file : named) {
     if (!format::CheckTableName(file.table).ok()) return Garbled();
     const format::FooterPtr* const kept = footers_.Find(file.id);
@@ -166,7 +166,7 @@ Status WorkerCalls::AboutNeeds(Kind kind, ByteReader& in, CallReply& reply) {
   LACUNA_ASSIGN(open->fill, source_.StartFill(std::move(needs), stop_));
   const uint64_t chunks_missing = open->fill->Progress().chunks_missing;
   const std::vector<fill::BorrowedChunk> borrowed = open->fill->Borrowed();
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   fills_[++last_fill_] = std::move(open);
   reply.head.U64(last_fill_);
   reply.head.U64(chunks_missing);
@@ -182,7 +182,7 @@ Status WorkerCalls::AboutNeeds(Kind kind, ByteReader& in, CallReply& reply) {
 Status WorkerCalls::AboutFill(Kind kind, ByteReader& in, CallReply& reply) {
   std::shared_ptr<OpenFill> open;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto found = fills_.find(in.U64());
     if (found == fills_.end()) return Garbled();
     open = found->second;

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -12,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/lru_map.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "host/pool/pool.h"
 #include "host/run/timeline.h"
@@ -60,10 +60,11 @@ class WorkerCalls {
   Worker& worker_;
   const std::stop_token stop_;
 
-  mutable std::mutex mutex_;
-  LruMap<Digest, format::FooterPtr> footers_;  // that the worker may name in its next fill
-  uint64_t last_fill_ = 0;
-  std::map<uint64_t, std::shared_ptr<OpenFill>> fills_;
+  mutable Mutex mutex_;
+  // That the worker may name in its next fill.
+  LruMap<Digest, format::FooterPtr> footers_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t last_fill_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::map<uint64_t, std::shared_ptr<OpenFill>> fills_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

@@ -6,14 +6,14 @@
 namespace lacuna::host {
 
 Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const uint64_t tag = ++last_tag_;
   lock.unlock();
   if (!link_.Send(kind, tag, body)) EndWithoutDaemon();
   lock.lock();
   while (!replies_.contains(tag)) {
     if (std::exchange(receiving_, true)) {
-      replied_.wait(lock);
+      replied_.wait(lock.native());
       continue;
     }
     lock.unlock();

@@ -4,7 +4,6 @@
 #include <condition_variable>
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <string>
 #include <string_view>
 
@@ -38,11 +37,12 @@ class Daemon {
   Mutex job_mutex_;
   bool in_job_ LACUNA_GUARDED_BY(job_mutex_) = false;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable replied_;
-  uint64_t last_tag_ = 0;
-  bool receiving_ = false;  // One of the threads that wait receives for all.
-  std::map<uint64_t, std::string> replies_;
+  uint64_t last_tag_ LACUNA_GUARDED_BY(mutex_) = 0;
+  // One of the threads that wait receives for all.
+  bool receiving_ LACUNA_GUARDED_BY(mutex_) = false;
+  std::map<uint64_t, std::string> replies_ LACUNA_GUARDED_BY(mutex_);
 };
 
 [[noreturn]] void EndWithoutDaemon();

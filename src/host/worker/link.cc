@@ -84,7 +84,7 @@ bool Link::Send(Kind kind, uint64_t tag, std::span<const std::string_view> parts
     vectors.push_back(VectorOf(part));
     body_bytes += part.size();
   }
-  const std::scoped_lock lock(send_mutex_);
+  const MutexLock lock(send_mutex_);
   AppendHead(kind, tag, body_bytes, queued_);
   vectors.front() = VectorOf(queued_);
   const bool sent = WriteAll(fd(), vectors);
@@ -93,7 +93,7 @@ bool Link::Send(Kind kind, uint64_t tag, std::span<const std::string_view> parts
 }
 
 bool Link::Queue(Kind kind, uint64_t tag, std::string_view body) {
-  std::unique_lock lock(send_mutex_);
+  MutexLock lock(send_mutex_);
   if (queued_.size() + body.size() > kBufferBytes) {
     lock.unlock();
     return Send(kind, tag, body);

@@ -2,13 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "host/worker/protocol.h"
 #include "net/transport/socket.h"
@@ -48,8 +48,8 @@ class Link {
   bool ReadExactly(std::span<char> bytes);
 
   net::Socket socket_;
-  std::mutex send_mutex_;
-  std::string queued_;
+  Mutex send_mutex_;
+  std::string queued_ LACUNA_GUARDED_BY(send_mutex_);
   std::string buffer_;
   std::string_view unread_;  // in `buffer_`
 };

@@ -61,13 +61,13 @@ void WriteStatus(const Status& status, ByteWriter& out) {
   out.U8(status.ok() ? 1 : 0);
   if (status.ok()) return;
   out.U8(static_cast<uint8_t>(status.error().code));
-  out.String(status.error().reason);
+  out.String(status.error().reason.name());
   out.String(status.error().message);
 }
 
 Status ReadStatus(ByteReader& in) {
   if (in.U8() == 1) return {};
-  return Error{static_cast<Code>(in.U8()), std::string(in.String()), std::string(in.String())};
+  return Error{static_cast<Code>(in.U8()), Reason::Named(in.String()), std::string(in.String())};
 }
 
 void WriteTexts(std::span<const std::string> texts, ByteWriter& out) {

@@ -5,10 +5,10 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <set>
 #include <utility>
 
+#include "base/mutex.h"
 #include "mirror/store/presence.h"
 
 namespace lacuna::host {
@@ -50,8 +50,10 @@ class RemoteFill final : public fill::Fill {
     if (buffer.empty()) return {};
     if (progress_.chunks_missing > 0) {
       const std::pair row_group(file, chunk / need.footer->leaf_count());
-      std::unique_lock lock(mutex_);
-      LACUNA_TRY(Await(lock, [&] { return all_arrived_ || complete_.contains(row_group); }));
+      MutexLock lock(mutex_);
+      LACUNA_TRY(Await(lock, [&]() LACUNA_REQUIRES(mutex_) {
+        return all_arrived_ || complete_.contains(row_group);
+      }));
     }
     const format::Chunk wanted = need.footer->chunk(chunk);
     const auto lender = borrowed_.find({file, chunk});
@@ -61,8 +63,9 @@ class RemoteFill final : public fill::Fill {
   }
 
   Result<std::optional<fill::RowGroupRef>> NextComplete() override {
-    std::unique_lock lock(mutex_);
-    LACUNA_TRY(Await(lock, [&] { return all_listed_ || !unreported_.empty(); }));
+    MutexLock lock(mutex_);
+    LACUNA_TRY(
+        Await(lock, [&]() LACUNA_REQUIRES(mutex_) { return all_listed_ || !unreported_.empty(); }));
     if (unreported_.empty()) return std::nullopt;
     const fill::RowGroupRef next = unreported_.front();
     unreported_.pop_front();
@@ -72,8 +75,8 @@ class RemoteFill final : public fill::Fill {
   fill::FillProgress Progress() const override { return progress_; }
 
   Status Finish() override {
-    std::unique_lock lock(mutex_);
-    LACUNA_TRY(Await(lock, [&] { return all_arrived_; }));
+    MutexLock lock(mutex_);
+    LACUNA_TRY(Await(lock, [&]() LACUNA_REQUIRES(mutex_) { return all_arrived_; }));
     lock.unlock();
     if (progress_.chunks_missing > 0) return daemon_.Call(Kind::kFinish, name_).status();
     daemon_.Note(Kind::kFinish, name_);
@@ -93,11 +96,12 @@ class RemoteFill final : public fill::Fill {
   }
 
   // One of the threads that wait asks for all of them.
+  // It unlocks `lock` only while it asks the daemon.
   template <typename Ready>
-  Status Await(std::unique_lock<std::mutex>& lock, const Ready& ready) {
+  Status Await(MutexLock& lock, const Ready& ready) LACUNA_REQUIRES(mutex_) LACUNA_UNCHECKED {
     while (status_.ok() && !ready()) {
       if (std::exchange(asking_, true)) {
-        answered_.wait(lock);
+        answered_.wait(lock.native());
         continue;
       }
       lock.unlock();
@@ -111,7 +115,7 @@ class RemoteFill final : public fill::Fill {
     return status_;
   }
 
-  void NoteCompleteLocked(ByteReader in) {
+  void NoteCompleteLocked(ByteReader in) LACUNA_REQUIRES(mutex_) {
     all_arrived_ = in.U8() == 1;
     all_listed_ = in.done();
     while (!in.rest().empty()) {
@@ -128,14 +132,14 @@ class RemoteFill final : public fill::Fill {
   const fill::FillProgress progress_;
   std::map<std::pair<size_t, uint32_t>, mirror::Location> borrowed_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable answered_;
-  Status status_;
-  bool asking_ = false;
-  bool all_arrived_;
-  bool all_listed_ = false;
-  std::set<std::pair<size_t, uint32_t>> complete_;
-  std::deque<fill::RowGroupRef> unreported_;
+  Status status_ LACUNA_GUARDED_BY(mutex_);
+  bool asking_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool all_arrived_ LACUNA_GUARDED_BY(mutex_);
+  bool all_listed_ LACUNA_GUARDED_BY(mutex_) = false;
+  std::set<std::pair<size_t, uint32_t>> complete_ LACUNA_GUARDED_BY(mutex_);
+  std::deque<fill::RowGroupRef> unreported_ LACUNA_GUARDED_BY(mutex_);
 
   const std::stop_callback<std::function<void()>> abandon_;
 };
