@@ -130,7 +130,8 @@ class Round:
             self._ask(f"{self.table} lesson", hours, self.clock)
             self.clock += GAP_S
         window_s = self.options.window
-        with self._measuring("followed", window_s + self.options.warm) as name:
+        # On a release that does not follow, the last query is a cold one.
+        with self._measuring("followed", window_s + self.options.herd) as name:
             self._commit(FOLLOWED)
             self._ask(name, FOLLOWED, self.clock + GAP_S, window_s)
 
