@@ -205,3 +205,17 @@ def test_the_same_page_with_a_good_name_is(cluster, tmp_path):
     assert "version" in commit_edited(cluster, tmp_path, b"abcdefz", b"abc/efz")
     cluster.run("export", "u", tmp_path / "out")
     assert (tmp_path / "out/abc/efz.parquet").exists()
+
+
+def test_a_host_that_is_shut_out_answers_only_named_versions_that_it_holds(cluster):
+    host, data, authority = cluster.host, numbers(2), cluster.directory / "authority"
+    token = publish(cluster, data)
+    host.rows(SUM)
+    run("cert", "revoke", host.name, "--authority", authority)
+    shutil.copy(authority / "revoked.pem", cluster.origin.config.parent)
+    wait_until(lambda: host.run("query", SUM, check=False).returncode, "the revocation")
+    shutil.copy(authority / "revoked.pem", host.config.parent)
+    for _ in range(2):
+        assert host.rows(SUM, at=token) == sum_of(data)
+        assert host.run("query", "SELECT sum(b) FROM t", "--at", token, check=False).returncode
+        host.restart()

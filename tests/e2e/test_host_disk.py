@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -19,7 +20,7 @@ from host_support import (
     write,
 )
 
-from harness.program import wait_until
+from harness.program import run, wait_until
 from harness.tier import blob_paths, holders
 
 
@@ -256,3 +257,32 @@ def test_5000_files_under_256_descriptors(cluster, tmp_path):
     for _ in ("cold", "warm"):
         assert cluster.host.rows(SUM) == [[sum(range(5000)) + 5000, 10_000]]
     assert cluster.host.status()["held_chunks"] == 5000
+
+
+@pytest.mark.parametrize("harm", ["deleted", "damaged"])
+@pytest.mark.parametrize("running", [True, False])
+def test_the_small_files_of_the_data_folder_are_made_again(cluster, harm, running):
+    host, data = cluster.host, numbers(2)
+    publish(cluster, data)
+    host.run("follow", SUM, "--name=sum")
+    authority = cluster.directory / "authority"
+    run("cert", "issue", "gone", "--role=host", "--authority", authority, "--out", authority / "x")
+    run("cert", "revoke", "gone", "--authority", authority)
+    shutil.copy(authority / "revoked.pem", cluster.origin.config.parent)
+    wait_until((host.data / "revocations.pem").exists, "the host to learn of it")
+    if not running:
+        host.stop()
+    shutil.rmtree(host.data / "spill")
+    for name in ("revocations.pem", "follows", "lock"):
+        if harm == "deleted":
+            (host.data / name).unlink()
+        else:
+            (host.data / name).write_bytes(b"\xff" * 100)
+    if not running:
+        host.start()
+    assert host.rows(SUM) == sum_of(data)
+    host.restart()
+    assert (host.data / "spill").is_dir()
+    assert host.rows(SUM, "--fetch-limit=0") == sum_of(data)
+    learnt = host.data / "revocations.pem"
+    wait_until(lambda: learnt.exists() and b"CRL" in learnt.read_bytes(), "it to learn again")

@@ -1,6 +1,7 @@
 """What a host shows of its tables through its socket, with origins and without."""
 
 import json
+from datetime import UTC, datetime
 
 import pytest
 from host_support import SUM, numbers, publish, refusal, sum_of
@@ -128,3 +129,19 @@ def test_the_pages_call_gives_nothing_but_pages(cluster):
     for ids in ([root], ["0" * 64], ["junk"], [root] * 2000):
         assert "reason" in link.call("/v1/pages", {"table": "t", "ids": ids})
     assert cluster.host.rows("SELECT count(*) FROM t") == [[10_000]]
+
+
+def test_a_tag_or_a_time_that_was_read_answers_offline_until_a_restart(cluster):
+    host, data = cluster.host, numbers(1)
+    publish(cluster, data)
+    cluster.run("tag", "eod", "t")
+    moment = datetime.now(UTC).isoformat(timespec="milliseconds")
+    publish(cluster, numbers(1, seed=1))
+    for name in ("eod", moment):
+        assert host.rows(SUM, at=name) == sum_of(data)
+    cluster.origin.kill()
+    for name in ("eod", "EOD", moment):
+        assert host.rows(SUM, at=name) == sum_of(data)
+    host.restart()
+    assert "refused" in host.query(SUM, at="eod")
+    assert host.rows(SUM, at="t@1") == sum_of(data)

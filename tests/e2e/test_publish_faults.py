@@ -6,10 +6,12 @@ import os
 import re
 
 import pytest
+from host_support import numbers, publish
 from publishing import listing, names, values, write
 from step_relay import StepRelay, held_at_step
 
 from harness.relay import Reply
+from harness.tier import blob_paths
 from harness.tokens import number_of
 
 
@@ -201,3 +203,18 @@ def test_a_correction_that_a_compaction_overtakes_lands_or_says_why_not(cluster,
         conflicts += "[file_compacted]" in process.errors
         assert values(cluster, table) == ([2, 10] if process.returncode == 0 else [1, 2])
     assert conflicts > 0
+
+
+def test_an_export_that_meets_damage_leaves_no_file(cluster, tmp_path):
+    for start in range(6):
+        publish(cluster, numbers(1, start=start * 10**6))
+    for index, blob in enumerate(blob_paths(cluster.origin, "*.file")):
+        sound = blob.read_bytes()
+        blob.write_bytes(sound[:1000] + bytes(100) + sound[1100:])
+        failed = cluster.run("export", "t", tmp_path / str(index), "--jobs=1", check=False)
+        assert failed.returncode != 0 and "damaged" in failed.stderr
+        assert list(tmp_path.glob(f"{index}/**/*.parquet")) == []
+        blob.write_bytes(sound)
+        cluster.origin.restart()
+    cluster.run("export", "t", tmp_path / "sound")
+    assert len(list(tmp_path.glob("sound/*.parquet"))) == 6

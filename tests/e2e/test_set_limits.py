@@ -1,15 +1,18 @@
 """What a host gives its peers, and what an origin keeps free, stay within their limits."""
 
 import hashlib
+import re
 import shutil
 import socket
 import time
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from publishing import refusal, values, write
+from publishing import refusal, start, values, write
+from tier_support import SANITIZED
 
 from harness.peer_protocol import Downloader, Message
 
@@ -82,3 +85,37 @@ def test_an_origin_takes_no_upload_into_its_disk_reserve(cluster, tmp_path):
     cluster.origin.restart(disk_reserve="1M")
     cluster.publish("t", more)
     assert values(cluster, "t") == [1, 2]
+
+
+def test_a_host_sends_peers_no_more_than_its_upload_rate(make_cluster, tmp_path):
+    rate = 16_000_000
+    cluster = make_cluster(hosts=2, peer_upload_rate=rate)
+    hashes, chunk_bytes = hold_large_chunks(cluster, tmp_path)
+    began = time.monotonic()
+    with Downloader(*cluster.hosts, "t", hashes) as downloader:
+        assert downloader.fetch_all(4)
+    sent = cluster.host.status()["bytes_served_to_peers"]
+    assert sent >= CHUNKS * CHUNK_ROWS * 8
+    # A chunk is paid for after it is sent, and a host may be 50 ms ahead.
+    assert sent <= rate * (time.monotonic() - began + 0.05) + 4 * chunk_bytes
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer keeps what has been freed")
+def test_a_publishers_memory_does_not_grow_with_the_data(cluster, tmp_path):
+    def peak_bytes(table, chunks):
+        numbers = np.random.default_rng(1).integers(0, 2**62, chunks * CHUNK_ROWS)
+        path = tmp_path / f"{table}.parquet"
+        pq.write_table(pa.table({"x": numbers}), path, CHUNK_ROWS, use_dictionary=False)
+        peak = 0
+        with start(cluster, "publish", table, path, "--jobs=1") as process:
+            while process.poll() is None:
+                status = Path(f"/proc/{process.pid}/status").read_text()
+                peak = max(
+                    [peak, *(int(kb) * 1024 for kb in re.findall(r"RssAnon:\s*(\d+)", status))]
+                )
+                time.sleep(0.002)
+        assert process.returncode == 0
+        return peak
+
+    small = peak_bytes("small", 40)
+    assert peak_bytes("large", 280) - small < 60 * 2**20

@@ -2,10 +2,12 @@
 
 import random
 import shutil
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from host_support import CHUNK_BYTES, SUM, numbers, publish, sum_of
 from publishing import listing, refusal, start
 from tier_support import add_origin
 from tier_table import SQL, Repeating, Ticks
@@ -305,3 +307,33 @@ def test_a_tier_origin_refuses_to_start_without_its_catalog(make_tier):
     cluster.origin.stop()
     cluster.origin.configure(catalog=None, origins=None)
     assert "belongs to a tier" in cluster.origin.run("origin", check=False, timeout=60).stderr
+
+
+def test_a_host_reads_a_file_whose_copies_are_each_damaged_in_another_chunk(make_cluster):
+    cluster, data = make_cluster(origins=3), numbers(3)
+    publish(cluster, data)
+    for group, origin in enumerate(cluster.origins):
+        with blob_paths(origin, "*.file")[0].open("r+b") as file:
+            file.seek((3 * group + 1) * CHUNK_BYTES + CHUNK_BYTES // 2)  # In column a.
+            file.write(bytes(4096))
+    assert cluster.host.rows(SUM) == sum_of(data)
+    # Once an origin knows of its damage, it must still give the sound chunks.
+    cluster.host.run("evict", "--all")
+    assert cluster.host.rows(SUM) == sum_of(data)
+
+
+def test_an_origin_moves_to_another_address_with_its_folder(make_tier):
+    cluster, ticks = make_tier(origins=3)
+    ticks.append(files=3)
+    moved = cluster.origins[2]
+    old_address = moved.address
+    moved.stop()
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        moved.address = f"127.0.0.1:{free.getsockname()[1]}"
+    moved.restart(listen=moved.address, advertise=moved.address)
+    cluster.run("cluster", "forget", old_address)
+    wait_settled(cluster)
+    assert set(tier_status(cluster)) == {origin.address for origin in cluster.origins}
+    ticks.append()
+    assert copy_counts(cluster.origins) == {3}
+    ticks.assert_reads_whole()
