@@ -160,3 +160,42 @@ The same records showed that one look for workers to kill took the driver up to 
 
 Rule 10 is weak. With median waits of 60 to 300 ms, its allowance passes a slowdown of two to five times, and no run here had the
 500 waits a side that its p99 needs. The benchmarks are the evidence for that promise.
+
+## A third reading: twins, the unread half, and the upgrade
+
+Every test and rule that had changed since `9f30f78` was read again. Most changes follow from the design. Origins now serve whoever asks, so
+a late host takes "over half" from its peers and no longer everything, and a tier that lost its catalog waits for every origin. These did not.
+
+| Too weak | Now |
+|---|---|
+| Rule 10 compared different queries on different hosts | Two twins get the same cold query at the same instant, and are held to the target of 1.1 times plus 50 ms |
+| A host that forgot the other half of a commit was caught in one run of three | One host does nothing but span such commits with a slow query. Each run also ends by losing one, of which the hosts have read only one table. |
+| Followers were excused from promise 5, and small budgets from 5 and 8 | A probe records the host's counters. They are excused only if it fetched ahead, or evicted, meanwhile. |
+| The upgrade was judged by row counts | It keeps the same records as any run, and gets every rule |
+| The model of `test_publish_sequences.py` let a deleted hour come back or not | It must not, unless a re-sort had mixed it with others. 120 sequences pass. |
+| A test of the rendezvous had gained a wait for the origins to notice a loss | Without the wait it failed once in 24: hosts did not meet just after their common origin died |
+| The power-cut simulator had one table, and a process seldom lived from a spread to its end | It commits across tables, and a spread is soon committed, abandoned, replaced or rolled back |
+
+To see what rule 10 can tell, the waits of hosts with peers were lengthened in the records of seed 60103, which has 972 pairs.
+
+| Lengthened by | Different queries | Twins |
+|---|---|---|
+| A half, or 2 s in one query of 20 | Passes | Passes |
+| 2 or 3 times; 100 ms; 2 s in one of 10; 10 s in three of 100 | Passes | Fails |
+
+So it is still coarser than the benchmarks. Slow and faulty origins give both twins a long tail, in which a rare stall hides.
+
+The breaks of promise 9 were temporary edits, run with 8 hosts.
+
+| Break | Seed, seconds | Older answers during the run | Answers from the lost commit's other table |
+|---|---|---|---|
+| The other table's part is not noted | 1, 3 and 4, for 60 each | 15, 17 and 23 | 24 of 24 each time |
+| It is noted, but not read back at a restart | 2, for 40 | 0 | 12 of 24: all those of the hosts that restarted |
+
+Seed 60101 failed on two queries that could fetch nothing and were refused as `worker_lost`, while their host's workers were being killed
+on purpose. The rule was wrong to take that for lost chunks. It now leaves that refusal to the rule of progress, which needs the kill in the
+records.
+
+Seed 60102 found a fault of the product. A query of 78 KB took 32 s, and in both runs every unexplained wait of over 9 s was on a host with a
+small budget: [a fill waited for eviction's survey](eviction.md#what-counts-as-dead). Waits of over 7 s with no cause in the records fell
+from 13 in seed 60103 to 2 in seed 60104, which had the fix.

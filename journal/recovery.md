@@ -31,6 +31,18 @@ does not return, 9f30f78 went on by itself, and now an operator must type one co
 The start time comes from `/metrics`. Nothing in etcd's API would do: a restore keeps the cluster id, leases are in the snapshot, and a
 copy of the folders keeps the raft index too.
 
+An ordinary election must stay as quick as before. `python -m bench.election --rounds 30` gave these medians, from the fault to the
+next answer, with the two builds in turn at load averages of 20 to 60.
+
+| Event | 9f30f78 | This rule, at eab54e1 |
+|---|---|---|
+| etcd's leader dies | 1.27 s | 1.23 s |
+| All of etcd restarts | 0.38 s | 0.48 s |
+| All five origins restart | 0.17 s | 0.22 s |
+
+An earlier run of 12 rounds gave 1.16 against 1.31, 0.43 against 0.56, and 0.19 against 0.20. So an election costs the same, and a
+restart of etcd about a tenth of a second more. The tests of the catalog, of recovery and of etcd's limits pass on etcd 3.5.16 too.
+
 ## The model
 
 `rule_model_testing.cc` searches breadth first over one commit and up to two changes of the roster, with old and empty disks, a catalog

@@ -17,6 +17,18 @@ test wrote with the build that read.
 The first test of the upload memory passed, wrongly. It asked for the very list that the host had fetched, whose sizes
 the host knew. It now asks for the same chunks in another order.
 
+## A second list, from the rewritten manual
+
+Each page for users was read again for statements that no test made. These got one.
+
+| Statement | Found |
+|---|---|
+| The limits on names, ids, and tables in a commit, a tag or a certificate | All hold, at the limit and one past it |
+| `peer_upload_rate`; a publisher's memory; an export's files appear only once all are checked | All hold |
+| A file is read whole when each of its three copies is damaged in another chunk; an origin moves with its folder | Both hold |
+| A host that is shut out answers named versions; a tag or a time works offline until a restart | Both hold |
+| A running host recovers from damage to any file of its data folder | Not of `spill/`. If that is deleted, queries that spill are refused until the host restarts, because a worker may write only to the folder that it was confined to. The manual now says so. |
+
 ## Old stores
 
 | Option | Trouble |
@@ -27,7 +39,7 @@ the host knew. It now asks for the same chunks in another order.
 
 ## Upgrades
 
-An upgrade needs two builds, so it is tried by hand: 5 origins, etcd and 6 hosts of commit `6dfa777`, restarted on the new
+`make upgrade-check` now does this, and [the history checker](history-checker.md) has its runs. It was first tried by hand: 5 origins, etcd and 6 hosts of commit `6dfa777`, restarted on the new
 build one at a time, under steady publishes, compactions, expiry and checked queries. At commit `fd69730`, in the
 manual's order, all of 69 publishes, 8 compactions and 1,032 queries succeeded, and no answer was wrong.
 
