@@ -16,8 +16,10 @@ constexpr uint64_t kSmallCrowdBytes = uint64_t{320} << 20U;
 constexpr Duration kMeetingMax = std::chrono::milliseconds(500);
 // Once the origins have failed, how long neighbours may deliver nothing.
 constexpr Duration kLastResortWait = std::chrono::seconds(1);
-// With this many neighbours, metadata is not worth more handshakes.
-constexpr size_t kMetadataNeighbours = 6;
+// Each further link adds offers and lost packets. So the neighbours that a host brings from its
+// last step count towards these. For chunks, only those count that want the very same ones.
+constexpr size_t kContacts = 8;
+constexpr size_t kChunkContactsMin = 2;
 // A host that falls behind asks for a few more contacts, ever more seldom.
 constexpr double kLagForMoreContacts = 1.0 / 6;
 constexpr Duration kAnnounceAgainAfter = std::chrono::milliseconds(250);
@@ -57,7 +59,8 @@ Download::Download(World& world, Uploader& uploader, uint32_t stream,
 }
 
 void Download::Tick(bool yields) {
-  if (errand_->abandoned()) End(Fail(Code::kCancelled, "cancelled", "the fill was cancelled"));
+  if (errand_->abandoned())
+    End(Fail(Code::kCancelled, Reason::kCancelled, "the fill was cancelled"));
   if (ended()) return;
   yields_ = yields;
   if (yields_) reads_.Drop();
@@ -81,7 +84,7 @@ void Download::End(const Status& status) {
 Result<uint64_t> Download::ParcelBytesMax(const Link& link, uint32_t piece) const {
   if (!exchange_.Has(link)) return 0;
   if (!exchange_.Awaits(link, piece)) {
-    return Fail(Code::kCorrupt, "bad_message", "it sent, unasked, piece {}", piece);
+    return Fail(Code::kCorrupt, Reason::kBadMessage, "it sent, unasked, piece {}", piece);
   }
   const uint64_t length = errand_->length(piece);
   if (errand_->listing()->chunks()) return length;
@@ -110,8 +113,9 @@ void Download::OnParcel(const LinkPtr& link, uint32_t piece, std::string bytes) 
                  });
 }
 
-void Download::OnInterest(const LinkPtr& link) {
-  if (ended()) return;
+void Download::OnInterest(const LinkPtr& link, const Listing& wanted) {
+  if (ended() || !errand_->listing()->Overlaps(wanted)) return;
+  if (wanted.id() == errand_->listing()->id()) ++twins_;
   accompanied_ = true;
   if (small_ && state_ == State::kUnannounced) {
     trail_.neighbours.push_back(link);
@@ -131,7 +135,9 @@ OriginReads::Company Download::company() const {
 bool Download::ShouldAnnounce() const {
   const Deadline now = world_.now();
   if (state_ == State::kUnannounced) {
-    return trail_.rank >= kFrontRanks || (accompanied_ && !small_) || failure_ || reads_.slow();
+    // Even the first few of a crowd would clog the origins by each reading a whole list.
+    const bool crowd = trail_.rank >= (wants_.size() > 1 ? 1 : kFrontRanks);
+    return crowd || (accompanied_ && !small_) || failure_ || reads_.slow();
   }
   // An uplink is shared by connection, so the last hosts to come, with the fewest links, fall
   // behind.
@@ -160,8 +166,10 @@ void Download::OnIntroduction(const net::Introduction& introduction) {
   size_t count = kFurtherContacts;
   if (!std::exchange(ranked_, true)) {
     trail_.rank = introduction.rank;
-    const size_t known = std::min(exchange_.neighbours(), kMetadataNeighbours);
-    count = errand_->listing()->chunks() ? net::kContactsMax : kMetadataNeighbours - known;
+    // As many twins again have yet to begin.
+    count = kContacts - (errand_->listing()->chunks()
+                             ? std::min(2 * twins_, kContacts - kChunkContactsMin)
+                             : std::min(exchange_.neighbours(), kContacts));
   }
   for (const net::Contact& contact : introduction.contacts | std::views::take(count)) {
     ++dialling_;

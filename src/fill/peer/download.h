@@ -48,8 +48,8 @@ class Download : public std::enable_shared_from_this<Download> {
   // As in Trader.
   Result<uint64_t> ParcelBytesMax(const Link& link, uint32_t piece) const;
   void OnParcel(const LinkPtr& link, uint32_t piece, std::string bytes);
-  // The host at `link` is fetching a list that overlaps this one.
-  void OnInterest(const LinkPtr& link);
+  // The host at `link` is fetching `wanted`.
+  void OnInterest(const LinkPtr& link, const Listing& wanted);
 
   bool ended() const { return state_ == State::kEnded; }
   const Errand& errand() const { return *errand_; }
@@ -91,7 +91,8 @@ class Download : public std::enable_shared_from_this<Download> {
   Deadline announced_at_;
   bool ranked_ = false;  // By an introduction, and not only by a guess.
   size_t dialling_ = 0;
-  bool accompanied_ = false;           // A neighbour is fetching the same pieces.
+  size_t twins_ = 0;                   // Neighbours that are fetching the very same list.
+  bool accompanied_ = false;           // A neighbour is fetching some of the same pieces.
   std::optional<Deadline> helped_at_;  // When a neighbour last delivered.
   std::optional<Failure> failure_;     // Of the origins. Neighbours may yet make up for it.
 };

@@ -8,7 +8,7 @@ namespace {
 
 // Enough requests keep both the host's link and its neighbours' busy. More only lengthen the queues
 // in which messages wait.
-constexpr uint64_t kWindowChunks = 32;
+constexpr uint64_t kWindowChunks = 40;
 constexpr uint64_t kWindowMetadataPieces = 6;
 constexpr uint64_t kWindowBytesMin = uint64_t{512} << 10U;
 constexpr uint64_t kWindowBytesMax = uint64_t{32} << 20U;
@@ -27,15 +27,16 @@ constexpr size_t kRemoteLoad = 4;
 // window is idle, so then it comes sooner, as it does if the neighbour is silent. But metadata
 // always leaves the window idle, on links that are full.
 constexpr double kLateFactor = 8;
-constexpr double kLateFactorIdle = 2;
-constexpr Duration kLateMin = std::chrono::milliseconds(100);
+constexpr double kLateFactorIdle = 3;
+constexpr Duration kLateMin = std::chrono::milliseconds(250);
+constexpr Duration kStallMin = std::chrono::milliseconds(100);
 constexpr Duration kFirstOfferWait = std::chrono::milliseconds(30);
 constexpr Duration kSilenceMax = std::chrono::seconds(15);
 
 constexpr Duration kRatePeriod = std::chrono::milliseconds(100);
 
 Error Violation(std::string_view what, uint32_t piece) {
-  return Fail(Code::kCorrupt, "bad_message", "it {} piece {}", what, piece);
+  return Fail(Code::kCorrupt, Reason::kBadMessage, "it {} piece {}", what, piece);
 }
 
 }  // namespace
@@ -128,6 +129,8 @@ bool Exchange::Arrived(const Link& link, uint32_t piece) {
   const double seconds = Seconds(world_.now() - asked->at);
   if (piece_seconds_ == 0) piece_seconds_ = seconds;
   piece_seconds_ += (std::min(seconds, kLateFactor * piece_seconds_) - piece_seconds_) / 16;
+  if (neighbour.piece_seconds == 0) neighbour.piece_seconds = seconds;
+  neighbour.piece_seconds += (seconds - neighbour.piece_seconds) / 4;
   recent_bytes_ += wants_.cost(piece);
 
   Release(neighbour, *asked);
@@ -164,9 +167,10 @@ void Exchange::Tick() {
     if (silent > kSilenceMax) neighbour.link->Close();
     for (Asked& asked : neighbour.asked) {
       const Duration waited = now - asked.at;
-      const bool slow = piece_seconds_ > 0 && Seconds(waited) > factor * piece_seconds_;
-      const bool stalled = silent > kLateMin && Seconds(silent) > kLateFactorIdle * piece_seconds_;
-      if (waited < kLateMin || !(slow || stalled)) break;
+      const bool slow =
+          waited > kLateMin && piece_seconds_ > 0 && Seconds(waited) > factor * piece_seconds_;
+      const bool stalled = silent > kStallMin && Seconds(silent) > kLateFactorIdle * piece_seconds_;
+      if (waited < kStallMin || !(slow || stalled)) break;
       Release(neighbour, asked);
     }
   }
@@ -175,7 +179,7 @@ void Exchange::Tick() {
 void Exchange::Ask() {
   while (open_bytes_ + kBatchBytes <= window_bytes_) {
     Neighbour* best = nullptr;
-    size_t best_load = 0;
+    double best_load = 0;
     const size_t count = neighbours_.size();
     for (size_t turn = 0, first = random_(); turn < count; ++turn) {
       Neighbour& neighbour = neighbours_[(first + turn) % count];
@@ -183,7 +187,8 @@ void Exchange::Ask() {
           neighbour.open_bytes >= window_bytes_ / std::min(kWindowParts, count)) {
         continue;
       }
-      const size_t load = neighbour.asked.size() + (neighbour.link->same_site() ? 0 : kRemoteLoad);
+      const size_t queue = neighbour.asked.size() + (neighbour.link->same_site() ? 0 : kRemoteLoad);
+      const double load = static_cast<double>(queue + 1) * (neighbour.piece_seconds + 0.001);
       if ((best == nullptr || load < best_load) && wants_.Pick(neighbour.offered)) {
         std::tie(best, best_load) = std::pair(&neighbour, load);
       }

@@ -70,6 +70,7 @@ class Exchange {
     std::optional<double> first_lead;  // At its first offer.
     std::vector<Asked> asked;          // Oldest first.
     uint64_t open_bytes = 0;
+    double piece_seconds = 0;  // A moving average.
     bool busy = false;
 
     bool keeping_up() const { return !busy && (asked.empty() || !asked.front().late); }

@@ -156,7 +156,7 @@ Result<std::unique_ptr<Mesh>> Mesh::Start(mirror::Mirror& mirror, net::Tier& tie
                                           PeerOptions options) {
   options.enabled = options.enabled && tls != nullptr;
   if (options.site.size() > net::kSiteBytesMax) {
-    return Fail(Code::kInvalid, "bad_site", "the site label has {} bytes; use at most {}",
+    return Fail(Code::kInvalid, Reason::kBadSite, "the site label has {} bytes; use at most {}",
                 options.site.size(), net::kSiteBytesMax);
   }
   net::Contact self{.host = ByteReader(RandomBytes(sizeof(net::HostId))).U64()};

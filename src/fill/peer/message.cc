@@ -162,7 +162,8 @@ Result<std::optional<Message>> TakeMessage(std::string_view& bytes) {
   const size_t length = head >> 8U;
   constexpr size_t kTypes = std::variant_size_v<Message>;
   if (type >= kTypes || length > kMessageBytesMax) {
-    return Fail(Code::kCorrupt, "bad_message", "a message has type {} and {} bytes", type, length);
+    return Fail(Code::kCorrupt, Reason::kBadMessage, "a message has type {} and {} bytes", type,
+                length);
   }
   if (bytes.size() < kHeadBytes + length) return std::nullopt;
 
@@ -174,7 +175,7 @@ Result<std::optional<Message>> TakeMessage(std::string_view& bytes) {
   }
   std::visit([&](auto& typed) { Fields(reader, typed); }, message);
   if (!reader.in.done() || !IsSound(message)) {
-    return Fail(Code::kCorrupt, "bad_message", "a message of type {} is malformed", type);
+    return Fail(Code::kCorrupt, Reason::kBadMessage, "a message of type {} is malformed", type);
   }
   bytes.remove_prefix(kHeadBytes + length);
   return message;

@@ -41,7 +41,7 @@ OriginReads::OriginReads(const World& world, Wants& wants, const Exchange& excha
 
 std::optional<OriginReads::Batch> OriginReads::Next(const Company& company) {
   if (!IsTurn(company)) return std::nullopt;
-  const bool whole = !company.proven && (company.rank < kFrontRanks || !company.hopeful);
+  const bool whole = !company.proven && (company.rank == 0 || !company.hopeful);
   PieceSet pieces = Choose(whole);
   if (pieces.empty()) return std::nullopt;
   Read& read = reads_.emplace_back(
@@ -112,6 +112,7 @@ void OriginReads::Delivered(uint64_t id, uint32_t piece) {
   const auto place = std::ranges::lower_bound(read->owed, piece);
   if (place == read->owed.end() || *place != piece) return;
   read->owed.erase(place);
+  read->heard_at = world_.now();
   read->owed_bytes -= wants_.cost(piece);
   read->delivered_bytes += wants_.cost(piece);
   owed_[piece] = false;
@@ -136,7 +137,7 @@ void OriginReads::Tick(const Company& company) {
     if (too_long || overtaken) {
       read->stop.request_stop();
       Finish(read);
-    } else if (exchange_.neighbours() > 0 && exchange_.hungry() && Age(*read) > kBatchSeconds) {
+    } else if (exchange_.neighbours() > 0 && exchange_.hungry() && IsLate(*read)) {
       Race(*read);
     }
   }
@@ -162,6 +163,12 @@ bool OriginReads::IsLong(const Read& read) const {
                               static_cast<double>(read.delivered_bytes + wants_.mean_cost());
   return read.owed.size() > 1 && Age(read) >= kJudgedAfterSeconds &&
          seconds_left > kReadsMax * kBatchSeconds;
+}
+
+// A whole read that flows and will soon end may well fill the link. Racing it only doubles bytes.
+bool OriginReads::IsLate(const Read& read) const {
+  return Age(read) > kBatchSeconds &&
+         (!read.whole || IsLong(read) || Seconds(world_.now() - read.heard_at) > kBatchSeconds);
 }
 
 void OriginReads::Race(Read& read) {

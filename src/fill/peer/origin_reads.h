@@ -56,6 +56,7 @@ class OriginReads {
   struct Read {
     uint64_t id = 0;
     Deadline started_at;
+    Deadline heard_at = started_at;  // When it last delivered.
     PieceSet owed;
     uint64_t owed_bytes = 0;
     uint64_t delivered_bytes = 0;
@@ -71,6 +72,7 @@ class OriginReads {
   PieceSet Unread(const PieceBits& except) const;
   double Age(const Read& read) const { return Seconds(world_.now() - read.started_at); }
   bool IsLong(const Read& read) const;
+  bool IsLate(const Read& read) const;
   void Race(Read& read);
   void Finish(std::list<Read>::iterator read);
 

@@ -122,7 +122,7 @@ Status TlsLink::Dispatch(std::string_view& bytes) {
     if (!message) break;
     const auto* hello = std::get_if<Hello>(&*message);
     if ((hello != nullptr) == std::exchange(greeted_, true)) {
-      return Fail(Code::kCorrupt, "bad_message", "a greeting is missing or repeated");
+      return Fail(Code::kCorrupt, Reason::kBadMessage, "a greeting is missing or repeated");
     }
     if (hello != nullptr) {
       host_ = hello->host;
@@ -150,7 +150,8 @@ Status TlsLink::Assemble(const Data& data) {
   std::string& bytes = incoming_->bytes;
   const uint64_t so_far = bytes.size() + data.bytes.size();
   if (so_far > bytes_max || data.bytes_after > bytes_max - so_far) {
-    return Fail(Code::kCorrupt, "bad_message", "it sent too many bytes for piece {}", data.piece);
+    return Fail(Code::kCorrupt, Reason::kBadMessage, "it sent too many bytes for piece {}",
+                data.piece);
   }
   if (bytes.empty() && Trader::CarriesChunks(data.stream)) bytes.reserve(bytes_max);
   bytes.append(data.bytes);

@@ -54,7 +54,7 @@ void Trader::Tick() {
 
 void Trader::Stop() {
   for (const auto& download : downloads_ | std::views::values) {
-    download->End(Fail(Code::kCancelled, "cancelled", "the host is stopping"));
+    download->End(Fail(Code::kCancelled, Reason::kCancelled, "the host is stopping"));
   }
 }
 
@@ -112,9 +112,7 @@ Duration Trader::slack() const {
 }
 
 void Trader::OnInterest(const LinkPtr& link, const Listing& wanted) {
-  for (const auto& download : downloads_ | std::views::values) {
-    if (download->errand().listing()->Overlaps(wanted)) download->OnInterest(link);
-  }
+  for (const auto& download : downloads_ | std::views::values) download->OnInterest(link, wanted);
 }
 
 void Trader::Sweep() {

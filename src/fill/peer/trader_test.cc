@@ -209,7 +209,7 @@ TEST_F(TraderTest, InACrowdAHostAsksFirstAndReadsAtOnceIfNobodySharesItsPieces) 
 TEST_F(TraderTest, AnOriginOfAnotherReleaseCostsOnlyTheIntroduction) {
   crowd_ = 200;
   FakeErrand& errand = Start();
-  Answer(Fail(Code::kInvalid, "unknown_format", "upgrade"));
+  Answer(Fail(Code::kInvalid, Reason::kUnknownFormat, "upgrade"));
   errand.CompleteRead();
   EXPECT_TRUE(errand.outcome.value().ok());
 }
@@ -244,7 +244,7 @@ TEST_F(TraderTest, ALiarIsShunnedAndItsPiecesComeFromTheOrigins) {
   crowd_ = 200;
   FakeErrand& errand = Start();
   MeetHolder(200);
-  DeliverRequested(errand, Fail(Code::kCorrupt, "hash_mismatch", "no"));
+  DeliverRequested(errand, Fail(Code::kCorrupt, Reason::kHashMismatch, "no"));
   EXPECT_TRUE(link_->shunned);
   Pass(10ms);
   EXPECT_EQ(errand.reads.at(0).pieces.size(), kPieces);
@@ -271,13 +271,13 @@ TEST_F(TraderTest, AHostWithoutAGrantHearsNothingOfTheTable) {
 
 TEST_F(TraderTest, AFillFailsWithTheOriginsErrorOnceNoNeighbourHelps) {
   FakeErrand& errand = Start();
-  errand.TakeRead().on_end(Fail(Code::kUnavailable, "origins_unreachable", "down"));
+  errand.TakeRead().on_end(Fail(Code::kUnavailable, Reason::kOriginsUnreachable, "down"));
   Pass(10ms);
   MeetHolder();
   DeliverRequested(errand);
   Pass(1500ms);
   EXPECT_FALSE(errand.outcome);
-  errand.TakeRead().on_end(Fail(Code::kUnavailable, "origins_unreachable", "still down"));
+  errand.TakeRead().on_end(Fail(Code::kUnavailable, Reason::kOriginsUnreachable, "still down"));
   Pass(1500ms);
   EXPECT_EQ(errand.outcome.value().error().message, "still down");
 }
@@ -309,8 +309,8 @@ TEST_F(TraderTest, WithPeersOffNothingIsAnnouncedEvenInACrowd) {
   now_ += 1s;
   alone.Tick();
   EXPECT_TRUE(announcements_.empty());
-  errand->TakeRead().on_end(Fail(Code::kOverloaded, "overloaded", "busy"));
-  EXPECT_EQ(errand->outcome.value().error().reason, "overloaded");
+  errand->TakeRead().on_end(Fail(Code::kOverloaded, Reason::kOverloaded, "busy"));
+  EXPECT_EQ(errand->outcome.value().error().reason, Reason::kOverloaded);
 }
 
 }  // namespace

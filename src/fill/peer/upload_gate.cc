@@ -15,7 +15,8 @@ constexpr Duration kRateBurst = std::chrono::milliseconds(50);
 
 // Everyone wants the same few footers at the same moment. Sent to all askers at once, none of them
 // could pass one on until all had it. So the others are turned away, and ask those who have it by
-// then. An upload that drags on is to a slow host, and stops counting.
+// then. Chunks wait too, since the last host to have its footers is the last to end. An upload
+// that drags on is to a slow host, and stops counting.
 constexpr uint64_t kMetadataBytesAtOnce = uint64_t{256} << 10U;
 constexpr Duration kMetadataPatience = std::chrono::milliseconds(250);
 
@@ -50,7 +51,7 @@ bool UploadGate::Admits(const Link& link, bool metadata, Deadline now) const {
   }
   return all_bytes < memory_bytes_max_ && link_bytes < kLinkBytesMax &&
          link_uploads < kUploadsPerLinkMax && paid_until_ <= now + kRateBurst &&
-         (!metadata || metadata_bytes < kMetadataBytesAtOnce);
+         (metadata ? metadata_bytes < kMetadataBytesAtOnce : metadata_bytes == 0);
 }
 
 void UploadGate::Begin(const Upload& upload, Deadline now) {

@@ -19,7 +19,7 @@ constexpr Duration kOfferDelayMax = std::chrono::milliseconds(50);
 constexpr int kStreamAgePerOfferDelay = 64;
 
 Error Violation(std::string_view what) {
-  return Fail(Code::kCorrupt, "bad_message", "it {}", what);
+  return Fail(Code::kCorrupt, Reason::kBadMessage, "it {}", what);
 }
 
 }  // namespace
