@@ -3,7 +3,6 @@
 import pytest
 from tier_table import SQL, Ticks
 
-from harness.program import wait_until
 from harness.tier import metric
 
 ROWS = 20_000
@@ -51,7 +50,5 @@ def test_hosts_meet_whichever_origin_fails(ticks, fault, victim):
     ticks.append(files=6, rows=ROWS)
     lost = cluster.origins[victim]
     getattr(lost, fault)()
-    rest = [origin for origin in cluster.origins if origin is not lost]
-    wait_until(lambda: all(metric(origin, "origins_down") for origin in rest), "the loss to show")
     first, *others = ask_in_turn(ticks, cluster.hosts)
     assert first == 0 and all(others)

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <random>
 #include <string>
+#include <vector>
 
 #include "net/transport/task.h"
 #include "origin/catalog/peers.h"
@@ -17,7 +18,7 @@ class Relay {
  public:
   explicit Relay(Peers& peers) : peers_(peers) {}
 
-  // For a host's announcement. If the common origin is slow or fails, it goes without.
+  // For a host's announcement. If the common origin is slow or fails, the next takes over.
   net::Task<net::Introduction> Introduce(std::string table, net::Announcement announcement);
   // For an announcement that another origin has forwarded.
   net::Introduction IntroduceInCommon(const std::string& table,
@@ -27,8 +28,8 @@ class Relay {
   uint64_t forwarded() const { return forwarded_; }
 
  private:
-  // The first origin in the table's ranking that answers pings, or empty if that is this one.
-  std::string CommonOrigin(const std::string& table) const;
+  // Those that answer pings and come before this one in the table's ranking.
+  std::vector<std::string> OriginsAhead(const std::string& table) const;
 
   Peers& peers_;
   Rendezvous rendezvous_{std::random_device()()};
