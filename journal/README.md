@@ -55,6 +55,10 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 - [PostgreSQL's protocol, the DB-API and lazy Polars](front-ends.md)
 - Speed: [warm queries](warm-speed.md), [one host's gaps](one-host-speed.md) and [public suites](suites.md)
 
+## The code
+
+- [Reasons, races and locks](structure.md)
+
 ## Testing
 
 - [The history checker](history-checker.md)
