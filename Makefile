@@ -50,6 +50,8 @@ test-asan test-tsan: test-%: build-% lakes
 
 lint: env
 	clang-format --dry-run --Werror $(CXX_FILES)
+	@# The thread-safety analysis, which clang-tidy runs, sees only base/mutex.h.
+	! grep -rnw 'std::mutex' src --exclude=mutex.h --exclude='*_test.cc' --exclude='*_testing.*'
 	ruff format --check .
 	ruff check .
 	mypy python/lacuna harness demo.py bench scripts torture

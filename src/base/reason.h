@@ -5,7 +5,6 @@
 #include <iosfwd>
 #include <string>
 #include <string_view>
-#include <type_traits>
 
 namespace lacuna {
 
@@ -31,20 +30,6 @@ class Reason {
 
   bool operator==(Known known) const { return known_ == known; }
   bool operator==(const Reason&) const = default;
-
-  // For the code that still treats a reason as text.
-  // NOLINTBEGIN(google-explicit-constructor)
-  template <typename Text>
-    requires(!std::is_same_v<Text, Reason> && std::is_convertible_v<const Text&, std::string_view>)
-  Reason(const Text& text) : Reason(Named(text)) {}
-  template <typename Text>
-    requires(!std::is_same_v<Text, Reason> && std::is_convertible_v<const Text&, std::string_view>)
-  bool operator==(const Text& text) const {
-    return name() == text;
-  }
-  operator std::string() const { return std::string(name()); }
-  operator std::string_view() const { return name(); }
-  // NOLINTEND(google-explicit-constructor)
 
  private:
   Known known_ = kOther;

@@ -16,14 +16,6 @@ namespace lacuna::net {
 // In one commit or one tag. etcd takes 128 operations in a transaction, and a table needs three.
 inline constexpr size_t kTablesTogetherMax = 40;
 
-namespace reason {
-// kStale: a commit could still be given this time or an earlier one.
-inline constexpr std::string_view kTimeNotSettled = "time_not_settled";
-// kNotFound, both.
-inline constexpr std::string_view kBeforeTableBegan = "before_table_began";
-inline constexpr std::string_view kNoSuchTag = "no_such_tag";
-}  // namespace reason
-
 // With neither a time nor a tag, it asks for the latest versions.
 struct HeadsRequest {
   struct Wanted {

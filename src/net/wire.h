@@ -29,30 +29,6 @@ inline constexpr size_t kCommitIdBytesMax = 256;
 // been silent for the origin's staging grace. Take a new stage after each commit.
 inline constexpr std::string_view kStageHeader = "Lacuna-Stage";
 
-// Reasons that a client acts on. Others are only shown.
-namespace reason {
-// kNotFound: the catalog says so. Ask no other origin.
-inline constexpr std::string_view kNoSuchTable = "no_such_table";
-inline constexpr std::string_view kNoSuchVersion = "no_such_version";
-inline constexpr std::string_view kTableDropped = "table_dropped";
-// kStale: origins hold two histories of the table, and it is stopped until an operator chooses.
-inline constexpr std::string_view kTableConflict = "table_conflict";
-// kNoSpace: etcd has raised its alarm and takes no writes. Nothing was changed.
-inline constexpr std::string_view kCatalogFull = "catalog_full";
-// kMissing: this origin has no copy, which says nothing about the others.
-inline constexpr std::string_view kNotHere = "not_here";
-// kUnavailable: this origin can't vouch for the catalog now. Another may. Nothing was changed.
-inline constexpr std::string_view kCatalogUnavailable = "catalog_unavailable";
-// kConflict: the root's parent is not the head. Build on the new head and commit again.
-inline constexpr std::string_view kHeadMoved = "head_moved";
-// kMissing: the version needs a blob that no origin has. Nothing was committed.
-inline constexpr std::string_view kBlobsMissing = "blobs_missing";
-// kUnavailable: too few origins are up to hold the copies. Nothing was committed.
-inline constexpr std::string_view kTooFewOrigins = "too_few_origins";
-// kUnavailable: the head may have moved. Send the same commit again, to any origin.
-inline constexpr std::string_view kOutcomeUnknown = "outcome_unknown";
-}  // namespace reason
-
 enum class Call : uint8_t {
   // Answered from the catalog, by any origin.
   kTables,         // GET: TableList, of the tables that the caller may read

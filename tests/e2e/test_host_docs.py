@@ -73,7 +73,5 @@ def test_every_refusal_of_the_host_is_in_the_manuals_tables():
 
 
 def test_every_listed_reason_is_used():
-    sources = product_sources(".").replace((ROOT / "src/base/reason_list.h").read_text(), "")
-    for group in listed_reasons().values():
-        for enumerator, name in group.items():
-            assert f"Reason::{enumerator}" in sources or f'"{name}"' in sources
+    listed = {name for group in listed_reasons().values() for name in group}
+    assert listed == set(re.findall(r"\bReason::(k\w+)", product_sources(".")))

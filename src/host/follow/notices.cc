@@ -127,6 +127,8 @@ void Notices::ReportAllDone(const std::string& table) {
   for (const net::SpreadNews& news : Spreads(table)) ReportDone(table, news.id, news.files.size());
 }
 
+net::NoticeLink& Notices::link() const { return state_->link; }
+
 void Notices::Run(const std::stop_token& stop) {
   std::minstd_rand random(std::random_device{}());
   for (Duration pause = kRetryPauseFirst;; pause = std::min(2 * pause, kRetryPauseMax)) {
@@ -137,7 +139,7 @@ void Notices::Run(const std::stop_token& stop) {
         return;
     }
     const Clock::time_point start = Clock::now();
-    const Result<std::vector<net::Address>> origins = state_->link.Origins(stop);
+    const Result<std::vector<net::Address>> origins = link().Origins(stop);
     const Status ended =
         origins.ok() ? ListenAt(origins->at(random() % origins->size()), stop) : origins.status();
     if (!ended.ok()) spdlog::debug("listening for publishes: {}", ended.error().message);
@@ -156,8 +158,7 @@ Status Notices::ListenAt(const net::Address& origin, const std::stop_token& stop
     std::stop_source outdated = state_->outdated = {};
     lock.unlock();
     const std::stop_callback on_stop(stop, [&outdated] { outdated.request_stop(); });
-    const Result<net::NoticeReply> reply =
-        state_->link.AwaitNews(origin, request, outdated.get_token());
+    const Result<net::NoticeReply> reply = link().AwaitNews(origin, request, outdated.get_token());
     lock.lock();
     if (!reply.ok() && outdated.stop_requested()) continue;
     LACUNA_TRY(reply);

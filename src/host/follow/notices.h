@@ -17,6 +17,10 @@
 #include "net/tier.h"
 
 namespace lacuna::net {
+class NoticeLink;
+}  // namespace lacuna::net
+
+namespace lacuna::net {
 struct SpreadNews;
 }
 
@@ -49,12 +53,14 @@ class Notices {
  private:
   struct State;
 
+  // The one part of the state that is thread-safe by itself.
+  net::NoticeLink& link() const LACUNA_UNCHECKED;
   void Run(const std::stop_token& stop);
   Status ListenAt(const net::Address& origin, const std::stop_token& stop);
 
   mutable Mutex mutex_;
   std::condition_variable_any changed_;
-  const std::unique_ptr<State> state_;  // Under mutex_, but for its link.
+  const std::unique_ptr<State> state_ LACUNA_PT_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

@@ -27,9 +27,6 @@ namespace lacuna::host {
 // How long one query may wait for origins to name its versions, for all its tables together.
 inline constexpr Duration kConfirmTimeout = std::chrono::seconds(5);
 
-// The two refusals after which a query for the latest version is worth running again.
-inline constexpr std::string_view kOvertaken = "overtaken";
-
 // A version that a query reads.
 struct Pinned {
   format::Token token;

@@ -4,12 +4,12 @@
 
 #include <cstdint>
 #include <deque>
-#include <mutex>
 #include <set>
 #include <string>
 #include <utility>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace lacuna::origin {
 
@@ -18,7 +18,7 @@ class Crowd {
  public:
   // Returns how many other clients have come within the last second.
   uint32_t CountIn(const std::string& client, Deadline now) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (; !visits_.empty() && now - visits_.front().first > kSpan; visits_.pop_front()) {
       clients_.erase(visits_.front().second);
     }
@@ -31,9 +31,11 @@ class Crowd {
  private:
   static constexpr Duration kSpan = std::chrono::seconds(1);
 
-  std::mutex mutex_;
-  std::set<std::string> clients_;
-  std::deque<std::pair<Deadline, std::set<std::string>::iterator>> visits_;  // Oldest first.
+  Mutex mutex_;
+  std::set<std::string> clients_ LACUNA_GUARDED_BY(mutex_);
+  // Oldest first.
+  std::deque<std::pair<Deadline, std::set<std::string>::iterator>> visits_
+      LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

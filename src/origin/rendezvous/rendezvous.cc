@@ -12,7 +12,7 @@ constexpr uint32_t kCommonRanks = 32;
 
 net::Introduction Rendezvous::Announce(const std::string& table,
                                        const net::Announcement& announcement, Deadline now) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return own_.Announce(table, announcement, now);
 }
 
@@ -21,7 +21,7 @@ bool Rendezvous::NeedsCommon(const net::Introduction& own) { return own.rank < k
 net::Introduction Rendezvous::AnnounceInCommon(const std::string& table,
                                                const net::Announcement& announcement,
                                                Deadline now) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return common_.Announce(table, announcement, now);
 }
 

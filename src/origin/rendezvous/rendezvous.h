@@ -7,10 +7,10 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <string>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "net/rendezvous_wire.h"
 #include "origin/rendezvous/directory.h"
 
@@ -31,9 +31,9 @@ class Rendezvous {
   static net::Introduction Mix(const net::Introduction& own, net::Introduction common);
 
  private:
-  std::mutex mutex_;
-  Directory own_;
-  Directory common_;
+  Mutex mutex_;
+  Directory own_ LACUNA_GUARDED_BY(mutex_);
+  Directory common_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/parallel.h"
 #include "net/notice_link.h"
 #include "publish/input/upload_window.h"
 
@@ -68,19 +69,20 @@ Spreader::Spreader(net::Tier& tier, std::string table, Replaced replaced,
                               .replaces = std::move(replaced.files),
                               .replaces_all = replaced.all || too_many},
                      .lasts_s = kLasts.count()};
-  thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
+  job_.emplace([this](const std::stop_token& stop) { Run(stop); });
 }
 
 Spreader::~Spreader() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   state_->request.lasts_s = state_->request.left_open ? kLastsLeftOpen.count() : 0;
   ++state_->revision;
   changed_.notify_all();
-  changed_.wait_for(lock, kFarewellWaitMax, [&] { return state_->AllTold(); });
+  changed_.wait_for(lock, kFarewellWaitMax,
+                    [&]() LACUNA_REQUIRES(mutex_) { return state_->AllTold(); });
 }
 
 std::shared_ptr<void> Spreader::AwaitUploadTurn(uint64_t bytes, uint64_t total_bytes) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (state_->uploads_waiting++ == 0) state_->window.Pause();
   while (state_->uploads >= state_->window.files() &&
          state_->uploading_bytes + bytes > total_bytes / kUploadingShare) {
@@ -91,7 +93,7 @@ std::shared_ptr<void> Spreader::AwaitUploadTurn(uint64_t bytes, uint64_t total_b
   ++state_->uploads;
   state_->uploading_bytes += bytes;
   return {nullptr, [this, bytes](void*) {
-            const std::scoped_lock ending(mutex_);
+            const MutexLock ending(mutex_);
             --state_->uploads;
             state_->uploading_bytes -= bytes;
             changed_.notify_all();
@@ -100,7 +102,7 @@ std::shared_ptr<void> Spreader::AwaitUploadTurn(uint64_t bytes, uint64_t total_b
 
 void Spreader::Add(const StagedFile& file) {
   if (!fits_(file)) return;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<net::SpreadFile>& files = state_->request.news.files;
   if (files.size() == net::kSpreadFilesMax) return;
   files.push_back({file.entry.id, file.entry.footer_size});
@@ -109,48 +111,50 @@ void Spreader::Add(const StagedFile& file) {
 }
 
 uint64_t Spreader::Hold(Duration wait_max) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (state_->request.news.files.empty()) return 0;
   state_->request.news.held = true;
   ++state_->revision;
   changed_.notify_all();
-  changed_.wait_for(lock, wait_max,
-                    [&] { return state_->AllTold() && state_->HostsFetching() == 0; });
+  changed_.wait_for(lock, wait_max, [&]() LACUNA_REQUIRES(mutex_) {
+    return state_->AllTold() && state_->HostsFetching() == 0;
+  });
   return state_->HostsFetching();
 }
 
 void Spreader::LeaveOpen() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   state_->request.left_open = true;
 }
 
+net::NoticeLink& Spreader::link() const { return state_->link; }
+
 void Spreader::Run(const std::stop_token& stop) {
-  Result<std::vector<net::Address>> found = state_->link.Origins(stop);
+  Result<std::vector<net::Address>> found = link().Origins(stop);
   const std::vector<net::Address> origins =
       found.ok() ? *std::move(found) : std::vector<net::Address>();
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     state_->origins.emplace(origins.size());
     changed_.notify_all();
   }
   // A thread for each, so that a silent origin delays only its own hosts.
-  std::vector<std::jthread> tellers;
-  tellers.reserve(origins.size());
-  for (size_t place = 0; place < origins.size(); ++place) {
-    tellers.emplace_back([&, place] { Tell(origins[place], place, stop); });
-  }
+  std::ignore = ParallelFor(origins.size(), origins.size(), [&](size_t place) {
+    Tell(origins[place], place, stop);
+    return Status();
+  });
 }
 
 void Spreader::Tell(const net::Address& origin, size_t place, const std::stop_token& stop) {
   uint64_t known = 0;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!stop.stop_requested()) {
     const net::SpreadRequest& whole = state_->request;
     const net::SpreadRequest part{whole.table, PartAfter(whole.news, known), whole.lasts_s,
                                   whole.left_open};
     const uint64_t revision = state_->revision;
     lock.unlock();
-    const Result<net::SpreadReply> reply = state_->link.Spread(origin, part, stop);
+    const Result<net::SpreadReply> reply = link().Spread(origin, part, stop);
     lock.lock();
     known = reply.ok() ? reply->files : 0;
     // It has restarted, and needs the whole list again.
@@ -159,7 +163,7 @@ void Spreader::Tell(const net::Address& origin, size_t place, const std::stop_to
     state_->origins->at(place) = {revision, reply.ok() ? reply->hosts_fetching : 0};
     changed_.notify_all();
     changed_.wait_for(lock, stop, part.news.held ? kHoldPollInterval : kRenewInterval,
-                      [&] { return state_->revision != revision; });
+                      [&]() LACUNA_REQUIRES(mutex_) { return state_->revision != revision; });
   }
 }
 

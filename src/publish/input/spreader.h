@@ -5,16 +5,21 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <mutex>
+#include <optional>
 #include <stop_token>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/executor.h"
 #include "base/hash.h"
+#include "base/mutex.h"
 #include "net/tier.h"
 #include "publish/input/staged_file.h"
+
+namespace lacuna::net {
+class NoticeLink;
+}  // namespace lacuna::net
 
 namespace lacuna::publish {
 
@@ -48,14 +53,16 @@ class Spreader {
  private:
   struct State;
 
+  // The one part of the state that is thread-safe by itself.
+  net::NoticeLink& link() const LACUNA_UNCHECKED;
   void Run(const std::stop_token& stop);
   void Tell(const net::Address& origin, size_t place, const std::stop_token& stop);
 
   const std::function<bool(const StagedFile&)> fits_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any changed_;
-  const std::unique_ptr<State> state_;
-  std::jthread thread_;
+  const std::unique_ptr<State> state_ LACUNA_PT_GUARDED_BY(mutex_);
+  std::optional<BackgroundJob> job_;
 };
 
 }  // namespace lacuna::publish
