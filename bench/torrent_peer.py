@@ -44,7 +44,7 @@ def start_session(address: str, piece_bytes: int) -> Any:
             "min_reconnect_time": 1,
             "connection_speed": 500,
             "aio_threads": 2,
-            "alert_mask": libtorrent.alert.category_t.status_notification,
+            "alert_mask": 0,
             **(LARGE_BUFFERS if piece_bytes > 64 * 1024 else {}),
             **{f"enable_{feature}": False for feature in off},
         },
@@ -71,10 +71,9 @@ def serve(role: str, torrent: str, folder: str, address: str) -> None:
             handle = add(session, torrent, folder)
             for neighbour in message["neighbours"]:
                 handle.connect_peer((neighbour, PORT))
+            # It polls, since wait_for_alert() returns a pointer into a queue that may move.
             while not handle.status(0).is_seeding:
-                session.wait_for_alert(200)
-                session.pop_alerts()
-                time.sleep(0.005)
+                time.sleep(0.02)
         elif message["do"] == "hash":
             reply = hashlib.sha256(Path(folder, "payload").read_bytes()).hexdigest()
         print(json.dumps(reply), flush=True)

@@ -189,6 +189,8 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if "spread" in (parts := getattr(options, "parts", [])) and "followed" not in parts:
         parser.error("hosts learn their habit in the part `followed`, so `spread` needs it")
+    if options.kind != "sources" and (late_s := time.time() - options.at) > GAP_S:
+        parser.error(f"--at was {late_s:.1f} s ago, so this machine would be out of step")
     return options
 
 
