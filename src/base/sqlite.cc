@@ -102,10 +102,34 @@ Status Database::Initialize(int format_version, const std::string& schema) {
     if (stored == 0) {
       return RunScript(std::format("{}; PRAGMA user_version = {}", schema, format_version));
     }
-    if (stored == format_version) return {};
+    if (stored == format_version) return CheckSchema(schema);
     return UnknownFormat(Code::kInvalid, path_.string(), std::to_string(stored),
                          std::to_string(format_version));
   });
+}
+
+// SQLite keeps the schema as text with no checksum. With a flipped bit it often still parses, and
+// then our statements fail for good, or a trigger does something else.
+Status Database::CheckSchema(const std::string& schema) {
+  sqlite3* connection = nullptr;
+  const int code = sqlite3_open(":memory:", &connection);
+  Database model(connection, path_);
+  LACUNA_TRY(model.Checked(code));
+  LACUNA_TRY(model.RunScript(schema));
+  LACUNA_ASSIGN(const std::string right, model.SchemaText());
+  LACUNA_ASSIGN(const std::string found, SchemaText());
+  if (found == right) return {};
+  return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "database {}: its schema is damaged",
+              path_.string());
+}
+
+Result<std::string> Database::SchemaText() {
+  std::string text;
+  LACUNA_TRY(
+      Query("SELECT format('%s %s %s %s;', type, name, tbl_name, sql) FROM sqlite_schema "
+            "ORDER BY 1",
+            [&](const SqlRow& row) { text += row.Bytes(0); }));
+  return text;
 }
 
 Status Database::RunScript(const std::string& sql) {

@@ -41,8 +41,9 @@ class Database {
   using RowHandler = std::function<void(const SqlRow&)>;
 
   // Opens or creates the file, and runs `schema` (any number of statements) if it is new. A
-  // database whose stored format number is not `format_version` is refused as kInvalid. The caller
-  // must have locked the folder against other processes.
+  // database whose stored format number is not `format_version` is refused as kInvalid. One whose
+  // stored schema is not `schema` to the letter is damaged, so that text is part of the format. The
+  // caller must have locked the folder against other processes.
   static Result<std::unique_ptr<Database>> Open(FileSystem& file_system, const Path& path,
                                                 int format_version, const std::string& schema);
   Database(const Database&) = delete;
@@ -73,6 +74,8 @@ class Database {
   Database(sqlite3* connection, Path path) : connection_(connection), path_(std::move(path)) {}
 
   Status Initialize(int format_version, const std::string& schema);
+  Status CheckSchema(const std::string& schema);
+  Result<std::string> SchemaText();
   Status RunScript(const std::string& sql);
   Result<sqlite3_stmt*> Prepare(std::string_view sql);
   Status Step(sqlite3_stmt* statement, const RowHandler& on_row);

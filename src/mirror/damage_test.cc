@@ -221,6 +221,21 @@ TEST_F(DamageTest, DamageToAnyPageOfTheDatabaseHealsAndKeepsTheFloor) {
   }
 }
 
+// SQLite keeps it as text, with no checksum, and most changes to a name or an operator still parse.
+TEST_F(DamageTest, AFlippedBitInTheDatabasesSchemaHeals) {
+  for (const std::string_view word : {"footer_bytes", "old.", "- old", "held_chunks"}) {
+    SCOPED_TRACE(word);
+    mirror_.reset();
+    const std::string bytes = disk_.ReadFile(DatabasePath()).value();
+    const size_t offset = bytes.find(word);
+    ASSERT_NE(offset, std::string::npos);
+    Overwrite(DatabasePath(), offset, std::string(1, static_cast<char>(bytes[offset] ^ 0x10)));
+    Restart();
+    EXPECT_EQ(mirror_->usage().database_rebuilds, 1);
+    ExpectHealing();
+  }
+}
+
 TEST_F(DamageTest, LostFloorIsNotTakenForANewHost) {
   mirror_.reset();
   std::filesystem::remove(options_.folder / "floor.a");
