@@ -165,10 +165,10 @@ bool OriginReads::IsLong(const Read& read) const {
          seconds_left > kReadsMax * kBatchSeconds;
 }
 
-// A whole read that flows and will soon end may well fill the link. Racing it only doubles bytes.
+// A read that flows and will soon end may well fill the link. Racing it only doubles bytes.
 bool OriginReads::IsLate(const Read& read) const {
   return Age(read) > kBatchSeconds &&
-         (!read.whole || IsLong(read) || Seconds(world_.now() - read.heard_at) > kBatchSeconds);
+         (IsLong(read) || Seconds(world_.now() - read.heard_at) > kBatchSeconds);
 }
 
 void OriginReads::Race(Read& read) {

@@ -170,6 +170,28 @@ TEST_F(TraderTest, ASmallCrowdTriesTheOriginsFirstAndIgnoresCompanyWhileTheyKeep
   EXPECT_TRUE(link_->Take<Want>().empty());
 }
 
+TEST_F(TraderTest, AReadThatFlowsAndWillSoonEndIsNotRaced) {
+  FakeErrand& errand = Start();
+  for (const uint32_t piece : errand.reads.at(0).pieces) {
+    if (piece % (kPieces / 40) == 0) Pass(10ms);
+    if (!announcements_.empty()) MeetHolder();
+    errand.reads[0].on_stored(piece);
+  }
+  EXPECT_NE(stream_, 0);
+  EXPECT_TRUE(link_->Take<Request>().empty());
+  EXPECT_TRUE(errand.outcome.value().ok());
+}
+
+TEST_F(TraderTest, EvenTheSecondOfACrowdAsksFirstAndReadsALittle) {
+  crowd_ = 1;
+  const auto errand = errands_.emplace_back(std::make_shared<FakeErrand>("a"));
+  errand->list =
+      std::make_shared<const Listing>("ticks", PieceKind::kFooter, errand->list->hashes());
+  trader_.Start(errand);
+  EXPECT_EQ(announcements_.size(), 1);
+  EXPECT_LT(errand->reads.at(0).pieces.size(), kPieces / 10);
+}
+
 TEST_F(TraderTest, AnOfferThatIsNotKeptLeavesTheOriginsReadAlone) {
   FakeErrand& errand = Start();
   Pass(60ms);
