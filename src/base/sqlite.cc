@@ -177,6 +177,7 @@ Status Database::Checked(int code) const {
       return {};
     case SQLITE_CORRUPT:
     case SQLITE_NOTADB:
+    case SQLITE_READONLY:  // The file opened for writing, so only its header can say this.
       return fail(Code::kCorrupt, Reason::kDamagedDatabase);
     case SQLITE_FULL:
       return fail(Code::kNoSpace, Reason::kDiskFull);

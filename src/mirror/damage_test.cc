@@ -236,6 +236,32 @@ TEST_F(DamageTest, AFlippedBitInTheDatabasesSchemaHeals) {
   }
 }
 
+// One in the count of rows made a query loop for ever, and byte 18 makes the file read-only.
+TEST_F(DamageTest, AFlippedBitInTheHeaderOfAnyPageOfTheDatabaseStopsNoQuery) {
+  ASSERT_OK(mirror_->Tidy());
+  mirror_.reset();
+  const std::string sound = disk_.ReadFile(DatabasePath()).value();
+  const Path saved = options_.folder.parent_path() / "saved";
+  std::filesystem::copy(options_.folder, saved, std::filesystem::copy_options::recursive);
+  std::vector<size_t> offsets = {18};
+  for (size_t page = 4096; page < sound.size(); page += 4096) {
+    offsets.insert(offsets.end(), {page, page + 4, page + 5});
+  }
+  const TestFile third = File(7);
+  for (const size_t offset : offsets) {
+    SCOPED_TRACE(offset);
+    mirror_.reset();
+    std::filesystem::remove_all(options_.folder);
+    std::filesystem::copy(saved, options_.folder, std::filesystem::copy_options::recursive);
+    Overwrite(DatabasePath(), offset, std::string(1, static_cast<char>(sound[offset] ^ 0x10)));
+    Restart();
+    Fetches(first_);
+    Fetches(second_);
+    Fetches(third);
+    ASSERT_OK(mirror_->Tidy());
+  }
+}
+
 TEST_F(DamageTest, LostFloorIsNotTakenForANewHost) {
   mirror_.reset();
   std::filesystem::remove(options_.folder / "floor.a");

@@ -49,10 +49,12 @@ Status SearchLog(Database& database, std::span<const Digest> hashes,
 Status IndexSomePlaces(Database& database) {
   std::vector<PlaceChange> changes;
   int64_t last = 0;
+  int64_t rows = 0;
   LACUNA_TRY(database.Query(
       "SELECT sequence, changes FROM place_log ORDER BY sequence LIMIT ?",
       [&](const SqlRow& row) {
         last = row.Int(0);
+        ++rows;
         DecodePlaces(row.Bytes(1), changes);
       },
       kLogRowsPerTransaction));
@@ -64,7 +66,10 @@ Status IndexSomePlaces(Database& database) {
                     : "DELETE FROM places WHERE hash_prefix = ? AND file = ? AND chunk = ?",
         change.hash_prefix, change.file_key, change.index));
   }
-  return database.Run("DELETE FROM place_log WHERE sequence <= ?", last);
+  LACUNA_TRY(database.Run("DELETE FROM place_log WHERE sequence <= ?", last));
+  if (database.Changes() >= rows) return {};
+  // A damaged page can list rows that are out of order, and the log would then never be empty.
+  return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "the log of chunks' places is damaged");
 }
 
 }  // namespace
