@@ -20,6 +20,12 @@ a scan of five budgets.
 
 Each reading thread keeps its row group's fill on the disk, so a small budget also means few threads.
 
+We had assumed that the threads keep together, so that about four fills are on the disk at a time. Then the test above failed
+once on a busy machine. A thread that lags keeps its fill while the others start more, and the only chunks left to evict are
+those of other queries. With eight threads and a slow expression in every fourth row group, that happened every time. A series
+now keeps at most five fills on the disk, and waits for the thread that lags. That thread may itself be waiting for the others,
+as when rows must leave in order, so after one vain wait of 2 s the scan stops waiting.
+
 ## Speed
 
 `python -m bench.large_scan` scans five budgets from cold, in turn with a host whose budget is ample. All figures are seconds,
@@ -33,10 +39,33 @@ from a shared machine at loads of 60 to 95, and are medians of two or three runs
 | The same, on disk | 905 MB, loopback | 1.31 | 2.24 | 1.7 |
 | The same | 905 MB, 1 Gbit/s | 7.35 | 7.45 | **1.01** |
 
-The target is met on a link like the fleet's, and **missed on loopback**. Such a scan is about 72 fills, and each must commit
-an eviction and punch its holes before it may fetch. That took 1.0 to 1.1 s of the larger scan on either link. At 1 Gbit/s it hides behind
-the transfer, and on loopback there is nothing for it to hide behind.
-
 The second attempt's own gain was not shown: the disk was shared, and its first run was the slower one. We kept it because
-it takes the syncs out of the lock that every reading thread needs. It should be timed against 9fa791c on a quiet machine.
-Larger fills, which would spare less of what is held, and freeing a whole fill's space behind the scan in the background, are untried.
+it takes the syncs out of the lock that every reading thread needs.
+
+Each fill had to commit an eviction and punch its holes before it could fetch, which took a third of the scan or more. The next
+attempts scanned 949 MB as 96 fills (`--files 8 --columns 32`). Each line compares builds in turn, as medians of seven runs.
+
+| Attempt | Load | Ample | Before | After | Kept |
+|---|---|---|---|---|---|
+| Evict for the next four fills in the background, taking only chunks that no query has used | 32 | 0.39 | 1.22, with 0.40 waiting for room | 1.13, with 0.10 | Yes |
+| Four fills ahead in place of two | 32 | 0.39 | 1.13 | 1.08 | No |
+| Start fills until two are ahead | 48 | 0.45 | 1.14 | 1.02 | Yes |
+| A connection for each 4 MiB of a fill, in place of each 16 | 48 | 0.45 | 1.02 | 0.81 | No |
+| Those that were kept, with the limit of five fills | 113 | 1.14 | 2.99 | 1.71 | |
+
+More fills ahead did nothing, which showed that there were none: a thread that found another starting a fill skipped its own,
+so the lead was used up and never made good. More connections do help. But every small fill of every host would then open
+more of them to the origins, to gain only on links of over 5 Gbit/s.
+
+## Outcome
+
+| Link | 949 MB | 3.2 GB | Runs |
+|---|---|---|---|
+| 1 Gbit/s, as in the fleet | **1.01** | | Three, at a load of 113 |
+| 10 Gbit/s | 1.85 | 1.34 | One, on a quiet machine |
+| Loopback | 2.6 | 1.9 | Five and three, on a quiet machine |
+
+The target is met on a link like the fleet's, and **missed at 10 Gbit/s and above**. What is left is the size of a fill. An ample
+budget fetches over eight connections. A fill of 10 or 34 MB gets one or two, and must be synced before its room is free, so a
+series runs at 0.65 to 1.0 GB/s whatever the link. Larger fills would spare less of what is held. A budget of 3 GB or more has
+fills of up to 256 MB and eight connections, but we did not measure a scan that large.

@@ -3,8 +3,8 @@
 ## Problem
 
 On files in time order, one symbol fetched whole columns: 49.5 MB for 11 KB of answer. Users scripted a nightly re-sort,
-after which every host fetched its data again. All figures here are from `bench.order`. Bytes do not depend on load, but
-every time was taken on a machine with a load of 70 to 130 on 32 cores.
+after which every host fetched its data again. All figures here are from `bench.order`. Bytes do not depend on load.
+Times were taken on a machine with a load of 70 to 130 on 32 cores, unless they are called quiet.
 
 ## Which layout
 
@@ -51,12 +51,20 @@ origin to check and sync the result, so an unsorted one already takes 0.4 to 0.7
 |---|---|---|
 | The engine's sort gives the order | 3.5; 26 s of processor time against 18 | |
 | Counting in place of comparing, twice the rows before a spill, and the check beside the sealing | 1.8; 14.5 s | 3.3 |
-| Spilling in runs an eighth the size | | 2.15 |
+| Spilling in runs an eighth the size | | 2.15, and 2.32 at a load of 50 |
+| Hashing the output on all threads, and an origin that [checks on several](sync.md#speed) | | No gain that showed under load |
+| Spilling into 16 files, and planning the batches side by side | Does not spill | 8 to 27% less time, in three runs in turn |
+| All of these, on a quiet machine | **2.27**: 2.02 s against 0.89 | **1.90**: 3.88 s against 2.04; the worst of three took 4.09 |
 
 Counting works because each symbol's times already rise. It verifies that as it goes, and hands over to the engine if not.
-The last step mended a wrong guess, that fewer and larger runs are better: two runs of one leaf gave two threads any work.
-One million rows took 1.9 times as long as `COPY`, and 120 columns 1.5. So the target is missed for files that spill. On
-a quiet machine it may be missed for all, since hashing and uploading a file use one thread and `COPY` uses them all.
+The smaller runs mended a wrong guess, that fewer and larger runs are better: two runs of one leaf gave two threads any work.
+The spill was then held up by the kernel, since buffered writes to one file take turns. Under load, one million rows took
+1.9 times as long as `COPY`, and 120 columns 1.5.
+
+So the target is met at 30 million rows, and **missed at 10 million on a quiet machine**. The sort itself is not the cause:
+the whole command uses 0.81 of `COPY`'s processor time. But with no sort at all, that publish takes 1.05 s, which is already
+1.2 times `COPY`. Starting the program, one upload stream and the origin's syncs don't get faster with more cores, and
+`COPY` has none of them.
 
 Sorts first shared one DuckDB with a thread for each 16 MB. It ran out of memory on 30 million rows, although it spills:
 every merging thread holds blocks of every run, and more threads make more runs. Threads now fall with the square root of
@@ -82,13 +90,43 @@ to microseconds, which deleted the wrong row.
 |---|---|---|---|
 | A set of hash prefixes for each file, in its page | About 3.5 KB a file for 2,000 symbols before compression, or 0.3% of the column. Seven files' sets, with the root, came to 3.9 KB. | All of an absent symbol's fetch: 74 MB became 3.9 KB | Yes |
 | The same for each row group, in the footer | By arithmetic, 3.5 KB on a row group's 0.8 KB of footer | Nothing here: the rarest symbol has 8 rows in each group of 131,072. In sorted files, bounds do it. | No |
-| A Bloom filter of ids | By arithmetic, 9.6 bits a row for 1% of false hits: 12% of the column, fetched whole by every query on the file | Most of a lookup by id | No |
+| A Bloom filter of ids | Measured [below](#an-id-that-does-not-exist) | Most of a lookup by id | No |
 
-The last two were not built. They would also change the sealed footer, and so the id of every file that is already
+The last two are not in the product. They would also change the sealed footer, and so the id of every file that is already
 published. Hash prefixes were chosen over a Bloom filter because two sets of different sizes can be united, which a
 compaction needs.
 
-So an absent id misses its target of 1% of the column. A random one costs 135 MB, or 194% of its column, since the other
-columns are fetched with it. Sorted by that id it costs 2.9%. A rising id costs one row group, which was 8% of a
-seven-hour column. No filter that is fetched whole can reach 1%. One that is cut into pieces with hashes of their own
-could, but needs a new kind of blob on the origins.
+## An id that does not exist
+
+The target is 1% of the id's column. A random id costs 135 MB, or 194% of its column, since the query's other columns are
+fetched with it. In a table that is sorted by that id it costs 2.9%. A rising id costs one row group, which was 8% of a
+seven-hour column.
+
+`python -m bench.order filters` writes Parquet's own Bloom filters for seven hours of a million rows, and probes them with
+every id that exists and 200,000 that don't. A false hit is charged the query's four columns. The last three columns of the
+table are what one lookup would fetch, as a share of the id's column.
+
+| A filter for each | Bits a row | Adds to the table | False hits | With whole filters | With one 4 KiB piece of each, and its pieces' hashes |
+|---|--:|--:|--:|--:|--:|
+| Row group | 8 | 3.8% | 7.2% | 17% | 7.6% |
+| Row group | 16 | 7.6% | 0.30% | 20% | 0.78% |
+| Row group | 31 | 15% | 0.01% | 40% | 0.65% |
+| File | 8 | 4.1% | 5.3% | 16% | 5.4% |
+| File | 17 | 8.1% | 0.19% | 21% | **0.40%** |
+| File | 34 | 16% | 0.01% | 42% | 0.38% |
+
+We had worked out 12% for a filter that is fetched whole. The real figure is at least 16%, because we had left out what false
+hits fetch. A filter in pieces does meet the target. But it needs a third kind of blob, which collection, repair, backups,
+compaction and the mirror would all have to know, and the user would have to name the column.
+
+A user can get the same with a second table that holds only the ids and their times, sorted by id. It is asked as
+`WHERE order_id = 42 AND ts IN (SELECT ts FROM ids WHERE order_id = 42)`, and the join prunes the main table.
+`python -m bench.order index` measures what a new host fetches, metadata included.
+
+| The table of ids | An absent id | One that exists |
+|---|--:|--:|
+| Each hour sorted at publish, in row groups of 8,192 | 1.27% | 4.9% |
+| The day sorted by `compact --sort-by`, in row groups of 16,384 | **0.43%** | 4.1% |
+
+That is as little as the best filter, with no new format, so we built none. It stores two columns again, where a filter
+would add two bytes a row. **A plain lookup on a table that is not sorted by the id still misses the target.**

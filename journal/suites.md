@@ -24,9 +24,26 @@ say so.
 | Ticks | 0.87 | 3 | 0.35 | None |
 | The known worst shapes | 1.51 | 7 | 0.92 | None |
 
-The means meet their targets. That no query is above 1.3 is not shown. Those three were 1.02, 1.10 and 0.96 in an earlier run,
-in which others were over, so we take them for noise, but we have no run on a quiet machine to prove it. TPC-DS q41 and q66 did
-take 1.8 and 1.3 times DuckDB's processor time. q41 has the same plan and rows on both sides, and we did not trace either.
+The means meet their targets. We measured again with more rounds, to see whether the queries over 1.3 were noise.
+
+| Query | 11 rounds, load 61 | The whole suite, 7 or 9 rounds, load 40 | 100 rounds, load about 60 | 21 rounds, a quiet machine |
+|---|---|---|---|---|
+| TPC-DS q27 | 0.99 | 0.96 | | 0.87 |
+| TPC-DS q41 | 1.27 | **1.40** | 1.14 | 1.06 |
+| TPC-DS q66 | 0.93 | 0.97 | | 0.93 |
+| ClickBench q16 | 0.96 | 1.03 | | |
+| ClickBench q38 | 1.26 | 1.12 | 1.15 | |
+
+In the run of whole suites, the means were 0.83 on TPC-H, 0.88 on TPC-DS, 0.85 on ClickBench and 0.33 on ticks. The worst
+queries of the other three suites were 1.14, 1.17 and 0.78.
+
+Only q41 passed 1.3, and only on a busy machine. It and q38 take about 15 ms. In profiles of 100 runs, the host and its worker
+used 0.82 and 0.64 of DuckDB's processor time, so the gap is waiting. The head check takes 0.5 to 0.9 ms, and the query passes
+through the client, the daemon and a worker, each of which must get a core.
+
+A third of q38's profile is the kernel's, mostly in page faults. jemalloc 5.3 makes its first arena before it reads our
+`oversize_threshold`, so that arena returns every free extent of 8 MiB to the system at once. Setting the arena's own threshold
+gained 3% over ten ClickBench queries, which is within the noise, so we left it.
 
 ## What each profile showed, and what we tried
 

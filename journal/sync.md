@@ -47,7 +47,7 @@ system was not used, because it returns the new bytes after an overwrite.
 
 ## Speed
 
-The targets were 80% of the rate of `rclone copy`, and one new file among 37,500 in under 2 s. These runs were on a machine
+The targets were 80% of the rate of `rclone copy`, and one new file among 37,500 in under 2 s. The first runs were on a machine
 with a load of 40 to 100 on its 32 cores, so only large differences mean anything.
 
 | | At first | Then | The change |
@@ -58,10 +58,41 @@ with a load of 40 to 100 on its 32 cores, so only large differences mean anythin
 | One new file in a folder | 3.4 to 3.8 s | 2.0 to 2.7 s | The listing is cut at every 950th name that the table has, and the parts come side by side |
 | The same for Delta and Iceberg | 1.0 to 1.5 s | | |
 
-The rate is missed for large files, and not for want of tuning. A file's id is the hash of a footer that holds its
-bounds, and the id chooses its origins. So the upload can't begin until the whole file has been downloaded and decoded,
-and then it is one stream that an origin hashes on one core. In a profile, half of the publisher's time is the kernel's,
-much of it copying, 15% is zstd and 12% is SHA-256 and TLS. Uploading one file in ranges is the next step.
+A file's id is the hash of a footer that holds its bounds, and the id chooses its origins. So the upload can't begin until the
+whole file has been downloaded and decoded. What can be done is to shorten each step, and to overlap the steps of different files.
+
+On loopback rclone copies at 1.5 to 4 GB/s, which hid the larger fault. Behind a link of 10 Gbit/s (`--mbit 10000`), twelve large
+files came at only 46 to 56% of rclone's rate. Downloads shared the link equally, so they all ended together, and the link stood
+idle while their files were decoded and uploaded. Each line below compares builds in turn, at loads of 40 to 60.
+
+| Attempt | Files | Before, s | After, s | rclone, s |
+|---|---|---|---|---|
+| The origin writes one piece while it receives the next, and hashes on up to 8 threads. Bounds are found in registers. | 3 of 755 MB, loopback | 2.95, 2.16, 2.07 | 2.10, 1.10, 2.43 | 0.56 to 0.89 |
+| 32 connections in all, and the oldest download gets them first | 12 of 755 MB, 10 Gbit/s | 13.6, 14.2 | 11.8, 11.5 | 8.0 |
+| The same | 32 of 76 MB, 10 Gbit/s | 3.7, 3.3 | 2.9, 2.6 | 2.2 |
+| The same | 32 of 76 MB, loopback | 1.8, 2.1 | 2.3, 2.7 | 1.8 |
+| Threads are shared among the files that have arrived, and not among all | 12 of 755 MB, 10 Gbit/s | 11.2, 12.0 | 9.8, 10.4 | 8.0 |
+
+Fewer connections cost time on loopback, and more threads raised the peak memory from 270 to 460 MB. We kept both, since a bucket
+is always behind a link.
+
+These are three runs each on a quiet machine, with one origin.
+
+| Files | Link | Sync, MB/s | Of rclone's rate |
+|---|---|---|---|
+| 32 of 76 MB | 10 Gbit/s, with the origin's folder in memory | 921 to 959 | **83 to 85%** |
+| 12 of 755 MB | The same | 895 to 938 | **79 to 82%** |
+| 32 of 76 MB | Loopback, on disk | 1,092 to 1,282 | 72 to 84%; 127 to 145% if rclone's files are synced too |
+| 3 of 755 MB | The same | 953 to 1,000 | **30 to 42%** |
+
+So the rate is at the target behind a link, and **missed for a few large files**. Those have nothing to overlap with: under load,
+three of them reached only about 60% behind the link too. One file's steps follow each other, and its upload is one stream, which the publisher
+encrypts on one core and the origin writes on one. A sync also needs 8 s of the publisher's processor time for each GB, to decode
+and hash it. Uploading a file in ranges is untried. It would change the origins' API, and writes to one file would still take turns.
+
+One new file in a folder of 37,500 took 2.13, 1.69 and 1.61 s on the quiet machine, where the first came straight after the first
+sync. With MinIO's data in memory it took 1.3 to 1.5 s at a load of 64. We changed nothing for it. The sync uses 0.85 s of
+processor time with a flat profile, and MinIO uses 2.2 s to make the listing.
 
 ## What the oracles got wrong
 
