@@ -54,6 +54,7 @@ class FillAdmission final : public Admission {
       : parts_(parts),
         purpose_(tenant.purpose),
         number_(++parts.fills_begun),
+        passing_(tenant.passing),
         use_counted_(tenant.passing) {}
   FillAdmission(const FillAdmission&) = delete;
   FillAdmission& operator=(const FillAdmission&) = delete;
@@ -71,6 +72,8 @@ class FillAdmission final : public Admission {
       PlanCarries();
     }
     for (const Need& need : needs_) {
+      // With the heat that they had before an eviction, they would push out what is held.
+      if (passing_) need.file()->ForgetUses(need.Lacking());
       if (purpose_ != Purpose::kStaged) continue;
       if (const auto lacking = need.Lacking(); !lacking.empty()) need.file()->Retire(lacking);
     }
@@ -445,6 +448,7 @@ class FillAdmission final : public Admission {
   Parts& parts_;
   const Purpose purpose_;
   const uint64_t number_;
+  const bool passing_;
   std::vector<Need> needs_;
   std::unordered_multimap<Digest, size_t> by_id_;
   Coverage coverage_;

@@ -73,6 +73,21 @@ def test_it_fetches_each_chunk_once_and_spares_what_was_held(cluster):
     assert host.query(HOT)["stats"]["bytes_fetched"] == 0
 
 
+def test_chunks_that_were_once_hot_do_not_push_out_what_is_held(make_cluster):
+    cluster, hot = make_cluster(disk_budget=BUDGET, threads=4), numbers(groups=16, seed=1)
+    publish(cluster, pa.concat_tables(PARTS[:3]))
+    publish(cluster, hot, table="hot")
+    for start in (0, 1_000_000):
+        for _ in range(4):
+            cluster.host.rows(
+                f"SELECT sum(a) FROM t WHERE id BETWEEN {start} AND {start + 150_000}"
+            )
+    cluster.host.run("evict", "--all")
+    assert cluster.host.rows(HOT) == sum_of(hot)
+    assert cluster.host.rows(SUM) == sum_of(*PARTS[:3])
+    assert cluster.host.query(HOT)["stats"]["bytes_fetched"] == 0
+
+
 def test_threads_that_lag_do_not_make_it_evict_what_was_held(make_cluster):
     cluster, hot = make_cluster(disk_budget=BUDGET, threads=8), numbers(groups=16, seed=1)
     publish(cluster, pa.concat_tables(PARTS[:3]))

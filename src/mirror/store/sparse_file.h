@@ -111,6 +111,7 @@ class SparseFile {
   void Use(std::span<const uint32_t> indexes, const HeatClock::Use& use);
   // Gives them the heat of one use, which their first real use does not add to.
   void Expect(std::span<const uint32_t> indexes, double now);
+  void ForgetUses(std::span<const uint32_t> indexes);
   // As FileUses::chunks.
   std::vector<std::pair<uint32_t, double>> Uses(double now) const;
   // Raises a slot's heat to at least `heat`.

@@ -274,6 +274,12 @@ void SparseFile::Expect(std::span<const uint32_t> indexes, double now) {
   heat_stale_ = true;
 }
 
+void SparseFile::ForgetUses(std::span<const uint32_t> indexes) {
+  const MutexLock lock(mutex_);
+  for (const uint32_t index : indexes) slots_[index].heat = 0;
+  heat_stale_ = true;
+}
+
 std::vector<std::pair<uint32_t, double>> SparseFile::Uses(double now) const {
   const MutexLock lock(mutex_);
   std::vector<std::pair<uint32_t, double>> uses;
