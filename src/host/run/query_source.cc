@@ -11,7 +11,7 @@
 namespace lacuna::host {
 namespace {
 
-// A series has about four fills at a time, and so leaves two thirds of what was held.
+// A series has up to five fills on the disk, and so leaves over half of what was held.
 constexpr uint64_t kSeriesFillsPerBudget = 12;
 // Larger fills would be no faster, and would evict more.
 constexpr uint64_t kSeriesFillBytesMax = 256'000'000;
