@@ -27,18 +27,32 @@ where SQL fetched 1.1 MB.
 
 ## Times
 
-`python -m bench.front_ends`: four columns of 8 bytes, warm, with every answer checked. This is one run at a load average of 60 to 130
-on 32 cores, so only the ratios mean much.
+`python -m bench.front_ends`: four columns of 8 bytes, warm, with every answer checked. These are the ranges of three runs at
+load averages of 35 to 110 on 32 cores. A run on a quiet machine passed the 170 s that we had allowed it, so we have no quiet figures.
 
-| Through | One row, ms | 1 GB, s |
-|---|--:|--:|
-| The socket API, as Arrow | 13 | 4.3 |
-| `scan_polars` | 26 | 6.6 |
-| `polars.read_database` | 16 | 4.1 |
-| `pandas.read_sql` | 17 | 220 |
-| libpq, without decoding the rows | 15 | 18 |
-| psycopg, text | 18 | 43 |
-| psycopg, binary | 18 | 45 |
-| psql, with its start | 50 | 46 |
+| Through | One row, ms | 1 GB, s | 1 GB before the changes below, in one run at a load of 60 to 130 |
+|---|--:|--:|--:|
+| The socket API, as Arrow | 8.9 to 10 | 3.2 to 4.5 | 4.3 |
+| `scan_polars` | 11 to 14 | 1.9 to 3.6 | 6.6 |
+| `polars.read_database` | 9.9 to 14 | 1.1 to 1.4 | 4.1 |
+| `pandas.read_sql` | 13 | 65 to 84 | 220 |
+| A DB-API cursor, row by row | 6.9 to 10 | 20 to 27 | |
+| libpq, without decoding the rows | 8.4 to 10 | 11 to 13 | 18 |
+| psycopg, text | 8.5 to 9.3 | 31 to 32 | 43 |
+| psycopg, binary | 7.1 to 10 | 23 to 27 | 45 |
+| psql, with its start | 17 to 24 | 17 to 24 | 46 |
 
-`pandas.read_sql` and psycopg make a Python object of every cell, and a zoned timestamp is the dearest of those.
+Only pandas and the cursor were changed, so the other rows show how much the load matters. The socket API is timed first, and
+`polars.read_database` goes through it, so its own row must include a cost of being first, which we did not trace.
+
+The worst gap was in making Python tuples. These are the client's processor microseconds for a row, in three runs in turn.
+
+| Through | Cause | Before | After |
+|---|---|--:|--:|
+| `pandas.read_sql` | `to_pylist` makes an Arrow scalar of each cell. Numbers now come from the buffer, timestamps from arithmetic, and each distinct text is converted once. | 5.2 to 5.6 | 1.7 to 2.2 |
+| A cursor, row by row | Each `fetchone` built and sliced an Arrow table. It now converts 4,096 rows at a time. | 21 to 24 | 0.9 to 1.4 |
+
+Over half of what is left in `read_sql` is pandas turning the tuples back into columns, which `to_pandas` avoids.
+
+For 200 MB through libpq, the client alone uses 1.3 s of processor time, of 2.3 s in all. The server uses 1.8 s on several threads,
+most of it to print timestamps and doubles. Writing a timestamp's digits without a call for each field saved nothing, and was not kept.

@@ -20,8 +20,14 @@ a scan of five budgets.
 
 Each reading thread keeps its row group's fill on the disk, so a small budget also means few threads.
 
-We had assumed that the threads keep together, so that about four fills are on the disk at a time. Then the test above failed
-once on a busy machine. A thread that lags keeps its fill while the others start more, and the only chunks left to evict are
+That test then failed on a busy machine, and looking for the cause found two faults.
+
+The cause of that failure was that an evicted chunk keeps its heat. A series that fetched such a chunk again ranked it above
+what other queries had used since. A series now forgets the earlier uses of what it fetches. On two starved cores the test
+failed 31 times in 64 before that, and never after.
+
+The other fault was our first guess at the cause. We had assumed that threads keep together, with about four fills on the disk.
+A thread that lags keeps its fill while the others start more, and the only chunks left to evict are
 those of other queries. With eight threads and a slow expression in every fourth row group, that happened every time. A series
 now keeps at most five fills on the disk, and waits for the thread that lags. That thread may itself be waiting for the others,
 as when rows must leave in order, so after one vain wait of 2 s the scan stops waiting.
