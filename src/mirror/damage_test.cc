@@ -2,7 +2,9 @@
 #include <functional>
 #include <thread>
 
+#include "base/sqlite.h"
 #include "mirror/fixture_testing.h"
+#include "mirror/store/presence_schema.h"
 
 namespace lacuna::mirror {
 namespace {
@@ -259,6 +261,27 @@ TEST_F(DamageTest, AFlippedBitInTheHeaderOfAnyPageOfTheDatabaseStopsNoQuery) {
     Fetches(second_);
     Fetches(third);
     ASSERT_OK(mirror_->Tidy());
+  }
+}
+
+TEST_F(DamageTest, AWrongSizeInTheDatabaseDoesNotEatTheBudget) {
+  options_.budget_bytes = 20 * kFileBytes;
+  int64_t number = 7;
+  for (const char* damage :
+       {"UPDATE totals SET allocated_bytes = 1e9", "UPDATE files SET allocated_bytes = -1e9",
+        "UPDATE files SET allocated_bytes = 1e9"}) {
+    SCOPED_TRACE(damage);
+    mirror_.reset();
+    ASSERT_OK(Database::Open(disk_, DatabasePath(), kPresenceFormatVersion, kPresenceSchema)
+                  .value()
+                  ->Run(damage));
+    Restart();
+    const TestFile file = File(number++);
+    const Wish wish{&file, {}};
+    ASSERT_OK(RunQuery(*mirror_, kTable, {&wish, 1}));
+    ASSERT_OK(mirror_->Tidy());
+    EXPECT_EQ(Fetches(first_) + Fetches(second_), 0);
+    EXPECT_GE(mirror_->usage().used_bytes, SparseBytes());
   }
 }
 

@@ -382,11 +382,17 @@ Status Presence::Check() {
     }
     LACUNA_TRY(database.Run("DELETE FROM places WHERE file NOT IN (SELECT key FROM files)"));
     return database.Run(
-        "UPDATE totals SET page_bytes = (SELECT ifnull(sum(length(bytes)), 0) FROM pages), "
-        "(files, held_chunks, held_bytes, footer_bytes, allocated_bytes) = (SELECT count(*), "
-        "ifnull(sum(held_chunks), 0), ifnull(sum(held_bytes), 0), ifnull(sum(footer_size), 0), "
-        "ifnull(sum(allocated_bytes), 0) FROM files)");
+        "UPDATE totals SET page_bytes = (SELECT ifnull(sum(length(bytes)), 0) FROM pages)");
   });
+}
+
+Status Presence::Recount() {
+  static const std::string kSql =
+      std::format("UPDATE totals SET {0} = {1} WHERE {0} IS NOT {1}",
+                  "(files, held_chunks, held_bytes, footer_bytes, allocated_bytes)",
+                  "(SELECT count(*), ifnull(sum(held_chunks), 0), ifnull(sum(held_bytes), 0), "
+                  "ifnull(sum(footer_size), 0), ifnull(sum(allocated_bytes), 0) FROM files)");
+  return Transact([&](Database& database) { return database.Run(kSql); });
 }
 
 uint64_t Presence::LogBytes() const {

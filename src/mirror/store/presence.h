@@ -144,8 +144,11 @@ class Presence {
   Result<std::vector<PinInfo>> ListPins();
   Result<std::vector<bool>> ArePinned(std::span<const Digest> hashes);
 
-  // Checks the whole database, counts the totals again and drops the places of removed files.
+  // Checks the whole database, counts the pages again and drops the places of removed files.
   Status Check();
+  // Makes the files' totals equal their rows again. Damage to either would otherwise count against
+  // the budget for good. It writes only if they differ.
+  Status Recount();
   // Empties the log if a large transaction has grown it past its limit.
   Status TrimLog();
   // Gives free pages and the log back to the file system.

@@ -118,6 +118,7 @@ Status Janitor::ScanOnce() {
 }
 
 Status Janitor::Scan() {
+  std::ignore = presence_.Recount();  // On a full disk, what is held can still be read.
   LACUNA_ASSIGN(const std::vector<FileRow> rows, presence_.ListFiles());
   Result<std::vector<std::string>> entries = disk_.file_system.List(disk_.folder);
   if (!entries.ok() && entries.error().code != Code::kNotFound) return entries.error();
