@@ -27,13 +27,20 @@ Status RewriteLog(FileSystem& file_system, const Path& database) {
   return (*log)->Sync();
 }
 
-// If a failed sync stopped its creation, SQLite has emptied the file, and that may not be durable.
-// It is about to delete the journal, after which a power cut could bring back a torn first page.
-Status SyncIfEmpty(FileSystem& file_system, const Path& database) {
-  const auto file = file_system.Open(database, OpenMode::kWrite);
-  if (!file.ok()) return file.error().code == Code::kNotFound ? Status() : file.status();
-  LACUNA_ASSIGN(const FileInfo info, (*file)->Stat());
-  return info.size == 0 ? (*file)->Sync() : Status();
+// Only a journal can undo a torn first page, and SQLite is careless of it in two ways. If a failed
+// sync stopped an earlier creation, it deletes the journal before the emptied file is durable. And
+// it ignores a failure to sync the name of a journal or a log. So all three are made empty and
+// durable here.
+Status PrepareIfEmpty(FileSystem& file_system, const Path& database) {
+  const Result<FileInfo> info = file_system.Stat(database);
+  if (!info.ok() && info.error().code != Code::kNotFound) return info.error();
+  if (info.ok() && info->size > 0) return {};
+  for (const char* suffix : {"", "-journal", "-wal"}) {
+    LACUNA_ASSIGN(const auto file, file_system.Open(Path(database) += suffix, OpenMode::kCreate));
+    LACUNA_TRY(file->Resize(0));
+    LACUNA_TRY(file->Sync());
+  }
+  return file_system.SyncDirectory(database.parent_path());
 }
 
 // SQLite would let all users read a new file, as earlier releases did. Its log takes the same mode.
@@ -60,7 +67,7 @@ std::string_view SqlRow::Bytes(int column) const {
 
 Result<std::unique_ptr<Database>> Database::Open(FileSystem& file_system, const Path& path,
                                                  int format_version, const std::string& schema) {
-  LACUNA_TRY(SyncIfEmpty(file_system, path));
+  LACUNA_TRY(PrepareIfEmpty(file_system, path));
   LACUNA_TRY(MakePrivate(file_system, path));
   LACUNA_TRY(RewriteLog(file_system, path));
   sqlite3* connection = nullptr;

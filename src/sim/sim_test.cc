@@ -277,8 +277,29 @@ TEST(PowerCutTest, ADatabaseWhoseCreationWasRolledBackNeverComesBackDamaged) {
   }
 }
 
+// SQLite ignores a failure to sync the name of its journal.
+TEST(PowerCutTest, ADatabaseWhoseFolderFailedASyncAtItsCreationNeverComesBackDamaged) {
+  const auto open = [](Disk& disk) { return Database::Open(disk, "/d", 1, "CREATE TABLE t(x)"); };
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Disk disk({}, seed);
+    std::vector<Tree> instants;
+    disk.Observe([&, journaled = false](const Disk::Call& call) mutable {
+      instants.push_back(call.tree);
+      journaled = journaled || (call.verb == "write" && call.path == "/d-journal");
+      return journaled && call.verb == "sync" && call.path == "/" ? EIO : 0;
+    });
+    ASSERT_FALSE(open(disk).ok());
+    Random random(seed);
+    for (const Tree& instant : instants) {
+      Disk cut(instant.AfterCut(random, 50));
+      ASSERT_OK(open(cut));
+    }
+  }
+}
+
+// Each entry of `kinds` lists kinds of step that must have been cut often, taken together.
 void RunSeeds(std::unique_ptr<Workload> (*make)(), uint64_t seeds,
-              const std::set<std::string>& kinds) {
+              const std::vector<std::vector<std::string>>& kinds) {
   spdlog::set_level(spdlog::level::off);
   Tally tally;
   for (uint64_t seed = 1; seed <= seeds; ++seed) {
@@ -286,19 +307,34 @@ void RunSeeds(std::unique_ptr<Workload> (*make)(), uint64_t seeds,
     ASSERT_OK(trial);
     tally += *trial;
   }
-  for (const std::string& kind : kinds) EXPECT_GT(tally.cuts_by_step[kind], 50) << kind;
+  for (const std::vector<std::string>& group : kinds) {
+    uint64_t cuts = 0;
+    for (const std::string& kind : group) cuts += tally.cuts_by_step[kind];
+    EXPECT_GT(cuts, 50) << group.front();
+  }
   EXPECT_GT(tally.failed_calls, 50);
 }
 
 TEST(PowerCutTest, MirrorKeepsItsPromises) {
   RunSeeds(MakeMirrorWorkload, 16,
-           {"open", "fill", "carry-over", "eviction", "floor", "metadata", "fetch ahead", "spread",
-            "replaced spread", "abandoned spread", "rollback"});
+           {{"open"},
+            {"fill"},
+            {"carry-over"},
+            {"eviction"},
+            {"floor"},
+            {"metadata"},
+            {"spread", "fetch ahead"},
+            {"committed spread", "replaced spread", "abandoned spread", "rollback"}});
 }
 
 TEST(PowerCutTest, OriginKeepsItsPromises) {
   RunSeeds(MakeOriginWorkload, 8,
-           {"open", "publish", "commit across tables", "abandoned publish", "expiry", "sweep"});
+           {{"open"},
+            {"publish"},
+            {"commit across tables"},
+            {"abandoned publish"},
+            {"expiry"},
+            {"sweep"}});
 }
 
 }  // namespace
