@@ -8,8 +8,7 @@ namespace {
 
 // Enough requests keep both the host's link and its neighbours' busy. More only lengthen the queues
 // in which messages wait.
-constexpr uint64_t kWindowChunks = 40;
-constexpr uint64_t kWindowMetadataPieces = 6;
+constexpr uint64_t kWindowPieces = 40;
 constexpr uint64_t kWindowBytesMin = uint64_t{512} << 10U;
 constexpr uint64_t kWindowBytesMax = uint64_t{32} << 20U;
 // TCP shares an uplink by connection, and not evenly. So a host widens its window by this part of
@@ -248,9 +247,8 @@ void Exchange::Release(Neighbour& neighbour, Asked& asked) {
 }
 
 uint64_t Exchange::WindowBytes() const {
-  const uint64_t pieces = listing_->chunks() ? kWindowChunks : kWindowMetadataPieces;
   const auto by_rate = static_cast<uint64_t>(bytes_per_second_ * Seconds(kRatePeriod));
-  return std::clamp(std::max(pieces * wants_.mean_cost(), by_rate), kWindowBytesMin,
+  return std::clamp(std::max(kWindowPieces * wants_.mean_cost(), by_rate), kWindowBytesMin,
                     kWindowBytesMax);
 }
 
