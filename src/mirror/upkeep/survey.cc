@@ -84,10 +84,13 @@ void Survey::Run() {
 }
 
 void Survey::RunBriefly() {
+  std::unique_ptr<BackgroundJob>
+      last;  // It is awaited after the lock is free, since it takes that.
   const MutexLock lock(job_mutex_);
   if (!job_due_) {
     job_due_ = After(brief_wait_);
-    job_.emplace([this](const std::stop_token&) {
+    last = std::move(job_);
+    job_ = std::make_unique<BackgroundJob>([this](const std::stop_token&) {
       Run();
       const MutexLock ending(job_mutex_);
       job_due_.reset();

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -56,7 +57,7 @@ class Survey {
   Mutex job_mutex_;  // Never held together with the other.
   std::condition_variable_any job_ended_;
   std::optional<Deadline> job_due_ LACUNA_GUARDED_BY(job_mutex_);  // Set while it runs.
-  std::optional<BackgroundJob> job_ LACUNA_GUARDED_BY(job_mutex_);
+  std::unique_ptr<BackgroundJob> job_ LACUNA_GUARDED_BY(job_mutex_);
 };
 
 }  // namespace lacuna::mirror
