@@ -63,7 +63,7 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 
 - [The history checker](history-checker.md)
 - [The power-cut simulator](power-cut-simulator.md)
-- [Testing on separate machines](fleet.md)
+- [Testing on separate machines](fleet.md), and [with real chunks and real power loss](fleet-real-chunks.md)
 - [Promises that had no test](untested-promises.md)
 - [ThreadSanitizer beside the engine](sanitizers.md)
 - [The time that CI takes](ci-time.md)

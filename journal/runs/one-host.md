@@ -182,3 +182,18 @@ night. Six queries an hour read three columns of the last 3, 24 or 72 hours. Wit
 fetches 223 to 308 KB on later days. `--plot FILE` draws this.
 
 ![Bytes fetched per query over a week](week.png)
+
+## Again at 54c21dc, on a busy machine
+
+`python -m bench.query warm small compaction --rounds 3` ran once, at a load of 44 to 69. Times are medians in milliseconds.
+
+| Query | Socket | Python | CLI | Right files | Full copy |
+|---|---|---|---|---|---|
+| Totals | 156 | 169 | 167 | 202 | 2640 |
+| By symbol | 118 | 119 | 129 | 231 | 2649 |
+| By hour | 174 | 168 | 193 | 204 | 2919 |
+| One row group, 2 columns | 9.1 | 10.4 | 16.1 | 8.0 | |
+| One row group, 4 columns | 9.5 | 10.4 | 15.9 | 9.7 | |
+
+The large queries met their targets. One row group **missed** both of its own, with a p99 of 23 and 17 ms. The totals took
+498 ms cold and 168 warm before a compaction, 328 ms after `lacuna compact`, and 655 ms after a re-sort.
