@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "base/mutex.h"
 #include "base/result_testing.h"
 #include "net/net_testing.h"
@@ -374,6 +376,19 @@ TEST_F(TierTest, OverloadIsWaitedOutAsAskedButNotForEver) {
   EXPECT_GE(calls[1] - calls[0], 1s);
   origins_[0]->Set(Refusing(Code::kOverloaded, Reason::kOverloaded));
   EXPECT_EQ(ReadAll().error().code, Code::kOverloaded);
+}
+
+TEST_F(TierTest, OverloadIsWaitedOutWhileTheOriginServesAnotherOfOurReads) {
+  options_.overload_patience = 3500ms;
+  StartTier(1);
+  AddFile(1000, 10'000, {0});
+  origins_[0]->Set({.link = std::make_shared<MockLink>(100'000)});
+  const std::jthread first([&](const std::stop_token& stop) {
+    EXPECT_EQ(ReadAll({.stop = stop}).error().code, Code::kCancelled);
+  });
+  while (CountCalls(Call::kReadRanges) == 0) std::this_thread::sleep_for(1ms);
+  origins_[0]->Set(Refusing(Code::kOverloaded, Reason::kOverloaded, 4));
+  EXPECT_OK(ReadAll());
 }
 
 TEST_F(TierTest, ReadEndsOnAStopADeadlineAStallOrTheSinksError) {

@@ -184,6 +184,13 @@ bool Origins::AnsweredLast(const Address& origin) const {
 
 Deadline Origins::BusyUntil(const Address& origin) const { return HealthOf(origin).busy_until; }
 
+Deadline Origins::DeliveredAt(const Address& origin) const { return HealthOf(origin).delivered_at; }
+
+void Origins::NoteDelivered(const Address& origin) {
+  const MutexLock lock(mutex_);
+  health_[origin].delivered_at = Clock::now();
+}
+
 void Origins::NoteCrowd(const Headers& headers) {
   const auto text = headers.Find(kCrowdHeader);
   if (!text) return;

@@ -69,6 +69,9 @@ class Origins {
   bool IsConnected(const Address& origin) const { return client_.HasIdleConnection(origin); }
   bool AnsweredLast(const Address& origin) const;
   Deadline BusyUntil(const Address& origin) const;
+  // When it last gave an item to any read of this node.
+  Deadline DeliveredAt(const Address& origin) const;
+  void NoteDelivered(const Address& origin);
   uint32_t Crowd() const;
 
   // The configured delay, or up to three times that while every origin is slow to answer. Hedging
@@ -92,6 +95,7 @@ class Origins {
     Deadline down_until;
     unsigned strikes = 0;
     Deadline busy_until;
+    Deadline delivered_at;
   };
 
   Health HealthOf(const Address& origin) const;

@@ -87,14 +87,18 @@ void Sources::NoteDamaged(size_t member, size_t item) {
 void Sources::NoteDelivered(size_t member) {
   members_[member].failed_before = false;
   progressed_ = Clock::now();
+  origins_.NoteDelivered(roster_.addresses[member]);
 }
 
 void Sources::NoteOutcome(size_t member, Outcome outcome) {
   Member& state = members_[member];
   state.overloaded.reset();
   if (outcome.kind == Outcome::Kind::kBusy) {
-    const bool too_late = origins_.BusyUntil(roster_.addresses[member]) >
-                          progressed_ + origins_.options().overload_patience;
+    // A busy origin gives a host one turn at a time, so this read may be waiting for our own.
+    const Address& origin = roster_.addresses[member];
+    const Deadline served = std::max(progressed_, origins_.DeliveredAt(origin));
+    const bool too_late =
+        origins_.BusyUntil(origin) > served + origins_.options().overload_patience;
     (too_late ? state.out : state.overloaded) = std::move(outcome.error);
   } else if (outcome.kind == Outcome::Kind::kFailed) {
     // One more chance covers a restart or a reset, but silence has had its time.
