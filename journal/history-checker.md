@@ -199,3 +199,46 @@ records.
 Seed 60102 found a fault of the product. A query of 78 KB took 32 s, and in both runs every unexplained wait of over 9 s was on a host with a
 small budget: [a fill waited for eviction's survey](eviction.md#what-counts-as-dead). Waits of over 7 s with no cause in the records fell
 from 13 in seed 60103 to 2 in seed 60104, which had the fix.
+
+Seeds 60105 and 60106 found another. A flipped bit in `presence.db` had changed a column's name in the stored schema, which SQLite keeps as
+text with no checksum. It still parsed, so the host took each failure for a disk error, and refused hundreds of queries through every
+restart. That broke promise 7, and the origins' databases had the same hole. Each is now compared with its schema as it is opened. Taking
+any statement that fails to compile for damage would have been shorter, but would miss a trigger whose `-` has become `=`.
+
+To find the rest of the kind, about 1,100 bytes of a small `presence.db` were each flipped in three ways, before queries and a restart.
+
+| Flipped | Effect | Now |
+|---|---|---|
+| A page's count of rows | A query looped for ever on a log that would not empty | It counts as damage |
+| The header's flag for writing | Every fill failed | It counts as damage |
+| A file's size on disk | Every fill was over budget until `lacuna verify` | The totals are counted again at each start |
+| The five bytes of format numbers | The host does not start, and names the file | The same, since that can't be told from a later release's file. Deleting it mends the host. |
+
+Seed 60105 also met a publish that was left out although its rows were gone. [The run on separate machines](same-data-once.md#which-output-has-which-inputs-rows)
+had just found the same, and `a1156d2` fixed it.
+
+### The runs
+
+All had every kind of fault, killed workers included, and shared 32 cores with other work at load averages of 20 to 160. Each command was
+`make torture ARGS="--seed SEED --hosts HOSTS --seconds SECONDS"`. No run had a wrong answer, and no node died in a pause, which fits the
+inference about seed 40123.
+
+| Seed | Commit | Hosts, seconds | Faults | Answers | Outcome |
+|---|---|---|---|---|---|
+| 60101 | `628eca7` | 16, 600 | 1,139 | 125,982 | Failed: the rule that was wrong about `worker_lost` |
+| 60102 | `628eca7` | 16, 600 | 1,171 | 124,014 | Failed: the wait of 32 s |
+| 60103 | `6a42101`, with the checker of `eab54e1` | 16, 600 | 1,204 | 120,237 | Passed, although that wait was not yet fixed |
+| 60104 | `eab54e1`, before its rebase | 16, 600 | 1,178 | 137,871 | Passed |
+| 60105 | `eab54e1` | 16, 600 | 1,118 | 121,411 | Failed: the damaged schema, and the publish that was left out |
+| 60106 | `29d1943` | 16, 600, with `--refill` | 1,034 | 66,221 | Failed: the damaged schema |
+| 60107 | `05980c4` | 16, 600, with `--refill` | 1,061 | 84,060 | Passed |
+| 60108 | `a05a1d6` | 32, 480 | 1,205 | 102,566 | Passed |
+
+| Other runs | Seeds | Commit | Outcome |
+|---|---|---|---|
+| `make upgrade-check`, from `9f30f78` | 1, with 4 hosts and `--step 2` | `eab54e1`, before its rebase | Passed, with 2,204 answers |
+| | 60201 | `29d1943` | Passed, with 12,932 answers. The 27 queries that failed were on a host as it restarted. |
+| `make power-cuts` | 7,000 to 7,059 | `e24aab1`, before its rebase | Passed, with 114,177 cuts |
+| | 61,001 to 62,000 | `29d1943` | Failed at seed 61365 of the origin: [a new database was torn](power-cut-simulator.md#faults-that-it-found). The rest made 1,856,082 cuts. |
+| | 63,001 to 63,500 | `a05a1d6` | Stopped by a time limit before it had reported |
+| `make model` | | `628eca7` | Passed, up to 16,811,174 states with seven origins |

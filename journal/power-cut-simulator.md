@@ -14,6 +14,7 @@ The first run failed 23 of 100 seeds on the mirror and 12 of 100 on the origin. 
 | A process makes a parent folder and dies before syncing it. The next sees that it exists, and a cut takes the whole data folder, floor included. | `MakeDirectories` syncs such a parent | `FolderSurvivesAParentThatAnotherProcessLeftUnsynced` |
 | The floor relied on a copy that a failed sync had left only in the page cache | See [version-floor.md](version-floor.md) | `FloorSurvivesACutAfterAFailedSyncOfTheProcessBefore` |
 | A background sync of a new footer fails, and the query's flush then finds nothing to do | The footer stays owed until it is written again | `FlushWritesAgainAFooterThatAFailedSyncLost` |
+| SQLite ignores a failed sync of its journal's name, so a cut can tear a database that is being created. It held nothing yet. Seed 61365 found this much later. | The file, its journal and its log are made durable before SQLite writes | `ADatabaseWhoseFolderFailedASyncAtItsCreationNeverComesBackDamaged` |
 
 Seeds 5,001 to 5,400 were run at commit `aac9e3d`. They made 700,849 cuts and found nothing.
 
