@@ -48,7 +48,7 @@ origin whose three tables each took a file and lost one, with expiry and a query
 |---|---|---|---|---|---|---|
 | MB | 13.6 | 17.4 | 19.9 | 22.0 | 22.4 | 23.3 |
 
-So the slope falls from 7 KB a version to about 0.5 KB, and we did not run it for long enough to see it reach zero. After 1,565 versions,
+So the slope falls from 7 KB a version to about 0.5 KB, and [a longer run](growth.md#the-catalog) shows it level. After 1,565 versions,
 heaptrack showed SQLite's page caches (2.3 MB) and strings (0.8 MB, about the size of the metadata cache) as the largest live blocks, and
 both caches have caps. In a tier, 5,000 empty versions took an origin from 70.7 MB to 74.0, with no rise over the last thousand.
 

@@ -53,10 +53,47 @@ The first version waited for the daemon four or five times in each query, and ad
 - The worker says that it is done before the engine frees the query.
 
 `count(*)` then added 0.13 to 0.46 ms. What is left is three round trips: to resolve, to start the fill and to release. Each
-wakes two threads, which is slow on a loaded machine. Spinning for the reply, and sending the likely roots with the job, are untried.
+wakes two threads, which is slow on a loaded machine.
 
-We did not profile the cold query's extra 10 to 19 ms. The likely cause is that footers are now copied, hashed and parsed
-twice, the second time before any chunk is ordered. That is a fixed cost, so it should matter less on a real link.
+### A second look
+
+The cold figure above was a median of nine queries, of which only the first lacked footers. With footers held, a later run took 101 ms
+in both builds. The gap is on an empty host, which the benchmark now times on its own. A trace of the worker showed 10 ms between the
+daemon's having 6.5 MB of footers and the first order for a chunk: one thread faulted in a buffer, received them and moved them, before
+several could parse them.
+
+These attempts took turns with 9f30f78 on a shared machine at a load of 30 to 60, with the mirrors in memory. Times are medians in ms.
+
+| Attempt | Query | Before | After | 9f30f78 | Kept |
+|---|---|---|---|---|---|
+| The worker reads footers from the mirror's files, in several threads | Cold, empty host | 110 | 102 | 88 | Yes |
+| The same, in another run, without the time of the fill | Cold, empty host | 39.6 | 34.6 | 23.1 | |
+| The worker spins for 0.15 ms before it sleeps on a reply | One row group | 3.83 | 4.03 | 3.65 | No |
+| The query's own thread checks the head, and not a helper | One row group | 3.01 | 3.03 | 2.72 | Yes, as it is less code |
+
+In that second run the whole query took 140 ms before and 146 after, so the gain is within this machine's noise. Sending the likely roots
+with the job would save a round trip, but would not start the head check any sooner, so we did not build it. A profile of the small
+query is flat, apart from decompression and switching threads. What is left on an empty host is a second hash and parse of each footer
+(about 25 ms of processor time, on up to 16 threads), and a new worker's first page faults (about 6 ms).
+
+`python -m bench.query_cost release baseline --herd 4 --rounds 120` then gave these medians in ms, at a load of 44 to 80. Each cell has
+this build, 9f30f78 and the baseline, db32b6b. They differ in much besides the workers.
+
+| | Run 1 | Run 2 | Run 3 | Target, against 9f30f78 |
+|---|---|---|---|---|
+| Idle, MB | 96, 78, 78 | 96, 78, 78 | 96, 78, 78 | Met, at 18 more |
+| Start | 184, 105, 105 | 181, 137, 106 | 200, 135, 128 | None |
+| Cold, empty host | 167, 158, 304 | 289, 264, 364 | 254, 236, 402 | **Missed**, by 6 to 9% |
+| Cold, footers held | 160, 123, 255 | 200, 211, 334 | 107, 107, 229 | Met in two runs |
+| Warm | 41.1, 40.2, 40.9 | 68.9, 67.2, 72.9 | 42.2, 43.3, 45.3 | Met |
+| One row group | 4.19, 3.97, 5.13 | 4.58, 4.37, 6.12 | 4.93, 4.64, 6.12 | Met, at 0.21 to 0.29 more |
+| 500 of those in a row | 1798, 1427, 2431 | 2130, 1715, 3102 | 2265, 1932, 3122 | **Missed**, by 17 to 26% |
+| `SELECT 1` | 1.74, 1.56, 1.87 | 1.62, 1.50, 1.64 | 2.05, 1.86, 2.18 | Met |
+| 20 columns as Arrow | 596, 589, 687 | 1110, 778, 793 | 742, 644, 673 | Met in one run |
+| A herd of four | 347, 389, 488 | 478, 820, 765 | 312, 526, 603 | Met |
+
+The loop is a sum, so we take it to count each wait for a core that a median leaves out. A start is slower since the template loads the
+program a second time. The S3 client and the PostgreSQL server add no thread to a host, and Arrow already loaded the AWS libraries at 9f30f78.
 
 ## Clients that stop reading
 
@@ -88,19 +125,26 @@ first two runs crashed no worker, so we added calls that parse nested text, and 
 The history checker has the fault `kill_workers`. A run of 45 s with only that fault, on 8 hosts, checked 8,081 answers and broke
 no rule. Twelve kills hit a running query, and one of those queries was refused as `worker_lost`.
 
+That refusal was a fault. A query counted as answering from its release, though its first bytes were still in the worker. With three
+clients and a kill every 0.3 s, 64 of 1,279 kills refused a query of which the client had seen nothing. A query can now start again until
+its first block reaches the daemon, and is then released again. Of 914 kills after that, none refused such a query and three cut an
+answer that had begun. The other 60,241 answers were right.
+
+A later run of the fuzzer sent 2,832 requests, of which 17 crashed a worker. All 3,369 of the bystander's queries were answered, and the
+processes peaked at 463 MB of 500. The inputs at the top of this page peaked at 451 MB of 500 (the table), 412 of 512 (the parameters), and
+728 and 769 of 1,000 (the readers). The disk was short, so 7 to 9 of the 64 readers found the spool full and were ended.
+
 ## The soak
 
-`python -m bench.soak` asks a default host about 13 small queries a second, and publishes and evicts after each 200.
+The first soak asked a default host about 13 small queries a second, and published and evicted after each 200.
 
 At first a busy worker lived for good. Over 33 minutes the processes together went from 158 MB to between 194 and 242, and
 stayed there from the sixth minute on. That run ended when its libraries were replaced under it. The growth was the worker's, and
 we take it to be the allocator's arenas for 32 threads. A worker that has grown is now replaced after five minutes, which also
 bounds any leak in the engine.
 
-With that, a soak of 44 minutes and 33,765 queries had no failure, and the processes together stayed between 129 and 220 MB
-with no trend that we could see. The daemon itself **did not level off**: it went from 77 to 86 MB, over 168 publishes. We think that
-this is its cache of metadata, which keeps what old versions had until it is full, at up to 1 GiB. We did not run it for the hour
-that we meant to, nor until that cache filled.
+With that, a soak of 44 minutes and 33,765 queries had no failure, but the daemon itself did not level off. [Its caches were the
+cause](growth.md), and it now does.
 
 ## What went wrong
 
@@ -109,6 +153,7 @@ that we meant to, nor until that cache filled.
 - The first soak after we stopped waiting for the engine's clean-up had one query fail in 6,000, and it did not print the
   reply. We could not reproduce it in 13,000 more. Reading the code, we found that a thread of the engine could let go of a
   fill just as the job ended, so that its note reached the next job. That is fixed, and it is only our best guess at the cause.
+  It has not come back in 68,051 queries of three clients beside publishes and evictions, nor in the 29,459 of the hour's soak.
 - Arrow starts a thread when it is loaded, so the template had two when it forked. It is now told not to.
 - The time zone database is loaded at first use, and a failure falls back to UTC. In a worker that can open no file, that
   would have given wrong offsets with no error. The template loads it beforehand.
