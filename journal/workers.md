@@ -125,7 +125,7 @@ first two runs crashed no worker, so we added calls that parse nested text, and 
 The history checker has the fault `kill_workers`. A run of 45 s with only that fault, on 8 hosts, checked 8,081 answers and broke
 no rule. Twelve kills hit a running query, and one of those queries was refused as `worker_lost`.
 
-That refusal was a fault. A query counted as answering from its release, though its first bytes were still in the worker. With three
+Such a refusal could be a fault. A query counted as answering from its release, though its first bytes were still in the worker. With three
 clients and a kill every 0.3 s, 64 of 1,279 kills refused a query of which the client had seen nothing. A query can now start again until
 its first block reaches the daemon, and is then released again. Of 914 kills after that, none refused such a query and three cut an
 answer that had begun. The other 60,241 answers were right.
