@@ -42,7 +42,7 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 - [The herd: origins first](herd.md), which replaced [a mesh with leases](herd-leases.md) and
   [its rendezvous](rendezvous.md)
 - [Going round slow origins](slow-origins.md)
-- [Following](following.md)
+- [Following](following.md), and [keeping its habits over a restart](habits.md)
 
 ## SQL and results
 
@@ -57,6 +57,7 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 
 ## The code
 
+- [Daemons whose memory levels off](growth.md)
 - [Reasons, races and locks](structure.md)
 
 ## Testing
