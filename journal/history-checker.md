@@ -233,12 +233,15 @@ inference about seed 40123.
 | 60106 | `29d1943` | 16, 600, with `--refill` | 1,034 | 66,221 | Failed: the damaged schema |
 | 60107 | `05980c4` | 16, 600, with `--refill` | 1,061 | 84,060 | Passed |
 | 60108 | `a05a1d6` | 32, 480 | 1,205 | 102,566 | Passed |
+| 60109 | `a12d8f0` | 32, 600 | 1,577 | 125,884 | Passed |
 
 | Other runs | Seeds | Commit | Outcome |
 |---|---|---|---|
 | `make upgrade-check`, from `9f30f78` | 1, with 4 hosts and `--step 2` | `eab54e1`, before its rebase | Passed, with 2,204 answers |
 | | 60201 | `29d1943` | Passed, with 12,932 answers. The 27 queries that failed were on a host as it restarted. |
+| | 60202, with `--step 10` | `a12d8f0` | Passed, with 22,794 answers. The 34 that failed were likewise. |
 | `make power-cuts` | 7,000 to 7,059 | `e24aab1`, before its rebase | Passed, with 114,177 cuts |
 | | 61,001 to 62,000 | `29d1943` | Failed at seed 61365 of the origin: [a new database was torn](power-cut-simulator.md#faults-that-it-found). The rest made 1,856,082 cuts. |
 | | 63,001 to 63,500 | `a05a1d6` | Stopped by a time limit before it had reported |
+| | 64,001 to 65,000 of the mirror, and to 64,300 of the origin | `a12d8f0` | Passed, with 1,198,775 cuts |
 | `make model` | | `628eca7` | Passed, up to 16,811,174 states with seven origins |
