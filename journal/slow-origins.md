@@ -35,3 +35,10 @@ waste, and it did not appear at all until the mock origins shared one link.
 In a herd, peers fill the link without the `Tier` seeing it, and probes and hedges cost 5 to 10
 extra requests a host. A read can therefore be marked `crowded`: it is never probed, and waits six
 times as long. Such a read does not leave an origin that is slow but never silent.
+
+That had a cost which only the history checker's records showed. A host with peers never learnt which origins were slow, since its
+reads were crowded, or were overtaken by neighbours before a probe. It now compares such a request with the one before it, and asks
+an origin last if it was eight times slower. That costs no request.
+
+With 8 hosts, and two of four origins held to 250 KB/s, p90 of small cold queries was 264 ms with peers and 27 without. It is now 29
+to 34 ms against 26 to 31, on a busy machine. Probing small crowded reads as well gained nothing more.
