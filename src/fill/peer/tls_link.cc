@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -137,27 +138,14 @@ Status TlsLink::Dispatch(std::string_view& bytes) {
   return {};
 }
 
-// A parcel that the sender dropped half way is simply followed by another.
 Status TlsLink::Assemble(const Data& data) {
   (Trader::CarriesChunks(data.stream) ? home_.chunk_bytes_received
                                       : home_.metadata_bytes_received) += data.bytes.size();
   LACUNA_ASSIGN(const uint64_t bytes_max,
                 home_.trader.ParcelBytesMax(*this, data.stream, data.piece));
-  if (!incoming_ || incoming_->stream != data.stream || incoming_->piece != data.piece) {
-    incoming_ = {data.stream, data.piece};
-  }
-  if (bytes_max == 0) return {};
-  std::string& bytes = incoming_->bytes;
-  const uint64_t so_far = bytes.size() + data.bytes.size();
-  if (so_far > bytes_max || data.bytes_after > bytes_max - so_far) {
-    return Fail(Code::kCorrupt, Reason::kBadMessage, "it sent too many bytes for piece {}",
-                data.piece);
-  }
-  if (bytes.empty() && Trader::CarriesChunks(data.stream)) bytes.reserve(bytes_max);
-  bytes.append(data.bytes);
-  if (data.bytes_after == 0) {
-    home_.trader.OnParcel(shared_from_this(), data.stream, data.piece, std::exchange(bytes, {}));
-  }
+  LACUNA_ASSIGN(std::optional<std::string> parcel, assembler_.Add(data, bytes_max));
+  if (parcel)
+    home_.trader.OnParcel(shared_from_this(), data.stream, data.piece, *std::move(parcel));
   return {};
 }
 

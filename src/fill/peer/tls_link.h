@@ -6,9 +6,9 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 
+#include "fill/peer/assembler.h"
 #include "fill/peer/trader.h"
 #include "net/transport/stream.h"
 #include "net/transport/task.h"
@@ -57,11 +57,6 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
     std::shared_ptr<const std::string> bytes;
     size_t sent = 0;
   };
-  struct Incoming {
-    uint32_t stream;
-    uint32_t piece;
-    std::string bytes;
-  };
 
   net::Task<> Read();
   Status Dispatch(std::string_view& bytes);
@@ -76,7 +71,7 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
   bool greeted_ = false;
   bool closed_ = false;
   Deadline heard_at_ = Clock::now();
-  std::optional<Incoming> incoming_;
+  Assembler assembler_;
   net::Signal writable_;
   bool writer_waits_ = false;
   std::string messages_;

@@ -1,0 +1,30 @@
+#include "fill/peer/assembler.h"
+
+#include <gtest/gtest.h>
+
+namespace lacuna::fill::peer {
+namespace {
+
+TEST(Assembler, APieceThatWasDroppedHalfWayCanBeSentAgain) {
+  Assembler assembler;
+  EXPECT_EQ(assembler.Add({1, 7, 4, "ab"}, 6).value(), std::nullopt);
+  EXPECT_EQ(assembler.Add({1, 7, 3, "abc"}, 6).value(), std::nullopt);
+  EXPECT_EQ(assembler.Add({1, 7, 0, "def"}, 6).value(), "abcdef");
+  EXPECT_EQ(assembler.Add({1, 7, 0, "abcdef"}, 6).value(), "abcdef");
+}
+
+TEST(Assembler, TheEndOfAParcelThatWasNotWantedIsNoParcel) {
+  Assembler assembler;
+  EXPECT_EQ(assembler.Add({1, 7, 4, "ab"}, 0).value(), std::nullopt);
+  EXPECT_EQ(assembler.Add({1, 7, 0, "cdef"}, 6).value(), std::nullopt);
+  EXPECT_EQ(assembler.Add({1, 7, 0, "abcdef"}, 6).value(), "abcdef");
+}
+
+TEST(Assembler, AParcelMayNotBeLongerThanItsPiece) {
+  EXPECT_FALSE(Assembler().Add({1, 7, 0, "abcdefg"}, 6).ok());
+  EXPECT_FALSE(Assembler().Add({1, 7, 5, "ab"}, 6).ok());
+  EXPECT_FALSE(Assembler().Add({1, 7, UINT64_MAX, "ab"}, 6).ok());
+}
+
+}  // namespace
+}  // namespace lacuna::fill::peer
