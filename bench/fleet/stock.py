@@ -9,6 +9,8 @@ from bench.fleet.script import QUOTES, TICKS, Scene, Script
 
 # The quotes are sorted as they are published, so that a symbol prunes their row groups.
 FLAGS = {TICKS: [], QUOTES: ["--sort-by=symbol,ts", "--row-group-rows=16384"]}
+# Five times the bytes of the other publishes. At eight times, hosts would take it for a backfill.
+SPREAD_COLUMNS = 64
 
 
 def load_history(machine: Machine, script: Script, batch: int) -> None:
@@ -41,6 +43,8 @@ def stock(machine: Machine, script: Script) -> None:
         quotes.make(scene.hours, script.publish.shape(QUOTES))
         quotes.upload(scene.hours, *FLAGS[QUOTES])
         shape = script.publish.shape(TICKS, lean=not scene.spread)
+        if scene.spread:
+            shape.append(f"--columns={SPREAD_COLUMNS}")
         ticks.make(scene.hours, shape)
         if not scene.spread:
             ticks.upload(scene.hours)
