@@ -1,5 +1,8 @@
 # The herd: origins first
 
+This is the design as first built. [The tuning on real hosts](herd-tuning.md) came after it, brought back two of the rules that the
+simulator had removed, and has the later figures.
+
 ## The problem
 
 The [first herd](herd-leases.md) leased each piece to a host or two, and made the others wait for them. That met its targets of
@@ -104,14 +107,14 @@ It is good on fast links. On slow ones it is 0.02 too hopeful of the median and 
 Both ran before the rules for small crowds and for four reads at once, and the longer wait before a request is late. Those took 160 hosts from 1.110 to 1.117. Ten files lie on three origins each, so some origins have several and some none: that is the 1.9.
 The 152 ms misses the target of 100. There all 40,000 hosts open a new connection within 50 ms, and 2,000 handshakes take an origin's eight threads 125 ms.
 
-## Missed: the standard herd
+## Missed at first: the standard herd
 
 It was 1.214 against the old 1.145, and sent 1.096 times what was needed against 1.065. The likely cause of those second copies is that a request counted as late after 30 ms, less
-than a full link's queue, above all for footers. That is now 100 ms, and the quick rule no longer applies to metadata. **The change has not been timed for real.**
+than a full link's queue, above all for footers. That is now 100 ms, and the quick rule no longer applies to metadata. That proved to be the smaller part.
 The host of that machine also kept its cores waiting in that run. If the tail stays, the first suspects are the window of 48 and the lag rule that the simulator
 told us to remove, since real TCP is less fair than its model.
 
-## Missed: sixteen hosts on fast links
+## Missed at first: sixteen hosts on fast links
 
 | Attempt | Result, against peers off |
 |---|---|
@@ -135,7 +138,7 @@ A host took 5.8 s a GB with no SQL, against 6.0. A profile of the first build:
 | 19% | All other code of ours and OpenSSL's, with no function over 1% |
 
 About three fifths can't be avoided by a host that hashes, encrypts and stores. Slices of 256 KB with a larger send buffer gave 6.6 s against 6.0, and a longer rest
-of the loop with them 5.8, on a busy machine. Sending slices from where they lie removed two of seven copies. Not tried: passing a chunk on from memory, and TLS in the kernel, which this kernel lacks.
+of the loop with them 5.8, on a busy machine. Sending slices from where they lie removed two of seven copies. Not tried: TLS in the kernel, which this kernel lacks.
 
 ## The history checker
 
