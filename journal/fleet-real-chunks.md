@@ -145,3 +145,20 @@ The run **failed**, for two reasons that have nothing to do with power.
 
 A rehearsal on one machine also showed hosts with peers taking fifteen times as long as one without, when half of the origins were slow.
 Their reads never taught them which origins to avoid. `5a2e8be` fixed that before the timed runs.
+
+## Power loss, after those fixes
+
+The run was repeated once at `2f37323`, with the same machines' sizes, seeds, caps and 44 cuts. It **passed**.
+
+| Judged | Count | Broken |
+|---|---|---|
+| Power cuts, counted by machine | 577 | |
+| Answers | 176,983 | 0 |
+| Fills that a cut caught, held whole or not at all | 180 | 0 |
+| Chunks read back | 2,378,975 | 0 |
+| Confirmed commits in the log, with their files | 760 | 0 |
+| Queries answered, or refused with a cause | 176,981 | 0 |
+| Live versions read whole at the end | 111 | 0 |
+
+No node of Lacuna crashed. The checker's own process on the publishers' machine crashed once inside pyarrow, which writes its source
+files. Nothing was published for 28 s, until the next cut restarted it, and the records show that gap as a power cut.

@@ -42,3 +42,14 @@ an origin last if it was eight times slower. That costs no request.
 
 With 8 hosts, and two of four origins held to 250 KB/s, p90 of small cold queries was 264 ms with peers and 27 without. It is now 29
 to 34 ms against 26 to 31, on a busy machine. Probing small crowded reads as well gained nothing more.
+
+## A read that waits behind its sibling
+
+In the standard herd with peers off, the origins are twenty times short. 99 of 128 hosts were refused as `overloaded`, after the origins
+had sent 72 copies for 29 answers. We first suspected stalled connections, but no refusal said so. A query makes several reads at
+once, and a full origin gives each host one turn. So one read waited behind another of the same host, and gave up after 60 s.
+
+Those 60 s now count from the last item that the origin gave to any of the host's reads. In one run on a busy machine, 18 hosts were then
+refused and the median wait was 17.6 floors. The first 11 had got no chunk at all, while earlier hosts held two turns each. The
+baseline answered all 128, which is exactly an origin's number of turns. Turns that end after some bytes should cure the rest, and are
+not built.
