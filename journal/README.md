@@ -41,6 +41,7 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 
 - [The herd: origins first](herd.md), which replaced [a mesh with leases](herd-leases.md) and
   [its rendezvous](rendezvous.md)
+- [Tuning the herd on real hosts](herd-tuning.md)
 - [Going round slow origins](slow-origins.md)
 - [Following](following.md), and [keeping its habits over a restart](habits.md)
 
@@ -65,6 +66,7 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 - [The history checker](history-checker.md)
 - [The power-cut simulator](power-cut-simulator.md)
 - [Testing on separate machines](fleet.md), and [with real chunks and real power loss](fleet-real-chunks.md)
+- [A day in the life of 4,000 hosts, on 1,000 machines](fleet-day.md)
 - [Promises that had no test](untested-promises.md)
 - [ThreadSanitizer beside the engine](sanitizers.md)
 - [The time that CI takes](ci-time.md)
