@@ -1,4 +1,4 @@
-// What hosts say to each other. docs/herd.md has the layout.
+// What hosts say to each other. docs/peer-protocol.md has the layout.
 //
 // Either end of a link may download. It opens a stream for a list of pieces, and both ends then
 // name a piece by its place in that list. Stream numbers are the downloader's.
