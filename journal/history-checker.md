@@ -234,6 +234,7 @@ inference about seed 40123.
 | 60107 | `05980c4` | 16, 600, with `--refill` | 1,061 | 84,060 | Passed |
 | 60108 | `a05a1d6` | 32, 480 | 1,205 | 102,566 | Passed |
 | 60109 | `a12d8f0` | 32, 600 | 1,577 | 125,884 | Passed |
+| 70101 | `6253cf1` | 32, 420 | 1,182 | 106,837 | Passed |
 
 | Other runs | Seeds | Commit | Outcome |
 |---|---|---|---|
@@ -244,4 +245,5 @@ inference about seed 40123.
 | | 61,001 to 62,000 | `29d1943` | Failed at seed 61365 of the origin: [a new database was torn](power-cut-simulator.md#faults-that-it-found). The rest made 1,856,082 cuts. |
 | | 63,001 to 63,500 | `a05a1d6` | Stopped by a time limit before it had reported |
 | | 64,001 to 65,000 of the mirror, and to 64,300 of the origin | `a12d8f0` | Passed, with 1,198,775 cuts |
+| | 70,001 to 70,300 | `6253cf1` | Passed, with 569,484 cuts |
 | `make model` | | `628eca7` | Passed, up to 16,811,174 states with seven origins |
