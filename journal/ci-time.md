@@ -42,3 +42,22 @@ One run from a new clone, with an empty compiler cache, took 14 minutes 5 second
 
 That is 20,000 processor-seconds, so on two cores CI would take nearly three hours. The release build is 2,600 of them,
 and the program alone 2,150.
+
+## After workers, lakes and the patched engine
+
+The end-to-end tests have grown from 625 to 1,402, and CI now misses its aim of 15 minutes. A run from a new clone of `4802b6a`,
+with a warm compiler cache, took 22 minutes 26 seconds. The history checker shared the machine for the first six. A run that had to
+compile more, at a load of 50 to 90, took 29 minutes. An empty cache adds the engine's 70 minutes of processor time and most of three
+builds, and has not been timed as a whole.
+
+| Step | Seconds |
+|---|--:|
+| The tool environment and the release build | 102 |
+| Its tests | 254 |
+| The ASan build | 35 |
+| Its tests, beside the TSan build | 495 |
+| The TSan tests, beside the linters and the fuzzers' build | 427 |
+| Fuzzing | 33 |
+
+The two sanitized runs are two thirds of it. We kept them whole, because TSan alone found a pair of locks taken in both orders, and
+a slow ASan run showed that a scan still evicted the hot set. Running them side by side is untried.
