@@ -57,6 +57,11 @@ two folders have a `part-0.parquet`. One equal file is too weak, and all of them
 moved. So a new path must have half of the table's files, byte for byte. Names are counted first, so that a wrong
 source is usually refused before anything is read.
 
+At first a folder could also adopt a table that `publish` had filled, if it had all of the table's files, since no row
+would leave. That was wrong twice. Files that `--remove` or `--delete-where` had taken out whole are not among the
+table's, so their rows came back. And the adoption lasts: a publisher's folder is often a spool, and the next sync
+removed every hour that had been cleared from it. Such a table now always needs `--take-over`.
+
 ## Rows that the source has rewritten
 
 Lacuna's own compactions are known from the name index, where one file absorbs others. A source's can't be put that way:
@@ -64,9 +69,6 @@ many files become many, and neither format says which went where. So a version n
 as two sets, found from the commits since the last sync. `rows_since` drops the outputs if all inputs are old, keeps them
 if all are new, and otherwise exchanges them for the new inputs, from the version before. A file that is copied again only
 because Lacuna had merged it with one that leaves is noted too, as its own input, and is as old as it was.
-
-A file that is copied again only because Lacuna had merged it with one that leaves is noted too, as its own input, and
-is as old as it was.
 
 If the source appends and compacts between two syncs, no file ever had just the new rows, and `rows_since` fails as
 `rows_mixed`. Making a version of the snapshot before the compaction would mend that, at the price of copying those rows

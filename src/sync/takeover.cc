@@ -37,8 +37,9 @@ Error Refusal(const format::Root& head, std::string_view history, const Record& 
 Takeover JudgeTakeover(const format::Root& head, const Difference& files,
                        const std::optional<Record>& before, const Record& now) {
   if (files.size() > 0 && !files.has_synced_file()) {
-    return {HasId(now) ? kNever : files.size(),
-            Refusal(head, "was filled by `lacuna publish`", now, "")};
+    // Even by a folder that has all its files: removed ones would come back, and from then on the
+    // table would lose each file that the folder does.
+    return {kNever, Refusal(head, "was filled by `lacuna publish`", now, "")};
   }
   if (!before) return {};
   const bool lost_log = now.identity == "folder" && before->identity != now.identity;

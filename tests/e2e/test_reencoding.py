@@ -125,7 +125,7 @@ def test_a_sync_knows_files_that_were_stored_either_way(cluster, table, tmp_path
     cluster.publish(table, save(lake, 1), "--re-encode")
     fetched_by(cluster, table)
     size = stored_bytes(cluster)
-    cluster.run("sync", table, lake)
+    cluster.run("sync", table, lake, "--take-over")
     assert fetched_by(cluster, table) == 0
     assert stored_bytes(cluster) < size + (lake / "0.parquet").stat().st_size / 4
     save(lake, 2)

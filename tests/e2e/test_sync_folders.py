@@ -122,7 +122,7 @@ def test_sync_takes_over_from_publish(lake, tmp_path):
     put(lake, "a.parquet", x=[1], old=[1])
     lake.cluster.publish(lake.name, lake.url)
     published = listing(lake.cluster, "files", lake.name)["files"]
-    assert lake.sync() == lake.sync() and xs(lake) == [1]
+    assert lake.sync("--take-over") == lake.sync() and xs(lake) == [1]
     assert listing(lake.cluster, "files", lake.name)["files"] == published
     assert lake.cluster.host.rows(f"FROM rows_since('{lake.name}', 1)") == []
     (tmp_path / "a.parquet").write_bytes(parquet(x=[9]))

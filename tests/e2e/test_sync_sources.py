@@ -49,6 +49,21 @@ def test_another_source_needs_the_flag(cluster, table, tmp_path, first, second):
     assert "--take-over" in refusal(cluster, "sync", table, old)
 
 
+@pytest.mark.parametrize("edit", [[], ["--remove=part-0.parquet"], ["--delete-where=x = 1"]])
+def test_the_folder_that_a_table_was_published_from_needs_the_flag(cluster, table, tmp_path, edit):
+    folder(tmp_path, 1, 2, 3)
+    cluster.run("publish", table, tmp_path)
+    if edit:
+        cluster.run("publish", table, *edit)
+    before = heads(cluster)
+    assert "--take-over" in refusal(cluster, "sync", table, tmp_path)
+    (tmp_path / "part-2.parquet").unlink()
+    assert "--take-over" in refusal(cluster, "sync", table, tmp_path)
+    assert heads(cluster) == before
+    cluster.run("sync", table, tmp_path, "--take-over")
+    assert values(cluster, table) == [1, 2]
+
+
 def test_rows_that_publish_put_in_place_of_a_source_need_the_flag(cluster, table, tmp_path):
     delta(tmp_path / "source", 1)
     cluster.run("sync", table, tmp_path / "source")

@@ -94,13 +94,10 @@ def sync(world, table, source, flag):
     lake, before = world.sources.get(source), world.tier.contents(table)
     only_if(lake and lake.files)
     wanted = {table: lake.synced_over(before, world.now)}
-    # A folder that has all of a published table's files is where they came from.
-    lacking = {part.key for part in before.parts} - {part.key for part in wanted[table].parts}
-    is_its_folder = source == "folder" and not before.source and not lacking
     expectation = {"works": None}
     if not world.tier.head(table) or _is_only_from(world, table, source):
         expectation = {"works": True}
-    elif before.parts and before.source != source and not is_its_folder:
+    elif before.parts and before.source != source:
         expectation = {"works": False, "rule": "`sync` refuses a table that was filled otherwise"}
     arguments = ("sync", table, world.folder / source)
     if not world.commit(wanted, *arguments, **expectation) and flag:
