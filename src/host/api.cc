@@ -32,7 +32,7 @@ constexpr std::array<Route, 20> kRoutes = {{
     {"POST", "/v1/unpin", Unpin},        {"POST", "/v1/accept-history", AcceptHistory},
 }};
 
-Status Dispatch(const Parts& parts, net::Exchange& exchange, Reply& reply) {
+Status Dispatch(const Parts& parts, net::BlockingExchange& exchange, Reply& reply) {
   const net::RequestHead& head = exchange.request();
   const auto route = std::ranges::find(kRoutes, head.Path(), &Route::path);
   if (route == kRoutes.end()) {
@@ -65,7 +65,7 @@ net::Response HealthPage(const Parts& parts) {
 
 }  // namespace
 
-void Serve(const Parts& parts, net::Exchange& exchange) {
+void Serve(const Parts& parts, net::BlockingExchange& exchange) {
   const std::string_view path = exchange.request().Path();
   if (path == "/metrics" || path == "/health") {
     // It fails only if the client has gone.

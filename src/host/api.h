@@ -12,7 +12,7 @@
 
 namespace lacuna::host {
 
-void Serve(const Parts& parts, net::Exchange& exchange);
+void Serve(const Parts& parts, net::BlockingExchange& exchange);
 
 std::vector<std::shared_ptr<prometheus::Collectable>> MetricSources(const Parts& parts);
 // Fails if the host needs an operator. Unreachable origins are not its own ill health.

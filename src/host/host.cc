@@ -122,7 +122,7 @@ class RunningHost final : public Host {
       static_cast<void>(heads_->PinNamed(name, {After(kConfirmTimeout), stop}));
     };
     const auto fetch = [this](const follow::Statement& statement, const std::stop_token& stop) {
-      Listener quiet;
+      QueryObserver quiet;
       return FetchAhead(*parts_, {.sql = statement.sql, .time_zone = statement.time_zone},
                         {quiet, stop, {statement.user}});
     };
@@ -177,7 +177,8 @@ class RunningHost final : public Host {
       using std::filesystem::perms;
       settings.socket_mode |= perms::group_read | perms::group_write;
     }
-    LACUNA_ASSIGN(server_, net::HttpServer::Start(settings, [this](net::Exchange& exchange) {
+    LACUNA_ASSIGN(server_,
+                  net::HttpServer::Start(settings, [this](net::BlockingExchange& exchange) {
                     Serve(*parts_, exchange);
                   }));
     return {};

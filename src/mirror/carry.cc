@@ -45,15 +45,15 @@ class SourceFinder {
   // All of `holes` are in one row group.
   Status Search(std::span<const uint32_t> holes, std::span<const std::vector<Place>> places) {
     const uint32_t first_chunk = holes.front() - (holes.front() % footer_.leaf_count());
-    std::vector<Source> any;
+    std::vector<Donor> any;
     for (size_t i = 0; i < holes.size(); ++i) {
-      LACUNA_ASSIGN(std::optional<Source> source, FirstHeld(holes[i], places[i]));
+      LACUNA_ASSIGN(std::optional<Donor> source, FirstHeld(holes[i], places[i]));
       if (source) any.push_back(std::move(*source));
     }
     const auto twin = twins_ == Twins::kFind ? FindTwin(first_chunk, any) : std::nullopt;
     // Of many equal chunks, the one to move is the one that the compaction did.
-    for (Source& source : any) {
-      std::optional<Source> better;
+    for (Donor& source : any) {
+      std::optional<Donor> better;
       if (twin) {
         better = Take(source.wanted, twin->file, twin->first_chunk + source.wanted - first_chunk);
       }
@@ -63,22 +63,22 @@ class SourceFinder {
     return {};
   }
 
-  std::vector<Source> TakeSources() { return std::move(sources_); }
+  std::vector<Donor> TakeDonors() { return std::move(sources_); }
 
  private:
   // The row group of another file that has the same rows. Each try compares a whole row group, and
   // small chunks are often equal by chance, so only the largest ones' sources are tried.
-  std::optional<RowGroup> FindTwin(uint32_t first_chunk, std::span<const Source> sources) {
-    std::vector<const Source*> leads;
-    for (const Source& source : sources) {
+  std::optional<RowGroup> FindTwin(uint32_t first_chunk, std::span<const Donor> sources) {
+    std::vector<const Donor*> leads;
+    for (const Donor& source : sources) {
       const FileName& name = source.file()->name();
       if (name.table == file_.name().table && name.id != footer_.id()) leads.push_back(&source);
     }
-    std::ranges::stable_sort(leads, std::greater(), [&](const Source* lead) {
+    std::ranges::stable_sort(leads, std::greater(), [&](const Donor* lead) {
       return footer_.chunk_range(lead->wanted).length;
     });
     leads.resize(std::min(leads.size(), kTwinTriesMax));
-    for (const Source* lead : leads) {
+    for (const Donor* lead : leads) {
       const uint32_t leaves = lead->file()->footer()->leaf_count();
       if (leaves != footer_.leaf_count()) continue;
       RowGroup group{lead->file(), lead->index() - (lead->index() % leaves)};
@@ -98,20 +98,20 @@ class SourceFinder {
     return *wholes_.Find(file.key());
   }
 
-  std::optional<Source> Take(uint32_t wanted, const SparseFilePtr& file, uint32_t index) const {
+  std::optional<Donor> Take(uint32_t wanted, const SparseFilePtr& file, uint32_t index) const {
     if (!HasHash(*file, index, footer_.chunk(wanted).sha256)) return std::nullopt;
     // Claimed before it is looked at, so that it can't be evicted in between.
-    Source source{wanted, Claim(file, {index})};
+    Donor source{wanted, Claim(file, {index})};
     if (!file->Held(index)) return std::nullopt;
     return source;
   }
 
-  Result<std::optional<Source>> FirstHeld(uint32_t wanted, std::span<const Place> places) {
+  Result<std::optional<Donor>> FirstHeld(uint32_t wanted, std::span<const Place> places) {
     for (const Place& place : places) {
       LACUNA_ASSIGN(const SparseFilePtr file,
                     ConfirmPlace(files_, place, footer_.chunk(wanted).sha256));
       if (!file) continue;
-      if (std::optional<Source> source = Take(wanted, file, place.index)) return source;
+      if (std::optional<Donor> source = Take(wanted, file, place.index)) return source;
     }
     return std::nullopt;
   }
@@ -122,7 +122,7 @@ class SourceFinder {
   const format::FooterPtr excerpt_ = file_.footer();
   const format::Footer& footer_ = *excerpt_;
   LruMap<int64_t, format::FooterPtr> wholes_{kTwinTriesMax + 1};  // by file key
-  std::vector<Source> sources_;
+  std::vector<Donor> sources_;
 };
 
 }  // namespace
@@ -135,9 +135,9 @@ Result<SparseFilePtr> ConfirmPlace(FileSet& files, const Place& place, const Dig
   return file;
 }
 
-Result<std::vector<Source>> FindSources(Presence& presence, FileSet& files, SparseFile& file,
-                                        std::span<const uint32_t> holes, Twins twins) {
-  if (holes.empty()) return std::vector<Source>();
+Result<std::vector<Donor>> FindDonors(Presence& presence, FileSet& files, SparseFile& file,
+                                      std::span<const uint32_t> holes, Twins twins) {
+  if (holes.empty()) return std::vector<Donor>();
   const format::FooterPtr excerpt = file.footer();
   const format::Footer& footer = *excerpt;
   std::vector<Digest> hashes;
@@ -151,7 +151,7 @@ Result<std::vector<Source>> FindSources(Presence& presence, FileSet& files, Spar
     LACUNA_TRY(finder.Search(holes.subspan(first, end - first),
                              std::span(places).subspan(first, end - first)));
   }
-  return finder.TakeSources();
+  return finder.TakeDonors();
 }
 
 }  // namespace lacuna::mirror

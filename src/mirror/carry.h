@@ -13,7 +13,7 @@
 namespace lacuna::mirror {
 
 // A held chunk with the hash of one that is wanted.
-struct Source {
+struct Donor {
   uint32_t wanted = 0;  // the chunk that it can supply
   Claim claim;          // on the held chunk alone
   // Its row group is the wanted one's, as after a compaction. Otherwise the two are equal by
@@ -27,11 +27,11 @@ struct Source {
 // The file at `place`, if a chunk with this hash is readable there. Otherwise null.
 Result<SparseFilePtr> ConfirmPlace(FileSet& files, const Place& place, const Digest& sha256);
 
-// Whether Source::same_rows is wanted. Telling it takes the whole footers of both files.
+// Whether Donor::same_rows is wanted. Telling it takes the whole footers of both files.
 enum class Twins : uint8_t { kFind, kIgnore };
 
 // Sources for as many of the `holes` of `file`, which ascend, as have one.
-Result<std::vector<Source>> FindSources(Presence& presence, FileSet& files, SparseFile& file,
-                                        std::span<const uint32_t> holes, Twins twins);
+Result<std::vector<Donor>> FindDonors(Presence& presence, FileSet& files, SparseFile& file,
+                                      std::span<const uint32_t> holes, Twins twins);
 
 }  // namespace lacuna::mirror

@@ -133,14 +133,14 @@ Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& cov
                 parts.files.Obtain(needed.table, needed.footer, needed.chunks));
   const auto no_moves = parts.recorder.HoldOffMoves();
   const std::vector<uint32_t> unheld = file->Unheld(needed.chunks);
-  LACUNA_ASSIGN(const std::vector<Source> sources,
-                FindSources(parts.presence, parts.files, *file, unheld, Twins::kIgnore));
+  LACUNA_ASSIGN(const std::vector<Donor> sources,
+                FindDonors(parts.presence, parts.files, *file, unheld, Twins::kIgnore));
   for (const uint32_t index : needed.chunks) {
     const uint64_t length = needed.footer->chunk_range(index).length;
     if (length == 0) continue;
     if (!std::ranges::binary_search(unheld, index)) {
       coverage.held.Add(length);
-    } else if (std::ranges::binary_search(sources, index, {}, &Source::wanted)) {
+    } else if (std::ranges::binary_search(sources, index, {}, &Donor::wanted)) {
       coverage.elsewhere.Add(length);
     } else {
       coverage.lacking.Add(length);

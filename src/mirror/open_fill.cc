@@ -22,11 +22,11 @@ struct Need {
   Claim claim;
   uint64_t asked_before = 0;
   // Chunks that are read from another file's copy. Fixed while a query has the admission.
-  std::map<uint32_t, Source> borrowed;
+  std::map<uint32_t, Donor> borrowed;
 
   const SparseFilePtr& file() const { return claim.file(); }
   bool Claims(uint32_t index) const { return std::ranges::binary_search(claim.indexes(), index); }
-  const Source* Lender(uint32_t index) const {
+  const Donor* Lender(uint32_t index) const {
     const auto source = borrowed.find(index);
     if (source == borrowed.end() || file()->Held(index)) return nullptr;
     return source->second.file()->Readable(source->second.index()) ? &source->second : nullptr;
@@ -114,7 +114,7 @@ class FillAdmission final : public Admission {
   std::optional<Location> Borrowed(std::string_view table, const format::Footer& footer,
                                    uint32_t index) const override {
     const Result<const Need*> need = FindNeed(table, footer, index);
-    const Source* const lender = need.ok() ? (*need)->Lender(index) : nullptr;
+    const Donor* const lender = need.ok() ? (*need)->Lender(index) : nullptr;
     if (lender == nullptr) return std::nullopt;
     const SparseFile& file = *lender->file();
     return Location{file.name().ToString(), file.footer()->chunk_range(lender->index()).offset};
@@ -139,7 +139,7 @@ class FillAdmission final : public Admission {
   Status Read(std::string_view table, const format::Footer& footer, uint32_t index,
               std::span<char> buffer) override {
     LACUNA_ASSIGN(const Need* const need, FindNeed(table, footer, index));
-    if (const Source* const lender = need->Lender(index)) {
+    if (const Donor* const lender = need->Lender(index)) {
       return parts_.recorder.ReadChecked(lender->file(), lender->index(), buffer);
     }
     return parts_.recorder.ReadChecked(need->file(), index, buffer);
@@ -250,10 +250,10 @@ class FillAdmission final : public Admission {
       }
       // Also for chunks that are written already, or this fill would have to sync another's copies.
       const auto no_moves = parts_.recorder.HoldOffMoves();
-      LACUNA_ASSIGN(std::vector<Source> sources,
-                    FindSources(parts_.presence, parts_.files, *file,
-                                file->Unheld(need.claim.indexes()), Twins::kFind));
-      for (Source& source : sources) {
+      LACUNA_ASSIGN(std::vector<Donor> sources,
+                    FindDonors(parts_.presence, parts_.files, *file,
+                               file->Unheld(need.claim.indexes()), Twins::kFind));
+      for (Donor& source : sources) {
         const uint32_t index = source.wanted;
         need.borrowed.emplace(index, std::move(source));
       }
@@ -329,7 +329,7 @@ class FillAdmission final : public Admission {
   }
 
   Status Copy(const Carry& carry) {
-    const Source& from = carry.to->borrowed.at(carry.index);
+    const Donor& from = carry.to->borrowed.at(carry.index);
     const SparseFilePtr& to = carry.to->file();
     std::string bytes(Length(from.file(), from.index()), '\0');
     LACUNA_TRY(parts_.recorder.ReadChecked(from.file(), from.index(), bytes));
@@ -376,7 +376,7 @@ class FillAdmission final : public Admission {
       const SparseFilePtr& file = need.file();
       if (!file->Held(file->footer_slot())) batch[file].hold_footer = true;
       for (const uint32_t index : file->Unheld(need.claim.indexes())) {
-        if (const Source* const lender = need.Lender(index)) {
+        if (const Donor* const lender = need.Lender(index)) {
           if (!lender->file()->Held(lender->index())) {
             batch[lender->file()].hold.push_back(lender->index());
           }
@@ -390,7 +390,7 @@ class FillAdmission final : public Admission {
       }
     }
     // In the same transaction, so that a crash leaves exactly one of the two copies held.
-    for (const Source& source : moves_) batch[source.file()].release.push_back(source.index());
+    for (const Donor& source : moves_) batch[source.file()].release.push_back(source.index());
     return batch;
   }
 
@@ -423,8 +423,8 @@ class FillAdmission final : public Admission {
       const SparseFilePtr& file = need.file();
       const auto no_moves = parts_.recorder.HoldOffMoves();
       const std::vector<uint32_t> unheld = file->Unheld(need.claim.indexes());
-      const Result<std::vector<Source>> sources =
-          FindSources(parts_.presence, parts_.files, *file, unheld, Twins::kIgnore);
+      const Result<std::vector<Donor>> sources =
+          FindDonors(parts_.presence, parts_.files, *file, unheld, Twins::kIgnore);
       return file->Held(file->footer_slot()) && sources.ok() && sources->size() == unheld.size();
     });
   }
@@ -433,7 +433,7 @@ class FillAdmission final : public Admission {
   void DropOldCopies() {
     if (moves_.empty()) return;
     std::set<SparseFilePtr> files;
-    for (const Source& source : moves_) files.insert(source.file());
+    for (const Donor& source : moves_) files.insert(source.file());
     moves_.clear();
     for (const SparseFilePtr& file : files) parts_.recorder.DropUnheld(*file);
     parts_.janitor.Wake();
@@ -472,7 +472,7 @@ class FillAdmission final : public Admission {
   std::set<std::pair<int64_t, uint32_t>> fetched_ LACUNA_GUARDED_BY(fetched_mutex_);
 
   Mutex commit_mutex_;
-  std::vector<Source> moves_;  // old copies, to be released by the commit
+  std::vector<Donor> moves_;  // old copies, to be released by the commit
   bool use_counted_ LACUNA_GUARDED_BY(commit_mutex_);
 };
 

@@ -65,26 +65,6 @@ Status CheckHeads(const HeadsReply& reply, const HeadsRequest& request) {
   return {};
 }
 
-// For origins that have yet to be upgraded. Heads only rise, so if two rounds of questions find the
-// same ones, those were all the latest at a moment between the rounds.
-Result<HeadsReply> HeadsOneByOne(Tier& tier, const HeadsRequest& request, const Limit& limit) {
-  for (std::vector<std::string> earlier;;) {
-    HeadsReply reply;
-    std::vector<std::string> round;
-    for (const HeadsRequest::Wanted& wanted : request.tables) {
-      const Result<HeadReply> head = tier.Latest(wanted.table, wanted.floor, limit);
-      if (!head.ok() && head.error().reason != Reason::kNoSuchTable) return head.error();
-      reply.tables.push_back({.table = wanted.table});
-      round.push_back(head.ok() ? head->head.token.ToString() : "");
-      if (!head.ok()) continue;
-      reply.tables.back().version = head->head;
-      reply.tables.back().descends = head->descends;
-    }
-    if (round.size() <= 1 || round == earlier) return reply;
-    earlier = std::move(round);
-  }
-}
-
 }  // namespace
 
 struct Tier::State {
@@ -235,12 +215,7 @@ Result<HeadsReply> Tier::Heads(const HeadsRequest& request, const Limit& limit) 
   if (limit.spare) asking.headers.Add(std::string(kSpareHeader), "1");
   if (RoundTrip() >= kFarRoundTrip) asking.headers.Add(std::string(kFarHeader), "1");
   auto reply = state_->Ask<HeadsReply>(std::move(asking), mode, limit, check);
-  if (reply.ok()) {
-    state_->directory.NoteRevision(reply->membership);
-  } else if (reply.error().reason == Reason::kNoSuchCall && !request.all && !request.time_ms &&
-             !request.tag) {
-    return HeadsOneByOne(*this, request, limit);
-  }
+  if (reply.ok()) state_->directory.NoteRevision(reply->membership);
   return reply;
 }
 
@@ -375,18 +350,6 @@ Status Tier::PutMetadata(std::string_view table, std::span<const std::string_vie
     LACUNA_TRY(state_->Spread(table, digests, kCopies, courier, limit));
   }
   return {};
-}
-
-Result<CommitReply> Tier::Commit(const CommitRequest& request, const Limit& limit) {
-  const std::string& table = request.token.table;
-  LACUNA_TRY(format::CheckTableName(table));
-  const std::string body = Encode(request);
-  const auto check = [&](const CommitReply& reply) { return CheckTable(reply.version, table); };
-  auto reply = state_->Ask<CommitReply>(
-      state_->Staged(table, RequestFor(Call::kCommit, table, body)), Mode::kChange, limit, check);
-  const MutexLock lock(state_->mutex);
-  if (MayHaveCommitted(reply.status())) state_->stages.erase(table);
-  return reply;
 }
 
 Result<JointCommitReply> Tier::CommitJointly(JointCommitRequest request, const Limit& limit) {

@@ -153,7 +153,6 @@ class Tier {
                      const Limit& limit = {});
   // Sends the same commit again while its outcome is unknown. If it stays unknown the reason is
   // Reason::kOutcomeUnknown; any other error means that nothing was committed.
-  Result<CommitReply> Commit(const CommitRequest& request, const Limit& limit = {});
   Result<JointCommitReply> CommitJointly(JointCommitRequest request, const Limit& limit = {});
   // For a publisher that has lost a race: waits until those who lost before it have tried again.
   // The turn lasts until the result is destroyed. It is null if no origin gave one.

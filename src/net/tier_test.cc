@@ -482,17 +482,17 @@ TEST_F(TierTest, UnreadableFileIsTheCallersError) {
 
 TEST_F(TierTest, CommitIsRepeatedOrReportedAsUnknown) {
   StartTier(2);
-  const CommitRequest request{{"ticks", 1, Sha256("root")}, "id"};
+  const JointCommitRequest request{{{{"ticks", 1, Sha256("root")}}}, "id"};
   Prefer(*origins_[0]);
   origins_[0]->Set({.lose_commit_reply = true});
-  EXPECT_OK(tier_->Commit(request));
-  EXPECT_EQ(CountCalls(Call::kCommit), 2);
+  EXPECT_OK(tier_->CommitJointly(request));
+  EXPECT_EQ(CountCalls(Call::kJointCommit), 2);
 
   Prefer(*origins_[0]);
   origins_[1]->Kill();
-  EXPECT_EQ(tier_->Commit(request, {After(1s)}).error().reason, Reason::kOutcomeUnknown);
+  EXPECT_EQ(tier_->CommitJointly(request, {After(1s)}).error().reason, Reason::kOutcomeUnknown);
   origins_[0]->Kill();
-  EXPECT_EQ(tier_->Commit(request).error().reason, Reason::kOriginsUnreachable);
+  EXPECT_EQ(tier_->CommitJointly(request).error().reason, Reason::kOriginsUnreachable);
 }
 
 }  // namespace

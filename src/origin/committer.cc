@@ -138,13 +138,6 @@ Result<Change> Committer::Prepare(const net::JointCommitRequest& request,
   return change;
 }
 
-Result<net::CommitReply> Committer::Commit(const net::CommitRequest& request,
-                                           const std::string& publisher, const std::string& stage) {
-  LACUNA_ASSIGN(const net::JointCommitReply reply,
-                CommitJointly({{{request.token, stage}}, request.commit_id}, publisher));
-  return net::CommitReply{reply.versions.front(), reply.repeated};
-}
-
 Result<net::JointCommitReply> Committer::CommitJointly(const net::JointCommitRequest& request,
                                                        const std::string& publisher) {
   LACUNA_TRY(CheckCommitId(request.commit_id));
@@ -164,7 +157,7 @@ Result<net::JointCommitReply> Committer::CommitJointly(const net::JointCommitReq
   };
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
     // 1. Read the heads and collection epochs. The ledger then has every id up to those heads.
-    const Result<Session> session = catalog_.Begin();
+    const Result<StoreSession> session = catalog_.Begin();
     if (!session) return failure(session.error());
     const std::vector<History> histories = ledger_.Of(tables);
     // 4. Store the commit record. Until then, losing the catalog may lose the versions.

@@ -28,8 +28,6 @@ class Committer {
             Copies& copies)
       : catalog_(catalog), ledger_(ledger), peers_(peers), graph_(graph), copies_(copies) {}
 
-  Result<net::CommitReply> Commit(const net::CommitRequest& request, const std::string& publisher,
-                                  const std::string& stage);
   Result<net::JointCommitReply> CommitJointly(const net::JointCommitRequest& request,
                                               const std::string& publisher);
   Result<net::FindCommitReply> FindCommit(const std::string& table, const std::string& commit_id);

@@ -41,13 +41,13 @@ class CoreTest : public ::testing::Test {
   }
 
   // Uploads the root and the pages that are new, and commits.
-  Result<net::CommitReply> Commit(const Root& root, const std::string& id) {
+  Result<net::JointCommitReply> Commit(const Root& root, const std::string& id) {
     std::vector<std::string> pages = {root.Encode()};
     for (const auto& [digest, page] : table_.pages.pages) {
       if (pages_sent_.insert(digest).second) pages.push_back(page->bytes());
     }
     LACUNA_TRY(core_->PutPages("ticks", id, pages));
-    return core_->committer().Commit({root.token(), id}, "alice", id);
+    return core_->committer().CommitJointly({{{root.token(), id}}, id}, "alice");
   }
 
   // Makes a version whose one file is SmallFile(its number).
@@ -109,7 +109,7 @@ TEST_F(CoreTest, ACommitWhoseFileIsAbsentChangesNothing) {
   EXPECT_EQ(Commit(root, "2").error().reason, Reason::kBlobsMissing);
   EXPECT_EQ(Head().token.number, 1);
   Upload(SmallFile(2), "2");
-  EXPECT_EQ(Commit(root, "2")->version.publisher, "alice");
+  EXPECT_EQ(Commit(root, "2")->versions.front().publisher, "alice");
 }
 
 TEST_F(CoreTest, ACommitOnAnotherParentConflicts) {
@@ -135,7 +135,8 @@ TEST_F(CoreTest, AllWhoLoseTheRaceToCreateATableAreToldThatItsHeadMoved) {
     std::vector<std::string> outcomes(kRivals);
     ASSERT_OK(ParallelFor(kRivals, kRivals, [&](size_t i) {
       std::this_thread::sleep_for(i * std::chrono::microseconds(50));
-      const auto reply = core_->committer().Commit({roots[i].token(), roots[i].uuid}, "alice", "");
+      const auto reply =
+          core_->committer().CommitJointly({{{roots[i].token(), ""}}, roots[i].uuid}, "alice");
       outcomes[i] = reply.ok() ? "won" : reply.error().reason.name();
       return Status();
     }));
@@ -151,7 +152,7 @@ TEST_F(CoreTest, AnIdIsRememberedAfterItsVersionExpiresAndTheOriginRestarts) {
   Start();
   const auto retry = Commit(RollbackTo(2), "1");
   EXPECT_TRUE(retry->repeated);
-  EXPECT_EQ(retry->version.token, table_.roots[0].token());
+  EXPECT_EQ(retry->versions.front().token, table_.roots[0].token());
   EXPECT_EQ(Head().token.number, 2);
 }
 
@@ -211,7 +212,7 @@ TEST_F(CoreTest, ARollbackThatRacesASweepIsWholeOrRefused) {
       EXPECT_OK(SweepNow());
     });
     std::this_thread::sleep_for(std::chrono::microseconds(random() % 2000));
-    const auto reply = core_->committer().Commit({rollback.token(), id}, "alice", id);
+    const auto reply = core_->committer().CommitJointly({{{rollback.token(), id}}, id}, "alice");
     sweeper.join();
     if (!reply) {
       ASSERT_EQ(reply.error().reason, Reason::kBlobsMissing);
@@ -222,7 +223,8 @@ TEST_F(CoreTest, ARollbackThatRacesASweepIsWholeOrRefused) {
     }
     table_.roots.push_back(RollbackTo(old + 1));  // Back to what the test's table expects.
     ASSERT_OK(core_->PutPages("ticks", id + "b", {table_.roots.back().Encode()}));
-    ASSERT_OK(core_->committer().Commit({table_.roots.back().token(), id + "b"}, "alice", id));
+    ASSERT_OK(
+        core_->committer().CommitJointly({{{table_.roots.back().token(), id}}, id + "b"}, "alice"));
     table_.roots.insert(table_.roots.end() - 1, rollback);
   }
 }

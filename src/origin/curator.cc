@@ -133,7 +133,7 @@ Error TagInUse(const std::string& name, const Tag& tag, const net::Identity& pub
 
 }  // namespace
 
-Result<bool> Curator::Make(Session session, const Change& change, const Mark& mark,
+Result<bool> Curator::Make(StoreSession session, const Change& change, const Mark& mark,
                            const std::string& what) {
   if (!change.transaction().writes.empty()) {
     Result<bool> swapped = catalog_.Swap(session, change);
@@ -150,7 +150,7 @@ Result<bool> Curator::Make(Session session, const Change& change, const Mark& ma
 
 Status Curator::ChangeRetention(const std::string& table, const Edit& edit) {
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
-    LACUNA_ASSIGN(const Session session, catalog_.Begin());
+    LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
     const History history = ledger_.Of(table);
     LACUNA_TRY(CheckOneHistory(history));
     if (history.state().head == 0) return CheckExists(history);
@@ -252,7 +252,7 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
   }
   for (const auto& wanted : request.tables) LACUNA_TRY(CheckMayPublish(publisher, wanted.table));
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
-    LACUNA_ASSIGN(const Session session, catalog_.Begin());
+    LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
     const Tag from = ledger_.TagOf(name);
     if (request.tables.empty() && Describe(name, from, publisher).versions.empty()) {
       return Fail(Code::kNotFound, Reason::kNoSuchTag,
@@ -332,7 +332,7 @@ Status Curator::EndGraces(const std::string& table) {
 Status Curator::AcceptHistory() {
   const std::string what = "what hosts accept";
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
-    LACUNA_ASSIGN(const Session session, catalog_.Begin());
+    LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
     const int64_t from_ms = ledger_.accepted_ms();
     const int64_t to_ms = std::max(from_ms + 1, peers_.NowMs());
     LACUNA_ASSIGN(const bool made, Make(session, Change().SetAccepted(from_ms, to_ms),
@@ -345,7 +345,7 @@ Status Curator::AcceptHistory() {
 Status Curator::Settle(int64_t time_ms) {
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
     if (IsSettled(time_ms)) return {};
-    LACUNA_ASSIGN(const Session session, catalog_.Begin());
+    LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
     const int64_t from_ms = ledger_.settled_ms();
     int64_t to_ms = from_ms;
     Change change;

@@ -45,7 +45,7 @@ class Curator {
   Status ChangeRetention(const std::string& table, const Edit& edit);
   Result<Tag> DraftTag(const net::TagRequest& request, const Tag& from, Change& change) const;
   // Whether the change, if there is one, was made and `mark` confirmed. Otherwise try again.
-  Result<bool> Make(Session session, const Change& change, const Mark& mark,
+  Result<bool> Make(StoreSession session, const Change& change, const Mark& mark,
                     const std::string& what);
 
   Catalog& catalog_;

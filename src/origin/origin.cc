@@ -76,8 +76,8 @@ class Metrics final : public prometheus::Collectable {
   std::vector<prometheus::MetricFamily> Collect() const override {
     const net::OriginStatus status = steward_.status();
     const net::ServerStats server = server_.stats();
-    const Transfers& transfers = router_.transfers();
-    const Admission::Load load = router_.read_load();
+    const Downloads& transfers = router_.transfers();
+    const TurnQueue::Load load = router_.read_load();
     return {
         Labelled("requests_total", "Requests of any kind", "role", router_.requests()),
         Labelled("failures_total", "Requests refused or failed", "reason", router_.failures()),

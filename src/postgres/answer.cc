@@ -18,9 +18,9 @@ constexpr std::chrono::milliseconds kPatienceInterval(50);
 
 }  // namespace
 
-class Answer::Listener final : public arrow::ipc::Listener {
+class Answer::Batches final : public arrow::ipc::Listener {
  public:
-  Listener(Answer& answer, std::stop_token stop) : answer_(answer), stop_(std::move(stop)) {}
+  Batches(Answer& answer, std::stop_token stop) : answer_(answer), stop_(std::move(stop)) {}
 
   arrow::Status OnSchemaDecoded(std::shared_ptr<arrow::Schema> schema) override {
     const MutexLock lock(answer_.mutex_);
@@ -89,7 +89,7 @@ void Answer::Receive(const CallHost& call_host, host::Json request, const std::s
   // A frame may start anywhere in a batch.
   auto options = arrow::ipc::IpcReadOptions::Defaults();
   options.ensure_alignment = arrow::ipc::Alignment::kDataTypeSpecificAlignment;
-  arrow::ipc::StreamDecoder decoder(std::make_shared<Listener>(*this, stop), options);
+  arrow::ipc::StreamDecoder decoder(std::make_shared<Batches>(*this, stop), options);
   Status end =
       call_host({.call = "query",
                  .body = std::move(request),

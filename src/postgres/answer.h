@@ -52,7 +52,7 @@ class Answer {
   void Abandon() { abandoned_ = true; }
 
  private:
-  class Listener;
+  class Batches;
   Answer() = default;
 
   void Receive(const CallHost& call_host, host::Json request, const std::stop_token& stop);

@@ -73,7 +73,7 @@ class ChainWorkload final : public Workload {
   }
 
  private:
-  struct Link {
+  struct Receiver {
     std::unique_ptr<origin::BlobStore::Upload> upload;
     origin::Arrival arrival;
   };
@@ -87,7 +87,7 @@ class ChainWorkload final : public Workload {
   }
 
   // Appends all that the link before has written, or the next piece of the file at the first.
-  static Status Advance(std::array<Link, kLinks>& links, size_t link, bool damages) {
+  static Status Advance(std::array<Receiver, kLinks>& links, size_t link, bool damages) {
     const std::string& whole = TheFile().bytes;
     origin::BlobStore::Upload& upload = *links.at(link).upload;
     const uint64_t offset = upload.written_bytes();
@@ -104,7 +104,7 @@ class ChainWorkload final : public Workload {
 
   // The origin at `lost` gives up once it has every byte, and the one at `damaged` gets a bad one.
   Status Pass(const std::string& table, Random& random, size_t lost, size_t damaged) {
-    std::array<Link, kLinks> links;
+    std::array<Receiver, kLinks> links;
     for (size_t link = 0; link < kLinks; ++link) {
       LACUNA_ASSIGN(links.at(link).upload,
                     cores_.at(link)->store().BeginUpload(TheFile().bytes.size()));

@@ -25,8 +25,8 @@ constexpr size_t kSmallFiles = 6;
 constexpr uint64_t kTightBudgetBytes = 400'000;
 
 // Small files whose chunks straddle blocks, then what a compaction makes of each pair.
-struct Source {
-  Source() {
+struct Inputs {
+  Inputs() {
     for (size_t i = 0; i < kSmallFiles; ++i) {
       files.push_back(format::MakeTestFile({.row_groups = 2,
                                             .columns = 3,
@@ -44,8 +44,8 @@ struct Source {
   format::TestTable table;
 };
 
-const Source& TheSource() {
-  static const Source kSource;
+const Inputs& TheSource() {
+  static const Inputs kSource;
   return kSource;
 }
 

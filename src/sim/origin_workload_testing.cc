@@ -29,8 +29,8 @@ constexpr uint64_t kVersionsKept = 2;
 
 // Each version replaces the last one's file with another of a few, so a file that a sweep may
 // free is soon published again.
-struct Source {
-  explicit Source(const std::string& name) {
+struct Inputs {
+  explicit Inputs(const std::string& name) {
     format::TestTable table(name);
     versions.emplace_back();
     for (uint64_t number = 1; number <= kVersionsMax; ++number) {
@@ -62,9 +62,9 @@ struct Source {
   std::map<BlobId, std::string> contents;
 };
 
-const Source& SourceOf(const std::string& table) {
-  static const Source kOfTable(kTable);
-  static const Source kOfPartner(kPartner);
+const Inputs& SourceOf(const std::string& table) {
+  static const Inputs kOfTable(kTable);
+  static const Inputs kOfPartner(kPartner);
   return table == kTable ? kOfTable : kOfPartner;
 }
 
@@ -174,7 +174,7 @@ class OriginWorkload final : public Workload {
   }
 
   Result<format::Token> Stage(const std::string& table, uint64_t number, const std::string& stage) {
-    const Source::Version& version = SourceOf(table).versions.at(number);
+    const Inputs::Version& version = SourceOf(table).versions.at(number);
     LACUNA_ASSIGN(const std::vector<bool> held, core_->Claim(table, stage, version.blobs));
     for (size_t i = 0; i < held.size(); ++i) {
       if (held[i]) continue;
@@ -194,7 +194,7 @@ class OriginWorkload final : public Workload {
       LACUNA_TRY(
           core_->committer().CommitJointly({{{token, stage}, {other, stage}}, stage}, "publisher"));
     } else {
-      LACUNA_TRY(core_->committer().Commit({token, stage}, "publisher", stage));
+      LACUNA_TRY(core_->committer().CommitJointly({{{token, stage}}, stage}, "publisher"));
     }
     after_ = number;
     return {};

@@ -30,7 +30,8 @@ Status FoldTables(std::vector<std::string>& tables) {
   return {};
 }
 
-Status Report(Session& session, const std::vector<publish::BackupTally>& tallies, bool json) {
+Status Report(PublisherSession& session, const std::vector<publish::BackupTally>& tallies,
+              bool json) {
   Json list = Json::array();
   for (const publish::BackupTally& tally : tallies) {
     list.push_back({{"table", tally.head.table},
@@ -48,7 +49,7 @@ Status Report(Session& session, const std::vector<publish::BackupTally>& tallies
   return json ? session.Print(JsonText(list)) : Status();
 }
 
-Status RunBackup(Session& session, BackupArguments& arguments) {
+Status RunBackup(PublisherSession& session, BackupArguments& arguments) {
   LACUNA_TRY(FoldTables(arguments.request.tables));
   LACUNA_ASSIGN(const auto place, PlaceOf(arguments.folder, session.workspace()));
   LACUNA_ASSIGN(const auto tallies, publish::Backup(session.table().tier(), *place,
@@ -56,7 +57,7 @@ Status RunBackup(Session& session, BackupArguments& arguments) {
   return Report(session, tallies, arguments.json);
 }
 
-Status RunRestore(Session& session, BackupArguments& arguments) {
+Status RunRestore(PublisherSession& session, BackupArguments& arguments) {
   publish::BackupRequest& request = arguments.request;
   LACUNA_TRY(FoldTables(request.tables));
   LACUNA_ASSIGN(const auto place, PlaceOf(arguments.folder, session.workspace()));
@@ -75,14 +76,15 @@ void AddBackupCommands(CLI::App& app) {
   CLI::App& backup = AddTierCommand(
       app, "backup", "Copy tables, with their history, to a folder; print their tokens",
       "lacuna backup /mnt/backup\nlacuna backup s3://vault/lacuna trades quotes --prune",
-      *arguments, [arguments](Session& session) { return RunBackup(session, *arguments); });
+      *arguments,
+      [arguments](PublisherSession& session) { return RunBackup(session, *arguments); });
   backup.add_flag("--prune", request.prune, "Let go of the versions that have expired on the tier");
   backup.add_flag("--verify", request.verify,
                   "Reread the folder's files, and replace damaged ones");
   CLI::App& restore = AddTierCommand(
       app, "restore", "Put a backup's tables onto a tier that lacks them, under the same tokens",
       "lacuna restore /mnt/backup\nlacuna restore s3://vault/lacuna trades", *arguments,
-      [arguments](Session& session) { return RunRestore(session, *arguments); });
+      [arguments](PublisherSession& session) { return RunRestore(session, *arguments); });
   for (CLI::App* command : {&backup, &restore}) {
     command->add_option("DIR", arguments->folder, "The backup's folder, on disk or at s3://")
         ->required()

@@ -31,7 +31,7 @@ struct DropArguments : TableArguments {
   bool undo = false;
 };
 
-Status PrintOutcomes(Session& session, std::span<const Outcome> outcomes, bool json) {
+Status PrintOutcomes(PublisherSession& session, std::span<const Outcome> outcomes, bool json) {
   Json list = Json::array();
   std::string lines;
   for (const Outcome& outcome : outcomes) {
@@ -47,7 +47,7 @@ Status PrintOutcomes(Session& session, std::span<const Outcome> outcomes, bool j
   return session.Print(json ? JsonText(list) : lines);
 }
 
-Status RunCommit(Session& session, CommitArguments& arguments) {
+Status RunCommit(PublisherSession& session, CommitArguments& arguments) {
   arguments.request.publisher = session.table().publisher();
   return publish::CommitLists(session.table().tier(), arguments.request, session.workspace(),
                               [&](std::span<const Outcome> outcomes) {
@@ -64,7 +64,7 @@ Json TagJson(const net::Tag& tag) {
           {"publisher", tag.publisher}};
 }
 
-Status RunTag(Session& session, const TagArguments& arguments) {
+Status RunTag(PublisherSession& session, const TagArguments& arguments) {
   if (!arguments.remove && arguments.versions.empty()) throw CLI::RequiredError("TABLE");
   net::Tier& tier = session.table().tier();
   net::TagRequest request{.name = format::FoldCase(arguments.name), .id = publish::NewCommitId()};
@@ -90,7 +90,7 @@ Status RunTag(Session& session, const TagArguments& arguments) {
   return {};
 }
 
-Status RunTags(Session& session, const TableArguments& arguments) {
+Status RunTags(PublisherSession& session, const TableArguments& arguments) {
   LACUNA_ASSIGN(const net::TagList list, session.table().tier().Tags());
   Json json = Json::array();
   std::vector<std::vector<std::string>> rows = {{"TAG", "TIME", "PUBLISHER", "VERSIONS"}};
@@ -137,7 +137,8 @@ Result<bool> CommitAgain(publish::Table& table, uint64_t number) {
   return outcome.kind != Outcome::Kind::kUnchanged;
 }
 
-Status RunUndo(Session& session, const net::HeadsReply::Found& found, uint64_t head, bool json) {
+Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found, uint64_t head,
+               bool json) {
   publish::Table& table = session.table();
   net::DropRequest request{.number = found.undoable, .undo = true, .undos = found.undos};
   bool again = false;
@@ -165,7 +166,7 @@ std::string DropOutcome(const net::DropReply& reply) {
                      FormatWallMicros(reply.ends_ms * 1000));
 }
 
-Status RunDrop(Session& session, const DropArguments& arguments) {
+Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
   publish::Table& table = session.table();
   const auto newest = table.tier().History(table.name(), {.limit = 1}, {After(kHeadPatience)});
   if (!newest)
@@ -194,7 +195,8 @@ void AddCommit(CLI::App& app) {
       "lacuna publish trades trades-09.parquet --stage trades.staged\n"
       "lacuna publish quotes quotes-09.parquet --stage quotes.staged\n"
       "lacuna commit trades.staged quotes.staged",
-      *arguments, [arguments](Session& session) { return RunCommit(session, *arguments); });
+      *arguments,
+      [arguments](PublisherSession& session) { return RunCommit(session, *arguments); });
   command.add_option("LIST", arguments->request.lists, "Lists that `publish --stage` wrote")
       ->required();
   AddIdOption(command, arguments->request.commit_id);
@@ -211,7 +213,7 @@ void AddTags(CLI::App& app) {
       "lacuna tag eod-0105 trades quotes\nlacuna tag audited trades@41 "
       "quotes@2027-01-05T17:00:00Z\n"
       "lacuna tag eod-0105 --remove",
-      *arguments, [arguments](Session& session) { return RunTag(session, *arguments); });
+      *arguments, [arguments](PublisherSession& session) { return RunTag(session, *arguments); });
   command.add_option("NAME", arguments->name, "A letter, then letters, digits, _ . or -")
       ->required();
   CLI::Option* tables = command.add_option("TABLE", arguments->versions,
@@ -220,7 +222,7 @@ void AddTags(CLI::App& app) {
       .add_flag("--remove", arguments->remove, "Let its versions expire. The name is not reused.")
       ->excludes(tables);
   AddTierCommand(app, "tags", "List the tags", "lacuna tags", *arguments,
-                 [arguments](Session& session) { return RunTags(session, *arguments); });
+                 [arguments](PublisherSession& session) { return RunTags(session, *arguments); });
 }
 
 void AddDrop(CLI::App& app) {
@@ -228,7 +230,7 @@ void AddDrop(CLI::App& app) {
   CLI::App& command = AddTableCommand(
       app, "drop", "Drop a table, and free its space after a grace; print its last token",
       "lacuna drop ticks\nlacuna drop ticks --undo\nlacuna drop scratch --grace 0", *arguments,
-      [arguments](Session& session) { return RunDrop(session, *arguments); });
+      [arguments](PublisherSession& session) { return RunDrop(session, *arguments); });
   CLI::Option* grace = DurationOption(command, "--grace", arguments->grace,
                                       "How long it can be brought back (default: 7d)");
   CLI::Option* force = command.add_flag("--force", arguments->force,

@@ -31,7 +31,7 @@ std::string FindingText(const publish::Finding& finding) {
                      suspicion.reason, Printable(suspicion.mend));
 }
 
-Status RunCheck(Session& session, const CheckArguments& arguments) {
+Status RunCheck(PublisherSession& session, const CheckArguments& arguments) {
   LACUNA_ASSIGN(const publish::Snapshot snapshot,
                 session.table().Open(arguments.selection.version));
   LACUNA_ASSIGN(const auto files, session.Select(snapshot.root, arguments.selection));
@@ -68,7 +68,7 @@ void AddCheckCommand(CLI::App& app) {
   CLI::App& command = AddTableCommand(
       app, "check", "Find published files that may hold misread or doubled values",
       "lacuna check ticks\nlacuna check ticks --prefix date=2027-01-05/ --json", *arguments,
-      [arguments](Session& session) { return RunCheck(session, *arguments); });
+      [arguments](PublisherSession& session) { return RunCheck(session, *arguments); });
   AddVersionOption(command, arguments->selection.version);
   AddFileFilterOptions(command, arguments->selection);
   AddJobsSetting(command, *arguments);

@@ -38,7 +38,7 @@ Json OutcomeJson(const publish::Outcome& outcome) {
   return result;
 }
 
-Status PrintOutcome(Session& session, const publish::Outcome& outcome, bool json,
+Status PrintOutcome(PublisherSession& session, const publish::Outcome& outcome, bool json,
                     const Json& details) {
   if (!json) return session.Print(outcome.version.token.ToString());
   Json result = OutcomeJson(outcome);

@@ -25,7 +25,7 @@ std::string LayOut(std::vector<std::vector<std::string>> rows, std::string_view 
 // The version, and what became of the commit.
 Json OutcomeJson(const publish::Outcome& outcome);
 // Prints the token, or with `json` the version, what became of the commit, and `details`.
-Status PrintOutcome(Session& session, const publish::Outcome& outcome, bool json,
+Status PrintOutcome(PublisherSession& session, const publish::Outcome& outcome, bool json,
                     const Json& details = Json::object());
 
 }  // namespace lacuna::cli

@@ -35,7 +35,7 @@ struct RollbackArguments : TableArguments {
   std::string commit_id;
 };
 
-Status Deliver(Session& session, const publish::Receipt& receipt, bool json) {
+Status Deliver(PublisherSession& session, const publish::Receipt& receipt, bool json) {
   if (receipt.outcome.kind == Outcome::Kind::kRepeated) {
     session.Tell(std::format("an earlier attempt already made this commit, as version {}",
                              receipt.outcome.version.token.number));
@@ -75,7 +75,7 @@ Status ReadPartitionType(const std::string& choice, std::map<std::string, std::s
   return {};
 }
 
-Status RunDryRun(Session& session, const PublishArguments& arguments) {
+Status RunDryRun(PublisherSession& session, const PublishArguments& arguments) {
   LACUNA_ASSIGN(const publish::Rehearsal found,
                 publish::Rehearse(session.table(), arguments.request, session.workspace()));
   const Json json = {
@@ -90,7 +90,7 @@ Status RunDryRun(Session& session, const PublishArguments& arguments) {
   return found.verdict;
 }
 
-Status RunStage(Session& session, const PublishArguments& arguments) {
+Status RunStage(PublisherSession& session, const PublishArguments& arguments) {
   LACUNA_ASSIGN(const size_t files, publish::Stage(session.table(), arguments.request,
                                                    arguments.stage, session.workspace()));
   session.Tell(std::format("staged {}; commit with `lacuna commit {}`", Count(files, "file"),
@@ -99,7 +99,7 @@ Status RunStage(Session& session, const PublishArguments& arguments) {
   return session.Print(JsonText({{"list", arguments.stage.string()}, {"files", files}}));
 }
 
-Status RunPublish(Session& session, PublishArguments& arguments) {
+Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   publish::PublishRequest& request = arguments.request;
   const auto is_written = [&](const Path& list) {
     return publish::AbsolutePath(list) == publish::AbsolutePath(arguments.stage);
@@ -212,7 +212,8 @@ void AddPublish(CLI::App& app) {
       "lacuna publish ticks --delete-where \"sym = 'TEST'\"\n"
       "lacuna publish ticks sorted/ --remove-list old.txt --based-on ticks@41\n"
       "lacuna publish ticks lake/2026 --base lake --stage 2026.staged",
-      *arguments, [arguments](Session& session) { return RunPublish(session, *arguments); });
+      *arguments,
+      [arguments](PublisherSession& session) { return RunPublish(session, *arguments); });
   AddPublishOptions(command, *arguments);
   AddEncodingOptions(command, arguments->request.keep_encoding);
   AddJobsSetting(command, *arguments);
@@ -226,7 +227,7 @@ void AddRollback(CLI::App& app) {
   CLI::App& command =
       AddTableCommand(app, "rollback", "Make a new version with the contents of an earlier one",
                       "lacuna rollback ticks 41\nlacuna rollback ticks ticks@41 --id undo-bad-load",
-                      *arguments, [arguments](Session& session) -> Status {
+                      *arguments, [arguments](PublisherSession& session) -> Status {
                         LACUNA_ASSIGN(const publish::Receipt receipt,
                                       publish::Rollback(session.table(), arguments->version,
                                                         arguments->commit_id, session.workspace()));

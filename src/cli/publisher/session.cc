@@ -44,8 +44,8 @@ Result<Path> StateDirOf(const TableArguments& arguments) {
 
 }  // namespace
 
-Session::Session(const TableArguments& arguments, const net::TierOptions& options,
-                 const std::string& verb)
+PublisherSession::PublisherSession(const TableArguments& arguments, const net::TierOptions& options,
+                                   const std::string& verb)
     : tier_(options), table_(tier_, arguments.table, options.tls->identity().name), bar_(verb) {
   workspace_.inspect = query::InspectFile;
   workspace_.bind = query::CheckColumnsBind;
@@ -59,19 +59,19 @@ Session::Session(const TableArguments& arguments, const net::TierOptions& option
   workspace_.evaluator = query::MakeEvaluator(arguments.sort_memory / 2, workspace_.temp_dir);
 }
 
-void Session::Tell(const std::string& text) {
+void PublisherSession::Tell(const std::string& text) {
   bar_.Erase();
   std::cerr << std::format("lacuna: {}\n", Printable(text));
 }
 
-Status Session::Print(const std::string& text) {
+Status PublisherSession::Print(const std::string& text) {
   bar_.Erase();
   if (std::cout << text << '\n' << std::flush) return {};
   return Fail(Code::kIo, Reason::kOutputFailed, "can't write to standard output");
 }
 
-Result<std::vector<format::FileEntry>> Session::Select(const format::Root& root,
-                                                       const FileSelection& selection) {
+Result<std::vector<format::FileEntry>> PublisherSession::Select(const format::Root& root,
+                                                                const FileSelection& selection) {
   return SelectFiles(root, table_, selection);
 }
 
@@ -89,7 +89,7 @@ Result<std::vector<format::FileEntry>> SelectFiles(const format::Root& root,
 
 CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::string& summary,
                          const std::string& examples, TableArguments& arguments,
-                         std::function<Status(Session&)> run) {
+                         std::function<Status(PublisherSession&)> run) {
   CLI::App& command = AddCommand(
       app, name, summary, examples, [&arguments, name, run = std::move(run)]() -> Status {
         arguments.table = format::FoldCase(arguments.table);
@@ -97,7 +97,7 @@ CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::stri
         WaitOutRestarts(options, arguments.origin_wait);
         options.idle_connections_max = std::max(options.idle_connections_max, arguments.jobs);
         LACUNA_ASSIGN(arguments.state_dir, StateDirOf(arguments));
-        Session session(arguments, options, name);
+        PublisherSession session(arguments, options, name);
         return run(session);
       });
   command.add_flag("--json", arguments.json, "Print the result as JSON");
@@ -109,9 +109,9 @@ CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::stri
 
 CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::string& summary,
                           const std::string& examples, TableArguments& arguments,
-                          std::function<Status(Session&)> run) {
+                          std::function<Status(PublisherSession&)> run) {
   CLI::App& command = AddTierCommand(app, name, summary, examples, arguments,
-                                     [run = std::move(run)](Session& session) -> Status {
+                                     [run = std::move(run)](PublisherSession& session) -> Status {
                                        LACUNA_TRY(format::CheckTableName(session.table().name()));
                                        return run(session);
                                      });

@@ -40,10 +40,10 @@ Result<std::vector<format::FileEntry>> SelectFiles(const format::Root& root,
                                                    const FileSelection& selection);
 
 // Neither copied nor moved, since its parts refer to each other.
-class Session {
+class PublisherSession {
  public:
-  Session(const TableArguments& arguments, const net::TierOptions& options,
-          const std::string& verb);
+  PublisherSession(const TableArguments& arguments, const net::TierOptions& options,
+                   const std::string& verb);
 
   publish::Table& table() { return table_; }
   const publish::Workspace& workspace() const { return workspace_; }
@@ -66,11 +66,11 @@ class Session {
 // long as `run` does.
 CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::string& summary,
                           const std::string& examples, TableArguments& arguments,
-                          std::function<Status(Session&)> run);
+                          std::function<Status(PublisherSession&)> run);
 // The same for a command that is not about one table. Its session's table has no name.
 CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::string& summary,
                          const std::string& examples, TableArguments& arguments,
-                         std::function<Status(Session&)> run);
+                         std::function<Status(PublisherSession&)> run);
 // An empty value is most likely an unset shell variable, and must not switch a safeguard off.
 CLI::Validator NotEmpty();
 CLI::Option* AddIdOption(CLI::App& command, std::string& id);

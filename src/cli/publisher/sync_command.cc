@@ -37,7 +37,7 @@ bool IsWorthWaitingOut(const Error& error, bool first_round) {
   return error.reason != Reason::kOutputFailed && !(first_round && is_lasting);
 }
 
-Status Watch(Session& session, sync::Store& store, const std::string& url,
+Status Watch(PublisherSession& session, sync::Store& store, const std::string& url,
              const SyncArguments& arguments) {
   // A sync may be cut off anywhere, and the next one resumes it.
   const std::stop_callback on_stop(StopOnSignal(), [] { std::_Exit(0); });
@@ -71,7 +71,7 @@ Status Watch(Session& session, sync::Store& store, const std::string& url,
   }
 }
 
-Status RunDryRun(Session& session, sync::Store& store, const std::string& url,
+Status RunDryRun(PublisherSession& session, sync::Store& store, const std::string& url,
                  const SyncArguments& arguments) {
   LACUNA_ASSIGN(
       const sync::Preview found,
@@ -94,7 +94,7 @@ Status RunDryRun(Session& session, sync::Store& store, const std::string& url,
   return session.Print(arguments.json ? JsonText(json) : text);
 }
 
-Status RunSync(Session& session, SyncArguments& arguments) {
+Status RunSync(PublisherSession& session, SyncArguments& arguments) {
   publish::PublishRequest& settings = arguments.options.settings;
   if (!arguments.sort.keys.empty()) settings.sort_by = arguments.sort.keys;
   settings.row_group_rows = arguments.sort.row_group_rows;
@@ -155,7 +155,7 @@ void AddSyncCommand(CLI::App& app) {
       "lacuna sync ticks s3://lake/ticks\n"
       "lacuna sync ticks market.ticks --iceberg-catalog https://catalog.example.com\n"
       "lacuna sync ticks /mnt/lake/ticks --watch --interval 30s",
-      *arguments, [arguments](Session& session) { return RunSync(session, *arguments); });
+      *arguments, [arguments](PublisherSession& session) { return RunSync(session, *arguments); });
   AddSourceOptions(command, *arguments);
   CLI::Option* watch = command.add_flag("--watch", arguments->watch,
                                         "Keep running, and print each new version's token");

@@ -32,7 +32,7 @@ struct ExportArguments : TableArguments {
   Path folder;
 };
 
-Status RunCompact(Session& session, const CompactArguments& arguments) {
+Status RunCompact(PublisherSession& session, const CompactArguments& arguments) {
   LACUNA_ASSIGN(const publish::Snapshot head, session.table().Open(""));
   LACUNA_ASSIGN(const auto files, session.Select(head.root, arguments.selection));
   LACUNA_ASSIGN(
@@ -66,7 +66,7 @@ std::string Runs(const std::vector<uint64_t>& numbers) {
   return text;
 }
 
-Status RunExpire(Session& session, const ExpireArguments& arguments) {
+Status RunExpire(PublisherSession& session, const ExpireArguments& arguments) {
   const auto seconds = std::chrono::ceil<std::chrono::seconds>(arguments.older_than).count();
   const net::ExpireRequest request{arguments.keep_last, static_cast<uint64_t>(seconds),
                                    arguments.dry_run};
@@ -99,14 +99,14 @@ Result<net::Version> Mark(publish::Table& table, net::KeepRequest request) {
   }
 }
 
-Status RunKeep(Session& session, const KeepArguments& arguments) {
+Status RunKeep(PublisherSession& session, const KeepArguments& arguments) {
   LACUNA_ASSIGN(const net::Version named, session.table().Resolve(arguments.version));
   LACUNA_ASSIGN(const net::Version version,
                 Mark(session.table(), {named.token.number, !arguments.release}));
   return session.Print(arguments.json ? JsonText(VersionJson(version)) : version.token.ToString());
 }
 
-Status RunExport(Session& session, const ExportArguments& arguments) {
+Status RunExport(PublisherSession& session, const ExportArguments& arguments) {
   LACUNA_ASSIGN(const publish::Snapshot snapshot,
                 session.table().Open(arguments.selection.version));
   LACUNA_ASSIGN(const auto files, session.Select(snapshot.root, arguments.selection));
@@ -132,7 +132,8 @@ void AddCompact(CLI::App& app) {
       "lacuna compact ticks --where \"ts >= '2027-01-05' AND ts < '2027-01-06'\"\n"
       "lacuna compact ticks --sort-by sym,ts --max-size 8G\n"
       "lacuna compact ticks --prefix date=2027-01-05/ --dry-run",
-      *arguments, [arguments](Session& session) { return RunCompact(session, *arguments); });
+      *arguments,
+      [arguments](PublisherSession& session) { return RunCompact(session, *arguments); });
   AddFileFilterOptions(command, arguments->selection);
   publish::CompactionLimits& limits = arguments->options.limits;
   command.add_option("--max-row-groups", limits.row_groups_max, "In a merged file")
@@ -155,7 +156,8 @@ void AddExpire(CLI::App& app) {
   CLI::App& command = AddTableCommand(
       app, "expire", "Give up old versions, so that the origins can free their space",
       "lacuna expire ticks\nlacuna expire ticks --older-than 30d --keep-last 100 --dry-run",
-      *arguments, [arguments](Session& session) { return RunExpire(session, *arguments); });
+      *arguments,
+      [arguments](PublisherSession& session) { return RunExpire(session, *arguments); });
   DurationOption(command, "--older-than", arguments->older_than,
                  "Keep any version that was the latest within this time (default: 7d)");
   command.add_option("--keep-last", arguments->keep_last, "Keep this many of the newest versions")
@@ -166,10 +168,10 @@ void AddExpire(CLI::App& app) {
 
 void AddKeep(CLI::App& app) {
   auto arguments = std::make_shared<KeepArguments>();
-  CLI::App& command =
-      AddTableCommand(app, "keep", "Keep a version for good, whatever `expire` is told",
-                      "lacuna keep ticks 41\nlacuna keep ticks 41 --release", *arguments,
-                      [arguments](Session& session) { return RunKeep(session, *arguments); });
+  CLI::App& command = AddTableCommand(
+      app, "keep", "Keep a version for good, whatever `expire` is told",
+      "lacuna keep ticks 41\nlacuna keep ticks 41 --release", *arguments,
+      [arguments](PublisherSession& session) { return RunKeep(session, *arguments); });
   command.add_option("VERSION", arguments->version, "A token, TABLE@NUMBER or NUMBER")->required();
   command.add_flag("--release", arguments->release, "Let it expire like any other");
 }
@@ -180,7 +182,8 @@ void AddExport(CLI::App& app) {
       app, "export", "Write a version out as plain Parquet files, and print its token",
       "lacuna export ticks backup/\n"
       "lacuna export ticks day/ --at 41 --where \"ts::DATE = '2027-01-05'\"",
-      *arguments, [arguments](Session& session) { return RunExport(session, *arguments); });
+      *arguments,
+      [arguments](PublisherSession& session) { return RunExport(session, *arguments); });
   command.add_option("DIR", arguments->folder, "A new or empty folder")->required();
   AddVersionOption(command, arguments->selection.version);
   AddFileFilterOptions(command, arguments->selection);

@@ -61,12 +61,12 @@ Result<pid_t> Spawn(const net::Socket& link) {
   return pid;
 }
 
-bool IsReadable(const Link& link, int milliseconds) {
+bool IsReadable(const WorkerLink& link, int milliseconds) {
   pollfd wanted{.fd = link.fd(), .events = POLLIN};
   return ::poll(&wanted, 1, milliseconds) == 1;
 }
 
-Result<pid_t> AwaitHello(Link& link) {
+Result<pid_t> AwaitHello(WorkerLink& link) {
   const std::optional<Message> hello =
       IsReadable(link, kHelloMillisecondsMax) ? link.Receive(0) : std::nullopt;
   if (hello && hello->kind == Kind::kHello) return static_cast<pid_t>(hello->tag);
@@ -111,9 +111,9 @@ Result<std::shared_ptr<Child>> Spawner::Template() {
   const MutexLock starting(start_mutex_);
   if (template_ && !template_->HasEnded()) return template_;
   template_.reset();
-  LACUNA_ASSIGN(auto ends, Link::MakePair());
+  LACUNA_ASSIGN(auto ends, WorkerLink::MakePair());
   LACUNA_ASSIGN(const pid_t pid, Spawn(std::exchange(ends.second, {})));
-  auto started = std::make_shared<Child>(pid, std::make_unique<Link>(std::move(ends.first)));
+  auto started = std::make_shared<Child>(pid, std::make_unique<WorkerLink>(std::move(ends.first)));
   started->link().Send(Kind::kSettings, 0, settings_);
   LACUNA_TRY(AwaitHello(started->link()));
   const MutexLock lock(mutex_);
@@ -123,9 +123,9 @@ Result<std::shared_ptr<Child>> Spawner::Template() {
 
 Result<std::unique_ptr<Child>> Spawner::Fork() {
   LACUNA_ASSIGN(const std::shared_ptr<Child> parent, Template());
-  LACUNA_ASSIGN(auto ends, Link::MakePair());
+  LACUNA_ASSIGN(auto ends, WorkerLink::MakePair());
   parent->link().SendSocket(std::exchange(ends.second, {}));
-  auto link = std::make_unique<Link>(std::move(ends.first));
+  auto link = std::make_unique<WorkerLink>(std::move(ends.first));
   const Result<pid_t> pid = AwaitHello(*link);
   if (pid.ok()) return std::make_unique<Child>(*pid, std::move(link));
   parent->AwaitEnd();

@@ -16,14 +16,15 @@ namespace lacuna::host {
 // Thread-safe, as far as its link is. Its process id stays its own for as long as it exists.
 class Child {
  public:
-  Child(pid_t pid, std::unique_ptr<Link> link) : pid_(pid), link_(std::move(link)), gauge_(pid) {}
+  Child(pid_t pid, std::unique_ptr<WorkerLink> link)
+      : pid_(pid), link_(std::move(link)), gauge_(pid) {}
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;
   // Kills the process, and waits until its memory is free.
   ~Child();
 
   pid_t pid() const { return pid_; }
-  Link& link() const { return *link_; }
+  WorkerLink& link() const { return *link_; }
   Residence residence() const { return gauge_.Read(); }
 
   // Returns at once. Calls on its link then fail.
@@ -37,7 +38,7 @@ class Child {
 
  private:
   const pid_t pid_;
-  const std::unique_ptr<Link> link_;
+  const std::unique_ptr<WorkerLink> link_;
   const MemoryGauge gauge_;
 };
 

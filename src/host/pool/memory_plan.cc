@@ -7,9 +7,9 @@ namespace lacuna::host {
 namespace {
 
 // Each query may count on this much, which a scan with a small result needs.
-constexpr uint64_t kTenantBytesMin = 48'000'000;
+constexpr uint64_t kOccupantBytesMin = 48'000'000;
 // Queries that fill the memory must not keep a small one waiting.
-constexpr size_t kTenantsAlwaysAdmitted = 3;
+constexpr size_t kOccupantsAlwaysAdmitted = 3;
 // About what the kernel can fault in for one thread.
 constexpr uint64_t kGrowthBytesPerMicrosecond = 3000;
 constexpr std::chrono::microseconds kLookIntervalMin(1000);
@@ -18,52 +18,54 @@ constexpr std::chrono::microseconds kLookIntervalMax(50'000);
 uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
 
 template <typename Test>
-std::optional<size_t> Largest(std::span<const Tenant> tenants, const Test& eligible) {
+std::optional<size_t> Largest(std::span<const Occupant> occupants, const Test& eligible) {
   std::optional<size_t> largest;
-  for (size_t i = 0; i < tenants.size(); ++i) {
-    if (!eligible(tenants[i])) continue;
-    if (!largest || tenants[i].bytes > tenants[*largest].bytes) largest = i;
+  for (size_t i = 0; i < occupants.size(); ++i) {
+    if (!eligible(occupants[i])) continue;
+    if (!largest || occupants[i].bytes > occupants[*largest].bytes) largest = i;
   }
   return largest;
 }
 
 }  // namespace
 
-bool MemoryPlan::HasRoomForAnother(uint64_t fixed_bytes, std::span<const Tenant> tenants) const {
-  uint64_t promised = fixed_bytes + kTenantBytesMin;
-  for (const Tenant& tenant : tenants) {
-    promised += tenant.settled ? tenant.bytes : std::max(tenant.bytes, kTenantBytesMin);
+bool MemoryPlan::HasRoomForAnother(uint64_t fixed_bytes,
+                                   std::span<const Occupant> occupants) const {
+  uint64_t promised = fixed_bytes + kOccupantBytesMin;
+  for (const Occupant& occupant : occupants) {
+    promised += occupant.settled ? occupant.bytes : std::max(occupant.bytes, kOccupantBytesMin);
   }
-  return tenants.size() < kTenantsAlwaysAdmitted || !IsNearLimit(promised);
+  return occupants.size() < kOccupantsAlwaysAdmitted || !IsNearLimit(promised);
 }
 
-uint64_t MemoryPlan::Allowance(uint64_t fixed_bytes, std::span<const Tenant> tenants,
+uint64_t MemoryPlan::Allowance(uint64_t fixed_bytes, std::span<const Occupant> occupants,
                                size_t index) const {
   const uint64_t room = Less(kill_bytes(), fixed_bytes);
   uint64_t left = room;
-  for (size_t i = 0; i < tenants.size(); ++i) {
+  for (size_t i = 0; i < occupants.size(); ++i) {
     // One that is answering may take the memory of those that can still be run again.
-    if (i == index || (tenants[index].answering && !tenants[i].answering)) continue;
-    left = Less(left, tenants[i].bytes);
+    if (i == index || (occupants[index].answering && !occupants[i].answering)) continue;
+    left = Less(left, occupants[i].bytes);
   }
-  return std::max({left, room / tenants.size(), kTenantBytesMin});
+  return std::max({left, room / occupants.size(), kOccupantBytesMin});
 }
 
 std::optional<size_t> MemoryPlan::Victim(uint64_t fixed_bytes,
-                                         std::span<const Tenant> tenants) const {
+                                         std::span<const Occupant> occupants) const {
   uint64_t total = fixed_bytes;
-  for (const Tenant& tenant : tenants) total += tenant.bytes;
+  for (const Occupant& occupant : occupants) total += occupant.bytes;
   if (total <= kill_bytes()) return std::nullopt;
-  const auto large = [](const Tenant& tenant) { return tenant.bytes > kTenantBytesMin; };
+  const auto large = [](const Occupant& occupant) { return occupant.bytes > kOccupantBytesMin; };
   // In order of the harm done. The first is run again, and its user notices only a delay.
-  auto victim = Largest(tenants, [&](auto& it) { return large(it) && !it.answering && !it.alone; });
-  if (!victim) victim = Largest(tenants, [&](auto& it) { return large(it) && !it.answering; });
-  if (!victim) victim = Largest(tenants, [&](auto& it) { return large(it) && it.stalled; });
-  if (!victim) victim = Largest(tenants, large);
-  // With only a few small tenants, it is the daemon that has the memory.
-  if (victim || tenants.size() <= kTenantsAlwaysAdmitted) return victim;
-  victim = Largest(tenants, [](auto& it) { return it.bytes > 0 && !it.answering; });
-  return victim ? victim : Largest(tenants, [](auto& it) { return it.bytes > 0; });
+  auto victim =
+      Largest(occupants, [&](auto& it) { return large(it) && !it.answering && !it.alone; });
+  if (!victim) victim = Largest(occupants, [&](auto& it) { return large(it) && !it.answering; });
+  if (!victim) victim = Largest(occupants, [&](auto& it) { return large(it) && it.stalled; });
+  if (!victim) victim = Largest(occupants, large);
+  // With only a few small occupants, it is the daemon that has the memory.
+  if (victim || occupants.size() <= kOccupantsAlwaysAdmitted) return victim;
+  victim = Largest(occupants, [](auto& it) { return it.bytes > 0 && !it.answering; });
+  return victim ? victim : Largest(occupants, [](auto& it) { return it.bytes > 0; });
 }
 
 Duration MemoryPlan::LookInterval(uint64_t total_bytes, size_t threads) const {

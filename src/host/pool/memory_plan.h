@@ -11,7 +11,7 @@
 namespace lacuna::host {
 
 // A worker that is running a query.
-struct Tenant {
+struct Occupant {
   uint64_t bytes = 0;
   bool answering = false;  // It has sent a byte, so it can't be run again.
   bool stalled = false;    // Its client has stopped reading.
@@ -19,22 +19,22 @@ struct Tenant {
   bool settled = false;    // It has run for long enough to have taken what it needs at first.
 };
 
-// `fixed_bytes` is all that is not a tenant's. Idle workers are left out, since they go first.
+// `fixed_bytes` is all that is not an occupant's. Idle workers are left out, since they go first.
 class MemoryPlan {
  public:
   explicit MemoryPlan(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   uint64_t limit_bytes() const { return limit_bytes_; }
 
-  bool HasRoomForAnother(uint64_t fixed_bytes, std::span<const Tenant> tenants) const;
+  bool HasRoomForAnother(uint64_t fixed_bytes, std::span<const Occupant> occupants) const;
   // Near the limit, idle workers end and stalled readers give theirs up.
   bool IsNearLimit(uint64_t total_bytes) const { return total_bytes > limit_bytes_ / 4 * 3; }
   // Whether a query that fails beside this much might fit alone.
   bool IsCrowd(uint64_t others_bytes) const { return others_bytes > limit_bytes_ / 8; }
-  // What a tenant should keep within, by spilling or by failing.
-  uint64_t Allowance(uint64_t fixed_bytes, std::span<const Tenant> tenants, size_t index) const;
+  // What an occupant should keep within, by spilling or by failing.
+  uint64_t Allowance(uint64_t fixed_bytes, std::span<const Occupant> occupants, size_t index) const;
   // Who must be killed now, if anyone.
-  std::optional<size_t> Victim(uint64_t fixed_bytes, std::span<const Tenant> tenants) const;
+  std::optional<size_t> Victim(uint64_t fixed_bytes, std::span<const Occupant> occupants) const;
   // How long it is safe not to look, while this many threads may be filling memory.
   Duration LookInterval(uint64_t total_bytes, size_t threads) const;
 

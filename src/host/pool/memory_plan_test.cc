@@ -7,40 +7,40 @@
 namespace lacuna::host {
 namespace {
 
-using Tenants = std::vector<Tenant>;
+using Occupants = std::vector<Occupant>;
 
 constexpr uint64_t kMb = 1'000'000;
 constexpr uint64_t kFixed = 100 * kMb;
-constexpr uint64_t kLimit = 1200 * kMb;  // It leaves the tenants 1000 MB.
+constexpr uint64_t kLimit = 1200 * kMb;  // It leaves the occupants 1000 MB.
 
 TEST(MemoryPlan, TheVictimIsWhoeverLosesLeast) {
   const MemoryPlan plan(kLimit);
-  const Tenant answering{600 * kMb, true};
-  const Tenant stalled{300 * kMb, true, true};
-  const Tenant small{10 * kMb};
-  EXPECT_EQ(plan.Victim(kFixed, Tenants{answering, stalled, {100 * kMb}}), std::nullopt);
-  EXPECT_EQ(plan.Victim(kFixed, Tenants{answering, stalled, {101 * kMb}, small}), 2U);
-  EXPECT_EQ(plan.Victim(kFixed, Tenants{answering, stalled, {101 * kMb, true}, small}), 1U);
-  EXPECT_EQ(plan.Victim(kFixed, Tenants{small, {500 * kMb, true}, answering}), 2U);
-  EXPECT_EQ(plan.Victim(kFixed, Tenants{{.bytes = 900 * kMb, .alone = true}, {200 * kMb}}), 1U);
-  EXPECT_EQ(plan.Victim(kLimit, Tenants{small}), std::nullopt);
-  EXPECT_EQ(plan.Victim(kFixed, Tenants(101, small)), 0U);
+  const Occupant answering{600 * kMb, true};
+  const Occupant stalled{300 * kMb, true, true};
+  const Occupant small{10 * kMb};
+  EXPECT_EQ(plan.Victim(kFixed, Occupants{answering, stalled, {100 * kMb}}), std::nullopt);
+  EXPECT_EQ(plan.Victim(kFixed, Occupants{answering, stalled, {101 * kMb}, small}), 2U);
+  EXPECT_EQ(plan.Victim(kFixed, Occupants{answering, stalled, {101 * kMb, true}, small}), 1U);
+  EXPECT_EQ(plan.Victim(kFixed, Occupants{small, {500 * kMb, true}, answering}), 2U);
+  EXPECT_EQ(plan.Victim(kFixed, Occupants{{.bytes = 900 * kMb, .alone = true}, {200 * kMb}}), 1U);
+  EXPECT_EQ(plan.Victim(kLimit, Occupants{small}), std::nullopt);
+  EXPECT_EQ(plan.Victim(kFixed, Occupants(101, small)), 0U);
 }
 
 TEST(MemoryPlan, AGreedyQueryCannotSqueezeOutAModestOrAnAnsweringOne) {
   const MemoryPlan plan(kLimit);
-  EXPECT_EQ(plan.Allowance(kFixed, Tenants{{900 * kMb}, {50 * kMb}}, 0), 950 * kMb);
-  EXPECT_EQ(plan.Allowance(kFixed, Tenants{{900 * kMb}, {50 * kMb}}, 1), 500 * kMb);
-  EXPECT_EQ(plan.Allowance(kFixed, Tenants{{900 * kMb}, {50 * kMb, true}}, 1), 1000 * kMb);
+  EXPECT_EQ(plan.Allowance(kFixed, Occupants{{900 * kMb}, {50 * kMb}}, 0), 950 * kMb);
+  EXPECT_EQ(plan.Allowance(kFixed, Occupants{{900 * kMb}, {50 * kMb}}, 1), 500 * kMb);
+  EXPECT_EQ(plan.Allowance(kFixed, Occupants{{900 * kMb}, {50 * kMb, true}}, 1), 1000 * kMb);
 }
 
 TEST(MemoryPlan, ThreeAlwaysRunAndMoreIfEachHasItsMinimum) {
   const MemoryPlan plan(kLimit);
-  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Tenants(2, {500 * kMb})));
-  EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Tenants(3, {300 * kMb})));
-  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Tenants(15)));
-  EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Tenants(16)));
-  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Tenants(100, {.bytes = 5 * kMb, .settled = true})));
+  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Occupants(2, {500 * kMb})));
+  EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Occupants(3, {300 * kMb})));
+  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Occupants(15)));
+  EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Occupants(16)));
+  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Occupants(100, {.bytes = 5 * kMb, .settled = true})));
 }
 
 }  // namespace

@@ -68,7 +68,7 @@ bool WorkerPool::AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& st
   if (turn == Turn::kAlone) {
     turn_changed_.wait_for(lock, stop, kAloneWaitMax, [this]() LACUNA_REQUIRES(mutex_) {
       uint64_t bytes = 0;
-      for (const Tenant& tenant : TenantsLocked()) bytes += tenant.bytes;
+      for (const Occupant& occupant : OccupantsLocked()) bytes += occupant.bytes;
       return alone_ == 0 && !plan_.IsCrowd(bytes);
     });
     ++alone_;
@@ -76,9 +76,9 @@ bool WorkerPool::AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& st
   const uint64_t ticket = queue_.emplace_back(++last_ticket_);
   const bool admitted = turn_changed_.wait(lock, stop, [&]() LACUNA_REQUIRES(mutex_) {
     if (queue_.front() != ticket) return false;
-    std::vector<Tenant> tenants = TenantsLocked();
-    tenants.resize(tenants.size() + starting_);
-    return plan_.HasRoomForAnother(fixed_bytes_, tenants);
+    std::vector<Occupant> occupants = OccupantsLocked();
+    occupants.resize(occupants.size() + starting_);
+    return plan_.HasRoomForAnother(fixed_bytes_, occupants);
   });
   std::erase(queue_, ticket);
   if (!queue_.empty()) turn_changed_.notify_all();
@@ -141,7 +141,7 @@ WorkerPool::Loan WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
   worker->busy_since = Clock::now();
   busy_.push_back(worker);
   GiveWayLocked();
-  AllowLocked(TenantsLocked(), busy_.size() - 1);
+  AllowLocked(OccupantsLocked(), busy_.size() - 1);
   if (!std::exchange(watching_, true)) work_began_.notify_one();
   Worker* const lent = worker.get();
   return {lent, [this, kept = std::move(worker)](Worker*) mutable { GiveBack(std::move(kept)); }};
@@ -260,23 +260,23 @@ void WorkerPool::MeasureLocked() {
   usage_.workers = busy_.size() + idle_.size();
 }
 
-std::vector<Tenant> WorkerPool::TenantsLocked() const {
-  std::vector<Tenant> tenants;
-  tenants.reserve(busy_.size());
+std::vector<Occupant> WorkerPool::OccupantsLocked() const {
+  std::vector<Occupant> occupants;
+  occupants.reserve(busy_.size());
   const Clock::time_point settled_before = Clock::now() - kSettlingTime;
   for (const WorkerPtr& worker : busy_) {
-    tenants.push_back({worker->memory_bytes, worker->answering, worker->stalled, worker->alone,
-                       worker->busy_since < settled_before});
+    occupants.push_back({worker->memory_bytes, worker->answering, worker->stalled, worker->alone,
+                         worker->busy_since < settled_before});
   }
-  return tenants;
+  return occupants;
 }
 
-void WorkerPool::AllowLocked(std::span<const Tenant> tenants, size_t index) {
+void WorkerPool::AllowLocked(std::span<const Occupant> occupants, size_t index) {
   Worker& worker = *busy_[index];
   uint64_t busy_bytes = 0;
-  for (const Tenant& tenant : tenants) busy_bytes += tenant.bytes;
-  if (plan_.IsCrowd(busy_bytes - tenants[index].bytes)) worker.crowded = true;
-  const uint64_t allowance = plan_.Allowance(fixed_bytes_, tenants, index) - kUnseenWorkerBytes +
+  for (const Occupant& occupant : occupants) busy_bytes += occupant.bytes;
+  if (plan_.IsCrowd(busy_bytes - occupants[index].bytes)) worker.crowded = true;
+  const uint64_t allowance = plan_.Allowance(fixed_bytes_, occupants, index) - kUnseenWorkerBytes +
                              spawner_.template_residence().private_bytes;
   if (std::exchange(worker.allowance_bytes, allowance) != allowance) {
     SetAllowance(worker.process->pid(), allowance);
@@ -299,9 +299,9 @@ void WorkerPool::EnforceMemoryLocked() {
   }
   tight_ = busy_.size() > 1 && plan_.IsNearLimit(total_bytes);
 
-  const std::vector<Tenant> tenants = TenantsLocked();
-  for (size_t i = 0; i < busy_.size(); ++i) AllowLocked(tenants, i);
-  if (const auto victim = plan_.Victim(fixed_bytes_, tenants)) CondemnLocked(*busy_[*victim]);
+  const std::vector<Occupant> occupants = OccupantsLocked();
+  for (size_t i = 0; i < busy_.size(); ++i) AllowLocked(occupants, i);
+  if (const auto victim = plan_.Victim(fixed_bytes_, occupants)) CondemnLocked(*busy_[*victim]);
 }
 
 // Each engine keeps to the limit by itself, but several together could pass it.

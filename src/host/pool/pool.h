@@ -104,8 +104,8 @@ class WorkerPool {
   void RetireLocked(WorkerPtr worker) LACUNA_REQUIRES(mutex_);
   void Supervise(const std::stop_token& stop);
   void MeasureLocked() LACUNA_REQUIRES(mutex_);
-  std::vector<Tenant> TenantsLocked() const LACUNA_REQUIRES(mutex_);
-  void AllowLocked(std::span<const Tenant> tenants, size_t index) LACUNA_REQUIRES(mutex_);
+  std::vector<Occupant> OccupantsLocked() const LACUNA_REQUIRES(mutex_);
+  void AllowLocked(std::span<const Occupant> occupants, size_t index) LACUNA_REQUIRES(mutex_);
   void EnforceMemoryLocked() LACUNA_REQUIRES(mutex_);
   void EnforceSpillLocked() LACUNA_REQUIRES(mutex_);
   void CondemnLocked(Worker& worker) LACUNA_REQUIRES(mutex_);

@@ -14,7 +14,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A listener takes this much without waiting for its client, so it needs no other thread.
+// An observer takes this much without waiting for its client, so it needs no other thread.
 constexpr uint64_t kDirectBytesMax = uint64_t{48} << 10;
 constexpr uint64_t kMemoryBytesMax = uint64_t{8} << 20;
 // One piece may take this share of the host's memory, since it leaves only when it is whole.
@@ -208,8 +208,8 @@ Status Outbox::Deliver(Block& block) {
                   "the disk damaged an answer that was waiting to be read; run the query again");
     }
   }
-  if (block.piece_bytes > 0) LACUNA_TRY(listener_.BeginPiece(block.piece_bytes));
-  return listener_.Data(block.bytes);
+  if (block.piece_bytes > 0) LACUNA_TRY(observer_.BeginPiece(block.piece_bytes));
+  return observer_.Data(block.bytes);
 }
 
 }  // namespace lacuna::host

@@ -17,13 +17,13 @@
 #include "base/file.h"
 #include "base/mutex.h"
 #include "base/result.h"
-#include "host/listener.h"
 #include "host/parts.h"
+#include "host/query_observer.h"
 #include "host/run/activity.h"
 
 namespace lacuna::host {
 
-// For one thread. Another gives the listener whole pieces, in order. After a failure every call
+// For one thread. Another gives the observer whole pieces, in order. After a failure every call
 // fails: with kCancelled, or with kMissing (reader_stalled, out_of_memory).
 class Outbox {
  public:
@@ -34,7 +34,7 @@ class Outbox {
     std::function<void(bool stalled)> on_stall;
   };
 
-  Outbox(const Parts& parts, Listener& listener) : parts_(parts), listener_(listener) {}
+  Outbox(const Parts& parts, QueryObserver& observer) : parts_(parts), observer_(observer) {}
   Outbox(const Outbox&) = delete;
   Outbox& operator=(const Outbox&) = delete;
   // Drops the pieces that have not begun to leave, and waits for one that has.
@@ -42,7 +42,7 @@ class Outbox {
 
   // `piece_bytes` is the size of the piece that this block starts, or 0 if it continues one.
   Status Add(std::string block, uint64_t piece_bytes, const Waiter& waiter);
-  // Waits until the listener has had every whole piece.
+  // Waits until the observer has had every whole piece.
   Status Drain(const Waiter& waiter);
 
  private:
@@ -65,7 +65,7 @@ class Outbox {
   Status Deliver(Block& block);
 
   const Parts& parts_;
-  Listener& listener_;
+  QueryObserver& observer_;
   uint64_t bytes_added_ = 0;
   uint64_t piece_bytes_left_ = 0;
 

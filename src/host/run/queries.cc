@@ -56,7 +56,7 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
                          const Asker& asker) {
   LACUNA_ASSIGN(const Format* found, FindFormat(format.name));
   // It outlasts the query, whose end must not wait for a client that has stopped reading.
-  Outbox outbox(parts, asker.listener);
+  Outbox outbox(parts, asker.observer);
   return RunAttempts({"query", parts, spec, asker}, [&](Attempt& attempt) -> Result<Json> {
     Json stats;
     const auto release = [&]() -> Result<AnswerPath::Released> {
@@ -67,7 +67,7 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
     };
     const auto begin = [&](const AnswerPath::Released& released) {
       attempt.versions().BeginAnswer();
-      asker.listener.BeginAnswer(found->content_type, released.versions, released.releases);
+      asker.observer.BeginAnswer(found->content_type, released.versions, released.releases);
     };
     const auto count = [&](uint64_t rows) -> Result<Json> {
       // A query with several fills goes on loading footers after its release.

@@ -10,8 +10,8 @@
 #include "base/result.h"
 #include "host/freshness/versions.h"
 #include "host/json.h"
-#include "host/listener.h"
 #include "host/parts.h"
+#include "host/query_observer.h"
 #include "host/user.h"
 #include "query/engine.h"
 
@@ -46,14 +46,14 @@ struct AnswerFormat {
 
 // Whoever a query runs for.
 struct Asker {
-  Listener& listener;
+  QueryObserver& observer;
   std::stop_token stop;
   User user = {};
 };
 
 // Each returns the object that docs/host-api.md gives for its call, or the error as users see it.
 
-// Gives the listener the answer, and returns its stats.
+// Gives the observer the answer, and returns its stats.
 Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const AnswerFormat& format,
                          const Asker& asker);
 Result<Json> ExplainQuery(const Parts& parts, const QuerySpec& spec, const Asker& asker);

@@ -17,12 +17,12 @@ namespace {
 
 constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
 
-void ReportProgress(const std::stop_token& stop, const FillLog& fills, Listener& listener) {
+void ReportProgress(const std::stop_token& stop, const FillLog& fills, QueryObserver& observer) {
   FillLog::Totals reported;
   while (SleepFor(kProgressInterval, stop)) {
     const FillLog::Totals totals = fills.totals();
     if (reported.bytes_arrived == totals.bytes_missing) continue;
-    listener.Progress(totals.bytes_arrived, totals.bytes_missing);
+    observer.Progress(totals.bytes_arrived, totals.bytes_missing);
     reported = totals;
   }
 }
@@ -56,7 +56,7 @@ Error OfferLastConfirmed(Error error, const Versions& versions, const Run& run) 
                                    version.number, Printable(pin));
     }
   }
-  run.asker.listener.OfferLastConfirmed(offer);
+  run.asker.observer.OfferLastConfirmed(offer);
   return error;
 }
 
@@ -185,7 +185,7 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
   std::optional<BackgroundJob> reporter;
   if (run.spec.progress) {
     reporter.emplace([&](const std::stop_token& stop) {
-      ReportProgress(stop, activity.fills, run.asker.listener);
+      ReportProgress(stop, activity.fills, run.asker.observer);
     });
   }
   Course course;
@@ -226,7 +226,7 @@ Result<Json> RunUntilCancelled(const Run& run, Activity& activity, const Attempt
   if (timeout > Duration::zero()) {
     timer.emplace([&](const std::stop_token& stop) { CancelAfter(timeout, activity, stop); });
   }
-  const Asker asker{run.asker.listener, activity.stop(), run.asker.user};
+  const Asker asker{run.asker.observer, activity.stop(), run.asker.user};
   Result<Json> reply =
       RepeatAttempts({run.call, run.parts, run.spec, asker, run.will_pin}, activity, task);
   if (reply.ok()) return reply;

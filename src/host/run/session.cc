@@ -19,9 +19,9 @@ namespace {
 // The longest that a sound worker sends is the list of a fill's chunks.
 constexpr uint64_t kMessagePartsOfMemory = 8;
 
-class Session {
+class WorkerSession {
  public:
-  Session(const SessionParts& parts, Worker& worker)
+  WorkerSession(const SessionParts& parts, Worker& worker)
       : parts_(parts),
         pool_(parts.parts.workers),
         worker_(worker),
@@ -29,9 +29,9 @@ class Session {
         calls_(parts.source, parts.activity.timeline, worker,
                2 * pool_.settings().engine.scan_footer_bytes_max, stop_.get_token(),
                {parts.parts.shelf, parts.activity.user().id, parts.activity.reused}) {}
-  Session(const Session&) = delete;
-  Session& operator=(const Session&) = delete;
-  ~Session() {
+  WorkerSession(const WorkerSession&) = delete;
+  WorkerSession& operator=(const WorkerSession&) = delete;
+  ~WorkerSession() {
     if (killed_) worker_.reusable = false;
     if (!worker_.reusable) {
       worker_.process->Kill();
@@ -223,7 +223,7 @@ class Session {
   const SessionParts& parts_;
   const WorkerPool& pool_;
   Worker& worker_;
-  Link& link_;
+  WorkerLink& link_;
   std::stop_source ended_;  // The worker has been killed.
   std::stop_source stop_;   // That, or the query has failed in it.
   std::atomic<bool> killed_ = false;
@@ -240,7 +240,7 @@ class Session {
 
 Result<query::Outcome> RunSession(const SessionParts& session, Worker& worker, const Job& job,
                                   std::span<const std::string_view> inputs) {
-  return Session(session, worker).Run(job, inputs);
+  return WorkerSession(session, worker).Run(job, inputs);
 }
 
 }  // namespace lacuna::host

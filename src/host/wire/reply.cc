@@ -42,7 +42,7 @@ Status Sent(const Status& status) {
 
 }  // namespace
 
-Reply::Reply(net::Exchange& exchange)
+Reply::Reply(net::BlockingExchange& exchange)
     : exchange_(exchange), framed_(exchange.request().headers.Find("Accept") == kFramesType) {
   if (framed_) unsent_.headers.Add("Content-Type", std::string(kFramesType));
 }

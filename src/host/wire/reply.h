@@ -8,7 +8,7 @@
 #include "base/mutex.h"
 #include "base/result.h"
 #include "host/json.h"
-#include "host/listener.h"
+#include "host/query_observer.h"
 #include "host/wire/frames.h"
 #include "net/http/server.h"
 
@@ -16,9 +16,9 @@ namespace lacuna::host {
 
 // Thread-safe. It ends with exactly one of EndAnswer, EndWith and EndWithError. Small pieces are
 // held back, so a short reply is one write, and an early failure still gets its own HTTP status.
-class Reply final : public Listener {
+class Reply final : public QueryObserver {
  public:
-  explicit Reply(net::Exchange& exchange);
+  explicit Reply(net::BlockingExchange& exchange);
 
   // Does nothing without frames, or once the reply has ended.
   void Progress(uint64_t bytes_done, uint64_t bytes_total) override;
@@ -41,7 +41,7 @@ class Reply final : public Listener {
   Status FlushLocked() LACUNA_REQUIRES(mutex_);
   Status EndLocked() LACUNA_REQUIRES(mutex_);
 
-  net::Exchange& exchange_;
+  net::BlockingExchange& exchange_;
   const bool framed_;
   Json last_confirmed_ = Json::object();
   Mutex mutex_;

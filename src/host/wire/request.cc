@@ -17,7 +17,7 @@ bool IsText(const Json& value) { return value.is_string(); }
 
 }  // namespace
 
-Result<Request> Request::Read(net::Exchange& exchange, RequestMemory& memory) {
+Result<Request> Request::Read(net::BlockingExchange& exchange, RequestMemory& memory) {
   const bool framed = exchange.request().headers.Find("Content-Type") == kFramesType;
   const uint64_t limit =
       framed ? memory.bytes_max() : std::min(memory.bytes_max(), kJsonRequestBytesMax);

@@ -22,7 +22,7 @@ inline constexpr uint64_t kJsonRequestBytesMax = uint64_t{32} << 20;
 class Request {
  public:
   // A large body counts against `memory` for as long as the request lives.
-  static Result<Request> Read(net::Exchange& exchange, RequestMemory& memory);
+  static Result<Request> Read(net::BlockingExchange& exchange, RequestMemory& memory);
   static Result<Request> FromJson(std::string_view text);
   static Result<Request> FromFrames(std::string_view bytes);
 

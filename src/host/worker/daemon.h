@@ -16,7 +16,7 @@ namespace lacuna::host {
 // Thread-safe. If the daemon has gone, every call ends the process.
 class Daemon {
  public:
-  explicit Daemon(Link& link) : link_(link) {}
+  explicit Daemon(WorkerLink& link) : link_(link) {}
 
   // Waits for the reply, and returns what follows its Status.
   Result<std::string> Call(Kind kind, std::string_view body = {});
@@ -32,7 +32,7 @@ class Daemon {
   Message Receive();
 
  private:
-  Link& link_;
+  WorkerLink& link_;
   // An engine's thread may let go of a fill just as the job ends. Its note must not reach the next.
   Mutex job_mutex_;
   bool in_job_ LACUNA_GUARDED_BY(job_mutex_) = false;

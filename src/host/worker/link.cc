@@ -66,7 +66,7 @@ struct Envelope {
 
 }  // namespace
 
-Result<std::pair<net::Socket, net::Socket>> Link::MakePair() {
+Result<std::pair<net::Socket, net::Socket>> WorkerLink::MakePair() {
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     return SystemError(errno, "make", "a socket pair");
@@ -77,7 +77,7 @@ Result<std::pair<net::Socket, net::Socket>> Link::MakePair() {
   return std::pair(net::Socket(ends[0]), net::Socket(ends[1]));
 }
 
-bool Link::Send(Kind kind, uint64_t tag, std::span<const std::string_view> parts) {
+bool WorkerLink::Send(Kind kind, uint64_t tag, std::span<const std::string_view> parts) {
   std::vector<iovec> vectors(1);
   uint64_t body_bytes = 0;
   for (const std::string_view part : parts) {
@@ -92,7 +92,7 @@ bool Link::Send(Kind kind, uint64_t tag, std::span<const std::string_view> parts
   return sent;
 }
 
-bool Link::Queue(Kind kind, uint64_t tag, std::string_view body) {
+bool WorkerLink::Queue(Kind kind, uint64_t tag, std::string_view body) {
   MutexLock lock(send_mutex_);
   if (queued_.size() + body.size() > kBufferBytes) {
     lock.unlock();
@@ -103,7 +103,7 @@ bool Link::Queue(Kind kind, uint64_t tag, std::string_view body) {
   return true;
 }
 
-std::optional<Message> Link::Receive(uint64_t bytes_max) {
+std::optional<Message> WorkerLink::Receive(uint64_t bytes_max) {
   std::array<char, kHeadBytes> bytes{};
   if (!ReadExactly(bytes)) return std::nullopt;
   ByteReader head({bytes.data(), bytes.size()});
@@ -115,7 +115,7 @@ std::optional<Message> Link::Receive(uint64_t bytes_max) {
   return message;
 }
 
-bool Link::ReadExactly(std::span<char> bytes) {
+bool WorkerLink::ReadExactly(std::span<char> bytes) {
   buffer_.resize(kBufferBytes);
   while (true) {
     const size_t copied = unread_.copy(bytes.data(), bytes.size());
@@ -134,7 +134,7 @@ bool Link::ReadExactly(std::span<char> bytes) {
   }
 }
 
-bool Link::SendSocket(const net::Socket& socket) const {
+bool WorkerLink::SendSocket(const net::Socket& socket) const {
   Envelope envelope;
   cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.message);
   *rights = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
@@ -143,7 +143,7 @@ bool Link::SendSocket(const net::Socket& socket) const {
   return Uninterrupted([&] { return ::sendmsg(fd(), &envelope.message, MSG_NOSIGNAL); }) == 1;
 }
 
-std::optional<net::Socket> Link::ReceiveSocket() const {
+std::optional<net::Socket> WorkerLink::ReceiveSocket() const {
   Envelope envelope;
   if (Uninterrupted([&] { return ::recvmsg(fd(), &envelope.message, 0); }) != 1)
     return std::nullopt;

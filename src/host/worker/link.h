@@ -23,9 +23,9 @@ struct Message {
 
 // Any thread may send, and one at a time may receive. Every call blocks. A false or an empty result
 // means that the other side has gone.
-class Link {
+class WorkerLink {
  public:
-  explicit Link(net::Socket socket) : socket_(std::move(socket)) {}
+  explicit WorkerLink(net::Socket socket) : socket_(std::move(socket)) {}
 
   static Result<std::pair<net::Socket, net::Socket>> MakePair();
 

@@ -41,7 +41,7 @@ void EndWithDaemon(int link_fd) {
   }).detach();
 }
 
-[[noreturn]] void Work(Link& link, const WorkerSettings& settings, query::Engine& engine) {
+[[noreturn]] void Work(WorkerLink& link, const WorkerSettings& settings, query::Engine& engine) {
   ::prctl(PR_SET_NAME, "lacuna-worker");
   ::prctl(PR_SET_PDEATHSIG, SIGCONT);  // The daemon may die while it holds this worker still.
   // If the machine runs out of memory, the kernel should take a worker before the daemon.
@@ -71,7 +71,7 @@ void EndWithDaemon(int link_fd) {
 [[noreturn]] void ForkWorker(net::Socket socket, const WorkerSettings& settings,
                              query::Engine& engine) {
   std::signal(SIGCHLD, SIG_DFL);
-  Link link(std::move(socket));
+  WorkerLink link(std::move(socket));
   const pid_t worker = ::fork();
   // Both do this, so that the folder is there before the worker or the daemon looks for it. On a
   // full disk the worker can still run queries that don't spill.
@@ -100,7 +100,7 @@ int RunTemplate() {
   ::prctl(PR_SET_NAME, "lacuna-template");
   ::closefrom(kTemplateLinkFd + 1);
   std::signal(SIGCHLD, SIG_IGN);
-  Link link{net::Socket(kTemplateLinkFd)};
+  WorkerLink link{net::Socket(kTemplateLinkFd)};
   const std::optional<Message> first = link.Receive();
   if (!first) return EXIT_FAILURE;
   const WorkerSettings settings = WorkerSettings::Decode(first->body);

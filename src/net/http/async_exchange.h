@@ -17,8 +17,8 @@
 
 namespace lacuna::net {
 
-// Exchange (net/http/server.h) gives the contract of each method. A handler runs on one of the
-// server's I/O threads, which it shares with other connections: give slow work to Offload().
+// BlockingExchange (net/http/server.h) gives the contract of each method. A handler runs on one of
+// the server's I/O threads, which it shares with other connections: give slow work to Offload().
 // With several I/O threads, handlers run at the same time.
 class AsyncExchange {
  public:

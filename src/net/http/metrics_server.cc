@@ -73,9 +73,10 @@ Result<std::unique_ptr<HttpServer>> StartMetricsServer(MetricsOptions options) {
     }
     server.tls = options.tls;
   }
-  return HttpServer::Start(std::move(server), [options = std::move(options)](Exchange& exchange) {
-    static_cast<void>(exchange.Respond(Answer(options, exchange.request().Path())));
-  });
+  return HttpServer::Start(
+      std::move(server), [options = std::move(options)](BlockingExchange& exchange) {
+        static_cast<void>(exchange.Respond(Answer(options, exchange.request().Path())));
+      });
 }
 
 }  // namespace lacuna::net

@@ -25,9 +25,9 @@ namespace lacuna::net {
 // Answer with Respond(), or with Begin(), any number of Write() and Finish(). If the handler
 // returns in between, the connection is cut, and every client reports an error instead of a
 // shorter body. If it returns without answering, the client gets a 500.
-class Exchange {
+class BlockingExchange {
  public:
-  virtual ~Exchange() = default;
+  virtual ~BlockingExchange() = default;
 
   virtual const RequestHead& request() const = 0;
   // The client's certificate; null without TLS.
@@ -51,7 +51,7 @@ class Exchange {
   virtual Status Finish() = 0;
 };
 
-using Handler = std::function<void(Exchange&)>;
+using Handler = std::function<void(BlockingExchange&)>;
 
 struct ServerOptions {
   // Exactly one of these two. Port 0 picks a free port.

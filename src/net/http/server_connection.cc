@@ -26,10 +26,10 @@ Response Plain(int status, std::string text) {
 }
 
 // Runs each call on the connection's I/O thread, and waits for it.
-class BlockingExchange final : public Exchange {
+class HandledExchange final : public BlockingExchange {
  public:
   // `body` is the request's, if it has been read already.
-  BlockingExchange(AsyncExchange& inner, int socket, Executor executor,
+  HandledExchange(AsyncExchange& inner, int socket, Executor executor,
                    std::optional<std::string> body)
       : inner_(inner), socket_(socket), executor_(std::move(executor)), body_(std::move(body)) {}
 
@@ -181,7 +181,7 @@ class ServerExchange final : public AsyncExchange {
       Result<std::string> read = co_await ReadBody(kEarlyBodyBytesMax);
       if (read.ok()) body = *std::move(read);  // The handler's own read repeats a failure.
     }
-    BlockingExchange blocking(*this, stream_.socket().fd(),
+    HandledExchange blocking(*this, stream_.socket().fd(),
                               co_await boost::asio::this_coro::executor, std::move(body));
     co_await Offload([&] { handler(blocking); });
   }

@@ -21,7 +21,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void Echo(Exchange& exchange) {
+void Echo(BlockingExchange& exchange) {
   const Result<std::string> body = exchange.ReadBody(32 << 20);
   static_cast<void>(
       exchange.Respond(body.ok() ? Response{.body = *body}
@@ -81,7 +81,7 @@ TEST_P(HttpTest, BodiesOfEverySizeComeBackWhole) {
 }
 
 TEST_P(HttpTest, StreamsChunkedBodiesBothWays) {
-  Serve([](Exchange& exchange) {
+  Serve([](BlockingExchange& exchange) {
     EXPECT_FALSE(exchange.request().content_length);
     const std::string body = *exchange.ReadBody(1 << 20);
     ASSERT_OK(exchange.Begin({}));
@@ -99,7 +99,7 @@ TEST_P(HttpTest, StreamsChunkedBodiesBothWays) {
 }
 
 TEST_P(HttpTest, ResponseCutShortIsAnError) {
-  Serve([](Exchange& exchange) {
+  Serve([](BlockingExchange& exchange) {
     ResponseHead head;
     if (exchange.request().Path() == "/declared") head.content_length = 10;
     ASSERT_OK(exchange.Begin(head));
@@ -114,7 +114,7 @@ TEST_P(HttpTest, ResponseCutShortIsAnError) {
 
 TEST_P(HttpTest, RequestCutShortIsAnError) {
   std::atomic<bool> failed = false;
-  Serve([&](Exchange& exchange) { failed = !exchange.ReadBody(100).ok(); });
+  Serve([&](BlockingExchange& exchange) { failed = !exchange.ReadBody(100).ok(); });
   size_t given = 0;
   EXPECT_FALSE(Call({.method = "PUT", .source = Repeat("123", 1, given), .source_length = 9}).ok());
   EXPECT_TRUE(Eventually([&] { return failed.load(); }));
@@ -140,7 +140,7 @@ TEST_P(HttpTest, LimitsHeadsAndCollectedResponses) {
 }
 
 TEST_P(HttpTest, HandlerThatThrowsOrSaysNothingGives500) {
-  Serve([](Exchange& exchange) {
+  Serve([](BlockingExchange& exchange) {
     if (exchange.request().Path() == "/throw") throw std::runtime_error("expected by the test");
   });
   EXPECT_EQ(Call({.target = "/throw"})->status, 500);
@@ -148,7 +148,7 @@ TEST_P(HttpTest, HandlerThatThrowsOrSaysNothingGives500) {
 }
 
 TEST_P(HttpTest, HeaderValuesStayText) {
-  Serve([](Exchange& exchange) {
+  Serve([](BlockingExchange& exchange) {
     ASSERT_OK(exchange.Respond({.headers = {{"Note", "a\r\nEvil: 1"}}}));
   });
   const auto response = Call({});
@@ -159,7 +159,7 @@ TEST_P(HttpTest, HeaderValuesStayText) {
 TEST_P(HttpTest, StoppingACallStopsItsHandler) {
   std::stop_source stop;
   std::atomic<bool> noticed = false;
-  Serve([&](Exchange& exchange) {
+  Serve([&](BlockingExchange& exchange) {
     stop.request_stop();
     WaitForStop(exchange.stop_token());
     noticed = true;
@@ -170,7 +170,7 @@ TEST_P(HttpTest, StoppingACallStopsItsHandler) {
 }
 
 TEST_P(HttpTest, SilenceEndsAtTheDeadlineOrTheStallTimeout) {
-  Serve([](Exchange& exchange) { WaitForStop(exchange.stop_token()); });
+  Serve([](BlockingExchange& exchange) { WaitForStop(exchange.stop_token()); });
   EXPECT_EQ(Call({}, {.deadline = After(100ms)}).error().reason, Reason::kTimeout);
   EXPECT_EQ(Call({}, {.stall_timeout = 100ms}).error().reason, Reason::kTimeout);
 }
@@ -179,7 +179,7 @@ TEST_P(HttpTest, StalledReaderHoldsBackTheWriterAndIsDropped) {
   options_.stall_timeout = 200ms;
   std::atomic<size_t> written = 0;
   std::latch dropped(1);
-  Serve([&](Exchange& exchange) {
+  Serve([&](BlockingExchange& exchange) {
     const std::string piece(64 << 10, 'x');
     Status status = exchange.Begin({});
     while (status.ok()) {

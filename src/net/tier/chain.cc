@@ -64,11 +64,11 @@ class Chain {
     uint64_t offered_bytes = 0;
   };
 
-  struct Link {
+  struct ChainLink {
     enum class State : uint8_t { kRunning, kDurable, kOver };
 
     size_t member = 0;
-    const Link* source = nullptr;  // Null: this node.
+    const ChainLink* source = nullptr;  // Null: this node.
     std::unique_ptr<FileLink> transfer;
     State state = State::kRunning;
     Mark mark;  // At the start of the period, or of the trial.
@@ -77,14 +77,14 @@ class Chain {
 
   // A trial of a seat's origin.
   struct Trial {
-    Link* challenger = nullptr;
+    ChainLink* challenger = nullptr;
     std::shared_ptr<void> claim;
   };
 
   // One of the copies, and the origin that is to hold it.
   struct Seat {
     size_t member = 0;
-    Link* link = nullptr;  // Running or durable. Null while it waits for a source.
+    ChainLink* link = nullptr;  // Running or durable. Null while it waits for a source.
     Trial trial;
   };
 
@@ -103,21 +103,23 @@ class Chain {
   }
   bool HasSpare() const { return roster_.placement.active() > copies_ + failures_.size(); }
   bool IsWatched() const { return parcel_.size >= kJudgedBytesMin && HasSpare(); }
-  uint64_t Left(const Link& link) const { return parcel_.size - link.transfer->received_bytes(); }
-  static uint64_t Gain(const Link& link) {
+  uint64_t Left(const ChainLink& link) const {
+    return parcel_.size - link.transfer->received_bytes();
+  }
+  static uint64_t Gain(const ChainLink& link) {
     return std::max(link.transfer->received_bytes(), link.mark.received_bytes) -
            link.mark.received_bytes;
   }
-  static double Rate(const Link& link) {
+  static double Rate(const ChainLink& link) {
     return static_cast<double>(Gain(link)) / Seconds(Clock::now() - link.mark.time);
   }
-  static bool Is(const Link* link, Link::State state) {
+  static bool Is(const ChainLink* link, ChainLink::State state) {
     return link != nullptr && link->state == state;
   }
 
   // The last seat's link that is in this state.
-  const Link* Last(Link::State state) const {
-    const Link* last = nullptr;
+  const ChainLink* Last(ChainLink::State state) const {
+    const ChainLink* last = nullptr;
     for (const Seat& seat : seats_) last = Is(seat.link, state) ? seat.link : last;
     return last;
   }
@@ -132,28 +134,29 @@ class Chain {
     for (Seat& seat : seats_) {
       if (seat.link == nullptr) seat.link = Supplied(seat.member);
     }
-    if (Last(Link::State::kRunning) != nullptr) return IsWatched() ? After(kTick) : Deadline::max();
+    if (Last(ChainLink::State::kRunning) != nullptr)
+      return IsWatched() ? After(kTick) : Deadline::max();
     if (seats_.size() == copies_) verdict_ = Status();
     race_.Settle();
     return Deadline::max();
   }
 
   // Null if the origin has to wait until another holds the file.
-  Link* Supplied(size_t member) {
+  ChainLink* Supplied(size_t member) {
     const Supply supply = parcel_.size < kPassedOnBytesMin ? Supply::kDirect : supplies_[member];
     if (supply == Supply::kDirect) return Start(member, nullptr);
-    if (const Link* holder = Last(Link::State::kDurable)) return Start(member, holder);
-    const Link* running = Last(Link::State::kRunning);
+    if (const ChainLink* holder = Last(ChainLink::State::kDurable)) return Start(member, holder);
+    const ChainLink* running = Last(ChainLink::State::kRunning);
     return running != nullptr && supply == Supply::kFromAHolder ? nullptr : Start(member, running);
   }
 
-  Link* Start(size_t member, const Link* source) {
-    std::optional<FileLink::Source> from;
+  ChainLink* Start(size_t member, const ChainLink* source) {
+    std::optional<FileLink::Upstream> from;
     if (source != nullptr) {
       from = {roster_.placement.members()[source->member].address,
-              Is(source, Link::State::kRunning) ? source->transfer->name() : ""};
+              Is(source, ChainLink::State::kRunning) ? source->transfer->name() : ""};
     }
-    Link& link = links_.emplace_back();
+    ChainLink& link = links_.emplace_back();
     link.member = member;
     link.source = source;
     link.transfer = std::make_unique<FileLink>(origins_, parcel_, AddressOf(member), from);
@@ -163,13 +166,13 @@ class Chain {
     return &link;
   }
 
-  Task<> Drive(Link& link, std::stop_token stop) {
+  Task<> Drive(ChainLink& link, std::stop_token stop) {
     const Limit limit{deadline_, std::move(stop)};
     Outcome outcome = co_await link.transfer->Run(limit, HasSpare(), IsWatched());
-    if (race_.over() || link.state != Link::State::kRunning) co_return;
+    if (race_.over() || link.state != ChainLink::State::kRunning) co_return;
     link.counted.reset();
     if (outcome.kind == Kind::kDone) {
-      link.state = Link::State::kDurable;
+      link.state = ChainLink::State::kDurable;
     } else {
       End(link);
       Blame(link, std::move(outcome));
@@ -177,16 +180,17 @@ class Chain {
   }
 
   // Those that still need bytes from it end too.
-  void End(Link& link) {
-    link.state = Link::State::kOver;
+  void End(ChainLink& link) {
+    link.state = ChainLink::State::kOver;
     link.counted.reset();
     link.transfer->CallOff();
-    for (Link& next : links_) {
-      if (next.source == &link && Is(&next, Link::State::kRunning) && Left(next) > 0) End(next);
+    for (ChainLink& next : links_) {
+      if (next.source == &link && Is(&next, ChainLink::State::kRunning) && Left(next) > 0)
+        End(next);
     }
   }
 
-  void Blame(const Link& link, Outcome outcome) {
+  void Blame(const ChainLink& link, Outcome outcome) {
     Supply& supply = supplies_[link.member];
     const bool passed_on = link.source != nullptr;
     if (passed_on && outcome.error.reason == Reason::kNoSuchCall) {
@@ -210,20 +214,21 @@ class Chain {
 
   // Forgets the links that are over. A trial needs both of its links.
   void Tidy(Seat& seat) {
-    if (Is(seat.link, Link::State::kOver)) seat.link = nullptr;
-    if (!Is(seat.link, Link::State::kRunning) || Is(seat.trial.challenger, Link::State::kOver)) {
+    if (Is(seat.link, ChainLink::State::kOver)) seat.link = nullptr;
+    if (!Is(seat.link, ChainLink::State::kRunning) ||
+        Is(seat.trial.challenger, ChainLink::State::kOver)) {
       EndTrial(seat);
     }
   }
 
-  void SetMark(Link& link) const {
+  void SetMark(ChainLink& link) const {
     link.mark = {Clock::now(), link.transfer->received_bytes(),
                  link.source != nullptr ? link.source->transfer->received_bytes() : parcel_.size};
   }
 
   void Review(Seat& seat) {
-    if (!Is(seat.link, Link::State::kRunning) || parcel_.size < kJudgedBytesMin) return;
-    Link& link = *seat.link;
+    if (!Is(seat.link, ChainLink::State::kRunning) || parcel_.size < kJudgedBytesMin) return;
+    ChainLink& link = *seat.link;
     const Address& origin = AddressOf(seat.member);
     if (seat.trial.challenger != nullptr) {
       Judge(seat);
@@ -244,10 +249,10 @@ class Chain {
   }
 
   void Judge(Seat& seat) {
-    Link& link = *seat.link;
-    Link& challenger = *seat.trial.challenger;
+    ChainLink& link = *seat.link;
+    ChainLink& challenger = *seat.trial.challenger;
     const Duration time = Clock::now() - link.mark.time;
-    if (challenger.state == Link::State::kOver || time < kTrialMin) return;
+    if (challenger.state == ChainLink::State::kOver || time < kTrialMin) return;
     const auto ends_sooner = [&] {
       return static_cast<double>(Left(challenger)) * static_cast<double>(Gain(link)) <
              static_cast<double>(Left(link)) * static_cast<double>(Gain(challenger));
@@ -272,7 +277,7 @@ class Chain {
   }
 
   void EndTrial(Seat& seat) {
-    Link* challenger = std::exchange(seat.trial, {}).challenger;
+    ChainLink* challenger = std::exchange(seat.trial, {}).challenger;
     if (challenger == nullptr || causes_.contains(challenger->member)) return;
     End(*challenger);
     // It may be slow itself, so the next trial has another.
@@ -303,7 +308,7 @@ class Chain {
   const size_t copies_;
   const Deadline deadline_;
   Race race_;
-  std::list<Link> links_;  // All that were ever started.
+  std::list<ChainLink> links_;  // All that were ever started.
   std::vector<Seat> seats_;
   std::deque<size_t> stand_ins_;  // The members with no seat that have not failed, best first.
   std::map<size_t, Supply> supplies_;

@@ -57,7 +57,7 @@ class CutConnectionsTest : public testing::TestWithParam<size_t> {
 
  private:
   // Returns false, once the client has given up, if the connection has been cut.
-  bool Passes(const Address& client, Exchange& exchange, size_t ranges) {
+  bool Passes(const Address& client, BlockingExchange& exchange, size_t ranges) {
     MutexLock lock(mutex_);
     if (ranges_until_cut_ == 0) {
       for (auto& [any, cut] : cut_) cut = true;
@@ -76,7 +76,7 @@ class CutConnectionsTest : public testing::TestWithParam<size_t> {
     co_await exchange.RunBlocking(serve);
   }
 
-  void Serve(const Address& client, Exchange& exchange) {
+  void Serve(const Address& client, BlockingExchange& exchange) {
     const Result<std::string> body = exchange.ReadBody(kRequestBytesMax);
     if (!body.ok() || !Passes(client, exchange, 0)) return;
     if (exchange.request().Path() != PathOf(Call::kReadRanges, "ticks")) {

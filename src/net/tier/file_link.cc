@@ -18,7 +18,7 @@ constexpr uint64_t kProgressBytesMax = 4 << 10;
 }  // namespace
 
 FileLink::FileLink(Origins& origins, const Parcel& parcel, const Address& origin,
-                   std::optional<Source> source)
+                   std::optional<Upstream> source)
     : origins_(origins),
       parcel_(parcel),
       origin_(origin),
@@ -83,7 +83,7 @@ Task<Outcome> FileLink::PutPart(const FileRest* rest, Limit limit, bool has_stan
 }
 
 Task<Outcome> FileLink::Copy(Limit limit, bool has_stand_in) {
-  const Source source = source_.value_or(Source());
+  const Upstream source = source_.value_or(Upstream());
   const std::string body = ToJson(
       CopyRequest{parcel_.table, parcel_.file, parcel_.size, name_, source.member, source.link});
   Request request{.method = "POST", .target = std::string(kCopyPath), .body = body};

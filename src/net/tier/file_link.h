@@ -26,14 +26,14 @@ struct Parcel {
 // Use it from one executor. All that it is given must outlive it.
 class FileLink {
  public:
-  struct Source {
+  struct Upstream {
     std::string member;
     std::string link;  // Empty if the member has the whole file.
   };
 
   // Without a source, this node sends the file itself.
   FileLink(Origins& origins, const Parcel& parcel, const Address& origin,
-           std::optional<Source> source);
+           std::optional<Upstream> source);
 
   // kDone means that the origin has checked the file and made it durable. An overloaded origin is
   // waited for. `watched` keeps received_bytes() up to date. Call it once.
@@ -53,7 +53,7 @@ class FileLink {
   Origins& origins_;
   const Parcel& parcel_;
   const Address& origin_;
-  const std::optional<Source> source_;
+  const std::optional<Upstream> source_;
   const std::string name_;
   std::stop_source ended_;
   uint64_t sent_bytes_ = 0;

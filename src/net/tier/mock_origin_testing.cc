@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/moment_wire.h"
 #include "net/net_testing.h"
 
 namespace lacuna::net {
@@ -23,7 +24,7 @@ std::string Spoil(std::string body, Reply reply) {
   return body;
 }
 
-void Send(Exchange& exchange, std::string_view body, const Faults& faults) {
+void Send(BlockingExchange& exchange, std::string_view body, const Faults& faults) {
   // As from a real origin, metadata comes without a length.
   const bool chunked = exchange.request().Path().ends_with("/metadata");
   const ResponseHead head{.content_length = chunked ? std::nullopt : std::optional(body.size())};
@@ -53,7 +54,7 @@ void MockLink::Pass(size_t bytes, const std::stop_token& stop) {
 
 MockOrigin::MockOrigin(std::shared_ptr<TlsContext> tls)
     : server_(*HttpServer::Start(LoopbackOptions(std::move(tls)),
-                                 [this](Exchange& exchange) { Serve(exchange); })),
+                                 [this](BlockingExchange& exchange) { Serve(exchange); })),
       address_(AddressOf(*server_)) {}
 
 void MockOrigin::Set(Faults faults) {
@@ -81,7 +82,7 @@ std::vector<Deadline> MockOrigin::Calls(Call call) const {
   return calls_.contains(call) ? calls_.at(call) : std::vector<Deadline>();
 }
 
-void MockOrigin::Serve(Exchange& exchange) {
+void MockOrigin::Serve(BlockingExchange& exchange) {
   const Result<Route> parsed = ParseRoute(exchange.request().method, exchange.request().Path());
   if (!parsed.ok()) {
     const Error& error = parsed.error();
@@ -105,7 +106,7 @@ void MockOrigin::Serve(Exchange& exchange) {
   if (!body.ok()) return;
   std::string answer = Answer(route, *body);
   if (route.call == Call::kMembership) return Send(exchange, answer, {});
-  if (route.call == Call::kCommit && faults.lose_commit_reply) {
+  if (route.call == Call::kJointCommit && faults.lose_commit_reply) {
     return Send(exchange, answer, {.reply = Reply::kCut});
   }
   Send(exchange, Spoil(std::move(answer), faults.reply), faults);
@@ -127,8 +128,9 @@ std::string MockOrigin::Answer(const Route& route, const std::string& body) {
       }
       return Encode(reply);
     }
-    case Call::kCommit:
-      return Encode(CommitReply{.version = {.token = Decode<CommitRequest>(body)->token}});
+    case Call::kJointCommit:
+      return Encode(JointCommitReply{
+          .versions = {{.token = Decode<JointCommitRequest>(body)->parts.at(0).token}}});
     case Call::kReadRanges:
       return ReadRanges(body);
     case Call::kGetMetadata:

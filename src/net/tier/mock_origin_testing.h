@@ -56,7 +56,7 @@ class MockOrigin {
   static constexpr uint64_t kHeadNumber = 2500;
 
  private:
-  void Serve(Exchange& exchange);
+  void Serve(BlockingExchange& exchange);
   std::string Answer(const Route& route, const std::string& body);
   std::string ReadRanges(const std::string& body) const;
   std::string GetMetadata(const std::string& body) const;

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 class AuthorityTest : public testing::Test {
  protected:
   static std::unique_ptr<HttpServer> ServeGrants(std::shared_ptr<TlsContext> tls) {
-    return *HttpServer::Start(LoopbackOptions(std::move(tls)), [](Exchange& exchange) {
+    return *HttpServer::Start(LoopbackOptions(std::move(tls)), [](BlockingExchange& exchange) {
       static_cast<void>(exchange.Respond({.body = exchange.peer()->read_tables.at(0)}));
     });
   }

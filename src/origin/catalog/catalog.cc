@@ -153,7 +153,7 @@ Status Catalog::NoteProcesses(const std::vector<std::string>& processes) {
     return change;
   };
   if (const auto [from, to] = with_them(); from == to) return {};
-  LACUNA_ASSIGN(const Session session, Begin());
+  LACUNA_ASSIGN(const StoreSession session, Begin());
   const auto [from, to] = with_them();
   return from == to ? Status() : Swap(session, Change().Set(from, to)).status();
 }
@@ -175,7 +175,7 @@ Status Catalog::ReadOnce() {
 // Copies the catalog's changes into the ledger, and says whether the catalog has all of that.
 Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
   if (position.revision <= followed_.revision) return true;
-  const Session session = position.session;
+  const StoreSession session = position.session;
   LACUNA_ASSIGN(const auto writes, store_->Changes(session, followed_.revision, position.revision));
   LACUNA_ASSIGN(Contents catalog, writes ? Decode(*writes) : ReadContents(*store_, session));
   if (catalog.released && !catalog.whole) {
@@ -199,12 +199,12 @@ void Catalog::NoteRead(const Contents& catalog) {
   if (catalog.vouched) vouched_ = *catalog.vouched;
 }
 
-Recovery Catalog::NewRecovery(Session session) {
+Recovery Catalog::NewRecovery(StoreSession session) {
   const MutexLock lock(mutex_);
   return {{*store_, ledger_, peers_, reading_}, session, vouched_roster_};
 }
 
-Status Catalog::Check(Session session) {
+Status Catalog::Check(StoreSession session) {
   Recovery recovery = NewRecovery(session);
   const Status checked = recovery.Run();
   versions_restored_ += recovery.versions_restored();
@@ -228,7 +228,7 @@ Status Catalog::Check(Session session) {
 
 // Tries once. Majorities of two rosters in a row always meet, so the roster changes one seat at a
 // time, and only once a majority has it as it is.
-Status Catalog::Join(Session session) {
+Status Catalog::Join(StoreSession session) {
   // A member counts as a witness, so its ledger must be whole on disk first.
   LACUNA_TRY(ledger_.Flush());
   const Roster from = ledger_.roster();
@@ -251,7 +251,7 @@ Status Catalog::Join(Session session) {
 }
 
 Result<format::Token> Catalog::Resolve(const format::Token& keep) {
-  LACUNA_ASSIGN(const Session session, Begin());
+  LACUNA_ASSIGN(const StoreSession session, Begin());
   MutexLock changing(changing_);
   followed_ = {};
   LACUNA_ASSIGN(format::Token head, NewRecovery(session).Resolve(keep));
@@ -266,23 +266,23 @@ Status Catalog::Stage(const std::string& table, const std::vector<Record>& recor
 }
 
 Status Catalog::Import(const Summary& summary) {
-  LACUNA_ASSIGN(const Session session, Begin());
+  LACUNA_ASSIGN(const StoreSession session, Begin());
   const MutexLock changing(changing_);
   followed_ = {};
   return NewRecovery(session).Import(summary);
 }
 
-Result<Session> Catalog::Begin() {
+Result<StoreSession> Catalog::Begin() {
   LACUNA_TRY(Refresh());
   return trusted_.load();
 }
 
 Result<Catalog::Snapshot> Catalog::Read(const std::string& table) {
-  LACUNA_ASSIGN(const Session session, Begin());
+  LACUNA_ASSIGN(const StoreSession session, Begin());
   return Snapshot{session, ledger_.Of(table).state()};
 }
 
-Result<bool> Catalog::Swap(Session session, const Change& change) {
+Result<bool> Catalog::Swap(StoreSession session, const Change& change) {
   Result<bool> swapped = store_->Swap(session, change.transaction());
   if (!swapped && swapped.error().reason == Reason::kCatalogFull) full_ = true;
   return swapped;
@@ -359,7 +359,7 @@ Status Catalog::GatherWitnesses(const Mark& mark, const Status& own) {
 Status Catalog::Confirm(const Mark& mark) {
   if (peers_.lone()) return Witness(mark);
   for (int attempt = 0; attempt < kConfirmAttempts; ++attempt) {
-    const Session session = trusted_;
+    const StoreSession session = trusted_;
     LACUNA_TRY(GatherWitnesses(mark, Witness(mark)));
     // If the catalog was lost meanwhile, it may have been vouched for without what they stored.
     LACUNA_TRY(Reached(mark));

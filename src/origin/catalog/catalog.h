@@ -30,7 +30,7 @@ class Catalog {
  public:
   // The basis of a compare-and-set of one table.
   struct Snapshot {
-    Session session = Session::kNone;
+    StoreSession session = StoreSession::kNone;
     TableState state;
   };
 
@@ -56,12 +56,12 @@ class Catalog {
   Status Import(const Summary& summary);
 
   // Refresh(), then the session in which to change what the ledger says from now on.
-  Result<Session> Begin();
+  Result<StoreSession> Begin();
   // Begin(), then the table's state.
   Result<Snapshot> Read(const std::string& table);
   // Returns false, having changed nothing, if a condition fails or the session has ended. After an
   // error the change may have been made.
-  Result<bool> Swap(Session session, const Change& change);
+  Result<bool> Swap(StoreSession session, const Change& change);
 
   // Succeeds once `mark`, which the catalog has reached, would survive the catalog's loss.
   Status Confirm(const Mark& mark);
@@ -97,10 +97,10 @@ class Catalog {
   void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
   Status ReadOnce();
   Result<bool> Follow(const CatalogStore::Position& position) LACUNA_REQUIRES(changing_);
-  Status Check(Session session) LACUNA_REQUIRES(changing_);
-  Recovery NewRecovery(Session session);
+  Status Check(StoreSession session) LACUNA_REQUIRES(changing_);
+  Recovery NewRecovery(StoreSession session);
   void NoteRead(const Contents& catalog) LACUNA_REQUIRES(changing_);
-  Status Join(Session session);
+  Status Join(StoreSession session);
   Status Reached(const Mark& mark);
   Status GatherWitnesses(const Mark& mark, const Status& own);
 
@@ -108,7 +108,7 @@ class Catalog {
   Ledger& ledger_;
   Peers& peers_;
 
-  std::atomic<Session> trusted_ = Session::kNone;
+  std::atomic<StoreSession> trusted_ = StoreSession::kNone;
   std::atomic<bool> recovery_wanted_ = false;
   std::atomic<bool> full_ = false;
   std::atomic<uint64_t> reads_ = 0;

@@ -21,7 +21,7 @@ struct Entry {
 };
 
 // Names a stretch of time in which the store can't have been replaced or restored from a backup.
-enum class Session : uint64_t { kNone = 0 };
+enum class StoreSession : uint64_t { kNone = 0 };
 
 // Takes effect whole, and only if all its conditions hold.
 struct Transaction {
@@ -46,7 +46,7 @@ class CatalogStore {
   static constexpr int64_t kChangesMax = 100;
 
   struct Position {
-    Session session = Session::kNone;
+    StoreSession session = StoreSession::kNone;
     int64_t revision = 0;  // Rises with every write.
   };
 
@@ -65,17 +65,18 @@ class CatalogStore {
   // Sees every write that finished before the call. The only call that may start a new session.
   virtual Result<Position> Probe() = 0;
   // The entries from `from` up to `to`. Fails if `session` has ended.
-  virtual Result<Scanned> Scan(Session session, std::string_view from, std::string_view to) = 0;
+  virtual Result<Scanned> Scan(StoreSession session, std::string_view from,
+                               std::string_view to) = 0;
   // What was written after revision `after` and up to `through`, in the order of writing. Absent if
   // that is not known, as when something other than Swap() has changed the store.
-  virtual Result<std::optional<std::vector<Entry>>> Changes(Session session, int64_t after,
+  virtual Result<std::optional<std::vector<Entry>>> Changes(StoreSession session, int64_t after,
                                                             int64_t through) = 0;
   // Applies it durably, if `session` has not ended and its conditions hold. Otherwise returns
   // false. After an error it may have happened, and after kNoSpace the next read tells.
-  virtual Result<bool> Swap(Session session, const Transaction& transaction) = 0;
+  virtual Result<bool> Swap(StoreSession session, const Transaction& transaction) = 0;
 
   // Tells the process that serves the session from any other, earlier or later. Empty if unknown.
-  virtual Result<std::string> Process(Session /*session*/) { return std::string(); }
+  virtual Result<std::string> Process(StoreSession /*session*/) { return std::string(); }
   // Ends the session, so that the next is with another member.
   virtual void MoveOn() {}
   // Asks every member, and holds up no other call. For one thread.

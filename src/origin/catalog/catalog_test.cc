@@ -24,14 +24,14 @@ class SlowStore final : public CatalogStore {
     }
     return position;
   }
-  Result<Scanned> Scan(Session session, std::string_view from, std::string_view to) override {
+  Result<Scanned> Scan(StoreSession session, std::string_view from, std::string_view to) override {
     return inner_.Scan(session, from, to);
   }
-  Result<std::optional<std::vector<Entry>>> Changes(Session session, int64_t after,
+  Result<std::optional<std::vector<Entry>>> Changes(StoreSession session, int64_t after,
                                                     int64_t through) override {
     return inner_.Changes(session, after, through);
   }
-  Result<bool> Swap(Session session, const Transaction& transaction) override {
+  Result<bool> Swap(StoreSession session, const Transaction& transaction) override {
     return inner_.Swap(session, transaction);
   }
 

@@ -124,12 +124,12 @@ Call TransactionCall(const Transaction& transaction) {
   return Post(kTransactionPath, {{"compare", conditions}, {"success", steps}});
 }
 
-Link::Link(std::shared_ptr<net::TlsContext> tls, net::Address member)
+EtcdLink::EtcdLink(std::shared_ptr<net::TlsContext> tls, net::Address member)
     : member_(std::move(member)),
       client_(
           {.tls = std::move(tls), .server_role = net::Role::kCatalog, .single_connection = true}) {}
 
-net::Task<Result<Reply>> Link::Ask(Call call, net::CallOptions options) {
+net::Task<Result<Reply>> EtcdLink::Ask(Call call, net::CallOptions options) {
   const bool metrics = call.target == kMetricsPath;
   net::Request request{.method = "POST", .target = call.target, .body = call.body};
   if (metrics) request.method = "GET";
@@ -144,7 +144,7 @@ net::Task<Result<Reply>> Link::Ask(Call call, net::CallOptions options) {
   co_return reply;
 }
 
-std::optional<std::string> Link::process() const {
+std::optional<std::string> EtcdLink::process() const {
   if (!started_ || member_id_.empty()) return std::nullopt;
   return started_->empty() ? "" : member_id_ + " " + *started_;
 }

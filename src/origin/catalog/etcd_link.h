@@ -44,9 +44,9 @@ struct Reply {
 };
 
 // Not thread-safe. Its first call connects.
-class Link {
+class EtcdLink {
  public:
-  Link(std::shared_ptr<net::TlsContext> tls, net::Address member);
+  EtcdLink(std::shared_ptr<net::TlsContext> tls, net::Address member);
 
   const net::Address& member() const { return member_; }
   net::Task<Result<Reply>> Ask(Call call, net::CallOptions options);

@@ -21,9 +21,9 @@ namespace lacuna::origin {
 namespace {
 
 using etcd::Call;
-using etcd::Link;
+using etcd::EtcdLink;
 using etcd::Reply;
-using LinkPtr = std::shared_ptr<Link>;
+using LinkPtr = std::shared_ptr<EtcdLink>;
 
 // How long a call may be silent before other members are tried as well. Short, so that a paused
 // member and the election after it fit in a host's five seconds.
@@ -118,10 +118,10 @@ class EtcdStore final : public CatalogStore {
     LACUNA_ASSIGN(newest_change_, CallLocked(etcd::KeyCall(kChangeKey, probed_), kProbeSilence));
     if (newest_change_.refusal != Reply::Refusal::kNone) return Refused(newest_change_.refusal);
     probed_ = revision_;
-    return Position{Session{session_}, revision_};
+    return Position{StoreSession{session_}, revision_};
   }
 
-  Result<Scanned> Scan(Session session, std::string_view from, std::string_view to) override {
+  Result<Scanned> Scan(StoreSession session, std::string_view from, std::string_view to) override {
     Scanned scanned;
     std::string next(from);
     for (size_t limit = kPageEntriesMax;;) {
@@ -138,7 +138,7 @@ class EtcdStore final : public CatalogStore {
     }
   }
 
-  Result<std::optional<std::vector<Entry>>> Changes(Session session, int64_t after,
+  Result<std::optional<std::vector<Entry>>> Changes(StoreSession session, int64_t after,
                                                     int64_t through) override {
     if (through - after > kChangesMax) return std::nullopt;
     Reply changes = TakeNewestChange();
@@ -155,7 +155,7 @@ class EtcdStore final : public CatalogStore {
     return writes;
   }
 
-  Result<bool> Swap(Session session, const Transaction& transaction) override {
+  Result<bool> Swap(StoreSession session, const Transaction& transaction) override {
     Transaction copied = transaction;
     copied.writes.push_back({std::string(kChangeKey), EncodeChange(transaction.writes)});
     const Call call = etcd::TransactionCall(copied);
@@ -168,7 +168,7 @@ class EtcdStore final : public CatalogStore {
     return reply.succeeded;
   }
 
-  Result<std::string> Process(Session session) override {
+  Result<std::string> Process(StoreSession session) override {
     const MutexLock lock(mutex_);
     if (OpenLocked(session) && !link_->process()) {
       LACUNA_TRY(CallLocked(etcd::ProcessCall(), kCallSilence));
@@ -196,11 +196,11 @@ class EtcdStore final : public CatalogStore {
                 "the link to etcd or its leader changed");
   }
 
-  bool OpenLocked(Session session) const LACUNA_REQUIRES(mutex_) {
-    return link_ && session == Session{session_};
+  bool OpenLocked(StoreSession session) const LACUNA_REQUIRES(mutex_) {
+    return link_ && session == StoreSession{session_};
   }
 
-  Result<Reply> Read(Session session, Call call) {
+  Result<Reply> Read(StoreSession session, Call call) {
     const MutexLock lock(mutex_);
     if (!OpenLocked(session)) return Ended();
     LACUNA_ASSIGN(Reply reply, CallLocked(std::move(call), kCallSilence));
@@ -215,7 +215,7 @@ class EtcdStore final : public CatalogStore {
 
   net::Task<> SurveyOne(size_t member, std::stop_token stop, Condition& condition) {
     LinkPtr& link = surveyed_[member];
-    if (!link) link = std::make_shared<Link>(tls_, members_[member]);
+    if (!link) link = std::make_shared<EtcdLink>(tls_, members_[member]);
     const net::CallOptions options{.deadline = After(kTimeout), .stop = std::move(stop)};
     Result<Reply> reply = Reply();
     if (!link->process()) reply = co_await link->Ask(etcd::ProcessCall(), options);
@@ -230,7 +230,7 @@ class EtcdStore final : public CatalogStore {
   }
 
   LinkPtr NextLinkLocked() LACUNA_REQUIRES(mutex_) {
-    return std::make_shared<Link>(tls_, members_[next_member_++ % members_.size()]);
+    return std::make_shared<EtcdLink>(tls_, members_[next_member_++ % members_.size()]);
   }
 
   // If the link has changed afterwards, the reply is a probe's.

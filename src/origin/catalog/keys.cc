@@ -81,7 +81,7 @@ Result<Contents> Decode(const std::vector<Entry>& entries) {
   return contents;
 }
 
-Result<Contents> ReadContents(CatalogStore& store, Session session) {
+Result<Contents> ReadContents(CatalogStore& store, StoreSession session) {
   LACUNA_ASSIGN(const auto scanned, store.Scan(session, kStateFrom, kStateTo));
   LACUNA_ASSIGN(Contents contents, Decode(scanned.entries));
   contents.revision = scanned.revision;
@@ -90,7 +90,7 @@ Result<Contents> ReadContents(CatalogStore& store, Session session) {
   return contents;
 }
 
-Result<std::vector<Record>> ReadRecords(CatalogStore& store, Session session,
+Result<std::vector<Record>> ReadRecords(CatalogStore& store, StoreSession session,
                                         const std::string& table, uint64_t first, uint64_t last) {
   LACUNA_ASSIGN(const auto scanned,
                 store.Scan(session, RecordKey(table, first), RecordKey(table, last + 1)));

@@ -40,9 +40,9 @@ struct Contents {
 // These fail with kCorrupt if an entry can't be read.
 Result<Contents> Decode(const std::vector<Entry>& entries);
 // All but the records.
-Result<Contents> ReadContents(CatalogStore& store, Session session);
+Result<Contents> ReadContents(CatalogStore& store, StoreSession session);
 // Those of the records `first` to `last` that the store has.
-Result<std::vector<Record>> ReadRecords(CatalogStore& store, Session session,
+Result<std::vector<Record>> ReadRecords(CatalogStore& store, StoreSession session,
                                         const std::string& table, uint64_t first, uint64_t last);
 
 Entry EntryOf(const Roster& roster);

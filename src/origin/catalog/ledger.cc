@@ -10,7 +10,7 @@
 namespace lacuna::origin {
 namespace {
 
-constexpr Session kSession = SqliteStore::kSession;
+constexpr StoreSession kSession = SqliteStore::kSession;
 constexpr std::string_view kWholeKey = "whole";
 // Enough for the floors of hosts that keep up, which then cost a head check no read of the disk.
 constexpr size_t kRecentRecords = 16;

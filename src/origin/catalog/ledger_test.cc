@@ -11,7 +11,7 @@
 namespace lacuna::origin {
 namespace {
 
-constexpr Session kSession = SqliteStore::kSession;
+constexpr StoreSession kSession = SqliteStore::kSession;
 
 // From number `fork` on, the roots are those of `branch`.
 std::vector<Record> Chain(uint64_t length, const std::string& branch = "", uint64_t fork = 1) {

@@ -214,7 +214,7 @@ std::vector<Record> Among(const Contents& contents, const std::string& table, ui
 
 }  // namespace
 
-Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, Session session,
+Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, StoreSession session,
                     const Contents& catalog) {
   if (!ledger.roster().Covers(catalog.summary.roster)) {
     // The origins that have the records may be known only from it.

@@ -18,7 +18,7 @@ inline constexpr std::string_view kCatalogsName = "the catalog";
 // verdicts replaces the ledger's, whose records are then set aside.
 //
 // Records that the catalog no longer has come from other origins.
-Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, Session session,
+Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, StoreSession session,
                     const Contents& catalog);
 Status MergeLedger(Ledger& ledger, Peers& peers, const std::string& address,
                    const Summary& summary);

@@ -18,7 +18,7 @@ constexpr size_t kTablesPerSecond = 2'000;  // That a ledger's reply is expected
 
 bool MayTrim(const Roster& roster) { return roster.With(Standing::kActive).size() >= net::kCopies; }
 
-Recovery::Recovery(const Parts& parts, Session session, Roster vouched)
+Recovery::Recovery(const Parts& parts, StoreSession session, Roster vouched)
     : store_(parts.store),
       ledger_(parts.ledger),
       peers_(parts.peers),

@@ -29,7 +29,7 @@ class Recovery {
   };
 
   // `vouched` is as in Testimony.
-  Recovery(const Parts& parts, Session session, Roster vouched);
+  Recovery(const Parts& parts, StoreSession session, Roster vouched);
 
   // On success the catalog and the ledger agree, and have every confirmed change that any member
   // still has. A table with two histories is stopped in both. If rule.h says to wait, it fails with
@@ -62,7 +62,7 @@ class Recovery {
   Ledger& ledger_;
   Peers& peers_;
   Mutex& reading_;
-  const Session session_;
+  const StoreSession session_;
   const Roster vouched_;
 
   Contents catalog_;

@@ -23,7 +23,7 @@ Result<std::unique_ptr<SqliteStore>> SqliteStore::Open(FileSystem& file_system, 
   return store;
 }
 
-Result<CatalogStore::Scanned> SqliteStore::Scan(Session /*session*/, std::string_view from,
+Result<CatalogStore::Scanned> SqliteStore::Scan(StoreSession /*session*/, std::string_view from,
                                                 std::string_view to) {
   const MutexLock lock(mutex_);
   Scanned scanned{.revision = revision_};
@@ -59,8 +59,8 @@ Result<std::string> SqliteStore::GetLocked(const std::string& key) {
   return value;
 }
 
-Result<std::optional<std::vector<Entry>>> SqliteStore::Changes(Session /*session*/, int64_t after,
-                                                               int64_t through) {
+Result<std::optional<std::vector<Entry>>> SqliteStore::Changes(StoreSession /*session*/,
+                                                               int64_t after, int64_t through) {
   const MutexLock lock(mutex_);
   const int64_t forgotten = revision_ - std::ssize(changes_);
   if (after < forgotten) return std::nullopt;
@@ -71,7 +71,7 @@ Result<std::optional<std::vector<Entry>>> SqliteStore::Changes(Session /*session
   return writes;
 }
 
-Result<bool> SqliteStore::Swap(Session /*session*/, const Transaction& transaction) {
+Result<bool> SqliteStore::Swap(StoreSession /*session*/, const Transaction& transaction) {
   const MutexLock lock(mutex_);
   for (const Entry& entry : transaction.expected) {
     LACUNA_ASSIGN(const std::string value, GetLocked(entry.key));

@@ -14,16 +14,16 @@ namespace lacuna::origin {
 // SQLite's pages lack.
 class SqliteStore final : public CatalogStore {
  public:
-  static constexpr Session kSession{1};
+  static constexpr StoreSession kSession{1};
 
   // Reads every entry, and fails with kCorrupt if any is damaged.
   static Result<std::unique_ptr<SqliteStore>> Open(FileSystem& file_system, const Path& path);
 
   Result<Position> Probe() override { return Position{kSession, revision_}; }
-  Result<Scanned> Scan(Session session, std::string_view from, std::string_view to) override;
-  Result<std::optional<std::vector<Entry>>> Changes(Session session, int64_t after,
+  Result<Scanned> Scan(StoreSession session, std::string_view from, std::string_view to) override;
+  Result<std::optional<std::vector<Entry>>> Changes(StoreSession session, int64_t after,
                                                     int64_t through) override;
-  Result<bool> Swap(Session session, const Transaction& transaction) override;
+  Result<bool> Swap(StoreSession session, const Transaction& transaction) override;
   // Empty if the key holds nothing.
   Result<std::string> Get(const std::string& key);
   // Writes any number of entries in one durable step, whatever was there.

@@ -5,7 +5,7 @@
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/grants.h"
-#include "origin/server/transfers.h"
+#include "origin/server/downloads.h"
 
 namespace lacuna::origin {
 namespace {
@@ -20,6 +20,7 @@ Result<std::string> Handle(std::string_view body, const Handler& handle) {
   return net::Encode(reply);
 }
 
+// What publishers of 0.1.2 send, which are upgraded after the origins.
 Result<net::CommitReply> Commit(Core& core, const CatalogCall& call,
                                 const net::CommitRequest& request) {
   LACUNA_ASSIGN(const std::string stage, StageOf(call.request));
@@ -29,7 +30,10 @@ Result<net::CommitReply> Commit(Core& core, const CatalogCall& call,
                 "the token is for table {}, and the path for {}", request.token.table,
                 call.route.table);
   }
-  return core.committer().Commit(request, call.client.name, stage);
+  LACUNA_ASSIGN(const net::JointCommitReply reply,
+                core.committer().CommitJointly({{{request.token, stage}}, request.commit_id},
+                                               call.client.name));
+  return net::CommitReply{reply.versions.front(), reply.repeated};
 }
 
 Result<net::JointCommitReply> CommitJointly(Core& core, const net::Identity& client,

@@ -24,24 +24,24 @@ constexpr Duration kGatherWaitMax = 100ms;       // Half of the time after which
 constexpr Duration kGatherPoll = 1ms;
 constexpr Duration kRetryPause = 5s;
 
-struct Link {
+struct Reference {
   Digest id;
   uint64_t written_at = 0;
   uint64_t bytes = 0;  // Of a footer.
 };
 
 // `links` are in the table's order, where of two that are equally new the later is likelier read.
-std::vector<Link> Newest(std::vector<Link> links, size_t count) {
+std::vector<Reference> Newest(std::vector<Reference> links, size_t count) {
   std::ranges::reverse(links);
-  std::ranges::stable_sort(links, std::greater(), &Link::written_at);
+  std::ranges::stable_sort(links, std::greater(), &Reference::written_at);
   links.resize(std::min(links.size(), count));
   return links;
 }
 
-std::vector<Link> FootersThatFit(const std::vector<Link>& files) {
-  std::vector<Link> fitting;
+std::vector<Reference> FootersThatFit(const std::vector<Reference>& files) {
+  std::vector<Reference> fitting;
   uint64_t room = kFooterBytesMax;
-  for (const Link& file : Newest(files, kFootersMax)) {
+  for (const Reference& file : Newest(files, kFootersMax)) {
     if (file.bytes > room) continue;
     room -= file.bytes;
     fitting.push_back(file);
@@ -49,9 +49,9 @@ std::vector<Link> FootersThatFit(const std::vector<Link>& files) {
   return fitting;
 }
 
-std::vector<Digest> IdsOf(const std::vector<Link>& links) {
+std::vector<Digest> IdsOf(const std::vector<Reference>& links) {
   std::vector<Digest> ids(links.size());
-  std::ranges::transform(links, ids.begin(), &Link::id);
+  std::ranges::transform(links, ids.begin(), &Reference::id);
   return ids;
 }
 
@@ -84,13 +84,13 @@ bool Previews::Gather(Fetcher& fetcher, const format::Token& head, Blobs& blobs)
   if (!root) return false;
   add(found[head.root], {.written_at = head.number});
 
-  std::vector<Link> level;
+  std::vector<Reference> level;
   if (root->tree.files) level.push_back({*root->tree.files, head.number});
-  std::vector<Link> files;
+  std::vector<Reference> files;
   while (!level.empty()) {
     found = fetcher.Pages(head.table, IdsOf(level));
-    std::vector<Link> below;
-    for (const Link& link : level) {
+    std::vector<Reference> below;
+    for (const Reference& link : level) {
       const auto page = format::Page::Parse(std::move(found[link.id]));
       whole = whole && page.ok();
       if (!page) continue;
@@ -108,11 +108,11 @@ bool Previews::Gather(Fetcher& fetcher, const format::Token& head, Blobs& blobs)
 
   files = FootersThatFit(files);
   found = fetcher.Metadata(head.table, BlobKind::kFile, IdsOf(files));
-  for (const Link& file : files) {
+  for (const Reference& file : files) {
     if (found.contains(file.id)) add(found[file.id], {"", file.written_at, file.id == files[0].id});
   }
   return whole &&
-         std::ranges::all_of(files, [&](const Link& file) { return found.contains(file.id); });
+         std::ranges::all_of(files, [&](const Reference& file) { return found.contains(file.id); });
 }
 
 std::shared_ptr<const Previews::Preview> Previews::Begin(const format::Token& head) {

@@ -57,8 +57,8 @@ Status CheckGrant(const net::Identity& client, const net::Route& route) {
 // Holds a turn from a successful Wait() until it is destroyed.
 class Turn {
  public:
-  Task<Status> Wait(net::AsyncExchange& exchange, Admission& turns) {
-    using State = Admission::Ticket::State;
+  Task<Status> Wait(net::AsyncExchange& exchange, TurnQueue& turns) {
+    using State = TurnQueue::Ticket::State;
     const net::Signal& decided = decided_.emplace(co_await boost::asio::this_coro::executor);
     ticket_.emplace(turns, exchange.peer()->name, [&decided] { decided.Notify(); });
     if (ticket_->state() == State::kWaiting) co_await decided.Wait(After(kQueueWaitMax));
@@ -69,7 +69,7 @@ class Turn {
 
  private:
   std::optional<net::Signal> decided_;
-  std::optional<Admission::Ticket> ticket_;
+  std::optional<TurnQueue::Ticket> ticket_;
 };
 
 }  // namespace
@@ -79,7 +79,7 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       core_(core),
       steward_(steward),
       scrubber_(scrubber),
-      transfers_(core, options),
+      downloads_(core, options),
       relay_(core.peers()),
       notices_(core, options.tls),
       reads_(options.transfers_max, options.queue_max),
@@ -94,15 +94,15 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       settling_(kSettlingTurns, kQueueMax),
       reports_(kTurns, kQueueMax) {}
 
-Admission::Load Router::read_load() const {
-  const Admission::Load usual = reads_.load();
-  const Admission::Load spare = spare_reads_.load();
+TurnQueue::Load Router::read_load() const {
+  const TurnQueue::Load usual = reads_.load();
+  const TurnQueue::Load spare = spare_reads_.load();
   return {usual.admitted + spare.admitted, usual.waiting + spare.waiting};
 }
 
 size_t Router::blocking_threads_needed() const {
   size_t threads = 0;
-  for (const Admission* turns :
+  for (const TurnQueue* turns :
        {&reads_, &spare_reads_, &tier_reads_, &uploads_, &copies_in_, &copies_out_, &commits_,
         &holds_, &witnessing_, &settling_, &reports_}) {
     threads += turns->turns();
@@ -175,7 +175,7 @@ Task<Status> Router::Heads(net::AsyncExchange& exchange) {
   co_return co_await Send(exchange, net::Encode(reply) + preview, CrowdHeader(crowd));
 }
 
-Task<Status> Router::InTurn(net::AsyncExchange& exchange, Admission& turns, Answer answer) {
+Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer) {
   Turn turn;
   LACUNA_CO_TRY(co_await turn.Wait(exchange, turns));
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kControlBytesMax));
@@ -183,11 +183,11 @@ Task<Status> Router::InTurn(net::AsyncExchange& exchange, Admission& turns, Answ
   co_return co_await Send(exchange, std::move(reply));
 }
 
-Task<Status> Router::InTurn(net::AsyncExchange& exchange, Admission& turns, Transfer transfer,
+Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Transfer transfer,
                             net::Route route) {
   Turn turn;
   LACUNA_CO_TRY(co_await turn.Wait(exchange, turns));
-  co_return co_await (transfers_.*transfer)(exchange, route);
+  co_return co_await (downloads_.*transfer)(exchange, route);
 }
 
 Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
@@ -197,10 +197,10 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   if (NoticeBoard::Takes(request.Path())) return notices_.Serve(exchange);
   if (request.Path() == net::kCommitTurnPath) return commit_queue_.Serve(exchange);
   if (request.Path() == net::kCopyPath)
-    return InTurn(exchange, copies_in_, &Transfers::CopyFile, {});
+    return InTurn(exchange, copies_in_, &Downloads::CopyFile, {});
   if (request.Path() == net::kProgressPath) {
     return AtOnce(exchange, [this, &exchange](std::string_view body) {
-      return transfers_.uploads().Progress(*exchange.peer(), body);
+      return downloads_.uploads().Progress(*exchange.peer(), body);
     });
   }
   if (request.Path() == net::kCompareRevocationsPath) {
@@ -220,7 +220,7 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   return DispatchCall(exchange, *route);
 }
 
-Admission& Router::ReadTurnsFor(const net::AsyncExchange& exchange) {
+TurnQueue& Router::ReadTurnsFor(const net::AsyncExchange& exchange) {
   if (exchange.peer()->role == net::Role::kOrigin) return tier_reads_;
   return exchange.request().headers.Find(net::kSpareHeader) ? spare_reads_ : reads_;
 }
@@ -228,7 +228,7 @@ Admission& Router::ReadTurnsFor(const net::AsyncExchange& exchange) {
 Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route& route) {
   using Reply = Result<std::string>;
   const std::string& table = route.table;
-  Admission& reads = ReadTurnsFor(exchange);
+  TurnQueue& reads = ReadTurnsFor(exchange);
   const CatalogCall call{route, *exchange.peer(), exchange.request()};
   switch (route.call) {
     case Call::kMembership:
@@ -265,18 +265,18 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
     case Call::kRendezvous:
       return Introduce(exchange, table);
     case Call::kGetMetadata:
-      return InTurn(exchange, reads, &Transfers::GetMetadata, route);
+      return InTurn(exchange, reads, &Downloads::GetMetadata, route);
     case Call::kReadRanges:
-      return InTurn(exchange, reads, &Transfers::ReadRanges, route);
+      return InTurn(exchange, reads, &Downloads::ReadRanges, route);
     case Call::kGetFile:
-      if (LinkAskedFor(exchange)) return InTurn(exchange, copies_out_, &Transfers::PassOn, route);
-      return InTurn(exchange, reads, &Transfers::GetFile, route);
+      if (LinkAskedFor(exchange)) return InTurn(exchange, copies_out_, &Downloads::PassOn, route);
+      return InTurn(exchange, reads, &Downloads::GetFile, route);
     case Call::kPutFile:
-      return InTurn(exchange, uploads_, &Transfers::PutFile, route);
+      return InTurn(exchange, uploads_, &Downloads::PutFile, route);
     case Call::kPutMetadata:
-      return InTurn(exchange, uploads_, &Transfers::PutMetadata, route);
+      return InTurn(exchange, uploads_, &Downloads::PutMetadata, route);
     case Call::kClaim:
-      return InTurn(exchange, uploads_, &Transfers::Claim, route);
+      return InTurn(exchange, uploads_, &Downloads::Claim, route);
   }
   Abort("a call has no handler");
 }

@@ -10,11 +10,11 @@
 #include "origin/core.h"
 #include "origin/rendezvous/crowd.h"
 #include "origin/rendezvous/relay.h"
-#include "origin/server/admission.h"
 #include "origin/server/commit_queue.h"
+#include "origin/server/downloads.h"
 #include "origin/server/notice_board.h"
 #include "origin/server/previews.h"
-#include "origin/server/transfers.h"
+#include "origin/server/turn_queue.h"
 #include "origin/upkeep/scrubber.h"
 #include "origin/upkeep/steward.h"
 
@@ -29,12 +29,12 @@ class Router {
   net::Task<> Serve(net::AsyncExchange& exchange);
 
   size_t blocking_threads_needed() const;
-  Transfers& transfers() { return transfers_; }
-  const Transfers& transfers() const { return transfers_; }
+  Downloads& transfers() { return downloads_; }
+  const Downloads& transfers() const { return downloads_; }
   const Relay& relay() const { return relay_; }
   NoticeBoard& notices() { return notices_; }
   const NoticeBoard& notices() const { return notices_; }
-  Admission::Load read_load() const;
+  TurnQueue::Load read_load() const;
   uint64_t head_checks() const { return head_checks_; }
   const Counts& requests() const { return requests_; }  // By the client's role.
   const Counts& failures() const { return failures_; }  // By reason.
@@ -42,7 +42,7 @@ class Router {
  private:
   // Takes a request's body and gives the reply's.
   using Answer = std::function<Result<std::string>(std::string_view body)>;
-  using Transfer = net::Task<Status> (Transfers::*)(net::AsyncExchange&, const net::Route&);
+  using Transfer = net::Task<Status> (Downloads::*)(net::AsyncExchange&, const net::Route&);
 
   // Each of these chooses how to serve the request. They are not coroutines themselves.
   net::Task<Status> Dispatch(net::AsyncExchange& exchange);
@@ -53,13 +53,13 @@ class Router {
   // The ways to serve. AtOnce() and WhenFresh() run `answer` on the I/O thread.
   static net::Task<Status> AtOnce(net::AsyncExchange& exchange, Answer answer);
   net::Task<Status> WhenFresh(net::AsyncExchange& exchange, Answer answer);
-  static net::Task<Status> InTurn(net::AsyncExchange& exchange, Admission& turns, Answer answer);
-  net::Task<Status> InTurn(net::AsyncExchange& exchange, Admission& turns, Transfer transfer,
+  static net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer);
+  net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Transfer transfer,
                            net::Route route);
 
   // Counts a host into the crowd, and returns how large that is. Empty if it is not counted.
   std::optional<uint32_t> CountIn(const net::AsyncExchange& exchange);
-  Admission& ReadTurnsFor(const net::AsyncExchange& exchange);
+  TurnQueue& ReadTurnsFor(const net::AsyncExchange& exchange);
   net::Task<Status> Introduce(net::AsyncExchange& exchange, std::string table);
   net::Task<Status> Heads(net::AsyncExchange& exchange);
   net::Task<Status> Refresh();
@@ -68,25 +68,25 @@ class Router {
   Core& core_;
   Steward& steward_;
   Scrubber& scrubber_;
-  Transfers transfers_;
+  Downloads downloads_;
   Relay relay_;
   NoticeBoard notices_;
   Crowd crowd_;
   CommitQueue commit_queue_{core_.ledger()};
   Previews previews_{core_.fetcher()};
 
-  Admission reads_;
-  Admission spare_reads_;
-  Admission tier_reads_;
-  Admission uploads_;
+  TurnQueue reads_;
+  TurnQueue spare_reads_;
+  TurnQueue tier_reads_;
+  TurnQueue uploads_;
   // A link of a chain waits for the one before it, so it must not keep that one from its turn.
-  Admission copies_in_;
-  Admission copies_out_;
-  Admission commits_;
-  Admission holds_;
-  Admission witnessing_;
-  Admission settling_;
-  Admission reports_;
+  TurnQueue copies_in_;
+  TurnQueue copies_out_;
+  TurnQueue commits_;
+  TurnQueue holds_;
+  TurnQueue witnessing_;
+  TurnQueue settling_;
+  TurnQueue reports_;
 
   std::atomic<uint64_t> head_checks_ = 0;
   Counts requests_;

@@ -6,8 +6,8 @@
 #include "net/chain_wire.h"
 #include "net/notice_wire.h"
 #include "origin/grants.h"
+#include "origin/server/downloads.h"
 #include "origin/server/replies.h"
-#include "origin/server/transfers.h"
 
 namespace lacuna::origin {
 namespace {

@@ -18,7 +18,7 @@ struct CopyRequest;
 
 namespace lacuna::origin {
 
-// Thread-safe, with the contract of Transfers. However a file came, it is checked and made durable
+// Thread-safe, with the contract of Downloads. However a file came, it is checked and made durable
 // in the same way, under its publisher's stage and grant.
 class Uploads {
  public:

@@ -23,12 +23,7 @@ Status Upload(Table& table, const Draft& draft) {
   return table.tier().PutMetadata(table.name(), metadata);
 }
 
-// One table takes the call that origins of every release know.
 Result<std::vector<net::Version>> Send(net::Tier& tier, const net::JointCommitRequest& request) {
-  if (request.parts.size() == 1) {
-    LACUNA_ASSIGN(const auto reply, tier.Commit({request.parts[0].token, request.commit_id}));
-    return std::vector{reply.version};
-  }
   LACUNA_ASSIGN(net::JointCommitReply reply, tier.CommitJointly(request));
   return std::move(reply.versions);
 }

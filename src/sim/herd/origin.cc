@@ -69,7 +69,7 @@ void Origin::Serve(const ConnectionPtr& connection, const std::string& client, b
     for (const Pipe::Bulk& piece : pieces) open->down->Send(piece);
   };
   connection->turn.emplace(spare ? spare_reads_ : reads_, client, send);
-  if (connection->turn->state() == origin::Admission::Ticket::State::kAdmitted) send();
+  if (connection->turn->state() == origin::TurnQueue::Ticket::State::kAdmitted) send();
 }
 
 void Origin::Cut(Connection& connection) {

@@ -9,7 +9,7 @@
 
 #include "origin/rendezvous/crowd.h"
 #include "origin/rendezvous/rendezvous.h"
-#include "origin/server/admission.h"
+#include "origin/server/turn_queue.h"
 #include "sim/herd/network.h"
 
 namespace lacuna::sim::herd {
@@ -24,7 +24,7 @@ struct Connection {
   const std::shared_ptr<Pipe> up;
   const std::shared_ptr<Pipe> down;
   // The origin's.
-  std::optional<origin::Admission::Ticket> turn;
+  std::optional<origin::TurnQueue::Ticket> turn;
   bool cut = false;
 };
 
@@ -59,8 +59,8 @@ class Origin {
   const std::vector<std::unique_ptr<Origin>>* tier_ = nullptr;
   origin::Rendezvous rendezvous_;
   origin::Crowd crowd_;
-  origin::Admission reads_;
-  origin::Admission spare_reads_;
+  origin::TurnQueue reads_;
+  origin::TurnQueue spare_reads_;
   uint64_t requests_ = 0;
   bool stopped_ = false;
 };

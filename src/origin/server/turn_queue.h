@@ -18,7 +18,7 @@ constexpr size_t SpareTurns(size_t read_turns) { return (read_turns + 7) / 8; }
 // that has waited longest. No client gets another while it has twice as many as are free, so one
 // that stalls with all that it can get still leaves a third. A full queue turns away the latest
 // request of the client with most in it.
-class Admission {
+class TurnQueue {
  public:
   // One request's place in the queue, or its turn. Destroying it gives up either.
   class Ticket {
@@ -26,7 +26,7 @@ class Admission {
     enum class State : uint8_t { kWaiting, kAdmitted, kRefused };
 
     // `on_decided` is called, under a lock and on any thread, when kWaiting ends.
-    Ticket(Admission& admission, std::string client, std::function<void()> on_decided);
+    Ticket(TurnQueue& admission, std::string client, std::function<void()> on_decided);
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket();
@@ -34,9 +34,9 @@ class Admission {
     State state() const;
 
    private:
-    friend class Admission;
+    friend class TurnQueue;
 
-    Admission& admission_;
+    TurnQueue& admission_;
     const std::string client_;
     std::function<void()> on_decided_;
     State state_ = State::kWaiting;
@@ -47,7 +47,7 @@ class Admission {
     size_t waiting = 0;
   };
 
-  Admission(size_t turns, size_t queue_max) : turns_(turns), queue_max_(queue_max) {}
+  TurnQueue(size_t turns, size_t queue_max) : turns_(turns), queue_max_(queue_max) {}
 
   size_t turns() const { return turns_; }
   Load load() const;

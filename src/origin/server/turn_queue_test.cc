@@ -1,4 +1,4 @@
-#include "origin/server/admission.h"
+#include "origin/server/turn_queue.h"
 
 #include <gtest/gtest.h>
 
@@ -8,12 +8,12 @@
 namespace lacuna::origin {
 namespace {
 
-using Ticket = Admission::Ticket;
+using Ticket = TurnQueue::Ticket;
 using State = Ticket::State;
 
-class AdmissionTest : public ::testing::Test {
+class TurnQueueTest : public ::testing::Test {
  protected:
-  Ticket& Ask(Admission& admission, const std::string& client) {
+  Ticket& Ask(TurnQueue& admission, const std::string& client) {
     return tickets_.emplace_back(admission, client, [this, client] { decided_.push_back(client); });
   }
   size_t Count(State state) const { return std::ranges::count(tickets_, state, &Ticket::state); }
@@ -21,26 +21,26 @@ class AdmissionTest : public ::testing::Test {
     tickets_.erase(std::ranges::find(tickets_, State::kAdmitted, &Ticket::state));
   }
 
-  Admission wide_{30, 1000};
-  Admission narrow_{1, 4};
+  TurnQueue wide_{30, 1000};
+  TurnQueue narrow_{1, 4};
   std::vector<std::string> decided_;
   std::list<Ticket> tickets_;
 };
 
-TEST_F(AdmissionTest, OneClientLeavesAThirdOfTheTurnsForOthers) {
+TEST_F(TurnQueueTest, OneClientLeavesAThirdOfTheTurnsForOthers) {
   for (int i = 0; i < 100; ++i) Ask(wide_, "greedy");
   EXPECT_EQ(Count(State::kAdmitted), 20);
   for (int i = 0; i < 10; ++i) EXPECT_EQ(Ask(wide_, std::to_string(i)).state(), State::kAdmitted);
   EXPECT_EQ(Ask(wide_, "late").state(), State::kWaiting);
 }
 
-TEST_F(AdmissionTest, WaitingClientsTakeTurnsHoweverMuchEachHasQueued) {
+TEST_F(TurnQueueTest, WaitingClientsTakeTurnsHoweverMuchEachHasQueued) {
   for (const char* client : {"a", "a", "a", "a", "b"}) Ask(narrow_, client);
   for (int i = 0; i < 4; ++i) FinishOne();
   EXPECT_EQ(decided_, (std::vector<std::string>{"a", "b", "a", "a"}));
 }
 
-TEST_F(AdmissionTest, AFullQueueTurnsAwayTheClientWithMostInIt) {
+TEST_F(TurnQueueTest, AFullQueueTurnsAwayTheClientWithMostInIt) {
   for (int i = 0; i < 5; ++i) Ask(narrow_, "greedy");
   EXPECT_EQ(Ask(narrow_, "greedy").state(), State::kRefused);
   EXPECT_EQ(Ask(narrow_, "modest").state(), State::kWaiting);
@@ -48,7 +48,7 @@ TEST_F(AdmissionTest, AFullQueueTurnsAwayTheClientWithMostInIt) {
   EXPECT_EQ(narrow_.load().waiting, 4);
 }
 
-TEST_F(AdmissionTest, GivingUpAPlaceOrATurnFreesIt) {
+TEST_F(TurnQueueTest, GivingUpAPlaceOrATurnFreesIt) {
   for (int i = 0; i < 9; ++i) Ask(narrow_, std::to_string(i % 3));
   tickets_.clear();
   EXPECT_EQ(narrow_.load().waiting + narrow_.load().admitted, 0);

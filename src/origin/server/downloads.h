@@ -23,9 +23,9 @@ std::optional<std::string> LinkAskedFor(const net::AsyncExchange& exchange);
 
 // Thread-safe. Each call answers the exchange, or returns an error for the caller to send. A
 // reply that fails after it has begun is cut short. No call waits for the disk on an I/O thread.
-class Transfers {
+class Downloads {
  public:
-  Transfers(Core& core, const Options& options)
+  Downloads(Core& core, const Options& options)
       : core_(core),
         cache_(core.store(), options.metadata_cache_bytes),
         send_bytes_per_s_(static_cast<double>(options.send_bytes_per_s)) {}

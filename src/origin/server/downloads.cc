@@ -1,4 +1,4 @@
-#include "origin/server/transfers.h"
+#include "origin/server/downloads.h"
 
 #include <algorithm>
 #include <charconv>
@@ -83,14 +83,14 @@ std::optional<std::string> LinkAskedFor(const net::AsyncExchange& exchange) {
   return std::string(query.substr(net::kLinkQuery.size()));
 }
 
-net::Task<Status> Transfers::Write(net::AsyncExchange& exchange, std::string_view bytes) {
+net::Task<Status> Downloads::Write(net::AsyncExchange& exchange, std::string_view bytes) {
   sent_bytes_.Add(net::RoleName(exchange.peer()->role), bytes.size());
   const bool paced = send_bytes_per_s_ > 0 && exchange.peer()->role == net::Role::kHost;
   return paced ? WritePaced(exchange, bytes) : exchange.Write(bytes);
 }
 
 // In slices, so that no host hears nothing for long.
-net::Task<Status> Transfers::WritePaced(net::AsyncExchange& exchange, std::string_view bytes) {
+net::Task<Status> Downloads::WritePaced(net::AsyncExchange& exchange, std::string_view bytes) {
   const auto reserve = [this](size_t count) {
     const std::chrono::duration<double> time(static_cast<double>(count) / send_bytes_per_s_);
     const MutexLock lock(pace_mutex_);
@@ -108,13 +108,13 @@ net::Task<Status> Transfers::WritePaced(net::AsyncExchange& exchange, std::strin
   co_return Status();
 }
 
-net::Task<Status> Transfers::GetMetadata(net::AsyncExchange& exchange, const net::Route& route) {
+net::Task<Status> Downloads::GetMetadata(net::AsyncExchange& exchange, const net::Route& route) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
   LACUNA_CO_ASSIGN(const std::vector<BlobId> blobs, net::DecodeBlobs(body));
   co_return co_await SendStream(exchange, {}, WriteMetadata(exchange, route.table, blobs));
 }
 
-net::Task<Status> Transfers::WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
+net::Task<Status> Downloads::WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
                                            const std::vector<BlobId>& blobs) {
   std::string small_items;  // Gathered, so that a page does not cost a packet.
   uint64_t reply_bytes = 0;
@@ -148,14 +148,14 @@ net::Task<Status> Transfers::WriteMetadata(net::AsyncExchange& exchange, const s
   co_return Status();
 }
 
-net::Task<Result<Transfers::OpenFile>> Transfers::Open(net::AsyncExchange& exchange,
+net::Task<Result<Downloads::OpenFile>> Downloads::Open(net::AsyncExchange& exchange,
                                                        const std::string& table, Digest file) {
   const BlobId blob{BlobKind::kFile, file};
   if (OpenFile open = core_.store().FindOpen(table, blob)) co_return open;
   co_return co_await Blocking(exchange, [&] { return core_.store().OpenBlob(table, blob); });
 }
 
-net::Task<std::vector<std::optional<Transfers::Located>>> Transfers::FindRanges(
+net::Task<std::vector<std::optional<Downloads::Located>>> Downloads::FindRanges(
     net::AsyncExchange& exchange, const std::string& table,
     const std::vector<net::FileRange>& ranges) {
   std::map<Digest, std::optional<uint64_t>> sizes;
@@ -178,7 +178,7 @@ net::Task<std::vector<std::optional<Transfers::Located>>> Transfers::FindRanges(
   co_return found;
 }
 
-net::Task<Status> Transfers::WriteRanges(net::AsyncExchange& exchange, const std::string& table,
+net::Task<Status> Downloads::WriteRanges(net::AsyncExchange& exchange, const std::string& table,
                                          std::string_view preamble,
                                          std::span<const Located> ranges) {
   static_assert(kSendBytes > 2 * net::kBatchItemsMax, "the preamble must fit");
@@ -207,7 +207,7 @@ net::Task<Status> Transfers::WriteRanges(net::AsyncExchange& exchange, const std
   co_return Status();
 }
 
-net::Task<Status> Transfers::ReadRanges(net::AsyncExchange& exchange, const net::Route& route) {
+net::Task<Status> Downloads::ReadRanges(net::AsyncExchange& exchange, const net::Route& route) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
   LACUNA_CO_ASSIGN(const std::vector<net::FileRange> asked, net::DecodeRanges(body));
   const auto found = co_await FindRanges(exchange, route.table, asked);
@@ -225,7 +225,7 @@ net::Task<Status> Transfers::ReadRanges(net::AsyncExchange& exchange, const net:
                                 WriteRanges(exchange, route.table, preamble, ranges));
 }
 
-net::Task<Status> Transfers::GetFile(net::AsyncExchange& exchange, const net::Route& route) {
+net::Task<Status> Downloads::GetFile(net::AsyncExchange& exchange, const net::Route& route) {
   LACUNA_CO_ASSIGN(const OpenFile open, co_await Open(exchange, route.table, route.file));
   net::FileRange range{route.file, 0, open->size};
   net::ResponseHead head;
@@ -246,7 +246,7 @@ net::Task<Status> Transfers::GetFile(net::AsyncExchange& exchange, const net::Ro
                                 WriteRanges(exchange, route.table, "", {&located, 1}));
 }
 
-net::Task<Status> Transfers::PassOn(net::AsyncExchange& exchange, const net::Route& route) {
+net::Task<Status> Downloads::PassOn(net::AsyncExchange& exchange, const net::Route& route) {
   const net::Signal changed(co_await boost::asio::this_coro::executor);
   const std::shared_ptr<Arrival> arrival =
       arrivals_.Of(route.table, LinkAskedFor(exchange).value_or(""));
@@ -265,7 +265,7 @@ net::Task<Status> Transfers::PassOn(net::AsyncExchange& exchange, const net::Rou
 }
 
 // It reads what the link has written, so a slow reader holds up nobody and costs no memory.
-net::Task<Status> Transfers::WriteArriving(net::AsyncExchange& exchange, const Arrival& arrival,
+net::Task<Status> Downloads::WriteArriving(net::AsyncExchange& exchange, const Arrival& arrival,
                                            const net::Signal& changed) {
   const auto buffer = std::make_unique_for_overwrite<char[]>(kSendBytes);
   for (uint64_t offset = 0;;) {
@@ -284,7 +284,7 @@ net::Task<Status> Transfers::WriteArriving(net::AsyncExchange& exchange, const A
   }
 }
 
-net::Task<Status> Transfers::PutMetadata(net::AsyncExchange& exchange, const net::Route& route) {
+net::Task<Status> Downloads::PutMetadata(net::AsyncExchange& exchange, const net::Route& route) {
   LACUNA_CO_ASSIGN(const std::string stage, StageOf(exchange.request()));
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(net::kRequestBytesMax));
   bytes_received_ += body.size();
@@ -296,7 +296,7 @@ net::Task<Status> Transfers::PutMetadata(net::AsyncExchange& exchange, const net
   co_return co_await Send(exchange, "");
 }
 
-net::Task<Status> Transfers::Claim(net::AsyncExchange& exchange, const net::Route& route) {
+net::Task<Status> Downloads::Claim(net::AsyncExchange& exchange, const net::Route& route) {
   LACUNA_CO_ASSIGN(const std::string stage, StageOf(exchange.request()));
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
   LACUNA_CO_ASSIGN(const std::vector<BlobId> blobs, net::DecodeBlobs(body));

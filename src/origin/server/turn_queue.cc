@@ -1,10 +1,10 @@
-#include "origin/server/admission.h"
+#include "origin/server/turn_queue.h"
 
 #include <tuple>
 
 namespace lacuna::origin {
 
-Admission::Ticket::Ticket(Admission& admission, std::string client,
+TurnQueue::Ticket::Ticket(TurnQueue& admission, std::string client,
                           std::function<void()> on_decided)
     : admission_(admission), client_(std::move(client)) {
   const MutexLock lock(admission_.mutex_);
@@ -21,7 +21,7 @@ Admission::Ticket::Ticket(Admission& admission, std::string client,
   on_decided_ = std::move(on_decided);
 }
 
-Admission::Ticket::~Ticket() {
+TurnQueue::Ticket::~Ticket() {
   const MutexLock lock(admission_.mutex_);
   Client& ours = admission_.clients_[client_];
   on_decided_ = nullptr;
@@ -34,21 +34,21 @@ Admission::Ticket::~Ticket() {
   if (ours.admitted == 0 && ours.waiting.empty()) admission_.clients_.erase(client_);
 }
 
-Admission::Ticket::State Admission::Ticket::state() const {
+TurnQueue::Ticket::State TurnQueue::Ticket::state() const {
   const MutexLock lock(admission_.mutex_);
   return state_;
 }
 
-Admission::Load Admission::load() const {
+TurnQueue::Load TurnQueue::load() const {
   const MutexLock lock(mutex_);
   return load_;
 }
 
-bool Admission::MayTakeLocked(const Client& client) const {
+bool TurnQueue::MayTakeLocked(const Client& client) const {
   return client.admitted < 2 * (turns_ - load_.admitted);
 }
 
-void Admission::DecideLocked(Client& client, Ticket& ticket, Ticket::State state) {
+void TurnQueue::DecideLocked(Client& client, Ticket& ticket, Ticket::State state) {
   std::erase(client.waiting, &ticket);
   --load_.waiting;
   if (state == Ticket::State::kAdmitted) {
@@ -60,7 +60,7 @@ void Admission::DecideLocked(Client& client, Ticket& ticket, Ticket::State state
   if (ticket.on_decided_) ticket.on_decided_();
 }
 
-void Admission::AdmitWaitersLocked() {
+void TurnQueue::AdmitWaitersLocked() {
   while (load_.waiting > 0 && load_.admitted < turns_) {
     Client* next = nullptr;
     for (auto& [name, client] : clients_) {
@@ -75,7 +75,7 @@ void Admission::AdmitWaitersLocked() {
   }
 }
 
-void Admission::ShedLocked(Client& newcomer) {
+void TurnQueue::ShedLocked(Client& newcomer) {
   Client* longest = &newcomer;
   for (auto& [name, client] : clients_) {
     if (client.waiting.size() > longest->waiting.size()) longest = &client;

@@ -10,9 +10,9 @@
 namespace lacuna::host {
 
 // Hears from a query while it runs, perhaps on other threads. This one ignores it all.
-class Listener {
+class QueryObserver {
  public:
-  virtual ~Listener() = default;
+  virtual ~QueryObserver() = default;
 
   // Only if the spec asks for progress.
   virtual void Progress(uint64_t /*bytes_done*/, uint64_t /*bytes_total*/) {}
