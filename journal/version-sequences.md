@@ -93,8 +93,10 @@ The sequence for `rows_since` is
 `1; publish b add 2 0; publish b add 0 0; publish b delete 2 1; rollback b 1; publish b delete 2 0; compact b 1`.
 Row counts tell which files got rows back only at the rollback itself, so the comparison is now made there too, and the
 query is refused if such a file has since been merged or thinned. To find the rollback, a walk over every root between
-the two versions would cost a round trip each after any compaction, and fail once one had expired. So a rollback leaves
-its number in a property, which later versions inherit. A rollback that c472ea5 made has none, and still escapes.
+the two versions would cost a round trip each after any compaction, and fail once one had expired. We first had a rollback
+leave its number in a property, which later versions inherit. That missed every rollback by c472ea5, which leaves none, and
+passes on a stale one. Now each version says after which number there was none, in a remark, which no release passes on.
+Only versions without it are walked, and the query is refused if one of those has expired.
 The model now also excuses `rows_mixed` after a rollback that gave rows back to one of the earlier version's files.
 
 ## Runs after the fixes

@@ -1,6 +1,7 @@
 #include "publish/listing.h"
 
 #include "base/clock.h"
+#include "format/rollback.h"
 
 namespace lacuna::publish {
 namespace {
@@ -29,6 +30,8 @@ Json VersionJson(const net::Version& version) {
 
 Json SnapshotJson(const net::Version& version, const format::Root& root) {
   const format::Summary& total = root.tree.summary;
+  std::map<std::string, std::string> remarks = root.remarks;
+  remarks.erase(format::kNoRollbackRemark);
   Json json = VersionJson(version);
   json.update({{"files", total.files},
                {"row_groups", total.row_groups},
@@ -37,7 +40,7 @@ Json SnapshotJson(const net::Version& version, const format::Root& root) {
                {"columns", root.columns.size()},
                {"files_added", root.files_added},
                {"files_removed", root.files_removed},
-               {"remarks", root.remarks}});
+               {"remarks", remarks}});
   return json;
 }
 

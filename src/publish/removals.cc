@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "format/rollback.h"
 #include "format/tree/added_files.h"
 #include "publish/merge/deletion.h"
 #include "publish/sift.h"
@@ -162,7 +163,7 @@ Status CheckNoRowsDeleted(Table& table, const format::Root& basis, const format:
   if (last <= basis.number || removals.empty()) return {};
   LACUNA_ASSIGN(const auto since, table.tier().History(table.name(), {last, last - basis.number}));
   if (std::ranges::none_of(since, [](const net::Version& version) {
-        return version.operation == kDeleteOperation || version.operation.starts_with("rollback");
+        return version.operation == kDeleteOperation || format::RollbackTarget(version.operation);
       })) {
     return {};
   }

@@ -94,7 +94,7 @@ Result<std::vector<Page::Name>> ChangedNames(const Tree& earlier, const Tree& la
 Result<bool> StepBack(Root& version, const ParentSource& parent_of) {
   // A rollback's files come from the version that it went back to, and not from its parent.
   const std::optional<Digest> files_now = version.tree.files;
-  const bool went_back = RollbackTarget(version).has_value();
+  const bool went_back = RollbackTarget(version.operation).has_value();
   do {
     if (!version.parent) return false;
     LACUNA_ASSIGN(version, parent_of(version));
@@ -176,16 +176,24 @@ Result<Comparison> Compare(const Root& earlier, const Root& later, PageSource& p
   return result;
 }
 
-// The rollback by which the contents of `version` come from before the version with that number.
-Result<std::optional<Root>> RollbackPast(uint64_t number, Root version,
+// The rollback by which the contents of `version` come from before `earlier`. Versions that say
+// nothing of rollbacks, as those of 0.1.2 don't, are read one by one.
+Result<std::optional<Root>> RollbackPast(const Root& earlier, Root version,
                                          const ParentSource& parent_of) {
-  for (uint64_t next = LastRollback(version); next > number;) {
+  for (uint64_t next = version.number; next > earlier.number;) {
     while (version.number > next) {
-      LACUNA_ASSIGN(version, parent_of(version));
+      Result<Root> parent = parent_of(version);
+      if (!parent.ok() && parent.error().reason == Reason::kVersionExpired) {
+        return Fail(Code::kInvalid, Reason::kRowsMixed,
+                    "a rollback may have brought rows back since {0}@{1}, and {0}@{2}, which is "
+                    "needed to tell, has expired; compare the two versions with EXCEPT ALL",
+                    earlier.table, earlier.number, version.number - 1);
+      }
+      LACUNA_ASSIGN(version, std::move(parent));
     }
-    const std::optional<uint64_t> target = RollbackTarget(version);
-    if (target && *target < number) return std::optional(std::move(version));
-    next = target ? std::min(*target, next - 1) : std::min(LastRollback(version), next - 1);
+    const std::optional<uint64_t> target = RollbackTarget(version.operation);
+    if (target && *target < earlier.number) return std::optional(std::move(version));
+    next = target ? std::min(*target, next - 1) : LastPossibleRollback(version);
   }
   return std::optional<Root>();
 }
@@ -203,7 +211,7 @@ Status CheckRestored(const Root& earlier, const Root& later, const Comparison& n
     if (!sure) unsure[names.records[i].name] = i;
   }
   if (unsure.empty()) return {};
-  LACUNA_ASSIGN(const auto rollback, RollbackPast(earlier.number, later, parent_of));
+  LACUNA_ASSIGN(const auto rollback, RollbackPast(earlier, later, parent_of));
   if (!rollback) return {};
   LACUNA_ASSIGN(const Comparison then, Compare(earlier, *rollback, pages, parent_of));
   for (const size_t i : then.restored) {

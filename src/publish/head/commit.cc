@@ -117,6 +117,7 @@ Draft DraftAfter(const Table& table, const std::optional<Snapshot>& head) {
     root.remarks[format::kNewTableRemark] = "";
     root.properties[format::kFirstVersionProperty] = std::to_string(root.number);
   }
+  format::MarkNoRollback(root, head ? &head->root : nullptr);
   return {std::move(root), {}};
 }
 
