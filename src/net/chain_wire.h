@@ -43,6 +43,14 @@ struct CopyRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyRequest, table, file, size, link, source, source_link)
 
+// With a commit: a PublishReport, which is only for operators to see.
+inline constexpr std::string_view kReportHeader = "Lacuna-Report";
+struct PublishReport {
+  uint64_t took_ms = 0;           // From the command's start until it sent the commit.
+  std::vector<std::string> slow;  // The origins that a stand-in overtook.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishReport, took_ms, slow)
+
 struct ProgressRequest {
   std::string table;
   std::string link;

@@ -108,7 +108,8 @@ struct TierMarks {
 
 struct HeartbeatRequest {
   NoticeRequest notices;
-  TierMarks marks;  // Any other marks are news.
+  TierMarks marks;      // Any other marks are news.
+  std::string summary;  // Now and then, the host's own state: net/summary_wire.h, in base64.
 };
 
 struct HeartbeatReply {
@@ -127,7 +128,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeRequest, listener, tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableNews, head, spreads)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeReply, tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TierMarks, revocations, membership, drops)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeartbeatRequest, notices, marks)
+LACUNA_GROWN_JSON(HeartbeatRequest, (notices, marks), summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeartbeatReply, notices, marks, cut_off)
 
 // Leaves out those beyond kFollowedColumnsMax.

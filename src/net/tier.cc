@@ -1,6 +1,7 @@
 #include "net/tier.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 
 #include "base/bytes.h"
@@ -180,6 +181,15 @@ struct Tier::State {
     return request;
   }
 
+  Request Reported(Request commit) {
+    const Deadline began = publish_began;
+    const auto took_ms = (Clock::now() - began) / std::chrono::milliseconds(1);
+    const PublishReport report{static_cast<uint64_t>(took_ms), paces.SlowSince(began)};
+    commit.headers.Add(std::string(kReportHeader), ToJson(report));
+    return commit;
+  }
+
+  std::atomic<Deadline> publish_began = Clock::now();
   Origins origins;
   Directory directory{origins};
   Paces paces;
@@ -277,6 +287,8 @@ Status Tier::ReadChunks(std::string_view table, std::span<const FileRange> range
   return state_->Read(table, *RangeBatch(ranges), sink, limit);
 }
 
+void Tier::BeginPublish() { state_->publish_began = Clock::now(); }
+
 Result<std::vector<bool>> Tier::Claim(std::string_view table, std::span<const BlobId> blobs,
                                       const Limit& limit) {
   std::vector<bool> present(blobs.size());
@@ -362,8 +374,8 @@ Result<JointCommitReply> Tier::CommitJointly(JointCommitRequest request, const L
     }
     return {};
   };
-  auto reply = state_->Ask<JointCommitReply>(RequestFor(Call::kJointCommit, {}, body),
-                                             Mode::kChange, limit, check);
+  auto reply = state_->Ask<JointCommitReply>(
+      state_->Reported(RequestFor(Call::kJointCommit, {}, body)), Mode::kChange, limit, check);
   if (!MayHaveCommitted(reply.status())) return reply;
   const MutexLock lock(state_->mutex);
   for (const auto& part : request.parts) state_->stages.erase(part.token.table);

@@ -140,6 +140,9 @@ class Tier {
   // rank taking the place of one that is dead or full. With too few left it fails, with kNoSpace
   // if a disk was the cause. A file is sent once and passed on, and goes round a slow origin too.
 
+  // Origins show operators how long each publish took. That counts from the making of the Tier, or
+  // from the last call of this.
+  void BeginPublish();
   // Which blobs need no upload, because a rightful owner has them. Commit() tops up their copies.
   Result<std::vector<bool>> Claim(std::string_view table, std::span<const BlobId> blobs,
                                   const Limit& limit = {});

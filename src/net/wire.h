@@ -239,6 +239,16 @@ struct Membership {
   bool lone = false;
 };
 
+// A member of etcd, as origins find it.
+struct CatalogMemberStatus {
+  std::string address;
+  std::string state;    // "ok", "slow", "down", or "refused" for its version.
+  std::string version;  // Empty until it has answered.
+  bool leads = false;
+
+  bool operator==(const CatalogMemberStatus&) const = default;
+};
+
 struct OriginStatus {
   std::string address;
   bool retiring = false;
@@ -258,11 +268,16 @@ struct OriginStatus {
   bool catalog_full = false;
   std::vector<std::string> awaited;    // The origins without which it can't vouch for the catalog.
   std::vector<std::string> conflicts;  // The tables that are stopped, having two histories.
+  std::string slow;                    // Why it counts as slow, if it does.
+  std::vector<std::string> late;       // The other origins that keep answering its pings late.
+  uint64_t scrub_late_s = 0;           // By how much its scrub will miss its interval.
+  std::vector<CatalogMemberStatus> catalog;
 };
 
 struct ClusterStatus {
   uint64_t copies = 0;  // Wanted of each blob.
   std::vector<OriginStatus> origins;
+  std::vector<CatalogMemberStatus> catalog;  // As most origins find each.
 };
 
 }  // namespace lacuna::net

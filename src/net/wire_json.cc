@@ -117,12 +117,14 @@ LACUNA_MESSAGE(SeenRequest, number, mark);
 LACUNA_MESSAGE(SeenReply, seen);
 LACUNA_MESSAGE(Member, address, retiring);
 LACUNA_MESSAGE(Membership, members, revision, lone);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogMemberStatus, address, state, version, leads)
 LACUNA_GROWN_JSON(OriginStatus,
                   (address, retiring, reachable, problem, catalog_ok, blobs, bytes, disk_free_bytes,
                    missing_copies, surplus_copies, unreadable_blobs, membership, surveyed),
-                  time_ms, catalog_full, awaited, conflicts)
+                  time_ms, catalog_full, awaited, conflicts, slow, late, scrub_late_s, catalog)
 LACUNA_INSTANTIATE(OriginStatus);
-LACUNA_MESSAGE(ClusterStatus, copies, origins);
+LACUNA_GROWN_JSON(ClusterStatus, (copies, origins), catalog)
+LACUNA_INSTANTIATE(ClusterStatus);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest::Wanted, table, floor, preview_since)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest, tables, all, time_ms, tag, unvouched)

@@ -54,6 +54,7 @@ Status Watch(PublisherSession& session, sync::Store& store, const std::string& u
   sync::Options options = arguments.options;
   for (bool first_round = true;; first_round = false) {
     const Deadline next = After(arguments.interval);
+    session.table().tier().BeginPublish();
     const Result<Outcome> outcome = sync::Sync(session.table(), store, url, options, workspace);
     if (!outcome.ok()) {
       if (!IsWorthWaitingOut(outcome.error(), first_round)) return outcome.error();

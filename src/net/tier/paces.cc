@@ -68,6 +68,15 @@ bool Paces::IsSlow(const Address& origin) const {
   return found != paces_.end() && Clock::now() < found->second.slow_until;
 }
 
+std::vector<std::string> Paces::SlowSince(Deadline moment) const {
+  std::vector<std::string> slow;
+  const MutexLock lock(mutex_);
+  for (const auto& [origin, pace] : paces_) {
+    if (pace.slow_until > moment) slow.push_back(origin.ToString());
+  }
+  return slow;
+}
+
 bool Paces::IsNews(const Address& origin) {
   const MutexLock lock(mutex_);
   return !std::exchange(paces_[origin].told, true);

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <map>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/mutex.h"
@@ -27,6 +29,8 @@ class Paces {
   // It counts as slow for a while, longer each time.
   void Lost(const Address& origin);
   bool IsSlow(const Address& origin) const;
+  // Those that have counted as slow at some time after `moment`.
+  std::vector<std::string> SlowSince(Deadline moment) const;
 
   // True the first time for each origin, so that the user hears of it once.
   bool IsNews(const Address& origin);
