@@ -8,7 +8,6 @@
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
-#include <filesystem>
 #include <fstream>
 #include <thread>
 #include <utility>
@@ -16,6 +15,7 @@
 #include "base/resident_memory.h"
 #include "host/memory_trimmer.h"
 #include "host/worker/confinement.h"
+#include "host/worker/fork_worker.h"
 #include "host/worker/job.h"
 #include "host/worker/remote_source.h"
 
@@ -43,7 +43,6 @@ void EndWithDaemon(int link_fd) {
 
 [[noreturn]] void Work(WorkerLink& link, const WorkerSettings& settings, query::Engine& engine) {
   ::prctl(PR_SET_NAME, "lacuna-worker");
-  ::prctl(PR_SET_PDEATHSIG, SIGCONT);  // The daemon may die while it holds this worker still.
   // If the machine runs out of memory, the kernel should take a worker before the daemon.
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   OwnResidence();     // It opens its file now.
@@ -64,25 +63,6 @@ void EndWithDaemon(int link_fd) {
     pollfd next{.fd = link.fd(), .events = POLLIN};
     if (::poll(&next, 1, kIdleMilliseconds) == 0) query::ReturnFreedMemory();
   }
-}
-
-// The worker's parent ends at once, which makes it the daemon's child. So the daemon learns how it
-// ended, and it outlives the template.
-[[noreturn]] void ForkWorker(net::Socket socket, const WorkerSettings& settings,
-                             query::Engine& engine) {
-  std::signal(SIGCHLD, SIG_DFL);
-  WorkerLink link(std::move(socket));
-  const pid_t worker = ::fork();
-  // Both do this, so that the folder is there before the worker or the daemon looks for it. On a
-  // full disk the worker can still run queries that don't spill.
-  std::error_code ignored;
-  if (worker >= 0) {
-    std::filesystem::create_directories(settings.FolderOf(worker == 0 ? ::getpid() : worker),
-                                        ignored);
-  }
-  if (worker == 0) Work(link, settings, engine);
-  if (worker > 0) link.Send(Kind::kHello, worker, "");
-  std::_Exit(EXIT_SUCCESS);
 }
 
 // Workers can't open the files that it is read from.
@@ -114,7 +94,7 @@ int RunTemplate() {
   while (std::optional<net::Socket> socket = link.ReceiveSocket()) {
     if (::fork() != 0) continue;
     ::close(link.fd());
-    ForkWorker(*std::move(socket), settings, engine);
+    ForkWorker(*std::move(socket), settings, [&](WorkerLink& own) { Work(own, settings, engine); });
   }
   EndWithoutDaemon();
 }
