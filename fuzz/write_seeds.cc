@@ -11,6 +11,7 @@
 #include "format/format_testing.h"
 #include "format/parquet/layout.h"
 #include "host/wire/frames.h"
+#include "mirror/store/pin_set.h"
 #include "net/wire.h"
 #include "origin/catalog/messages.h"
 #include "publish/input/staged_file.h"
@@ -203,6 +204,9 @@ class Seeds {
     floor.String("uuid");
     floor.U64(0);
     Add("floor", floor.view());
+
+    const mirror::PinRecord record = {"tag", {{{"ticks", 42, {}}, {{{"quotes", 7}}}}}};
+    Add("pins", mirror::EncodePins({{"study", {{1, 100}, 0, {record}, {3, 5}}}}));
 
     ByteWriter presence;
     presence.String("\xff");

@@ -306,5 +306,5 @@ The power-cut simulator passed seeds 80,001 to 80,100 at `f06bcf5`, with 352,294
   group's share of its footer and excerpt counted too, that scan takes 0.8 to 1.0 s at 4, 6 and 12 MB, one run each.
 - **80105, with that fix.** It had 340 faults and 34,359 answers, no wrong one, and no such refusal. It failed on another rule: two reads
   found that a pin had lost a table. That host's `presence.db` had been damaged, the pin was added to 6 and 8 s later, and the host met
-  the damage after 10 s and started an empty database. The rule excuses only pins from before the damage. Neither the rule nor the host
-  has been changed. A strict rule needs the time at which the host found the damage.
+  the damage after 10 s and started an empty database. The rule excused only pins from before the damage. The host was at fault for
+  keeping pins in a cache at all. They [now have a file of their own](pins-apart.md), and the rule excuses no damage to the database.

@@ -157,10 +157,11 @@ class Faults:
 
     @contextlib.contextmanager
     def damage_floor(self) -> Lasting:
-        """Always the same one of a host's two copies."""
+        """Always the same one of a host's two copies of its floor, and of its pins."""
         with self.kill():
             for node in self._nodes:
-                damage.spoil([node.data / f"floor.{'ab'[index_of(node.name) % 2]}"], self.draw)
+                copy = "ab"[index_of(node.name) % 2]
+                damage.spoil([node.data / f"floor.{copy}", node.data / f"pins.{copy}"], self.draw)
             yield
 
     @contextlib.contextmanager

@@ -275,7 +275,7 @@ TEST_F(DamageTest, ADamagedFormatNumberIsMendedAndCostsNothing) {
       Overwrite(DatabasePath(), offset, std::string(1, static_cast<char>(sound ^ flipped)));
       Restart();
       EXPECT_EQ(Fetches(first_), 0);
-      EXPECT_EQ(mirror_->Pins().value().size(), 1);
+      EXPECT_EQ(mirror_->Pins().size(), 1);
     }
   }
 }

@@ -7,16 +7,14 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
-#include "base/format_tag.h"
-#include "base/hash.h"
 
 namespace lacuna::mirror {
 namespace {
 
-constexpr std::string_view kMagic = "LCNFLOOR";
 constexpr uint32_t kFormatVersion = 3;
 constexpr uint32_t kVersionWithoutHeeded = 2;
 constexpr uint32_t kVersionWithoutLeast = 1;
+constexpr TwinFile::Kind kFloorFile = {"floor", "LCNFLOOR", kFormatVersion};
 // Sequence numbers are reserved in blocks, so that a release which moves no floor needs no sync.
 constexpr uint64_t kSequenceLease = 1'000'000;
 
@@ -70,7 +68,7 @@ bool Floor::State::AllowsOlderThan(const format::Token& token) const {
 }
 
 Floor::Floor(FileSystem& file_system, const Path& folder)
-    : file_system_(file_system), folder_(folder), copies_{folder / "floor.a", folder / "floor.b"} {}
+    : folder_(folder), file_(file_system, folder, kFloorFile) {}
 
 Result<std::unique_ptr<Floor>> Floor::Open(FileSystem& file_system, const Path& folder,
                                            IfAbsent if_absent) {
@@ -79,9 +77,8 @@ Result<std::unique_ptr<Floor>> Floor::Open(FileSystem& file_system, const Path& 
   return floor;
 }
 
-std::string Floor::Encode(const State& state) {
+TwinFile::Contents Floor::Encode(const State& state) {
   ByteWriter body;
-  body.U64(state.generation);
   body.U64(state.sequence_end);
   body.Varint(state.heads.size());
   for (const auto& [table, head] : state.heads) {
@@ -96,28 +93,13 @@ std::string Floor::Encode(const State& state) {
     body.String(table);
     body.U64(static_cast<uint64_t>(accepted_ms));
   }
-  ByteWriter file;
-  file.Raw(kMagic);
-  file.U32(state.heeded.empty() ? kVersionWithoutHeeded : kFormatVersion);
-  file.String(body.view());
-  file.Hash(Sha256(file.view()));
-  return file.Take();
+  return {state.heeded.empty() ? kVersionWithoutHeeded : kFormatVersion, body.Take()};
 }
 
-Result<Floor::State> Floor::Decode(std::string_view bytes) {
-  const Error damaged = Fail(Code::kCorrupt, Reason::kFloorDamaged, "its checksum is wrong");
-  ByteReader file(bytes);
-  const std::string_view magic = file.Raw(kMagic.size());
-  const uint32_t version = file.U32();
-  ByteReader body(file.String());
-  const Digest checksum = Sha256(bytes.substr(0, bytes.size() - file.rest().size()));
-  if (file.Hash() != checksum || magic != kMagic) return damaged;
-  if (version < kVersionWithoutLeast || version > kFormatVersion) {
-    return UnknownFormat(Code::kInvalid, "it", std::to_string(version),
-                         std::to_string(kFormatVersion));
-  }
+std::optional<Floor::State> Floor::Decode(const TwinFile::Contents& contents) {
+  const uint32_t version = contents.format;
+  ByteReader body(contents.body);
   State state;
-  state.generation = body.U64();
   state.sequence_end = body.U64();
   for (size_t left = body.Count(); left > 0; --left) {
     Head head{ReadToken(body)};
@@ -133,38 +115,22 @@ Result<Floor::State> Floor::Decode(std::string_view bytes) {
     const std::string table(body.String());
     state.heeded[table] = static_cast<int64_t>(body.U64());
   }
-  if (!body.done()) return damaged;
+  if (!body.done()) return std::nullopt;
   return state;
 }
 
 Status Floor::Load(IfAbsent if_absent) {
   const MutexLock lock(mutex_);
-  // A release needs both copies to be durable, so either one alone is at least every release.
-  std::optional<size_t> newest;
-  for (size_t i = 0; i < copies_.size(); ++i) {
-    const Result<std::string> bytes = file_system_.ReadFile(copies_[i]);
-    if (!bytes.ok() && bytes.error().code == Code::kDenied) return bytes.error();
-    Result<State> state = bytes.ok() ? Decode(*bytes) : bytes.error();
-    if (!state.ok() && state.error().code == Code::kInvalid) {
-      return WithContext(copies_[i].string(), state.error());
-    }
-    if (state.ok() && (!newest || state->generation >= state_.generation)) {
-      state_ = std::move(*state);
-      newest = i;
-    }
-  }
-  if (!newest) {
-    // The second copy is made only once the first is whole, so it proves that there was a floor.
-    damaged_ = if_absent == IfAbsent::kDamaged || file_system_.Stat(copies_[1]).ok();
+  LACUNA_ASSIGN(const std::optional<TwinFile::Contents> contents, file_.Load());
+  std::optional<State> stored = contents ? Decode(*contents) : std::nullopt;
+  if (!stored) {
+    damaged_ = if_absent == IfAbsent::kDamaged || file_.WasSaved();
     if (!damaged_) return SaveLocked(state_);
     spdlog::error("{}", DamagedError(folder_).message);
     return {};
   }
-  if (*newest == 0) std::swap(copies_[0], copies_[1]);
+  state_ = *std::move(stored);
   next_sequence_ = state_.sequence_end;
-  // The copy that we rely on may be only in the page cache, and after a failed sync it would stay
-  // there. Writing the same bytes over it can't tear it if it is on disk.
-  LACUNA_TRY(WriteCopy(copies_[1], Encode(state_)));
   // On failure the block stays empty, so the first release tries again.
   if (const Status saved = SaveLocked(state_); !saved.ok()) {
     spdlog::warn("{}", saved.error().message);
@@ -172,29 +138,9 @@ Status Floor::Load(IfAbsent if_absent) {
   return {};
 }
 
-Status Floor::WriteCopy(const Path& path, std::string_view bytes) {
-  // In place, so that it works on a full disk. Old bytes past the checksum are ignored.
-  LACUNA_ASSIGN(const auto file, file_system_.Open(path, OpenMode::kCreate));
-  LACUNA_ASSIGN(const FileInfo before, file->Stat());
-  name_unsynced_ = name_unsynced_ || before.size == 0;
-  LACUNA_TRY(file->Write(0, bytes));
-  LACUNA_TRY(file->Sync());
-  if (name_unsynced_) {
-    LACUNA_TRY(file_system_.SyncDirectory(folder_));
-    name_unsynced_ = false;
-  }
-  return {};
-}
-
 Status Floor::SaveLocked(State state) {
-  state.generation = ++state_.generation;
   state.sequence_end = next_sequence_ + kSequenceLease;
-  const std::string bytes = Encode(state);
-  // A crash here tears one copy, and the other has the old floor.
-  LACUNA_TRY(WriteCopy(copies_[0], bytes));
-  std::swap(copies_[0], copies_[1]);
-  // A crash here tears the other, and the first has the new floor, which no answer has used yet.
-  LACUNA_TRY(WriteCopy(copies_[0], bytes));
+  LACUNA_TRY(file_.Save(Encode(state)));
   state_ = std::move(state);
   return {};
 }

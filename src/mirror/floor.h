@@ -1,8 +1,7 @@
 // The version floor: for each table, the newest version that this host has used to answer a query
-// for the latest. It is the one thing on a host that can't be refetched.
+// for the latest. It can't be refetched.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -17,6 +16,7 @@
 #include "base/mutex.h"
 #include "base/result.h"
 #include "format/token.h"
+#include "mirror/store/twin_file.h"
 
 namespace lacuna::mirror {
 
@@ -68,7 +68,6 @@ class Floor {
 
  private:
   struct State {
-    uint64_t generation = 0;
     uint64_t sequence_end = 1;  // No number from here on has been given out.
     std::map<std::string, Head, std::less<>> heads;
     std::map<std::string, format::Token, std::less<>> least;
@@ -80,21 +79,16 @@ class Floor {
 
   Floor(FileSystem& file_system, const Path& folder);
 
-  static std::string Encode(const State& state);
-  static Result<State> Decode(std::string_view bytes);
+  static TwinFile::Contents Encode(const State& state);
+  static std::optional<State> Decode(const TwinFile::Contents& contents);
   Status Load(IfAbsent if_absent);
   Status SaveLocked(State state) LACUNA_REQUIRES(mutex_);
-  Status WriteCopy(const Path& path, std::string_view bytes) LACUNA_REQUIRES(mutex_);
 
-  FileSystem& file_system_;
   const Path folder_;
   mutable Mutex mutex_;
-  std::array<Path, 2> copies_
-      LACUNA_GUARDED_BY(mutex_);  // In the order of writing: the second is always whole.
+  TwinFile file_ LACUNA_GUARDED_BY(mutex_);
   State state_ LACUNA_GUARDED_BY(mutex_);
   uint64_t next_sequence_ LACUNA_GUARDED_BY(mutex_) = 1;
-  bool name_unsynced_ LACUNA_GUARDED_BY(mutex_) =
-      true;  // The last process may have died before it synced the folder.
   bool damaged_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 

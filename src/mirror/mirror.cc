@@ -63,6 +63,8 @@ Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
                             used_before ? Floor::IfAbsent::kDamaged : Floor::IfAbsent::kCreate));
   LACUNA_TRY(file_system.MakeDirectories(options.folder / kSparseFolder));
   LACUNA_ASSIGN(opened.presence, Presence::Open(file_system, options.folder / kDatabaseName));
+  LACUNA_ASSIGN(opened.pins, PinStore::Open(file_system, options.folder, *opened.presence));
+  if (opened.presence->damaged()) LACUNA_TRY(opened.presence->Recreate());
   LACUNA_ASSIGN(opened.budget_bytes, ChooseBudget(file_system, options, opened.presence->totals()));
   LACUNA_TRY(opened.presence->LimitLog(
       std::clamp(opened.budget_bytes / kLogShare, kLogBytesMin, kLogBytesMax)));
@@ -185,6 +187,7 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
     : options(std::move(given)),
       folder(std::move(opened)),
       presence(*folder.presence),
+      pins(*folder.pins),
       disk{file_system, options.folder / kSparseFolder,
            DescriptorCache(file_system, options.descriptors_max, options.io_threads_max)},
       clock(presence.totals().clock,
@@ -192,11 +195,11 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       files(disk, presence, options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
       pages(presence, clock, options.cache_bytes / kPageCacheShare),
       recorder(disk, presence, files, pages, clock, options.io_threads_max),
-      evictor(presence, files, recorder, clock),
+      evictor(presence, pins, files, recorder, clock),
       survey(presence, files, recorder, options.survey_wait),
       budget(folder.budget_bytes,
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
-             files, pages, recorder, evictor, survey, clock),
+             pins, files, pages, recorder, evictor, survey, clock),
       tenancy(budget, options.room_wait),
       janitor(options, disk, presence, files, pages, recorder, budget),
       errands(options.tidy_interval > Duration::zero()) {}
@@ -204,8 +207,9 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
 Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
 Mirror::~Mirror() {
-  if (const Status saved = floor().Rewrite(); !saved.ok())
-    spdlog::warn("{}", saved.error().message);
+  for (const Status& saved : {floor().Rewrite(), parts_->pins.Rewrite()}) {
+    if (!saved.ok()) spdlog::warn("{}", saved.error().message);
+  }
 }
 
 Result<std::unique_ptr<Mirror>> Mirror::Open(FileSystem& file_system, Options options) {
@@ -375,18 +379,17 @@ Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> 
     }
   }
   const Budget::Turn no_eviction = parts_->budget.TakeTurn(0, Budget::Dead::kAsKnown);
-  return parts_->recorder.Healing([&] { return parts_->presence.Pin(name, lengths, records); });
+  return parts_->pins.Add(name, lengths, records);
 }
 
 Status Mirror::AddToPin(const std::string& name, const PinRecord& record) {
-  return parts_->recorder.Healing([&] { return parts_->presence.AddToPin(name, record); });
+  return parts_->pins.Note(name, record);
 }
 
 Status Mirror::Unpin(const std::string& name) {
-  LACUNA_ASSIGN(const bool existed,
-                parts_->recorder.Healing([&] { return parts_->presence.Unpin(name); }));
+  LACUNA_ASSIGN(const bool existed, parts_->pins.Remove(name));
   if (existed) return {};
-  LACUNA_ASSIGN(const std::vector<PinInfo> pins, Pins());
+  const std::vector<PinInfo> pins = Pins();
   std::vector<std::string> names;
   names.reserve(pins.size());
   for (const PinInfo& pin : pins) names.push_back(pin.name);
@@ -394,9 +397,7 @@ Status Mirror::Unpin(const std::string& name) {
               DidYouMean(name, names));
 }
 
-Result<std::vector<PinInfo>> Mirror::Pins() {
-  return parts_->recorder.Healing([&] { return parts_->presence.ListPins(); });
-}
+std::vector<PinInfo> Mirror::Pins() const { return parts_->pins.List(); }
 
 Result<EvictReport> Mirror::Evict(const EvictRequest& request) {
   parts_->errands.Finish();
@@ -410,6 +411,7 @@ Result<VerifyReport> Mirror::Verify(const VerifyProgress& progress, const std::s
   parts_->errands.Finish();
   const uint64_t used_before = parts_->budget.used_bytes();
   LACUNA_TRY(floor().Rewrite());
+  LACUNA_TRY(parts_->pins.Rewrite());
   LACUNA_ASSIGN(VerifyReport report, parts_->janitor.Verify(progress, stop));
   if (report.damaged_pages > 0) parts_->pages.DropCache();
   report.reclaimed_bytes = used_before - std::min(used_before, parts_->budget.used_bytes());

@@ -100,15 +100,15 @@ class Mirror {
   Result<std::shared_ptr<void>> Reserve(uint64_t bytes);
 
   // Keeps every copy of these chunks, and the roots, pages and footers in `metadata`, from
-  // eviction. A pin goes by hash, so it outlasts restarts and compactions. It adds to a pin of the
-  // same name. Make it while an admission holds the chunks.
+  // eviction. A pin goes by hash, so it outlasts restarts, compactions and the loss of what it
+  // keeps. It adds to a pin of the same name. Make it while an admission holds the chunks.
   Status Pin(const std::string& name, std::span<const format::FileChunks> chunks,
              std::span<const Digest> metadata, std::span<const PinRecord> records = {});
   // Does nothing if there is no such pin.
   Status AddToPin(const std::string& name, const PinRecord& record);
   // Fails with kNotFound.
   Status Unpin(const std::string& name);
-  Result<std::vector<PinInfo>> Pins();
+  std::vector<PinInfo> Pins() const;
 
   // Frees what is neither pinned nor in use by a query.
   Result<EvictReport> Evict(const EvictRequest& request);

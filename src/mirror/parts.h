@@ -5,7 +5,7 @@
 //   1. Tenancy::Seat::take_mutex_, Errands::running_mutex_, FillAdmission::commit_mutex_
 //   2. Janitor::scan_mutex_, then Survey::mutex_, which is held over the network
 //   3. Budget::turn_mutex_
-//   4. Recorder::repair_mutex_, Recorder::moves_mutex_
+//   4. Recorder::repair_mutex_, Recorder::moves_mutex_, PinStore::change_mutex_
 //   5. Recorder::reclaim_mutex_, Recorder::transaction_mutex_, then FileSet::load_mutexes_
 //   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_
 //   7. Presence::mutex_, which is held over the database's calls
@@ -21,6 +21,7 @@
 #include "mirror/store/file_set.h"
 #include "mirror/store/heat.h"
 #include "mirror/store/page_store.h"
+#include "mirror/store/pin_store.h"
 #include "mirror/store/presence.h"
 #include "mirror/store/recorder.h"
 #include "mirror/store/sparse_file.h"
@@ -39,6 +40,7 @@ struct OpenFolder {
   std::unique_ptr<File> lock;
   std::unique_ptr<Floor> floor;
   std::unique_ptr<Presence> presence;
+  std::unique_ptr<PinStore> pins;
   uint64_t budget_bytes = 0;
 };
 
@@ -48,6 +50,7 @@ struct Parts {
   const Options options;
   const OpenFolder folder;
   Presence& presence;
+  PinStore& pins;
   Disk disk;
   HeatClock clock;
   FileSet files;

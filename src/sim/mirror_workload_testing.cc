@@ -1,13 +1,16 @@
 // Fills for queries and ahead of them, carry-overs, evictions and floor updates, on the shipped
 // mirror.
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 #include <vector>
 
+#include "base/sqlite.h"
 #include "format/format_testing.h"
 #include "mirror/mirror.h"
 #include "mirror/mirror_testing.h"
+#include "mirror/store/presence_schema.h"
 #include "sim/raw_mirror_testing.h"
 #include "sim/workloads_testing.h"
 
@@ -52,6 +55,7 @@ const Inputs& TheSource() {
 struct Promises {
   std::set<Digest> held;
   std::set<Digest> pinned;
+  std::map<std::string, bool> pins;  // Whether each exists. One that is in doubt has no entry.
   uint64_t floor = 0;
   uint64_t sequence = 0;
 };
@@ -68,7 +72,10 @@ class MirrorWorkload final : public Workload {
     if (!mirror_) return {"open", Open(disk, random)};
     // A process lives for few steps, so what can befall a spread must come soon.
     if (!staged_.empty() && random.Percent(60)) return DuringSpread(random);
-    const uint64_t choice = random.Below(116);
+    const uint64_t choice = random.Below(128);
+    if (choice >= 125) return {"earlier pin", PinAsEarlierRelease(disk, PinName(random))};
+    if (choice >= 120) return {"unpin", Unpin(PinName(random))};
+    if (choice >= 116) return {"pin", Pin(PinName(random), {})};
     if (choice >= 103) return {"spread", Spread(Wishes(random, 0, kSmallFiles + 3))};
     if (choice >= 100) return {"fetch ahead", FetchAhead(Wishes(random, 0, kSmallFiles + 3))};
     if (choice < 32) return {"fill", Fill(Wishes(random, 0, kSmallFiles), random)};
@@ -98,7 +105,8 @@ class MirrorWorkload final : public Workload {
       return Fail(Code::kCorrupt, Reason::Named("partial_fill"),
                   "{} of a fill's {} new chunks are held", there, fill_.size());
     }
-    return CheckRestart(disk, promises, raw);
+    LACUNA_TRY(CheckRestart(disk, promises, raw));
+    return promises.pins.empty() ? Status() : CheckPinsWithoutDatabase(disk, promises);
   }
 
   void Die(Moment moment) override {
@@ -146,6 +154,20 @@ class MirrorWorkload final : public Workload {
     if (allocated == raw.needed_bytes && restarted->usage().database_rebuilds == 0) return {};
     return Fail(Code::kCorrupt, Reason::Named("space_leaked"),
                 "{} bytes stay allocated for {} that are held", allocated, raw.needed_bytes);
+  }
+
+  static Status CheckPinsWithoutDatabase(FileSystem& disk, const Promises& promises) {
+    for (const char* name : {"presence.db", "presence.db-wal"}) {
+      LACUNA_TRY(disk.Remove(Path(kFolder) / name));
+    }
+    LACUNA_ASSIGN(const auto restarted, Mirror::Open(disk, OptionsFor(UINT64_MAX)));
+    const std::vector<mirror::PinInfo> pins = restarted->Pins();
+    for (const auto& [name, exists] : promises.pins) {
+      if ((std::ranges::count(pins, name, &mirror::PinInfo::name) == 1) == exists) continue;
+      return Fail(Code::kCorrupt, Reason::Named("confirmed_lost"), "the pin '{}' {}", name,
+                  exists ? "is lost" : "has come back");
+    }
+    return {};
   }
 
   Status Open(FileSystem& disk, Random& random) {
@@ -236,10 +258,46 @@ class MirrorWorkload final : public Workload {
     if (!random.Percent(10)) return {};
     during_.pinned.clear();
     after_.pinned.clear();
-    LACUNA_TRY(mirror_->Pin("pin", Needed(wishes), {}));
+    LACUNA_TRY(Pin("pin", wishes));
     for (const Wish& wish : wishes) hashes.erase(wish.file->footer->id());
     after_.pinned = hashes;
     return {};
+  }
+
+  static std::string PinName(Random& random) { return random.Percent(50) ? "pin" : "other"; }
+
+  template <typename Action>
+  Status ChangePin(const std::string& name, bool exists, const Action& action) {
+    if (const auto was = during_.pins.find(name);
+        was != during_.pins.end() && was->second != exists) {
+      during_.pins.erase(was);
+      after_.pins.erase(name);
+    }
+    LACUNA_TRY(action());
+    after_.pins[name] = exists;
+    return {};
+  }
+
+  Status Pin(const std::string& name, std::span<const Wish> wishes) {
+    return ChangePin(name, true, [&] { return mirror_->Pin(name, Needed(wishes), {}); });
+  }
+
+  Status Unpin(const std::string& name) {
+    const std::vector<mirror::PinInfo> pins = mirror_->Pins();
+    if (std::ranges::count(pins, name, &mirror::PinInfo::name) == 0) return {};
+    if (name == "pin") during_.pinned = after_.pinned = {};
+    return ChangePin(name, false, [&] { return mirror_->Unpin(name); });
+  }
+
+  // The next step opens the mirror, which moves the pin out of the database.
+  Status PinAsEarlierRelease(FileSystem& disk, const std::string& name) {
+    Close();
+    return ChangePin(name, true, [&]() -> Status {
+      LACUNA_ASSIGN(const auto database,
+                    Database::Open(disk, Path(kFolder) / "presence.db",
+                                   mirror::kPresenceFormatVersion, mirror::kPresenceSchema));
+      return database->Run("INSERT INTO pins VALUES (NULL, ?, 0, 0, 0)", name);
+    });
   }
 
   Status Abandon(const std::vector<Wish>& wishes) {

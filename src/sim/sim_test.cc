@@ -323,6 +323,7 @@ TEST(PowerCutTest, MirrorKeepsItsPromises) {
             {"eviction"},
             {"floor"},
             {"metadata"},
+            {"pin", "unpin", "earlier pin"},
             {"spread", "fetch ahead"},
             {"committed spread", "replaced spread", "abandoned spread", "rollback"}});
 }

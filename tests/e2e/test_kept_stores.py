@@ -76,6 +76,25 @@ def test_a_mirror_answers_every_version_with_no_origin(cluster, store, seen):
     assert status["damaged_chunks"] == status["damaged_files"] == status["database_rebuilds"] == 0
 
 
+def test_a_kept_pin_outlasts_the_database_that_it_came_in(cluster, store, seen):
+    host = cluster.host
+    restore(cluster.origin, store)
+    restore(host, store)
+    host.kill()
+    for path in host.data.glob("presence.db*"):
+        path.unlink()
+    host.start()
+    assert_keeps(host.status()["pins"], seen["status"]["pins"])
+    assert host.rows(QUERY, at="study") == answer(VERSIONS[5])
+
+    host.run("evict", "--all")
+    cluster.origin.kill()
+    assert host.rows(QUERY, "--fetch-limit=0", at="study") == answer(VERSIONS[5])
+    host.run("unpin", "study")
+    host.restart()
+    assert host.status()["pins"] == []
+
+
 def test_a_floor_refuses_another_history_and_goes_on_with_its_own(cluster, store, seen, tmp_path):
     cluster.publish("ticks", write(tmp_path / "other.parquet", id=[1]))
     restore(cluster.host, store)

@@ -10,7 +10,6 @@ from torture.check.progress import Causes
 from torture.check.verdict import Verdict
 from torture.records import Record
 
-LOSES_PINS = LOSES_FLOOR | {"damage_database"}
 NOT_PINNED = {"no_such_tag", "no_such_version", "no_such_pin", "pin_torn"}
 OF_A_DROP = {"table_dropped", "version_expired"}
 ROWS_RULE = "1: tables that share files, or a name, each have their own rows"
@@ -119,7 +118,7 @@ def _check_pins(history: History, verdict: Verdict, calls: list[Record]) -> None
             verdict.require("versions: a pin gives what was fetched under it", known, call, reply)
         if call["act"] == "read pin":
             lasting = [
-                f for f in sure if not history.faults(host, f["sent"], call["time"], LOSES_PINS)
+                f for f in sure if not history.faults(host, f["sent"], call["time"], LOSES_FLOOR)
             ]
             if any(set(call["tables"]) <= set(fetch["tables"]) for fetch in lasting):
                 rule = "versions: a pin lasts until it is removed"

@@ -33,8 +33,8 @@ Result<Json> DescribeTables(const Parts& parts) {
   return described;
 }
 
-Result<Json> DescribePins(mirror::Mirror& mirror) {
-  LACUNA_ASSIGN(const std::vector<mirror::PinInfo> pins, mirror.Pins());
+Json DescribePins(mirror::Mirror& mirror) {
+  const std::vector<mirror::PinInfo> pins = mirror.Pins();
   Json described = Json::array();
   for (const mirror::PinInfo& pin : pins) {
     Json versions = Json::array();
@@ -96,7 +96,7 @@ Status ReportStatus(const Call& call) {
   for (const Figure& figure : Figures(call.parts)) status[figure.name] = figure.value;
   status["queries"] = call.parts.metrics.QueryCounts();
   LACUNA_ASSIGN(status["tables"], DescribeTables(call.parts));
-  LACUNA_ASSIGN(status["pins"], DescribePins(call.parts.mirror));
+  status["pins"] = DescribePins(call.parts.mirror);
   status["following"] = DescribeFollowing(call.parts, call.user);
   return call.reply.EndWith(status);
 }

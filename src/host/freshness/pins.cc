@@ -23,15 +23,12 @@ PinAndTag Gather(std::span<const mirror::PinInfo> pins, const std::string& name)
 
 }  // namespace
 
-std::vector<mirror::PinInfo> Pins::All() const {
-  Result<std::vector<mirror::PinInfo>> pins = heads_.mirror().Pins();
-  return pins.ok() ? *std::move(pins) : std::vector<mirror::PinInfo>();
+PinAndTag Pins::Recall(const std::string& name) const {
+  return Gather(heads_.mirror().Pins(), name);
 }
 
-PinAndTag Pins::Recall(const std::string& name) const { return Gather(All(), name); }
-
 PinAndTag Pins::Find(const std::string& name) const {
-  const std::vector<mirror::PinInfo> pins = All();
+  const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
   PinAndTag found = Gather(pins, name);
   const mirror::PinRecord tag = AskTag(name);
   if (tag.versions.empty()) return found;
@@ -128,7 +125,7 @@ Result<net::HeadsReply> Pins::AskHeads(const net::HeadsRequest& request) const {
 
 std::map<std::string, format::Token> Pins::Of(const std::string& table) const {
   std::map<std::string, format::Token> pins;
-  for (const mirror::PinInfo& pin : All()) {
+  for (const mirror::PinInfo& pin : heads_.mirror().Pins()) {
     const auto newest = std::ranges::find(pin.versions, table, &format::Token::table);
     if (newest != pin.versions.end()) pins.emplace(pin.name, *newest);
   }

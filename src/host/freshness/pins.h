@@ -34,7 +34,6 @@ class Pins {
   std::map<std::string, format::Token> Of(const std::string& table) const;
 
  private:
-  std::vector<mirror::PinInfo> All() const;
   // Empty if there is no such tag, or no origin answers.
   mirror::PinRecord AskTag(const std::string& tag) const;
   Result<std::map<std::string, uint64_t>> AskPartners(const net::Version& version) const;

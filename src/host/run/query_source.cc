@@ -205,7 +205,7 @@ Status QuerySource::CheckSize(const query::ScanSize& size) {
 Result<uint64_t> QuerySource::BeginSeries() {
   if (options_.will_pin) return 0;
   uint64_t room = parts_.mirror.usage().budget_bytes;
-  LACUNA_ASSIGN(const std::vector<mirror::PinInfo> pins, parts_.mirror.Pins());
+  const std::vector<mirror::PinInfo> pins = parts_.mirror.Pins();
   // Pins may overlap, so this can only be too little.
   for (const mirror::PinInfo& pin : pins) room -= std::min(room / 4 * 3, pin.pinned.bytes);
   in_series_ = true;

@@ -130,7 +130,7 @@ Status Presence::ConnectLocked() {
 }
 
 Status Presence::Recreate() {
-  spdlog::warn("{} is damaged; starting an empty one, so chunks and pins must be fetched again",
+  spdlog::warn("{} is damaged; starting an empty one, so chunks must be fetched again",
                path_.string());
   MutexLock lock(mutex_);
   damaged_ = true;
@@ -186,7 +186,7 @@ Status Presence::Measure(Database& database) {
   Totals totals;
   LACUNA_TRY(database.Query(
       "SELECT files, held_chunks, held_bytes, footer_bytes, allocated_bytes, page_bytes, clock, "
-      "(SELECT max(key) FROM files), EXISTS (SELECT 1 FROM pins) FROM totals",
+      "(SELECT max(key) FROM files) FROM totals",
       [&](const SqlRow& row) {
         totals = {.files = row.Uint(0),
                   .held = {row.Uint(1), row.Uint(2)},
@@ -194,7 +194,6 @@ Status Presence::Measure(Database& database) {
                   .allocated_bytes = row.Uint(4),
                   .page_bytes = row.Uint(5),
                   .file_key_max = row.Int(7),
-                  .has_pins = row.Int(8) != 0,
                   .clock = static_cast<double>(row.Int(6)) / kClockStepsPerHalfLife};
       }));
   LACUNA_ASSIGN(const uint64_t pages, QueryNumber(database, "PRAGMA page_count"));
@@ -312,20 +311,20 @@ Result<std::optional<Digest>> Presence::FindRoot(const std::string& table, uint6
 
 Status Presence::ForgetNumbers(const std::string& table) {
   return Transact([&](Database& database) -> Status {
-    LACUNA_TRY(RecordEarlierPins(database));
     return database.Run("UPDATE pages SET number = 0 WHERE table_name = ? AND number > 0", table);
   });
 }
 
-Status Presence::TrimPages(const std::string& table, uint64_t keep_bytes) {
+Status Presence::TrimPages(const std::string& table, uint64_t keep_bytes,
+                           const std::function<bool(const Digest&)>& is_pinned) {
   const auto trim = [&](Database& database) -> Status {
     LACUNA_ASSIGN(uint64_t bytes, QueryNumber(database, "SELECT page_bytes FROM totals"));
     std::vector<int64_t> doomed;
     LACUNA_TRY(database.Query(
-        "SELECT rowid, length(bytes) FROM pages WHERE (length(?1) = 0 OR table_name = ?1) "
-        "AND NOT EXISTS (SELECT 1 FROM pinned WHERE hash = id) ORDER BY used",
+        "SELECT rowid, length(bytes), id FROM pages WHERE (length(?1) = 0 OR table_name = ?1) "
+        "AND table_name != CAST('@pins' AS BLOB) ORDER BY used",
         [&](const SqlRow& row) {
-          if (bytes <= keep_bytes) return;
+          if (bytes <= keep_bytes || is_pinned(row.Hash(2))) return;
           doomed.push_back(row.Int(0));
           bytes -= std::min(bytes, row.Uint(1));
         },

@@ -17,6 +17,7 @@
 #include "base/result.h"
 #include "base/sqlite.h"
 #include "mirror/store/heat.h"
+#include "mirror/store/pin_set.h"
 #include "mirror/types.h"
 
 namespace lacuna::mirror {
@@ -97,7 +98,6 @@ struct Totals {
   uint64_t page_bytes = 0;
   uint64_t database_bytes = 0;  // with room for the write-ahead log
   int64_t file_key_max = 0;
-  bool has_pins = false;
   double clock = 0;
 };
 
@@ -139,18 +139,14 @@ class Presence {
   Result<std::optional<Digest>> FindRoot(const std::string& table, uint64_t number);
   Status ForgetNumbers(const std::string& table);
   // Removes unpinned pages, least recently used first. An empty table means all.
-  Status TrimPages(const std::string& table, uint64_t keep_bytes);
+  Status TrimPages(const std::string& table, uint64_t keep_bytes,
+                   const std::function<bool(const Digest&)>& is_pinned);
   // Returns how many it removed.
   Result<uint64_t> RemoveDamagedPages();
 
-  // Adds to the pin. `lengths` has those of chunks, which it counts, and 0 for other hashes.
-  Status Pin(const std::string& name, const std::map<Digest, uint64_t>& lengths,
-             std::span<const PinRecord> records);
-  // Does nothing if there is no such pin.
-  Status AddToPin(const std::string& name, const PinRecord& record);
-  Result<bool> Unpin(const std::string& name);
-  Result<std::vector<PinInfo>> ListPins();
-  Result<std::vector<bool>> ArePinned(std::span<const Digest> hashes);
+  // Where earlier releases kept pins. After a failure, `pins` has what could be read.
+  Status ReadEarlierPins(PinSet& pins);
+  Status DropEarlierPins();
 
   // Checks the whole database, counts the pages again and drops what removed files left.
   Status Check();
@@ -172,8 +168,6 @@ class Presence {
   Status Transact(const Body& body, Effect effect = Effect::kKeeps);
   Status ConnectLocked() LACUNA_REQUIRES(mutex_);
   Status LogPlaces(Database& database, std::span<const PlaceChange> changes);
-  // Gives records to the pins that have none. Call it before what they derive from changes.
-  static Status RecordEarlierPins(Database& database);
   Status Measure(Database& database);
   uint64_t LogBytes() const;
   Status EmptyLog(Database& database);

@@ -1,11 +1,9 @@
-// The part of Presence that keeps pins. A pin is a set of hashes, and its records are pages that it
-// keeps like any other, so they are checked by hash and change in the same transaction.
+// Earlier releases kept pins in the presence database, from which they move to the PinStore. A pin
+// was a set of hashes, and its records were pages that it kept like any other.
 
-#include <algorithm>
-#include <tuple>
 #include <utility>
 
-#include "mirror/store/pin_record.h"
+#include "mirror/store/pin_set.h"
 #include "mirror/store/presence.h"
 
 namespace lacuna::mirror {
@@ -15,25 +13,6 @@ namespace {
 constexpr std::string_view kRecords = "@pins";
 
 using RecordsByPin = std::map<int64_t, std::vector<PinRecord>>;
-
-Result<std::optional<int64_t>> KeyOf(Database& database, const std::string& name) {
-  std::optional<int64_t> key;
-  LACUNA_TRY(database.Query(
-      "SELECT key FROM pins WHERE name = ?", [&](const SqlRow& row) { key = row.Int(0); }, name));
-  return key;
-}
-
-Status AddRecords(Database& database, int64_t pin, std::span<const PinRecord> records) {
-  for (const PinRecord& record : records) {
-    const std::string bytes = EncodePinRecord(record);
-    const Digest id = Sha256(bytes);
-    // Written again, so that rows are in the order of their last fetches.
-    LACUNA_TRY(database.Run("DELETE FROM pages WHERE table_name = ? AND id = ?", kRecords, id));
-    LACUNA_TRY(database.Run("INSERT INTO pages VALUES (?, ?, 0, 0, ?)", kRecords, id, bytes));
-    LACUNA_TRY(database.Run("INSERT OR IGNORE INTO pinned VALUES (?, ?)", id, pin));
-  }
-  return {};
-}
 
 Result<RecordsByPin> StoredRecords(Database& database) {
   RecordsByPin records;
@@ -67,107 +46,37 @@ Result<RecordsByPin> RecordsFromRoots(Database& database, const RecordsByPin& st
   return records;
 }
 
-std::vector<format::Token> FetchedVersions(std::span<const PinRecord> records) {
-  std::vector<format::Token> tokens;
-  for (const PinRecord& record : records) {
-    if (!record.tag.empty()) continue;
-    for (const PinnedVersion& version : record.versions) tokens.push_back(version.token);
-  }
-  std::ranges::sort(tokens, [](const format::Token& a, const format::Token& b) {
-    return std::tie(a.table, b.number, a.root) < std::tie(b.table, a.number, b.root);
-  });
-  tokens.erase(std::ranges::unique(tokens).begin(), tokens.end());
-  return tokens;
-}
-
 }  // namespace
 
-Status Presence::RecordEarlierPins(Database& database) {
-  LACUNA_ASSIGN(const RecordsByPin stored, StoredRecords(database));
-  LACUNA_ASSIGN(RecordsByPin derived, RecordsFromRoots(database, stored));
-  for (auto& [pin, records] : derived) {
-    std::ranges::reverse(records);
-    LACUNA_TRY(AddRecords(database, pin, records));
-  }
-  return {};
-}
-
-Status Presence::Pin(const std::string& name, const std::map<Digest, uint64_t>& lengths,
-                     std::span<const PinRecord> records) {
-  return Transact([&](Database& database) -> Status {
-    LACUNA_TRY(RecordEarlierPins(database));
-    LACUNA_TRY(
-        database.Run("INSERT INTO pins SELECT NULL, ?1, 0, 0, 0 "
-                     "WHERE NOT EXISTS (SELECT 1 FROM pins WHERE name = ?1)",
-                     name));
-    LACUNA_ASSIGN(const std::optional<int64_t> found, KeyOf(database, name));
-    const int64_t key = found.value_or(0);
-    LACUNA_TRY(AddRecords(database, key, records));
-    ChunkCount added;
-    for (const auto& [hash, length] : lengths) {
-      LACUNA_TRY(database.Run("INSERT OR IGNORE INTO pinned VALUES (?, ?)", hash, key));
-      if (length > 0 && database.Changes() > 0) added.Add(length);
-    }
-    return database.Run(
-        "UPDATE pins SET chunks = chunks + ?, bytes = bytes + ?, made_unix_us = ? WHERE key = ?",
-        added.chunks, added.bytes, WallMicros(), key);
-  });
-}
-
-Status Presence::AddToPin(const std::string& name, const PinRecord& record) {
-  return Transact([&](Database& database) -> Status {
-    LACUNA_TRY(RecordEarlierPins(database));
-    LACUNA_ASSIGN(const std::optional<int64_t> key, KeyOf(database, name));
-    return key ? AddRecords(database, *key, {&record, 1}) : Status();
-  });
-}
-
-Result<bool> Presence::Unpin(const std::string& name) {
-  bool existed = false;
-  LACUNA_TRY(Transact([&](Database& database) -> Status {
-    LACUNA_TRY(
-        database.Run("DELETE FROM pinned WHERE pin = (SELECT key FROM pins WHERE name = ?)", name));
-    LACUNA_TRY(database.Run("DELETE FROM pins WHERE name = ?", name));
-    existed = database.Changes() > 0;
-    return database.Run(
-        "DELETE FROM pages WHERE table_name = ? "
-        "AND NOT EXISTS (SELECT 1 FROM pinned WHERE hash = id)",
-        kRecords);
-  }));
-  return existed;
-}
-
-Result<std::vector<PinInfo>> Presence::ListPins() {
-  std::vector<PinInfo> pins;
-  if (!totals().has_pins) return pins;
-  LACUNA_TRY(Use([&](Database& database) -> Status {
+Status Presence::ReadEarlierPins(PinSet& pins) {
+  return Use([&](Database& database) -> Status {
+    std::map<int64_t, StoredPin*> by_key;
+    LACUNA_TRY(database.Query("SELECT key, name, chunks, bytes, made_unix_us FROM pins",
+                              [&](const SqlRow& row) {
+                                StoredPin& pin = pins[std::string(row.Bytes(1))];
+                                pin = {{row.Uint(2), row.Uint(3)}, row.Int(4)};
+                                by_key[row.Int(0)] = &pin;
+                              }));
+    if (pins.empty()) return {};
+    std::map<int64_t, std::vector<uint64_t>> prefixes;
+    LACUNA_TRY(database.Query("SELECT pin, hash FROM pinned", [&](const SqlRow& row) {
+      prefixes[row.Int(0)].push_back(row.Hash(1).Prefix());
+    }));
+    for (const auto& [key, pin] : by_key) pin->Keep(std::move(prefixes[key]));
     LACUNA_ASSIGN(RecordsByPin records, StoredRecords(database));
     LACUNA_ASSIGN(RecordsByPin derived, RecordsFromRoots(database, records));
     records.merge(derived);
-    return database.Query("SELECT name, chunks, bytes, made_unix_us, key FROM pins ORDER BY name",
-                          [&](const SqlRow& row) {
-                            pins.push_back({std::string(row.Bytes(0)),
-                                            {row.Uint(1), row.Uint(2)},
-                                            row.Int(3),
-                                            FetchedVersions(records[row.Int(4)]),
-                                            std::move(records[row.Int(4)])});
-                          });
-  }));
-  return pins;
+    for (const auto& [key, pin] : by_key) pin->records = std::move(records[key]);
+    return {};
+  });
 }
 
-Result<std::vector<bool>> Presence::ArePinned(std::span<const Digest> hashes) {
-  std::vector<bool> pinned(hashes.size());
-  if (!totals().has_pins) return pinned;
-  LACUNA_TRY(Use([&](Database& database) -> Status {
-    for (size_t i = 0; i < hashes.size(); ++i) {
-      LACUNA_TRY(database.Query(
-          "SELECT 1 FROM pinned WHERE hash = ? LIMIT 1", [&](const SqlRow&) { pinned[i] = true; },
-          hashes[i]));
-    }
-    return {};
-  }));
-  return pinned;
+Status Presence::DropEarlierPins() {
+  return Transact([](Database& database) -> Status {
+    LACUNA_TRY(database.Run("DELETE FROM pinned"));
+    LACUNA_TRY(database.Run("DELETE FROM pins"));
+    return database.Run("DELETE FROM pages WHERE table_name = ?", kRecords);
+  });
 }
 
 }  // namespace lacuna::mirror

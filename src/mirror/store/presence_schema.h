@@ -1,4 +1,5 @@
-// The tables of the presence database. Changing them means raising the version.
+// The tables of the presence database. Changing them means raising the version. Only earlier
+// releases wrote to `pins` and `pinned`.
 #pragma once
 
 namespace lacuna::mirror {

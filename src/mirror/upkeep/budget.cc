@@ -28,13 +28,14 @@ constexpr uint64_t kPageShare = 8;
 
 }  // namespace
 
-Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
-               PageStore& pages, Recorder& recorder, Evictor& evictor, Survey& survey,
-               const HeatClock& clock)
+Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, const PinStore& pins,
+               FileSet& files, PageStore& pages, Recorder& recorder, Evictor& evictor,
+               Survey& survey, const HeatClock& clock)
     : is_default_(kind == Kind::kDefault),
       bytes_(bytes),
       disk_(disk),
       presence_(presence),
+      pins_(pins),
       files_(files),
       pages_(pages),
       recorder_(recorder),
@@ -49,7 +50,8 @@ uint64_t Budget::used_bytes() const {
   const Totals totals = presence_.totals();
   const auto files = static_cast<int64_t>(totals.allocated_bytes) + disk_.unrecorded_bytes;
   return std::max<int64_t>(files, 0) + disk_.reserved_bytes + totals.database_bytes +
-         pages_.pending_bytes() + kFixedBytes + (totals.files * kFolderEntryBytes);
+         pins_.disk_bytes() + pages_.pending_bytes() + kFixedBytes +
+         (totals.files * kFolderEntryBytes);
 }
 
 int64_t Budget::DiskSpareBytes() const {
@@ -77,12 +79,18 @@ Budget::Turn Budget::TakeTurn(uint64_t bytes, Dead dead) {
   return Turn(turn_mutex_);
 }
 
+Status Budget::TrimPages(const std::string& table, uint64_t keep_bytes) {
+  LACUNA_TRY(
+      presence_.TrimPages(table, keep_bytes, [&](const Digest& id) { return pins_.Keeps(id); }));
+  pages_.DropCache();
+  return {};
+}
+
 Status Budget::FreeUnheld() {
   LACUNA_TRY(recorder_.Reclaim(files_.Loaded()));
   if (presence_.totals().page_bytes > bytes_ / kPageShare) {
     LACUNA_TRY(recorder_.Save({}, Recorder::Heat::kSave));
-    LACUNA_TRY(presence_.TrimPages({}, bytes_ / kPageShare / 2));
-    pages_.DropCache();
+    LACUNA_TRY(TrimPages({}, bytes_ / kPageShare / 2));
   }
   return {};
 }
@@ -161,10 +169,7 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
     if (std::exchange(done, done_now) == done_now || request.keep_bytes == 0) break;
   }
   LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
-  if (everything) {
-    LACUNA_TRY(presence_.TrimPages(request.table, 0));
-    pages_.DropCache();
-  }
+  if (everything) LACUNA_TRY(TrimPages(request.table, 0));
   LACUNA_TRY(presence_.Shrink());
   report.freed_bytes = used_before - std::min(used_before, used_bytes());
   return report;

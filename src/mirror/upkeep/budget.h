@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/page_store.h"
+#include "mirror/store/pin_store.h"
 #include "mirror/store/presence.h"
 #include "mirror/store/recorder.h"
 #include "mirror/store/sparse_file.h"
@@ -32,8 +33,8 @@ class Budget {
   // A default budget grows when the disk has more room than it had at startup.
   enum class Kind : uint8_t { kGiven, kDefault };
 
-  Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, FileSet& files,
-         PageStore& pages, Recorder& recorder, Evictor& evictor, Survey& survey,
+  Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, const PinStore& pins,
+         FileSet& files, PageStore& pages, Recorder& recorder, Evictor& evictor, Survey& survey,
          const HeatClock& clock);
 
   uint64_t bytes() const { return bytes_; }
@@ -70,12 +71,14 @@ class Budget {
   // `scope` is called in a turn.
   Status EvictAhead(int64_t ready_bytes, Dead dead, const std::function<Evictor::Scope()>& scope);
   Status EvictExcess(std::string_view purpose, const Evictor::Scope& scope);
+  Status TrimPages(const std::string& table, uint64_t keep_bytes);
   Error OverBudget(std::string_view purpose, uint64_t short_bytes) const;
 
   const bool is_default_;
   std::atomic<uint64_t> bytes_;
   Disk& disk_;
   Presence& presence_;
+  const PinStore& pins_;
   FileSet& files_;
   PageStore& pages_;
   Recorder& recorder_;

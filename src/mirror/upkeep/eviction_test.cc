@@ -184,7 +184,7 @@ TEST_F(EvictionTest, PinOutlastsRestartCompactionSweepAndEvict) {
   ASSERT_OK(mirror_->Evict({}));
   EXPECT_EQ(HeldChunks(), kChunks);
   EXPECT_EQ(Fetches(inputs[0]), 0);
-  EXPECT_EQ(mirror_->Pins().value().at(0).pinned.chunks, kChunks);
+  EXPECT_EQ(mirror_->Pins().at(0).pinned.chunks, kChunks);
 
   EXPECT_NE(mirror_->Unpin("trap").error().message.find("'trip'"), std::string::npos);
   ASSERT_OK(mirror_->Unpin("trip"));

@@ -24,16 +24,16 @@ void Offer(const EvictionPlan::Victim& victim, uint64_t bytes, EvictionPlan& pla
 }  // namespace
 
 // The lengths in the result are scaled to add up to the file's allocated bytes.
-Result<std::vector<HeldSlot>> Evictor::Candidates(SparseFile& file, double used_before) {
+std::vector<HeldSlot> Evictor::Candidates(SparseFile& file, double used_before) {
   const std::vector<HeldSlot> held = file.HeldSlots();
-  std::vector<Digest> hashes;
+  std::vector<bool> pinned;
   uint64_t held_bytes = 0;
   for (const HeldSlot& slot : held) {
-    hashes.push_back(slot.index == file.footer_slot() ? file.name().id
-                                                      : file.footer()->chunk(slot.index).sha256);
+    pinned.push_back(pins_.Keeps(slot.index == file.footer_slot()
+                                     ? file.name().id
+                                     : file.footer()->chunk(slot.index).sha256));
     held_bytes += slot.length;
   }
-  LACUNA_ASSIGN(const std::vector<bool> pinned, presence_.ArePinned(hashes));
   const double scale =
       static_cast<double>(file.allocated_bytes()) / static_cast<double>(held_bytes);
   std::vector<HeldSlot> candidates;
@@ -68,7 +68,7 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     recorder_.TrimCache();
     LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name));
     if (!file) continue;
-    LACUNA_ASSIGN(const std::vector<HeldSlot> candidates, Candidates(*file, scope.used_before));
+    const std::vector<HeldSlot> candidates = Candidates(*file, scope.used_before);
     const auto place = static_cast<uint32_t>(plan.files.size());
     plan.files.push_back(row.name);
     for (const HeldSlot& slot : candidates) {

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/heat.h"
+#include "mirror/store/pin_store.h"
 #include "mirror/store/presence.h"
 #include "mirror/store/recorder.h"
 #include "mirror/types.h"
@@ -45,8 +46,9 @@ class Evictor {
   // kLater leaves the evicted bytes for a Recorder::Reclaim.
   enum class Punch : uint8_t { kNow, kLater };
 
-  Evictor(Presence& presence, FileSet& files, Recorder& recorder, const HeatClock& clock)
-      : presence_(presence), files_(files), recorder_(recorder), clock_(clock) {}
+  Evictor(Presence& presence, const PinStore& pins, FileSet& files, Recorder& recorder,
+          const HeatClock& clock)
+      : presence_(presence), pins_(pins), files_(files), recorder_(recorder), clock_(clock) {}
 
   // The coldest slots that are neither pinned nor in use, up to about `bytes`.
   Result<EvictionPlan> Plan(uint64_t bytes, const Scope& scope);
@@ -56,10 +58,11 @@ class Evictor {
   ChunkCount evicted() const;
 
  private:
-  Result<std::vector<HeldSlot>> Candidates(SparseFile& file, double used_before);
+  std::vector<HeldSlot> Candidates(SparseFile& file, double used_before);
   Status EvictBatch(const Batch& batch, EvictReport& report, Punch punch);
 
   Presence& presence_;
+  const PinStore& pins_;
   FileSet& files_;
   Recorder& recorder_;
   const HeatClock& clock_;

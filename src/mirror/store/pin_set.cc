@@ -1,0 +1,104 @@
+#include "mirror/store/pin_set.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace lacuna::mirror {
+namespace {
+
+constexpr std::string_view kMagic = "LPR1";
+
+std::string EncodePinRecord(const PinRecord& record) {
+  ByteWriter out;
+  out.Raw(kMagic);
+  out.String(record.tag);
+  out.Varint(record.versions.size());
+  for (const PinnedVersion& version : record.versions) {
+    out.String(version.token.table);
+    out.U64(version.token.number);
+    out.Hash(version.token.root);
+    out.U8(version.partners ? 1 : 0);
+    if (!version.partners) continue;
+    out.Varint(version.partners->size());
+    for (const auto& [table, number] : *version.partners) {
+      out.String(table);
+      out.U64(number);
+    }
+  }
+  return out.Take();
+}
+
+}  // namespace
+
+bool StoredPin::Keeps(const Digest& hash) const {
+  return std::ranges::binary_search(hash_prefixes, hash.Prefix());
+}
+
+void StoredPin::Keep(std::vector<uint64_t> more_prefixes) {
+  std::ranges::sort(more_prefixes);
+  const auto middle =
+      hash_prefixes.insert(hash_prefixes.end(), more_prefixes.begin(), more_prefixes.end());
+  std::ranges::inplace_merge(hash_prefixes, middle);
+  hash_prefixes.erase(std::ranges::unique(hash_prefixes).begin(), hash_prefixes.end());
+}
+
+void StoredPin::Note(const PinRecord& record) {
+  std::erase(records, record);
+  records.insert(records.begin(), record);
+}
+
+std::string EncodePins(const PinSet& pins) {
+  ByteWriter out;
+  out.Varint(pins.size());
+  for (const auto& [name, pin] : pins) {
+    out.String(name);
+    out.U64(pin.counted.chunks);
+    out.U64(pin.counted.bytes);
+    out.U64(static_cast<uint64_t>(pin.made_unix_us));
+    out.Varint(pin.records.size());
+    for (const PinRecord& record : pin.records) out.String(EncodePinRecord(record));
+    out.Varint(pin.hash_prefixes.size());
+    for (const uint64_t prefix : pin.hash_prefixes) out.U64(prefix);
+  }
+  return out.Take();
+}
+
+std::optional<PinSet> DecodePins(std::string_view bytes) {
+  ByteReader in(bytes);
+  PinSet pins;
+  for (size_t left = in.Count(); left > 0; --left) {
+    const std::string name(in.String());
+    StoredPin pin{.counted = {in.U64(), in.U64()}, .made_unix_us = static_cast<int64_t>(in.U64())};
+    for (size_t records = in.Count(); records > 0; --records) {
+      std::optional<PinRecord> record = DecodePinRecord(in.String());
+      if (!record) return std::nullopt;
+      pin.records.push_back(*std::move(record));
+    }
+    pin.hash_prefixes.resize(in.Count(sizeof(uint64_t)));
+    for (uint64_t& prefix : pin.hash_prefixes) prefix = in.U64();
+    if (!std::ranges::is_sorted(pin.hash_prefixes)) return std::nullopt;
+    pins.emplace(name, std::move(pin));
+  }
+  return in.done() ? std::optional(std::move(pins)) : std::nullopt;
+}
+
+std::optional<PinRecord> DecodePinRecord(std::string_view bytes) {
+  ByteReader in(bytes);
+  if (in.Raw(kMagic.size()) != kMagic) return std::nullopt;
+  PinRecord record{.tag = std::string(in.String())};
+  record.versions.resize(in.Count());
+  for (PinnedVersion& version : record.versions) {
+    version.token = {std::string(in.String()), in.U64(), in.Hash()};
+    if (in.U8() == 0) continue;
+    version.partners.emplace();
+    for (size_t left = in.Count(); left > 0; --left) {
+      const std::string table(in.String());
+      version.partners->emplace(table, in.U64());
+    }
+  }
+  return in.done() ? std::optional(std::move(record)) : std::nullopt;
+}
+
+}  // namespace lacuna::mirror

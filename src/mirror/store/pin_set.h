@@ -1,0 +1,36 @@
+// A host's pins as a value, and their layout, which docs/node-formats.md gives.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/hash.h"
+#include "mirror/types.h"
+
+namespace lacuna::mirror {
+
+struct StoredPin {
+  ChunkCount counted;
+  int64_t made_unix_us = 0;
+  std::vector<PinRecord> records;  // The last written first.
+  // Ascending. A prefix is enough, since a clash only keeps one more chunk from eviction.
+  std::vector<uint64_t> hash_prefixes;
+
+  bool Keeps(const Digest& hash) const;
+  void Keep(std::vector<uint64_t> more_prefixes);
+  // Makes it the last written, whether or not it is new.
+  void Note(const PinRecord& record);
+};
+
+using PinSet = std::map<std::string, StoredPin>;
+
+std::string EncodePins(const PinSet& pins);
+// These are empty if the bytes are malformed.
+std::optional<PinSet> DecodePins(std::string_view bytes);
+std::optional<PinRecord> DecodePinRecord(std::string_view bytes);
+
+}  // namespace lacuna::mirror
