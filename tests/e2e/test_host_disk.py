@@ -49,7 +49,8 @@ def test_an_evicted_file_frees_its_blocks_while_a_reader_has_it_open(cluster):
         assert os.fstat(reader.fileno()).st_blocks == 0
 
 
-def test_a_compaction_costs_no_chunk_and_no_second_copy(cluster):
+def test_a_compaction_costs_no_chunk_and_no_second_copy(make_cluster):
+    cluster = make_cluster(follow=False)  # Or following may carry the chunks over first.
     parts = publish_parts(cluster, 4)
     before = cluster.host.query(SUM)
     fetched, held = cluster.host.chunk_bytes_fetched(), cluster.host.status()["held_bytes"]
