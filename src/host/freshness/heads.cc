@@ -15,6 +15,7 @@ namespace {
 
 // For questions whose answer only improves a refusal.
 constexpr Duration kBestEffortTimeout = std::chrono::seconds(1);
+constexpr Duration kSettleTimeout = std::chrono::seconds(15);
 // Past this many versions, running the query again is cheaper than following parents.
 constexpr uint64_t kParentsFollowedMax = 64;
 constexpr size_t kRootsLoadedAtOnceMax = 64;
@@ -70,6 +71,19 @@ Duration SinceBoot() {
 
 net::HeadsRequest RequestAt(const format::VersionName& name) {
   return {.time_ms = name.time_ms, .tag = name.time_ms ? std::nullopt : std::optional(name.tag)};
+}
+
+// Settling a time takes an origin six steps in the catalog, where a head check takes one. So the
+// limit of a head check ends the wait only if a head check fails too.
+Result<net::HeadsReply> AskAt(net::Tier& tier, const net::HeadsRequest& request,
+                              const net::Limit& limit) {
+  Result<net::HeadsReply> reply = tier.Heads(request, limit);
+  const bool only_slow = !reply.ok() && request.time_ms && !IsAnswer(reply.error()) &&
+                         tier.GetMembership({After(kBestEffortTimeout), limit.stop}).ok() &&
+                         tier.Heads({.tables = request.tables, .all = request.all},
+                                    {After(kConfirmTimeout), limit.stop})
+                             .ok();
+  return only_slow ? tier.Heads(request, {After(kSettleTimeout), limit.stop}) : reply;
 }
 
 Error Expired(const net::Version& version) {
@@ -293,7 +307,8 @@ Result<format::Token> Heads::AskTagOrTime(const format::VersionName& name,
   request.tables.push_back({name.table});
   // It can't have come to mean another version, but it may have been removed, or have expired.
   const auto ask = [&](const net::Limit& within) { return tier_.Heads(request, within); };
-  const Result<net::HeadsReply> reply = known ? brief_asks_.Ask(limit.stop, ask) : ask(limit);
+  const Result<net::HeadsReply> reply =
+      known ? brief_asks_.Ask(limit.stop, ask) : AskAt(tier_, request, limit);
   if (!reply.ok()) {
     if (IsAnswer(reply.error())) return reply.error();
     if (known) return *known;
@@ -416,7 +431,7 @@ Result<std::vector<std::string>> Heads::ListTables(const net::Limit& limit,
   if (at) {
     net::HeadsRequest request = RequestAt(*at);
     request.all = true;
-    const Result<net::HeadsReply> reply = tier_.Heads(request, limit);
+    const Result<net::HeadsReply> reply = AskAt(tier_, request, limit);
     if (!reply.ok()) return failure(reply.error());
     for (const net::HeadsReply::Found& found : reply->tables) names.push_back(found.table);
   } else {
