@@ -1,18 +1,26 @@
 """Near twins of queries, on a table that changes in every way, give the bits of `reuse = false`.
 
-journal/reuse.md says how it fails when a part of the key is left out.
+A program that leaves out any one part of the key does not.
 """
 
 import random
+import re
+import shutil
 
 import psycopg
 import pyarrow as pa
 import pytest
 from reuse_support import hour_of_ticks, reusing_and_afresh, save
+from tier_support import SANITIZED
 
 import lacuna
+from harness.cluster import Cluster
 from harness.host_client import HostConnection
 from harness.postgres import postgres_for
+from harness.program import LACUNA, ROOT
+
+KEY_PARTS = re.findall(r"^  k(\w+),", (ROOT / "src/query/reuse/key.h").read_text(), re.MULTILINE)
+assert len(KEY_PARTS) >= 15
 
 # A twin differs from its query in one of these.
 CHOICES = {
@@ -136,18 +144,26 @@ class Table:
         return self.draw.sample(first, len(first)) + self.draw.sample(then, len(then))
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_near_twins_on_a_changing_table(make_cluster, tmp_path, seed):
+class WrongReuseError(AssertionError):
+    pass
+
+
+def check_twins(cluster, nodes, folder, seed):
     draw = random.Random(seed)
-    cluster, *nodes = reusing_and_afresh(make_cluster)
     reusing, afresh = (lacuna.connect(node.config) for node in nodes)
-    table = Table(cluster, tmp_path / "lake", draw)
+    table = Table(cluster, folder, draw)
+    check_dialects(nodes[0])
     seen = []
 
     def check(query):
-        (found, reused), (expected, none) = ask(reusing, query), ask(afresh, query)
-        assert found == expected, query
+        expected, none = ask(afresh, query)
         assert none == {"answer": False, "row_groups": 0, "bytes": 0}
+        try:
+            found, reused = ask(reusing, query)
+        except lacuna.Error as error:
+            raise WrongReuseError(query) from error
+        if found != expected:
+            raise WrongReuseError(query, found, expected)
         seen.append("answer" if reused["answer"] else "partials" if reused["row_groups"] else "")
 
     def drawn(**fixed):
@@ -171,14 +187,40 @@ def test_near_twins_on_a_changing_table(make_cluster, tmp_path, seed):
     assert seen.count("answer") > 8 and seen.count("partials") > 15, seen
 
 
-def test_the_same_text_in_two_dialects(make_cluster, tmp_path):
-    cluster, host, _ = reusing_and_afresh(make_cluster)
-    cluster.publish("ticks", save(tmp_path / "0.parquet", hour_of_ticks(0)))
+def check_dialects(host):
     sql = "SELECT sym FROM ticks GROUP BY 1 ORDER BY 1 DESC LIMIT 1"
     link = HostConnection(host.socket)
     for _ in range(2):
-        assert link.query(sql)["rows"] == [["a symbol with a long name"]]
-        assert link.query(sql, dialect="postgres")["rows"] == [[None]]
+        found = link.query(sql)["rows"], link.query(sql, dialect="postgres")["rows"]
+        if found != ([["a symbol with a long name"]], [[None]]):
+            raise WrongReuseError(sql, found)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_near_twins_on_a_changing_table(make_cluster, tmp_path, seed):
+    cluster, *nodes = reusing_and_afresh(make_cluster)
+    check_twins(cluster, nodes, tmp_path / "lake", seed)
+
+
+@pytest.mark.skipif(SANITIZED, reason="it judges the test above, which any one build shows")
+@pytest.mark.parametrize("part", KEY_PARTS)
+def test_near_twins_notice_a_part_that_is_left_out_of_the_key(tmp_path, part):
+    if not (forgetful := LACUNA.with_name("forgetful")).exists():
+        pytest.skip(f"{forgetful} is absent; `make build` makes it")
+    program = shutil.copy(forgetful, tmp_path / f"forgets-{KEY_PARTS.index(part)}")
+    with Cluster(tmp_path / "cluster", hosts=2, threads=2, follow=False) as cluster:
+        cluster.hosts[0].argv[0] = str(program)
+        cluster.hosts[0].restart()
+        cluster.hosts[1].restart(reuse=False)
+        with pytest.raises(WrongReuseError):
+            check_twins(cluster, cluster.hosts, tmp_path / "lake", seed=1)
+    program.unlink()
+
+
+def test_partials_through_postgresqls_protocol(make_cluster, tmp_path):
+    cluster, host, _ = reusing_and_afresh(make_cluster)
+    cluster.publish("ticks", save(tmp_path / "0.parquet", hour_of_ticks(0)))
+    link = HostConnection(host.socket)
     with postgres_for(host) as port, psycopg.connect(port.address, autocommit=True) as db:
         vwap = "SELECT sym, sum(price * size) / sum(size), avg(size) FROM ticks GROUP BY 1"
         first = db.execute(vwap).fetchall()

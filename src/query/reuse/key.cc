@@ -7,10 +7,4 @@ void KeyWriter::Add(KeyPart part, std::string_view value) {
   out_.String(value);
 }
 
-void KeyWriter::Add(KeyPart part, uint64_t value) {
-  ByteWriter number;
-  number.U64(value);
-  Add(part, number.view());
-}
-
 }  // namespace lacuna::query

@@ -9,7 +9,7 @@
 
 namespace lacuna::query {
 
-// All that a stored value can depend on. journal/reuse.md shows what goes wrong without each.
+// All that a stored value can depend on. test_reuse_twins.py shows that each is needed.
 enum class KeyPart : uint8_t {
   kTimeZone,
   kDialect,
@@ -34,7 +34,11 @@ enum class KeyPart : uint8_t {
 class KeyWriter {
  public:
   void Add(KeyPart part, std::string_view value);
-  void Add(KeyPart part, uint64_t value);
+  void Add(KeyPart part, uint64_t value) {
+    ByteWriter number;
+    number.U64(value);
+    Add(part, number.view());
+  }
   void Add(const KeyWriter& parts) { out_.Raw(parts.view()); }
 
   std::string_view view() const { return out_.view(); }
