@@ -87,7 +87,7 @@ refused while another query fetches a shared file, `sync --watch`, or a URL give
 | The fixed pin still tore a commit, if one table was fetched while the other was dropped | `4170d39`, by the history checker | Fixed in `3bf8c50` |
 | After several losses of the catalog, a new `--remove` failed as `retry_undone` | `238a2a4`, five origins, seed 1 | [As designed](commit-retries.md). The model gives an `--id`, as the message asks. |
 | `rows_since` misses a row that a rollback restored, once another is deleted and the files are re-sorted. Without that deletion, it gives the old rows of the other files merged. | `7d50a44`, seed 276 | Now refused as `rows_mixed`; see below |
-| A held version was fetched again, just after an undo that followed a second drop | `7d50a44`, seed 270 | **Open.** It depends on timing, and its cause is not known. |
+| A held version was fetched again, just after an undo that followed a second drop | `7d50a44`, seed 270 | The host listed the freed table's files that no other held version had, and evicted them. In between, a query read one for another version. A pause of 300 ms there made it fail one run in eight. An eviction now spares what was asked for since its choice began. |
 
 The sequence for `rows_since` is
 `1; publish b add 2 0; publish b add 0 0; publish b delete 2 1; rollback b 1; publish b delete 2 0; compact b 1`.

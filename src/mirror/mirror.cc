@@ -407,6 +407,8 @@ Result<EvictReport> Mirror::Evict(const EvictRequest& request) {
   });
 }
 
+AskLog::Since Mirror::WatchAsks() { return AskLog::Since(parts_->disk.asks); }
+
 Result<VerifyReport> Mirror::Verify(const VerifyProgress& progress, const std::stop_token& stop) {
   parts_->errands.Finish();
   const uint64_t used_before = parts_->budget.used_bytes();

@@ -112,6 +112,7 @@ class Mirror {
 
   // Frees what is neither pinned nor in use by a query.
   Result<EvictReport> Evict(const EvictRequest& request);
+  AskLog::Since WatchAsks();
   // Checks the database, and by SHA-256 every byte that is held or in a running fill. Drops what is
   // damaged, so that it is fetched again, and frees all other bytes.
   Result<VerifyReport> Verify(const VerifyProgress& progress = {},

@@ -21,6 +21,7 @@
 #include "format/footer.h"
 #include "format/root.h"
 #include "format/tree/page.h"
+#include "mirror/store/ask_log.h"
 
 namespace lacuna::mirror {
 
@@ -207,6 +208,8 @@ struct EvictRequest {
   uint64_t keep_bytes = 0;
   // Only the files with these ids.
   std::optional<std::set<Digest>> files;
+  // Not the files that this has. Take it from Mirror::WatchAsks() before choosing what to evict.
+  const AskLog::Since* spared = nullptr;
 };
 
 struct EvictReport {

@@ -273,6 +273,7 @@ void TableFollower::Settle(Spread& spread) {
 
 // An origin ends a spread only once it knows of its commit.
 void TableFollower::EraseAbandoned() {
+  const mirror::AskLog::Since asked = means_.mirror.WatchAsks();
   if (Behind()) return;
   std::set<Digest> abandoned = uncommitted_;
   for (const auto& [id, spread] : spreads_) {
@@ -284,7 +285,8 @@ void TableFollower::EraseAbandoned() {
     usefulness_.Forget(file);
   }
   Log("erasing an abandoned publish",
-      means_.mirror.Evict({.table = table_, .files = std::move(abandoned)}).status());
+      means_.mirror.Evict({.table = table_, .files = std::move(abandoned), .spared = &asked})
+          .status());
 }
 
 Status TableFollower::FetchStaged(const net::SpreadNews& news, Spread& spread) {

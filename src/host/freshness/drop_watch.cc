@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <set>
 #include <span>
 #include <utility>
@@ -72,6 +73,8 @@ Result<bool> DropWatch::Check(const std::stop_token& stop) {
 }
 
 Status DropWatch::Free(const net::HeadsReply::Found& found, const Spans& freed) {
+  // A query may meanwhile read one of the files for a version that is not yet held.
+  const mirror::AskLog::Since asked = mirror_.WatchAsks();
   LACUNA_ASSIGN(const std::vector<format::Token> held, mirror_.HeldVersions(found.table));
   std::vector<format::Token> gone;
   std::vector<format::Token> others;
@@ -80,7 +83,7 @@ Status DropWatch::Free(const net::HeadsReply::Found& found, const Spans& freed) 
     const bool is_gone = after != freed.begin() && token.number <= std::prev(after)->second;
     (is_gone ? gone : others).push_back(token);
   }
-  mirror::EvictRequest request{.table = found.table};
+  mirror::EvictRequest request{.table = found.table, .spared = &asked};
   if (found.version || found.undoable > 0 || !others.empty()) {
     // The name has another table, which may have some of the same files.
     request.files = FilesOf(mirror_, gone);
@@ -91,7 +94,9 @@ Status DropWatch::Free(const net::HeadsReply::Found& found, const Spans& freed) 
     if (request.files->empty()) return {};
   }
   const Result<mirror::EvictReport> report = mirror_.Evict(request);
-  if (!report.ok()) freed_.erase(found.table);
+  const auto was_asked = [&](const Digest& id) { return asked.Has(id); };
+  const bool spared_some = request.files && std::ranges::any_of(*request.files, was_asked);
+  if (!report.ok() || spared_some) freed_.erase(found.table);
   if (report.ok() && report->freed_bytes > 0) {
     spdlog::info("freed {} of the dropped table {}", FormatSize(report->freed_bytes), found.table);
   }

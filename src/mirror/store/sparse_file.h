@@ -15,6 +15,7 @@
 #include "base/mutex.h"
 #include "base/result.h"
 #include "format/footer.h"
+#include "mirror/store/ask_log.h"
 #include "mirror/store/descriptor_cache.h"
 #include "mirror/store/heat.h"
 #include "mirror/store/presence.h"
@@ -37,6 +38,7 @@ struct Disk {
   std::atomic<uint64_t> failed_syncs = 0;
   std::atomic<uint64_t> damaged_chunks = 0;
   std::atomic<uint64_t> damaged_files = 0;
+  AskLog asks{};
 };
 
 // A change to one file's presence map.
@@ -45,6 +47,7 @@ struct MapChange {
   std::vector<uint32_t> evict;    // skipped if a query uses them
   std::vector<uint32_t> release;  // even if a query uses them; they stay readable until it ends
   bool hold_footer = false;
+  const AskLog::Since* spared = nullptr;  // Nothing is evicted from a file that this has.
 };
 
 struct HeldSlot {
@@ -139,7 +142,10 @@ class SparseFile {
   void Retire(std::span<const uint32_t> dead);
   void Revive();
   // Notes that a fill asked for this file by name, and returns when one last did.
-  uint64_t Ask(uint64_t fill_number) { return asked_.exchange(fill_number); }
+  uint64_t Ask(uint64_t fill_number) {
+    disk_.asks.Note(name_.id);
+    return asked_.exchange(fill_number);
+  }
   uint64_t asked() const { return asked_; }
 
   // What is left to do before the file can leave memory.

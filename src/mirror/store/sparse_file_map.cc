@@ -196,7 +196,7 @@ Status SparseFile::Stage(const MapChange& change, Update& update) {
   }
   if (!hold.empty()) footer_evicted_ = false;
   for (const uint32_t index : change.release) MoveLocked(index, State::kLeaving, update);
-  EvictLocked(change.evict, update);
+  if (change.spared == nullptr || !change.spared->Has(name_.id)) EvictLocked(change.evict, update);
 
   const bool changed = std::exchange(row_stale_, false) || heat_stale_;
   heat_stale_ = false;

@@ -164,12 +164,14 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
   EvictReport report;
   for (uint64_t done = 0, used = used_bytes(); used > request.keep_bytes; used = used_bytes()) {
     LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(used - request.keep_bytes, scope));
+    plan.spared = request.spared;
     LACUNA_TRY(evictor_.Apply(std::move(plan), report));
     const uint64_t done_now = report.evicted.chunks + report.files_removed;
     if (std::exchange(done, done_now) == done_now || request.keep_bytes == 0) break;
   }
   LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
-  if (everything) LACUNA_TRY(TrimPages(request.table, 0));
+  if (everything && (request.spared == nullptr || request.spared->empty()))
+    LACUNA_TRY(TrimPages(request.table, 0));
   LACUNA_TRY(presence_.Shrink());
   report.freed_bytes = used_before - std::min(used_before, used_bytes());
   return report;

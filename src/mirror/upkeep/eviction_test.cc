@@ -145,6 +145,22 @@ TEST_F(EvictionTest, RunningQueryKeepsItsChunks) {
   EXPECT_EQ(Fetches(file), 0);
 }
 
+TEST_F(EvictionTest, QueryThatIsAnsweredWhileFilesAreChosenKeepsItsChunks) {
+  const TestFile read = File(0);
+  const TestFile unread = File(1);
+  const std::optional<std::set<Digest>> both = std::set{read.footer->id(), unread.footer->id()};
+  for (const auto& chosen : {both, {}}) {
+    Fetches(read);
+    Fetches(unread);
+    const AskLog::Since asked = mirror_->WatchAsks();
+    EXPECT_EQ(Fetches(read), 0);
+    const auto report = mirror_->Evict({.table = kTable, .files = chosen, .spared = &asked});
+    EXPECT_EQ(report.value().evicted.chunks, kChunks);
+    EXPECT_EQ(Lacking(read), 0);
+    EXPECT_EQ(Lacking(unread), kChunks);
+  }
+}
+
 TEST_F(EvictionTest, FillWaitsForRoomThatAnotherQueryHas) {
   options_.room_wait = std::chrono::seconds(60);
   Restart();

@@ -96,6 +96,7 @@ Status Evictor::Apply(EvictionPlan plan, EvictReport& report, Punch punch) {
     // The file may have been dropped and fetched again, for other columns, since the plan.
     std::erase_if(indexes, [&](uint32_t index) { return !file->Held(index); });
     batch[file].evict = std::move(indexes);
+    batch[file].spared = plan.spared;
     memory_bytes += file->memory_bytes();
     if (memory_bytes < kBatchMemoryBytesMax) continue;
     LACUNA_TRY(EvictBatch(std::exchange(batch, {}), report, punch));

@@ -31,6 +31,7 @@ struct EvictionPlan {
   std::vector<FileName> files;
   std::vector<Victim> victims;
   uint64_t bytes = 0;
+  const AskLog::Since* spared = nullptr;  // as in MapChange
 };
 
 // Thread-safe. Between Plan and Apply nothing may be pinned, which the caller sees to.
