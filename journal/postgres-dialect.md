@@ -33,11 +33,13 @@ Three things do not fit that step.
 |---|---|
 | `/` between integers | Refused until a setting chooses. Released scripts count on 3.5, and SQLAlchemy writes `/` for `//`. |
 | A quotient of decimals | Exact, rounded where PostgreSQL rounds it, in 20 decimals. As a float, `floor(0.3 / 0.1)` is 2. Its rounding varies with the value, so it is not quite monotone and is not used to prune. |
-| `power`, `sqrt`, `stddev` of decimals | Floats. They agree to 15 digits, and exact ones need a library of long numbers. |
+| `power`, `sqrt`, `stddev` of decimals | Floats, since exact ones need a library of long numbers. Casting the arguments to floats first was not enough: the variance of two times in nanoseconds was 0, and `ln(1.0000001)` had nine right digits. Differences are now taken exactly, and the rest is worked out in `long double`. The plan is searched for casts of such a float to an exact type, and one that shows over 14 digits is refused. |
+| Infinity or NaN from finite floats | An error. A checked operator under another name would no longer prune or be reused, so the engine's callback is wrapped, before and after the optimizer. Aggregates can't tell an overflow from an infinite input, and are left. |
+| `"char"`, `oid`, shifts, `timetz`, inner lists, `query()` | Refused where they would differ. |
 | Unknown settings | Refused, apart from families that can't change an answer. A list of harmful ones would let `SET time_zone` pass. |
 | Dates in text | Only with the year first, which every `DateStyle` reads alike. |
 | Regular expressions | Translated where that is sure. Where the matched text matters, overlapping alternatives are refused, since PostgreSQL takes the longest and RE2 the first. |
-| Offsets of half hours | A stand-in such as `Asia/Kolkata`, wrong before 1946. The engine's ICU is built without what parses `GMT+05:30`, and a JVM in that zone could not connect at all. |
+| Offsets of half hours | Six lines of patch, since the engine's ICU is built without what parses `GMT+05:30`, and a JVM in that zone could not connect at all. A stand-in such as `Asia/Kolkata` was wrong before 1946. |
 | A snapshot when one table can't be resolved | Each table is tried alone, and the rest are resolved again in one call, so a release is still seen whole. |
 
 ## How the differences were found

@@ -33,10 +33,13 @@ Result<Spelling> TakeType(WordReader& reader) {
   const bool is_varying = reader.Take("character varying") || reader.Take("char varying");
   const std::string name = is_varying ? "varchar" : reader.Next();
   const bool has_list = !reader.rest().empty() && reader.rest()[0].Is("(");
+  const bool has_brackets = !reader.rest().empty() && reader.rest()[0].Is("[");
   if (name == "numeric" || name == "decimal" || name == "dec")
     return has_list ? Spelling() : "pg_numeric";
   if (name == "float") return has_list ? Spelling() : "float8";
   if (name == "bytea") return Spelling("pg_bytea");
+  if (name == "oid" && !has_brackets) return Spelling("pg_oid");
+  if (name == "char" && is_quoted && !has_brackets) return Spelling("pg_char");
   if (name == "name") return Spelling("text");
   const std::string size = TakeModifier(reader);
   if (name == "bit" || name == "varbit") return Unsupported(name, "BYTEA or an integer");

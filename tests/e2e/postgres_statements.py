@@ -84,6 +84,10 @@ ANSWERED = selects(r"""
     nums || nums ¦ nums || '{5}' ¦ words @> words ¦ nums @> '{2}' ¦ nums && '{2,4}' ¦ to_json(nums) ¦ json_build_object('a', size) ¦ '{"a": [1]}'::json -> 'a'
     '{"a": "x"}'::json ->> 'a' ¦ '[7]'::json ->> 0 ¦ extract(year FROM day - 1000000) ¦ date_part('isoyear', day - 1000000) ¦ extract(year FROM ts) ¦ extract(year FROM INTERVAL '3 months')
     tz - INTERVAL '14 months -3 days 25 hours' ¦ TIMESTAMPTZ '2027-03-31 12:00' - INTERVAL '1 month 1 day' ¦ tz + (ts - '2027-03-01') ¦ corr(f8, size * 0) OVER ()
+    TIMESTAMP '1943-01-01' AT TIME ZONE '-05:30' ¦ tz AT TIME ZONE '-05:45' ¦ TIMESTAMPTZ '1943-01-01 10:00 UTC+3:30' ¦ 8 >> id ¦ 1 << small % 2 * small % 2 ¦ 5::oid::int8 ¦ 'ab'::"char"
+    extract(year FROM tz - INTERVAL '2100 years') ¦ extract(decade FROM day - 760000) ¦ extract(decade FROM tz - INTERVAL '2100 years') ¦ date_trunc('decade', ts) ¦ extract(quarter FROM size * INTERVAL '1 month')
+    (ARRAY[[1, 2], [3, 4]])[2][1] ¦ '{"a": 1}'::json -> 'a'::text ¦ make_date(2027, id, 1) ¦ sqrt(id) ¦ power(id, 2) ¦ exp(f8) ¦ 'Infinity'::float8 * id ¦ sqrt(6.25)::int ¦ power(1.1, 2) = 1.21
+    round((stddev(size) OVER ())::numeric, 2) ¦ (var_pop(px) OVER (ORDER BY id))::numeric(20, 6) ¦ ln(id + px + 3)::numeric(12, 10) ¦ round(sqrt(id * 6.25))::int
     (size, id) > (100, 2) ¦ (size, px) = (100, '100.25001') ¦ (size, NULL) < (7, 1) ¦ (size, id) IN ((7, 1), (NULL, 2)) ¦ (size, px) IS NULL ¦ (size, id) IS NOT NULL
     rank() OVER (ORDER BY size DESC) ¦ avg(px) OVER (ORDER BY id ROWS 1 PRECEDING)::numeric(20, 10) ¦ sum(size) OVER (ORDER BY id) ¦ public.t.id ¦ size AS Total
 """) + lines(r"""
@@ -91,6 +95,7 @@ ANSWERED = selects(r"""
     SELECT round(avg(px), 2), sum(big) / count(*), sum(px * size) / sum(size), avg(DISTINCT size) FROM t
     SELECT sum(px) / count(px), avg(size), sum(size) FROM t WHERE id > 7
     SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY px)::numeric(12, 8), percentile_disc(0.5) WITHIN GROUP (ORDER BY px) FROM t
+    SELECT stddev(size)::numeric(10, 4), max(f8)::numeric, round(variance(f8)::numeric, 3), stddev(size) FILTER (WHERE id = 1) FROM t
     SELECT id FROM t ORDER BY size DESC, id
     SELECT id FROM t ORDER BY px DESC LIMIT 2
     SELECT id FROM t ORDER BY px DESC NULLS LAST LIMIT '2' OFFSET '1'
@@ -129,6 +134,11 @@ DOUBTFUL = selects(r"""
     '01/02/03'::date ¦ '1/2/2027'::date ¦ '2027-01-05 03:00 PM'::timestamp ¦ '10:30.5'::time ¦ INTERVAL '1-2' ¦ INTERVAL '1 2:03' ¦ ts::timestamp(1) ¦ '1.5 days'::interval day
     date_trunc('century', ts) ¦ tz AT TIME ZONE '+05:45' ¦ tz AT TIME ZONE 'IST' ¦ day + '1' ¦ sym::char(9) ¦ format('%s', id) ¦ pg_typeof(f8)::text ¦ json_object('{a,1}')::text
     '{"$a": 1, "a": 2}'::json ->> '$.a' ¦ '{"a": 2}'::json -> '/a' ¦ '{"a": 2}'::json ->> ('/' || 'a') ¦ '{"": 2}'::json -> ''
+    exp(1000) ¦ power(0, -1) ¦ power(-8, 0.5) ¦ 10 ^ 400 ¦ acosh(0) ¦ gamma(200) ¦ factorial(-1) ¦ f8 * 1e307::float8 ¦ 1e308::float8 + 1e308::float8 ¦ f4 * 1e38::real ¦ '1e400'::float8 ¦ '1e40'::real ¦ 1e400
+    power(3.0, 40)::numeric(38, 0) ¦ power(3.0, 38)::int8 ¦ sqrt(2.0)::numeric ¦ round(sqrt(2.0)::numeric, 15) ¦ (2 * stddev(px) OVER ())::numeric(30, 20) ¦ log(1, 5) ¦ ln(0.0)
+    65::"char" ¦ '1'::"char"::int ¦ 'é'::"char" ¦ (-1)::oid ¦ 5000000000::oid ¦ 9 >> -32 ¦ 8 >> 33 ¦ 0 - big >> 64 ¦ 1::int2 << 15 ¦ timetz '10:00' ¦ clock::timetz
+    (ARRAY[[1, 2], [3, 4]])[1] ¦ (ARRAY[[1, 2], [3, 4]])[1:2][1] ¦ nums[2:3][1] ¦ unnest(ARRAY[[1, 2]]) ¦ words[1][1] ¦ make_date(-44, 3, 15) - day ¦ extract(year FROM date_trunc('decade', ts - INTERVAL '2100 years'))
+    '{"a": 1}'::json -> ('$' || '.a') ¦ '{"*": 1, "b": 2}'::json ->> '*' ¦ json_extract_path_text('{"a": 1}', '$.a')
     sym ~ '\bH' ¦ regexp_replace(sym, 'E|ES', '') ¦ regexp_replace(sym, 'E.*?', '') ¦ regexp_matches(sym, 'E') ¦ substring(sym FROM '7') ¦ regexp_split_to_array(sym, '\s*')
     sym ~ '\ye' ¦ regexp_replace(sym, 'x*', '-', 'g') ¦ regexp_replace(sym, 'E?(ES)?', '-') ¦ user ¦ ROW(1, 'a') ¦ substring(sym, 1, -1) ¦ to_json(ts)::text ¦ array_to_string(ARRAY[f8, 1], ',')
 """) + lines("""
@@ -137,7 +147,16 @@ DOUBTFUL = selects(r"""
     SELECT string_agg(raw, '\\x00') FROM t
     SELECT id FROM t UNION SELECT '10' ORDER BY 1
     SELECT id FROM t WHERE sym IN '{ES_H7x}'
+    SELECT * FROM query('SELECT 7 / 2')
+    WITH s AS (SELECT stddev(size) AS d FROM t UNION ALL SELECT 1) SELECT max(d)::numeric FROM s
+    SELECT d::numeric FROM (SELECT stddev(size) AS d FROM t) s
 """)
+
+# PostgreSQL gives NUMERICs for these, and Lacuna the nearest floats.
+ESTIMATED = selects("""
+    sqrt(px + 3) ¦ ln(1 + id * 0.00000000000000000001) ¦ log(px + 3) ¦ log(2, id) ¦ exp(px) ¦ power(1.00000010000000000, 10000000 * id) ¦ (px - 1) ^ 3
+    stddev(big) OVER (ORDER BY id) ¦ variance(size + 1800000000000000000) OVER (ORDER BY id ROWS 2 PRECEDING) ¦ var_pop(px + 10000000000000) OVER () ¦ stddev_pop(px) OVER (PARTITION BY ok)
+""")  # fmt: skip
 
 # Parameters as text, which has no type.
 UNTYPED = [

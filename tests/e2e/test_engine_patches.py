@@ -23,6 +23,7 @@ CASES = {
         (f"SELECT mode(v) FROM {NAN}", ["nan"]),
         (f"SELECT round(entropy(v), 3) FROM {NAN}", ["0.971"]),
         (f"SELECT list_unique(list(v)) + len(list_distinct(list(v::FLOAT))) FROM {NAN}", ["4"]),
+        ("SELECT mode(v) OVER (ORDER BY n ROWS 2 PRECEDING) FROM (SELECT range AS n, if(range < 2, 'nan'::DOUBLE, 1) AS v FROM range(4)) ORDER BY n", ["nan", "nan", "nan", "1.0"]),
     ],
     "asof-conditions": [
         ("SELECT 1 FROM range(3) a(t) ASOF FULL JOIN range(3) b(t) ON a.t >= b.t AND b.t > 1", Refused("RIGHT or FULL")),
@@ -70,9 +71,6 @@ CASES = {
     ],
     "json-paths": [("""SELECT '{"a.b": 1}' -> fullkey FROM json_each('{"a.b": 1}')""", ["1"])],
     "like-with-nul": [("SELECT v ILIKE v FROM unnest(['é' || chr(0) || 'b']) t(v)", ["true"])],
-    "mode-window-of-nan": [
-        ("SELECT mode(v) OVER (ORDER BY n ROWS 2 PRECEDING) FROM (SELECT range AS n, if(range < 2, 'nan'::DOUBLE, 1) AS v FROM range(4)) ORDER BY n", ["nan", "nan", "nan", "1.0"]),
-    ],
     "printf-negative": [("SELECT printf('%,.0f', -5)", ["-5"])],
     "quantiles": [
         ("SELECT percentile_cont([0, 0.5]) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["[4.0, 2.0]"]),
@@ -80,7 +78,7 @@ CASES = {
         ("SELECT median(v) FROM unnest([INTERVAL 1 SECOND, INTERVAL 2 SECOND]) t(v)", ["00:00:01.5"]),
     ],
     "range-of-times": [
-        ("SELECT count(*) FROM unnest([1, -1, 1, 1]) t(n), range(TIMESTAMP '2020-01-02', TIMESTAMP '2020-01-02' + to_days(n), INTERVAL 1 DAY)", ["3"]),
+        ("SELECT count(*) FROM range(-20, 20) t(n), range(TIMESTAMP '2020-01-02', TIMESTAMP '2020-01-02' + to_days(n::INT), INTERVAL 1 DAY)", ["190"]),
     ],
     "recursive-union": [("WITH RECURSIVE r AS (SELECT 1 UNION SELECT 1) FROM r", ["1"])],
     "regexp-replacement": [(r"SELECT regexp_replace('ab', '(b)', '\3')", Refused("replacement"))],
@@ -150,6 +148,7 @@ TESTED_ELSEWHERE = {
     "arrow-validity-overread": "test_user_inputs.py, under ASan",
     "cast-time-statistics": "test_time_zones.py",
     "nanosecond-bins-and-text": "test_time_sweep.py",
+    "zones-of-minutes": "test_postgres_dialect.py",
     "zone-names": "test_time_zones.py",
     "join-filter-below-limit": "test_second_oracle.py",
     "semi-join-sides": "test_second_oracle.py",

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from postgres_statements import ANSWERED, COLUMNS, DOUBTFUL, ROWS, UNTYPED
+from postgres_statements import ANSWERED, COLUMNS, DOUBTFUL, ESTIMATED, ROWS, UNTYPED
 from sql_support import publish_rows
 from test_postgres import JDBC_DRIVER, certificate
 
@@ -88,6 +88,19 @@ def test_doubtful_statements_are_refused_or_answered_alike(pair):
         assert answer(pair[0], sql) in (REFUSED, answer(pair[1], sql)), sql
 
 
+def test_estimates_are_floats_that_are_right_to_their_precision(pair):
+    for sql in ESTIMATED:
+        ours, real = ([row[0] for row in db.execute(sql)] for db in pair)
+        assert {type(value) for value in ours} <= {float, type(None)}, sql
+        nearest = [value if value is None else float(value) for value in real]
+        assert ours == pytest.approx(nearest, rel=1e-15, abs=0), sql
+
+
+def test_lambdas_are_not_taken_for_json_keys(pair):
+    sql = "SELECT list_transform(['$a', ''], x -> x), list_transform(['/'], lambda x: x)"
+    assert pair[0].execute(sql).fetchall() == [(["$a", ""], ["/"])]
+
+
 def test_untyped_parameters_keep_their_value(pair):
     for condition, text in UNTYPED:
         assert_alike(pair, f"SELECT id FROM t WHERE {condition} ORDER BY id", [text])
@@ -131,7 +144,7 @@ def test_parameters_are_described_alike(pair):
         assert types[0] == types[1] != [], condition
 
 
-ZONES = ["'UTC+5'", "'GMT-08:00'", "'GMT-05:30'", "-8", "'+09:00'", "5.5", "'3'", "'<+03>-03'", "'EST5EDT'"]  # fmt: skip
+ZONES = ["'UTC+5'", "'GMT-08:00'", "'GMT-05:30'", "-8", "'+09:00'", "5.5", "5.75", "'3'", "'<+03>-03'", "'EST5EDT'"]  # fmt: skip
 ZONES += ["INTERVAL '+00:00' HOUR TO MINUTE", "INTERVAL '-08:00' HOUR TO MINUTE", "DEFAULT"]
 
 
@@ -139,7 +152,8 @@ def test_zones_are_read_alike(pair):
     for zone in ZONES:
         assert_alike(pair, f"SET TIME ZONE {zone}")
         assert_alike(
-            pair, "SELECT tz::text, tz::date, current_setting('TimeZone') FROM t ORDER BY id"
+            pair,
+            "SELECT tz::text, tz::date, (tz - INTERVAL '84 years')::text, current_setting('TimeZone') FROM t ORDER BY id",
         )
 
 
@@ -172,7 +186,7 @@ def test_settings_follow_transactions_alike(pair, steps):
 
 
 def test_a_setting_that_would_change_values_is_refused(pair):
-    for setting in ["array_nulls = off", "bytea_output = escape", "DateStyle = German", "extra_float_digits = 0", "IntervalStyle = postgres_verbose", "ROLE other", "search_path = other", "transform_null_equals = on", "TIME ZONE 'UTC+5:45'"]:  # fmt: skip
+    for setting in ["array_nulls = off", "bytea_output = escape", "DateStyle = German", "extra_float_digits = 0", "IntervalStyle = postgres_verbose", "ROLE other", "search_path = other", "transform_null_equals = on", "TIME ZONE 'UTC+5:45:10'"]:  # fmt: skip
         assert answer(pair[0], f"SET {setting}") == REFUSED, setting
 
 

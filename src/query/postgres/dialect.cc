@@ -14,6 +14,7 @@
 #include "duckdb/planner/planner.hpp"
 #include "query/postgres/arithmetic.h"
 #include "query/postgres/casts.h"
+#include "query/postgres/estimates.h"
 #include "query/postgres/input.h"
 #include "query/postgres/names.h"
 #include "query/postgres/numeric.h"
@@ -154,6 +155,7 @@ class Translation {
     if (written.id() == LogicalTypeId::LIST)
       return LogicalType::LIST(EngineType(duck::ListType::GetChildType(written)));
     if (written == BareNumeric()) return FreeNumeric();
+    if (written == LogicalType::USER("pg_oid")) return LogicalType::BIGINT;
     if (written == LogicalType::USER("pg_bytea")) return LogicalType::BLOB;
     return written.id() == LogicalTypeId::USER ? LogicalType::VARCHAR : written;
   }
@@ -276,11 +278,15 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   duck::ExtensionLoader loader(database, "lacuna");
   RegisterArithmetic(loader);
   RegisterCasts(loader);
+  RegisterEstimates(loader);
   RegisterNumeric(loader);
   RegisterRules(loader);
   auto& steps = duck::DBConfig::GetConfig(database).optimizer_extensions;
-  steps.insert(steps.begin(), PlanStep<MendCasts>());
+  steps.insert(steps.begin(), {PlanStep<MendCasts>(), PlanStep<GuardEstimates>()});
   steps.push_back(PlanStep<MendDifferences>());
+  // The optimizer works out constants, and finds the functions of what it copies again by name.
+  steps.push_back(PlanStep<CheckFloats>());
+  steps.back().optimize_function = steps.back().pre_optimize_function;
 }
 
 void Translate(duck::ClientContext& context, duck::SQLStatement& statement, const std::string& sql,

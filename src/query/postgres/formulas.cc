@@ -29,6 +29,10 @@ const std::map<std::string, std::string>& Formulas() {
           THEN coalesce(array_to_string(__pg_call('text parts', a), b), '') END)"},
       {"btrim/1", "trim(a, ' ')"},
       {"btrim/2", "trim(a, b)"},
+      {"factorial/1", R"(CASE WHEN a < 0 THEN error('factorial of a negative number is undefined')
+          ELSE factorial(a) END)"},
+      {"json_extract_path/2", "json_extract(a, __pg_call('as json key', b))"},
+      {"json_extract_path_text/2", "json_extract_string(a, __pg_call('as json key', b))"},
       {"ltrim/1", "ltrim(a, ' ')"},
       {"rtrim/1", "rtrim(a, ' ')"},
       {"trim/1", "trim(a, ' ')"},

@@ -1,6 +1,8 @@
 #include "query/postgres/input.h"
 
+#include <cerrno>
 #include <cmath>
+#include <cstdlib>
 #include <format>
 #include <map>
 #include <utility>
@@ -229,6 +231,16 @@ Spelled Interval(string_view text) {
                      sign * span.days + 0, sign * span.micros + 0);
 }
 
+// The engine would read 1e400 as infinity, and 1e-400 as zero.
+std::string InRange(std::string text, const LogicalType& type) {
+  errno = 0;
+  const double number = type.id() == LogicalTypeId::FLOAT ? std::strtof(text.c_str(), nullptr)
+                                                          : std::strtod(text.c_str(), nullptr);
+  if (errno != ERANGE || (number != 0 && std::isfinite(number))) return text;
+  throw duck::OutOfRangeException("\"%s\" is out of range for type %s", text.substr(0, 100),
+                                  type.ToString());
+}
+
 [[noreturn]] void NotAnArray(string_view text) {
   throw duck::ConversionException("\"%s\" is not an array of one dimension, such as {1,2}",
                                   std::string(text.substr(0, 100)));
@@ -238,13 +250,14 @@ Spelled Interval(string_view text) {
 
 bool NeedsRespelling(const LogicalType& type) {
   if (type == DurationType() || type.id() == LogicalTypeId::TIME_TZ) return false;
-  return type.IsIntegral() || type.IsTemporal() || IsNanos(type) ||
+  return type.IsIntegral() || type.IsFloating() || type.IsTemporal() || IsNanos(type) ||
          type.id() == LogicalTypeId::TIMESTAMP_TZ || type.id() == LogicalTypeId::INTERVAL ||
          type.id() == LogicalTypeId::BOOLEAN || type.id() == LogicalTypeId::BLOB;
 }
 
 std::string Respell(string_view text, const LogicalType& type) {
   if (!NeedsRespelling(type)) return std::string(text);
+  if (type.IsFloating()) return InRange(std::string(text), type);
   const string_view bare = Trimmed(text);
   Spelled spelled;
   const char* example = "2027-01-05 09:30:00";

@@ -40,9 +40,7 @@ struct Exact {
   int scale = 0;  // of any sign and size
 };
 
-Exact ExactOf(hugeint_t units, int scale) {
-  return {Int128{units.upper} * (Int128{1} << 64) + units.lower, scale};
-}
+Exact ExactOf(hugeint_t units, int scale) { return {UnitsOf(units), scale}; }
 
 hugeint_t Stored(Int128 units) {
   return {static_cast<int64_t>(units >> 64), static_cast<uint64_t>(units)};
@@ -167,10 +165,6 @@ Exact MustParse(std::string_view text) {
       std::string(text.substr(0, 100)));
 }
 
-LogicalType Widest(const LogicalType& type) {
-  return LogicalType::DECIMAL(kDigitsMax, ScaleOf(type));
-}
-
 BindData BindPair(duck::ClientContext&, duck::ScalarFunction& function, Arguments& arguments) {
   function.arguments = {Widest(arguments[0]->return_type), Widest(arguments[1]->return_type)};
   function.return_type = LogicalType::DECIMAL(
@@ -228,15 +222,6 @@ struct Total {
   int64_t count;
 };
 
-struct InputScale final : duck::FunctionData {
-  explicit InputScale(int input_scale) : scale(input_scale) {}
-  BindData Copy() const override { return duck::make_uniq<InputScale>(scale); }
-  bool Equals(const FunctionData& other) const override {
-    return scale == other.Cast<InputScale>().scale;
-  }
-  int scale;
-};
-
 // With a result of int64_t it is a sum, and otherwise a mean.
 struct Totalling {
   template <typename State>
@@ -288,13 +273,7 @@ BindData BindTotal(duck::ClientContext& context, duck::AggregateFunction& functi
     function = Totaller<hugeint_t, hugeint_t>(
         Widest(input), LogicalType::DECIMAL(kDigitsMax, std::max(kFreeScale, ScaleOf(input))));
   } else {
-    auto& own = AggregatesNamed(*context.db, is_sum ? "sum" : "avg");
-    duck::ErrorData error;
-    const auto index = duck::FunctionBinder(context).BindFunction(
-        own.name, own, duck::vector<LogicalType>{input}, error);
-    if (!index.IsValid()) error.Throw();
-    function = own.GetFunctionByOffset(index.GetIndex());
-    return function.bind != nullptr ? function.bind(context, function, arguments) : nullptr;
+    return BindEngineAggregate(context, is_sum ? "sum" : "avg", function, arguments);
   }
   function.name = name;
   function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
@@ -302,6 +281,21 @@ BindData BindTotal(duck::ClientContext& context, duck::AggregateFunction& functi
 }
 
 }  // namespace
+
+LogicalType Widest(const LogicalType& type) {
+  return LogicalType::DECIMAL(kDigitsMax, ScaleOf(type));
+}
+
+BindData BindEngineAggregate(duck::ClientContext& context, const std::string& name,
+                             duck::AggregateFunction& function, Arguments& arguments) {
+  auto& own = AggregatesNamed(*context.db, name);
+  duck::ErrorData error;
+  const auto index = duck::FunctionBinder(context).BindFunction(
+      own.name, own, duck::vector<LogicalType>{arguments[0]->return_type}, error);
+  if (!index.IsValid()) error.Throw();
+  function = own.GetFunctionByOffset(index.GetIndex());
+  return function.bind != nullptr ? function.bind(context, function, arguments) : nullptr;
+}
 
 LogicalType FreeNumeric() { return LogicalType::DECIMAL(kDigitsMax, kFreeScale); }
 

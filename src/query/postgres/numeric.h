@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "duckdb/main/extension/extension_loader.hpp"
+#include "format/bounds.h"
 #include "query/duck.h"
 
 namespace lacuna::query::postgres {
@@ -25,6 +26,31 @@ uint8_t ScaleOf(const duck::LogicalType& type);
 
 // The narrowest decimal that holds all of these exactly. Empty if one is no number, or is too long.
 std::optional<duck::LogicalType> ExactType(std::span<const std::string> numbers);
+
+// The DECIMAL of 38 digits with the scale of `type`.
+duck::LogicalType Widest(const duck::LogicalType& type);
+
+inline format::Int128 UnitsOf(duck::hugeint_t stored) {
+  return format::Int128{stored.upper} * (format::Int128{1} << 64) + stored.lower;
+}
+
+// What an aggregate of NUMERICs knows of its argument.
+struct InputScale final : duck::FunctionData {
+  explicit InputScale(int input_scale) : scale(input_scale) {}
+  duck::unique_ptr<FunctionData> Copy() const override {
+    return duck::make_uniq<InputScale>(scale);
+  }
+  bool Equals(const FunctionData& other) const override {
+    return scale == other.Cast<InputScale>().scale;
+  }
+  int scale;
+};
+
+// Makes `function` the engine's aggregate of that name, for one argument.
+duck::unique_ptr<duck::FunctionData> BindEngineAggregate(duck::ClientContext& context,
+                                                         const std::string& name,
+                                                         duck::AggregateFunction& function,
+                                                         duck::vector<ExpressionPtr>& arguments);
 
 // __pg_quotient(a, b) and __pg_product(a, b) take integers or decimals.
 // __pg_numeric(x, like, rounds) gives x the type of `like`. Unless it rounds, lost digits are an

@@ -1,7 +1,9 @@
 #include "query/postgres/plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -110,6 +112,35 @@ void MendCast(duck::ClientContext& context, BoundCastExpression& cast, Expressio
   }
 }
 
+bool IsFinite(const duck::Value& number) {
+  return number.IsNull() || std::isfinite(number.GetValue<double>());
+}
+
+// Stands in for the callback of a function of floats.
+struct Checked {
+  duck::scalar_function_t run;
+
+  template <typename Float>
+  static void Check(duck::DataChunk& rows, duck::Vector& result) {
+    duck::UnifiedVectorFormat values;
+    result.ToUnifiedFormat(rows.size(), values);
+    for (duck::idx_t row = 0; row < rows.size(); ++row) {
+      const duck::idx_t index = values.sel->get_index(row);
+      if (values.validity.RowIsValid(index) &&
+          !std::isfinite(duck::UnifiedVectorFormat::GetData<Float>(values)[index]) &&
+          std::ranges::all_of(ValuesAt(rows, row), IsFinite)) {
+        throw duck::OutOfRangeException("value out of range: the result would be %s",
+                                        result.GetValue(row).ToString());
+      }
+    }
+  }
+
+  void operator()(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result) const {
+    run(rows, state, result);
+    (result.GetType() == LogicalType::FLOAT ? Check<float> : Check<double>)(rows, result);
+  }
+};
+
 }  // namespace
 
 std::map<duck::idx_t, LogicalType> TypesOfUntyped(duck::LogicalOperator& plan) {
@@ -134,6 +165,10 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
     std::vector<ExpressionPtr*> parts;
     duck::ExpressionIterator::EnumerateChildren(
         *expression, [&](ExpressionPtr& part) { parts.push_back(&part); });
+    if (expression->return_type.id() == LogicalTypeId::TIME_TZ) {
+      throw duck::NotImplementedException(
+          "TIME WITH TIME ZONE would lose its offset; use TIME, localtime or TIMESTAMPTZ");
+    }
     const ExpressionClass kind = expression->GetExpressionClass();
     // PostgreSQL makes = of an IN with one item, and gives a longer list the column's type.
     const bool is_short_in =
@@ -147,6 +182,20 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
       CheckDefault(expression->Cast<duck::BoundWindowExpression>());
     } else if (BoundCastExpression* cast = AsCast(*expression)) {
       MendCast(context, *cast, expression);
+    }
+  });
+}
+
+void CheckFloats(duck::ClientContext&, duck::LogicalOperator& plan) {
+  static const std::set<std::string> kMayFail = {
+      "+",     "-",   "*",     "/",       "__pg_checked/", "^",     "pow",
+      "power", "exp", "acosh", "degrees", "gamma",         "lgamma"};
+  VisitExpressions(plan, [](ExpressionPtr& expression) {
+    if (expression->GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return;
+    duck::ScalarFunction& function = expression->Cast<duck::BoundFunctionExpression>().function;
+    if (expression->return_type.IsFloating() && kMayFail.contains(function.name) &&
+        function.function.target<Checked>() == nullptr) {
+      function.function = Checked{std::move(function.function)};
     }
   });
 }

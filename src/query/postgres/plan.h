@@ -16,4 +16,8 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan);
 // tolerance afterwards.
 void MendDifferences(duck::ClientContext& context, duck::LogicalOperator& plan);
 
+// Makes a function fail where it would give NaN or infinity for finite floats. It keeps its name,
+// so that it still prunes.
+void CheckFloats(duck::ClientContext& context, duck::LogicalOperator& plan);
+
 }  // namespace lacuna::query::postgres

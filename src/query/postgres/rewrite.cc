@@ -1,6 +1,7 @@
 #include "query/postgres/rewrite.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 #include <utility>
@@ -10,6 +11,7 @@
 #include "duckdb/parser/parser.hpp"
 #include "duckdb/parser/query_node/select_node.hpp"
 #include "duckdb/parser/tableref/table_function_ref.hpp"
+#include "query/postgres/estimates.h"
 #include "query/postgres/formulas.h"
 #include "query/postgres/numeric.h"
 #include "query/postgres/rules.h"
@@ -68,6 +70,8 @@ Parsed CastTo(const LogicalType& type, Parsed value);
 Parsed CastToSpelled(const LogicalType& type, Parsed value) {
   const std::string& name = duck::UserType::GetTypeName(type);
   if (name == "pg_numeric") return RuleCall("as numeric", ListOf(std::move(value)));
+  if (name == "pg_oid") return RuleCall("as oid", ListOf(std::move(value)));
+  if (name == "pg_char") return RuleCall("as byte", ListOf(std::move(value)));
   if (name == "pg_bytea") return CastTo(LogicalType::BLOB, std::move(value));
   if (name != "pg_varchar") return CastByRule(type, std::move(value));
   return duck::make_uniq<duck::FunctionExpression>(
@@ -150,6 +154,24 @@ bool IsNeverNull(duck::ParsedExpression& array) {
          array.GetExpressionType() == ExpressionType::ARRAY_CONSTRUCTOR;
 }
 
+bool IsSubscript(const duck::ParsedExpression& expression) {
+  return expression.GetExpressionType() == ExpressionType::ARRAY_EXTRACT ||
+         expression.GetExpressionType() == ExpressionType::ARRAY_SLICE;
+}
+
+// In any other call, an arrow is JSON's.
+bool TakesLambda(const std::string& function) {
+  return std::ranges::any_of(std::array{"apply", "filter", "invoke", "reduce", "transform"},
+                             [&](const char* end) { return function.ends_with(end); });
+}
+
+void CheckCastOfByte(const duck::CastExpression& cast) {
+  if (cast.cast_type.IsNumeric() && cast.child->GetExpressionClass() == ExpressionClass::CAST &&
+      cast.child->Cast<duck::CastExpression>().cast_type == LogicalType::USER("pg_char")) {
+    throw duck::NotImplementedException("the number of a \"char\" is its code; use ascii");
+  }
+}
+
 class Rewriter {
  public:
   explicit Rewriter(std::string_view sql) : sql_(sql) {}
@@ -188,6 +210,10 @@ class Rewriter {
     auto& call = table.Cast<duck::TableFunctionRef>().function->Cast<duck::FunctionExpression>();
     if (call.function_name == "json_each")
       throw duck::NotImplementedException("json_each has other columns here; use json_keys");
+    if (call.function_name == "query")
+      throw duck::NotImplementedException("query() would read Lacuna's SQL; write a subquery");
+    if (call.function_name == "unnest" && call.children.size() == 1)
+      ApplyRule("as flat", call.children[0]);
     if (call.function_name != "generate_series") return;
     for (Parsed& bound : call.children) ApplyRule("as instant", bound);
   }
@@ -200,11 +226,31 @@ class Rewriter {
       if (!match.GetQueryLocation().IsValid())
         match.SetQueryLocation(expression.GetQueryLocation());
     }
+    if (IsSubscript(expression)) NoteInnerSubscript(expression.Cast<duck::OperatorExpression>());
+    if (expression.GetExpressionClass() == ExpressionClass::CAST)
+      CheckCastOfByte(expression.Cast<duck::CastExpression>());
+    if (expression.GetExpressionClass() == ExpressionClass::STAR)
+      inner_.insert(expression.Cast<duck::StarExpression>().expr.get());
     if (expression.GetExpressionClass() != ExpressionClass::FUNCTION) return;
     auto& call = expression.Cast<duck::FunctionExpression>();
     if (call.children.empty()) return;
     if (call.function_name == "round" || call.function_name == "unnest")
       wrapped_.emplace(call.children[0].get(), call.function_name);
+    if (call.children.size() > 1 && TakesLambda(call.function_name) &&
+        call.children[1]->GetExpressionClass() == ExpressionClass::LAMBDA) {
+      inner_.insert(call.children[1].get());
+    }
+  }
+
+  void NoteInnerSubscript(const duck::OperatorExpression& outer) {
+    const duck::ParsedExpression& inner = *outer.children[0];
+    if (!IsSubscript(inner)) return;
+    if (outer.GetExpressionType() == ExpressionType::ARRAY_SLICE ||
+        inner.GetExpressionType() == ExpressionType::ARRAY_SLICE) {
+      throw duck::NotImplementedException(
+          "beside a slice, every subscript is a slice in PostgreSQL; use list_slice");
+    }
+    inner_.insert(&inner);
   }
 
   bool TakeWrapper(const duck::ParsedExpression& expression, const std::string& function) {
@@ -216,6 +262,7 @@ class Rewriter {
   Parsed InPlaceOf(duck::ParsedExpression& expression) {
     const bool in_round = wrapped_.contains(&expression) && wrapped_.at(&expression) == "round";
     const bool in_unnest = TakeWrapper(expression, "unnest");
+    const bool is_inner = inner_.erase(&expression) > 0;
     switch (expression.GetExpressionClass()) {
       case ExpressionClass::CONSTANT:
         return Number(expression.Cast<duck::ConstantExpression>());
@@ -241,7 +288,7 @@ class Rewriter {
         return CompareRows(comparison.GetExpressionType(), *left, *right);
       }
       case ExpressionClass::OPERATOR:
-        return Operator(expression.Cast<duck::OperatorExpression>());
+        return Operator(expression.Cast<duck::OperatorExpression>(), is_inner);
       case ExpressionClass::SUBQUERY: {
         const Parsed* array = ArrayOfAny(expression);
         if (array == nullptr || IsNeverNull(**array)) return nullptr;
@@ -255,8 +302,9 @@ class Rewriter {
         return Aggregate(window, window.function_name);
       }
       case ExpressionClass::LAMBDA: {  // as which JSON's -> is parsed
-        Parsed& key = expression.Cast<duck::LambdaExpression>().expr;
-        if (UntypedValue(*key) != nullptr) ApplyRule("as json key", key);
+        auto& arrow = expression.Cast<duck::LambdaExpression>();
+        if (!is_inner && arrow.syntax_type != duck::LambdaSyntaxType::LAMBDA_KEYWORD)
+          ApplyRule("as json key", arrow.expr);
         return nullptr;
       }
       case ExpressionClass::FUNCTION:
@@ -282,13 +330,17 @@ class Rewriter {
     const std::string text =
         (constant.value.GetValue<double>() < 0 ? "-" : "") + std::string(rest.substr(0, length));
     if (ExactType({&text, 1})) return CastTo(BareNumeric(), Literal(Value(text)));
-    if (text.find_first_of("eE") != std::string::npos) return nullptr;
+    if (text.find_first_of("eE") != std::string::npos &&
+        std::isnormal(constant.value.GetValue<double>())) {
+      return nullptr;
+    }
     throw duck::NotImplementedException("%s has over 38 digits", text);
   }
 
-  static Parsed Operator(duck::OperatorExpression& operation) {
-    const ExpressionType type = operation.GetExpressionType();
-    if (type == ExpressionType::ARRAY_EXTRACT || type == ExpressionType::ARRAY_SLICE) {
+  static Parsed Operator(duck::OperatorExpression& operation, bool is_inner) {
+    if (IsSubscript(operation)) {
+      Parsed& array = operation.children[0];
+      if (!is_inner) ApplyRule(IsSubscript(*array) ? "as subscripted" : "as flat", array);
       for (size_t i = 1; i < std::min<size_t>(operation.children.size(), 3); ++i)
         ApplyRule("as subscript", operation.children[i]);
     }
@@ -298,7 +350,7 @@ class Rewriter {
   }
 
   static Parsed Aggregate(const duck::ParsedExpression& call, std::string& name) {
-    if (name == "sum" || name == "avg") name = "__pg_" + name;
+    if (name == "sum" || name == "avg" || IsSpread(name)) name = "__pg_" + name;
     // Of values that don't vary, the engine's is NaN.
     if (name != "corr" && name != "regr_slope") return nullptr;
     return Fill("nullif(a, 'NaN'::DOUBLE)", ListOf(call.Copy()));
@@ -315,6 +367,7 @@ class Rewriter {
       throw duck::NotImplementedException("IN needs a list in brackets; for an array, use = ANY");
     if (word == "percentile_cont") ApplyRule("as continuous", call.order_bys->orders[0].expression);
     if (name == "string_agg" && !call.children.empty()) ApplyRule("joined parts", call.children[0]);
+    if (word == "unnest" && call.children.size() == 1) ApplyRule("as flat", call.children[0]);
     if (name == "->>") ApplyRule("as json key", call.children.back());
     if (word == "extract") name = word;
     if (name == "regexp_full_match" && word != name)
@@ -332,6 +385,8 @@ class Rewriter {
   const std::string_view sql_;
   // The first arguments of round and unnest, until they are rewritten.
   std::map<const duck::ParsedExpression*, std::string> wrapped_;
+  // Likewise, subscripts that another follows, and lambdas.
+  std::set<const duck::ParsedExpression*> inner_;
 };
 
 }  // namespace

@@ -5,11 +5,13 @@
 #include <utility>
 
 #include "duckdb/common/type_visitor.hpp"
+#include "duckdb/common/vector_operations/ternary_executor.hpp"
 #include "duckdb/common/vector_operations/unary_executor.hpp"
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "query/postgres/arithmetic.h"
 #include "query/postgres/casts.h"
+#include "query/postgres/estimates.h"
 #include "query/postgres/numeric.h"
 #include "query/postgres/use.h"
 #include "query/query_state.h"
@@ -123,7 +125,50 @@ ExpressionPtr Printable(Use& use) {
 // Nothing is counted from an array's end.
 ExpressionPtr Subscript(Use& use) {
   if (!use.Type(0).IsIntegral()) return use.Take(0);
-  return Call(use.context, "__pg_subscript", use.Take(0));
+  return Within(use.context, use.Take(0), 0, INT64_MAX,
+                "a negative subscript counts from the end only in Lacuna's SQL; use list_extract");
+}
+
+// PostgreSQL has arrays of several dimensions, but no arrays of arrays.
+ExpressionPtr Flat(Use& use) {
+  const LogicalType type = use.Type(0);
+  if (type.id() != LogicalTypeId::LIST ||
+      duck::ListType::GetChildType(type).id() != LogicalTypeId::LIST) {
+    return use.Take(0);
+  }
+  throw duck::NotImplementedException(
+      "PostgreSQL would not give the inner lists of a %s; give every subscript, or use "
+      "list_extract, list_slice, flatten or unnest(x, max_depth := 1)",
+      type.ToString());
+}
+
+// An item of an array that is given another subscript.
+ExpressionPtr Subscripted(Use& use) {
+  if (use.Type(0) != LogicalType::VARCHAR) return Flat(use);
+  throw duck::NotImplementedException("text has no subscripts; use substr");
+}
+
+// PostgreSQL leaves other counts to the processor.
+ExpressionPtr BitShift(Use& use) {
+  if (use.arguments.size() != 2 || !IsInteger(use.Type(0))) return use.Plain();
+  const auto bits = static_cast<int64_t>(8 * duck::GetTypeIdSize(use.Type(0).InternalType()));
+  use.arguments[1] = Within(use.context, use.Take(1), 0, bits - 1,
+                            "a shift must be of zero or more bits, and of fewer than its type has; "
+                            "reverse it, or cast to BIGINT");
+  use.Cast(1, use.Type(0));
+  return use.Plain();
+}
+
+ExpressionPtr Oid(Use& use) {
+  return Within(use.context, CastAs(use.context, use.Take(0), LogicalType::BIGINT), 0, UINT32_MAX,
+                "an OID is from 0 to 4294967295; cast to BIGINT");
+}
+
+// PostgreSQL's "char" is a byte, which casts to and from its number.
+ExpressionPtr Byte(Use& use) {
+  if (use.Type(0) != LogicalType::VARCHAR && use.Type(0).id() != LogicalTypeId::SQLNULL)
+    throw duck::NotImplementedException("only text can be cast to \"char\"; use chr");
+  return Call(use.context, "__pg_byte", use.Take(0));
 }
 
 ExpressionPtr JsonKey(Use& use) {
@@ -160,6 +205,18 @@ const std::map<std::string, Rule>& Rules() {
       {"round", Rounding},
       {"sign", Rounding},
       {"trunc", Rounding},
+      {"sqrt", Estimate},
+      {"exp", Estimate},
+      {"ln", Estimate},
+      {"log", Estimate},
+      {"log10", Estimate},
+      {"power", Estimate},
+      {"pow", Estimate},
+      {"^", Estimate},
+      {"<<", BitShift},
+      {">>", BitShift},
+      {"make_date", OfYear},
+      {"make_timestamp", OfYear},
       {"date_part", Part},
       {"extract", Part},
       {"date_trunc", Truncation},
@@ -183,6 +240,10 @@ const std::map<std::string, Rule>& Rules() {
       {"as instant", Instant},
       {"as separator", Separator},
       {"as subscript", Subscript},
+      {"as subscripted", Subscripted},
+      {"as flat", Flat},
+      {"as oid", Oid},
+      {"as byte", Byte},
       {"as json key", JsonKey},
       {"as continuous", Continuous},
       {"joined parts", NotBytes},
@@ -209,19 +270,29 @@ void RunRound(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& resul
                                                [](double value) { return std::nearbyint(value); });
 }
 
-void RunSubscript(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
-  duck::UnaryExecutor::Execute<int64_t, int64_t>(
-      rows.data[0], result, rows.size(), [](int64_t index) {
-        if (index >= 0) return index;
-        throw duck::NotImplementedException(
-            "a negative subscript counts from the end only in Lacuna's SQL; use list_extract");
+void RunWithin(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
+  duck::TernaryExecutor::Execute<int64_t, int64_t, int64_t, int64_t>(
+      rows.data[0], rows.data[1], rows.data[2], result, rows.size(),
+      [&](int64_t number, int64_t least, int64_t most) {
+        if (number >= least && number <= most) return number;
+        throw duck::NotImplementedException(rows.GetValue(3, 0).ToString());
+      });
+}
+
+void RunByte(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
+  duck::UnaryExecutor::Execute<duck::string_t, duck::string_t>(
+      rows.data[0], result, rows.size(), [](duck::string_t text) {
+        if (!text.Empty() && static_cast<uint8_t>(*text.GetData()) > 127)
+          throw duck::NotImplementedException("a \"char\" must be ASCII; use left(x, 1)");
+        return duck::string_t(text.GetData(), text.Empty() ? 0 : 1);
       });
 }
 
 void RunKey(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
   duck::UnaryExecutor::Execute<
       duck::string_t, duck::string_t>(rows.data[0], result, rows.size(), [&](duck::string_t key) {
-    if (key.Empty() || std::string_view("$/").find(*key.GetData()) != std::string_view::npos) {
+    if (key.Empty() || key == "*" ||
+        std::string_view("$/").find(*key.GetData()) != std::string_view::npos) {
       throw duck::NotImplementedException(
           "the key '%s' would be a path in Lacuna's SQL; use json_extract or json_extract_string",
           key.GetString());
@@ -237,6 +308,15 @@ void RunYear(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result
 }
 
 }  // namespace
+
+ExpressionPtr Within(duck::ClientContext& context, ExpressionPtr number, int64_t least,
+                     int64_t most, const char* refusal) {
+  duck::vector<ExpressionPtr> arguments;
+  arguments.push_back(std::move(number));
+  for (const Value& value : {Value::BIGINT(least), Value::BIGINT(most), Value(refusal)})
+    arguments.push_back(Constant(value));
+  return Call(context, "__pg_within", std::move(arguments));
+}
 
 bool HasRule(const std::string& name) { return Rules().contains(name); }
 
@@ -258,7 +338,10 @@ void RegisterRules(duck::ExtensionLoader& loader) {
       duck::ScalarFunction("__pg_year", {LogicalType::BIGINT}, LogicalType::BIGINT, RunYear));
   add({"__pg_zone", {text}, text, RunZone});
   add({"__pg_round", {LogicalType::DOUBLE}, LogicalType::DOUBLE, RunRound});
-  add({"__pg_subscript", {LogicalType::BIGINT}, LogicalType::BIGINT, RunSubscript});
+  const LogicalType whole = LogicalType::BIGINT;
+  add({"__pg_within", {whole, whole, whole, text}, whole, RunWithin});
+  add({"__pg_byte", {text}, text, RunByte});
+  add({"__pg_quarter", {LogicalType::INTERVAL}, whole, RunQuarter});
 }
 
 }  // namespace lacuna::query::postgres

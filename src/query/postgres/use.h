@@ -35,11 +35,17 @@ struct Use {
   ExpressionPtr Plain() { return As(name); }
 };
 
+// The integer as a BIGINT, or else that refusal.
+ExpressionPtr Within(duck::ClientContext& context, ExpressionPtr number, int64_t least,
+                     int64_t most, const char* refusal);
+
 // time_rules.cc
 ExpressionPtr Part(Use& use);
 ExpressionPtr Instant(Use& use);
 ExpressionPtr Truncation(Use& use);
 ExpressionPtr Zoned(Use& use);
+ExpressionPtr OfYear(Use& use);
+void RunQuarter(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result);
 void RunZone(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result);
 
 // pattern_rules.cc

@@ -46,17 +46,12 @@ std::string NameOfOffset(int64_t seconds) {
 }
 
 Result<std::string> EngineZone(std::string_view name) {
-  // The engine has fixed zones only for whole hours. These have kept their offsets since 1946.
-  static const std::map<int64_t, std::string> kByMinutesEast = {{-570, "Pacific/Marquesas"},
-                                                                {270, "Asia/Kabul"},
-                                                                {330, "Asia/Kolkata"},
-                                                                {390, "Asia/Yangon"},
-                                                                {570, "Australia/Darwin"}};
   const size_t start =
       name.find_first_of("+-0123456789", name.starts_with('<') ? name.find('>') : 0);
   const std::string lower = ToLower(name);
   if (start == std::string_view::npos || name.find('/') != std::string_view::npos ||
-      lower == "est5edt" || lower == "cst6cdt" || lower == "mst7mdt" || lower == "pst8pdt") {
+      name.starts_with("Minutes") || lower == "est5edt" || lower == "cst6cdt" ||
+      lower == "mst7mdt" || lower == "pst8pdt") {
     return std::string(name);
   }
   const std::string_view offset = name.substr(start);
@@ -66,9 +61,7 @@ Result<std::string> EngineZone(std::string_view name) {
     return NoSuchZone(name);
   if (*west == 0) return "UTC";
   if (*west % kHour == 0) return std::format("Etc/GMT{:+}", *west / kHour);
-  const auto found = kByMinutesEast.find(-*west / 60);
-  if (found == kByMinutesEast.end()) return NoSuchZone(name);
-  return found->second;
+  return std::format("Minutes{:+}", -*west / 60);  // engine/patches/zones-of-minutes.patch
 }
 
 Result<std::string> EngineZoneOrAbbreviation(std::string_view name) {

@@ -35,7 +35,8 @@ bool IsPureFunction(const std::string& name) {
       "nanosecond", "epoch", "epoch_ms", "epoch_us", "epoch_ns", "to_timestamp", "to_days",
       "to_hours", "to_minutes", "to_seconds", "to_milliseconds", "to_microseconds",
       "__pg_checked/", "__pg_checked//", "__pg_checked%", "__pg_quotient", "__pg_product",
-      "__pg_round"};
+      "__pg_round", "__pg_within", "__pg_estimate_sqrt", "__pg_estimate_exp", "__pg_estimate_ln",
+      "__pg_estimate_log", "__pg_estimate_power"};
   // clang-format on
   return kPure.contains(name) || name == kLookUpFunction;
 }
@@ -87,7 +88,8 @@ bool HasPlainState(const duck::BoundAggregateExpression& aggregate) {
       "sum", "sum_no_overflow", "fsum", "kahan_sum", "avg", "mean", "favg", "min", "max", "first",
       "any_value", "arbitrary", "count_if", "countif", "bool_and", "bool_or", "bit_and",
       "bit_or", "bit_xor", "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp",
-      "var_pop", "covar_pop", "covar_samp", "corr", "__pg_sum", "__pg_avg"};
+      "var_pop", "covar_pop", "covar_samp", "corr", "__pg_sum", "__pg_avg", "__pg_stddev",
+      "__pg_stddev_samp", "__pg_stddev_pop", "__pg_variance", "__pg_var_samp", "__pg_var_pop"};
   static const Names kOfWords = {
       "arg_min", "argmin", "min_by", "arg_min_null", "arg_max", "argmax", "max_by", "arg_max_null"};
   // clang-format on
