@@ -8,10 +8,10 @@ PEER = ["/usr/bin/python3", str(Path(__file__).with_name("torrent_peer.py"))]
 NEIGHBOURS_DIALLED = 15  # So each host has about 30.
 
 
-def make_torrent(torrent: Path, folder: Path) -> None:
-    """Of the file `payload` in `folder`, in about 2,000 pieces of 64 KiB or more."""
+def make_torrent(torrent: Path, folder: Path, pieces: int = 2000) -> None:
+    """Of the file `payload` in `folder`, in about so many pieces of 64 KiB or more."""
     size = (folder / "payload").stat().st_size
-    piece_bytes = 2 ** max(16, (size // 2000).bit_length() - 1)
+    piece_bytes = 2 ** max(16, (size // pieces).bit_length() - 1)
     subprocess.run([*PEER, "make", torrent, folder, str(piece_bytes)], check=True)
 
 

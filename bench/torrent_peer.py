@@ -5,6 +5,7 @@ It finds no peers by itself, and only dials the addresses that it is given.
 
 import hashlib
 import json
+import math
 import sys
 import time
 from pathlib import Path
@@ -13,6 +14,10 @@ from typing import Any
 import libtorrent
 
 PORT = 6881
+NORMAL_PRIORITY = 4
+
+# The bytes that a peer wants, if not all.
+Ranges = list[tuple[int, int]] | None
 
 
 def make(torrent: str, folder: str, piece_bytes: str) -> None:
@@ -52,12 +57,27 @@ def start_session(address: str, piece_bytes: int) -> Any:
     )
 
 
-def add(session: Any, torrent: str, folder: str, flags: int = 0) -> Any:
+def add(session: Any, torrent: str, folder: str, flags: int = 0, ranges: Ranges = None) -> Any:
     parameters = libtorrent.add_torrent_params()
     parameters.ti = libtorrent.torrent_info(torrent)
     parameters.save_path = folder
     parameters.flags = flags
+    if ranges:
+        size = parameters.ti.piece_length()
+        wanted = {p for start, end in ranges for p in range(start // size, (end - 1) // size + 1)}
+        pieces = range(parameters.ti.num_pieces())
+        parameters.piece_priorities = [NORMAL_PRIORITY * (piece in wanted) for piece in pieces]
     return session.add_torrent(parameters)
+
+
+def finishes(handle: Any, seconds: float) -> bool:
+    """It polls, since wait_for_alert() returns a pointer into a queue that may move."""
+    deadline = time.monotonic() + seconds
+    while not handle.status(0).is_finished:
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.02)
+    return True
 
 
 def serve(role: str, torrent: str, folder: str, address: str) -> None:
@@ -68,12 +88,10 @@ def serve(role: str, torrent: str, folder: str, address: str) -> None:
         if message["do"] == "start" and role == "seed":
             add(session, torrent, folder, libtorrent.torrent_flags.seed_mode)
         elif message["do"] == "fetch":
-            handle = add(session, torrent, folder)
+            handle = add(session, torrent, folder, ranges=message.get("ranges"))
             for neighbour in message["neighbours"]:
                 handle.connect_peer((neighbour, PORT))
-            # It polls, since wait_for_alert() returns a pointer into a queue that may move.
-            while not handle.status(0).is_seeding:
-                time.sleep(0.02)
+            reply = finishes(handle, message.get("seconds", math.inf))
         elif message["do"] == "hash":
             reply = hashlib.sha256(Path(folder, "payload").read_bytes()).hexdigest()
         print(json.dumps(reply), flush=True)

@@ -13,7 +13,6 @@ from bench.fleet.machine import Machine, packed, prepare, sleep_until
 from bench.fleet.publisher import Publisher
 from bench.fleet.report import report
 from bench.fleet.script import TICKS, Files, read_script
-from bench.fleet.torrent import run_torrent
 
 ROLES = ("catalog", "origin", "publisher", "host")
 
@@ -72,9 +71,6 @@ def parse_arguments() -> argparse.Namespace:
     step = add_step("floor", help="on host machines: time a plain transfer")
     step.add_argument("machines", type=int)
     step.add_argument("bytes_per_host", type=int)
-    step = add_step("torrent", help="on origin and host machines: time libtorrent")
-    step.add_argument("bytes", type=int)
-    step.add_argument("--duration", type=float, required=True)
     add_step("verify", help="on host machines: read back all that is held")
     add_step("report", help="check the records").add_argument("folders", nargs="+", type=Path)
     return parser.parse_args()
@@ -131,8 +127,6 @@ def main() -> None:
             load(machine, options)
         case "floor":
             gauges.plain_transfer(machine, options.machines, options.bytes_per_host, options.at)
-        case "torrent":
-            run_torrent(machine, options.bytes, options.at, options.duration)
         case "verify":
             gauges.verify(machine)
         case "report":

@@ -67,7 +67,7 @@ def _rounded(stats: dict[str, Any]) -> dict[str, Any]:
     return {"time": parts} | {key: stats[key] for key in counts if key in stats}
 
 
-def ask(machine: Machine, load: str, query: Query, call: str = "/v1/query") -> None:
+def ask(machine: Machine, load: str, query: Query, call: str = "/v1/query") -> dict[str, Any]:
     asked = {"load": load, "host": query.host.name, "kind": query.kind, "sent": time.time()}
     machine.record("queries", **asked)
     try:
@@ -78,6 +78,7 @@ def ask(machine: Machine, load: str, query: Query, call: str = "/v1/query") -> N
     kept = {key: reply[key] for key in KEPT if key in reply}
     stats = _rounded(reply.get("stats", {}))
     machine.record("replies", **asked, **asdict(query.question), **kept, stats=stats)
+    return kept
 
 
 def ask_on_time(machine: Machine, load: str, queries: Iterable[Query]) -> None:

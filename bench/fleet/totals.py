@@ -26,7 +26,7 @@ COLUMNS = [
     "seq",
     "venue",
 ]
-# Of ranks 1, 2, 3, 8, 21, 101 and 501.
+SYMBOL_RANKS = (1, 2, 3, 8, 21, 101, 501)
 SYMBOLS = ["AAPL", "MSFT", "NVDA", "SPY", "NAMZ", "PZDI", "ZUPZ"]
 SYMBOL_COLUMNS = ["price", "size", "bid", "ask"]
 TOP_COLUMNS = SIGNALS[:3]
@@ -65,12 +65,12 @@ def plain_duckdb(sql: str, folder: Path) -> list[dict[str, Any]]:
     )
 
 
-def of_file(file: Path) -> dict[str, Any]:
+def of_file(file: Path, columns: Iterable[str] = COLUMNS) -> dict[str, Any]:
     """Its totals, those of some symbols, its top rows, and the bytes that a herd needs of it."""
     source = f"'{file.name}'"
     herd = ", ".join(f"'{name}'" for name in ("ts", *SIGNALS))
     totals = plain_duckdb(
-        f"SELECT {terms(COLUMNS)}, (SELECT sum(total_compressed_size)::BIGINT "
+        f"SELECT {terms(columns)}, (SELECT sum(total_compressed_size)::BIGINT "
         f"FROM parquet_metadata({source}) WHERE path_in_schema IN ({herd})) AS herd_bytes "
         f"FROM {source}",
         file.parent,

@@ -1,13 +1,12 @@
 """A short day of bench/fleet, with an address of this machine's loopback for each machine."""
 
+import functools
 import json
-import os
-import random
 import subprocess
-import sys
 import time
 
 import pytest
+from fleet_steps import Machines, start
 
 from bench.fleet.check import History, read_records
 from bench.fleet.script import read_script
@@ -28,16 +27,6 @@ scene = [
   { name = "audit", kind = "audit", seconds = 4 },
 ]
 """
-# What the driver uses of DuckDB's command-line program.
-DUCKDB = f"""#!{sys.executable}
-import duckdb, json, sys
-print(json.dumps(duckdb.execute(sys.argv[3]).fetch_arrow_table().to_pylist()))
-"""
-
-
-def fleet(*arguments, **options):
-    command = [sys.executable, "-m", "bench.fleet", *map(str, arguments)]
-    return subprocess.Popen(command, cwd=ROOT, **options)
 
 
 @pytest.fixture(scope="module")
@@ -45,23 +34,12 @@ def records(tmp_path_factory):
     folder = tmp_path_factory.mktemp("fleet")
     script = folder / "day.toml"
     script.write_text(SCRIPT)
-    (folder / "duckdb").write_text(DUCKDB)
-    (folder / "duckdb").chmod(0o755)
-    environment = os.environ | {"PATH": f"{folder}:{os.environ['PATH']}"}
-    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
-    catalog, publisher, packed, lone, *origins = everyone = [f"{network}.{n}" for n in range(1, 8)]
-
-    def step(machines, *arguments):
-        steps = []
-        for address in machines:
-            places = [f"--{name}={folder / name / address}" for name in ("data", "out")]
-            own = [f"--plan={folder / 'plan'}", f"--machine={address}", *places]
-            steps.append(fleet(*own, *arguments, env=environment))
-        assert [each.wait() for each in steps] == [0] * len(steps)
-
+    machines = Machines(folder, 7)
+    catalog, publisher, packed, lone, *origins = everyone = machines.addresses
+    step = functools.partial(machines.step, "bench.fleet")
     roles = ["--catalog", catalog, "--origin", *origins, "--publisher", publisher]
     hosts = ["--host", packed, "--hosts=2", "--lone-host", lone]
-    assert fleet(f"--plan={folder / 'plan'}", "prepare", *roles, *hosts).wait() == 0
+    machines.prepare(*roles, *hosts)
     try:
         step([catalog, *origins], "start")
         step([packed, lone], "start", 'disk_budget="6M"', "threads=1")
@@ -75,7 +53,7 @@ def records(tmp_path_factory):
 
 
 def test_a_day_keeps_every_promise(records):
-    reporting = fleet("report", records, stdout=subprocess.PIPE, text=True)
+    reporting = start("bench.fleet", "report", records, stdout=subprocess.PIPE, text=True)
     printed = reporting.communicate()[0]
     assert reporting.returncode == 0, printed
     history = History([records])
