@@ -67,6 +67,14 @@ timeout counts as any other failure, of which an origin may have two, and is for
 With the old connections dropped by a firewall, the first answer took 0.4 s with one origin and 0.2 s with three. A fill of 3.2 s that
 was cut midway took 3.6 s. The price is one more request to a lone origin that takes over 400 ms to answer.
 
-We did not ask the kernel whether the request had been acknowledged, which would spare that request: a proxy acknowledges
-everything, and in mid-reply there is nothing to acknowledge. Spare reads are not repeated, since origins keep them waiting on
-purpose, so following loses 10 s. A commit whose own connection is dead while its pings pass still waits for TCP to give up.
+Questions and reads don't ask the kernel whether the request was acknowledged, which would spare that request: a proxy acknowledges
+everything, and the kernel needs over a second to be sure.
+
+Commits, uploads and spare reads can't be raced, and are rightly silent for long. On a dead connection they waited for TCP, about 15
+minutes, since their pings passed on other connections; a spare read waited 10 s. So the HTTP client now watches every call that has
+no deadline. If two repeats or keep-alive probes go unanswered, it dials again. If that works and the old connection is still silent
+half a second later, it closes that one and the idle ones, and the caller goes on as after any closed connection. With all of a
+connection's packets dropped, that takes 1.6 s while bytes are unacknowledged, and 3.2 s if the call only awaits its answer.
+
+`TCP_USER_TIMEOUT` would be one line. But it also ends an upload to an origin that is only slow to read, and any call during an outage
+that it would have outlasted. A connection that dies behind a proxy that goes on acknowledging is still not found.

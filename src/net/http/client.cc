@@ -4,9 +4,11 @@
 #include <atomic>
 #include <list>
 #include <set>
+#include <vector>
 
 #include "base/mutex.h"
 #include "net/http/codec.h"
+#include "net/transport/liveness.h"
 #include "net/transport/round_trip.h"
 #include "net/transport/stream.h"
 
@@ -93,7 +95,7 @@ class HttpClient::Impl {
         LACUNA_CO_ASSIGN(stream, std::move(opened));
       }
       RoundTrip trip(*stream, request, options);
-      const Status status = co_await trip.Run(address.ToString(), sink);
+      const Status status = co_await RunWatched(trip, *stream, address, sink, options);
       if (status.ok() && trip.reusable()) KeepIdle(address, std::move(stream));
       const bool found_dead =
           !status.ok() && status.error().reason == Reason::kClosed && !trip.heard();
@@ -131,6 +133,7 @@ class HttpClient::Impl {
  private:
   // A laptop may have moved since.
   static constexpr Duration kRoundTripLife = std::chrono::minutes(2);
+  static constexpr Duration kLookInterval = std::chrono::milliseconds(500);
 
   struct Idle {
     Address address;
@@ -141,6 +144,45 @@ class HttpClient::Impl {
 
   static bool IsSpent(const Idle& idle) {
     return Clock::now() >= idle.expires || idle.stream->socket().HungUp();
+  }
+
+  Task<Status> RunWatched(RoundTrip& trip, Stream& stream, const Address& address,
+                          const ResponseSink& sink, const CallOptions& options) {
+    if (options.deadline != Deadline::max() || options_.single_connection) {
+      co_return co_await trip.Run(address.ToString(), sink);
+    }
+    Status status;
+    std::stop_source ended;
+    const auto run = [&]() -> Task<> {
+      status = co_await trip.Run(address.ToString(), sink);
+      ended.request_stop();
+    };
+    std::vector<Task<>> tasks;
+    tasks.push_back(run());
+    tasks.push_back(CloseIfCut(stream, address, ended.get_token()));
+    co_await All(std::move(tasks));
+    co_return status;
+  }
+
+  // If a new connection can't be made either, the network is down and this one may outlast that.
+  Task<> CloseIfCut(Stream& stream, const Address& address, std::stop_token ended) {
+    if (!co_await SleepUntil(After(kLookInterval), ended)) co_return;
+    const Liveness liveness(stream.socket());
+    std::unique_ptr<Stream> fresh;
+    while (co_await SleepUntil(After(kLookInterval), ended)) {
+      if (!liveness.InDoubt()) {
+        fresh.reset();
+      } else if (fresh) {
+        CloseIdleSince(Clock::now());
+        KeepIdle(address, std::move(fresh));
+        stream.Shutdown();
+        co_return;
+      } else {
+        const CallOptions options{.stop = ended};
+        if (auto opened = co_await Connect(address, options); opened.ok())
+          fresh = *std::move(opened);
+      }
+    }
   }
 
   Task<Result<std::unique_ptr<Stream>>> Connect(const Address& address,

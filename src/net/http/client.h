@@ -30,6 +30,9 @@ struct ClientOptions {
 // reply that is not HTTP. A body that is cut short is an error. A request that finds a pooled
 // connection dead before any reply is sent again on a new one (unless it has a `source`), so
 // requests must be safe to repeat. A reply that comes before the whole body was sent is returned.
+//
+// A call with no deadline closes its connection, and the idle ones, if that has stopped
+// acknowledging packets while a new one works, as after a move to another network.
 class HttpClient {
  public:
   explicit HttpClient(ClientOptions options);
