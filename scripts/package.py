@@ -59,7 +59,7 @@ def lay_out(top: Path) -> None:
     (top / "bin/lacuna").symlink_to(".." / LIBRARIES / "lacuna")
 
     shared = top / SHARED
-    for folder in ("docs", "journal", "deploy", "engine", "harness"):
+    for folder in ("docs", "journal", "deploy", "engine", "examples", "harness"):
         shutil.copytree(ROOT / folder, shared / folder, ignore=shutil.ignore_patterns("__*__"))
     for name in ("README.md", "CHANGELOG.md", "CONTRIBUTING.md", "LICENSE", "demo.py"):
         shutil.copy(ROOT / name, shared)

@@ -1,5 +1,6 @@
 """The calls that a host answers."""
 
+import codecs
 import json
 import os
 from collections.abc import Iterable, Iterator, Mapping
@@ -8,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from lacuna._errors import QueryError
 from lacuna._inputs import Params, encode_params, encode_table
 from lacuna._progress import Progress, ProgressCallback, showing
 from lacuna._result import Result
@@ -40,6 +42,7 @@ class Host:
         params: Params | None = None,
         *,
         at: At = None,
+        definitions: str | None = None,
         tables: Tables = None,
         time_zone: str | None = None,
         fetch_limit: int | str | None = None,
@@ -54,6 +57,7 @@ class Host:
             at: Tokens, or `TABLE@` and a number, tag or time; a tag, pin or `datetime` for all
                 tables; a result's `versions`; or a snapshot. Other tables are read at the open
                 snapshot's version, or else at their latest.
+            definitions: A result's `definitions`, in place of the present views and macros.
             tables: The caller's own data, by the name that the query uses.
             time_zone: An IANA name, in place of the one given to `connect`.
             fetch_limit: The most to fetch, such as "500G", in place of the host's limit.
@@ -66,7 +70,13 @@ class Host:
             Cancelled: Its time ran out, or somebody cancelled it.
         """
         request = self._request(
-            query, at, time_zone, timeout, format="arrow", fetch_limit=fetch_limit
+            query,
+            at,
+            time_zone,
+            timeout,
+            format="arrow",
+            fetch_limit=fetch_limit,
+            definitions=definitions,
         )
         with showing(progress) as callback:
             return Result(self._start("query", request, params, tables, callback))
@@ -91,12 +101,13 @@ class Host:
         params: Params | None = None,
         *,
         at: At = None,
+        definitions: str | None = None,
         tables: Tables = None,
         time_zone: str | None = None,
         timeout: Timeout = None,
     ) -> Json:
         """Says, for each table, what `sql` would need, what is held and what it would fetch."""
-        request = self._request(query, at, time_zone, timeout)
+        request = self._request(query, at, time_zone, timeout, definitions=definitions)
         return self._start("explain", request, params, tables, None).finish()
 
     def fetch(
@@ -106,6 +117,7 @@ class Host:
         *,
         pin: str | None = None,
         at: At = None,
+        definitions: str | None = None,
         tables: Tables = None,
         time_zone: str | None = None,
         fetch_limit: int | str | None = None,
@@ -116,7 +128,9 @@ class Host:
 
         A further fetch adds to the pin. Pass its name as `at` to query it with no network.
         """
-        request = self._request(query, at, time_zone, timeout, pin=pin, fetch_limit=fetch_limit)
+        request = self._request(
+            query, at, time_zone, timeout, pin=pin, fetch_limit=fetch_limit, definitions=definitions
+        )
         with showing(progress) as callback:
             return self._start("fetch", request, params, tables, callback).finish()
 
@@ -144,6 +158,19 @@ class Host:
     def unfollow(self, name: str) -> None:
         """Ends a `follow`, given its name or its query."""
         call_json(self.socket, "unfollow", {"name": name})
+
+    def define(self, path: str | os.PathLike[str]) -> list[Json]:
+        """Gives the host a file of the user's own views and macros, and returns what it has."""
+        request = {"name": Path(path).name, "sql": _read_sql(Path(path).expanduser())}
+        return list(call_json(self.socket, "define", request)["definitions"])
+
+    def undefine(self, path: str | os.PathLike[str]) -> None:
+        """Removes a file that `define` gave the host."""
+        call_json(self.socket, "undefine", {"name": Path(path).name})
+
+    def definitions(self, digest: str | None = None) -> Json:
+        """The "definitions" and their "problems", or the "sql" behind a result's `definitions`."""
+        return call_json(self.socket, "definitions", {"hash": digest})
 
     def status(self) -> Json:
         """What the host holds, as `lacuna status --json` prints it."""
@@ -227,6 +254,17 @@ class Host:
         if params is not None and len(params) > 0:
             frames.append((b"A", encode_params(params)))
         return Reply(self.socket, call, frames, progress)
+
+
+def _read_sql(path: Path) -> str:
+    data = path.read_bytes()
+    is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    try:
+        return data.decode("utf-16" if is_utf16 else "utf-8")
+    except UnicodeDecodeError as error:
+        line = data.count(b"\n", 0, error.start) + 1
+        message = f"{path}, line {line}: this is not UTF-8; save the file as UTF-8"
+        raise QueryError(message, "bad_sql") from None
 
 
 def _version_names(at: At) -> list[str]:

@@ -29,6 +29,7 @@ class Result:
 
     Attributes:
         versions: The token of each table that the query read.
+        definitions: The hash of the views and macros that it used, or None.
         releases: The host's sequence number for each table that was read at its latest.
         schema: The Arrow schema.
     """
@@ -41,6 +42,7 @@ class Result:
         self._table: pa.Table | None = None
         self._streamed = False
         self.versions: dict[str, str] = reply.head["versions"]
+        self.definitions: str | None = reply.head.get("definitions")
         self.releases: dict[str, int] = reply.head["releases"]
         self.schema: pa.Schema = self._reader.schema
 
@@ -80,6 +82,8 @@ class Result:
         """Takes the options of `pyarrow.Table.to_pandas`. `attrs` keeps the versions."""
         frame = to_pandas(self.to_arrow(), options)
         frame.attrs["lacuna.versions"] = dict(self.versions)
+        if self.definitions:
+            frame.attrs["lacuna.definitions"] = self.definitions
         return frame
 
     def to_polars(self) -> "polars.DataFrame":

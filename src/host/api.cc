@@ -19,17 +19,30 @@ struct Route {
   Status (*run)(const Call&);
 };
 
-constexpr std::array<Route, 20> kRoutes = {{
-    {"POST", "/v1/query", Query},        {"POST", "/v1/explain", Explain},
-    {"POST", "/v1/fetch", Fetch},        {"POST", "/v1/resolve", Resolve},
-    {"POST", "/v1/follow", Follow},      {"POST", "/v1/unfollow", Unfollow},
-    {"POST", "/v1/watch", Watch},        {"POST", "/v1/ps", ListQueries},
-    {"POST", "/v1/cancel", CancelQuery}, {"POST", "/v1/tables", ListTables},
-    {"POST", "/v1/log", ListLog},        {"POST", "/v1/schema", ListSchema},
-    {"POST", "/v1/files", ListFiles},    {"POST", "/v1/pages", ReadPages},
-    {"GET", "/v1/status", ReportStatus}, {"POST", "/v1/picture", Picture},
-    {"POST", "/v1/verify", Verify},      {"POST", "/v1/evict", Evict},
-    {"POST", "/v1/unpin", Unpin},        {"POST", "/v1/accept-history", AcceptHistory},
+constexpr std::array<Route, 23> kRoutes = {{
+    {"POST", "/v1/query", Query},
+    {"POST", "/v1/explain", Explain},
+    {"POST", "/v1/fetch", Fetch},
+    {"POST", "/v1/resolve", Resolve},
+    {"POST", "/v1/follow", Follow},
+    {"POST", "/v1/unfollow", Unfollow},
+    {"POST", "/v1/watch", Watch},
+    {"POST", "/v1/ps", ListQueries},
+    {"POST", "/v1/cancel", CancelQuery},
+    {"POST", "/v1/tables", ListTables},
+    {"POST", "/v1/log", ListLog},
+    {"POST", "/v1/schema", ListSchema},
+    {"POST", "/v1/files", ListFiles},
+    {"POST", "/v1/pages", ReadPages},
+    {"GET", "/v1/status", ReportStatus},
+    {"POST", "/v1/picture", Picture},
+    {"POST", "/v1/verify", Verify},
+    {"POST", "/v1/evict", Evict},
+    {"POST", "/v1/unpin", Unpin},
+    {"POST", "/v1/accept-history", AcceptHistory},
+    {"POST", "/v1/define", Define},
+    {"POST", "/v1/undefine", Undefine},
+    {"POST", "/v1/definitions", ListDefinitions},
 }};
 
 Status Dispatch(const Parts& parts, net::BlockingExchange& exchange, Reply& reply) {

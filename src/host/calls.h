@@ -27,6 +27,11 @@ Status Explain(const Call& call);
 Status Fetch(const Call& call);
 Status Resolve(const Call& call);
 
+// definition_calls.cc
+Status Define(const Call& call);
+Status Undefine(const Call& call);
+Status ListDefinitions(const Call& call);
+
 // follow_calls.cc
 inline constexpr size_t kWatchersMax = 64;  // Each has a thread.
 Status Follow(const Call& call);

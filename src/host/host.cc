@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "host/api.h"
 #include "host/calls.h"
+#include "host/define/store.h"
 #include "host/follow/follower.h"
 #include "host/follow/notices.h"
 #include "host/freshness/drop_watch.h"
@@ -94,9 +95,10 @@ class RunningHost final : public Host {
     spill_.emplace(*mirror_, *workers_);
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
     shelf_.emplace(std::min(memory / 32, kShelfBytesMax));
+    OpenDefinitions(file_system, options);
     parts_.emplace(Parts{*mirror_, *filler_, *workers_, board_, *heads_, notices_, *follower_,
                          helpers_, metrics_, *spill_, *request_memory_, *trimmer_, *shelf_,
-                         options.fetch_limit_bytes, options.query_timeout});
+                         *definitions_, options.fetch_limit_bytes, options.query_timeout});
     heads_->OnAccepted([this](const std::string& table) { follower_->Forget(table); });
     follower_->Start();
     LACUNA_TRY(Listen(file_system, options));
@@ -123,8 +125,10 @@ class RunningHost final : public Host {
     };
     const auto fetch = [this](const follow::Statement& statement, const std::stop_token& stop) {
       QueryObserver quiet;
-      return FetchAhead(*parts_, {.sql = statement.sql, .time_zone = statement.time_zone},
-                        {quiet, stop, {statement.user}});
+      const auto tables =
+          FetchAhead(*parts_, {.sql = statement.sql, .time_zone = statement.time_zone},
+                     {quiet, stop, {statement.user}});
+      return tables.ok() ? follower_->NoteTables(statement, *tables) : tables.status();
     };
     LACUNA_ASSIGN(
         follower_,
@@ -132,6 +136,15 @@ class RunningHost final : public Host {
                                {options.follow, options.fetch_limit_bytes, options.data / "follows",
                                 options.data / "habits", heard_of, fetch}));
     return {};
+  }
+
+  void OpenDefinitions(FileSystem& file_system, const HostOptions& options) {
+    const auto may_read = [tls = options.tier.tls](const std::string& table) {
+      return tls->identity().MayRead(table);
+    };
+    definitions_.emplace(file_system, DefinitionStore::Options{
+                                          options.data / "definitions", options.definitions,
+                                          may_read, [this] { follower_->RunStatementsAgain(); }});
   }
 
   Status StartWorkers(const HostOptions& options, uint64_t memory) {
@@ -201,6 +214,7 @@ class RunningHost final : public Host {
   std::optional<RequestMemory> request_memory_;
   std::optional<MemoryTrimmer> trimmer_;
   std::optional<Shelf> shelf_;
+  std::optional<DefinitionStore> definitions_;
   HostMetrics metrics_;
   std::optional<Parts> parts_;
   std::unique_ptr<net::HttpServer> metrics_server_;

@@ -21,6 +21,7 @@ inline constexpr uint64_t kMemoryCapBytesMin = 320'000'000;
 struct HostOptions {
   Path data;
   Path socket;
+  Path definitions;               // The team's, or empty.
   bool socket_for_group = false;  // Otherwise only its owner can open it.
   std::optional<net::Address> metrics_listen;
   net::TierOptions tier;

@@ -16,6 +16,7 @@ class Follower;
 class Notices;
 }  // namespace follow
 
+class DefinitionStore;
 class HostMetrics;
 class MemoryTrimmer;
 class QueryBoard;
@@ -38,6 +39,7 @@ struct Parts {
   RequestMemory& request_memory;
   MemoryTrimmer& trimmer;
   Shelf& shelf;
+  DefinitionStore& definitions;
   uint64_t fetch_limit_bytes = 0;
   Duration query_timeout{};  // Zero means none.
 };

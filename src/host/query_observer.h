@@ -20,9 +20,8 @@ class QueryObserver {
   virtual void OfferLastConfirmed(const Json& /*last_confirmed*/) {}
 
   // The answer has been released, and its first bytes or its end follow. It is called once at most,
-  // and then the query never runs again.
-  virtual void BeginAnswer(std::string_view /*content_type*/, const Json& /*versions*/,
-                           const Json& /*releases*/) {}
+  // and then the query never runs again. `head` has `versions`, `releases` and any `definitions`.
+  virtual void BeginAnswer(std::string_view /*content_type*/, const Json& /*head*/) {}
   // The encoded answer comes in pieces, each of which a client may pass on only whole. A piece's
   // bytes follow its size, in one call or several. The first 48 KiB must not wait for the client. A
   // failure means that nobody is listening any more.

@@ -77,9 +77,9 @@ std::unique_ptr<Answer> Answer::Of(std::shared_ptr<arrow::RecordBatch> rows) {
 
 Answer::~Answer() = default;
 
-std::string Answer::TakeVersions() {
+std::optional<std::string> Answer::TakeVersions() {
+  if (std::exchange(versions_taken_, true)) return std::nullopt;
   std::string tokens;
-  if (std::exchange(versions_taken_, true)) return tokens;
   for (const host::Json& token : versions_)
     tokens += (tokens.empty() ? "" : " ") + token.get<std::string>();
   return tokens;
@@ -90,17 +90,20 @@ void Answer::Receive(const CallHost& call_host, host::Json request, const std::s
   auto options = arrow::ipc::IpcReadOptions::Defaults();
   options.ensure_alignment = arrow::ipc::Alignment::kDataTypeSpecificAlignment;
   arrow::ipc::StreamDecoder decoder(std::make_shared<Batches>(*this, stop), options);
-  Status end =
-      call_host({.call = "query",
-                 .body = std::move(request),
-                 .on_head = [this](const host::Json& head) { versions_ = head.at("versions"); },
-                 .on_data =
-                     [&decoder](std::string_view piece) {
-                       return host::FromArrow(
-                           decoder.Consume(arrow::Buffer::FromString(std::string(piece))));
-                     },
-                 .stop = stop})
-          .status();
+  Status end = call_host({.call = "query",
+                          .body = std::move(request),
+                          .on_head =
+                              [this](const host::Json& head) {
+                                versions_ = head.at("versions");
+                                definitions_ = head.value("definitions", "");
+                              },
+                          .on_data =
+                              [&decoder](std::string_view piece) {
+                                return host::FromArrow(
+                                    decoder.Consume(arrow::Buffer::FromString(std::string(piece))));
+                              },
+                          .stop = stop})
+                   .status();
   const MutexLock lock(mutex_);
   if (end.ok() && !schema_) end = Malformed("answer from the host");
   end_ = std::move(end);

@@ -43,8 +43,9 @@ class Answer {
 
   const arrow::Schema& schema() const { return *schema_; }
   const host::Json& versions() const { return versions_; }
+  const std::string& definitions() const { return definitions_; }  // Empty if it used none.
   // The tokens, separated by spaces, but only the first time.
-  std::string TakeVersions();
+  std::optional<std::string> TakeVersions();
 
   // At most `rows_max` rows, or null once the host has confirmed the end.
   Result<std::shared_ptr<arrow::RecordBatch>> Next(int64_t rows_max, const Patience& patience);
@@ -60,9 +61,10 @@ class Answer {
 
   Mutex mutex_;
   std::condition_variable_any changed_;
-  // These two never change once Start has returned.
+  // These three never change once Start has returned.
   std::shared_ptr<arrow::Schema> schema_;
   host::Json versions_ = host::Json::object();
+  std::string definitions_;
   bool versions_taken_ = false;
   bool abandoned_ = false;
   std::deque<std::shared_ptr<arrow::RecordBatch>> batches_ LACUNA_GUARDED_BY(mutex_);

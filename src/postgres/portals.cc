@@ -67,6 +67,14 @@ Json UsedIn(std::string_view sql, const Json& params) {
   return used;
 }
 
+void NameSources(Answer& answer, SessionState& state, std::string& out) {
+  const std::optional<std::string> tokens = answer.TakeVersions();
+  if (!tokens || (tokens->empty() && answer.definitions().empty())) return;
+  if (!tokens->empty()) AppendNotice(out, "versions: " + *tokens);
+  if (!answer.definitions().empty()) AppendNotice(out, "definitions: " + answer.definitions());
+  state.NoteSources(*tokens, answer.definitions());
+}
+
 }  // namespace
 
 Portals::Portals(Connection& connection, SessionState& state, const CallHost& call_host,
@@ -118,6 +126,8 @@ Result<Json> Portals::RequestFor(const std::string& sql, const Snapshot::Names& 
   LACUNA_ASSIGN(request["time_zone"], query::postgres::EngineZone(settings.Get("timezone")));
   if (const std::string limit = settings.Get("lacuna.fetch_limit"); !limit.empty())
     request["fetch_limit"] = limit;
+  if (const std::string hash = settings.Get("lacuna.at_definitions"); !hash.empty())
+    request["definitions"] = hash;
   if (state_.wants_snapshot() && !state_.snapshot) {
     const auto call = [this](std::string_view name, Json body) {
       return call_host_({.call = name, .body = std::move(body)});
@@ -307,10 +317,7 @@ Status Portals::Execute(Portal& portal, int64_t rows_max) {
       *portal.told_types != TypesOf(portal.columns)) {
     return SqlError("0A000", "cached plan must not change result type");
   }
-  if (std::string tokens = portal.answer->TakeVersions(); !tokens.empty()) {
-    AppendNotice(out, "versions: " + tokens);
-    state_.NoteVersions(std::move(tokens));
-  }
+  NameSources(*portal.answer, state_, out);
   if (portal.copy) {
     rows_max = INT64_MAX;
     AppendCopyStart(out, *portal.copy, portal.columns);

@@ -45,8 +45,7 @@ const Texts& EmptyRelations() {
       {"pg_shdescription", "objoid classoid description'"},
       {"pg_statistic_ext", "oid stxrelid stxname'"},
       {"pg_tablespace", "oid spcname'"},
-      {"pg_trigger", "oid tgrelid tgname' tgisinternal?"},
-      {"pg_views", "schemaname' viewname' viewowner' definition'"}};
+      {"pg_trigger", "oid tgrelid tgname' tgisinternal?"}};
   return kColumns;
 }
 
@@ -122,7 +121,8 @@ const Texts& OtherRelations() {
         JOIN pg_type t ON t.oid = (SELECT coalesce(min(oid), 25)
           FROM pg_type WHERE regexp_full_match(item, engine_types)))"},
       {"pg_class", R"(SELECT (hash(table_name) >> 34)::INT + 16384 AS oid, table_name AS relname,
-          2200 AS relnamespace, 'r' AS relkind, 10 AS relowner, 0 AS relam, 0 AS relchecks,
+          2200 AS relnamespace, if(table_type = 'VIEW', 'v', 'r') AS relkind,
+          10 AS relowner, 0 AS relam, 0 AS relchecks,
           false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
           false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
           0 AS reltablespace, 0 AS reloftype, 0 AS reltoastrelid, 0 AS reltype, -1.0::REAL AS reltuples,
@@ -137,8 +137,10 @@ const Texts& OtherRelations() {
       {"pg_roles", "SELECT 10 AS oid, 'lacuna' AS rolname, false AS rolsuper, true AS rolcanlogin"},
       {"pg_tables",
        "SELECT 'public' AS schemaname, table_name AS tablename, 'lacuna' AS tableowner FROM "
-       "information_schema.tables"},
+       "information_schema.tables WHERE table_type <> 'VIEW'"},
       {"pg_user", "SELECT 10 AS usesysid, 'lacuna' AS usename, false AS usesuper"},
+      {"pg_views", R"(SELECT 'public' AS schemaname, table_name AS viewname, 'lacuna' AS viewowner,
+          NULL::TEXT AS definition FROM information_schema.tables WHERE table_type = 'VIEW')"},
   };
   return kRelations;
 }

@@ -198,6 +198,7 @@ std::optional<std::pair<std::string, std::string>> SessionState::Show(Words word
   if (!reader.Take("show")) return std::nullopt;
   const std::string name = TakeName(reader);
   if (name == "lacuna.versions") return std::pair(name, last_versions_);
+  if (name == "lacuna.definitions") return std::pair(name, last_definitions_);
   const auto value = settings().Find(name);
   return value ? std::optional(std::pair(name, *value)) : std::nullopt;
 }

@@ -25,8 +25,11 @@ class SessionState {
   std::optional<std::pair<std::string, std::string>> Show(Words words) const;
   // In a failed transaction, an error for all but the statements that end it.
   Status Allow(Words words) const;
-  // For SHOW lacuna.versions.
-  void NoteVersions(std::string tokens) { last_versions_ = std::move(tokens); }
+  // For SHOW lacuna.versions and SHOW lacuna.definitions.
+  void NoteSources(std::string tokens, std::string definitions) {
+    last_versions_ = std::move(tokens);
+    last_definitions_ = std::move(definitions);
+  }
   void NoteError() { failed_ = true; }
   // One message holds several statements, which may then share a snapshot.
   void NoteBatch() { in_batch_ = true; }
@@ -71,6 +74,7 @@ class SessionState {
   std::vector<Savepoint> savepoints_;
   std::optional<std::chrono::system_clock::time_point> start_;
   std::string last_versions_;
+  std::string last_definitions_;
   bool open_ = false;  // by BEGIN
   bool in_batch_ = false;
   bool has_queried_ = false;

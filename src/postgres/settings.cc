@@ -29,7 +29,7 @@ constexpr std::string_view kIsolations =
     "|read uncommitted|read committed|repeatable read|serializable|";
 
 // Those with a choice of one would change values, and are not obeyed.
-constexpr std::array<Known, 29> kKnown = {{
+constexpr std::array<Known, 30> kKnown = {{
     {"application_name", "", true},
     {"array_nulls", "on", false, "|on|"},
     {"bytea_output", "hex", false, "|hex|"},
@@ -42,6 +42,7 @@ constexpr std::array<Known, 29> kKnown = {{
     {"IntervalStyle", "postgres", true, "|postgres|"},
     {"jit", "off", false, kSwitch},
     {"lacuna.at", ""},
+    {"lacuna.at_definitions", ""},
     {"lacuna.fetch_limit", ""},
     {"lacuna.integer_division", "refuse", false, "|refuse|whole|fractional|"},
     {"lacuna.nanoseconds", "text", false, "|text|truncate|"},

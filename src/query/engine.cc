@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "duckdb/parallel/task_scheduler.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
+#include "query/definition_catalog.h"
 #include "query/execution.h"
 #include "query/memory_cap.h"
 #include "query/plan/fill_planner.h"
@@ -78,6 +79,7 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   RegisterChunkFileSystem(instance);
   RegisterNanoseconds(instance);
   RegisterTableScan(instance);
+  RegisterViewLookup(instance);
   RegisterFillPlanner(instance);
   postgres::RegisterDialect(instance);
   WatchUnrepeatableFunctions(instance);
@@ -163,7 +165,7 @@ class Engine::Impl {
       try {
         outcome = Execute(*connection.context, request, sink);
       } catch (const std::exception& exception) {
-        query->Stop(Describe(exception, options_));
+        query->Stop(Locate(Describe(exception, options_), exception, request.definitions));
         connection.Interrupt();
       }
       // Waits for the query's tasks.

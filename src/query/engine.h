@@ -20,6 +20,7 @@ struct ArrowSchema;
 namespace lacuna::query {
 
 class ReuseStore;
+struct Definitions;
 
 inline constexpr size_t kSqlBytesMax = size_t{4} << 20;
 
@@ -44,6 +45,7 @@ enum class Mode : uint8_t {
   kRun,
   kExplain,  // Tells the source what the query needs, and starts no fill.
   kFetch,    // Makes the query's fills, and runs it only if they depend on data.
+  kCheck,    // Has no SQL. Its advice is the problem of each definition, or an empty string.
 };
 
 // Streams in a request are read during Run and stay the caller's to release.
@@ -74,6 +76,7 @@ struct Request {
   uint64_t rivals = 0;
   Dialect dialect;
   ReuseStore* reuse = nullptr;  // With none, everything is computed afresh, to the same bits.
+  Definitions* definitions = nullptr;  // Run notes which of them it uses.
 };
 
 // Receives the answer in Mode::kRun, on the thread that called Run. Before each call, every fill

@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "query/definition_catalog.h"
 #include "query/io/arrow_output.h"
 #include "query/io/result_queue.h"
 #include "query/memory_cap.h"
@@ -248,6 +249,8 @@ Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink
   QueryState& query = QueryState::Of(context);
   query.dialect = request.dialect;
   query.reuse = request.reuse;
+  if (request.definitions != nullptr) OfferDefinitions(context, *request.definitions);
+  if (request.mode == Mode::kCheck) return {.advice = CheckDefinitions(context)};
   SetTimeZone(context, request.time_zone);
   ReadUserTables(context, request.tables);
   Parameters parameters = ReadParameters(context, request.parameters);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "duckdb/parser/expression/function_expression.hpp"
 #include "duckdb/parser/expression/subquery_expression.hpp"
 #include "duckdb/parser/parsed_data/create_type_info.hpp"
 #include "duckdb/parser/parsed_expression_iterator.hpp"
@@ -15,7 +16,9 @@
 #include "duckdb/parser/statement/multi_statement.hpp"
 #include "duckdb/parser/tableref/list.hpp"
 #include "format/token.h"
+#include "query/definition_catalog.h"
 #include "query/query_state.h"
+#include "query/scan/table_scan.h"
 #include "query/scan/version_syntax.h"
 #include "query/types/time/literals.h"
 
@@ -28,7 +31,8 @@ using duck::StatementType;
 // pinned when the binder meets it. It leaves out any name that some CTE has.
 class NameFinder {
  public:
-  explicit NameFinder(QueryState& query) : query_(query) {}
+  explicit NameFinder(duck::ClientContext& context)
+      : context_(context), query_(QueryState::Of(context)) {}
 
   void Visit(duck::QueryNode& node) {
     for (const auto& [name, cte] : node.cte_map.map) {
@@ -52,10 +56,25 @@ class NameFinder {
     }
   }
 
-  std::vector<std::string> Names() const {
-    std::vector<std::string> names;
-    std::ranges::set_difference(found_, hidden_, std::back_inserter(names));
-    return names;
+  // Those of the definitions that the statement uses, too. Each has CTEs of its own.
+  std::vector<std::string> TakeNames() {
+    std::set<std::string> tables;
+    std::set<const duck::QueryNode*> visited;
+    while (true) {
+      for (const std::string& name : std::exchange(found_, {})) {
+        if (hidden_.contains(name)) continue;
+        if (duck::QueryNode* body = BodyOfView(context_, name)) {
+          bodies_.push_back(body);
+        } else {
+          tables.insert(name);
+        }
+      }
+      hidden_.clear();
+      if (bodies_.empty()) return {tables.begin(), tables.end()};
+      duck::QueryNode* body = bodies_.back();
+      bodies_.pop_back();
+      if (visited.insert(body).second) Visit(*body);
+    }
   }
 
  private:
@@ -68,6 +87,10 @@ class NameFinder {
   void VisitExpression(duck::ParsedExpression& expression) {
     if (expression.GetExpressionClass() == duck::ExpressionClass::SUBQUERY) {
       Visit(*expression.Cast<duck::SubqueryExpression>().subquery->node);
+    } else if (expression.GetExpressionClass() == duck::ExpressionClass::FUNCTION) {
+      duck::ParsedExpression* body =
+          BodyOfMacro(context_, expression.Cast<duck::FunctionExpression>().function_name);
+      if (body != nullptr && macros_.insert(body).second) VisitExpression(*body);
     }
     duck::ParsedExpressionIterator::EnumerateChildren(
         expression, [&](duck::ParsedExpression& child) { VisitExpression(child); });
@@ -85,6 +108,13 @@ class NameFinder {
       case duck::TableReferenceType::SUBQUERY:
         Visit(*from->Cast<duck::SubqueryRef>().subquery->node);
         break;
+      case duck::TableReferenceType::TABLE_FUNCTION: {
+        const auto& call = from->Cast<duck::TableFunctionRef>().function;
+        duck::QueryNode* body =
+            BodyOfTableMacro(context_, call->Cast<duck::FunctionExpression>().function_name);
+        if (body != nullptr) bodies_.push_back(body);
+        break;
+      }
       case duck::TableReferenceType::SHOW_REF: {
         const std::string& what = from->Cast<duck::ShowRef>().table_name;
         if (what == "\"tables\"" || what == "__show_tables_expanded") from = TableList();
@@ -98,7 +128,7 @@ class NameFinder {
   void Note(const duck::BaseTableRef& table) {
     const std::string name = format::FoldCase(table.table_name);
     const bool built_in = name.starts_with("duckdb_") || name.starts_with("pg_");
-    if (table.schema_name.empty() && !built_in && !query_.user_tables.contains(name) &&
+    if (IsSchemaOfTables(table.schema_name) && !built_in && !query_.user_tables.contains(name) &&
         format::CheckTableName(name).ok()) {
       found_.insert(name);
     }
@@ -108,6 +138,7 @@ class NameFinder {
     std::set<std::string> names;
     for (auto& name : query_.Take(query_.source().ListTables())) names.insert(std::move(name));
     for (const auto& [name, table] : query_.user_tables) names.insert(name);
+    for (auto& name : ViewNames(context_)) names.insert(std::move(name));
     auto rows = duck::make_uniq<duck::ColumnDataCollection>(
         duck::Allocator::DefaultAllocator(),
         duck::vector<duck::LogicalType>{duck::LogicalType::VARCHAR});
@@ -124,9 +155,12 @@ class NameFinder {
     return list;
   }
 
+  duck::ClientContext& context_;
   QueryState& query_;
   std::set<std::string> found_;
   std::set<std::string> hidden_;
+  std::vector<duck::QueryNode*> bodies_;  // yet to be visited
+  std::set<const duck::ParsedExpression*> macros_;
 };
 
 // The parser expands such a PIVOT itself. No SQL text gives a list of statements otherwise.
@@ -187,9 +221,11 @@ Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
   TakeOutAtClauses(context, *read->Cast<duck::SelectStatement>().node);
   // That dialect does so later, once it has read the literals in its own way.
   if (!query.dialect.postgres) KeepDigitsOfLiterals(*read->Cast<duck::SelectStatement>().node);
-  NameFinder finder(query);
-  finder.Visit(*read->Cast<duck::SelectStatement>().node);
-  query.PinTables(finder.Names());
+  LookAhead(context, [&] {
+    NameFinder finder(context);
+    finder.Visit(*read->Cast<duck::SelectStatement>().node);
+    query.PinTables(finder.TakeNames());
+  });
   return statement;
 }
 

@@ -33,7 +33,9 @@ def run_examples(page, language, variables, folder):
 
 
 def test_python(variables, tmp_path):
-    assert "'name': 'monday'" in run_examples("python.md", "python", variables, tmp_path)
+    output = run_examples("python.md", "python", variables, tmp_path)
+    assert "'name': 'monday'" in output
+    assert re.search(r"^gains \[(-?[\d.e-]+(, )?){3}\] \{'ticks': 'ticks@1-", output, re.MULTILINE)
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")

@@ -56,6 +56,8 @@ def test_the_archive_runs_the_demo_anywhere(elsewhere, tmp_path):
     demo = [SYSTEM_PYTHON, top / "share/lacuna/demo.py", "--origins=3"]
     output = elsewhere(*demo, LACUNA_BIN=top / "bin/lacuna", TMPDIR=folder)
     assert output.count("version  ticks@") == 6 and "refused as stale" in output
+    examples = sorted(path.stem for path in top.glob("share/lacuna/examples/definitions/*.sql"))
+    assert examples == ["bars", "markouts", "vwap"]
 
 
 def ask_from_new_environment(folder, requirement, cluster):

@@ -22,6 +22,7 @@ constexpr uint64_t kTerminalRowsDefault = 40;
 struct SqlArguments {
   std::string sql;
   std::vector<std::string> at;
+  std::string definitions;
   std::string params;
   std::string time_zone = "UTC";
   std::optional<uint64_t> fetch_limit_bytes;
@@ -36,6 +37,10 @@ struct SqlArguments {
             "A token, or TABLE@ and a number, tag or time; or a tag, time or pin for all tables")
         ->type_name("VERSION")
         ->allow_extra_args(false);
+    command
+        .add_option("--definitions", definitions,
+                    "Use the views and macros that an earlier answer named")
+        ->type_name("HASH");
     command.add_option("--params", params, "An array for ? and $1, or an object for $name")
         ->type_name("JSON");
     command.add_option("--time-zone", time_zone, "As in America/New_York (default: UTC)");
@@ -51,6 +56,7 @@ struct SqlArguments {
     LACUNA_ASSIGN(const std::vector<std::string> names, WithSnapshot(at, link.socket()));
     Json request = {{"sql", sql}, {"at", names}, {"time_zone", time_zone}};
     if (sql == "-") request["sql"] = std::string(std::istreambuf_iterator<char>(std::cin), {});
+    if (!definitions.empty()) request["definitions"] = definitions;
     if (fetch_limit_bytes) request["fetch_limit"] = *fetch_limit_bytes;
     if (timeout) request["timeout"] = Seconds(*timeout);
     if (params.empty()) return request;
@@ -77,10 +83,14 @@ struct FillArguments {
   std::string pin;
 };
 
+std::string DefinitionsLine(const Json& reply) {
+  return reply.contains("definitions") ? "definitions " + TextAt(reply, "definitions") + '\n' : "";
+}
+
 std::string TokenLines(const Json& reply) {
   std::string lines;
   for (const Json& token : reply.at("versions")) lines += token.get<std::string>() + '\n';
-  return lines;
+  return lines + DefinitionsLine(reply);
 }
 
 Status RunQuery(const QueryArguments& arguments) {
@@ -141,6 +151,7 @@ std::string DescribeExplanation(const Json& reply) {
     }
   }
   if (text.empty()) return "The query reads no table.\n";
+  text += DefinitionsLine(reply);
   if (reply.at("estimate") == "at_most") text += "Values found as it runs may rule more out.\n";
   if (reply.at("estimate") == "at_least") text += "It goes on from these until it has its rows.\n";
   for (const std::string sentence : reply.value("advice", Json::array()))

@@ -48,6 +48,8 @@ void AddHostCommands(CLI::App& app) {
   Setting(command, "socket", options.socket, "The Unix socket that clients use");
   Setting(command, "socket-for-group", options.socket_for_group,
           "Let the socket's group query too, and not only its owner (default: false)");
+  Setting(command, "definitions", options.definitions,
+          "A folder of .sql files with the team's views and macros");
   Setting(command, "disk-budget", options.disk_budget_bytes,
           "The most disk space to use (default: half of what is free)")
       ->transform(AsSize());

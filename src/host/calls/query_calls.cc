@@ -68,6 +68,7 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
                  .time_zone = request.Text("time_zone", "UTC"),
                  .fetch_limit_bytes = request.Size("fetch_limit", call.parts.fetch_limit_bytes),
                  .progress = request.Flag("progress")};
+  spec.definitions = request.Text("definitions");
   LACUNA_ASSIGN(spec.dialect, ReadDialect(request));
   const std::vector<std::string> at = request.Texts("at");
   const std::vector<std::string> table_names = request.Texts("tables");

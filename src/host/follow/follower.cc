@@ -143,6 +143,22 @@ class ThreadedFollower final : public Follower {
     return gone;
   }
 
+  Status NoteTables(const Statement& statement, const std::vector<std::string>& tables) override {
+    if (tables.empty() || std::ranges::is_permutation(tables, statement.tables)) return {};
+    const MutexLock one_change(change_mutex_);
+    std::vector<Statement> statements = Statements();
+    const auto same = std::ranges::find(statements, statement);
+    if (same == statements.end()) return {};
+    same->tables = tables;
+    return Replace(std::move(statements));
+  }
+
+  void RunStatementsAgain() override {
+    const MutexLock lock(mutex_);
+    run_again_ = true;
+    WakeLocked();
+  }
+
   Report report() const override {
     const MutexLock lock(mutex_);
     Report report{options_.enabled && (awake_ || working_), table_reports_, {}};
@@ -297,7 +313,7 @@ class ThreadedFollower final : public Follower {
   void AdoptStatements(StatementRunner& runner) {
     {
       const MutexLock lock(mutex_);
-      if (statements_ == running_) return;
+      if (!std::exchange(run_again_, false) && statements_ == running_) return;
     }
     for (const Statement& statement : std::exchange(running_, Statements())) {
       for (const std::string& name : statement.tables) {
@@ -363,6 +379,7 @@ class ThreadedFollower final : public Follower {
   size_t noted_chunks_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::set<std::string> to_forget_ LACUNA_GUARDED_BY(mutex_);
   std::vector<Statement> statements_ LACUNA_GUARDED_BY(mutex_);
+  bool run_again_ LACUNA_GUARDED_BY(mutex_) = false;
   std::map<StatementKey, std::string> problems_ LACUNA_GUARDED_BY(mutex_);
   std::vector<TableReport> table_reports_ LACUNA_GUARDED_BY(mutex_);
 

@@ -86,6 +86,9 @@ class Follower {
   // By name or by SQL. With `anyones`, it takes another's if the user has none. Fails with
   // kNotFound.
   virtual Result<Statement> Unfollow(const std::string& name, uint32_t user, bool anyones) = 0;
+  // These two are for when definitions change. The first takes the tables that a run has read.
+  virtual Status NoteTables(const Statement& statement, const std::vector<std::string>& tables) = 0;
+  virtual void RunStatementsAgain() = 0;
 
   virtual Report report() const = 0;
 };

@@ -39,8 +39,9 @@ Result<const Format*> FindFormat(std::string_view name) {
 }
 
 std::shared_ptr<arrow::Schema> SchemaWithVersions(const Answer& answer) {
-  return answer.schema->WithMetadata(
-      arrow::key_value_metadata({"lacuna.versions"}, {Dump(answer.versions)}));
+  const auto metadata = arrow::key_value_metadata({"lacuna.versions"}, {Dump(answer.versions)});
+  if (!answer.definitions.empty()) metadata->Append("lacuna.definitions", answer.definitions);
+  return answer.schema->WithMetadata(metadata);
 }
 
 Status PrintInSlices(const arrow::RecordBatch& batch, size_t threads, const SlicePrinter& print,

@@ -21,8 +21,9 @@ using Output = std::function<Status(std::string_view piece)>;
 // What is known before the first row.
 struct Answer {
   std::shared_ptr<arrow::Schema> schema;
-  Json versions;  // Table name to token.
-  Json releases;  // Table name to sequence number.
+  Json versions;            // Table name to token.
+  Json releases;            // Table name to sequence number.
+  std::string definitions;  // The hash of those that it used, if any.
 };
 
 struct EncoderOptions {

@@ -32,9 +32,12 @@ class JsonEncoder final : public Encoder {
       : threads_(threads), buffer_(std::move(output)) {
     Json types = Json::array();
     for (const auto& field : answer.schema->fields()) types.push_back(field->type()->ToString());
-    buffer_.bytes() = std::format(
-        R"({{"versions":{},"releases":{},"columns":{},"types":{},"rows":[)", Dump(answer.versions),
-        Dump(answer.releases), Dump(answer.schema->field_names()), Dump(types));
+    const std::string definitions =
+        answer.definitions.empty() ? "" : std::format(R"("definitions":"{}",)", answer.definitions);
+    buffer_.bytes() =
+        std::format(R"({{"versions":{},{}"releases":{},"columns":{},"types":{},"rows":[)",
+                    Dump(answer.versions), definitions, Dump(answer.releases),
+                    Dump(answer.schema->field_names()), Dump(types));
   }
 
   Status Write(const arrow::RecordBatch& batch) override {

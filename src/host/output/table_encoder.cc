@@ -81,6 +81,8 @@ class TableEncoder final : public Encoder {
 
   Status FinishWithTokens() {
     for (const auto& token : answer_.versions) buffer_.bytes() += token.get<std::string>() + '\n';
+    if (!answer_.definitions.empty())
+      buffer_.bytes() += "definitions " + answer_.definitions + '\n';
     return buffer_.Send();
   }
 

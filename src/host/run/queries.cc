@@ -1,6 +1,7 @@
 #include "host/run/queries.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "host/output/encoder.h"
@@ -50,6 +51,21 @@ Result<std::vector<std::vector<Pinned>>> GroupsToRecord(const PinAndTag& target,
   return groups;
 }
 
+// What every reply says of what was read.
+Result<Json> HeadOf(Attempt& attempt) {
+  LACUNA_ASSIGN(const std::string definitions, attempt.ConfirmDefinitions());
+  Json head = {{"versions", attempt.versions().Tokens()}};
+  if (!definitions.empty()) head["definitions"] = definitions;
+  return head;
+}
+
+Result<Json> Release(Attempt& attempt) {
+  LACUNA_TRY(attempt.source().Await(Standing::kVouched));
+  LACUNA_ASSIGN(Json head, HeadOf(attempt));
+  LACUNA_ASSIGN(head["releases"], attempt.Release());
+  return head;
+}
+
 }  // namespace
 
 Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const AnswerFormat& format,
@@ -59,15 +75,10 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
   Outbox outbox(parts, asker.observer);
   return RunAttempts({"query", parts, spec, asker}, [&](Attempt& attempt) -> Result<Json> {
     Json stats;
-    const auto release = [&]() -> Result<AnswerPath::Released> {
-      AnswerPath::Released released;
-      LACUNA_ASSIGN(released.releases, attempt.Release());
-      released.versions = attempt.versions().Tokens();
-      return released;
-    };
-    const auto begin = [&](const AnswerPath::Released& released) {
+    const auto release = [&] { return Release(attempt); };
+    const auto begin = [&](const Json& head) {
       attempt.versions().BeginAnswer();
-      asker.observer.BeginAnswer(found->content_type, released.versions, released.releases);
+      asker.observer.BeginAnswer(found->content_type, head);
     };
     const auto count = [&](uint64_t rows) -> Result<Json> {
       // A query with several fills goes on loading footers after its release.
@@ -91,11 +102,12 @@ Result<Json> ExplainQuery(const Parts& parts, const QuerySpec& spec, const Asker
     const Json tables = attempt.source().Explanation();
     const bool sampled = std::ranges::any_of(
         tables, [](const Json& need) { return need.contains("files_estimated"); });
-    return Json{{"versions", attempt.versions().Tokens()},
-                {"estimate", sampled ? "sampled" : NameOf(outcome.foresight)},
-                {"tables", tables},
-                {"reuse", attempt.activity().reused.ToJson()},
-                {"advice", outcome.advice}};
+    LACUNA_ASSIGN(Json reply, HeadOf(attempt));
+    reply.update({{"estimate", sampled ? "sampled" : NameOf(outcome.foresight)},
+                  {"tables", tables},
+                  {"reuse", attempt.activity().reused.ToJson()},
+                  {"advice", outcome.advice}});
+    return reply;
   });
 }
 
@@ -108,25 +120,41 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
   const Run run{"fetch", parts, spec, asker, !pin.empty()};
   return RunAttempts(run, [&](Attempt& attempt) -> Result<Json> {
     LACUNA_TRY(attempt.Execute(query::Mode::kFetch));
-    LACUNA_ASSIGN(const Json releases, attempt.Release());
+    LACUNA_ASSIGN(Json reply, Release(attempt));
     if (run.will_pin) {
       LACUNA_ASSIGN(const auto groups, GroupsToRecord(target, attempt.versions()));
       LACUNA_TRY(attempt.source().Pin(name, pins.RecordsOf(groups)));
     }
-    return Json{{"versions", attempt.versions().Tokens()},
-                {"releases", releases},
-                {"pin", run.will_pin ? Json(name) : Json()},
-                {"stats", attempt.Stats(0)}};
+    reply["pin"] = run.will_pin ? Json(name) : Json();
+    reply["stats"] = attempt.Stats(0);
+    return reply;
   });
 }
 
-Status FetchAhead(const Parts& parts, QuerySpec spec, const Asker& asker) {
+Result<std::vector<std::string>> FetchAhead(const Parts& parts, QuerySpec spec,
+                                            const Asker& asker) {
   spec.ahead = true;
   const auto fetch = [](Attempt& attempt) -> Result<Json> {
     LACUNA_TRY(attempt.Execute(query::Mode::kFetch));
+    return HeadOf(attempt);
+  };
+  LACUNA_ASSIGN(const Json head, RunAttempts({"follow", parts, spec, asker}, fetch));
+  std::set<std::string> tables;
+  for (const auto& [name, token] : head.at("versions").items())
+    tables.insert(name.substr(0, name.find('@')));
+  return std::vector(tables.begin(), tables.end());
+}
+
+Status CheckDefinitions(const Parts& parts, std::vector<query::Definition>& definitions,
+                        const Asker& asker) {
+  const QuerySpec spec;
+  const auto check = [&](Attempt& attempt) -> Result<Json> {
+    LACUNA_ASSIGN(const query::Outcome outcome, attempt.Check(definitions));
+    for (size_t i = 0; i < std::min(definitions.size(), outcome.advice.size()); ++i)
+      definitions[i].problem = outcome.advice[i];
     return Json();
   };
-  return RunAttempts({"follow", parts, spec, asker}, fetch).status();
+  return RunAttempts({"definitions", parts, spec, asker}, check).status();
 }
 
 Result<Json> ResolveVersions(const Parts& parts, std::vector<std::string> tables,
@@ -138,8 +166,7 @@ Result<Json> ResolveVersions(const Parts& parts, std::vector<std::string> tables
       LACUNA_ASSIGN(tables, attempt.source().ListTables());
     }
     LACUNA_TRY(attempt.source().Resolve(tables));
-    LACUNA_ASSIGN(const Json releases, attempt.Release());
-    return Json{{"versions", attempt.versions().Tokens()}, {"releases", releases}};
+    return Release(attempt);
   });
 }
 

@@ -13,6 +13,7 @@
 #include "host/parts.h"
 #include "host/query_observer.h"
 #include "host/user.h"
+#include "query/definition.h"
 #include "query/engine.h"
 
 namespace lacuna::host {
@@ -25,6 +26,7 @@ struct NamedStream {
 struct QuerySpec {
   std::string sql;
   NamedVersions named;
+  std::string definitions;  // A hash that an answer named, or empty for the user's present ones.
   std::string time_zone = "UTC";
   query::Dialect dialect;
   // At most one of these two: the text of a JSON array or object, or one row as Arrow IPC.
@@ -61,7 +63,11 @@ Result<Json> ExplainQuery(const Parts& parts, const QuerySpec& spec, const Asker
 Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& pin,
                         const Asker& asker);
 // For `lacuna follow`. Its fills give way to queries, it raises no floor, and no metric counts it.
-Status FetchAhead(const Parts& parts, QuerySpec spec, const Asker& asker);
+// Returns the tables that it read.
+Result<std::vector<std::string>> FetchAhead(const Parts& parts, QuerySpec spec, const Asker& asker);
+// Parses each in a worker, and sets its problem.
+Status CheckDefinitions(const Parts& parts, std::vector<query::Definition>& definitions,
+                        const Asker& asker);
 // Of every table, if `tables` is empty.
 Result<Json> ResolveVersions(const Parts& parts, std::vector<std::string> tables,
                              const NamedVersions& named, const Asker& asker);

@@ -75,10 +75,12 @@ std::vector<std::string_view> InputsOf(const QuerySpec& spec) {
 
 }  // namespace
 
-Attempt::Attempt(const Run& run, Activity& activity, Hindsight& hindsight, int number,
-                 WorkerPool::Turn turn)
+Attempt::Attempt(const Run& run, Activity& activity, Hindsight& hindsight,
+                 DefinitionChoice& definitions, int number, WorkerPool::Turn turn)
     : run_(run),
       activity_(activity),
+      hindsight_(hindsight),
+      definitions_(definitions),
       number_(number),
       turn_(turn),
       fills_before_(activity.fills.size()),
@@ -98,12 +100,30 @@ Result<query::Outcome> Attempt::Execute(query::Mode mode, const AnswerFormat& fo
                                         const AnswerPath* answer) {
   // The other modes have little to do but fetch, and keep what they find.
   if (mode == query::Mode::kRun) versions_.AllowGuess();
+  Job job = JobOf(run_.spec, mode, format);
+  job.definitions = definitions_.offered();
+  return RunJob(std::move(job), answer);
+}
+
+Result<query::Outcome> Attempt::Check(std::vector<query::Definition> definitions) {
+  return RunJob({.mode = query::Mode::kCheck, .definitions = std::move(definitions)}, nullptr);
+}
+
+Result<std::string> Attempt::ConfirmDefinitions() {
+  if (definitions_used_.empty()) return "";
+  const Timeline::Wait wait(activity_.timeline, Phase::kHeadCheck);
+  // Only a query whose versions are all named may be answered offline.
+  return definitions_.Confirm(definitions_used_,
+                              !hindsight_.latest.empty() || versions_.Tokens().empty());
+}
+
+Result<query::Outcome> Attempt::RunJob(Job job, const AnswerPath* answer) {
   LACUNA_ASSIGN(const WorkerPool::Loan worker, AwaitWorker());
   worker_was_used_ = worker->jobs_done > 0;
-  Job job = JobOf(run_.spec, mode, format);
   job.rivals = run_.parts.workers.busy() - 1;
   activity_.worker = worker->process->pid();
-  const SessionParts session{run_.parts, activity_, source_, versions_.futile(), answer};
+  const SessionParts session{run_.parts,         activity_,         source_,
+                             versions_.futile(), definitions_used_, answer};
   Result<query::Outcome> outcome = RunSession(session, *worker, job, InputsOf(run_.spec));
   activity_.worker = 0;
   worker_crowded_ = worker->crowded;
@@ -119,7 +139,9 @@ Failure Attempt::Diagnose(Error error) {
   error = versions_.Diagnose(std::move(error));
   const Versions::Findings found = versions_.findings();
   if (found.guess_wrong) activity_.fills.DropWarm(fills_before_);
-  return {.error = std::move(error),
+  Error explained = definitions_.Explain(error, definitions_used_);
+  const bool other_definitions = definitions_.Reconsider(error);
+  return {.error = std::move(explained),
           .query_age = activity_.timeline.Read().total,
           .answering = found.answering,
           .guess_wrong = found.guess_wrong,
@@ -127,7 +149,8 @@ Failure Attempt::Diagnose(Error error) {
           .met_more_tables = found.met_more_tables,
           .pin_has_more = found.pin_has_more,
           .worker_was_used = worker_was_used_,
-          .worker_crowded = worker_crowded_};
+          .worker_crowded = worker_crowded_,
+          .other_definitions = other_definitions};
 }
 
 Result<Json> Attempt::Release() {
@@ -167,6 +190,9 @@ struct Course {
       case Step::kNewWorker:
         metrics.QueryRestarted();
         return;
+      case Step::kRedefined:
+        hindsight = {};
+        return;
       case Step::kOlderPin:
         ++hindsight.pinned_versions_tried;
         [[fallthrough]];
@@ -188,14 +214,17 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
       ReportProgress(stop, activity.fills, run.asker.observer);
     });
   }
+  DefinitionChoice definitions(run.parts.definitions, run.parts.heads,
+                               {run.spec.sql, run.spec.named, run.asker.user, run.asker.stop});
+  LACUNA_TRY(definitions.Choose(run.spec.definitions));
   Course course;
   std::unique_ptr<Attempt> attempt;
   Result<Json> reply = Json();
   const auto once = [&](Step step) -> std::optional<Failure> {
     attempt.reset();
     course.Take(step, run.parts.metrics);
-    attempt =
-        std::make_unique<Attempt>(run, activity, course.hindsight, course.number, course.turn);
+    attempt = std::make_unique<Attempt>(run, activity, course.hindsight, definitions, course.number,
+                                        course.turn);
     reply = task(*attempt);
     if (reply.ok()) return std::nullopt;
     return attempt->Diagnose(reply.error());

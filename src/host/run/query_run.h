@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/result.h"
+#include "host/define/choice.h"
 #include "host/freshness/versions.h"
 #include "host/run/activity.h"
 #include "host/run/queries.h"
@@ -31,12 +32,16 @@ struct Run {
 // One run, on one set of versions and in at most one worker.
 class Attempt {
  public:
-  Attempt(const Run& run, Activity& activity, Hindsight& hindsight, int number,
-          WorkerPool::Turn turn);
+  Attempt(const Run& run, Activity& activity, Hindsight& hindsight, DefinitionChoice& definitions,
+          int number, WorkerPool::Turn turn);
 
   // The last two are needed only for Mode::kRun.
   Result<query::Outcome> Execute(query::Mode mode, const AnswerFormat& format = {},
                                  const AnswerPath* answer = nullptr);
+  // In place of Execute: see Mode::kCheck.
+  Result<query::Outcome> Check(std::vector<query::Definition> definitions);
+  // After Execute, or before its answer: as DefinitionChoice::Confirm.
+  Result<std::string> ConfirmDefinitions();
   // Makes what was used durable, then releases the latest versions. Returns their sequence
   // numbers. No byte of an answer may leave before it succeeds.
   Result<Json> Release();
@@ -50,9 +55,13 @@ class Attempt {
 
  private:
   Result<WorkerPool::Loan> AwaitWorker();
+  Result<query::Outcome> RunJob(Job job, const AnswerPath* answer);
 
   const Run& run_;
   Activity& activity_;
+  const Hindsight& hindsight_;
+  DefinitionChoice& definitions_;
+  DefinitionChoice::Used definitions_used_;
   const int number_;
   const WorkerPool::Turn turn_;
   const size_t fills_before_;

@@ -16,6 +16,8 @@ constexpr int kEndsByItself = std::numeric_limits<int>::max();
 
 bool GuessedWrong(const Failure& failure) { return failure.guess_wrong; }
 
+bool Redefined(const Failure& failure) { return failure.other_definitions; }
+
 bool LostWorker(const Failure& failure) { return failure.error.reason == Reason::kWorkerLost; }
 
 // An earlier query may have done the harm.
@@ -56,6 +58,8 @@ struct Rule {
 
 // The first rule that applies, and is not used up, gives the next step.
 constexpr std::array kRules = {
+    // Each name that the SQL computes, as in query_table(?), may take one.
+    Rule{Redefined, Step::kRedefined, 16},
     // A head check corrects a guess at most twice, and each other rule makes at most one check.
     Rule{GuessedWrong, Step::kCorrectGuess, kEndsByItself},
     Rule{LostWorker, Step::kNewWorker, 3},

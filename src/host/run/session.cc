@@ -66,7 +66,8 @@ class WorkerSession {
     link_.Send(Kind::kInput, 0, inputs.back());
     while (auto message = link_.Receive(pool_.memory_bytes_max() / kMessagePartsOfMemory)) {
       if (message->kind == Kind::kDone) return Done(job, ByteReader(message->body));
-      const Status taken = Take(*std::move(message));
+      const Status taken = message->kind == Kind::kUsed ? TakeUsed(job, ByteReader(message->body))
+                                                        : Take(*std::move(message));
       if (ended_.stop_requested()) break;
       LACUNA_TRY(taken);
     }
@@ -77,6 +78,15 @@ class WorkerSession {
   void End() {
     ended_.request_stop();
     stop_.request_stop();
+  }
+
+  Status TakeUsed(const Job& job, ByteReader in) {
+    for (size_t left = in.Count(); left > 0; --left) {
+      const uint64_t index = in.Varint();
+      if (index >= job.definitions.size()) return Garbled();
+      parts_.definitions_used.insert(index);
+    }
+    return in.done() ? Status() : Garbled();
   }
 
   // A failure ends the worker.
@@ -142,10 +152,8 @@ class WorkerSession {
       out.Raw(Dump(stats));
       return {};
     }
-    LACUNA_ASSIGN(const AnswerPath::Released released, parts_.answer->release());
-    released_ = released;
-    out.String(Dump(released.versions));
-    out.String(Dump(released.releases));
+    LACUNA_ASSIGN(released_, parts_.answer->release());
+    out.Raw(Dump(*released_));
     return {};
   }
 
@@ -229,7 +237,7 @@ class WorkerSession {
   std::atomic<bool> killed_ = false;
   WorkerCalls calls_;
   Status noted_;  // The first failure of a call that has no reply.
-  std::optional<AnswerPath::Released> released_;
+  std::optional<Json> released_;
 
   Mutex mutex_;
   std::condition_variable call_ended_;

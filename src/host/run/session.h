@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <span>
 #include <string_view>
 
@@ -20,13 +21,10 @@ namespace lacuna::host {
 
 // For Mode::kRun.
 struct AnswerPath {
-  struct Released {
-    Json versions;
-    Json releases;
-  };
-  std::function<Result<Released>()> release;
+  // Returns the answer's head, as QueryObserver::BeginAnswer takes it.
+  std::function<Result<Json>()> release;
   // Once, before the first block or the end. Until then a lost worker can be replaced quietly.
-  std::function<void(const Released&)> begin;
+  std::function<void(const Json& head)> begin;
   std::function<Result<Json>(uint64_t rows)> stats;
   Outbox& outbox;
 };
@@ -35,7 +33,8 @@ struct SessionParts {
   const Parts& parts;
   Activity& activity;
   QuerySource& source;
-  std::stop_token futile;  // As Versions::futile().
+  std::stop_token futile;              // As Versions::futile().
+  std::set<size_t>& definitions_used;  // Gets indexes of the job's, before the release.
   const AnswerPath* answer = nullptr;
 };
 

@@ -57,15 +57,17 @@ void Reply::Progress(uint64_t bytes_done, uint64_t bytes_total) {
   static_cast<void>(FlushLocked());
 }
 
-void Reply::BeginAnswer(std::string_view content_type, const Json& versions, const Json& releases) {
+void Reply::BeginAnswer(std::string_view content_type, const Json& head) {
   const MutexLock lock(mutex_);
   if (framed_) {
-    AddFrameLocked(FrameKind::kHead, {{"versions", versions}, {"releases", releases}});
+    AddFrameLocked(FrameKind::kHead, head);
     return;
   }
   unsent_.headers = {{"Content-Type", std::string(content_type)},
-                     {"Lacuna-Versions", Dump(versions)},
-                     {"Lacuna-Releases", Dump(releases)}};
+                     {"Lacuna-Versions", Dump(head.at("versions"))},
+                     {"Lacuna-Releases", Dump(head.at("releases"))}};
+  if (head.contains("definitions"))
+    unsent_.headers.Add("Lacuna-Definitions", head.at("definitions").get<std::string>());
 }
 
 Status Reply::BeginPiece(uint64_t bytes) {

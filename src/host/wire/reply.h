@@ -23,8 +23,7 @@ class Reply final : public QueryObserver {
   // Does nothing without frames, or once the reply has ended.
   void Progress(uint64_t bytes_done, uint64_t bytes_total) override;
 
-  void BeginAnswer(std::string_view content_type, const Json& versions,
-                   const Json& releases) override;
+  void BeginAnswer(std::string_view content_type, const Json& head) override;
   Status BeginPiece(uint64_t bytes) override;
   Status Data(std::string_view bytes) override;
   Status EndAnswer(const Json& stats);

@@ -2,6 +2,8 @@
 
 #include <arrow/c/bridge.h>
 #include <arrow/record_batch.h>
+#include <arrow/type.h>
+#include <arrow/util/key_value_metadata.h>
 
 #include <memory>
 #include <utility>
@@ -15,6 +17,21 @@
 
 namespace lacuna::host {
 namespace {
+
+// A known answer has the body of its kUsed under this key of its schema.
+constexpr const char* kUsedKey = "definitions used";
+
+std::string EncodeUsed(const query::Definitions& definitions) {
+  if (definitions.used.empty()) return "";
+  ByteWriter out;
+  out.Varint(definitions.used.size());
+  for (const size_t index : definitions.used) out.Varint(index);
+  return out.Take();
+}
+
+void SayUsed(Daemon& daemon, std::string_view used) {
+  if (!used.empty()) daemon.Note(Kind::kUsed, used);
+}
 
 void SayDone(Daemon& daemon, const Result<query::Outcome>& outcome) {
   ByteWriter out;
@@ -36,11 +53,21 @@ class AnswerSink final : public query::Sink {
       : daemon_(daemon),
         format_(job.format),
         options_{threads, job.rows_max, job.width_max},
-        known_(known) {}
+        known_(known),
+        definitions_{job.definitions} {}
+
+  // For the engine, which has noted all that it uses by the time that it calls Begin.
+  query::Definitions* definitions() {
+    return definitions_.offered.empty() ? nullptr : &definitions_;
+  }
+  // For a job that ends without an answer.
+  void Abandon() { SayUsed(daemon_, EncodeUsed(definitions_)); }
 
   // In place of the engine's calls.
   Result<query::Outcome> SendAll(arrow::RecordBatchReader& reader) {
     LACUNA_ASSIGN(const auto batches, FromArrow(reader.ToRecordBatches()));
+    if (const auto& notes = reader.schema()->metadata())
+      SayUsed(daemon_, notes->Get(kUsedKey).ValueOr(""));
     LACUNA_TRY(Open(reader.schema()));
     query::Outcome outcome;
     for (const auto& batch : batches) {
@@ -53,6 +80,10 @@ class AnswerSink final : public query::Sink {
 
   Status Begin(ArrowSchema* schema) override {
     LACUNA_ASSIGN(auto imported, FromArrow(arrow::ImportSchema(schema)));
+    if (const std::string used = EncodeUsed(definitions_); !used.empty()) {
+      SayUsed(daemon_, used);
+      imported = imported->WithMetadata(arrow::key_value_metadata({kUsedKey}, {used}));
+    }
     return Open(std::move(imported));
   }
 
@@ -83,9 +114,10 @@ class AnswerSink final : public query::Sink {
     needs_stats_ = format->needs_stats;
     answer_.schema = std::move(schema);
     LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kRelease));
-    ByteReader in(reply);
-    answer_.versions = Json::parse(in.String());
-    answer_.releases = Json::parse(in.String());
+    Json head = Json::parse(reply);
+    answer_.versions = std::move(head["versions"]);
+    answer_.releases = std::move(head["releases"]);
+    answer_.definitions = head.value("definitions", "");
     LACUNA_ASSIGN(encoder_, format->open(answer_, options_, [this](std::string_view piece) {
       Send(piece);
       return Status();
@@ -103,6 +135,7 @@ class AnswerSink final : public query::Sink {
   const std::string format_;
   const EncoderOptions options_;
   KnownAnswer* const known_;
+  query::Definitions definitions_;
   bool needs_stats_ = false;
   Answer answer_;
   std::unique_ptr<Encoder> encoder_;
@@ -121,7 +154,8 @@ Result<query::Outcome> Execute(const Job& job, JobInputs inputs, query::Engine& 
                          .mode = job.mode,
                          .rivals = job.rivals,
                          .dialect = job.dialect,
-                         .reuse = reuse};
+                         .reuse = reuse,
+                         .definitions = sink.definitions()};
   std::vector<std::shared_ptr<ArrowArrayStream>> streams;
   UserData params;
   if (!inputs.params_json.empty()) {
@@ -141,7 +175,9 @@ Result<query::Outcome> Execute(const Job& job, JobInputs inputs, query::Engine& 
     request.tables.push_back({name, streams.back().get()});
   }
   // The daemon cancels a query by ending the process.
-  return engine.Run(request, source, sink, {});
+  Result<query::Outcome> outcome = engine.Run(request, source, sink, {});
+  if (!outcome.ok() || job.mode != query::Mode::kRun) sink.Abandon();
+  return outcome;
 }
 
 Result<query::Outcome> ExecuteWithReuse(const Job& job, JobInputs inputs, Daemon& daemon,

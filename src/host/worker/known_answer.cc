@@ -30,6 +30,10 @@ std::optional<Digest> KeyOf(const Job& job, const JobInputs& inputs) {
   if (bytes > kInputBytesMax || job.dialect.describes) return std::nullopt;
   query::KeyWriter key;
   key.Add(KeyPart::kSql, job.sql);
+  for (const query::Definition& definition : job.definitions) {
+    key.Add(KeyPart::kSql, definition.text);
+    key.Add(KeyPart::kSql, definition.problem);
+  }
   key.Add(KeyPart::kTimeZone, job.time_zone);
   key.Add(KeyPart::kDialect, job.dialect.postgres ? 1 : 0);
   key.Add(KeyPart::kDialect, static_cast<uint64_t>(job.dialect.integer_division));

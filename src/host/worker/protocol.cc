@@ -46,6 +46,13 @@ std::string Job::Encode() const {
   out.U8(static_cast<uint8_t>(dialect.integer_division));
   out.U8(dialect.describes ? 1 : 0);
   out.U64(dialect.now_micros);
+  out.Varint(definitions.size());
+  for (const query::Definition& one : definitions) {
+    out.U8(static_cast<uint8_t>(one.kind));
+    out.U64(one.line);
+    for (const std::string* text : {&one.name, &one.text, &one.file, &one.problem})
+      out.String(*text);
+  }
   return out.Take();
 }
 
@@ -63,6 +70,12 @@ Job Job::Decode(std::string_view bytes) {
                       .integer_division = static_cast<query::IntegerDivision>(in.U8()),
                       .describes = in.U8() != 0,
                       .now_micros = in.U64()}};
+  job.definitions.resize(in.Count());
+  for (query::Definition& one : job.definitions) {
+    one.kind = static_cast<query::Definition::Kind>(in.U8());
+    one.line = in.U64();
+    for (std::string* text : {&one.name, &one.text, &one.file, &one.problem}) *text = in.String();
+  }
   LACUNA_CHECK(in.done());
   return job;
 }

@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/result.h"
 #include "format/footer.h"
+#include "query/definition.h"
 #include "query/engine.h"
 
 namespace lacuna::host {
@@ -56,6 +57,7 @@ enum class Kind : uint8_t {
   // From a worker, and not calls.
   kHello,  // the tag is its process id
   kData,   // a block; the tag is the piece's size if the block starts one, and otherwise 0
+  kUsed,   // the indexes of the definitions that the job has used
   kDone,   // a Status, then the rows, the foresight and the advice
 };
 
@@ -88,6 +90,7 @@ struct Job {
   uint64_t width_max = 0;
   uint64_t rivals = 0;  // as in query::Request
   query::Dialect dialect;
+  std::vector<query::Definition> definitions;
 
   std::string Encode() const;
   static Job Decode(std::string_view bytes);

@@ -15,6 +15,7 @@
 #include "query/postgres/arithmetic.h"
 #include "query/postgres/casts.h"
 #include "query/postgres/estimates.h"
+#include "query/postgres/fences.h"
 #include "query/postgres/input.h"
 #include "query/postgres/names.h"
 #include "query/postgres/numeric.h"
@@ -272,6 +273,15 @@ duck::OptimizerExtension PlanStep() {
   return step;
 }
 
+duck::OptimizerExtension FenceStep() {
+  duck::OptimizerExtension step;
+  step.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
+                                  duck::unique_ptr<duck::LogicalOperator>& plan) {
+    if (QueryState::Of(input.context).dialect.postgres) RemoveFences(plan);
+  };
+  return step;
+}
+
 }  // namespace
 
 void RegisterDialect(duck::DatabaseInstance& database) {
@@ -279,10 +289,11 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   RegisterArithmetic(loader);
   RegisterCasts(loader);
   RegisterEstimates(loader);
+  RegisterFences(loader);
   RegisterNumeric(loader);
   RegisterRules(loader);
   auto& steps = duck::DBConfig::GetConfig(database).optimizer_extensions;
-  steps.insert(steps.begin(), {PlanStep<MendCasts>(), PlanStep<GuardEstimates>()});
+  steps.insert(steps.begin(), {FenceStep(), PlanStep<MendCasts>(), PlanStep<GuardEstimates>()});
   steps.push_back(PlanStep<MendDifferences>());
   // The optimizer works out constants, and finds the functions of what it copies again by name.
   steps.push_back(PlanStep<CheckFloats>());

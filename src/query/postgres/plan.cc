@@ -15,6 +15,7 @@
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_set_operation.hpp"
 #include "query/postgres/casts.h"
+#include "query/postgres/fences.h"
 #include "query/postgres/numeric.h"
 #include "query/types/expressions.h"
 
@@ -30,7 +31,7 @@ using Visit = std::function<void(ExpressionPtr&)>;
 void VisitParts(ExpressionPtr& expression, const Visit& visit) {
   duck::ExpressionIterator::EnumerateChildren(
       *expression, [&](ExpressionPtr& part) { VisitParts(part, visit); });
-  visit(expression);
+  if (!IsOfDefinition(*expression)) visit(expression);
 }
 
 void VisitOperators(duck::LogicalOperator& plan,
@@ -39,7 +40,7 @@ void VisitOperators(duck::LogicalOperator& plan,
   visit(plan);
 }
 
-// Each expression after its parts.
+// Each of the statement's own expressions, after its parts.
 void VisitExpressions(duck::LogicalOperator& plan, const Visit& visit) {
   VisitOperators(plan, [&](duck::LogicalOperator& step) {
     duck::LogicalOperatorVisitor::EnumerateExpressions(
@@ -83,7 +84,7 @@ void CheckBranches(duck::LogicalOperator& step) {
   for (const auto& branch : step.children) {
     for (const ExpressionPtr& column : branch->expressions) {
       const BoundCastExpression* cast = AsCast(*column);
-      if (cast == nullptr || cast->return_type != LogicalType::VARCHAR ||
+      if (cast == nullptr || cast->return_type != LogicalType::VARCHAR || IsOfDefinition(*cast) ||
           !(cast->GetQueryLocation() == cast->child->GetQueryLocation())) {
         continue;
       }
@@ -158,8 +159,10 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
     CheckBranches(step);
     auto* join = dynamic_cast<duck::LogicalComparisonJoin*>(&step);
     if (join == nullptr) return;
-    for (duck::JoinCondition& condition : join->conditions)
-      CompareAsDoubles(context, {&condition.left, &condition.right});
+    for (duck::JoinCondition& condition : join->conditions) {
+      if (!IsOfDefinition(*condition.left) && !IsOfDefinition(*condition.right))
+        CompareAsDoubles(context, {&condition.left, &condition.right});
+    }
   });
   VisitExpressions(plan, [&](ExpressionPtr& expression) {
     std::vector<ExpressionPtr*> parts;

@@ -208,17 +208,6 @@ void AddPlanning(duck::TableFunction& function) {
   };
 }
 
-// A name may stand for a subquery, but not for rows themselves.
-unique_ptr<duck::TableRef> SelectAll(const std::string& name, unique_ptr<duck::TableRef> rows) {
-  auto select = duck::make_uniq<duck::SelectNode>();
-  select->select_list.push_back(duck::make_uniq<duck::StarExpression>());
-  select->from_table = std::move(rows);
-  select->from_table->alias = name;
-  auto statement = duck::make_uniq<duck::SelectStatement>();
-  statement->node = std::move(select);
-  return duck::make_uniq<duck::SubqueryRef>(std::move(statement), name);
-}
-
 unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementScanInput& input,
                                       duck::optional_ptr<duck::ReplacementScanData> /*data*/) {
   const std::string schema = duck::StringUtil::Lower(input.schema_name);
@@ -226,7 +215,7 @@ unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementS
     auto view = InformationSchema(context, input.table_name);
     return view ? SelectAll(input.table_name, std::move(view)) : nullptr;
   }
-  if (!schema.empty() && schema != "main" && schema != "public") return nullptr;
+  if (!IsSchemaOfTables(schema)) return nullptr;
   if (auto scan = ScanAtVersion(context, input.table_name)) return scan;
   auto& user_tables = QueryState::Of(context).user_tables;
   if (const auto own = user_tables.find(input.table_name); own != user_tables.end()) {
@@ -243,6 +232,21 @@ unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementS
 }
 
 }  // namespace
+
+bool IsSchemaOfTables(const std::string& schema) {
+  const std::string name = duck::StringUtil::Lower(schema);
+  return name.empty() || name == "main" || name == "public";
+}
+
+unique_ptr<duck::TableRef> SelectAll(const std::string& name, unique_ptr<duck::TableRef> rows) {
+  auto select = duck::make_uniq<duck::SelectNode>();
+  select->select_list.push_back(duck::make_uniq<duck::StarExpression>());
+  select->from_table = std::move(rows);
+  select->from_table->alias = name;
+  auto statement = duck::make_uniq<duck::SelectStatement>();
+  statement->node = std::move(select);
+  return duck::make_uniq<duck::SubqueryRef>(std::move(statement), name);
+}
 
 void RegisterTableScan(duck::DatabaseInstance& database) {
   duck::TableFunction function(kScanFunction, {duck::LogicalType::VARCHAR}, Scan, Bind);

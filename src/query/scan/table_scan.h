@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "duckdb/execution/operator/scan/physical_table_scan.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
@@ -13,6 +14,11 @@ inline constexpr const char* kScanFunction = "lacuna_scan";
 
 // Also makes it the only way in which a name in FROM can be found, after the user's own tables.
 void RegisterTableScan(duck::DatabaseInstance& database);
+
+bool IsSchemaOfTables(const std::string& schema);
+// For a lookup, in which a name may stand for a subquery, but not for rows themselves.
+duck::unique_ptr<duck::TableRef> SelectAll(const std::string& name,
+                                           duck::unique_ptr<duck::TableRef> rows);
 
 // Null unless the operator scans a published table.
 ScanPlan* PlanOf(duck::LogicalOperator& scan);

@@ -14,6 +14,7 @@
 #include "duckdb/parser/tableref/showref.hpp"
 #include "format/instant.h"
 #include "format/token.h"
+#include "query/definition_catalog.h"
 #include "query/query_state.h"
 #include "query/scan/table_scan.h"
 
@@ -57,6 +58,10 @@ format::VersionName NameOf(duck::ClientContext& context, const duck::TableFuncti
   const std::string table = format::FoldCase(call.inputs[0].ToString());
   if (query.user_tables.contains(table)) {
     throw duck::BinderException("\"%s\" is your own table, which has no versions", table);
+  }
+  if (IsView(context, table)) {
+    throw duck::BinderException(
+        "\"%s\" is a view, which has no versions; name those of its tables with --at", table);
   }
   const std::string version = Spell(context, call.inputs[1]);
   const bool whole = version.find('@') != std::string::npos;

@@ -1,0 +1,112 @@
+#include "host/define/choice.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace lacuna::host {
+namespace {
+
+constexpr size_t kListedMax = 5;
+
+bool IsView(const query::Definition& definition) {
+  return definition.kind == query::Definition::Kind::kView;
+}
+
+bool LacksName(const Error& error) {
+  return error.code == Code::kNotFound || error.code == Code::kDenied;
+}
+
+}  // namespace
+
+DefinitionChoice::DefinitionChoice(DefinitionStore& store, Heads& heads, Query query)
+    : store_(store), heads_(heads), query_(std::move(query)) {}
+
+Status DefinitionChoice::Choose(const std::string& hash) {
+  is_repeat_ = !hash.empty();
+  if (is_repeat_) {
+    LACUNA_ASSIGN(SqlFile kept, store_.Recall(query_.user, hash));
+    library_ = std::make_shared<const Library>(std::vector{std::move(kept)});
+  } else {
+    library_ = store_.Known(query_.user);
+    if (library_->Mentioned({&query_.sql, 1}).empty()) return {};
+    library_ = store_.Read(query_.user);
+  }
+  Select();
+  return {};
+}
+
+// A tag, a time or a pin may stand for a table that has been dropped since.
+bool DefinitionChoice::IsNamedAsTable(const std::string& name) const {
+  return query_.named.by_table.contains(name) ||
+         (!is_repeat_ && query_.named.for_others && heads_.NewestKnown(name));
+}
+
+void DefinitionChoice::Select() {
+  offered_ = library_->Mentioned(std::array<std::string_view, 2>{query_.sql, missed_});
+  std::erase_if(offered_, [&](const auto& one) { return IsView(one) && IsNamedAsTable(one.name); });
+  // A repeat gets the views that its answer had, whatever has been published since.
+  if (is_repeat_) return;
+  TableCheck::Names names;
+  for (const query::Definition& one : offered_) {
+    if (IsView(one) && store_.MayRead(one.name)) names.insert(one.name);
+  }
+  if (names.empty()) {
+    check_.reset();
+    return;
+  }
+  if (!check_ || check_->names() != names) check_.emplace(heads_, std::move(names), query_.stop);
+  const TableCheck::Names& tables = check_->tables();
+  std::erase_if(offered_,
+                [&](const auto& one) { return IsView(one) && tables.contains(one.name); });
+}
+
+Result<std::string> DefinitionChoice::Confirm(const Used& used, bool needs_origins) {
+  if (used.empty()) return "";
+  std::vector<query::Definition> definitions;
+  for (const size_t i : used) definitions.push_back(offered_.at(i));
+  for (const query::Definition& one : definitions) {
+    if (!IsView(one) || !check_) continue;
+    check_->AwaitBriefly();
+    if (needs_origins) LACUNA_TRY(check_->Await());
+    hidden_ = check_->tables().contains(one.name);
+    if (!hidden_) continue;
+    return Fail(Code::kStale, Reason::kOvertaken, "'{}' has become a table; run the query again",
+                one.name);
+  }
+  const bool own =
+      std::ranges::any_of(definitions, [&](auto& one) { return library_->IsOwn(one); });
+  return store_.Keep(query_.user, JoinDefinitions(std::move(definitions)), own);
+}
+
+bool DefinitionChoice::Reconsider(const Error& error) {
+  if (error.code == Code::kCancelled) return false;
+  // That is the usual end of a guess after a publish, and must stay cheap.
+  if (error.reason == Reason::kOvertaken && !std::exchange(hidden_, false)) return false;
+  if (LacksName(error)) missed_ += error.message + '\n';
+  if (!is_repeat_) library_ = store_.Read(query_.user);
+  if (check_) check_->AwaitBriefly();
+  const std::vector<query::Definition> before = std::move(offered_);
+  Select();
+  return offered_ != before;
+}
+
+Error DefinitionChoice::Explain(Error error, const Used& used) const {
+  const bool is_of_sql = error.reason == Reason::kBadSql || error.reason == Reason::kForbidden;
+  if (!is_of_sql && !LacksName(error)) return error;
+  size_t listed = 0;
+  for (const size_t i : used) {
+    if (listed++ == kListedMax) break;
+    error.message += std::format("\nThe query uses {} ({})", offered_[i].name, offered_[i].Where());
+  }
+  // What is not found may be in a part of a file that could not be read.
+  if (is_of_sql && !error.message.starts_with("Catalog Error")) return error;
+  listed = 0;
+  for (const auto& [file, problem] : library_->problems()) {
+    if (listed++ == kListedMax) break;
+    error.message += "\nA file of definitions has a problem: " + problem;
+  }
+  return error;
+}
+
+}  // namespace lacuna::host

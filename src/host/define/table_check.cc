@@ -1,0 +1,54 @@
+#include "host/define/table_check.h"
+
+#include <utility>
+
+#include "base/text.h"
+
+namespace lacuna::host {
+
+TableCheck::TableCheck(Heads& heads, Names names, const std::stop_token& stop)
+    : heads_(heads),
+      names_(std::move(names)),
+      cancel_(stop, [this] { end_.request_stop(); }),
+      first_reply_([this] {
+        return heads_.brief_asks().Ask(end_.get_token(),
+                                       [this](const net::Limit& limit) { return Ask(limit); });
+      }) {
+  for (const std::string& name : names_) {
+    if (heads_.NewestKnown(name)) tables_.insert(name);
+  }
+}
+
+Result<TableCheck::Names> TableCheck::Ask(const net::Limit& limit) const {
+  net::HeadsRequest request;
+  for (const std::string& name : names_) request.tables.push_back({name});
+  LACUNA_ASSIGN(const net::HeadsReply reply, heads_.tier().Heads(request, limit));
+  Names tables;
+  for (const net::HeadsReply::Found& found : reply.tables) {
+    if (found.version && !found.dropped) tables.insert(found.table);
+  }
+  return tables;
+}
+
+void TableCheck::Take(const Result<Names>& reply) {
+  confirmed_ = reply.ok();
+  if (confirmed_) tables_ = *reply;
+}
+
+void TableCheck::AwaitBriefly() {
+  if (!std::exchange(awaited_, true)) Take(first_reply_.Take());
+}
+
+Status TableCheck::Await() {
+  AwaitBriefly();
+  if (confirmed_) return {};
+  const Result<Names> reply = Ask({After(kConfirmTimeout), end_.get_token()});
+  Take(reply);
+  if (confirmed_) return {};
+  return Fail(Code::kStale, Reason::kLatestUnconfirmed,
+              "no origin confirmed within {} that no table has the name of a view that the query "
+              "uses ({}); try again, or name versions",
+              FormatDuration(kConfirmTimeout), reply.error().message);
+}
+
+}  // namespace lacuna::host

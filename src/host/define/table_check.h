@@ -1,0 +1,49 @@
+// Asks the origins whether tables have the names of some views, while the query goes on.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <stop_token>
+#include <string>
+
+#include "base/executor.h"
+#include "base/result.h"
+#include "host/freshness/heads.h"
+
+namespace lacuna::host {
+
+// For one thread. Destroying it ends the question.
+class TableCheck {
+ public:
+  using Names = std::set<std::string>;
+
+  // The host's grants must cover the names.
+  TableCheck(Heads& heads, Names names, const std::stop_token& stop);
+  TableCheck(const TableCheck&) = delete;
+  TableCheck& operator=(const TableCheck&) = delete;
+  ~TableCheck() { end_.request_stop(); }
+
+  const Names& names() const { return names_; }
+  // Those that are tables: by what this host has seen, until one of the calls below knows better.
+  const Names& tables() const { return tables_; }
+
+  // Waits a moment at most, so that a host that is offline can go on.
+  void AwaitBriefly();
+  // Refuses as stale if no origin answers.
+  Status Await();
+
+ private:
+  Result<Names> Ask(const net::Limit& limit) const;
+  void Take(const Result<Names>& reply);
+
+  Heads& heads_;
+  const Names names_;
+  Names tables_;
+  bool awaited_ = false;
+  bool confirmed_ = false;
+  std::stop_source end_;
+  std::stop_callback<std::function<void()>> cancel_;
+  BackgroundValue<Result<Names>> first_reply_;
+};
+
+}  // namespace lacuna::host
