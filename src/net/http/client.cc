@@ -15,6 +15,8 @@
 namespace lacuna::net {
 namespace {
 
+constexpr Duration kHeldPause = std::chrono::milliseconds(1);
+
 // One request and its response, on one connection.
 class RoundTrip {
  public:
@@ -30,6 +32,9 @@ class RoundTrip {
     while (!options_.stop.stop_requested()) {
       LACUNA_CO_ASSIGN(const bool ended, Deliver(reader_, sink));
       if (ended) co_return Status();
+      while (options_.held && options_.held() && Clock::now() < options_.deadline) {
+        if (!co_await SleepUntil(After(kHeldPause), options_.stop)) break;
+      }
       if (Clock::now() >= options_.deadline) co_return TimedOut();
       LACUNA_CO_TRY(co_await Receive(Sooner(options_.deadline, options_.stall_timeout)));
     }

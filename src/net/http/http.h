@@ -88,6 +88,8 @@ struct CallOptions {
   std::stop_token stop;
   // A pooled connection is used only if it has worked since then. Otherwise a new one is made.
   Deadline worked_since = Deadline::min();
+  // While it is true the response is left unread, so that the server has to wait.
+  std::function<bool()> held;
 };
 
 }  // namespace lacuna::net
