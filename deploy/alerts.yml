@@ -1,4 +1,5 @@
-# Example Prometheus rules. They expect scrape jobs named lacuna-origin and lacuna-host.
+# Example Prometheus rules. They expect a scrape job named lacuna-origin. Origins speak for the whole
+# fleet, so only the group lacuna-hosts needs a job named lacuna-host, which is optional.
 # Hosts come and go all day, so only a fault of one host's own, or of many at once, raises an alert.
 groups:
   - name: lacuna-origins
@@ -9,6 +10,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down. Start it, or run `lacuna cluster forget`."
+      - alert: LacunaOriginSlow
+        expr: lacuna_origin_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow. `lacuna cluster status` says who finds it so."
+      - alert: LacunaCatalogMemberDown
+        expr: avg by (member) (lacuna_origin_catalog_member{state="down"}) >= 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd member {{ $labels.member }} is down. Restart or replace it before another fails."
+      - alert: LacunaCatalogMemberSlow
+        expr: avg by (member) (lacuna_origin_catalog_member{state="slow"}) >= 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd member {{ $labels.member }} keeps stalling, and origins avoid it. Check its machine."
+      - alert: LacunaCatalogMemberRefused
+        expr: max by (member) (lacuna_origin_catalog_member{state="refused"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd member {{ $labels.member }} has a version that can give stale reads. Upgrade it."
       - alert: LacunaCatalogUnreachable
         expr: max(lacuna_origin_catalog_up) == 0
         for: 1m
@@ -49,6 +73,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks copies and is not fetching them. See `lacuna cluster status`."
+      - alert: LacunaScrubLate
+        expr: lacuna_origin_scrub_late_seconds > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't reread its copies in time. Check its disk, and raise or remove scrub_rate."
       - alert: LacunaOriginDiskFilling
         expr: predict_linear(lacuna_origin_disk_free_bytes[1d], 3 * 86400) < 0
         for: 1h
@@ -71,6 +101,49 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The catalog had lost versions, and the origins put them back. Find out why.
+
+  # Every origin has the same figures, so these take the largest and not the sum.
+  - name: lacuna-fleet
+    rules:
+      - alert: LacunaPublishSlow
+        expr: max by (table) (lacuna_origin_publish_seconds) > 900
+        labels: {severity: warning}
+        annotations:
+          summary: "The last publish of {{ $labels.table }} took over 15 minutes. See `lacuna cluster publishes`."
+      - alert: LacunaPublishWaitsLong
+        expr: max by (table, site) (lacuna_origin_publish_wait_seconds{quantile="0.99"}) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "After a publish of {{ $labels.table }}, hosts at site '{{ $labels.site }}' waited over a minute or were refused. See `lacuna cluster publishes`."
+      - alert: LacunaFleetRefusesQueries
+        expr: >-
+          sum(max by (site, outcome) (lacuna_origin_fleet_queries{outcome!="answered"}))
+          / sum(max by (site, outcome) (lacuna_origin_fleet_queries)) > 0.05
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 5% of queries are refused. `lacuna cluster hosts --only stale,missing` has the reasons.
+      - alert: LacunaSiteAiling
+        expr: >-
+          max by (site, state) (lacuna_origin_fleet_hosts_ailing{state=~"slow|full"})
+          / on (site) group_left max by (site) (lacuna_origin_fleet_hosts) > 0.2
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a fifth of the hosts at site '{{ $labels.site }}' are {{ $labels.state }}. See `lacuna cluster hosts`."
+      - alert: LacunaSiteFellSilent
+        expr: >-
+          delta((max by (site) (lacuna_origin_fleet_hosts_ailing{state="silent"}))[10m:1m])
+          > 5 + 0.5 * max by (site) (lacuna_origin_fleet_hosts)
+        labels: {severity: warning}
+        annotations:
+          summary: "Most hosts at site '{{ $labels.site }}' fell silent at once. Check its link to the origins."
+      - alert: LacunaHostsNeedCare
+        expr: sum by (state) (max by (site, state) (lacuna_origin_fleet_hosts_ailing{state=~"damaged|expiring"})) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "`lacuna cluster hosts --only {{ $labels.state }}` lists {{ $value }} hosts."
 
   - name: lacuna-hosts
     rules:

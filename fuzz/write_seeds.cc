@@ -14,6 +14,7 @@
 #include "mirror/store/pin_set.h"
 #include "net/wire.h"
 #include "origin/catalog/messages.h"
+#include "origin/fleet/fleet_wire.h"
 #include "publish/input/staged_file.h"
 
 namespace lacuna::format {
@@ -215,6 +216,16 @@ class Seeds {
     Add("presence", presence.view());
   }
 
+  void AddFleet() const {
+    const net::HostSummary summary{.release = "0.2.0",
+                                   .site = "london",
+                                   .refusals = {{"over_budget", 2}},
+                                   .versions = {{"ticks", 1, 5, 120}}};
+    Add("fleet", net::EncodeSummary(summary));
+    const auto host = std::make_shared<const origin::Sighting>("desk", Deadline(), summary);
+    Add("fleet", origin::EncodeNews({.hosts = {host}, .publishes = {{"ticks", 2}}}, Deadline()));
+  }
+
  private:
   void Add(const std::string& fuzzer, std::string_view input) const {
     if (input.size() > kSeedBytesMax) return;
@@ -244,6 +255,7 @@ int main(int argc, char** argv) {
   seeds.AddVersion();
   seeds.AddPeerMessages();
   seeds.AddTierMessages();
+  seeds.AddFleet();
   seeds.AddRequests();
   seeds.AddLakeFiles();
   seeds.AddLocalRecords();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/bytes.h"
 #include "net/preview.h"
 
 namespace lacuna::host {
@@ -13,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStay = 1min;
+// Every idle beat has one. Beats follow each other quickly while a publish spreads.
+constexpr Duration kSummaryInterval = net::kNoticeWait / 2;
 constexpr Duration kMembershipTimeout = 5s;
 constexpr Duration kPauseFirst = 100ms;
 constexpr Duration kPauseMax = 4s;
@@ -33,11 +36,12 @@ void KeepConnected(net::Tier& tier, const std::stop_token& stop) {
 }  // namespace
 
 Heartbeat::Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& notices,
-                     DropWatch& drops)
+                     DropWatch& drops, std::function<net::HostSummary()> summarize)
     : tier_(tier),
       known_(known),
       notices_(notices),
       drops_(drops),
+      summarize_(std::move(summarize)),
       link_(tier, /*idle_connections_max=*/1),
       origins_(tier.options().seeds),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
@@ -73,6 +77,7 @@ Status Heartbeat::LearnMembers(const std::stop_token& stop) {
 // It leaves after an idle beat if it can, since the origin then stops counting it as a follower.
 Status Heartbeat::StayAt(const net::Address& origin, const std::stop_token& stop) {
   const Deadline came = Clock::now();
+  summary_due_ = came;
   while (!stop.stop_requested() && std::ranges::count(origins_, origin) > 0) {
     LACUNA_ASSIGN(const bool idle, Beat(origin, stop));
     failures_ = 0;
@@ -81,12 +86,18 @@ Status Heartbeat::StayAt(const net::Address& origin, const std::stop_token& stop
   return {};
 }
 
+std::string Heartbeat::TakeSummary() {
+  if (Clock::now() < summary_due_) return "";
+  summary_due_ = After(kSummaryInterval);
+  return Base64Encode(net::EncodeSummary(summarize_()));
+}
+
 Result<bool> Heartbeat::Beat(const net::Address& origin, const std::stop_token& stop) {
   const net::TlsContext& tls = *tier_.options().tls;
   std::stop_source outdated;
   const std::stop_callback on_stop(stop, [&outdated] { outdated.request_stop(); });
   heard_.revocations = tls.revocations_digest();
-  const net::HeartbeatRequest request{notices_.Ask(outdated), heard_};
+  const net::HeartbeatRequest request{notices_.Ask(outdated), heard_, TakeSummary()};
   const auto on_pulse = [&] {
     silences_ = 0;
     // A list that is put on this host has to reach the origins.

@@ -1,9 +1,10 @@
 // All that a host hears from the origins without a query: publishes, revocations, dropped tables
-// and changes to the tier itself.
+// and changes to the tier itself. It also brings the origins the host's summary.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <stop_token>
 #include <thread>
@@ -15,6 +16,7 @@
 #include "host/freshness/drop_watch.h"
 #include "host/known_origins.h"
 #include "net/notice_link.h"
+#include "net/summary_wire.h"
 
 namespace lacuna::host {
 
@@ -24,7 +26,8 @@ namespace lacuna::host {
 // The arguments must outlive it.
 class Heartbeat {
  public:
-  Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& notices, DropWatch& drops);
+  Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& notices, DropWatch& drops,
+            std::function<net::HostSummary()> summarize);
 
  private:
   void Run(const std::stop_token& stop);
@@ -35,6 +38,8 @@ class Heartbeat {
   Result<bool> Beat(const net::Address& origin, const std::stop_token& stop);
   Result<bool> BeatAtEarlierRelease(const net::Address& origin, const net::NoticeRequest& request,
                                     const std::stop_token& stop);
+  // Empty unless one is due.
+  std::string TakeSummary();
   Status CatchUp(const net::Address& origin, const net::TierMarks& marks,
                  const std::stop_token& stop);
 
@@ -42,6 +47,8 @@ class Heartbeat {
   KnownOrigins& known_;
   follow::Notices& notices_;
   DropWatch& drops_;
+  const std::function<net::HostSummary()> summarize_;
+  Deadline summary_due_;
   net::NoticeLink link_;
   std::vector<net::Address> origins_;
   net::TierMarks heard_;

@@ -23,6 +23,7 @@
 #include "host/run/board.h"
 #include "host/run/queries.h"
 #include "host/spill_account.h"
+#include "host/summary.h"
 #include "host/wire/request_memory.h"
 #include "host/worker/confinement.h"
 #include "mirror/disk_check.h"
@@ -86,7 +87,9 @@ class RunningHost final : public Host {
     options.tier.seeds = known_origins_->Recall();
     tier_.emplace(options.tier);
     drop_watch_.emplace(*mirror_, *tier_, options.tier.tls);
-    heartbeat_.emplace(*tier_, *known_origins_, notices_, *drop_watch_);
+    heartbeat_.emplace(*tier_, *known_origins_, notices_, *drop_watch_,
+                       Summarizer{metrics_.recent(), *mirror_, *options.tier.tls, file_system,
+                                  options.data, options.filler.peers.site});
     options.filler.tls = options.tier.tls;
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
     heads_.emplace(*mirror_, *tier_, *filler_);
@@ -203,6 +206,7 @@ class RunningHost final : public Host {
   std::optional<net::Tier> tier_;
   std::optional<DropWatch> drop_watch_;
   follow::Notices notices_;
+  HostMetrics metrics_;
   std::optional<Heartbeat> heartbeat_;
   std::unique_ptr<fill::Filler> filler_;
   std::optional<Heads> heads_;
@@ -215,7 +219,6 @@ class RunningHost final : public Host {
   std::optional<MemoryTrimmer> trimmer_;
   std::optional<Shelf> shelf_;
   std::optional<DefinitionStore> definitions_;
-  HostMetrics metrics_;
   std::optional<Parts> parts_;
   std::unique_ptr<net::HttpServer> metrics_server_;
   std::unique_ptr<net::HttpServer> server_;

@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "host/json.h"
+#include "host/recent_queries.h"
 
 namespace lacuna::host {
 
@@ -31,6 +32,7 @@ class HostMetrics {
   // The "queries" object of the status.
   Json QueryCounts() const;
 
+  RecentQueries& recent() { return recent_; }
   const std::shared_ptr<prometheus::Registry>& registry() const { return registry_; }
 
  private:
@@ -41,6 +43,7 @@ class HostMetrics {
   prometheus::Counter& restarts_;
   prometheus::Gauge& running_;
   prometheus::Histogram& seconds_;
+  RecentQueries recent_;
 };
 
 // One number of the status, which is also a metric.

@@ -4,6 +4,7 @@
 
 #include "format/file_check.h"
 #include "origin/catalog/sqlite_store.h"
+#include "origin/fleet/fleet.h"
 #include "origin/store/database.h"
 
 namespace lacuna::origin {
@@ -38,6 +39,7 @@ Core::Core(const Options& options, std::unique_ptr<BlobStore> store, std::unique
     : store_(std::move(store)),
       leases_(std::move(leases)),
       ledger_(std::move(ledger)),
+      fleet_(std::make_unique<Fleet>(options.advertise)),
       peers_(options, ledger_->roster()),
       catalog_(std::move(catalog_store), *ledger_, peers_) {}
 

@@ -19,6 +19,8 @@
 
 namespace lacuna::origin {
 
+class Fleet;
+
 // Thread-safe. A lone one needs only Options::data, and touches nothing but `file_system`, so
 // that the power-cut simulator can run a whole publish on it.
 class Core {
@@ -49,6 +51,7 @@ class Core {
   Copies& copies() { return copies_; }
   Committer& committer() { return committer_; }
   Curator& curator() { return curator_; }
+  Fleet& fleet() { return *fleet_; }
 
  private:
   Core(const Options& options, std::unique_ptr<BlobStore> store, std::unique_ptr<Leases> leases,
@@ -57,6 +60,7 @@ class Core {
   const std::unique_ptr<BlobStore> store_;
   const std::unique_ptr<Leases> leases_;
   const std::unique_ptr<Ledger> ledger_;
+  const std::unique_ptr<Fleet> fleet_;
   Peers peers_;
   Catalog catalog_;
   Fetcher fetcher_{*store_, peers_};

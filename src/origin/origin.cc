@@ -11,6 +11,9 @@
 #include "net/http/client.h"
 #include "net/http/metrics_server.h"
 #include "net/revocation_feed.h"
+#include "origin/fleet/fleet_metrics.h"
+#include "origin/fleet/gossip.h"
+#include "origin/fleet/metric_family.h"
 #include "origin/server/router.h"
 
 namespace lacuna::origin {
@@ -22,6 +25,7 @@ constexpr size_t kDefaultTransfersPerThread = 16;
 constexpr size_t kDefaultQueuePerThread = 128;
 constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 constexpr Duration kChoreInterval = std::chrono::seconds(1);
+constexpr Duration kGossipInterval = std::chrono::seconds(2);
 constexpr Duration kTellingTimeout = std::chrono::seconds(2);
 constexpr Duration kCatalogVisitInterval = std::chrono::minutes(1);
 constexpr Duration kCatalogVisitTimeout = std::chrono::seconds(5);
@@ -96,6 +100,8 @@ class Metrics final : public prometheus::Collectable {
         One("received_bytes_total", "Bytes uploaded by publishers", transfers.bytes_received()),
         One("catalog_up", "1 if it can vouch for heads", status.catalog_ok ? 1 : 0),
         One("catalog_full", "1 if etcd has raised its NOSPACE alarm", status.catalog_full ? 1 : 0),
+        CatalogMembers(status.catalog),
+        One("slow", "1 if other origins or a publisher find it slow", !status.slow.empty()),
         One("origins_awaited", "Origins without which it can't vouch", status.awaited.size()),
         One("tables_in_conflict", "Tables stopped for having two histories",
             status.conflicts.size()),
@@ -114,37 +120,32 @@ class Metrics final : public prometheus::Collectable {
         One("repaired_bytes_total", "Bytes copied from other origins", steward_.repaired_bytes()),
         One("scrubbed_bytes_total", "Bytes reread by the scrub", scrubber_.scrubbed_bytes()),
         One("scrubs_total", "Passes of the scrub that have ended", scrubber_.passes()),
+        One("scrub_late_seconds", "By how much the scrub misses its interval", status.scrub_late_s),
         One("freed_bytes_total", "Bytes freed by sweeps", steward_.freed_bytes()),
     };
   }
 
  private:
-  static prometheus::MetricFamily Family(std::string_view name, std::string_view help) {
-    using prometheus::MetricType;
-    return {std::format("lacuna_origin_{}", name), std::string(help),
-            name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge};
+  template <typename Number>
+  static Metric One(std::string_view name, std::string_view help, Number value) {
+    return Metric(name, help).Add(value);
   }
 
-  static prometheus::ClientMetric Sample(uint64_t value) {
-    prometheus::ClientMetric sample;
-    sample.counter.value = sample.gauge.value = static_cast<double>(value);
-    return sample;
+  static Metric Labelled(std::string_view name, std::string_view help, const std::string& label,
+                         const Counts& counts) {
+    Metric metric(name, help);
+    for (const auto& [value, count] : counts.values()) metric.Add(count, {{label, value}});
+    return metric;
   }
 
-  static prometheus::MetricFamily One(std::string_view name, std::string_view help,
-                                      uint64_t value) {
-    prometheus::MetricFamily family = Family(name, help);
-    family.metric.push_back(Sample(value));
-    return family;
-  }
-
-  static prometheus::MetricFamily Labelled(std::string_view name, std::string_view help,
-                                           const std::string& label, const Counts& counts) {
-    prometheus::MetricFamily family = Family(name, help);
-    for (const auto& [value, count] : counts.values()) {
-      family.metric.emplace_back(Sample(count)).label = {{label, value}};
+  static Metric CatalogMembers(const std::vector<net::CatalogMemberStatus>& members) {
+    Metric metric("catalog_member", "1 for the state in which it finds each member of etcd");
+    for (const net::CatalogMemberStatus& member : members) {
+      for (const char* state : {"ok", "slow", "down", "refused"}) {
+        metric.Add(member.state == state, {{"member", member.address}, {"state", state}});
+      }
     }
-    return family;
+    return metric;
   }
 
   Core& core_;
@@ -158,8 +159,8 @@ class RunningOrigin final : public Origin {
  public:
   RunningOrigin(std::unique_ptr<Core> core, const Options& options)
       : core_(std::move(core)),
-        steward_(*core_, options, stop_.get_token()),
         scrubber_(core_->store(), options, stop_.get_token()),
+        steward_(*core_, scrubber_, options, stop_.get_token()),
         router_(*core_, steward_, scrubber_, options) {}
 
   ~RunningOrigin() override {
@@ -191,6 +192,10 @@ class RunningOrigin final : public Origin {
       FlushLedger();
     });
     if (!options.lone()) Repeat(kChoreInterval, [this] { core_->peers().Ping(); });
+    Repeat(kGossipInterval, [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
+      gossip.Round();
+      core_->fleet().Forget();
+    });
     if (!options.lone()) WatchCertificates(options);
     return {};
   }
@@ -200,9 +205,11 @@ class RunningOrigin final : public Origin {
  private:
   Status StartMetrics(const Options& options) {
     const auto metrics = std::make_shared<Metrics>(*core_, steward_, scrubber_, router_, *server_);
+    const auto fleet = std::make_shared<FleetMetrics>(core_->fleet());
     LACUNA_ASSIGN(metrics_server_,
                   net::StartMetricsServer({.listen = *options.metrics_listen,
                                            .sources = {metrics},
+                                           .sources_for_operators = {fleet},
                                            .health = [this] { return core_->catalog().health(); },
                                            .tls = options.tls}));
     return {};
@@ -261,8 +268,8 @@ class RunningOrigin final : public Origin {
 
   std::stop_source stop_;
   const std::unique_ptr<Core> core_;
-  Steward steward_;
   Scrubber scrubber_;
+  Steward steward_;
   Router router_;
   bool flush_failing_ = false;
   std::unique_ptr<net::HttpServer> server_;

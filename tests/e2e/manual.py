@@ -19,6 +19,12 @@ def examples(page, language):
     return "".join(blocks)
 
 
+def recipe(page, heading):
+    """The first shell block under that heading."""
+    section = (ROOT / page).read_text().split(f"# {heading}\n")[1]
+    return re.search(r"^```sh\n(.*?)^```", section, re.S | re.M)[1]
+
+
 def run_script(script, folder, **variables):
     """Returns what it printed. Whatever it leaves running is killed."""
     path = os.pathsep.join([str(LACUNA.parent), str(Path(sys.executable).parent), os.defpath])

@@ -156,7 +156,10 @@ def test_a_slow_link_is_replaced(make_tier, link):
     """At that pace the file would take a minute."""
     tier = make_tier()
     at_link(tier.gates, link, lambda gate: "crawl")
-    assert "is slow" in tier.publish(tier.ticks.new_file(ROWS))
+    notes = tier.publish(tier.ticks.new_file(ROWS))
+    slow = next(gate for gate in tier.gates if f"{gate.address}: it is slow" in notes)
+    wait_until(lambda: metric(slow.origin, "slow") == 1, "the origin to hear of it")
+    assert "a recent publish went round it" in tier.cluster.run("cluster", "status").stdout
     tier.assert_three_sound_copies()
     tier.assert_answers()
 

@@ -1,26 +1,20 @@
 """The systemd units and alert rules in deploy/."""
 
-import collections
 import contextlib
-import http.client
-import json
 import os
 import re
-import shlex
 import shutil
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
-from manual import examples, run_script
+from operating import ADDRESS, ALERTS, prometheus, start_unit
 from publishing import write
 
 from harness.deployment import Placement, node_of_bundle, write_bundles
 from harness.program import LACUNA, ROOT, run, wait_until
 from harness.tier import metrics_page
-
-ALERTS = ROOT / "deploy/alerts.yml"
-# A loopback address of its own lets each test process use the usual ports.
-ADDRESS = "127.{}.{}.{}".format(*(os.getpid() + 2**23).to_bytes(3))
 
 
 def needs(program):
@@ -46,6 +40,18 @@ def test_systemd_accepts_the_units(units):
     assert done.returncode == 0 and "lacuna" not in done.stderr, done.stderr
 
 
+def test_systemd_is_told_to_keep_a_host_when_the_kernel_kills_a_worker(units, cluster):
+    assert "\nOOMPolicy=continue\n" in units["host"].read_text().split("[Service]")[1]
+    assert cluster.host.rows("SELECT 1") == [[1]]
+    children = Path(f"/proc/{cluster.host.pid}/task").glob("*/children")
+    folders = [Path("/proc", pid) for each in children for pid in each.read_text().split()]
+    workers = [each for each in folders if (each / "comm").read_text() == "lacuna-worker\n"]
+    assert {(each / "oom_score_adj").read_text() for each in workers} == {"1000\n"}
+    for each in workers:
+        os.kill(int(each.name), signal.SIGKILL)
+    assert cluster.host.rows("SELECT 2") == [[2]]
+
+
 def test_the_units_run_the_bundles_of_a_plan_and_stop_cleanly(units, tmp_path):
     fleet = tmp_path / "fleet"
     write_bundles(fleet, [Placement(role, role, ADDRESS) for role in [*units, "publisher"]])
@@ -53,10 +59,8 @@ def test_the_units_run_the_bundles_of_a_plan_and_stop_cleanly(units, tmp_path):
     publisher = fleet / "publisher/config.toml"
     with contextlib.ExitStack() as stack:
         for role in ("host", "origin", "catalog"):
-            keys = dict(re.findall(r"^(\w+)=(.*)", units[role].read_text(), re.M))
-            nodes[role].argv = shlex.split(keys["ExecStart"].replace("$$", "$"))
             stack.callback(nodes[role].kill)
-            nodes[role].start(cwd=keys.get("WorkingDirectory", "/"))
+            start_unit(nodes[role], units[role].read_text())
         wait_until(lambda: run("tables", config=publisher, check=False).returncode == 0, "the tier")
         rows = write(tmp_path / "a.parquet", x=[1])
         run("publish", "t", rows, "--state-dir", tmp_path, config=publisher)
@@ -68,42 +72,6 @@ def test_the_units_run_the_bundles_of_a_plan_and_stop_cleanly(units, tmp_path):
             assert nodes[role].child.returncode == 0
 
 
-@contextlib.contextmanager
-def prometheus(cluster, folder):
-    """Runs it with the manual's config. Gives a function that calls its API."""
-    ports = []
-    for node in (cluster.origin, cluster.host):
-        # As in the manual's plan. Off loopback, the port asks for a certificate.
-        ports.append(node.settings["metrics_listen"].rsplit(":", 1)[1])
-        node.restart(metrics_listen=f"0.0.0.0:{ports[-1]}")
-    issue = re.search(r"lacuna cert issue .*", examples("docs/cluster.md", "sh"))[0]
-    run_script(issue.replace("fleet/", f"{cluster.directory}/"), folder)
-    config = re.sub(
-        r"targets: \[.*?\]",
-        lambda _: f"targets: ['127.0.0.1:{ports.pop(0)}']",
-        examples("docs/cluster.md", "yaml"),
-    )
-    pace = "global: {scrape_interval: 1s, evaluation_interval: 1s}\n"
-    (folder / "prometheus.yml").write_text(pace + config)
-    shutil.copy(ALERTS, folder)
-    server = subprocess.Popen(["prometheus", f"--web.listen-address={ADDRESS}:9090"], cwd=folder)
-
-    def call(name):
-        assert server.poll() is None
-        with contextlib.closing(http.client.HTTPConnection(ADDRESS, 9090)) as connection:
-            with contextlib.suppress(OSError, ValueError):
-                connection.request("GET", f"/api/v1/{name}")
-                return json.load(connection.getresponse())["data"]
-            return collections.defaultdict(list)
-
-    try:
-        yield call
-    finally:
-        server.kill()
-        server.wait()
-
-
-@needs("prometheus")
 def test_prometheus_notices_a_dead_origin_and_nothing_before(cluster, tmp_path):
     with prometheus(cluster, tmp_path) as call:
 
@@ -119,7 +87,6 @@ def test_prometheus_notices_a_dead_origin_and_nothing_before(cluster, tmp_path):
         wait_until(lambda: "LacunaOriginDown" in alerts(), "the alert")
 
 
-@needs("prometheus")
 def test_prometheus_names_a_publisher_whose_certificate_ends_soon(cluster, tmp_path):
     authority = cluster.directory / "authority"
     run("cert", "renew", cluster.publisher_config.parent, "--authority", authority, "--lifetime=9d")
@@ -141,6 +108,6 @@ def test_the_rules_and_the_manual_name_real_metrics(cluster, tmp_path):
     # A metric with labels appears with its first sample.
     assert "refused" in cluster.host.query("FROM t", "--fetch-limit=0")
     pages = metrics_page(cluster.host) + metrics_page(cluster.origin)
-    text = ALERTS.read_text() + (ROOT / "docs/cluster.md").read_text()
+    text = ALERTS.read_text() + (ROOT / "docs/monitoring.md").read_text()
     used = set(re.findall(r"\blacuna_\w+", text))
     assert len(used) > 10 and used <= set(re.findall(r"^# TYPE (\w+)", pages, re.M))

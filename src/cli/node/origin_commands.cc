@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/connection.h"
+#include "cli/node/fleet_commands.h"
 #include "cli/node/origin_tier_commands.h"
 #include "net/transport/socket.h"
 #include "origin/origin.h"
@@ -105,6 +106,7 @@ void AddOriginCommands(CLI::App& app) {
       ->transform(AsSize());
   AddUpkeepSettings(command, options);
   AddTierCommands(app);
+  AddFleetCommands(app);
 }
 
 }  // namespace lacuna::cli

@@ -33,7 +33,65 @@ std::string_view StateOf(const net::OriginStatus& origin) {
   if (!origin.problem.empty() || origin.unreadable_blobs > 0) return "trouble";
   if (origin.retiring)
     return origin.surveyed && origin.surplus_copies == 0 ? "retired" : "retiring";
-  return origin.missing_copies > 0 ? "repairing" : "ok";
+  if (!origin.slow.empty()) return "slow";
+  if (origin.missing_copies > 0) return "repairing";
+  return origin.scrub_late_s > 0 ? "scrub late" : "ok";
+}
+
+std::vector<std::string> ProblemsOf(const net::OriginStatus& origin) {
+  std::vector<std::string> problems = {origin.problem, origin.slow};
+  if (origin.unreadable_blobs > 0) {
+    problems.push_back(std::format(
+        "no origin that answers has a good copy of {} of its blobs; start the origins that are "
+        "down, or publish those files again",
+        origin.unreadable_blobs));
+  }
+  if (origin.scrub_late_s > 0) {
+    problems.push_back(
+        std::format("its scrub ends {} late; check its disk, and raise or remove scrub_rate",
+                    FormatDuration(std::chrono::seconds(origin.scrub_late_s))));
+  }
+  std::erase(problems, "");
+  return problems;
+}
+
+std::string ProblemOf(const net::CatalogMemberStatus& member) {
+  if (member.state == "down") return "this etcd member is down; restart it, or replace it";
+  if (member.state == "slow")
+    return "this etcd member is slow; check its machine's load and memory";
+  if (member.state != "refused") return "";
+  return std::format("etcd {} can give stale reads, so origins refuse it; upgrade it",
+                     member.version);
+}
+
+void PrintCatalog(const std::vector<net::CatalogMemberStatus>& members) {
+  if (members.empty()) return;
+  using Member = net::CatalogMemberStatus;
+  const auto leader = std::ranges::find(members, true, &Member::leads);
+  std::cout << std::format(
+      "{} of {} etcd members up.",
+      std::ssize(members) - std::ranges::count(members, "down", &Member::state), members.size());
+  if (leader != members.end()) {
+    std::cout << Printable(
+        std::format(" {} leads, with etcd {}.", leader->address, leader->version));
+  }
+  std::cout << '\n';
+}
+
+void PrintProblems(const net::ClusterStatus& cluster) {
+  std::map<std::string, std::string> sufferers;  // By problem, since all may have the same one.
+  const auto add = [&](const std::string& address, const std::string& problem) {
+    std::string& addresses = sufferers[problem];
+    addresses += (addresses.empty() ? "" : ", ") + address;
+  };
+  for (const net::OriginStatus& origin : cluster.origins) {
+    for (const std::string& problem : ProblemsOf(origin)) add(origin.address, problem);
+  }
+  for (const auto& member : cluster.catalog) add(member.address, ProblemOf(member));
+  sufferers.erase("");
+  for (const auto& [problem, addresses] : sufferers) {
+    std::cout << Printable(addresses) << ": " << Printable(problem) << '\n';
+  }
 }
 
 void PrintStatus(const net::ClusterStatus& cluster) {
@@ -55,23 +113,8 @@ void PrintStatus(const net::ClusterStatus& cluster) {
   std::cout << std::format("\n{} of {} origins up. Copies wanted of each blob: {}.\n",
                            std::ranges::count(cluster.origins, true, &net::OriginStatus::reachable),
                            cluster.origins.size(), cluster.copies);
-  std::map<std::string, std::string> sufferers;  // By problem, since all may have the same one.
-  for (const net::OriginStatus& origin : cluster.origins) {
-    if (origin.problem.empty()) continue;
-    std::string& addresses = sufferers[origin.problem];
-    addresses += (addresses.empty() ? "" : ", ") + origin.address;
-  }
-  for (const auto& [problem, addresses] : sufferers) {
-    std::cout << Printable(addresses) << ": " << Printable(problem) << '\n';
-  }
-  for (const net::OriginStatus& origin : cluster.origins) {
-    const std::string address = Printable(origin.address);
-    if (origin.unreadable_blobs == 0) continue;
-    std::cout << std::format(
-        "{}: no origin that answers has a good copy of {} of its blobs; start the origins that "
-        "are down, or publish those files again\n",
-        address, origin.unreadable_blobs);
-  }
+  PrintCatalog(cluster.catalog);
+  PrintProblems(cluster);
 }
 
 Status RunStatus(net::Tier& tier, const TierArguments& arguments) {
@@ -159,7 +202,7 @@ void AddTierCommands(CLI::App& app) {
     AddConnectionSettings(command, arguments->connection);
     return command;
   };
-  add("status", "Show each origin's health, space and missing copies", "lacuna cluster status",
+  add("status", "Show the health of each origin and etcd member", "lacuna cluster status",
       RunStatus)
       .add_flag("--json", arguments->json, "Print JSON");
   CLI::App& retire = add("retire", "Move an origin's copies to the others",

@@ -7,9 +7,11 @@
 #include <stop_token>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/mutex.h"
 #include "base/result.h"
+#include "format/token.h"
 #include "host/json.h"
 #include "host/reuse/tally.h"
 #include "host/run/fill_log.h"
@@ -53,6 +55,7 @@ class Activity {
   std::atomic<uint64_t> bytes_sent = 0;
   std::atomic<int> worker = 0;
   std::atomic<bool> stalled = false;  // Its client has stopped reading.
+  std::vector<format::Token> latest;  // What its last run read as the latest. For its own thread.
 
  private:
   const std::string_view call_;

@@ -206,6 +206,23 @@ struct Course {
   }
 };
 
+std::vector<format::Token> LatestOf(const Versions& versions) {
+  std::vector<format::Token> tokens;
+  for (const std::vector<Pinned>& group : versions.Groups()) {
+    for (const Pinned& pinned : group) {
+      if (pinned.latest) tokens.push_back(pinned.token);
+    }
+  }
+  return tokens;
+}
+
+void NoteForOperators(RecentQueries& recent, const Activity& activity, const Status& outcome) {
+  const Timeline::Reading time = activity.timeline.Read();
+  const Duration wait = time.total - time.spent.at(static_cast<size_t>(Phase::kClient));
+  const Duration delay = wait - time.spent.at(static_cast<size_t>(Phase::kEngine));
+  recent.Note(outcome, {wait, delay, activity.latest});
+}
+
 Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTask& task) {
   const std::shared_ptr<void> watch = run.parts.spill.Watch();
   std::optional<BackgroundJob> reporter;
@@ -231,6 +248,7 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
   };
   const auto wait = [&](Duration pause) { return SleepFor(Jitter(pause), run.asker.stop); };
   const Status settled = RunUntilSettled({once, wait});
+  if (attempt) activity.latest = LatestOf(attempt->versions());
   if (settled.ok()) return reply;
   Error error = settled.error();
   if (error.reason == Reason::kHoldersDown) error.reason = Reason::kOriginsUnreachable;
@@ -272,6 +290,8 @@ Result<Json> RunAttempts(const Run& run, const AttemptTask& task) {
   run.parts.board.Leave(activity, reply.status());
   if (run.spec.ahead) return reply;
   run.parts.metrics.QueryEnded(reply.status(), activity.timeline.Read().total);
+  if (run.call == std::string_view("query"))
+    NoteForOperators(run.parts.metrics.recent(), activity, reply.status());
   if (!reply.ok() && (reply.error().code == Code::kMissing || reply.error().code == Code::kStale)) {
     spdlog::warn("refused a query ({}): {}", reply.error().reason.name(), reply.error().message);
   }

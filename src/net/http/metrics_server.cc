@@ -37,12 +37,20 @@ prometheus::MetricFamily SeenExpiryMetric(const TlsContext& tls) {
   return family;
 }
 
-std::string Scrape(const MetricsOptions& options) {
+// On loopback there is no `client`. A monitor is issued with `--read none`.
+bool IsOperator(const Identity* client) {
+  return client == nullptr || client->role == Role::kOrigin || client->MayPublish(kAllTables) ||
+         (client->role == Role::kHost && client->read_tables == std::vector<std::string>{"none"});
+}
+
+std::string Scrape(const MetricsOptions& options, const Identity* client) {
   if (options.refresh) options.refresh();
   std::vector<prometheus::MetricFamily> families;
-  for (const auto& source : options.sources) {
+  const auto collect = [&](const auto& source) {
     std::ranges::move(source->Collect(), std::back_inserter(families));
-  }
+  };
+  std::ranges::for_each(options.sources, collect);
+  if (IsOperator(client)) std::ranges::for_each(options.sources_for_operators, collect);
   if (options.tls) {
     families.push_back(ExpiryMetric(*options.tls));
     if (options.tls->identity().role == Role::kOrigin) {
@@ -52,9 +60,9 @@ std::string Scrape(const MetricsOptions& options) {
   return prometheus::TextSerializer().Serialize(families);
 }
 
-Response Answer(const MetricsOptions& options, std::string_view path) {
+Response Answer(const MetricsOptions& options, std::string_view path, const Identity* client) {
   const Headers text = {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}};
-  if (path == "/metrics") return {200, text, Scrape(options)};
+  if (path == "/metrics") return {200, text, Scrape(options, client)};
   if (path != "/health") return {404, text, "only /metrics and /health are served here\n"};
   const Status health = options.health ? options.health() : Status();
   return health.ok() ? Response{200, text, "ok\n"}
@@ -75,7 +83,8 @@ Result<std::unique_ptr<HttpServer>> StartMetricsServer(MetricsOptions options) {
   }
   return HttpServer::Start(
       std::move(server), [options = std::move(options)](BlockingExchange& exchange) {
-        static_cast<void>(exchange.Respond(Answer(options, exchange.request().Path())));
+        static_cast<void>(
+            exchange.Respond(Answer(options, exchange.request().Path(), exchange.peer())));
       });
 }
 

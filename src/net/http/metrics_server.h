@@ -19,6 +19,8 @@ namespace lacuna::net {
 struct MetricsOptions {
   Address listen;
   std::vector<std::shared_ptr<prometheus::Collectable>> sources;  // A Registry is one.
+  // Only for a monitor's certificate, and those that may run the cluster.
+  std::vector<std::shared_ptr<prometheus::Collectable>> sources_for_operators;
   // Optional, and called before each scrape to bring gauges up to date.
   std::function<void()> refresh;
   // Optional. An error makes /health answer 503 with its message.

@@ -131,12 +131,23 @@ std::vector<std::string> Catalog::awaited() const {
   return awaited_;
 }
 
+std::vector<net::CatalogMemberStatus> Catalog::members() const {
+  const MutexLock lock(mutex_);
+  return members_;
+}
+
 void Catalog::Survey(const std::stop_token& stop) {
   for (bool noted = true; !peers_.lone(); SleepFor(noted ? kSurveyInterval : kRetryPause, stop)) {
     const CatalogStore::Condition condition = store_->Survey(stop);
     if (stop.stop_requested()) return;
     full_ = condition.full;
+    {
+      const MutexLock lock(mutex_);
+      members_ = condition.members;
+    }
     noted = full_ || NoteProcesses(condition.processes).ok();
+    // A new session has to be checked against the ledgers. Slow is better than stopped.
+    if (noted && health() && peers_.MostAreUp()) store_->LeaveSlowMembers(stop);
   }
 }
 

@@ -77,6 +77,8 @@ class Catalog {
   Status health() const;
   // The origins for which the last check waited in vain.
   std::vector<std::string> awaited() const;
+  // As of the last survey.
+  std::vector<net::CatalogMemberStatus> members() const;
   bool full() const { return full_; }
   uint64_t reads() const { return reads_; }
   uint64_t versions_restored() const { return versions_restored_; }
@@ -124,6 +126,7 @@ class Catalog {
   Status health_ LACUNA_GUARDED_BY(mutex_);
   std::string failure_ LACUNA_GUARDED_BY(mutex_);  // Of the last read, if it failed.
   std::vector<std::string> awaited_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<net::CatalogMemberStatus> members_ LACUNA_GUARDED_BY(mutex_);
   Vouched vouched_ LACUNA_GUARDED_BY(mutex_);
   Roster vouched_roster_ LACUNA_GUARDED_BY(mutex_);  // See Testimony.
 

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "net/address.h"
 #include "net/tls/tls.h"
+#include "net/wire.h"
 
 namespace lacuna::origin {
 
@@ -58,6 +59,7 @@ class CatalogStore {
   struct Condition {
     std::vector<std::string> processes;  // Of the members that answer. See Process().
     bool full = false;                   // It takes no writes until an operator has made room.
+    std::vector<net::CatalogMemberStatus> members;
   };
 
   virtual ~CatalogStore() = default;
@@ -76,11 +78,14 @@ class CatalogStore {
   virtual Result<bool> Swap(StoreSession session, const Transaction& transaction) = 0;
 
   // Tells the process that serves the session from any other, earlier or later. Empty if unknown.
+  // Fails, and ends the session, if that process is of a version which must not be trusted.
   virtual Result<std::string> Process(StoreSession /*session*/) { return std::string(); }
   // Ends the session, so that the next is with another member.
   virtual void MoveOn() {}
   // Asks every member, and holds up no other call. For one thread.
   virtual Condition Survey(const std::stop_token& /*stop*/) { return {}; }
+  // For the same thread. Takes the lead, and the session, away from members that keep stalling.
+  virtual void LeaveSlowMembers(const std::stop_token& /*stop*/) {}
 };
 
 // What is wrong when Condition::full is set, and the way out.

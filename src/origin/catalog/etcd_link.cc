@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
+#include "base/release.h"
 
 namespace lacuna::origin::etcd {
 namespace {
@@ -20,13 +21,12 @@ Call Post(std::string_view path, const Json& request) {
 std::string Unpack(const Json& encoded) { return Base64Decode(encoded.get<std::string>()).value(); }
 int64_t Number(const Json& text) { return std::stoll(text.get<std::string>()); }
 
-// etcd's API says nothing that a restore would not bring back too. Its metrics do.
-std::string StartTime(std::string_view metrics) {
-  constexpr std::string_view kName = "\nprocess_start_time_seconds ";
-  const size_t found = metrics.find(kName);
+// What follows `start` in a page of metrics, up to `end`. Empty if there is no such text.
+std::string Between(std::string_view metrics, std::string_view start, char end) {
+  const size_t found = metrics.find(start);
   if (found == std::string_view::npos) return "";
-  metrics.remove_prefix(found + kName.size());
-  return std::string(metrics.substr(0, metrics.find('\n')));
+  metrics.remove_prefix(found + start.size());
+  return std::string(metrics.substr(0, metrics.find(end)));
 }
 
 // gRPC's codes are too coarse: the first two share one with "too many requests".
@@ -63,6 +63,7 @@ Result<Reply> Parse(const net::Response& response) {
                 .succeeded = json.value("succeeded", false),
                 .more = json.value("more", false),
                 .full = json.value("errors", Json()).dump().find("NOSPACE") != std::string::npos};
+    reply.leads = json.value("leader", "") == reply.member;
     ReadEntries(json, reply);
     for (const Json& part : json.value("responses", Json::array())) {
       if (part.contains("response_range")) ReadEntries(part.at("response_range"), reply);
@@ -88,6 +89,10 @@ Json Comparison(const Entry& entry, std::string_view result) {
 Call ProcessCall() { return {std::string(kMetricsPath), ""}; }
 
 Call StatusCall() { return Post("/v3/maintenance/status", Json::object()); }
+
+Call HandoverCall(const std::string& member) {
+  return Post("/v3/maintenance/transfer-leadership", {{"targetID", member}});
+}
 
 Call RangeCall(std::string_view from, std::string_view to, size_t limit, int64_t revision) {
   return Post(kRangePath, {{"key", Base64Encode(from)},
@@ -124,6 +129,22 @@ Call TransactionCall(const Transaction& transaction) {
   return Post(kTransactionPath, {{"compare", conditions}, {"success", steps}});
 }
 
+// They repeat a read's question to the leader under the same id, so that a late answer to the first
+// can confirm the second. See journal/etcd-version.md.
+Status CheckVersion(std::string_view version) {
+  constexpr auto kFaultyAndFixed = std::to_array<std::pair<ReleaseNumber, ReleaseNumber>>(
+      {{{3, 4, 20}, {3, 4, 42}}, {{3, 5, 0}, {3, 5, 28}}, {{3, 6, 0}, {3, 6, 9}}});
+  const ReleaseNumber release = ParseRelease(version);
+  for (const auto& [faulty, fixed] : kFaultyAndFixed) {
+    if (release < faulty || release >= fixed) continue;
+    return Fail(
+        Code::kUnavailable, Reason::Named("etcd_version_refused"),
+        "version {:.40} can give stale reads after a pause; upgrade it to {}.{}.{} or later",
+        version, fixed[0], fixed[1], fixed[2]);
+  }
+  return {};
+}
+
 EtcdLink::EtcdLink(std::shared_ptr<net::TlsContext> tls, net::Address member)
     : member_(std::move(member)),
       client_(
@@ -136,7 +157,9 @@ net::Task<Result<Reply>> EtcdLink::Ask(Call call, net::CallOptions options) {
   const auto response = co_await client_.AsyncCall(member_, request, options);
   if (!response) co_return response.error();
   if (metrics) {
-    started_ = StartTime(response->body);
+    // etcd's API says nothing that a restore would not bring back too. Its metrics do.
+    started_ = Between(response->body, "\nprocess_start_time_seconds ", '\n');
+    version_ = Between(response->body, "\netcd_server_version{server_version=\"", '"');
     co_return Reply();
   }
   Result<Reply> reply = Parse(*response);

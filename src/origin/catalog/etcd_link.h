@@ -20,6 +20,8 @@ struct Call {
 // Asks which process the member is. It is the one call that is not JSON.
 Call ProcessCall();
 Call StatusCall();
+// For the leader. `member` is an id, as in a Reply.
+Call HandoverCall(const std::string& member);
 // A limit or a revision of 0 is none.
 Call RangeCall(std::string_view from, std::string_view to, size_t limit, int64_t revision);
 // Gives the key only if it was written after revision `after`.
@@ -38,10 +40,14 @@ struct Reply {
   int64_t revision = 0;
   bool succeeded = false;
   bool more = false;
-  bool full = false;  // For StatusCall().
+  bool full = false;   // For StatusCall().
+  bool leads = false;  // Likewise.
   std::vector<Entry> entries;
   std::vector<int64_t> written_at;  // The revision of each entry.
 };
+
+// Fails for the versions that can give a stale read after a pause.
+Status CheckVersion(std::string_view version);
 
 // Not thread-safe. Its first call connects.
 class EtcdLink {
@@ -52,11 +58,14 @@ class EtcdLink {
   net::Task<Result<Reply>> Ask(Call call, net::CallOptions options);
   // As CatalogStore::Process(). Absent until ProcessCall() and one other call have been answered.
   std::optional<std::string> process() const;
+  // Empty until ProcessCall() has been answered.
+  const std::string& version() const { return version_; }
 
  private:
   const net::Address member_;
   net::HttpClient client_;
   std::string member_id_;
+  std::string version_;
   std::optional<std::string> started_;
 };
 

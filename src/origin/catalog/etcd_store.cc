@@ -16,6 +16,7 @@
 #include "net/transport/race.h"
 #include "net/wire.h"
 #include "origin/catalog/etcd_link.h"
+#include "origin/catalog/etcd_survey.h"
 
 namespace lacuna::origin {
 namespace {
@@ -110,7 +111,7 @@ class EtcdStore final : public CatalogStore {
   EtcdStore(std::shared_ptr<net::TlsContext> tls, std::vector<net::Address> members, size_t member)
       : tls_(std::move(tls)),
         members_(std::move(members)),
-        surveyed_(members_.size()),
+        survey_(tls_, members_),
         next_member_(member) {}
 
   Result<Position> Probe() override {
@@ -174,6 +175,10 @@ class EtcdStore final : public CatalogStore {
       LACUNA_TRY(CallLocked(etcd::ProcessCall(), kCallSilence));
     }
     if (!OpenLocked(session)) return Ended();
+    if (const Status sound = etcd::CheckVersion(link_->version()); !sound) {
+      const LinkPtr refused = std::exchange(link_, nullptr);
+      return WithContext("etcd at " + refused->member().ToString(), sound.error());
+    }
     return link_->process().value_or("");
   }
 
@@ -182,12 +187,16 @@ class EtcdStore final : public CatalogStore {
     link_.reset();
   }
 
-  Condition Survey(const std::stop_token& stop) override {
-    Condition condition;
-    std::vector<net::Task<>> tasks;
-    tasks.reserve(members_.size());
-    for (size_t i = 0; i < members_.size(); ++i) tasks.push_back(SurveyOne(i, stop, condition));
-    return net::RunHere(net::All(std::move(tasks))).ok() ? condition : Condition();
+  Condition Survey(const std::stop_token& stop) override { return survey_.Take(stop); }
+
+  void LeaveSlowMembers(const std::stop_token& stop) override {
+    const std::optional<size_t> relief = survey_.Relief();
+    if (!relief) return;
+    survey_.RelieveLeader(*relief, stop);
+    const MutexLock lock(mutex_);
+    if (!link_ || !survey_.IsSlow(link_->member())) return;
+    link_.reset();
+    next_member_ = *relief;
   }
 
  private:
@@ -211,22 +220,6 @@ class EtcdStore final : public CatalogStore {
   Reply TakeNewestChange() {
     const MutexLock lock(mutex_);
     return std::exchange(newest_change_, {});
-  }
-
-  net::Task<> SurveyOne(size_t member, std::stop_token stop, Condition& condition) {
-    LinkPtr& link = surveyed_[member];
-    if (!link) link = std::make_shared<EtcdLink>(tls_, members_[member]);
-    const net::CallOptions options{.deadline = After(kTimeout), .stop = std::move(stop)};
-    Result<Reply> reply = Reply();
-    if (!link->process()) reply = co_await link->Ask(etcd::ProcessCall(), options);
-    if (reply) reply = co_await link->Ask(etcd::StatusCall(), options);
-    if (!reply) {
-      link.reset();
-      co_return;
-    }
-    condition.full = condition.full || reply->full;
-    const std::string process = link->process().value_or("");
-    if (!process.empty()) condition.processes.push_back(process);
   }
 
   LinkPtr NextLinkLocked() LACUNA_REQUIRES(mutex_) {
@@ -256,7 +249,7 @@ class EtcdStore final : public CatalogStore {
 
   const std::shared_ptr<net::TlsContext> tls_;
   const std::vector<net::Address> members_;
-  std::vector<LinkPtr> surveyed_;  // By member. Only for Survey().
+  etcd::Survey survey_;
 
   Mutex mutex_;
   size_t next_member_ LACUNA_GUARDED_BY(mutex_);

@@ -9,6 +9,7 @@
 #include "net/http/client.h"
 #include "net/transport/race.h"
 #include "origin/catalog/messages.h"
+#include "origin/catalog/rule.h"
 
 namespace lacuna::origin {
 namespace {
@@ -110,12 +111,17 @@ void Peers::Ping() {
   for (const net::Member& member : membership().members) members.insert(member.address);
   const std::vector<Question> questions = ToOthers(members, kStatusPath);
   const Deadline asked = Clock::now();
+  Punctuality::Round round;
   Ask(questions, {kPingTimeout, [&](size_t index, const Result<std::string>& answer) {
                     const std::string& address = questions[index].address;
+                    const Duration took = Clock::now() - asked;
+                    if (answer || took >= kPingTimeout) round[address] = took;
                     SetUp(address, answer.ok());
                     if (answer) NotePingReply(address, *answer, asked);
                     return false;
                   }});
+  const MutexLock lock(mutex_);
+  punctuality_.Note(round);
 }
 
 void Peers::NotePingReply(const std::string& address, std::string_view reply, Deadline asked) {
@@ -126,6 +132,7 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   const MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
   liveness.full = room->full;
+  liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
   if (status->missing_copies > 0) {
     liveness.short_since = liveness.short_since.value_or(asked);
   } else if (status->surveyed) {
@@ -182,6 +189,37 @@ std::set<std::string> Peers::DownFor(Duration least) const {
     if (liveness.down_since && Clock::now() - *liveness.down_since >= least) down.insert(address);
   }
   return down;
+}
+
+std::vector<std::string> Peers::OthersUpLocked() const {
+  std::vector<std::string> up;
+  for (const net::Member& member : placement_->members()) {
+    const auto found = liveness_.find(member.address);
+    if (member.address == self_ || found == liveness_.end() || found->second.down_since) continue;
+    up.push_back(member.address);
+  }
+  return up;
+}
+
+bool Peers::MostAreUp() const {
+  const MutexLock lock(mutex_);
+  return OthersUpLocked().size() + 1 >= Majority(placement_->members().size());
+}
+
+std::vector<std::string> Peers::Late() const {
+  const MutexLock lock(mutex_);
+  std::vector<std::string> late = OthersUpLocked();
+  std::erase_if(late, [this](const std::string& address)
+                          LACUNA_REQUIRES(mutex_) { return !punctuality_.IsSlow(address); });
+  return late;
+}
+
+bool Peers::IsLateItself() const {
+  const MutexLock lock(mutex_);
+  const std::vector<std::string> others = OthersUpLocked();
+  size_t saying_so = 0;
+  for (const std::string& other : others) saying_so += liveness_.at(other).finds_us_late ? 1 : 0;
+  return saying_so >= Majority(others.size());
 }
 
 Ailments Peers::Ailing(Duration patience) const {

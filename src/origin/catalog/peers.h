@@ -14,6 +14,7 @@
 #include "net/http/http.h"
 #include "net/placement.h"
 #include "net/transport/task.h"
+#include "origin/catalog/punctuality.h"
 #include "origin/catalog/records.h"
 #include "origin/options.h"
 
@@ -71,6 +72,11 @@ class Peers {
   void Ping();
   bool IsUp(const std::string& address) const;
   std::set<std::string> DownFor(Duration least) const;
+  bool MostAreUp() const;
+  // The members that keep answering pings late.
+  std::vector<std::string> Late() const;
+  // Whether most others say that of this one.
+  bool IsLateItself() const;
   // As of the last pings. `patience` is how long "long" is.
   Ailments Ailing(Duration patience) const;
   // Milliseconds since 1970: this origin's clock, unless it is far from those of most others.
@@ -102,12 +108,14 @@ class Peers {
     std::optional<int64_t> clock_ms;      // Its wall clock, less this origin's monotonic one.
     std::optional<Deadline> short_since;  // Since when it has been down or has lacked copies.
     bool full = false;
+    bool finds_us_late = false;
   };
 
   net::Task<> Gather(const std::vector<Question>& questions, const Patience& patience,
                      std::vector<Result<std::string>>& answers);
   void NotePingReply(const std::string& address, std::string_view reply, Deadline asked);
   void SetUp(const std::string& address, bool up);
+  std::vector<std::string> OthersUpLocked() const LACUNA_REQUIRES(mutex_);
   std::stop_token WhileUp(const std::string& address);
 
   const std::string self_;
@@ -121,6 +129,7 @@ class Peers {
   std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::map<std::string, Liveness> liveness_ LACUNA_GUARDED_BY(mutex_);
+  Punctuality punctuality_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "net/chain_wire.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
+#include "origin/fleet/fleet.h"
 #include "origin/grants.h"
 #include "origin/server/downloads.h"
 
@@ -12,12 +14,34 @@ namespace {
 
 using net::Call;
 
+constexpr size_t kReportBytesMax = 4 << 10;
+
 // Decodes the body, and encodes what `handle` makes of it.
 template <typename Request, typename Handler>
 Result<std::string> Handle(std::string_view body, const Handler& handle) {
   LACUNA_ASSIGN(const Request request, net::Decode<Request>(body));
   LACUNA_ASSIGN(const auto reply, handle(request));
   return net::Encode(reply);
+}
+
+Result<net::JointCommitReply> CommitAndNote(Core& core, const CatalogCall& call,
+                                            const net::JointCommitRequest& request) {
+  const Deadline began = Clock::now();
+  LACUNA_ASSIGN(auto reply, core.committer().CommitJointly(request, call.client.name));
+  if (reply.repeated) return reply;
+  PublishNote note;
+  const std::string_view header = call.request.headers.Find(net::kReportHeader).value_or("");
+  if (header.size() <= kReportBytesMax) {
+    if (const auto report = net::FromJson<net::PublishReport>(header)) {
+      const std::chrono::milliseconds before(std::min<uint64_t>(report->took_ms, net::kRefusedMs));
+      note = {.took_ms = net::SummaryMs(before + (Clock::now() - began)), .slow = report->slow};
+    }
+  }
+  for (const net::Version& version : reply.versions) {
+    core.fleet().NotePublish({version.token.table, version.token.number, version.time_ms,
+                              version.operation, version.publisher, note.took_ms, note.slow});
+  }
+  return reply;
 }
 
 // What publishers of 0.1.2 send, which are upgraded after the origins.
@@ -31,18 +55,17 @@ Result<net::CommitReply> Commit(Core& core, const CatalogCall& call,
                 call.route.table);
   }
   LACUNA_ASSIGN(const net::JointCommitReply reply,
-                core.committer().CommitJointly({{{request.token, stage}}, request.commit_id},
-                                               call.client.name));
+                CommitAndNote(core, call, {{{request.token, stage}}, request.commit_id}));
   return net::CommitReply{reply.versions.front(), reply.repeated};
 }
 
-Result<net::JointCommitReply> CommitJointly(Core& core, const net::Identity& client,
+Result<net::JointCommitReply> CommitJointly(Core& core, const CatalogCall& call,
                                             const net::JointCommitRequest& request) {
   for (const auto& part : request.parts) {
-    LACUNA_TRY(CheckMayPublish(client, part.token.table));
+    LACUNA_TRY(CheckMayPublish(call.client, part.token.table));
     LACUNA_TRY(CheckStage(part.stage));
   }
-  return core.committer().CommitJointly(request, client.name);
+  return CommitAndNote(core, call, request);
 }
 
 }  // namespace
@@ -100,7 +123,7 @@ Result<std::string> AnswerChange(Core& core, const CatalogCall& call, std::strin
           body, [&](const auto& request) { return Commit(core, call, request); });
     case Call::kJointCommit:
       return Handle<net::JointCommitRequest>(
-          body, [&](const auto& request) { return CommitJointly(core, call.client, request); });
+          body, [&](const auto& request) { return CommitJointly(core, call, request); });
     case Call::kExpire:
       return Handle<net::ExpireRequest>(
           body, [&](const auto& request) { return curator.Expire(table, request); });

@@ -10,6 +10,7 @@
 #include "base/mutex.h"
 #include "net/notice_wire.h"
 #include "origin/catalog/versions.h"
+#include "origin/fleet/fleet.h"
 #include "origin/server/replies.h"
 
 namespace lacuna::origin {
@@ -239,6 +240,7 @@ NoticeBoard::NoticeBoard(Core& core, std::shared_ptr<const net::TlsContext> tls)
     : ledger_(core.ledger()),
       catalog_(core.catalog()),
       peers_(core.peers()),
+      fleet_(core.fleet()),
       tls_(std::move(tls)),
       drops_mark_(DropsMark(ledger_)),
       tables_(std::make_unique<Tables>(ledger_)) {}
@@ -287,6 +289,7 @@ net::Task<Status> NoticeBoard::Heartbeat(net::AsyncExchange& exchange) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kNoticeRequestBytesMax));
   LACUNA_CO_ASSIGN(auto request, net::FromJson<net::HeartbeatRequest>(body));
   LACUNA_CO_TRY(Admit(*exchange.peer(), request.notices));
+  fleet_.Hear(*exchange.peer(), std::exchange(request.summary, {}));
   co_return co_await SendStream(exchange, {}, Pulse(exchange, request));
 }
 

@@ -51,6 +51,7 @@ class NoticeBoard {
   const Ledger& ledger_;
   const Catalog& catalog_;
   const Peers& peers_;
+  Fleet& fleet_;
   const std::shared_ptr<const net::TlsContext> tls_;
   uint64_t changes_at_tick_ = 0;
   std::atomic<uint64_t> drops_mark_;

@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
+#include <tuple>
 
 #include "origin/catalog/messages.h"
+#include "origin/fleet/fleet.h"
 
 namespace lacuna::origin {
 namespace {
@@ -16,6 +19,23 @@ void RefreshIfPossible(Core& core) {
   if (const Status fresh = core.catalog().Refresh(); !fresh) {
     spdlog::debug("{}", fresh.error().message);
   }
+}
+
+// Each as the most origins find it. Of two opinions that are as common, the worse counts.
+std::vector<net::CatalogMemberStatus> CatalogOf(const std::vector<net::OriginStatus>& origins) {
+  std::map<std::string, std::vector<net::CatalogMemberStatus>> opinions;
+  for (const net::OriginStatus& origin : origins) {
+    for (const auto& member : origin.catalog) opinions[member.address].push_back(member);
+  }
+  std::vector<net::CatalogMemberStatus> members;
+  members.reserve(opinions.size());
+  for (const auto& [address, all] : opinions) {
+    members.push_back(std::ranges::max(all, {}, [&](const net::CatalogMemberStatus& one) {
+      return std::tuple(std::ranges::count(all, one.state, &net::CatalogMemberStatus::state),
+                        one.state != "ok", std::ranges::count(all, one));
+    }));
+  }
+  return members;
 }
 
 }  // namespace
@@ -44,7 +64,16 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     // One that has yet to hear of its retirement has no surplus, and would look retired.
     origin.surveyed = origin.surveyed && origin.membership == membership.revision;
   }
+  cluster.catalog = CatalogOf(cluster.origins);
   return cluster;
+}
+
+Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path,
+                                  std::string_view body) {
+  if (path == kPublishesPath) return net::ToJson(fleet.Publishes());
+  LACUNA_ASSIGN(const auto cursor, net::FromJson<FleetCursor>(body));
+  const FleetNews news = fleet.NewsAfter(cursor);
+  return EncodeNews(news, Clock::now());
 }
 
 Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,

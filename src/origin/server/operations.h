@@ -1,4 +1,4 @@
-// What `lacuna cluster status`, `retire`, `forget` and `recover` ask of an origin. Calls block.
+// What the `lacuna cluster` commands ask of an origin. Calls block.
 #pragma once
 
 #include "net/wire.h"
@@ -11,6 +11,9 @@ struct StandingRequest;
 
 // Asks every member, and waits two seconds at most for them.
 net::ClusterStatus GatherStatus(Core& core, const Steward& steward);
+
+// The calls of fleet/fleet_wire.h.
+Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path, std::string_view body);
 
 // Refuses to forget an origin that answers and still has copies that others lack.
 Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,

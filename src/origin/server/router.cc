@@ -7,6 +7,7 @@
 #include "net/revocation_feed.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
+#include "origin/fleet/fleet.h"
 #include "origin/grants.h"
 #include "origin/replication/stages.h"
 #include "origin/restorer.h"
@@ -204,6 +205,7 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
     });
   }
   if (request.Path() == net::kCompareRevocationsPath) {
+    core_.fleet().Hear(*exchange.peer());  // It is all that an idle host of 0.1.2 asks.
     return AtOnce(exchange, [this](auto digest) { return net::CompareRevocations(*tls_, digest); });
   }
   if (request.Path() == net::kAddRevocationsPath) {
@@ -342,11 +344,15 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   const net::Identity& client = *exchange.peer();
   if (client.role != net::Role::kOrigin && !client.MayPublish(net::kAllTables)) {
     return Refuse(Fail(Code::kDenied, Reason::kNoGrant,
-                       "changing the tier takes the certificate of an origin, or of a publisher "
+                       "running the cluster takes the certificate of an origin, or of a publisher "
                        "of every table, and {} is neither",
                        client.name));
   }
   const std::string_view path = exchange.request().Path();
+  if (path == kFleetPath || path == kPublishesPath) {
+    return InTurn(exchange, reports_,
+                  std::bind_front(AnswerOfFleet, std::cref(core_.fleet()), path));
+  }
   if (path == kStandingPath) {
     return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
       LACUNA_ASSIGN(const auto request, net::FromJson<StandingRequest>(body));

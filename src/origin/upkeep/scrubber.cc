@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kSuspectsMax = 1024;
 constexpr uint64_t kLeastCostBytes = 16 << 10;  // Stands for the seek that a small page costs.
 constexpr uint64_t kLeastBytesPerS = 20'000'000;
+constexpr Duration kLatenessMin = std::chrono::minutes(1);
+constexpr uint64_t kForeseenSecondsMax = 1'000'000'000;  // More would overflow a Duration.
 
 }  // namespace
 
@@ -45,6 +47,7 @@ void Scrubber::Tick() {
   const Deadline began = Clock::now();
   if (began < next_pass_) return;
   next_pass_ = began + interval_;
+  pass_due_ = std::min(pass_due_.load(), next_pass_);  // One that failed is still owed.
   auto copies = ListCopies();
   if (!copies) {
     spdlog::warn("can't scrub: {}", copies.error().message);
@@ -60,12 +63,23 @@ void Scrubber::Tick() {
   }
   for (const auto& [copy, cost_bytes] : *copies) {
     if (stop_.stop_requested()) return;
-    if (!bytes_per_s_) throttle_.SetRate(ScrubRate(bytes_left, Clock::now() - began, interval_));
+    if (bytes_per_s_) {
+      pass_ends_earliest_ =
+          After(std::chrono::seconds(std::min(bytes_left / *bytes_per_s_, kForeseenSecondsMax)));
+    } else {
+      throttle_.SetRate(ScrubRate(bytes_left, Clock::now() - began, interval_));
+    }
     Check(copy);
     bytes_left -= cost_bytes;
     CheckSuspects();
   }
+  pass_due_ = Deadline::max();
   ++passes_;
+}
+
+Duration Scrubber::lateness() const {
+  const Duration late = std::max(Clock::now(), pass_ends_earliest_.load()) - pass_due_.load();
+  return late > std::max(kLatenessMin, interval_ / 10) ? late : Duration();
 }
 
 Result<std::vector<std::pair<Scrubber::Copy, uint64_t>>> Scrubber::ListCopies() {

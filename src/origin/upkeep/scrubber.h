@@ -34,6 +34,9 @@ class Scrubber {
 
   uint64_t scrubbed_bytes() const { return throttle_.spent_bytes(); }
   uint64_t passes() const { return passes_; }
+  // By how much the pass under way has missed its interval, or will at a rate that was set. Zero
+  // unless that is by more than a tenth, and a minute.
+  Duration lateness() const;
 
  private:
   using Copy = std::pair<std::string, BlobId>;
@@ -51,6 +54,8 @@ class Scrubber {
   Throttle throttle_;
   Deadline next_pass_;
   std::atomic<uint64_t> passes_ = 0;
+  std::atomic<Deadline> pass_due_ = Deadline::max();  // That, between passes.
+  std::atomic<Deadline> pass_ends_earliest_ = Deadline();
 
   Mutex mutex_;
   std::set<Copy> suspects_ LACUNA_GUARDED_BY(mutex_);

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "origin/catalog/versions.h"
+#include "origin/fleet/fleet.h"
 #include "origin/replication/stages.h"
 
 namespace lacuna::origin {
@@ -19,10 +20,19 @@ constexpr Duration kFetchSlice = std::chrono::minutes(1);
 // Surveys are spaced this far apart for each blob, so that a large table's take little of a core.
 constexpr Duration kRestPerBlob = std::chrono::microseconds(30);
 
+std::string WhySlow(Core& core) {
+  if (core.peers().IsLateItself()) {
+    return "it keeps answering the other origins late; check its machine's load and memory";
+  }
+  if (!core.fleet().WasGoneRound()) return "";
+  return "a recent publish went round it; check its link and its disk";
+}
+
 }  // namespace
 
-Steward::Steward(Core& core, const Options& options, std::stop_token stop)
+Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, std::stop_token stop)
     : core_(core),
+      scrubber_(scrubber),
       repair_after_(options.repair_after),
       survey_interval_(std::min({kSurveyInterval, options.staging_grace, options.scrub_interval})),
       stop_(std::move(stop)),
@@ -176,6 +186,9 @@ net::OriginStatus Steward::status() const {
     trouble = CheckOneHistory(core_.ledger().Of(*conflicts.begin()));
   }
   const std::vector<std::string> awaited = core_.catalog().awaited();
+  const std::string slow = WhySlow(core_);
+  const std::vector<std::string> late = core_.peers().Late();
+  const std::vector<net::CatalogMemberStatus> members = core_.catalog().members();
   const MutexLock lock(mutex_);
   if (trouble) trouble = disk_;
   return {.address = core_.peers().self(),
@@ -193,7 +206,11 @@ net::OriginStatus Steward::status() const {
           .time_ms = WallMicros() / 1000,
           .catalog_full = full,
           .awaited = awaited,
-          .conflicts = {conflicts.begin(), conflicts.end()}};
+          .conflicts = {conflicts.begin(), conflicts.end()},
+          .slow = slow,
+          .late = late,
+          .scrub_late_s = static_cast<uint64_t>(Seconds(scrubber_.lateness())),
+          .catalog = members};
 }
 
 }  // namespace lacuna::origin

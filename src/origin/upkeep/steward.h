@@ -15,13 +15,14 @@
 #include "origin/core.h"
 #include "origin/store/throttle.h"
 #include "origin/upkeep/chores.h"
+#include "origin/upkeep/scrubber.h"
 
 namespace lacuna::origin {
 
 // Tick() is for one thread; the rest is thread-safe.
 class Steward {
  public:
-  Steward(Core& core, const Options& options, std::stop_token stop);
+  Steward(Core& core, const Scrubber& scrubber, const Options& options, std::stop_token stop);
 
   // Surveys the disk, and acts on what it finds, if that is due. May take a minute or more.
   void Tick();
@@ -68,6 +69,7 @@ class Steward {
   Result<uint64_t> FetchMissing(const Chores& chores);
 
   Core& core_;
+  const Scrubber& scrubber_;
   const Duration repair_after_;
   const Duration survey_interval_;
   const std::stop_token stop_;

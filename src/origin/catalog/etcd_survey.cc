@@ -1,0 +1,81 @@
+#include "origin/catalog/etcd_survey.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace lacuna::origin::etcd {
+namespace {
+
+constexpr Duration kTimeout = std::chrono::seconds(5);
+// Origins that disagree on who is slow must not keep etcd electing.
+constexpr Duration kHandoverInterval = std::chrono::seconds(15);
+
+}  // namespace
+
+Survey::Survey(std::shared_ptr<net::TlsContext> tls, const std::vector<net::Address>& members)
+    : tls_(std::move(tls)) {
+  for (const net::Address& address : members) members_.push_back({.address = address});
+}
+
+CatalogStore::Condition Survey::Take(const std::stop_token& stop) {
+  Punctuality::Round round;
+  std::vector<net::Task<>> visits;
+  visits.reserve(members_.size());
+  for (Member& member : members_) visits.push_back(Visit(member, stop, round));
+  if (!net::RunHere(net::All(std::move(visits))).ok()) return {};
+  punctuality_.Note(round);
+  CatalogStore::Condition condition;
+  for (const Member& member : members_) {
+    condition.members.push_back(StatusOf(member));
+    if (!member.link) continue;
+    condition.full = condition.full || member.status.full;
+    const std::string process = member.link->process().value_or("");
+    if (!process.empty()) condition.processes.push_back(process);
+  }
+  return condition;
+}
+
+net::Task<> Survey::Visit(Member& member, std::stop_token stop, Punctuality::Round& round) {
+  if (!member.link) member.link = std::make_unique<EtcdLink>(tls_, member.address);
+  const Deadline began = Clock::now();
+  const net::CallOptions options{.deadline = began + kTimeout, .stop = std::move(stop)};
+  Result<Reply> reply = Reply();
+  if (!member.link->process()) reply = co_await member.link->Ask(ProcessCall(), options);
+  if (reply) reply = co_await member.link->Ask(StatusCall(), options);
+  const Duration took = Clock::now() - began;
+  if (reply || took >= kTimeout) round[member.address.ToString()] = took;
+  if (!reply) member.link.reset();
+  member.status = reply ? *std::move(reply) : Reply();
+}
+
+net::CatalogMemberStatus Survey::StatusOf(const Member& member) const {
+  const std::string address = member.address.ToString();
+  if (!member.link) return {address, "down"};
+  const std::string& version = member.link->version();
+  const char* state = IsSlow(member.address) ? "slow" : "ok";
+  return {address, CheckVersion(version) ? state : "refused", version, member.status.leads};
+}
+
+std::optional<size_t> Survey::Relief() const {
+  const auto is_slow = [this](const Member& member) { return IsSlow(member.address); };
+  const auto relief = std::ranges::find_if(members_, [this](const Member& member) {
+    return StatusOf(member).state == "ok" && punctuality_.IsPrompt(member.address.ToString());
+  });
+  if (relief == members_.end() || std::ranges::none_of(members_, is_slow)) return std::nullopt;
+  return relief - members_.begin();
+}
+
+void Survey::RelieveLeader(size_t relief, const std::stop_token& stop) {
+  const Member& next = members_.at(relief);
+  for (const Member& member : members_) {
+    if (!member.status.leads || !IsSlow(member.address) || Clock::now() < next_handover_) continue;
+    spdlog::warn("etcd's leader {} keeps stalling, so it is asked to hand over to {}",
+                 member.address.ToString(), next.address.ToString());
+    const net::CallOptions options{.deadline = After(kTimeout), .stop = stop};
+    std::ignore = net::RunHere(member.link->Ask(HandoverCall(next.status.member), options));
+    next_handover_ = After(kHandoverInterval);
+  }
+}
+
+}  // namespace lacuna::origin::etcd

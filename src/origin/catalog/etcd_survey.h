@@ -1,0 +1,45 @@
+// Watches all members of etcd, on links of its own.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <vector>
+
+#include "origin/catalog/catalog_store.h"
+#include "origin/catalog/etcd_link.h"
+#include "origin/catalog/punctuality.h"
+
+namespace lacuna::origin::etcd {
+
+// Not thread-safe. Calls block.
+class Survey {
+ public:
+  Survey(std::shared_ptr<net::TlsContext> tls, const std::vector<net::Address>& members);
+
+  CatalogStore::Condition Take(const std::stop_token& stop);
+
+  // These go by the surveys so far.
+  bool IsSlow(const net::Address& member) const { return punctuality_.IsSlow(member.ToString()); }
+  // The index of a member that is fit to stand in for a slow one. Absent if none is slow.
+  std::optional<size_t> Relief() const;
+  // Asks a leader that is slow to hand over to `relief`. The next survey tells whether it has.
+  void RelieveLeader(size_t relief, const std::stop_token& stop);
+
+ private:
+  struct Member {
+    net::Address address;
+    std::unique_ptr<EtcdLink> link;  // Null unless it answered last time.
+    Reply status;
+  };
+
+  net::Task<> Visit(Member& member, std::stop_token stop, Punctuality::Round& round);
+  net::CatalogMemberStatus StatusOf(const Member& member) const;
+
+  const std::shared_ptr<net::TlsContext> tls_;
+  std::vector<Member> members_;
+  Punctuality punctuality_;
+  Deadline next_handover_;
+};
+
+}  // namespace lacuna::origin::etcd

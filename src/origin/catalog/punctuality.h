@@ -1,0 +1,40 @@
+// Tells which of several servers keep stalling, from rounds in which all are asked at once.
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <string>
+
+#include "base/clock.h"
+
+namespace lacuna::origin {
+
+// An answer is late if it took far longer than that server's quickest, and the others' answers did
+// not. So a server is not blamed for being far away, or for a stall of the one who asks. Not
+// thread-safe.
+class Punctuality {
+ public:
+  // By server: how long it took to answer, or to time out.
+  using Round = std::map<std::string, Duration>;
+
+  // A server that is left out, as one that refuses connections should be, starts afresh.
+  void Note(const Round& round);
+  // Most of its last answers were late. That ends only once few are.
+  bool IsSlow(const std::string& server) const;
+  // It has answered in each of the last few rounds, and in time.
+  bool IsPrompt(const std::string& server) const;
+
+ private:
+  static constexpr size_t kRounds = 8;
+
+  struct Conduct {
+    Duration quickest = Duration::max();
+    std::bitset<kRounds> late;
+    size_t rounds = 0;
+    bool slow = false;
+  };
+
+  std::map<std::string, Conduct> servers_;
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,159 @@
+"""What operators see of the hosts and of publishes, and who else may see it."""
+
+import base64
+import http.client
+import json
+import struct
+import time
+
+from host_support import SUM, numbers, publish, refusal, sum_of
+from operating import prometheus, wait_for_alert
+from publishing import listing
+
+from harness.program import run, wait_until
+from harness.tier import OriginConnection, metric, metrics_page, tls_context
+
+
+def hosts(cluster, *flags):
+    return {host["name"]: host for host in listing(cluster, "cluster", "hosts", *flags)["hosts"]}
+
+
+def test_any_origin_shows_every_host_and_each_sites_waits(make_cluster, tmp_path):
+    cluster, data = make_cluster(origins=3, hosts=3), numbers(2)
+    near, far, small = cluster.hosts
+    authority = cluster.directory / "authority"
+    run("cert", "renew", near.config.parent, "--authority", authority, "--lifetime=9d")
+    far.restart(site='far "east"')
+    small.restart(site="tiny", disk_budget="100K")
+    with prometheus(cluster, tmp_path) as call:
+        began = time.monotonic()
+        publish(cluster, data)
+        took_ms = (time.monotonic() - began) * 1000
+        publish(cluster, numbers(1), table="large")
+        for host in (near, far):
+            assert host.rows(SUM + " -- a secret") == sum_of(data)
+        assert refusal(small.query("SELECT sum(a + b + id) FROM large")) == (
+            "missing",
+            "over_budget",
+        )
+
+        def has_all():
+            seen = hosts(cluster).values()
+            return [host["answered"] + host["missing"] for host in seen] == [1, 1, 1]
+
+        wait_until(has_all, "the summaries")
+        wait_for_alert(call, "LacunaPublishWaitsLong", table="large", site="tiny")
+        wait_for_alert(call, "LacunaFleetRefusesQueries")
+        wait_for_alert(call, "LacunaHostsNeedCare", state="expiring")
+
+    seen = hosts(cluster)
+    assert [host["states"] for host in seen.values()] == [["expiring"], [], ["missing", "full"]]
+    assert [(v["table"], v["number"]) for v in seen[far.name]["versions"]] == [("t", 1)]
+    assert seen[far.name]["release"] == run("--version").stdout.split()[1]
+    assert seen[far.name]["disk_budget"] == far.status()["disk_budget"]
+    assert 0 < seen[far.name]["delay_p50_ms"] <= seen[far.name]["wait_p99_ms"]
+    assert seen[small.name]["refusals"] == [{"reason": "over_budget", "count": 1}]
+    assert list(hosts(cluster, "--only=missing,expiring")) == [near.name, small.name]
+    assert list(hosts(cluster, '--site=far "east"')) == [far.name]
+    table = cluster.run("cluster", "hosts").stdout
+    assert "t@1" in table and table.endswith("3 hosts, 1 expiring, 1 full, 1 missing.\n")
+
+    # With the hosts gone, an origin that restarts has it all from the others.
+    def shows_all(origin):
+        return metric(origin, "publish_hosts") == metric(origin, "fleet_hosts") == 3
+
+    wait_until(lambda: all(map(shows_all, cluster.origins[1:])), "every origin to know")
+    for host in cluster.hosts:
+        host.kill()
+    last = cluster.origins[-1]
+    last.restart()
+    wait_until(lambda: shows_all(last), "the restarted origin to know")
+    cluster.origin.kill()
+    cluster.origins[1].pause()
+    assert list(hosts(cluster)) == list(seen)
+    large, first = listing(cluster, "cluster", "publishes")["publishes"]
+    assert 0 < first["publish"]["took_ms"] <= took_ms
+    assert [(site["site"], site["p99_ms"]) for site in first["sites"]] == [
+        (host["site"], host["wait_p99_ms"]) for host in (seen[near.name], seen[far.name])
+    ]
+    assert large["sites"] == [
+        {"site": "tiny", "hosts": 1, "refused": 1, "p50_ms": None, "p99_ms": None}
+    ]
+    assert "t@1" in cluster.run("cluster", "publishes").stdout
+    raw = OriginConnection(last, tls_context(cluster.publisher_config)).call(
+        "POST", "/v1/admin/fleet", b'{"instance":"","after":0,"caught_up":false}'
+    )[1]
+    assert b"tiny" in raw and b"secret" not in raw and b"sum" not in raw
+
+
+def issue(cluster, name, *flags):
+    folder = cluster.directory / name
+    run(
+        "cert",
+        "issue",
+        name,
+        *flags,
+        "--authority",
+        cluster.directory / "authority",
+        "--out",
+        folder,
+    )
+    config = folder / "config.toml"
+    origins = json.dumps([cluster.origin.address])
+    config.write_text(f'ca="ca.pem"\ncert="cert.pem"\nkey="key.pem"\norigins={origins}\n')
+    return config
+
+
+def test_only_those_who_run_the_cluster_see_the_fleet(cluster):
+    port = cluster.origin.settings["metrics_listen"].rsplit(":", 1)[1]
+    cluster.origin.restart(metrics_listen=f"0.0.0.0:{port}")
+    publish(cluster, numbers(1), table="hidden")
+
+    def page(config):
+        link = http.client.HTTPSConnection("127.0.0.1", port, context=tls_context(config))
+        link.request("GET", "/metrics")
+        return link.getresponse().read().decode()
+
+    monitor = issue(cluster, "monitor", "--role=host", "--read=none")
+    users = [cluster.host.config, issue(cluster, "one", "--role=publisher", "--publish=t")]
+    for config in [monitor, *users]:
+        for command in ("hosts", "publishes"):
+            done = run("cluster", command, config=config, check=False)
+            assert done.returncode == 1 and "publisher of every table" in done.stderr
+        assert "lacuna_origin_blobs" in page(config)
+        assert ("hidden" in page(config)) == (config == monitor)
+
+
+def summary(site=b"", table=b"t"):
+    def text(value):
+        return bytes([len(value)]) + value
+
+    numbers = struct.pack("<4QB6I", 2**40, 0, 0, 2**40, 0, *[0] * 6)
+    version = text(table) + struct.pack("<QII", 1, 0, 7)
+    return b"LHS1" + text(b"99.0.0") + text(site) + numbers + b"\0\1" + version
+
+
+def test_a_host_that_sends_no_summary_or_a_bad_one_is_listed_as_outdated(cluster):
+    def link(name, *flags):
+        config = issue(cluster, name, "--role=host", *flags)
+        return OriginConnection(cluster.origin, tls_context(config))
+
+    def beat(name, packed, *flags):
+        marks = {"revocations": "other", "membership": 0, "drops": 0}
+        request = {"notices": {"listener": name, "tables": {}}, "marks": marks}
+        assert "marks" in link(name, *flags).post("/v1/heartbeat", **request, summary=packed)
+
+    publish(cluster, numbers(1))
+    link("released").call("POST", "/v1/revocations/compare")
+    bad = [summary(b"\x1b[2J"), summary(b"\xff"), summary(table=b"a b"), summary()[:-1]]
+    for number, each in enumerate([*bad, summary() + bytes(5000)]):
+        beat(f"bad-{number}", base64.b64encode(each).decode())
+    beat("bad-5", "not base64")
+    beat("odd", base64.b64encode(summary(b'"} 1 \\')).decode())
+    beat("outsider", base64.b64encode(summary()).decode(), "--read=other")
+
+    assert list(hosts(cluster, "--only=outdated")) == [*(f"bad-{n}" for n in range(6)), "released"]
+    seen = hosts(cluster)
+    assert seen["odd"]["site"] == '"} 1 \\' and seen["outsider"]["versions"] == []
+    assert 'publish_hosts{table="t",site="\\"} 1 \\\\"} 1\n' in metrics_page(cluster.origin)
+    assert metric(cluster.origin, "publish_hosts") == 1
