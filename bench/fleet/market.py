@@ -1,13 +1,16 @@
 """One step of a market's day at several sites, run on every machine. docs/fleet.md has their order.
 
-A round starts an empty tier and empty hosts with the program in LACUNA_BIN, and deletes them
-afterwards. So releases can take turns on the same machines.
+`begin` fills a tier and its hosts with the program in LACUNA_BIN, and `save` keeps their disks.
+Every round starts from a copy of those, so releases can take turns on the same machines.
 """
 
 import argparse
 import contextlib
 import http.client
+import os
 import random
+import shutil
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -27,6 +30,7 @@ from harness.node import Node
 from harness.program import run, wait_until
 from harness.tokens import number_of
 
+STEPS = ("begin", "save", "restore", "day", "renew", "cold", "verify", "wipe", "payload", "torrent")
 PATIENCE_S = 300
 REFRESH_S = 5  # Of a dashboard.
 
@@ -156,10 +160,24 @@ def play_day(machine: Machine, options: argparse.Namespace) -> None:
         gauges.sample(machine, "day", "after")
 
 
-def renew(old: Machine, new: Machine, budget: str) -> None:
-    old.wipe()
-    new.start({"disk_budget": budget, "follow": False})
-    Desk(new, "cold").fill()
+def save(machine: Machine, saved: Path) -> None:
+    machine.stop()
+    saved.mkdir(parents=True)
+    machine.data.rename(saved / "data")
+    if machine.role == "publisher":
+        for kind in ("files", "commits"):
+            shutil.copy(machine.out / f"{kind}.jsonl", saved)
+
+
+def restore(machine: Machine, saved: Path, settings: dict[str, Any]) -> None:
+    subprocess.run(["cp", "--archive", saved / "data", machine.data], check=True)
+    os.sync()
+    machine.out.mkdir(parents=True, exist_ok=True)
+    machine.start(settings if machine.role == "host" else {})
+    for records in saved.glob("*.jsonl"):
+        shutil.copy(records, machine.out)
+    if machine.role == "host":
+        wait_until(lambda: Desk(machine, "").version(TICKS), "the tier")
 
 
 def play_cold(machine: Machine, options: argparse.Namespace) -> None:
@@ -181,12 +199,13 @@ def end(machine: Machine) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("bench.fleet.market", description=__doc__)
     add = parser.add_argument
-    add("step", choices=["begin", "day", "renew", "cold", "verify", "wipe", "payload", "torrent"])
+    add("step", choices=STEPS)
     add("--plan", type=Path, required=True, help="from `bench.fleet prepare`; one host a machine")
     add("--market", type=Path, required=True, help="with totals.json and sites.json")
     add("--machine", required=True, help="this machine's address")
     add("--data", type=Path, required=True, help="for the nodes' data")
     add("--out", type=Path, required=True, help="for this round's records")
+    add("--saved", default="saved", help="the folder in --data for what `save` puts aside")
     add("--sources", type=Path, help="on the publisher: what `market_files` wrote")
     add(
         "--at", type=float, default=0, help="when the day or the herd begins, in seconds since 1970"
@@ -204,7 +223,7 @@ def main() -> None:
     machine = cold = Machine(
         options.machine, options.plan, options.data / "tier", options.out / "tier"
     )
-    is_host = machine.role == "host"
+    is_host, saved = machine.role == "host", options.data / options.saved
     if is_host:
         machine, cold = (
             replace(machine, data=options.data / part, out=options.out / part)
@@ -213,10 +232,15 @@ def main() -> None:
     match options.step:
         case "begin":
             begin(machine, market, options)
+        case "save":
+            save(machine, saved)
+        case "restore":
+            restore(machine, saved, {"disk_budget": options.budget})
         case "day":
             play_day(machine, options)
         case "renew" if is_host:
-            renew(machine, cold, options.budget)
+            machine.wipe()
+            restore(cold, saved, {"disk_budget": options.budget, "follow": False})
         case "cold" if is_host:
             play_cold(cold, options)
         case "verify":

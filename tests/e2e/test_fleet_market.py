@@ -36,6 +36,8 @@ def test_a_round_is_played_and_a_wrong_answer_is_caught(tmp_path):
 
     try:
         step("begin")
+        step("save")
+        step("restore")
         step("day", f"--at={time.time() + 1}", "--gap=0.5")
         step("renew")
         step("cold", f"--at={time.time() + 2}")
