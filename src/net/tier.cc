@@ -26,6 +26,9 @@ bool LacksOrigins(const Error& error) {
          error.reason == Reason::kOutcomeUnknown || error.reason == Reason::kTimeout;
 }
 
+uint64_t CostOf(const FileRange& range) { return range.length; }
+uint64_t CostOf(const BlobId& /*blob*/) { return kUnknownPieceBytes; }
+
 // A commit ends its stage, which then protects no upload.
 bool MayHaveCommitted(const Status& status) {
   return status.ok() || status.error().reason == Reason::kOutcomeUnknown;
@@ -127,38 +130,45 @@ struct Tier::State {
 
   Status WithRoster(std::string_view table, const Limit& limit,
                     const std::function<Status(const Roster&)>& attempt) {
-    return Patiently(limit, [&] { return WithFreshRoster(table, limit, attempt); });
-  }
-
-  // Runs `attempt`, and once more if it fails and the tier has changed since, or may have moved a
-  // blob up the ranking while the attempt walked down it.
-  Status WithFreshRoster(std::string_view table, const Limit& limit,
-                         const std::function<Status(const Roster&)>& attempt) {
     LACUNA_TRY(format::CheckTableName(table));
-    LACUNA_ASSIGN(const auto roster, directory.Current(limit));
-    Status status = attempt(*roster);
-    if (status.ok()) return {};
-    const Code code = status.error().code;
-    if ((code != Code::kUnavailable && code != Code::kMissing && code != Code::kNoSpace) ||
-        Clock::now() >= limit.deadline) {
-      return status;
-    }
-    directory.MarkStale();
-    LACUNA_ASSIGN(const auto fresh, directory.Current(limit));
-    const bool may_have_moved = code == Code::kMissing && fresh->addresses.size() > kCopies;
-    return fresh->revision != roster->revision || may_have_moved ? attempt(*fresh) : status;
+    return Patiently(limit, [&]() -> Status {
+      LACUNA_ASSIGN(const RosterPtr roster, directory.Current(limit));
+      const Status status = attempt(*roster);
+      if (status.ok()) return {};
+      LACUNA_ASSIGN(const RosterPtr fresh,
+                    RunHere(directory.AfterFailure(roster, status.error(), limit)));
+      return attempt(*fresh);
+    });
   }
 
-  Status Read(std::string_view table, const Batch& batch, const ItemSink& sink,
+  template <typename Item>
+  Status Read(std::string_view table, std::span<const Item> items,
+              std::unique_ptr<Batch> (*batch_of)(std::vector<Item>), const ItemSink& sink,
               const Limit& limit) {
-    if (batch.size() == 0) return {};
-    ReadJob job{std::string(table), batch, sink, limit, std::vector<bool>(batch.size())};
-    Status status;
-    LACUNA_TRY(WithRoster(table, limit, [&](const Roster& roster) {
-      status = RunHere(ReadBatch(origins, roster, job));
-      return job.sink_failed ? Status() : status;  // No other roster would mend the sink.
-    }));
-    return status;
+    LACUNA_TRY(format::CheckTableName(table));
+    for (size_t first = 0; first < items.size(); first += kBatchItemsMax) {
+      const auto part = items.subspan(first, std::min(kBatchItemsMax, items.size() - first));
+      std::vector<uint64_t> costs(part.size());
+      std::ranges::transform(part, costs.begin(), [](const Item& item) { return CostOf(item); });
+      std::minstd_rand random(first);
+      Wants wants(std::move(costs), random);
+      Status refused;  // By the sink, which no waiting would mend.
+      const ItemSink take = [&](size_t index, std::string bytes) {
+        Status taken = sink(first + index, std::move(bytes));
+        if (!taken.ok() && taken.error().code != Code::kCorrupt) refused = taken;
+        return taken;
+      };
+      const auto read = [&]() -> Task<Status> {
+        const auto carrier =
+            MakeCarrier(origins, directory, co_await boost::asio::this_coro::executor,
+                        std::string(table), batch_of({part.begin(), part.end()}));
+        const Status status = co_await ReadAlone(carrier, wants, take, limit);
+        co_return refused.ok() ? status : Status();
+      };
+      LACUNA_TRY(Patiently(limit, [&] { return RunHere(read()); }));
+      LACUNA_TRY(refused);
+    }
+    return {};
   }
 
   Status Spread(std::string_view table, std::span<const Digest> blobs, size_t copies_max,
@@ -274,17 +284,29 @@ Result<ClusterStatus> Tier::GetClusterStatus(const Limit& limit) {
 }
 
 Result<Membership> Tier::GetMembership(const Limit& limit) {
-  return state_->directory.Fetch(limit);
+  return RunHere(state_->directory.Fetch(limit));
 }
 
 Status Tier::GetMetadata(std::string_view table, std::span<const BlobId> blobs,
                          const ItemSink& sink, const Limit& limit) {
-  return state_->Read(table, *MetadataBatch(blobs), sink, limit);
+  const auto unpack = [&](size_t index, const std::string& compressed) -> Status {
+    LACUNA_ASSIGN(std::string bytes, Decompress(compressed));
+    if (Sha256(bytes) == blobs[index].digest) return sink(index, std::move(bytes));
+    return Fail(Code::kCorrupt, Reason::kHashMismatch, "the bytes are not {}",
+                blobs[index].digest.Hex());
+  };
+  return state_->Read(table, blobs, MetadataBatch, unpack, limit);
 }
 
 Status Tier::ReadChunks(std::string_view table, std::span<const FileRange> ranges,
                         const ItemSink& sink, const Limit& limit) {
-  return state_->Read(table, *RangeBatch(ranges), sink, limit);
+  return state_->Read(table, ranges, RangeBatch, sink, limit);
+}
+
+std::shared_ptr<Carrier> Tier::CarrierFor(const Executor& executor, std::string table,
+                                          std::unique_ptr<const Batch> batch) {
+  return MakeCarrier(state_->origins, state_->directory, executor, std::move(table),
+                     std::move(batch));
 }
 
 void Tier::BeginPublish() { state_->publish_began = Clock::now(); }

@@ -21,8 +21,14 @@
 #include "net/tls/tls.h"
 #include "net/wire.h"
 
+namespace boost::asio {
+class any_io_executor;
+}  // namespace boost::asio
+
 namespace lacuna::net {
 
+class Batch;
+class Carrier;
 class Previewed;
 class Timer;
 
@@ -53,9 +59,6 @@ struct TierOptions {
 struct Limit {
   Deadline deadline = Deadline::max();
   std::stop_token stop;
-  // Transfers that the Tier can't see fill the same link, so a read that is slow or pauses says
-  // little about its origin. It then leaves only an origin that is silent for six hedge delays.
-  bool crowded = false;
   // No query waits for this read, or other hosts could supply it. The origins let others go first.
   bool spare = false;
 };
@@ -134,6 +137,10 @@ class Tier {
   // the order given. A range is held in memory whole.
   Status ReadChunks(std::string_view table, std::span<const FileRange> ranges, const ItemSink& sink,
                     const Limit& limit = {});
+  // For a caller that runs the scheduler itself, as in tier/read.h. The Tier must outlive
+  // `executor`'s tasks.
+  std::shared_ptr<Carrier> CarrierFor(const boost::asio::any_io_executor& executor,
+                                      std::string table, std::unique_ptr<const Batch> batch);
 
   // Writing. What is uploaded or claimed is kept from collection until the table's next Commit().
   // An upload returns once it is durable on three origins (or all, in a smaller tier), the next in

@@ -328,23 +328,12 @@ TEST_F(TierTest, LinkTooThinToLookAliveStillFinishesAChunk) {
   EXPECT_LT(tier_->stats().hedges, 8);
 }
 
-TEST_F(TierTest, CrowdedReadPutsUpWithSlownessButNotWithSilence) {
-  StartTier(3);
-  AddFile(20, 20'000);
-  Prefer(*origins_[0]);
-  origins_[0]->Set({.link = std::make_shared<MockLink>(300e3)});
-  ASSERT_OK(ReadAll({.crowded = true}));
-  EXPECT_EQ(tier_->stats().hedges, 0);
-  origins_[0]->Set(Paused());
-  EXPECT_OK(ReadAll({.crowded = true}));
-}
-
-TEST_F(TierTest, CrowdedReadsLearnToAvoidASlowOrigin) {
+TEST_F(TierTest, ReadsLearnToAvoidASlowOrigin) {
   StartTier(3);
   AddFile(5, 20'000);
   origins_[0]->Set({.link = std::make_shared<MockLink>(100e3)});
   // A third of them would go there by chance.
-  for (int read = 0; read < 60; ++read) ASSERT_OK(ReadAll({.crowded = true}));
+  for (int read = 0; read < 60; ++read) ASSERT_OK(ReadAll());
   EXPECT_LT(origins_[0]->Calls(Call::kReadRanges).size(), 10);
 }
 

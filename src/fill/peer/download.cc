@@ -9,7 +9,6 @@
 namespace lacuna::fill::peer {
 namespace {
 
-constexpr uint64_t kUnknownPieceBytes = uint64_t{16} << 10U;
 // A request and a slice's framing are worth this much, however small the piece.
 constexpr uint64_t kPieceCostMin = 256;
 
@@ -18,7 +17,8 @@ std::vector<uint64_t> CostsOf(const Errand& errand) {
   for (uint32_t piece = 0; piece < costs.size(); ++piece) {
     // Footers compress to about half.
     const uint64_t bytes = errand.length(piece) / (errand.listing()->chunks() ? 1 : 2);
-    costs[piece] = errand.length(piece) == 0 ? kUnknownPieceBytes : std::max(bytes, kPieceCostMin);
+    costs[piece] =
+        errand.length(piece) == 0 ? net::kUnknownPieceBytes : std::max(bytes, kPieceCostMin);
   }
   return costs;
 }
@@ -39,7 +39,9 @@ Download::Download(World& world, Uploader& uploader, uint32_t stream,
       wants_(CostsOf(*errand_), random_),
       exchange_(world, stream, errand_->listing(), wants_, place, random_),
       division_(world, place, wants_.size()),
-      reads_(world, wants_, exchange_, division_, place, random_),
+      lanes_(errand_->carrier(), wants_, random_,
+             {std::bind_front(&Download::StoreFromOrigin, this), [this] { OnLanesChanged(); }}),
+      turns_(world, wants_, lanes_, exchange_, division_, place, random_),
       state_(trail ? State::kUnannounced : State::kPrivate),
       trail_(std::move(trail).value_or(Trail())),
       small_(errand_->listing()->chunks() && !errand_->ahead() &&
@@ -53,21 +55,24 @@ void Download::Tick(bool yields) {
     End(Fail(Code::kCancelled, Reason::kCancelled, "the fill was cancelled"));
   if (ended()) return;
   yields_ = yields;
-  if (yields_) reads_.Drop();
+  if (yields_) lanes_.Drop();
   // A read that a query now waits for may be queued with the spare ones.
-  if (ahead_ && !errand_->ahead()) reads_.Drop(OriginReads::Which::kWaiting);
+  if (ahead_ && !errand_->ahead()) lanes_.Drop(net::Lanes::Which::kUnanswered);
   ahead_ = errand_->ahead();
   if (ShouldAnnounce()) Announce();
   exchange_.Tick();
   division_.Tick();
-  reads_.Tick(company());
+  turns_.Tick(company());
+  lanes_.Tick({.proven = company().proven,
+               .hungry = exchange_.neighbours() > 0 && exchange_.hungry(),
+               .bytes_per_second = exchange_.bytes_per_second()});
   WatchFailure();
   Ask();
 }
 
 void Download::End(const Status& status) {
   if (std::exchange(state_, State::kEnded) == State::kEnded) return;
-  reads_.Drop();
+  lanes_.Drop();
   for (const LinkPtr& link : exchange_.RemoveAll()) trail_.neighbours.emplace_back(link);
   errand_->End(status);
 }
@@ -90,7 +95,7 @@ void Download::OnParcel(const LinkPtr& link, uint32_t piece, std::string bytes) 
     Ask();
     return;
   }
-  errand_->Store(piece, std::move(bytes),
+  errand_->Store(piece, std::move(bytes), Source::kPeer,
                  [this, self = shared_from_this(), link, piece](const Status& status) {
                    if (status.ok()) {
                      helped_at_ = world_.now();
@@ -148,7 +153,7 @@ void Download::OnClaim(Link& link, const Listing& listing, const Claim& claim) {
   exchange_.Spread(division_.Claimed({.lot = claim.lot, .pieces = std::move(pieces)}), &link);
 }
 
-OriginReads::Company Download::company() const {
+Turns::Company Download::company() const {
   const bool meeting = (state_ == State::kAnnouncing || dialling_ > 0) &&
                        world_.now() - announced_at_ < tuning_.meeting_max;
   const bool proven = exchange_.neighbours() > 0 && (accompanied_ || helped_at_);
@@ -165,7 +170,7 @@ bool Download::ShouldAnnounce() const {
     const bool crowd = trail_.rank >= (wants_.size() > 1 ? 1 : tuning_.front_ranks);
     // Meeting takes a far host as long as a whole step, so it begins at the first.
     return crowd || (place_.far() && !small_) || (accompanied_ && !small_) || failure_ ||
-           reads_.slow();
+           lanes_.slow();
   }
   // An uplink is shared by connection, so the last hosts to come, with the fewest links, fall
   // behind.
@@ -217,28 +222,26 @@ void Download::OnIntroduction(const net::Introduction& introduction) {
 void Download::Ask() {
   if (ended() || yields_) return;
   exchange_.Ask();
-  const OriginReads::Company others = company();
-  while (!failure_) {
-    std::optional<OriginReads::Batch> batch = reads_.Next(others);
+  const Turns::Company others = company();
+  while (!failure_ && !ended()) {
+    std::optional<Turns::Batch> batch = turns_.Next(others);
     if (!batch) return;
-    const auto self = shared_from_this();
-    errand_->ReadFromOrigins(
-        {.pieces = std::move(batch->pieces),
-         .stop = std::move(batch->stop),
-         .crowded = others.proven,
-         .spare = errand_->ahead() || batch->spare,
-         .on_stored =
-             [this, self, id = batch->id](uint32_t piece) {
-               reads_.Delivered(id, piece);
-               Stored(piece);
-             },
-         .on_end = [this, self, id = batch->id](const Status& s) { OnReadEnded(id, s); }});
+    batch->manner.spare = batch->manner.spare || errand_->ahead();
+    lanes_.Take(batch->pieces, batch->manner);
   }
 }
 
-void Download::OnReadEnded(uint64_t id, const Status& status) {
-  if (!reads_.Ended(id)) return;
-  if (!status.ok()) failure_ = {status.error(), world_.now()};
+void Download::StoreFromOrigin(uint32_t piece, std::string bytes,
+                               std::function<void(const Status&)> then) {
+  errand_->Store(piece, std::move(bytes), Source::kOrigin,
+                 [this, self = shared_from_this(), piece, then = std::move(then)](const Status& s) {
+                   then(s);
+                   if (s.ok()) Stored(piece);
+                 });
+}
+
+void Download::OnLanesChanged() {
+  if (std::optional<Error> error = lanes_.TakeFailure()) failure_ = {*error, world_.now()};
   WatchFailure();
   Ask();
 }

@@ -1,4 +1,5 @@
-// Gets one errand's pieces, each from whoever delivers it: the origins or a neighbour.
+// Gets one errand's pieces, each from whoever delivers it: the origins (Lanes) or a neighbour
+// (Exchange). Both take pieces from one Wants, and give them back to it when a request is late.
 //
 // It starts as it would with peers off, and looks for other hosts only if that takes a while, or if
 // an origin has just said that there is a crowd. Nothing that another host says can make it wait
@@ -13,10 +14,10 @@
 #include <vector>
 
 #include "fill/peer/exchange.h"
-#include "fill/peer/origin_reads.h"
+#include "fill/peer/turns.h"
 #include "fill/peer/uploader.h"
-#include "fill/peer/wants.h"
 #include "fill/peer/world.h"
+#include "net/schedule/wants.h"
 
 namespace lacuna::fill::peer {
 
@@ -71,7 +72,7 @@ class Download : public std::enable_shared_from_this<Download> {
     Deadline at;
   };
 
-  OriginReads::Company company() const;
+  Turns::Company company() const;
   bool ShouldAnnounce() const;
   void Announce();
   void OnIntroduction(const net::Introduction& introduction);
@@ -79,7 +80,8 @@ class Download : public std::enable_shared_from_this<Download> {
   void TellOfClaims(Link& link);
   void OnOffer(Link& link, const Offer& offer);
   void Ask();
-  void OnReadEnded(uint64_t id, const Status& status);
+  void StoreFromOrigin(uint32_t piece, std::string bytes, std::function<void(const Status&)> then);
+  void OnLanesChanged();
   void Stored(uint32_t piece);
   void WatchFailure();
 
@@ -94,7 +96,8 @@ class Download : public std::enable_shared_from_this<Download> {
   Wants wants_;
   Exchange exchange_;
   Division division_;
-  OriginReads reads_;
+  net::Lanes lanes_;
+  Turns turns_;
   std::weak_ptr<Download> next_;
 
   State state_;

@@ -9,8 +9,8 @@
 
 #include "base/clock.h"
 #include "fill/peer/division.h"
-#include "fill/peer/wants.h"
 #include "fill/peer/world.h"
+#include "net/schedule/wants.h"
 
 namespace lacuna::fill::peer {
 

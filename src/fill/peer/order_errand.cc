@@ -4,32 +4,48 @@
 #include <utility>
 #include <vector>
 
-#include "fill/origin_fetch.h"
+#include "net/tier/batch.h"
 #include "net/wire.h"
 
 namespace lacuna::fill::peer {
 namespace {
 
+auto PartOf(const Order& order, uint32_t first) {
+  return order.pieces() | std::views::drop(first) | std::views::take(kListPiecesMax);
+}
+
 ListingPtr ListingOf(const Order& order, uint32_t first) {
   std::vector<Digest> hashes;
-  for (const Piece& piece :
-       order.pieces() | std::views::drop(first) | std::views::take(kListPiecesMax)) {
-    hashes.push_back(piece.hash);
-  }
+  for (const Piece& piece : PartOf(order, first)) hashes.push_back(piece.hash);
   return std::make_shared<const Listing>(order.table(), order.kind(), std::move(hashes));
 }
 
+std::unique_ptr<net::Batch> BatchOf(const Order& order, uint32_t first) {
+  std::vector<net::FileRange> ranges;
+  std::vector<net::BlobId> blobs;
+  for (const Piece& piece : PartOf(order, first)) {
+    if (order.kind() == PieceKind::kChunk) {
+      const format::ByteRange range = piece.footer->chunk_range(piece.index);
+      ranges.push_back({piece.footer->id(), range.offset, range.length});
+    } else {
+      const bool footer = order.kind() == PieceKind::kFooter;
+      blobs.push_back({footer ? net::BlobKind::kFile : net::BlobKind::kPage, piece.hash});
+    }
+  }
+  return blobs.empty() ? net::RangeBatch(std::move(ranges)) : net::MetadataBatch(std::move(blobs));
+}
+
 // Blocks.
-Status DeliverFromPeer(Order& order, size_t place, std::string bytes, Shelf& shelf) {
+Status Deliver(Order& order, size_t place, std::string bytes, Source source, Shelf& shelf) {
   const Piece& piece = order.pieces()[place];
   if (order.kind() == PieceKind::kChunk) {
-    LACUNA_TRY(order.Deliver(place, std::move(bytes), Source::kPeer));
+    LACUNA_TRY(order.Deliver(place, std::move(bytes), source));
     shelf.NoteChunk(order.table(), piece);
     return {};
   }
   LACUNA_ASSIGN(std::string plain,
                 net::Decompress(bytes, piece.length == 0 ? format::kPageBytesMax : piece.length));
-  LACUNA_TRY(order.Deliver(place, std::move(plain), Source::kPeer));
+  LACUNA_TRY(order.Deliver(place, std::move(plain), source));
   shelf.NoteCompressed(order.table(), piece.hash,
                        std::make_shared<const std::string>(std::move(bytes)));
   return {};
@@ -43,6 +59,8 @@ class OrderErrand final : public Errand {
         order_(std::move(order)),
         first_(first),
         listing_(ListingOf(*order_, first)),
+        carrier_(
+            means.tier.CarrierFor(means.loop.executor(), order_->table(), BatchOf(*order_, first))),
         then_(std::move(then)) {}
 
   const ListingPtr& listing() const override { return listing_; }
@@ -50,35 +68,16 @@ class OrderErrand final : public Errand {
   bool ahead() const override { return order_->ahead(); }
   bool abandoned() const override { return order_->stop().stop_requested(); }
 
-  void ReadFromOrigins(Read read) override {
-    std::vector<uint32_t> places = std::move(read.pieces);
-    for (uint32_t& place : places) place += first_;
-    const net::Limit limit{.stop = read.stop, .crowded = read.crowded, .spare = read.spare};
-    // Callbacks hold the download, so only the loop may have the last copy of one.
-    auto on_stored = std::make_shared<std::function<void(uint32_t)>>(std::move(read.on_stored));
-    const auto delivered = [means = means_, order = order_, first = first_,
-                            tell = on_stored.get()](uint32_t place) {
-      if (order->kind() == PieceKind::kChunk) {
-        means.shelf.NoteChunk(order->table(), order->pieces()[place]);
-      }
-      means.loop.Post([tell, piece = place - first] { (*tell)(piece); });
-    };
-    means_.loop.CallOrigin(
-        [&tier = means_.tier, order = order_, places = std::move(places), limit, delivered] {
-          return FetchFromOrigins(tier, *order, places, limit, delivered);
-        },
-        [on_stored = std::move(on_stored), on_end = std::move(read.on_end)](const Status& status) {
-          on_end(status);
-        });
-  }
+  net::Carrier& carrier() override { return *carrier_; }
 
-  void Store(uint32_t piece, std::string bytes, std::function<void(const Status&)> then) override {
+  void Store(uint32_t piece, std::string bytes, Source source,
+             std::function<void(const Status&)> then) override {
     const uint64_t size = bytes.size();
     means_.loop.Store(
         size,
-        [&shelf = means_.shelf, order = order_, place = first_ + piece,
+        [&shelf = means_.shelf, order = order_, place = first_ + piece, source,
          bytes = std::move(bytes)]() mutable {
-          return DeliverFromPeer(*order, place, std::move(bytes), shelf);
+          return Deliver(*order, place, std::move(bytes), source, shelf);
         },
         std::move(then));
   }
@@ -96,6 +95,7 @@ class OrderErrand final : public Errand {
   const std::shared_ptr<Order> order_;
   const uint32_t first_;
   const ListingPtr listing_;
+  const std::shared_ptr<net::Carrier> carrier_;
   const std::function<void()> then_;
 };
 

@@ -17,7 +17,7 @@ namespace lacuna::fill::peer {
 
 class Trader {
  public:
-  static constexpr Duration kTick = std::chrono::milliseconds(10);
+  static constexpr Duration kTick = net::kTick;
 
   Trader(World& world, const PeerOptions& options, uint32_t seed);
 

@@ -45,8 +45,11 @@ struct FakeLink final : Link {
   bool shunned = false;
 };
 
-struct FakeErrand final : Errand {
-  explicit FakeErrand(std::string_view name) {
+// With one origin, whose requests are the `reads`.
+struct FakeErrand final : Errand, net::Carrier {
+  using Read = net::Carrier::Request;
+
+  FakeErrand(const World& host, std::string_view name) : world(host) {
     std::vector<Digest> hashes;
     while (hashes.size() < kPieces)
       hashes.push_back(Sha256(std::format("{}{}", name, hashes.size())));
@@ -57,13 +60,39 @@ struct FakeErrand final : Errand {
   uint64_t length(uint32_t /*piece*/) const override { return kPieceBytes; }
   bool ahead() const override { return is_ahead; }
   bool abandoned() const override { return false; }
-  void ReadFromOrigins(Read read) override { reads.push_back(std::move(read)); }
-  void Store(uint32_t /*piece*/, std::string /*bytes*/,
+  net::Carrier& carrier() override { return *this; }
+  void Store(uint32_t /*piece*/, std::string /*bytes*/, Source source,
              std::function<void(const Status&)> then) override {
+    if (source == Source::kOrigin) return then({});
     checks.push_back(std::move(then));
   }
   void End(const Status& status) override { outcome = status; }
 
+  Deadline now() const override { return world.now(); }
+  const Tuning& tuning() const override { return world.tuning(); }
+  Duration RoundTrip() const override { return world.RoundTrip(); }
+  // net/schedule/lanes_test.cc tests what follows a silence.
+  Duration HedgeDelay() const override { return 1h; }
+  void Locate(std::optional<Error> failure, std::stop_token /*stop*/,
+              std::function<void(Result<net::Layout>)> then) override {
+    if (failure) return then(*failure);
+    then(net::Layout{1, 1, {{0}}, std::vector<uint32_t>(kPieces)});
+  }
+  void Send(Read read) override { reads.push_back(std::move(read)); }
+  std::string NameOf(uint32_t /*piece*/) const override { return ""; }
+  net::Repute ReputeOf(size_t /*origin*/) const override { return {}; }
+  bool IsConnected(size_t /*origin*/) const override { return true; }
+  void Rate(size_t /*origin*/, net::Rating /*rating*/) override {}
+  void Suspect(size_t /*origin*/) override {}
+  void SuspectConnections(Deadline /*silent_since*/) override {}
+  void Report(size_t /*origin*/, uint32_t /*piece*/) override {}
+
+  static void Deliver(const Read& read, uint32_t piece) {
+    if (read.stop.stop_requested()) return;
+    read.on_bytes(kPieceBytes);
+    read.on_piece(piece, "");
+  }
+  void FailRead(Error error) { TakeRead().on_end({net::Outcome::Kind::kFinal, std::move(error)}); }
   Read TakeRead() {
     Read read = std::move(reads.front());
     reads.pop_front();
@@ -71,10 +100,11 @@ struct FakeErrand final : Errand {
   }
   void CompleteRead() {
     const Read read = TakeRead();
-    if (!read.stop.stop_requested()) std::ranges::for_each(read.pieces, read.on_stored);
-    read.on_end({});
+    for (const uint32_t piece : read.pieces) Deliver(read, piece);
+    if (!read.stop.stop_requested()) read.on_end({});
   }
 
+  const World& world;
   ListingPtr list;
   bool is_ahead = false;
   std::deque<Read> reads;
@@ -91,6 +121,7 @@ class TraderTest : public testing::Test, protected World {
     }
   }
 
+  const World& world() const { return *this; }
   Deadline now() const override { return now_; }
   uint32_t Crowd() const override { return crowd_; }
   Duration RoundTrip() const override { return distance_; }
@@ -107,7 +138,7 @@ class TraderTest : public testing::Test, protected World {
             std::function<void(const std::optional<Parcel>&)> /*then*/) override {}
 
   FakeErrand& Start(std::string_view name = "a", bool ahead = false) {
-    errands_.push_back(std::make_shared<FakeErrand>(name));
+    errands_.push_back(std::make_shared<FakeErrand>(world(), name));
     errands_.back()->is_ahead = ahead;
     trader_.Start(errands_.back());
     return *errands_.back();
@@ -219,7 +250,7 @@ TEST_F(TraderTest, ASmallCrowdTriesTheOriginsFirstAndIgnoresCompanyWhileTheyKeep
   ASSERT_OK(trader_.OnMessage(link_, Want{1, "ticks", PieceKind::kChunk, errand.list->id()}));
   for (const uint32_t piece : errand.reads.at(0).pieces) {
     if (piece % 20 == 0) Pass(10ms);
-    errand.reads[0].on_stored(piece);
+    FakeErrand::Deliver(errand.reads[0], piece);
   }
   EXPECT_TRUE(errand.outcome.value().ok());
   EXPECT_TRUE(announcements_.empty());
@@ -231,7 +262,7 @@ TEST_F(TraderTest, AReadThatFlowsAndWillSoonEndIsNotRaced) {
   for (const uint32_t piece : errand.reads.at(0).pieces) {
     if (piece % (kPieces / 40) == 0) Pass(10ms);
     if (!announcements_.empty()) MeetHolder();
-    errand.reads[0].on_stored(piece);
+    FakeErrand::Deliver(errand.reads[0], piece);
   }
   EXPECT_NE(stream_, 0);
   EXPECT_TRUE(link_->Take<Request>().empty());
@@ -240,7 +271,7 @@ TEST_F(TraderTest, AReadThatFlowsAndWillSoonEndIsNotRaced) {
 
 TEST_F(TraderTest, EvenTheSecondOfACrowdAsksFirstAndReadsALittle) {
   crowd_ = 1;
-  const auto errand = errands_.emplace_back(std::make_shared<FakeErrand>("a"));
+  const auto errand = errands_.emplace_back(std::make_shared<FakeErrand>(world(), "a"));
   errand->list =
       std::make_shared<const Listing>("ticks", PieceKind::kFooter, errand->list->hashes());
   trader_.Start(errand);
@@ -272,7 +303,7 @@ TEST_F(TraderTest, ANeighbourThatDeliversTakesOverFromASlowOrigin) {
     DeliverRequested(errand);
   }
   EXPECT_TRUE(errand.outcome.value().ok());
-  for (const Errand::Read& read : errand.reads) EXPECT_TRUE(read.stop.stop_requested());
+  for (const FakeErrand::Read& read : errand.reads) EXPECT_TRUE(read.stop.stop_requested());
 }
 
 TEST_F(TraderTest, InACrowdAHostAsksFirstAndReadsAtOnceIfNobodySharesItsPieces) {
@@ -349,13 +380,13 @@ TEST_F(TraderTest, AHostWithoutAGrantHearsNothingOfTheTable) {
 
 TEST_F(TraderTest, AFillFailsWithTheOriginsErrorOnceNoNeighbourHelps) {
   FakeErrand& errand = Start();
-  errand.TakeRead().on_end(Fail(Code::kUnavailable, Reason::kOriginsUnreachable, "down"));
+  errand.FailRead(Fail(Code::kUnavailable, Reason::kOriginsUnreachable, "down"));
   Pass(10ms);
   MeetHolder();
   DeliverRequested(errand);
   Pass(1500ms);
   EXPECT_FALSE(errand.outcome);
-  errand.TakeRead().on_end(Fail(Code::kUnavailable, Reason::kOriginsUnreachable, "still down"));
+  errand.FailRead(Fail(Code::kUnavailable, Reason::kOriginsUnreachable, "still down"));
   Pass(1500ms);
   EXPECT_EQ(errand.outcome.value().error().message, "still down");
 }
@@ -382,12 +413,12 @@ TEST_F(TraderTest, AFillAheadGivesWayToAQueryUntilThatEndsOrItIsPromoted) {
 TEST_F(TraderTest, WithPeersOffNothingIsAnnouncedEvenInACrowd) {
   crowd_ = 200;
   Trader alone(*this, {.enabled = false}, 1);
-  const auto errand = errands_.emplace_back(std::make_shared<FakeErrand>("a"));
+  const auto errand = errands_.emplace_back(std::make_shared<FakeErrand>(world(), "a"));
   alone.Start(errand);
   now_ += 1s;
   alone.Tick();
   EXPECT_TRUE(announcements_.empty());
-  errand->TakeRead().on_end(Fail(Code::kOverloaded, Reason::kOverloaded, "busy"));
+  errand->FailRead(Fail(Code::kOverloaded, Reason::kOverloaded, "busy"));
   EXPECT_EQ(errand->outcome.value().error().reason, Reason::kOverloaded);
 }
 

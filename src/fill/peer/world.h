@@ -15,10 +15,14 @@
 #include "base/clock.h"
 #include "fill/peer/listing.h"
 #include "fill/peer/message.h"
-#include "fill/peer/tuning.h"
 #include "net/rendezvous_wire.h"
+#include "net/schedule/carrier.h"
 
 namespace lacuna::fill::peer {
+
+using net::PieceBits;
+using net::Tuning;
+using net::Wants;
 
 // A piece in the form in which it travels. A simulated one has only a size.
 struct Parcel {
@@ -56,15 +60,6 @@ using LinkPtr = std::shared_ptr<Link>;
 // Up to kListPiecesMax pieces that this host must get. No callback comes during the call.
 class Errand {
  public:
-  struct Read {
-    PieceSet pieces;
-    std::stop_token stop;
-    bool crowded = false;  // As in net::Limit.
-    bool spare = false;    // Likewise.
-    std::function<void(uint32_t piece)> on_stored;
-    std::function<void(const Status&)> on_end;
-  };
-
   virtual ~Errand() = default;
 
   virtual const ListingPtr& listing() const = 0;
@@ -74,10 +69,9 @@ class Errand {
   virtual bool ahead() const = 0;
   virtual bool abandoned() const = 0;
 
-  // Fetches pieces from the origins, checks them and stores them.
-  virtual void ReadFromOrigins(Read read) = 0;
-  // Checks and stores what a neighbour sent. It fails only if the bytes are not the piece.
-  virtual void Store(uint32_t piece, std::string bytes,
+  virtual net::Carrier& carrier() = 0;
+  // Checks and stores a piece as it travels. It fails only if the bytes are not the piece.
+  virtual void Store(uint32_t piece, std::string bytes, Source source,
                      std::function<void(const Status&)> then) = 0;
   // Every piece is stored, or else this is why not.
   virtual void End(const Status& status) = 0;
@@ -89,7 +83,7 @@ class World {
 
   virtual Deadline now() const = 0;
 
-  virtual const Tuning& tuning() const { return kTuning; }
+  virtual const Tuning& tuning() const { return net::kTuning; }
 
   // As in net::Tier.
   virtual uint32_t Crowd() const = 0;

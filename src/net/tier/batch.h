@@ -1,4 +1,4 @@
-// The two kinds of batched read, ranges and metadata, as the code that schedules them sees them.
+// The two kinds of batched read, ranges and metadata, as they travel.
 #pragma once
 
 #include <cstdint>
@@ -9,18 +9,17 @@
 #include <vector>
 
 #include "net/http/http.h"
-#include "net/tier/origins.h"
+#include "net/wire.h"
 
 namespace lacuna::net {
 
 // Where a reply's items go, by their positions in the request and in that order.
 struct ItemEvents {
-  std::function<Status(size_t position, std::string bytes)> arrived;
+  std::function<void(size_t position, std::string bytes)> arrived;
   std::function<void(size_t position)> absent;
-  std::function<void(size_t position)> damaged;
 };
 
-// Reads one reply. An error means that the reply breaks the protocol, or is `arrived`'s own.
+// Reads one reply. An error means that the reply breaks the protocol.
 class ReplyReader {
  public:
   virtual ~ReplyReader() = default;
@@ -38,21 +37,19 @@ class Batch {
   virtual Call call() const = 0;
   virtual size_t size() const = 0;
   virtual BlobId BlobOf(size_t index) const = 0;
-  // An estimate, for metadata.
-  virtual uint64_t BytesOf(size_t index) const = 0;
 
-  virtual std::string RequestFor(std::span<const size_t> indexes) const = 0;
-  virtual std::unique_ptr<ReplyReader> ReaderFor(std::span<const size_t> indexes,
+  virtual std::string RequestFor(std::span<const uint32_t> indexes) const = 0;
+  virtual std::unique_ptr<ReplyReader> ReaderFor(std::span<const uint32_t> indexes,
                                                  ItemEvents events) const = 0;
 };
 
-// The spans must outlive the batches. Metadata is checked against its digest before it arrives.
-std::unique_ptr<Batch> RangeBatch(std::span<const FileRange> ranges);
-std::unique_ptr<Batch> MetadataBatch(std::span<const BlobId> blobs);
+std::unique_ptr<Batch> RangeBatch(std::vector<FileRange> ranges);
+// Its items arrive compressed.
+std::unique_ptr<Batch> MetadataBatch(std::vector<BlobId> blobs);
 
 // The items at `indexes`.
 template <typename T>
-std::vector<T> Pick(std::span<const T> items, std::span<const size_t> indexes) {
+std::vector<T> Pick(std::span<const T> items, const auto& indexes) {
   std::vector<T> picked;
   picked.reserve(indexes.size());
   for (const size_t index : indexes) picked.push_back(items[index]);

@@ -118,9 +118,7 @@ TEST_P(CutConnectionsTest, ReadGoesOnWhereverItIsCut) {
   }
 }
 
-// A spare read is not repeated beside a silent one, so it has to wait the silence out.
-TEST_P(CutConnectionsTest, OneLongSilenceDoesNotExcludeAnOrigin) {
-  options_.stall_timeout = 2s;
+TEST_P(CutConnectionsTest, SpareReadGoesOnToo) {
   Tier tier(options_);
   ASSERT_OK(Read(tier, {}));
   CutAfter(7);

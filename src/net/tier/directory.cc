@@ -8,27 +8,56 @@
 
 namespace lacuna::net {
 
-Result<std::shared_ptr<const Roster>> Directory::Current(const Limit& limit) {
-  MutexLock lock(mutex_);
-  if (roster_ && !std::exchange(stale_, false)) return roster_;
-  // An old roster is better than a long wait for a new one.
-  constexpr auto kRefreshWaitMax = std::chrono::seconds(1);
-  const Deadline deadline = roster_ ? Sooner(limit.deadline, kRefreshWaitMax) : limit.deadline;
-  lock.unlock();
-  const Result<Membership> fetched = Fetch({deadline, limit.stop});
-  lock.lock();
-  if (!roster_) return fetched.error();
-  return roster_;
+std::pair<RosterPtr, bool> Directory::Known() const {
+  const MutexLock lock(mutex_);
+  return {roster_, !roster_ || stale_};
 }
 
-Result<Membership> Directory::Fetch(const Limit& limit) {
+Task<Result<RosterPtr>> Directory::Await(Limit limit) {
+  const auto [roster, stale] = Known();
+  if (!stale) co_return roster;
+  co_return co_await Refresh(std::move(limit));
+}
+
+Result<RosterPtr> Directory::Current(const Limit& limit) {
+  const auto [roster, stale] = Known();
+  return stale ? RunHere(Refresh(limit)) : roster;
+}
+
+Task<Result<RosterPtr>> Directory::Refresh(Limit limit) {
+  // An old roster is better than a long wait for a new one.
+  constexpr auto kRefreshWaitMax = std::chrono::seconds(1);
+  {
+    const MutexLock lock(mutex_);
+    stale_ = false;
+    if (roster_) limit.deadline = Sooner(limit.deadline, kRefreshWaitMax);
+  }
+  const Result<Membership> fetched = co_await Fetch(std::move(limit));
+  if (RosterPtr roster = Known().first) co_return roster;
+  co_return fetched.error();
+}
+
+Task<Result<RosterPtr>> Directory::AfterFailure(RosterPtr tried, Error failure, Limit limit) {
+  const Code code = failure.code;
+  if ((code != Code::kUnavailable && code != Code::kMissing && code != Code::kNoSpace) ||
+      Clock::now() >= limit.deadline) {
+    co_return failure;
+  }
+  LACUNA_CO_ASSIGN(const RosterPtr fresh, co_await Refresh(std::move(limit)));
+  const bool may_have_moved = code == Code::kMissing && fresh->addresses.size() > kCopies;
+  if (fresh->revision != tried->revision || may_have_moved) co_return fresh;
+  co_return failure;
+}
+
+Task<Result<Membership>> Directory::Fetch(Limit limit) {
   Membership membership;
   const auto accept = [&](const Address& from, std::string_view body) -> Status {
     LACUNA_ASSIGN(membership, Decode<Membership>(body));
     return Adopt(from, membership);
   };
-  LACUNA_TRY(RunHere(AskAny(origins_, AnyOrder(), {RequestFor(Call::kMembership), accept}, limit)));
-  return membership;
+  const Question question{RequestFor(Call::kMembership), accept};
+  LACUNA_CO_TRY(co_await AskAny(origins_, AnyOrder(), question, limit));
+  co_return membership;
 }
 
 Status Directory::Adopt(const Address& from, Membership membership) {
@@ -47,11 +76,6 @@ Status Directory::Adopt(const Address& from, Membership membership) {
 void Directory::NoteRevision(uint64_t revision) {
   const MutexLock lock(mutex_);
   if (roster_ && roster_->revision != revision) stale_ = true;
-}
-
-void Directory::MarkStale() {
-  const MutexLock lock(mutex_);
-  stale_ = true;
 }
 
 std::vector<Address> Directory::AnyOrder() const {

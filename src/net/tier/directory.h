@@ -16,11 +16,15 @@ class Directory {
  public:
   explicit Directory(Origins& origins) : origins_(origins) {}
 
-  Result<std::shared_ptr<const Roster>> Current(const Limit& limit);
+  Task<Result<RosterPtr>> Await(Limit limit);
+  // The same, but blocks.
+  Result<RosterPtr> Current(const Limit& limit);
+  // For a call that has failed with `tried`. Gives `failure` back, unless the tier has changed
+  // since, or may have moved a blob up the ranking while the call walked down it.
+  Task<Result<RosterPtr>> AfterFailure(RosterPtr tried, Error failure, Limit limit);
   // Asks now, and adopts the answer.
-  Result<Membership> Fetch(const Limit& limit);
+  Task<Result<Membership>> Fetch(Limit limit);
   void NoteRevision(uint64_t revision);
-  void MarkStale();
 
   // Every origin known, for a question that any can answer: connected ones first, suspects last.
   std::vector<Address> AnyOrder() const;
@@ -28,11 +32,14 @@ class Directory {
   std::vector<Address> RankOrder(const Roster& roster, const Digest& key) const;
 
  private:
+  // The roster, or null, and whether it should be fetched.
+  std::pair<RosterPtr, bool> Known() const;
+  Task<Result<RosterPtr>> Refresh(Limit limit);
   Status Adopt(const Address& from, Membership membership);
 
   Origins& origins_;
   mutable Mutex mutex_;
-  std::shared_ptr<const Roster> roster_ LACUNA_GUARDED_BY(mutex_);
+  RosterPtr roster_ LACUNA_GUARDED_BY(mutex_);
   bool stale_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 

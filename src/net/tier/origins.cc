@@ -15,9 +15,6 @@ constexpr uint64_t kErrorBodyBytesMax = 64 << 10;
 constexpr Duration kSuspicionFirst = 5s;
 constexpr unsigned kStrikesMax = 4;  // So 80 s at most.
 constexpr unsigned kRetryAfterSecondsMax = 30;
-// Until something has been measured. A lone read under a quarter of it is compared with another.
-constexpr double kAssumedRate = 4e6;
-constexpr Duration kRestAfterFutileProbe = 10s;
 
 constexpr Duration kPingInterval = 500ms;
 constexpr auto kWatchedSilenceMax = 30min;
@@ -45,8 +42,7 @@ Origins::Origins(TierOptions options)
     : options_(std::move(options)),
       client_({.tls = options_.tls,
                .server_role = Role::kOrigin,
-               .idle_connections_max = options_.idle_connections_max}),
-      expected_rate_(kAssumedRate) {
+               .idle_connections_max = options_.idle_connections_max}) {
   LACUNA_CHECK(options_.tls != nullptr);
 }
 
@@ -188,7 +184,16 @@ bool Origins::AnsweredLast(const Address& origin) const {
 
 Deadline Origins::BusyUntil(const Address& origin) const { return HealthOf(origin).busy_until; }
 
-Deadline Origins::DeliveredAt(const Address& origin) const { return HealthOf(origin).delivered_at; }
+Repute Origins::ReputeOf(const Address& origin) const {
+  const Health health = HealthOf(origin);
+  return {Clock::now() < health.suspect_until, health.busy_until, health.delivered_at,
+          health.rating};
+}
+
+void Origins::Rate(const Address& origin, Rating rating) {
+  const MutexLock lock(mutex_);
+  health_[origin].rating = rating;
+}
 
 void Origins::NoteDelivered(const Address& origin) {
   const MutexLock lock(mutex_);
@@ -218,64 +223,8 @@ void Origins::NoteAnswerTime(Duration time) {
   answer_time_ = (answer_time_ + std::min<Duration>(time, 3 * options_.hedge_delay)) / 2;
 }
 
-double Origins::ExpectedRate() const {
-  const MutexLock lock(mutex_);
-  return expected_rate_;
-}
-
-void Origins::NoteRate(double bytes_per_second) {
-  const MutexLock lock(mutex_);
-  expected_rate_ = std::max(expected_rate_, bytes_per_second);
-}
-
-void Origins::NoteFutileProbes(double bytes_per_second) {
-  const MutexLock lock(mutex_);
-  expected_rate_ = bytes_per_second;
-  next_probe_ = After(kRestAfterFutileProbe);
-}
-
-bool Origins::MayProbe() const {
-  const MutexLock lock(mutex_);
-  return Clock::now() >= next_probe_;
-}
-
-double Origins::SwapLastRate(const Address& origin, double bytes_per_second) {
-  const MutexLock lock(mutex_);
-  const auto [other, rate] = std::exchange(last_rate_, {origin, bytes_per_second});
-  return other == origin ? 0 : rate;
-}
-
 Request RequestFor(Call call, std::string_view table, std::string_view body, const Digest& file) {
   return {.method = std::string(MethodOf(call)), .target = PathOf(call, table, file), .body = body};
-}
-
-Error Exhausted(const std::vector<Error>& failures, size_t answered) {
-  if (failures.empty()) {
-    return Fail(Code::kInvalid, Reason::kNoOrigins,
-                "no origin is configured; set `origins` to one or more HOST:PORT");
-  }
-  // What an origin said about us, or about itself, tells more than a dead connection.
-  // But if only a few refuse our certificate, the fault is theirs: a wrong clock does that.
-  const auto refused = [](const Error& failure) {
-    return failure.reason == Reason::kCertificateRefused;
-  };
-  const auto refusals = static_cast<size_t>(std::ranges::count_if(failures, refused));
-  if (2 * refusals >= failures.size() + answered) return *std::ranges::find_if(failures, refused);
-  for (const Error& failure : failures) {
-    if (failure.code == Code::kOverloaded || failure.code == Code::kNoSpace ||
-        failure.code == Code::kIo || failure.reason == Reason::kCatalogUnavailable ||
-        failure.reason == Reason::kTooFewOrigins) {
-      return failure;
-    }
-  }
-  constexpr size_t kShownMax = 3;
-  std::string causes;
-  for (size_t i = 0; i < std::min(failures.size(), kShownMax); ++i) {
-    causes += (i > 0 ? "; " : "") + failures[i].message;
-  }
-  if (failures.size() > kShownMax) causes += std::format("; {} more", failures.size() - kShownMax);
-  return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
-              "can't reach an origin ({}); check the network and `lacuna cluster status`", causes);
 }
 
 Error BadReply(std::string_view what) {

@@ -1,5 +1,4 @@
-// What all of a Tier's calls share: the connections, and what has been learnt about each origin
-// and about this node's own link.
+// What all of a Tier's calls share: the connections, and what has been learnt about each origin.
 #pragma once
 
 #include <atomic>
@@ -11,24 +10,12 @@
 
 #include "base/mutex.h"
 #include "net/http/client.h"
+#include "net/outcome.h"
+#include "net/schedule/carrier.h"
 #include "net/tier.h"
 #include "net/transport/task.h"
 
 namespace lacuna::net {
-
-// How one request to one origin ended.
-struct Outcome {
-  enum class Kind : uint8_t {
-    kDone,
-    kFinal,   // Every origin would say the same, or the caller gave up.
-    kFailed,  // Another origin may do better.
-    kBusy,    // So may this one, after Origins::BusyUntil().
-  };
-
-  Kind kind = Kind::kDone;
-  Error error;
-  bool answered = false;  // The error is the origin's own word.
-};
 
 // Thread-safe.
 class Origins {
@@ -42,7 +29,6 @@ class Origins {
     std::atomic<uint64_t> chunk_bytes = 0;
     std::atomic<uint64_t> metadata_bytes = 0;
     std::atomic<uint64_t> uploaded_bytes = 0;
-    std::atomic<uint64_t> reads_running = 0;
   };
 
   explicit Origins(TierOptions options);
@@ -75,8 +61,8 @@ class Origins {
   Task<> ConnectAhead(Address origin, CallOptions options);
   bool AnsweredLast(const Address& origin) const;
   Deadline BusyUntil(const Address& origin) const;
-  // When it last gave an item to any read of this node.
-  Deadline DeliveredAt(const Address& origin) const;
+  Repute ReputeOf(const Address& origin) const;
+  void Rate(const Address& origin, Rating rating);
   void NoteDelivered(const Address& origin);
   uint32_t Crowd() const;
   Duration RoundTrip() const { return client_.LeastRoundTrip(); }
@@ -86,16 +72,6 @@ class Origins {
   Duration HedgeDelay() const;
   void NoteAnswerTime(Duration time);
 
-  // Bytes a second that this node has reason to expect, over all of its reads together.
-  double ExpectedRate() const;
-  void NoteRate(double bytes_per_second);
-  // No other origin proved faster than `bytes_per_second`, so expect no more, and rest.
-  void NoteFutileProbes(double bytes_per_second);
-  bool MayProbe() const;
-  // A request to `origin` has ended or been given up. Returns the rate of the one before it, if
-  // that was to another origin, and otherwise zero.
-  double SwapLastRate(const Address& origin, double bytes_per_second);
-
  private:
   struct Health {
     Deadline suspect_until;
@@ -103,6 +79,7 @@ class Origins {
     unsigned strikes = 0;
     Deadline busy_until;
     Deadline delivered_at;
+    Rating rating;
   };
 
   Health HealthOf(const Address& origin) const;
@@ -116,9 +93,6 @@ class Origins {
   std::map<Address, Health> health_ LACUNA_GUARDED_BY(mutex_);
   Address answered_last_ LACUNA_GUARDED_BY(mutex_);
   Duration answer_time_ LACUNA_GUARDED_BY(mutex_){};
-  double expected_rate_ LACUNA_GUARDED_BY(mutex_);
-  Deadline next_probe_ LACUNA_GUARDED_BY(mutex_);
-  std::pair<Address, double> last_rate_ LACUNA_GUARDED_BY(mutex_);
   uint32_t crowd_ LACUNA_GUARDED_BY(mutex_) = 0;
   Deadline crowd_until_ LACUNA_GUARDED_BY(mutex_);
 };
@@ -126,10 +100,6 @@ class Origins {
 // `body` must outlive the request.
 Request RequestFor(Call call, std::string_view table = {}, std::string_view body = {},
                    const Digest& file = {});
-
-// The error of a call that no origin could serve, from the failure of each. `answered` counts
-// further origins that took the call, and had nothing to give.
-Error Exhausted(const std::vector<Error>& failures, size_t answered = 0);
 
 // A message that breaks the protocol.
 Error BadReply(std::string_view what);

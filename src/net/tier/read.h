@@ -1,25 +1,22 @@
-// A batched read from the copies of its blobs, going round origins that fail, stall or crawl.
+// Reads from the real origins, as the scheduler (net/schedule/lanes.h) asks for them.
 #pragma once
 
+#include <memory>
 #include <string>
-#include <vector>
 
+#include "net/schedule/carrier.h"
 #include "net/tier/batch.h"
-#include "net/tier/origins.h"
-#include "net/tier/roster.h"
+#include "net/tier/directory.h"
 
 namespace lacuna::net {
 
-struct ReadJob {
-  std::string table;
-  const Batch& batch;
-  const ItemSink& sink;
-  Limit limit;
-  std::vector<bool> accepted;  // By index. A second attempt skips these.
-  bool sink_failed = false;
-};
+// Its pieces are the batch's items, of which there are at most kBatchItemsMax. It works on
+// `executor`, whose tasks must end before `origins` and `directory` do.
+std::shared_ptr<Carrier> MakeCarrier(Origins& origins, Directory& directory, Executor executor,
+                                     std::string table, std::unique_ptr<const Batch> batch);
 
-// Ends when every item has been accepted, or as soon as one can't be had.
-Task<Status> ReadBatch(Origins& origins, const Roster& roster, ReadJob& job);
+// Runs the scheduler with no neighbours, until `sink` has accepted every piece that `wants` lacks.
+// It ends as soon as one can't be had.
+Task<Status> ReadAlone(std::shared_ptr<Carrier> carrier, Wants& wants, ItemSink sink, Limit limit);
 
 }  // namespace lacuna::net

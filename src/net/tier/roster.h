@@ -1,6 +1,7 @@
 // The members of the tier at one moment.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "net/address.h"
@@ -14,5 +15,7 @@ struct Roster {
   Placement placement;
   std::vector<Address> addresses;  // Of placement.members(), in the same order. Never empty.
 };
+
+using RosterPtr = std::shared_ptr<const Roster>;
 
 }  // namespace lacuna::net

@@ -100,25 +100,17 @@ class Host::Link final : public fill::peer::Link, public std::enable_shared_from
 
 class Host::Errand final : public fill::peer::Errand {
  public:
-  Errand(Host& host, size_t step) : host_(host), step_(step) {}
+  Errand(Host& host, size_t step)
+      : host_(host), step_(step), carrier_(host.tier_.CarrierFor(listing(), host.tuning())) {}
 
   const ListingPtr& listing() const override { return host_.query_[step_]; }
   uint64_t length(uint32_t piece) const override { return Find(piece).length; }
   bool ahead() const override { return false; }
   bool abandoned() const override { return host_.killed_; }
 
-  // Work ends in the order in which it was begun, so a read ends after its pieces are stored.
-  void ReadFromOrigins(Read read) override {
-    read.on_stored = [host = &host_, step = step_, then = std::move(read.on_stored)](uint32_t at) {
-      Errand(*host, step).Store(at, {}, [=](const Status& /*stored*/) { then(at); });
-    };
-    read.on_end = [host = &host_, then = std::move(read.on_end)](const Status& status) {
-      host->machine_.Work(0, [=] { then(status); });
-    };
-    host_.tier_.Read(listing(), std::move(read));
-  }
+  net::Carrier& carrier() override { return *carrier_; }
 
-  void Store(uint32_t piece, std::string /*bytes*/,
+  void Store(uint32_t piece, std::string /*bytes*/, fill::Source /*source*/,
              std::function<void(const Status&)> then) override {
     host_.machine_.Work(static_cast<double>(Find(piece).wire_bytes) * kStoreSecondsPerByte,
                         [host = &host_, step = step_, piece, then = std::move(then)] {
@@ -139,6 +131,7 @@ class Host::Errand final : public fill::peer::Errand {
 
   Host& host_;
   const size_t step_;
+  const std::unique_ptr<net::Carrier> carrier_;
 };
 
 Host::Host(const Fleet& fleet, Machine& machine, uint32_t number, const fill::PeerOptions& options)
@@ -151,7 +144,8 @@ Host::Host(const Fleet& fleet, Machine& machine, uint32_t number, const fill::Pe
       trader_(*this, options, FastHash("trader", (uint64_t{fleet.scenario.seed} << 32U) + number)) {
 }
 
-Host::~Host() = default;
+// Events may keep a download for longer, which must have no more to do with the host.
+Host::~Host() { trader_.Stop(); }
 
 void Host::Ask(Table::Query query, bool evicts) {
   query_ = std::move(query);
@@ -187,8 +181,8 @@ void Host::KeepTime() {
   if (std::exchange(ticking_, true)) return;
   machine_.At(now() + fill::peer::Trader::kTick, [this] {
     ticking_ = false;
-    trader_.Tick();
     tier_.Tick();
+    trader_.Tick();
     if (trader_.busy() || (!times_.answered && !killed_)) KeepTime();
   });
 }

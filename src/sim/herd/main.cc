@@ -78,7 +78,7 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates a cold herd. Waits are multiples of the link floor.");
   AddOptions(app, s, runs);
 #define LACUNA_KNOB(type, name, value) AddKnob(app, #name, s.tuning.name);
-#include "fill/peer/tuning_list.h"
+#include "net/schedule/tuning_list.h"
 #undef LACUNA_KNOB
   CLI11_PARSE(app, argc, argv);
   if (s.origins_lost >= s.origins || s.row_groups < s.files || s.row_groups > 2048) {

@@ -179,6 +179,7 @@ void Machine::Move(Pipe& pipe, double bytes) {
     pipe.unacknowledged_bytes_ += bytes;
   }
   bulk_bytes_sent_ += left;
+  pipe.bulk_bytes_ += left;
   pipe.heard_at_ = now();
   auto bulk = pipe.bulk_.begin();
   for (; bulk != pipe.bulk_.end() && bulk->bytes <= left; ++bulk) {

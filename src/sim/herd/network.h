@@ -72,7 +72,8 @@ struct Site {
   Funnel uplink;
 };
 
-// One direction of a TCP connection. It belongs to the sender, except for heard_at().
+// One direction of a TCP connection. It belongs to the sender, except for heard_at() and
+// bulk_bytes().
 class Pipe : public std::enable_shared_from_this<Pipe> {
  public:
   struct Bulk {
@@ -92,6 +93,7 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
 
   Machine& to() const { return to_; }
   Deadline heard_at() const { return heard_at_; }
+  uint64_t bulk_bytes() const { return bulk_bytes_; }
 
  private:
   friend class Machine;
@@ -108,6 +110,7 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   std::vector<Bulk> bulk_;
   bool active_ = false;
   Deadline heard_at_;
+  uint64_t bulk_bytes_ = 0;
   Deadline last_arrival_;
   // TCP's slow start, which matters only between sites.
   double window_bytes_ = 0;

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "fill/peer/tuning.h"
+#include "net/schedule/tuning.h"
 
 namespace lacuna::sim::herd {
 
@@ -53,7 +53,7 @@ struct Scenario {
   // Further hosts, each of which reads a file of its own some time during the herd.
   uint32_t loners = 0;
 
-  fill::peer::Tuning tuning;
+  net::Tuning tuning;
 
   double floor_s() const;
 };

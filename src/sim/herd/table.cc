@@ -5,7 +5,6 @@
 #include <numeric>
 #include <set>
 
-#include "net/placement.h"
 #include "sim/herd/origin.h"
 
 namespace lacuna::sim::herd {
@@ -74,12 +73,11 @@ uint64_t Table::WireBytes(const Query& query) const {
 }
 
 uint32_t Table::AddBlob() {
-  std::vector<uint32_t> origins(scenario_.origins);
+  std::vector<size_t> origins(scenario_.origins);
   std::iota(origins.begin(), origins.end(), 0);
   std::ranges::shuffle(origins, random_);
-  origins.resize(std::min(origins.size(), net::kCopies));
-  owners_.push_back(std::move(origins));
-  return static_cast<uint32_t>(owners_.size() - 1);
+  ranks_.push_back(std::move(origins));
+  return static_cast<uint32_t>(ranks_.size() - 1);
 }
 
 Digest Table::AddPiece(uint32_t blob, uint64_t length, uint64_t wire_bytes) {

@@ -33,7 +33,7 @@ class Table {
   size_t size() const { return pieces_.size(); }
   static uint32_t NumberOf(const Digest& hash);
   const Piece& Find(const Digest& hash) const { return pieces_[NumberOf(hash)]; }
-  const std::vector<uint32_t>& Owners(uint32_t blob) const { return owners_[blob]; }
+  const std::vector<size_t>& Rank(uint32_t blob) const { return ranks_[blob]; }
   uint64_t WireBytes(const Query& query) const;
 
  private:
@@ -45,7 +45,7 @@ class Table {
   const Scenario& scenario_;
   std::minstd_rand random_;
   std::vector<Piece> pieces_;
-  std::vector<std::vector<uint32_t>> owners_;
+  std::vector<std::vector<size_t>> ranks_;
   Query metadata_;
   std::vector<Digest> chunks_;
   std::map<std::vector<uint32_t>, fill::peer::ListingPtr> by_columns_;

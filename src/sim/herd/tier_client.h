@@ -1,9 +1,8 @@
-// A model of net::Tier: pooled connections, a random copy of each blob, and another if that is
-// lost.
+// A host's pooled connections to the origins. They carry the shipped scheduler's requests, and a
+// model of net::Tier's small questions.
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
 #include <random>
 #include <string>
@@ -28,9 +27,9 @@ class TierClient {
   void CheckHead(std::vector<Digest> previewable,
                  std::function<void(uint32_t crowd, size_t previewed)> then);
   void Announce(net::Announcement announcement, std::function<void(const net::Introduction&)> then);
-  // `read.on_stored` is told of each piece as it arrives, and must store it.
-  void Read(const fill::peer::ListingPtr& listing, fill::peer::Errand::Read read);
-  // Cuts reads that were stopped, and repeats what was asked of a lost origin.
+  std::unique_ptr<net::Carrier> CarrierFor(fill::peer::ListingPtr listing,
+                                           const net::Tuning& tuning);
+  // Cuts requests that were stopped, and repeats the questions that a lost origin has.
   void Tick();
 
   uint64_t requests() const { return requests_; }
@@ -40,20 +39,24 @@ class TierClient {
     uint32_t origin = 0;
     ConnectionPtr connection;
     std::stop_token stop;
-    Action repeat;
+    Action repeat;  // Of a question.
+    std::function<void(uint64_t)> on_bytes;
+    uint64_t bytes_told = 0;
   };
   using CallId = uint64_t;
-  struct Reading;
+  class Carrier;
+  struct Idle {
+    ConnectionPtr connection;
+    Deadline since;
+  };
   // Runs on the origin.
   using Request = std::function<void(Origin&, const ConnectionPtr&, CallId)>;
 
-  void Start(Call call, Request request);
+  void Start(Call call, Request request, Deadline worked_since = Deadline::min());
+  static void TellOfBytes(Call& call);
   // False if the call has been cut.
   bool End(CallId id);
   uint32_t Home();
-  void ReadPieces(const std::shared_ptr<Reading>& reading, const fill::peer::PieceSet& pieces);
-  void StartLane(const std::shared_ptr<Reading>& reading, uint32_t origin,
-                 fill::peer::PieceSet pieces);
 
   Machine& machine_;
   const Origins& origins_;
@@ -61,7 +64,9 @@ class TierClient {
   const std::string name_;
   std::minstd_rand random_;
   uint32_t home_;
-  std::multimap<uint32_t, ConnectionPtr> idle_;  // By origin.
+  std::vector<std::vector<Idle>> idle_;  // By origin, and then the most recently used last.
+  std::vector<net::Repute> reputes_;
+  std::vector<Deadline> suspect_until_;
   std::map<CallId, Call> calls_;
   uint64_t requests_ = 0;
 };

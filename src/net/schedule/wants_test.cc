@@ -1,11 +1,11 @@
-#include "fill/peer/wants.h"
+#include "net/schedule/wants.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <numeric>
 
-namespace lacuna::fill::peer {
+namespace lacuna::net {
 namespace {
 
 constexpr uint32_t kPieces = 2000;
@@ -61,4 +61,4 @@ TEST(Wants, ListsWhatNobodyOffers) {
 }
 
 }  // namespace
-}  // namespace lacuna::fill::peer
+}  // namespace lacuna::net

@@ -1,13 +1,10 @@
-#include "net/tier/share_out.h"
+#include "net/schedule/share_out.h"
 
 #include <algorithm>
 #include <optional>
 
 namespace lacuna::net {
 namespace {
-
-// One origin can fill a host's link. A few hide each other's disk waits; more add only requests.
-constexpr size_t kOriginsForSpeedMax = 8;
 
 // An origin not yet chosen that could supply nearly the most, if any could supply anything.
 std::optional<size_t> BestAddition(std::span<const Want> wants, std::span<const size_t> preference,
@@ -27,10 +24,11 @@ std::optional<size_t> BestAddition(std::span<const Want> wants, std::span<const 
 
 }  // namespace
 
-std::vector<size_t> ShareOut(std::span<const Want> wants, std::span<const size_t> preference) {
+std::vector<size_t> ShareOut(std::span<const Want> wants, std::span<const size_t> preference,
+                             uint64_t bytes_per_origin, size_t for_speed_max) {
   uint64_t total_bytes = 0;
   for (const Want& want : wants) total_bytes += want.bytes;
-  const size_t for_speed = std::min<uint64_t>(total_bytes / kBytesPerOrigin, kOriginsForSpeedMax);
+  const size_t for_speed = std::min<uint64_t>(total_bytes / bytes_per_origin, for_speed_max);
 
   std::vector<bool> chosen(preference.size());
   for (size_t count = 0;; ++count) {

@@ -1,5 +1,5 @@
 // The numbers that steer a download, for tuning.h to expand. `herd_sim --NAME VALUE` varies
-// any of them. journal/herd-tuning.md and journal/sites.md have what was measured.
+// any of them. journal/herd-tuning.md, sites.md and one-scheduler.md have what was measured.
 
 // ---- Meeting other hosts
 // If a crowd's chunks come to less than this at each origin, a good origin has sent them before the
@@ -22,7 +22,42 @@ LACUNA_KNOB(size_t, neighbours_enough, 24)
 // ---- From one step of a query to the next
 LACUNA_KNOB(Duration, trail_life, seconds(1))
 
-// ---- Reading from the origins
+// ---- Choosing an origin
+// Below this many bytes, a further origin saves less time than its request costs the tier. One can
+// fill a host's link, a few hide each other's disk waits, and more add only requests.
+LACUNA_KNOB(uint64_t, bytes_per_origin, uint64_t{2} << 20U)
+LACUNA_KNOB(size_t, origins_for_speed_max, 8)
+LACUNA_KNOB(int, origin_lanes_max, 4)
+// One more chance covers a restart, a reset, or a connection that was cut off.
+LACUNA_KNOB(int, failures_max, 2)
+LACUNA_KNOB(Duration, rest_after_failure, milliseconds(100))
+// As in TierOptions, which sets it.
+LACUNA_KNOB(Duration, overload_patience, seconds(60))
+// How often it looks again for an origin that is free.
+LACUNA_KNOB(Duration, dispatch_period, milliseconds(50))
+// Replies are left unread while this much waits for the disk.
+LACUNA_KNOB(uint64_t, checking_bytes_max, uint64_t{16} << 20U)
+
+// ---- Leaving an origin
+// A *patience* is the longer of these two. A new connection answers after three round trips.
+// TierOptions sets the first, and Origins stretches it while all are slow to answer.
+LACUNA_KNOB(Duration, hedge_delay, milliseconds(200))
+LACUNA_KNOB(int, silence_round_trips, 5)
+LACUNA_KNOB(int, crowded_patiences, 6)
+LACUNA_KNOB(int, spare_redial_patiences, 8)
+LACUNA_KNOB(int, doublings_max, 6)
+// A longer gap between ticks is a stall of this node.
+LACUNA_KNOB(Duration, tick_max, milliseconds(50))
+// Another origin is tried if it is expected to be this many times faster than all that comes in
+// now. It wins by the first margin, or with no trial, and so at another moment, by the second.
+LACUNA_KNOB(double, slow_factor, 4)
+LACUNA_KNOB(double, trial_margin, 3)
+LACUNA_KNOB(double, untried_margin, 8)
+LACUNA_KNOB(double, assumed_bytes_per_second, 4e6)
+LACUNA_KNOB(Duration, rating_life, seconds(30))
+LACUNA_KNOB(uint64_t, sample_bytes_min, uint64_t{64} << 10U)
+
+// ---- Taking turns at the origins
 // An origin has room for this many hosts that read without a rest.
 LACUNA_KNOB(uint32_t, front_ranks, 4)
 // A batch is sized to take this long. Two at a time keep the link busy between them.
@@ -31,7 +66,7 @@ LACUNA_KNOB(size_t, reads_max, 2)
 // Until then, handshakes and slow starts hide how fast a read is.
 LACUNA_KNOB(double, judged_after_seconds, 0.06)
 LACUNA_KNOB(uint64_t, first_batch_bytes, uint64_t{256} << 10U)
-LACUNA_KNOB(uint64_t, batch_growth_max, 8)
+LACUNA_KNOB(double, batch_growth_max, 8)
 
 // Before its first read, a host waits for a tenth of the time that a 10 Gbit/s origin would spend
 // on the hosts ahead of it, and a little for each one's handshake.

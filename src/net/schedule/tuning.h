@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 
-namespace lacuna::fill::peer {
+namespace lacuna::net {
 
 struct Tuning {
   using microseconds = std::chrono::microseconds;  // NOLINT(readability-identifier-naming)
@@ -14,10 +14,12 @@ struct Tuning {
   using seconds = std::chrono::seconds;            // NOLINT(readability-identifier-naming)
 
 #define LACUNA_KNOB(type, name, value) type name = value;
-#include "fill/peer/tuning_list.h"
+#include "net/schedule/tuning_list.h"
 #undef LACUNA_KNOB
 };
 
 inline constexpr Tuning kTuning;
+// How often a download is looked at.
+inline constexpr Duration kTick = std::chrono::milliseconds(10);
 
-}  // namespace lacuna::fill::peer
+}  // namespace lacuna::net

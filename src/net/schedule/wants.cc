@@ -1,11 +1,13 @@
-#include "fill/peer/wants.h"
+#include "net/schedule/wants.h"
 
 #include <algorithm>
 #include <bit>
 #include <numeric>
 #include <utility>
 
-namespace lacuna::fill::peer {
+#include "base/result.h"
+
+namespace lacuna::net {
 namespace {
 
 constexpr uint32_t kWordBits = 64;
@@ -29,7 +31,7 @@ Wants::Wants(std::vector<uint64_t> costs, std::minstd_rand& random)
       by_rank_(size()),
       wanted_(NoPieces()),
       missing_(size()) {
-  LACUNA_CHECK(size() > 0 && size() <= kListPiecesMax);
+  LACUNA_CHECK(size() > 0 && size() - 1 <= UINT16_MAX);
   std::uniform_real_distribution<float> fraction;
   const double shuffle = std::max<double>(kWordBits, kShufflePart * size());
   std::vector<double> keys(size());
@@ -63,9 +65,7 @@ bool Wants::Store(uint32_t piece) {
   return true;
 }
 
-void Wants::Update(uint32_t piece) {
-  Mark(wanted_, piece, !states_[piece].stored && states_[piece].expected == 0);
-}
+void Wants::Update(uint32_t piece) { Mark(wanted_, piece, wanted(piece)); }
 
 PieceBits Wants::NoPieces() const {
   PieceBits bits;
@@ -101,4 +101,4 @@ PieceSet Wants::WantedExcept(const PieceBits& offered) const {
   return pieces;
 }
 
-}  // namespace lacuna::fill::peer
+}  // namespace lacuna::net

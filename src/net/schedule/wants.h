@@ -9,9 +9,12 @@
 #include <random>
 #include <vector>
 
-#include "fill/peer/message.h"
+namespace lacuna::net {
 
-namespace lacuna::fill::peer {
+using PieceSet = std::vector<uint32_t>;  // Places in a list, in rising order.
+
+// The cost of a piece whose length is known only on arrival.
+inline constexpr uint64_t kUnknownPieceBytes = uint64_t{16} << 10U;
 
 // A set of pieces, held in the order of the Wants that made it.
 class PieceBits {
@@ -26,7 +29,7 @@ class PieceBits {
 // A piece is wanted while it is neither stored nor expected from anywhere.
 class Wants {
  public:
-  // `costs` has the bytes that each piece should take on a link, and is not empty.
+  // `costs` has the bytes that each piece should take on a link, for 1 to 65,536 pieces.
   Wants(std::vector<uint64_t> costs, std::minstd_rand& random);
 
   uint32_t size() const { return static_cast<uint32_t>(costs_.size()); }
@@ -35,6 +38,7 @@ class Wants {
   uint64_t mean_cost() const { return total_cost_ / size(); }
   uint32_t missing() const { return missing_; }
   bool stored(uint32_t piece) const { return states_[piece].stored; }
+  bool wanted(uint32_t piece) const { return !stored(piece) && states_[piece].expected == 0; }
 
   // These two come in pairs.
   void Expect(uint32_t piece);
@@ -65,4 +69,4 @@ class Wants {
   uint32_t missing_;
 };
 
-}  // namespace lacuna::fill::peer
+}  // namespace lacuna::net

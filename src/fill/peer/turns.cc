@@ -1,0 +1,163 @@
+#include "fill/peer/turns.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace lacuna::fill::peer {
+
+Turns::Turns(const World& world, const Wants& wants, const net::Lanes& lanes, Exchange& exchange,
+             Division& division, Place place, std::minstd_rand& random)
+    : world_(world),
+      tuning_(world.tuning()),
+      wants_(wants),
+      lanes_(lanes),
+      exchange_(exchange),
+      division_(division),
+      place_(place),
+      random_(random),
+      served_at_(world.now()) {}
+
+std::optional<Turns::Batch> Turns::Next(const Company& company) {
+  if (lanes_.blocked()) return std::nullopt;
+  const bool divides = Divides(company);
+  if (!divides && !IsTurn(company)) return std::nullopt;
+  const bool whole = !divides && !company.proven && (company.rank == 0 || !company.hopeful);
+  PieceSet pieces = divides ? ChooseShare(company.rank) : Choose(whole);
+  if (pieces.empty()) return std::nullopt;
+  // Neighbours supply much of what such a host gets, or may be about to.
+  const bool spare = !divides && company.proven && company.rank >= tuning_.front_ranks &&
+                     NeighboursWorth() > tuning_.spare_worth;
+  if (place_.far() && !whole && !divides) ClaimPieces(pieces);
+  return Batch{std::move(pieces), {whole, spare}};
+}
+
+bool Turns::Divides(const Company& company) const {
+  // Others would lose nothing if a host that has fallen behind them used an uplink that is idle.
+  const bool has_time = static_cast<double>(wants_.missing() * wants_.mean_cost()) >
+                        tuning_.reads_max * lanes_.batch_seconds() * exchange_.bytes_per_second();
+  if (has_time && exchange_.lag() > tuning_.lag_for_more_contacts && division_.idle()) return false;
+  return company.local && company.hopeful && wants_.total_cost() > tuning_.first_batch_bytes &&
+         !IsUnhelped() && !division_.Stalled(company.rank);
+}
+
+bool Turns::IsUnhelped() const {
+  const Duration refused = world_.now() - served_at_;
+  if (refused >
+      std::max(tuning_.refused_round_trips * place_.distance, tuning_.claim_patience_min)) {
+    return true;
+  }
+  const std::optional<Deadline> offered_at = exchange_.first_offer_at();
+  return offered_at &&
+         Seconds(world_.now() - *offered_at) > tuning_.reads_max * lanes_.batch_seconds() &&
+         NeighboursWorth() < tuning_.spare_worth;
+}
+
+Claim Turns::ClaimPieces(PieceSet pieces) {
+  Claim claim = {.lot = static_cast<uint32_t>(random_()), .pieces = std::move(pieces)};
+  exchange_.Spread(division_.Claimed(claim));
+  return claim;
+}
+
+uint64_t Turns::ShareBytes(size_t open_pieces) const {
+  const double pieces = std::max(static_cast<double>(open_pieces) * tuning_.share_of_open,
+                                 wants_.size() * tuning_.share_of_all_min);
+  const auto bytes = static_cast<uint64_t>(pieces * static_cast<double>(wants_.mean_cost()));
+  return std::clamp(bytes, tuning_.first_batch_bytes, tuning_.share_bytes_max);
+}
+
+void Turns::ClaimShare(uint32_t rank) {
+  const bool reading =
+      lanes_.size() > 0 ||
+      (lanes_.last().bytes > 0 && world_.now() - lanes_.last().ended_at < place_.distance);
+  if (settling_ || lanes_.size() >= tuning_.far_reads_max || !division_.HasRoom(rank, reading))
+    return;
+  PieceSet open = Unread(exchange_.Offered());
+  std::erase_if(open, [&](uint32_t piece) { return !division_.IsOpen(piece); });
+  if (open.empty()) return;
+  const uint64_t bytes = ShareBytes(open.size());
+  open = BatchOf(std::move(open), bytes);
+  settling_.emplace(world_.now() + division_.SettlingTime(), ClaimPieces(std::move(open)));
+}
+
+PieceSet Turns::ChooseShare(uint32_t rank) {
+  if (settling_ && settling_->first <= world_.now()) {
+    PieceSet won = division_.Won(std::exchange(settling_, std::nullopt)->second);
+    std::erase_if(won, [&](uint32_t piece) { return lanes_.due(piece); });
+    if (!won.empty()) return won;
+  }
+  ClaimShare(rank);
+  return {};
+}
+
+bool Turns::IsTurn(const Company& company) const {
+  const bool measured = lanes_.last().bytes > 0;
+  // Without its neighbours' help, a host must not depend on which origins it happened to choose.
+  const bool unhelped = IsUnhelped();
+  if (lanes_.size() >= (unhelped ? 2 * tuning_.reads_max : measured ? tuning_.reads_max : 1))
+    return false;
+  if (company.rank < tuning_.front_ranks || !company.hopeful || (company.local && unhelped))
+    return true;
+  const double rested = Seconds(world_.now() - lanes_.last().ended_at);
+  const double ahead =
+      (company.rank - tuning_.front_ranks) * std::exp2(-exchange_.lag() / tuning_.lag_per_halving);
+  if (!measured) {
+    const double wait =
+        ahead * (tuning_.wait_seconds_per_host +
+                 (static_cast<double>(wants_.total_cost()) * tuning_.wait_seconds_per_byte));
+    if (const auto at = exchange_.first_offer_at()) return Seconds(world_.now() - *at) >= wait;
+    return rested >= (company.proven ? tuning_.waits_for_first_offer : 1) * wait;
+  }
+  // While neighbours are as fast as the origins, about as many hosts read at once as are in front.
+  // If they bring nothing, nobody rests.
+  const double rest = ahead / tuning_.front_ranks * LastSeconds() * NeighboursWorth();
+  return lanes_.size() == 0 ? rested >= rest : rest < LastSeconds() / tuning_.reads_max;
+}
+
+double Turns::NeighboursWorth() const {
+  if (lanes_.last().bytes == 0) return 1;
+  return std::min(1.0, exchange_.bytes_per_second() * LastSeconds() / lanes_.last().bytes);
+}
+
+PieceSet Turns::Choose(bool whole) {
+  PieceSet pieces = Unread(whole ? wants_.NoPieces() : exchange_.Offered());
+  if (whole) return pieces;
+  if (pieces.empty()) pieces = Unread(wants_.NoPieces());
+  const double growth =
+      std::min<double>(tuning_.batch_growth_max, lanes_.batch_seconds() / LastSeconds());
+  const uint64_t bytes = lanes_.last().bytes == 0
+                             ? tuning_.first_batch_bytes
+                             : static_cast<uint64_t>(growth * lanes_.last().bytes);
+  return BatchOf(std::move(pieces), std::max(bytes, place_.far() ? ShareBytes(wants_.size()) : 0));
+}
+
+PieceSet Turns::BatchOf(PieceSet pieces, uint64_t bytes_max) {
+  if (pieces.empty()) return pieces;
+  // Pieces that lie together are in one file, so they take one request, and complete row groups.
+  std::ranges::rotate(pieces, pieces.begin() + static_cast<ptrdiff_t>(random_() % pieces.size()));
+  pieces = lanes_.WithFirst(std::move(pieces));
+  size_t count = 1;
+  for (uint64_t bytes = wants_.cost(pieces[0]); count < pieces.size(); ++count) {
+    bytes += wants_.cost(pieces[count]);
+    if (bytes > bytes_max) break;
+  }
+  pieces.resize(count);
+  std::ranges::sort(pieces);
+  return pieces;
+}
+
+PieceSet Turns::Unread(const PieceBits& except) const {
+  PieceSet pieces = wants_.WantedExcept(except);
+  std::erase_if(pieces, [&](uint32_t piece) { return lanes_.due(piece); });
+  return pieces;
+}
+
+double Turns::LastSeconds() const {
+  return std::max(lanes_.last().seconds, tuning_.wait_seconds_per_host);
+}
+
+void Turns::Tick(const Company& company) {
+  if (!company.local || !exchange_.Refused()) served_at_ = world_.now();
+}
+
+}  // namespace lacuna::fill::peer

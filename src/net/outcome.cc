@@ -1,0 +1,37 @@
+#include "net/outcome.h"
+
+#include <algorithm>
+#include <string>
+
+namespace lacuna::net {
+
+Error Exhausted(const std::vector<Error>& failures, size_t answered) {
+  if (failures.empty()) {
+    return Fail(Code::kInvalid, Reason::kNoOrigins,
+                "no origin is configured; set `origins` to one or more HOST:PORT");
+  }
+  // What an origin said about us, or about itself, tells more than a dead connection.
+  // But if only a few refuse our certificate, the fault is theirs: a wrong clock does that.
+  const auto refused = [](const Error& failure) {
+    return failure.reason == Reason::kCertificateRefused;
+  };
+  const auto refusals = static_cast<size_t>(std::ranges::count_if(failures, refused));
+  if (2 * refusals >= failures.size() + answered) return *std::ranges::find_if(failures, refused);
+  for (const Error& failure : failures) {
+    if (failure.code == Code::kOverloaded || failure.code == Code::kNoSpace ||
+        failure.code == Code::kIo || failure.reason == Reason::kCatalogUnavailable ||
+        failure.reason == Reason::kTooFewOrigins) {
+      return failure;
+    }
+  }
+  constexpr size_t kShownMax = 3;
+  std::string causes;
+  for (size_t i = 0; i < std::min(failures.size(), kShownMax); ++i) {
+    causes += (i > 0 ? "; " : "") + failures[i].message;
+  }
+  if (failures.size() > kShownMax) causes += std::format("; {} more", failures.size() - kShownMax);
+  return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
+              "can't reach an origin ({}); check the network and `lacuna cluster status`", causes);
+}
+
+}  // namespace lacuna::net

@@ -1,0 +1,29 @@
+// How requests to origins end.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/result.h"
+
+namespace lacuna::net {
+
+// Of one request to one origin.
+struct Outcome {
+  enum class Kind : uint8_t {
+    kDone,
+    kFinal,   // Every origin would say the same, or the caller gave up.
+    kFailed,  // Another origin may do better.
+    kBusy,    // So may this one, after Origins::BusyUntil().
+  };
+
+  Kind kind = Kind::kDone;
+  Error error;
+  bool answered = false;  // The error is the origin's own word.
+};
+
+// The error of a call that no origin could serve, from the failure of each. `answered` counts
+// further origins that took the call, and had nothing to give.
+Error Exhausted(const std::vector<Error>& failures, size_t answered = 0);
+
+}  // namespace lacuna::net
