@@ -8,11 +8,19 @@ namespace {
 
 void CheckPeerMessages(std::string_view input) {
   using namespace fill::peer;
-  for (auto message = TakeMessage(input); message.ok() && *message; message = TakeMessage(input)) {
+  auto message = TakeMessage(input);
+  for (; message.ok() && *message; message = TakeMessage(input)) {
     std::string encoded;
     AppendMessage(encoded, **message);
     std::string_view again = encoded;
     LACUNA_CHECK(TakeMessage(again).value() == *message && again.empty());
+  }
+  if (const auto start = message.ok() ? PeekDataStart(input) : std::nullopt) {
+    const std::string whole = std::string(input) + std::string(start->rest_bytes, 'x');
+    std::string_view rest = whole;
+    const Data data = std::get<Data>(TakeMessage(rest).value().value());
+    LACUNA_CHECK(rest.empty() && data.bytes.starts_with(start->data.bytes));
+    LACUNA_CHECK(data.bytes_after + start->rest_bytes == start->data.bytes_after);
   }
 }
 

@@ -14,20 +14,25 @@ Result<std::optional<std::string>> Assembler::Add(const Data& data, uint64_t byt
   piece_ = data.piece;
   bytes_after_ = data.bytes_after;
   passed_over_ = bytes_max == 0 || (continues && passed_over_);
-  if (!continues || passed_over_) bytes_ = std::string();
+  if (!continues || passed_over_) {
+    bytes_ = std::string();
+    filled_ = 0;
+  }
   if (passed_over_) return std::nullopt;
 
-  const uint64_t so_far = bytes_.size() + data.bytes.size();
+  const uint64_t so_far = filled_ + data.bytes.size();
   if (so_far > bytes_max || data.bytes_after > bytes_max - so_far) {
     return Fail(Code::kCorrupt, Reason::kBadMessage, "it sent too many bytes for piece {}",
                 data.piece);
   }
   if (bytes_.empty() && Trader::CarriesChunks(data.stream)) {
     bytes_ = TakeBuffer(bytes_max);
-    bytes_.clear();
+    bytes_.resize(so_far + data.bytes_after);
   }
-  bytes_.append(data.bytes);
+  if (data.bytes.data() != Room().data()) bytes_.replace(filled_, data.bytes.size(), data.bytes);
+  filled_ = so_far;
   if (data.bytes_after > 0) return std::nullopt;
+  filled_ = 0;
   return std::exchange(bytes_, {});
 }
 

@@ -1,19 +1,30 @@
 #include "fill/peer/loop.h"
 
+#include <algorithm>
+
+#include "base/parallel.h"
+
 namespace lacuna::fill::peer {
 namespace {
 
 // The first piece of a batch waits for the last, and a second thread may be idle meanwhile.
 constexpr uint64_t kBatchBytesMax = uint64_t{256} << 10U;
+constexpr size_t kLinkThreadsMax = 4;
+constexpr size_t kStoreThreadsMax = 8;
 
 }  // namespace
 
+// Storing takes as much processor time as the links do, so they get half of the cores.
+size_t Loop::HelpersMax() { return std::clamp<size_t>(CoreCount() / 2, 1, kLinkThreadsMax) - 1; }
+
+size_t Loop::StoreThreadsMax() { return std::clamp<size_t>(CoreCount(), 2, kStoreThreadsMax); }
+
 void Loop::Run() {
-  while (context_.run_one() > 0) {
-    if (rest_ == Duration()) continue;
-    context_.poll();
+  while (crew_.context().run_one() > 0) {
+    if (rest_.load() == Duration() || crew_.helped()) continue;
+    crew_.context().poll();
     MutexLock lock(mutex_);
-    roused_.wait_for(lock.native(), rest_,
+    roused_.wait_for(lock.native(), rest_.load(),
                      [this]() LACUNA_REQUIRES(mutex_) { return std::exchange(rousing_, false); });
   }
 }

@@ -1,7 +1,7 @@
-// The one thread on which links, downloads and uploads live, and the threads that block for it.
+// The executor on which links, downloads and uploads live, and the threads that block for it.
 #pragma once
 
-#include <boost/asio/io_context.hpp>
+#include <atomic>
 #include <boost/asio/post.hpp>
 #include <condition_variable>
 #include <cstddef>
@@ -13,13 +13,14 @@
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
+#include "net/transport/crew.h"
 #include "net/transport/task.h"
 
 namespace lacuna::fill::peer {
 
 class Loop {
  public:
-  net::Executor executor() { return context_.get_executor(); }
+  net::Executor executor() { return crew_.executor(); }
   // Returns when no task is left.
   void Run();
   // From now on the loop rests this long whenever it has run out of work, unless it is roused.
@@ -32,7 +33,7 @@ class Loop {
   // Safe from any thread.
   template <typename Step>
   void Post(Step step) {
-    boost::asio::post(context_, std::move(step));
+    boost::asio::post(crew_.executor(), std::move(step));
   }
 
   // Each runs `job` on another thread, and then `then`, with its result, on the loop. Reads for
@@ -52,7 +53,6 @@ class Loop {
 
  private:
   static constexpr size_t kOriginThreadsMax = 128;
-  static constexpr size_t kStoreThreadsMax = 2;
 
   // Returns what is to follow it on the loop.
   using Job = std::function<std::function<void()>()>;
@@ -67,16 +67,18 @@ class Loop {
       return [result = job(), then = std::move(then)]() mutable { then(std::move(result)); };
     };
   }
+  static size_t HelpersMax();
+  static size_t StoreThreadsMax();
   void Gather(DiskQueue& queue, uint64_t bytes, Job job);
   void Launch(DiskQueue& queue);
 
-  boost::asio::io_context context_{1};
-  Duration rest_{};
+  net::Crew crew_{HelpersMax()};
+  std::atomic<Duration> rest_{};
   Mutex mutex_;
   std::condition_variable roused_;
   bool rousing_ LACUNA_GUARDED_BY(mutex_) = false;
   ThreadPool origin_{kOriginThreadsMax};
-  DiskQueue store_{.workers = ThreadPool(kStoreThreadsMax)};
+  DiskQueue store_{.workers = ThreadPool(StoreThreadsMax())};
   DiskQueue serve_{.workers = ThreadPool(1)};
 };
 

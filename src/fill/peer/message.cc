@@ -182,4 +182,21 @@ Result<std::optional<Message>> TakeMessage(std::string_view& bytes) {
   return message;
 }
 
+std::optional<DataStart> PeekDataStart(std::string_view bytes) {
+  FieldReader reader{ByteReader(bytes)};
+  const uint32_t head = reader.in.U32();
+  Data data;
+  uint64_t length = 0;
+  reader(data.stream, data.piece, data.bytes_after, length);
+  if (!reader.in.ok() || (head & 0xffU) != Message(data).index()) return std::nullopt;
+  data.bytes = reader.in.rest();
+  const size_t rest_bytes = kHeadBytes + (head >> 8U) - bytes.size();
+  // What does not add up is left for TakeMessage() to refuse.
+  if (length != data.bytes.size() + rest_bytes || data.bytes_after > UINT64_MAX - rest_bytes) {
+    return std::nullopt;
+  }
+  data.bytes_after += rest_bytes;
+  return DataStart{data, rest_bytes};
+}
+
 }  // namespace lacuna::fill::peer

@@ -116,4 +116,12 @@ void AppendDataHead(std::string& out, const Data& data);
 // kCorrupt.
 Result<std::optional<Message>> TakeMessage(std::string_view& bytes);
 
+// A Data message of which only the start has come.
+struct DataStart {
+  Data data;  // As if the message ended there, and another one brought the rest.
+  size_t rest_bytes = 0;
+};
+// For `bytes` of which TakeMessage() could make nothing yet.
+std::optional<DataStart> PeekDataStart(std::string_view bytes);
+
 }  // namespace lacuna::fill::peer

@@ -73,5 +73,22 @@ TEST(PeerMessage, AListIdDependsOnTableAndKind) {
   EXPECT_NE(ListId("a", PieceKind::kChunk, hashes), ListId("a", PieceKind::kPage, hashes));
 }
 
+TEST(DataStart, IsSeenAtEveryCutAfterItsHead) {
+  const std::string bytes(300, 'x');
+  std::string sent;
+  AppendMessage(sent, Data{1, 700, 5, bytes});
+  const size_t head_bytes = sent.size() - bytes.size();
+  for (size_t cut = 0; cut < sent.size(); ++cut) {
+    const auto start = PeekDataStart(std::string_view(sent).substr(0, cut));
+    ASSERT_EQ(start.has_value(), cut >= head_bytes) << cut;
+    if (!start) continue;
+    EXPECT_EQ(start->rest_bytes, sent.size() - cut);
+    EXPECT_EQ(start->data,
+              (Data{1, 700, 5 + start->rest_bytes, bytes.substr(0, cut - head_bytes)}));
+  }
+  sent[head_bytes - 1] ^= 1;  // The length of its bytes no longer fits that of the message.
+  EXPECT_FALSE(PeekDataStart(std::string_view(sent).substr(0, head_bytes + 1)));
+}
+
 }  // namespace
 }  // namespace lacuna::fill::peer

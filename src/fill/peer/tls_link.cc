@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <optional>
 #include <utility>
@@ -18,31 +19,22 @@ namespace {
 constexpr size_t kSliceBytesMin = 16'000;
 constexpr size_t kSliceBytesMax = 16 * kSliceBytesMin;
 constexpr uint64_t kSliceMicroseconds = 16'000;
-constexpr int kUnsentBytesMax = 16'384;
+constexpr size_t kUnsentBytesMin = 16'384;
+constexpr uint64_t kUnsentMicroseconds = 2'000;
 // A link's buffer grows to the larger while reads fill it.
 constexpr size_t kReadBytesMin = size_t{4} << 10U;
 constexpr size_t kReadBytesMax = size_t{128} << 10U;
+constexpr size_t kInPlaceBytesMin = size_t{32} << 10U;
 // A host that lets this much pile up, or takes nothing for this long, is cut off.
 constexpr size_t kMessageBacklogBytesMax = size_t{4} << 20U;
 constexpr auto kWriteStall = std::chrono::seconds(20);
 
 // Best effort: without these the link is only slower.
 void TuneSocket(int socket) {
-  setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytesMax, sizeof kUnsentBytesMax);
   // BBR paces each link at its last measured speed, but a link's share changes with every piece.
   // The window of requests bounds the queues, so CUBIC does not fill them.
   constexpr std::string_view kCubic = "cubic";
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
-}
-
-// On a fast link a larger slice delays nothing, and saves system calls and wake-ups.
-size_t SliceBytes(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return kSliceBytesMin;
-  const uint64_t window = uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
-  const uint64_t in_time = window * kSliceMicroseconds / std::max(info.tcpi_rtt, 1U);
-  return std::clamp<uint64_t>(in_time, kSliceBytesMin, kSliceBytesMax);
 }
 
 }  // namespace
@@ -100,12 +92,20 @@ net::Task<> TlsLink::Read() {
   while (!closed_) {
     if (buffer.size() < filled + room) buffer.resize(filled + room);
     const auto count =
-        co_await stream_->ReadSome(std::span(buffer).subspan(filled), Deadline::max());
+        co_await stream_->ReadSome(std::span(buffer).subspan(filled, room), Deadline::max());
     if (!count.ok()) break;
     heard_at_ = Clock::now();
-    const bool drained = filled + *count < buffer.size();
+    const bool drained = *count < room;
     std::string_view rest(buffer.data(), filled + *count);
     if (const Status sound = Dispatch(rest); !sound.ok()) Shun(sound.error());
+    if (const auto start = closed_ || !greeted_ ? std::nullopt : PeekDataStart(rest);
+        start && start->rest_bytes >= kInPlaceBytesMin &&
+        Trader::CarriesChunks(start->data.stream)) {
+      if (!(co_await ReadInPlace(*start)).ok()) break;
+      filled = 0;
+      room = kReadBytesMin;
+      continue;
+    }
     if (rest.data() != buffer.data()) std::memmove(buffer.data(), rest.data(), rest.size());
     filled = rest.size();
     if (!drained) {
@@ -115,6 +115,32 @@ net::Task<> TlsLink::Read() {
     }
   }
   Close();
+}
+
+// Decrypts the rest of a slice straight into its chunk's buffer.
+net::Task<Status> TlsLink::ReadInPlace(DataStart start) {
+  Data& data = start.data;
+  std::string unwanted;
+  stream_->Expect(start.rest_bytes);
+  while (!closed_) {
+    if (const Status sound = Assemble(data); !sound.ok()) {
+      Shun(sound.error());
+      co_return sound;
+    }
+    if (start.rest_bytes == 0) break;
+    std::span<char> room = assembler_.Room();
+    if (room.empty()) {
+      unwanted.resize(kReadBytesMax);
+      room = unwanted;
+    }
+    room = room.first(std::min(room.size(), start.rest_bytes));
+    LACUNA_CO_ASSIGN(const size_t count, co_await stream_->ReadSome(room, Deadline::max()));
+    heard_at_ = Clock::now();
+    data.bytes = {room.data(), count};
+    data.bytes_after -= count;
+    start.rest_bytes -= count;
+  }
+  co_return Status();
 }
 
 Status TlsLink::Dispatch(std::string_view& bytes) {
@@ -149,6 +175,26 @@ Status TlsLink::Assemble(const Data& data) {
   return {};
 }
 
+// On a fast link a larger slice delays nothing, and saves system calls and wake-ups. So does
+// leaving more with the kernel.
+size_t TlsLink::SliceBytes() {
+  const int socket = stream_->socket().fd();
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return kSliceBytesMin;
+  const uint64_t window = uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
+  const auto sent_in = [&](uint64_t microseconds, size_t bytes_min) {
+    return std::clamp<uint64_t>(window * microseconds / std::max(info.tcpi_rtt, 1U), bytes_min,
+                                kSliceBytesMax);
+  };
+  const auto unsent =
+      static_cast<int>(std::bit_ceil(sent_in(kUnsentMicroseconds, kUnsentBytesMin)));
+  if (std::exchange(unsent_bytes_max_, unsent) != unsent) {
+    setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent, sizeof unsent);
+  }
+  return sent_in(kSliceMicroseconds, kSliceBytesMin);
+}
+
 net::Task<> TlsLink::Write() {
   while (!closed_) {
     if (messages_.empty() && parcels_.empty()) {
@@ -161,7 +207,7 @@ net::Task<> TlsLink::Write() {
     // Small parcels share a packet. The last slice is sent from where it lies.
     std::shared_ptr<const std::string> last;
     std::string_view slice;
-    const size_t bytes_max = parcels_.empty() ? 0 : SliceBytes(stream_->socket().fd());
+    const size_t bytes_max = parcels_.empty() ? 0 : SliceBytes();
     while (!parcels_.empty() && packet.size() + slice.size() < bytes_max) {
       packet += slice;
       Outgoing& next = parcels_.front();

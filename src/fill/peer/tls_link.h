@@ -61,9 +61,11 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
   };
 
   net::Task<> Read();
+  net::Task<Status> ReadInPlace(DataStart start);
   Status Dispatch(std::string_view& bytes);
   Status Assemble(const Data& data);
   net::Task<> Write();
+  size_t SliceBytes();
 
   const std::unique_ptr<net::Stream> stream_;
   Home& home_;
@@ -76,6 +78,7 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
   Assembler assembler_;
   net::Signal writable_;
   bool writer_waits_ = false;
+  int unsent_bytes_max_ = 0;
   std::string messages_;
   std::deque<Outgoing> parcels_;
 };

@@ -44,6 +44,7 @@ class WriteBackBatch {
 struct DescriptorCache::Entry {
   Path path;
   Mutex sync_mutex;
+  Mutex write_mutex;  // The kernel lets one write into a file at a time, and the others spin.
 
   // Guarded by the cache's mutex. Each copy of `file` holds off closing.
   std::shared_ptr<File> file;
@@ -151,7 +152,10 @@ Status CachedFile::Read(uint64_t offset, std::span<char> buffer) {
 
 Status CachedFile::Write(uint64_t offset, std::string_view bytes) {
   LACUNA_ASSIGN(const auto file, cache_.Borrow(entry_, OpenMode::kWrite));
-  LACUNA_TRY(file->Write(offset, bytes));
+  {
+    const MutexLock one_writer(entry_->write_mutex);
+    LACUNA_TRY(file->Write(offset, bytes));
+  }
   MutexLock lock(cache_.mutex_);
   entry_->written = true;
   if (bytes.size() < kWriteBackBytesMin) return {};

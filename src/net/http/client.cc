@@ -50,6 +50,7 @@ class RoundTrip {
 
  private:
   Task<Status> Receive(Deadline deadline) {
+    stream_.Expect(reader_.bytes_to_come());
     LACUNA_CO_ASSIGN(const size_t received, co_await stream_.ReadSome(reader_.Space(), deadline));
     reader_.Filled(received);
     heard_ = true;

@@ -21,6 +21,7 @@ class MessageReader::Parser {
   virtual bool Done() const = 0;
   virtual bool KeepAlive() const = 0;
   virtual bool EndsWithConnection() const = 0;
+  virtual uint64_t BodyBytesLeft() const = 0;
 
   RequestHead request;
   ResponseHead response;
@@ -55,6 +56,9 @@ class BeastParser final : public MessageReader::Parser, private http::basic_pars
   bool Done() const override { return this->is_done(); }
   bool KeepAlive() const override { return this->keep_alive(); }
   bool EndsWithConnection() const override { return this->need_eof(); }
+  uint64_t BodyBytesLeft() const override {
+    return HeadDone() ? this->content_length_remaining().value_or(0) : 0;
+  }
 
  private:
   using Text = boost::beast::string_view;
@@ -128,6 +132,7 @@ MessageReader::~MessageReader() = default;
 const RequestHead& MessageReader::request() const { return parser_->request; }
 const ResponseHead& MessageReader::response() const { return parser_->response; }
 bool MessageReader::keep_alive() const { return parser_->KeepAlive(); }
+uint64_t MessageReader::bytes_to_come() const { return ended_ ? 0 : parser_->BodyBytesLeft(); }
 std::string_view MessageReader::body() const { return parser_->body; }
 
 Result<MessageReader::Event> MessageReader::Next() {

@@ -43,6 +43,8 @@ class MessageReader {
   // After kBody, until the next call of Next() or Space().
   std::string_view body() const;
 
+  // After kNeedBytes: what has yet to come of a body of known length.
+  uint64_t bytes_to_come() const;
   bool has_unparsed_bytes() const { return begin_ != end_; }
   // Frees the buffer, which must have no unparsed bytes.
   void Release();

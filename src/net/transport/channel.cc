@@ -190,7 +190,7 @@ bool Channel::has_buffered_input() const {
   return read_failure_ || (ssl_ && SSL_has_pending(ssl_.get()) == 1);
 }
 
-Result<size_t> Channel::Read(std::span<char> buffer) {
+Result<size_t> Channel::Read(std::span<char> buffer, uint64_t expected) {
   if (read_failure_) return *read_failure_;
   if (!ssl_) {
     const ssize_t received = recv(socket_.fd(), buffer.data(), buffer.size(), 0);
@@ -208,7 +208,7 @@ Result<size_t> Channel::Read(std::span<char> buffer) {
       break;
     }
     filled += received;
-  } while (filled < buffer.size() && has_buffered_input());
+  } while (filled < buffer.size() && (filled < expected || has_buffered_input()));
   // The bytes before a failure are good, so it waits for the next call.
   if (filled == 0 && read_failure_) return *read_failure_;
   return filled;

@@ -50,7 +50,8 @@ class Channel {
   // True when done. Otherwise wait until writable if has_backlog(), or else until readable.
   Result<bool> Handshake();
   // Zero means: wait until readable.
-  Result<size_t> Read(std::span<char> buffer);
+  // It goes on past one system call only while it has fewer than `expected` bytes.
+  Result<size_t> Read(std::span<char> buffer, uint64_t expected = 0);
   // Returns how many bytes the kernel took. While has_backlog(), wait until writable and call
   // again.
   Result<size_t> Write(Unwritten& unwritten);

@@ -24,6 +24,10 @@ Task<bool> Readiness::Writable(Deadline deadline) {
 Task<bool> Readiness::Wait(Descriptor::wait_type kind, asio::steady_timer& timer,
                            Deadline deadline) {
   if (Clock::now() >= deadline) co_return false;
+  if (deadline == Deadline::max()) {
+    const auto [error] = co_await descriptor_.async_wait(kind, asio::as_tuple(asio::use_awaitable));
+    co_return error != asio::error::operation_aborted;
+  }
   const auto [error] = co_await descriptor_.async_wait(
       kind, asio::cancel_at(timer, deadline, asio::as_tuple(asio::use_awaitable)));
   co_return error != asio::error::operation_aborted;

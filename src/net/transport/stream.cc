@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <optional>
 
+#include "base/mutex.h"
 #include "net/transport/channel.h"
+#include "net/transport/crew.h"
 #include "net/transport/dial.h"
 #include "net/transport/link_queue.h"
 #include "net/transport/readiness.h"
@@ -16,6 +19,11 @@ namespace {
 
 // A stream that never has to wait lets its neighbours run after this many bytes.
 constexpr size_t kTurnBytes = 256 << 10;
+// Less than this is not worth handing to another thread, or waiting for.
+constexpr size_t kBulkBytesMin = 48 << 10;
+// TLS may have taken so much of what is expected from the kernel already.
+constexpr size_t kPartRecordBytesMax = 17 << 10;
+constexpr Duration kGatheringMax = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -42,7 +50,46 @@ class Stream::Impl {
     return true;
   }
 
+  // Reads or writes about so many `bytes`, beside the executor if that has threads to spare.
+  template <typename Step>
+  Task<Result<size_t>> Move(size_t bytes, Step step) {
+    if (crew == nullptr) co_return step();
+    Result<size_t> moved = 0;
+    const auto work = [&] {
+      const MutexLock lock(channel_mutex);
+      moved = step();
+    };
+    if (aside > 0 || (bytes >= kBulkBytesMin && crew->helped())) {
+      ++aside;
+      co_await crew->Aside(std::ref(work));
+      --aside;
+    } else {
+      work();
+    }
+    if (bytes >= kBulkBytesMin) crew->CallHelpIfBusy();
+    co_return moved;
+  }
+
+  // Waits for a good part of what is expected. A slow link may not bring that much in time.
+  Task<> Gather(Deadline deadline) {
+    if (expected < kBulkBytesMin) co_return;
+    const auto wake_at = [&](size_t bytes) {
+      const int value = static_cast<int>(bytes);
+      ::setsockopt(channel.socket().fd(), SOL_SOCKET, SO_RCVLOWAT, &value, sizeof value);
+    };
+    wake_at(std::min<uint64_t>(expected - kPartRecordBytesMax, kTurnBytes));
+    co_await readiness->Readable(std::min(deadline, After(kGatheringMax)));
+    wake_at(1);
+  }
+
   Channel channel;
+  Crew* crew = nullptr;
+  Mutex channel_mutex;  // A read and a write may both be aside.
+  int aside = 0;
+  // As the channel said after the last read.
+  bool has_buffered_input = false;
+  bool drained = false;
+  uint64_t expected = 0;
   std::optional<Readiness> readiness;
   std::optional<Inflow> inflow;  // Each use of a pooled stream starts a new one.
   size_t turn_bytes = 0;
@@ -52,6 +99,7 @@ class Stream::Impl {
     const std::stop_callback on_stop(stop, [this] { channel.socket().Shutdown(); });
     while (true) {
       LACUNA_CO_ASSIGN(const bool done, channel.Handshake());
+      has_buffered_input = channel.has_buffered_input();
       if (done) co_return Status();
       Task<bool> wait =
           channel.has_backlog() ? readiness->Writable(deadline) : readiness->Readable(deadline);
@@ -84,15 +132,31 @@ void Stream::Shutdown() { socket().Shutdown(); }
 void Stream::Detach() {
   impl_->readiness.reset();
   impl_->inflow.reset();
+  impl_->expected = 0;
 }
 
-void Stream::Attach(const Executor& executor) { impl_->readiness.emplace(executor, socket().fd()); }
+void Stream::Attach(const Executor& executor) {
+  impl_->readiness.emplace(executor, socket().fd());
+  impl_->crew = Crew::Of(executor);
+}
+
+void Stream::Expect(uint64_t bytes) { impl_->expected = bytes; }
 
 Task<Result<size_t>> Stream::ReadSome(std::span<char> buffer, Deadline deadline) {
   LACUNA_CHECK(!buffer.empty());
+  Impl& impl = *impl_;
+  const auto read = [&] {
+    const Result<size_t> received = impl.channel.Read(buffer, impl.expected);
+    impl.has_buffered_input = impl.channel.has_buffered_input();
+    return received;
+  };
+  if (impl.drained) co_await impl.Gather(deadline);
   // After a timeout it looks once more: this thread may have been the one that was busy.
   for (bool in_time = true;; in_time = co_await impl_->readiness->Readable(deadline)) {
-    LACUNA_CO_ASSIGN(const size_t received, impl_->channel.Read(buffer));
+    LACUNA_CO_ASSIGN(const size_t received,
+                     co_await impl.Move(std::min<uint64_t>(buffer.size(), impl.expected), read));
+    impl.drained = received < buffer.size();
+    impl.expected -= std::min<uint64_t>(impl.expected, received);
     if (received > 0 && peer() != nullptr) {
       if (!impl_->inflow) impl_->inflow.emplace(socket());
       impl_->inflow->Received(received);
@@ -104,7 +168,7 @@ Task<Result<size_t>> Stream::ReadSome(std::span<char> buffer, Deadline deadline)
 }
 
 Task<Status> Stream::WaitReadable(Deadline deadline) {
-  if (impl_->channel.has_buffered_input()) co_return Status();
+  if (impl_->has_buffered_input) co_return Status();
   if (!co_await impl_->readiness->Readable(deadline)) co_return TimedOut();
   co_return Status();
 }
@@ -112,10 +176,18 @@ Task<Status> Stream::WaitReadable(Deadline deadline) {
 Task<Status> Stream::Write(std::span<const std::string_view> pieces,
                            std::chrono::milliseconds stall_timeout, Deadline deadline) {
   Unwritten unwritten(pieces);
+  size_t bytes = 0;
+  for (const std::string_view piece : pieces) bytes += piece.size();
+  bool has_backlog = false;
+  const auto write = [&] {
+    const Result<size_t> sent = impl_->channel.Write(unwritten);
+    has_backlog = impl_->channel.has_backlog();
+    return sent;
+  };
   Deadline stalled = Sooner(deadline, stall_timeout);
   while (true) {
-    LACUNA_CO_ASSIGN(const size_t sent, impl_->channel.Write(unwritten));
-    if (!impl_->channel.has_backlog()) {
+    LACUNA_CO_ASSIGN(const size_t sent, co_await impl_->Move(bytes, write));
+    if (!has_backlog) {
       if (impl_->Spend(sent)) co_await Yield();
       co_return Status();
     }

@@ -45,6 +45,9 @@ class Stream {
 
   // Reads at least one byte. The end of the stream is the error "closed".
   Task<Result<size_t>> ReadSome(std::span<char> buffer, Deadline deadline);
+  // Says that the other side is in the middle of sending so many more bytes. Reads then wait a few
+  // milliseconds for a good part of them, since a wake-up costs more than a packet.
+  void Expect(uint64_t bytes);
   // Waits until a read may make progress, holding no buffer meanwhile.
   Task<Status> WaitReadable(Deadline deadline);
 
