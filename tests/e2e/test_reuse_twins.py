@@ -55,18 +55,34 @@ CHOICES = {
     "mine": [(1, 2, 3), (1, 2, 4)],
     "zone": ["UTC", "America/New_York", "Asia/Kolkata"],
 }
+TOP_CHOICES = {
+    "columns": ["ts, sym, seen, venue", "ts, sym, seen + INTERVAL 1 DAY, venue", "price - size"],
+    "key": ["price * size", "price / size", "size * 0 + (price > 50)::INT", "abs(price - size)"],
+    "order": ["DESC", "ASC", "DESC NULLS FIRST", "DESC, size", "DESC, size DESC", "DESC, -size"],
+    "limit": ["1", "3", "2 OFFSET 1"],
+    "filter": ["size % 2 = 0", "size % 2 = 1", "sym = 'A'", "sym = 'B'", "hour(ts) % 2 = 0"],
+    "since": CHOICES["since"],
+    "zone": CHOICES["zone"],
+}
+
+
+def text_of(query):
+    rows = f"FROM ticks WHERE ({query['filter']}) AND ts >= '{query['since']}:00+00'"
+    if "group" in query:
+        return f"SELECT {query['group']}, {query['value']}, count(*) {rows} GROUP BY 1 ORDER BY 1"
+    order = f"ORDER BY {query['key']} {query['order']} LIMIT {query['limit']}"
+    return f"SELECT {query['columns']} {rows} {order}"
 
 
 def ask(host, query):
-    sql = f"""SELECT {query["group"]}, {query["value"]}, count(*) FROM ticks
-        WHERE ({query["filter"]}) AND ts >= '{query["since"]}:00+00' GROUP BY 1 ORDER BY 1"""
+    sql = text_of(query)
     result = host.sql(
         sql,
         {"n": query["n"]} if "$n" in sql else None,
-        tables={"mine": pa.table({"size": query["mine"]})},
+        tables={"mine": pa.table({"size": query.get("mine", [0])})},
         time_zone=query["zone"],
     )
-    return (result.to_arrow().to_pylist(), result.versions), result.stats["reuse"]
+    return (result.to_arrow(), result.versions), result.stats["reuse"]
 
 
 class Table:
@@ -176,14 +192,22 @@ def check_twins(cluster, nodes, folder, seed):
         drawn(group="hour(ts)", filter="price * $n > size"),
         drawn(filter="size IN (FROM mine)"),
     ]
+    top = {key: values[0] for key, values in TOP_CHOICES.items()}
+    for key, values in TOP_CHOICES.items():
+        for value in values:
+            check(top | {key: value})
+    regulars.insert(0, top | {"limit": "40"})
     for change in [lambda: None, *table.changes()]:
         change()
         for query in regulars:
             check(query)
-        for query in (draw.choice(regulars[2:]), drawn()):
+        for query in (draw.choice(regulars[3:]), drawn()):
             for key, values in CHOICES.items():
                 check(query | {key: draw.choice([one for one in values if one != query[key]])})
             check(query)
+        for _ in range(3):
+            key = draw.choice(list(TOP_CHOICES))
+            check(top := top | {key: draw.choice(TOP_CHOICES[key])})
     assert seen.count("answer") > 8 and seen.count("partials") > 15, seen
 
 

@@ -128,6 +128,8 @@ void PlanFills(duck::OptimizerExtensionInput& input,
     MergeAggregates(input.optimizer.binder, plan);
     return;
   } else if (!StartKnownFill(query, scans)) {
+    // So that it fetches all that a run would.
+    MergeAggregates(input.optimizer.binder, plan);
     return;
   }
   plan = duck::make_uniq<duck::LogicalEmptyResult>(std::move(plan));

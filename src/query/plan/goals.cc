@@ -10,6 +10,7 @@
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "query/plan/plain_ctes.h"
+#include "query/reuse/stored_ranks.h"
 #include "query/scan/table_scan.h"
 #include "query/types/bound_values.h"
 #include "query/types/expressions.h"
@@ -98,6 +99,7 @@ std::optional<Goal> ExtremeGoal(duck::ClientContext& context,
   Goal goal = {1, ExtremeKey(context, *aggregate.children.back(),
                              name.find("max") != std::string::npos, lineage)};
   if (!goal.key->value) return {};
+  goal.recall = StoredRanksFor;
   if (arguments == 1 || name.ends_with("_null")) return goal;
   ExpressionPtr value = lineage.Translate(*aggregate.children[0]);
   if (!value) return {};
@@ -138,7 +140,7 @@ void PlanTopN(duck::ClientContext& context, const duck::LogicalTopN& top, const 
   if (!key.value && lineage.exact) key.value = KeyToReadFirst(*order.expression, rows, lineage);
   if (!key.value) return;
   if (lineage.exact) {
-    lineage.plan().goals.push_back({rows, key, top.orders.size() > 1});
+    lineage.plan().goals.push_back({rows, key, top.orders.size() > 1, nullptr, StoredRanksFor});
   } else if (top.dynamic_filter) {
     lineage.plan().on_demand = {key, top.dynamic_filter};
   }

@@ -19,7 +19,7 @@ namespace {
 
 using Rows = duck::unique_ptr<duck::ColumnDataCollection>;
 
-// Gives rows that are already known the columns of the aggregate that they stand for.
+// Gives rows that are already known the columns of the operator that they stand for.
 class KnownRows : public duck::LogicalExtensionOperator {
  public:
   KnownRows(duck::Binder& binder, duck::vector<duck::ColumnBinding> columns, Rows rows)
@@ -47,7 +47,7 @@ class KnownRows : public duck::LogicalExtensionOperator {
 // For a scan that joins prune. Null unless their other sides can all be known now. Those below the
 // aggregate leave their conditions in `shape`, since its recipe drops the same rows.
 std::shared_ptr<const Wave> StartJoinedScan(duck::ClientContext& context,
-                                            duck::LogicalOperator& root, duck::LogicalAggregate& op,
+                                            duck::LogicalOperator& root, duck::LogicalOperator& op,
                                             const ScanPlan& plan, ScanShape& shape) {
   QueryState& query = QueryState::Of(context);
   if (query.mode == Mode::kExplain) return nullptr;
@@ -73,20 +73,44 @@ std::shared_ptr<const Wave> StartJoinedScan(duck::ClientContext& context,
   return fill ? std::make_shared<Wave>(*std::move(row_groups), *std::move(fill)) : nullptr;
 }
 
-// Null if the engine is to compute it.
-Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root,
-             duck::LogicalAggregate& op) {
+// For a scan that a probe prunes. Null if its row groups are too many for one fill. The engine's
+// scan takes the same wave, if it comes to that.
+std::shared_ptr<const Wave> StartRankedScan(duck::ClientContext& context, ScanPlan& plan,
+                                            const ScanShape& shape) {
   QueryState& query = QueryState::Of(context);
-  const std::optional<Recipe> recipe = RecipeOf(context, op);
+  if (query.mode == Mode::kExplain) return nullptr;
+  auto row_groups = DecidingRowGroups(context, shape, plan.goals);
+  if (!row_groups) return nullptr;
+  auto fill = query.StartFillIfItFits(ListNeeds(shape, *row_groups));
+  if (fill) plan.wave = std::make_shared<Wave>(*std::move(row_groups), *std::move(fill));
+  return plan.wave;
+}
+
+std::optional<Recipe> AnyRecipeOf(duck::ClientContext& context, duck::LogicalOperator& op) {
+  switch (op.type) {
+    case duck::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
+      return RecipeOf(context, op.Cast<duck::LogicalAggregate>());
+    case duck::LogicalOperatorType::LOGICAL_TOP_N:
+      return RecipeOf(context, op.Cast<duck::LogicalTopN>());
+    default:
+      return std::nullopt;
+  }
+}
+
+// Null if the engine is to compute it.
+Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root, duck::LogicalOperator& op) {
+  QueryState& query = QueryState::Of(context);
+  const std::optional<Recipe> recipe = AnyRecipeOf(context, op);
   if (!recipe) return nullptr;
   ScanShape shape = ShapeOf(*recipe->scan);
   std::optional<RowGroupKeys> keys = RowGroupKeys::For(shape);
   if (!keys) return nullptr;
-  const ScanPlan& plan = *PlanOf(*recipe->scan);
+  ScanPlan& plan = *PlanOf(*recipe->scan);
+  if (!plan.wave && !plan.goals.empty() && !StartRankedScan(context, plan, shape)) return nullptr;
   // They may come from above the aggregate, and are in no key.
   if (plan.wave) shape.conditions.clear();
   const auto wave = plan.wave ? plan.wave : StartJoinedScan(context, root, op, plan, shape);
-  if (!wave) return nullptr;
+  if (!wave || wave->row_groups.empty()) return nullptr;
   MergeRun run(context, *recipe, shape, wave, BuildMergeTree(recipe->key, *keys, wave->row_groups));
   const std::optional<Reused> reused = run.Recall();
   Rows rows;
@@ -97,7 +121,7 @@ Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root,
       if (!plan.wave) query.FinishFill(wave->fill);
       return nullptr;
     }
-    rows = Accumulator(context, *recipe).Finalize(*partial);
+    rows = recipe->top ? TopRows(*recipe).Finalize(context, *partial) : Accumulator(context, *recipe).Finalize(*partial);
   }
   if (reused && reused->row_groups > 0) query.reuse->Count(*reused);
   return rows;
@@ -107,9 +131,8 @@ Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root,
 void Visit(duck::Binder& binder, const duck::unique_ptr<duck::LogicalOperator>& root,
            duck::unique_ptr<duck::LogicalOperator>& plan) {
   for (auto& child : plan->children | std::views::reverse) Visit(binder, root, child);
-  if (plan->type != duck::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return;
   try {
-    if (Rows rows = Compute(binder.context, *root, plan->Cast<duck::LogicalAggregate>())) {
+    if (Rows rows = Compute(binder.context, *root, *plan)) {
       plan = duck::make_uniq<KnownRows>(binder, plan->GetColumnBindings(), std::move(rows));
     }
   } catch (const duck::Exception& exception) {
@@ -117,7 +140,7 @@ void Visit(duck::Binder& binder, const duck::unique_ptr<duck::LogicalOperator>& 
     // in the same way.
     QueryState::Of(binder.context).ThrowIfStopped();
     if (const duck::ErrorData error(exception); error.Type() == duck::ExceptionType::INTERNAL) {
-      spdlog::warn("an aggregate could not be merged: {}", error.RawMessage());
+      spdlog::warn("partials could not be merged: {}", error.RawMessage());
     }
   }
 }

@@ -1,4 +1,4 @@
-// Answers the aggregates of a plan by merging partials. journal/reuse.md gives the reasons.
+// Answers the aggregates and top-Ns of a plan by merging partials. journal/reuse.md gives the reasons.
 #pragma once
 
 #include "duckdb/planner/binder.hpp"
@@ -6,7 +6,7 @@
 
 namespace lacuna::query {
 
-// Call it once the scans have their waves. It computes each aggregate that has a Recipe and small
+// Call it once the scans have their waves. It computes each of them that has a Recipe and small
 // partials, and puts the result in its place. It does so with no store too, so that the bits are
 // the same. In Mode::kExplain it only counts what would be reused.
 void MergeAggregates(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& plan);

@@ -11,6 +11,7 @@
 #include "query/plan/small_side.h"
 #include "query/reuse/lookup.h"
 #include "query/reuse/purity.h"
+#include "query/reuse/row_group_keys.h"
 #include "query/scan/table_scan.h"
 #include "query/types/expressions.h"
 
@@ -28,6 +29,29 @@ bool IsWholeScan(duck::LogicalOperator& op) {
          TableOf(op.Cast<duck::LogicalGet>()).root->tree.summary.row_groups > 1;
 }
 
+// Its probe can run now, or its bounds have already decided on several row groups.
+bool IsRankedScan(duck::LogicalOperator& op) {
+  const ScanPlan* plan = PlanOf(op);
+  if (plan == nullptr || plan->goals.empty()) return false;
+  if (plan->wave) return plan->wave->row_groups.size() > 1;
+  return plan->watchers.empty() && plan->late_conditions.empty();
+}
+
+// Each row group gives its own first rows, which must be few beside those that it has. One batch
+// holds the result, and so keeps its order.
+bool AreFew(uint64_t rows, const duck::LogicalGet& scan) {
+  constexpr uint64_t kAlwaysFew = 200;
+  constexpr uint64_t kRowsPerTopRow = 100;
+  const format::Summary& table = TableOf(scan).root->tree.summary;
+  const uint64_t share = table.rows / std::max<uint64_t>(table.row_groups, 1) / kRowsPerTopRow;
+  return rows > 0 && rows <= std::clamp<uint64_t>(share, kAlwaysFew, STANDARD_VECTOR_SIZE);
+}
+
+bool IsFlat(const duck::LogicalType& type) {
+  const duck::PhysicalType physical = type.InternalType();
+  return duck::TypeIsConstantSize(physical) || physical == duck::PhysicalType::VARCHAR;
+}
+
 bool IsOnOneEqualKey(const duck::LogicalComparisonJoin& join) {
   using duck::JoinType;
   return (join.join_type == JoinType::INNER || join.join_type == JoinType::LEFT ||
@@ -38,17 +62,12 @@ bool IsOnOneEqualKey(const duck::LogicalComparisonJoin& join) {
 
 class RecipeWriter {
  public:
-  explicit RecipeWriter(duck::ClientContext& context) : context_(context) {
-    key_.Add(KeyPart::kTimeZone, context.GetClientProperties().time_zone);
-    key_.Add(KeyPart::kDialect, QueryState::Of(context).dialect.postgres ? 1 : 0);
-  }
+  explicit RecipeWriter(duck::ClientContext& context) : context_(context), key_(KeyOfSession(context)) {}
 
   std::optional<Recipe> Write(duck::LogicalAggregate& op) {
     if (!Descend(*op.children[0])) return std::nullopt;
     for (const ExpressionPtr& group : op.groups) {
-      const duck::PhysicalType type = group->return_type.InternalType();
-      if (!duck::TypeIsConstantSize(type) && type != duck::PhysicalType::VARCHAR) return {};
-      if (!Add(KeyPart::kGroup, *group, recipe_.groups)) return std::nullopt;
+      if (!IsFlat(group->return_type) || !Add(KeyPart::kGroup, *group, recipe_.groups)) return {};
     }
     recipe_.grouped = !op.groups.empty();
     if (!recipe_.grouped) recipe_.groups.push_back(Constant(duck::Value::TINYINT(0)));
@@ -60,6 +79,34 @@ class RecipeWriter {
       ExpressionPtr input = Reference(duck::LogicalType::BOOLEAN, recipe_.inputs.size());
       recipe_.inputs.push_back(std::exchange(aggregate->filter, std::move(input)));
     }
+    return Finish();
+  }
+
+  std::optional<Recipe> Write(duck::LogicalTopN& op) {
+    Recipe::Top& top = recipe_.top.emplace(Recipe::Top{op.limit + op.offset, op.offset});
+    duck::LogicalOperator& input = *op.children[0];
+    if (!Descend(input) || !AreFew(top.rows, *recipe_.scan)) return std::nullopt;
+    key_.Add(KeyPart::kLimit, top.rows);
+    for (const duck::BoundOrderByNode& order : op.orders) {
+      // Intervals that compare as equal have different sort keys.
+      const duck::LogicalType& type = order.expression->return_type;
+      if (!IsFlat(type) || type.id() == duck::LogicalTypeId::INTERVAL) return std::nullopt;
+      if (!Add(KeyPart::kSortKey, *order.expression, recipe_.groups)) return std::nullopt;
+      key_.Add(KeyPart::kSortOrder, static_cast<uint64_t>(order.type));
+      key_.Add(KeyPart::kSortOrder, static_cast<uint64_t>(order.null_order));
+      top.order.emplace_back(order.type, order.null_order);
+    }
+    input.ResolveOperatorTypes();
+    const auto columns = input.GetColumnBindings();
+    for (size_t i = 0; i < columns.size(); ++i) {
+      const duck::BoundColumnRefExpression column(input.types[i], columns[i]);
+      if (!IsFlat(input.types[i]) || !Add(KeyPart::kOutput, column, recipe_.inputs)) return {};
+    }
+    return Finish();
+  }
+
+ private:
+  std::optional<Recipe> Finish() {
     for (auto* expressions : {&recipe_.filters, &recipe_.groups, &recipe_.inputs}) {
       if (!std::ranges::all_of(*expressions, HashLongLists)) return std::nullopt;
     }
@@ -67,9 +114,8 @@ class RecipeWriter {
     return std::move(recipe_);
   }
 
- private:
   bool Descend(duck::LogicalOperator& op) {
-    if (IsWholeScan(op)) {
+    if (IsWholeScan(op) || (recipe_.top && IsRankedScan(op))) {
       recipe_.scan = &op.Cast<duck::LogicalGet>();
       lineage_.emplace(*recipe_.scan);
       return true;
@@ -157,6 +203,10 @@ std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalAggreg
       op.grouping_sets.size() > 1 ||
       (op.grouping_sets.size() == 1 && op.grouping_sets[0].size() != op.groups.size());
   if (rolls_up || !op.grouping_functions.empty()) return std::nullopt;
+  return RecipeWriter(context).Write(op);
+}
+
+std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalTopN& op) {
   return RecipeWriter(context).Write(op);
 }
 

@@ -1,9 +1,10 @@
-// Which aggregates of a plan can be computed from partials.
+// Which aggregates and top-Ns of a plan can be computed from partials.
 #pragma once
 
 #include <optional>
 
 #include "duckdb/planner/operator/logical_aggregate.hpp"
+#include "duckdb/planner/operator/logical_top_n.hpp"
 #include "query/reuse/recipe.h"
 
 namespace lacuna::query {
@@ -11,5 +12,7 @@ namespace lacuna::query {
 // Empty unless `op` aggregates a scan that needs all its rows, and everything between the two is
 // pure and mergeable.
 std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalAggregate& op);
+// Likewise, for a few rows with no nested column. Its scan may have a goal.
+std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalTopN& op);
 
 }  // namespace lacuna::query

@@ -1,8 +1,11 @@
 #include "query/reuse/leaf_scanner.h"
 
-#include "query/reuse/partial.h"
-
 namespace lacuna::query {
+namespace {
+
+constexpr uint64_t kTopBytesMax = uint64_t{4} << 20;
+
+}  // namespace
 
 LeafScanner::LeafScanner(duck::ClientContext& context, const Recipe& recipe, const ScanShape& shape)
     : context_(context),
@@ -21,30 +24,71 @@ LeafScanner::LeafScanner(duck::ClientContext& context, const Recipe& recipe, con
 std::optional<std::string> LeafScanner::Scan(std::span<const RowGroup> row_groups,
                                              const std::shared_ptr<SharedFill>& fill,
                                              uint64_t groups_max) {
+  if (recipe_.top) {
+    TopRows partial(recipe_);
+    const bool whole = Read(row_groups, fill, [&](duck::DataChunk& rows) {
+      Compete(rows, partial);
+      return partial.bytes() <= kTopBytesMax;
+    });
+    return whole ? std::optional(partial.Finish()) : std::nullopt;
+  }
   Accumulator partial(context_, recipe_);
+  const bool whole = Read(row_groups, fill, [&](duck::DataChunk& rows) {
+    Aggregate(rows, partial);
+    return partial.groups() <= groups_max;
+  });
+  return whole ? std::optional(partial.Finish()) : std::nullopt;
+}
+
+bool LeafScanner::Read(std::span<const RowGroup> row_groups,
+                       const std::shared_ptr<SharedFill>& fill,
+                       const std::function<bool(duck::DataChunk&)>& take) {
   for (const RowGroup& row_group : row_groups) {
     reader_.Open(row_group, fill);
     while (duck::DataChunk* rows = reader_.Next()) {
-      if (Evaluate(*rows)) partial.Add(groups_, inputs_);
-      if (partial.groups() > groups_max) return std::nullopt;
+      if (Filter(*rows) && !take(*rows)) return false;
     }
   }
-  return partial.Finish();
+  return true;
 }
 
-bool LeafScanner::Evaluate(duck::DataChunk& rows) {
+bool LeafScanner::Filter(duck::DataChunk& rows) {
   for (const auto& filter : filters_) {
     duck::SelectionVector passed(rows.size());
     const duck::idx_t count = filter->SelectExpression(rows, passed);
     if (count == 0) return false;
     if (count < rows.size()) rows.Slice(passed, count);
   }
+  return true;
+}
+
+void LeafScanner::Aggregate(duck::DataChunk& rows, Accumulator& partial) {
   groups_.Reset();
   make_groups_.Execute(rows, groups_);
   inputs_.Reset();
   if (!recipe_.inputs.empty()) make_inputs_.Execute(rows, inputs_);
   inputs_.SetCardinality(rows.size());
-  return true;
+  partial.Add(groups_, inputs_);
+}
+
+// Each step leaves fewer rows for the next, which costs more for each.
+void LeafScanner::Compete(duck::DataChunk& rows, TopRows& partial) {
+  groups_.Reset();
+  make_groups_.SetChunk(rows);
+  make_groups_.ExecuteExpression(0, groups_.data[0]);
+  duck::SelectionVector entrants(rows.size());
+  const duck::idx_t count = partial.MayEnter(groups_.data[0], rows.size(), entrants);
+  if (count == 0) return;
+  if (count < rows.size()) rows.Slice(entrants, count);
+  groups_.Reset();
+  make_groups_.Execute(rows, groups_);
+  duck::SelectionVector chosen(rows.size());
+  const duck::idx_t chosen_count = partial.Choose(groups_, chosen);
+  if (chosen_count == 0) return;
+  rows.Slice(chosen, chosen_count);
+  inputs_.Reset();
+  make_inputs_.Execute(rows, inputs_);
+  partial.Add(inputs_);
 }
 
 }  // namespace lacuna::query

@@ -1,6 +1,7 @@
 // Computes the partial of a few row groups.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -8,7 +9,9 @@
 #include <vector>
 
 #include "duckdb/execution/expression_executor.hpp"
+#include "query/reuse/partial.h"
 #include "query/reuse/recipe.h"
+#include "query/reuse/top_rows.h"
 #include "query/scan/row_group_reader.h"
 
 namespace lacuna::query {
@@ -18,13 +21,18 @@ class LeafScanner {
  public:
   LeafScanner(duck::ClientContext& context, const Recipe& recipe, const ScanShape& shape);
 
-  // Empty if it would have more than `groups_max` groups.
+  // Empty if it would have more than `groups_max` groups, or very large rows.
   std::optional<std::string> Scan(std::span<const RowGroup> row_groups,
                                   const std::shared_ptr<SharedFill>& fill, uint64_t groups_max);
 
  private:
-  // Fills `groups_` and `inputs_`. Returns whether any of the rows pass the filters.
-  bool Evaluate(duck::DataChunk& rows);
+  // Calls `take` with each batch of the rows that pass the filters, for as long as it returns true.
+  bool Read(std::span<const RowGroup> row_groups, const std::shared_ptr<SharedFill>& fill,
+            const std::function<bool(duck::DataChunk&)>& take);
+  // Returns whether any of the rows pass.
+  bool Filter(duck::DataChunk& rows);
+  void Aggregate(duck::DataChunk& rows, Accumulator& partial);
+  void Compete(duck::DataChunk& rows, TopRows& partial);
 
   duck::ClientContext& context_;
   const Recipe& recipe_;

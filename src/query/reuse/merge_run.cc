@@ -139,13 +139,22 @@ std::optional<std::string> MergeRun::Scan(size_t leaf, LeafScanner& scanner) {
   return partial;
 }
 
+std::string MergeRun::TakePartial(size_t piece) {
+  query_.ThrowIfStopped();
+  std::string partial = *std::exchange(progress_[piece].partial, std::nullopt);
+  bytes_held_ -= partial.size();
+  return partial;
+}
+
 std::optional<std::string> MergeRun::Merge(size_t piece) {
+  if (recipe_.top) {
+    TopRows merged(recipe_);
+    for (const size_t child : pieces_[piece].children) merged.Merge(TakePartial(child));
+    return merged.Finish();
+  }
   Accumulator merged(context_, recipe_);
   for (const size_t child : pieces_[piece].children) {
-    query_.ThrowIfStopped();
-    const auto partial = std::exchange(progress_[child].partial, std::nullopt);
-    bytes_held_ -= partial->size();
-    merged.Merge(*partial);
+    merged.Merge(TakePartial(child));
     if (merged.groups() > GroupsMax(piece)) return std::nullopt;
   }
   return merged.Finish();

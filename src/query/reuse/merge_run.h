@@ -38,6 +38,7 @@ class MergeRun {
   void Work(RowGroupFeed* feed);
   std::optional<std::string> Scan(size_t leaf, LeafScanner& scanner);
   std::optional<std::string> Merge(size_t piece);
+  std::string TakePartial(size_t piece);
   // Takes a piece's partial, and merges each piece above that waited only for it.
   void Complete(size_t piece, std::optional<std::string> partial);
 

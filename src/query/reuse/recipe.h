@@ -1,6 +1,9 @@
-// An aggregate of one scan, in the form in which it is computed a few row groups at a time.
+// An aggregate or a top-N of one scan, in the form in which it is computed a few row groups at a time.
 #pragma once
 
+#include <optional>
+
+#include "duckdb/function/create_sort_key.hpp"
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
 #include "query/duck.h"
@@ -10,12 +13,20 @@ namespace lacuna::query {
 
 // Its filters, groups and inputs are over the scan's slots.
 struct Recipe {
+  struct Top {
+    uint64_t rows = 0;  // with the offset
+    uint64_t offset = 0;
+    duck::vector<duck::OrderModifiers> order;
+  };
+
   duck::LogicalGet* scan = nullptr;
   duck::vector<ExpressionPtr> filters;  // beside the scan's own, in the order that they apply
   bool grouped = true;                  // Otherwise `groups` is one constant.
   duck::vector<ExpressionPtr> groups;
   duck::vector<ExpressionPtr> inputs;  // the arguments of each aggregate, then each one's FILTER
   duck::vector<duck::unique_ptr<duck::BoundAggregateExpression>> aggregates;  // FILTERs over those
+  // If set, `groups` are the sort keys, `inputs` are the columns, and there is no aggregate.
+  std::optional<Top> top;
   Digest key;                                                                 // of all the above
 };
 

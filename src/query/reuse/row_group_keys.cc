@@ -16,6 +16,13 @@ void AddFields(const duck::vector<duck::ColumnIndex>& fields, KeyWriter& key) {
 
 }  // namespace
 
+KeyWriter KeyOfSession(duck::ClientContext& context) {
+  KeyWriter key;
+  key.Add(KeyPart::kTimeZone, context.GetClientProperties().time_zone);
+  key.Add(KeyPart::kDialect, QueryState::Of(context).dialect.postgres ? 1 : 0);
+  return key;
+}
+
 std::optional<RowGroupKeys> RowGroupKeys::For(const ScanShape& shape) {
   RowGroupKeys keys(shape);
   for (const Slot& slot : shape.slots) {

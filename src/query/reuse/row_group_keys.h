@@ -10,6 +10,9 @@
 
 namespace lacuna::query {
 
+// What the value of any expression may depend on, beside its arguments.
+KeyWriter KeyOfSession(duck::ClientContext& context);
+
 // For one thread.
 class RowGroupKeys {
  public:

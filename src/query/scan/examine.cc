@@ -74,21 +74,25 @@ Examiner::Examiner(duck::ClientContext& context, ScanShape shape, std::vector<Co
   for (const Condition& value : values_) ForEachReference(*value, use);
 }
 
-void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit) const {
+void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit, const std::vector<bool>& unread) const {
   QueryState& query = QueryState::Of(context_);
   WaveQueue waves(query, shape_);
   waves.Add(std::move(row_groups));
   for (size_t first_place = 0; !waves.empty();) {
     const std::shared_ptr<const Wave> wave = waves.Next();
     waves.DoChores();
-    ExamineWave(*wave, first_place, visit);
+    ExamineWave(*wave, first_place, visit, unread);
     first_place += wave->row_groups.size();
   }
   query.FinishFills();
 }
 
-void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& visit) const {
-  const size_t count = wave.row_groups.size();
+void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& visit, const std::vector<bool>& unread) const {
+  std::vector<size_t> read;
+  for (size_t i = 0; i < wave.row_groups.size(); ++i) {
+    if (unread.empty() || !unread[first_place + i]) read.push_back(i);
+  }
+  const size_t count = read.size();
   const size_t threads =
       std::min<size_t>(count, duck::TaskScheduler::GetScheduler(context_).NumberOfThreads());
   std::atomic<size_t> next = 0;
@@ -98,7 +102,7 @@ void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& 
     try {
       MatchReader reader(context_, shape_, values_);
       for (size_t i = next++; i < count; i = next++) {
-        reader.Read(wave.row_groups[i], wave.fill, first_place + i, visit);
+        reader.Read(wave.row_groups[read[i]], wave.fill, first_place + read[i], visit);
       }
     } catch (const std::exception&) {
       next = count;

@@ -15,6 +15,8 @@ namespace {
 using duck::idx_t;
 
 constexpr uint64_t kHeldCheckFooterBytesMax = uint64_t{16} << 20;
+// So many rows give a bound that few of the others pass.
+constexpr uint64_t kFirstRowsRanked = 128;
 
 // What a row group has to offer.
 struct Finding {
@@ -50,7 +52,7 @@ void DropLater(duck::DataChunk& keys, const Ranking& ranking, const Rank& last) 
   keys.Slice(rest, keys.size() - later);
 }
 
-void AddRanks(duck::DataChunk& keys, const Goal& goal, Finding& finding) {
+void RankAll(duck::DataChunk& keys, const Goal& goal, Finding& finding) {
   const Ranking& ranking = goal.key->ranking;
   const duck::LogicalType& type = goal.key->value->return_type;
   if (finding.last) DropLater(keys, ranking, *finding.last);
@@ -65,6 +67,19 @@ void AddRanks(duck::DataChunk& keys, const Goal& goal, Finding& finding) {
   if (finding.ranks.size() < 2 * goal.rows) return;
   KeepEarliest(finding.ranks, goal.rows, ranking);
   finding.last = finding.ranks.back();
+}
+
+void AddRanks(duck::DataChunk& keys, const Goal& goal, Finding& finding) {
+  const idx_t first = std::max(kFirstRowsRanked, 2 * goal.rows);
+  if (!finding.last && first < keys.size()) {
+    duck::DataChunk head;
+    head.InitializeEmpty(keys.GetTypes());
+    head.Reference(keys);
+    head.SetCardinality(first);
+    RankAll(head, goal, finding);
+    keys.Slice(first, keys.size() - first);
+  }
+  RankAll(keys, goal, finding);
 }
 
 ScanShape WithCondition(ScanShape shape, const Condition& condition) {
@@ -101,6 +116,7 @@ class Probe {
   std::optional<std::vector<RowGroup>> Run() {
     FirstWave first = Start();
     if (first.decides) return std::move(first.row_groups);
+    if (goal_.recall != nullptr) known_ = goal_.recall(context_, examiner_.shape(), goal_);
     if (unordered_ && AllAreHeld()) {
       if (!SparesColumns()) return std::nullopt;
       wave_size_ = kWaveRowGroupsMax;
@@ -168,13 +184,15 @@ class Probe {
       std::vector<Finding> findings = Examine(batch, last);
       for (size_t i = 0; i < batch.size(); ++i) {
         const auto row_group = std::make_shared<const RowGroup>(std::move(batch[i]));
-        for (Rank& rank : findings[i].ranks) winners.push_back({std::move(rank), row_group});
+        for (Rank& rank : findings[i].ranks) {
+          if (!last || !goal_.key->ranking(*last, rank)) winners.push_back({std::move(rank), row_group});
+        }
       }
-      std::ranges::stable_sort(winners, goal_.key->ranking, &Winner::rank);
+      std::ranges::sort(winners, [&](const Winner& a, const Winner& b) { return Precedes(a, b); });
       if (winners.size() >= goal_.rows) {
         last = winners[goal_.rows - 1].rank;
+        walk_.StopAt(*last, goal_.keep_ties, winners[goal_.rows - 1].row_group->first_row);
         DropLosers(winners);
-        walk_.StopAt(*last, goal_.keep_ties);
       }
       batch = NextBatch(goal_.rows - std::min(goal_.rows, winners.size())).row_groups;
     }
@@ -184,6 +202,13 @@ class Probe {
     }
     for (const auto& [first_row, row_group] : distinct) batch.push_back(*row_group);
     return batch;
+  }
+
+  // Ties go by the table's order, so that the same rows win however the waves fall.
+  bool Precedes(const Winner& a, const Winner& b) const {
+    const Ranking& ranking = goal_.key->ranking;
+    if (ranking(a.rank, b.rank)) return true;
+    return !ranking(b.rank, a.rank) && a.row_group->first_row < b.row_group->first_row;
   }
 
   // `winners` is in order. Of those that only tie, one for each row group is enough.
@@ -199,15 +224,28 @@ class Probe {
 
   std::vector<Finding> Examine(std::vector<RowGroup> row_groups, const std::optional<Rank>& last) {
     std::vector<Finding> findings(row_groups.size(), {.last = last});
+    std::vector<bool> known(row_groups.size());
+    std::vector<size_t> to_keep;
+    auto recalled = known_ ? known_->Find(row_groups) : decltype(known_->Find({}))();
+    for (size_t place = 0; place < recalled.size(); ++place) {
+      known[place] = recalled[place].has_value();
+      if (known[place]) {
+        findings[place].ranks = *std::move(recalled[place]);
+      } else if (known_->IsWorthKeeping(row_groups[place])) {
+        findings[place].last.reset();  // The next query's may be later.
+        to_keep.push_back(place);
+      }
+    }
     examiner_.Examine(std::move(row_groups), [&](size_t place, duck::DataChunk& keys) {
       Finding& finding = findings[place];
       finding.rows += keys.size();
       if (goal_.key) AddRanks(keys, goal_, finding);
       return goal_.key || finding.rows < goal_.rows;
-    });
+    }, known);
     for (Finding& finding : findings) {
       if (goal_.key) KeepEarliest(finding.ranks, goal_.rows, goal_.key->ranking);
     }
+    for (const size_t place : to_keep) known_->Keep(place, findings[place].ranks);
     return findings;
   }
 
@@ -217,6 +255,7 @@ class Probe {
   ScanShape walked_;
   Examiner examiner_;
   TreeWalk walk_;
+  std::unique_ptr<KnownRanks> known_;
   const bool blind_;  // bounds say nothing about the key
   uint64_t wave_size_;
   bool unordered_ = false;  // the first wave overlaps most of the other row groups

@@ -100,10 +100,10 @@ TreeWalk::Queue::iterator TreeWalk::Give(Queue::iterator item, Batch& batch) {
   return queue_.erase(item);
 }
 
-void TreeWalk::StopAt(const Rank& rank, bool keep_ties) {
+void TreeWalk::StopAt(const Rank& rank, bool keep_ties, uint64_t ties_kept_before) {
   stop_ = rank;
-  keep_ties_ = keep_ties;
-  while (!queue_.empty() && !Beats(queue_.rbegin()->first.first, rank, keep_ties)) {
+  ties_kept_before_ = keep_ties ? UINT64_MAX : ties_kept_before;
+  while (!queue_.empty() && IsPastStop(queue_.rbegin()->first)) {
     queue_.erase(std::prev(queue_.end()));
   }
 }
@@ -145,6 +145,10 @@ bool TreeWalk::Beats(const Rank& first, const Rank& rank, bool keep_ties) const 
   return keep_ties ? !ranking_(rank, first) : ranking_(first, rank);
 }
 
+bool TreeWalk::IsPastStop(const Place& place) const {
+  return stop_ && !Beats(place.first, *stop_, place.first_row < ties_kept_before_);
+}
+
 uint64_t TreeWalk::CertainRows() const {
   uint64_t rows = 0;
   for (const auto& [place, item] : queue_) {
@@ -172,7 +176,7 @@ std::optional<TreeWalk::Place> TreeWalk::Judge(Item& item) {
   const format::Bounds key = key_(bounds_);
   place.first = ranking_.FirstIn(key);
   item.last = ranking_.LastIn(key);
-  if (stop_ && !Beats(place.first, *stop_, keep_ties_)) return std::nullopt;
+  if (IsPastStop(place)) return std::nullopt;
   return place;
 }
 

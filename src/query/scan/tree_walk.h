@@ -44,7 +44,8 @@ class TreeWalk {
   // Empty only at the end.
   Batch Next(const Amount& amount);
   // From now on, leaves out whatever has no row before `rank`, or none at it either if `keep_ties`.
-  void StopAt(const Rank& rank, bool keep_ties);
+  // What begins before the table's row `ties_kept_before` keeps its ties in any case.
+  void StopAt(const Rank& rank, bool keep_ties, uint64_t ties_kept_before = 0);
 
   // From now on it may leave out files whose footers the host lacks: see FooterRequest::sample.
   void TakeSample() { sample_ = true; }
@@ -79,6 +80,7 @@ class TreeWalk {
   using Queue = std::map<Place, Item, PlaceOrder>;
 
   bool Beats(const Rank& first, const Rank& rank, bool keep_ties) const;
+  bool IsPastStop(const Place& place) const;
   // Judges the item by `bounds_`. Returns its place, unless it is ruled out.
   std::optional<Place> Judge(Item& item);
   void AddNode(const format::TreeNode& node, uint64_t first_row);
@@ -101,7 +103,7 @@ class TreeWalk {
 
   Queue queue_;
   std::optional<Rank> stop_;
-  bool keep_ties_ = false;
+  uint64_t ties_kept_before_ = 0;
   bool sample_ = false;
   uint64_t footer_bytes_loaded_ = 0;
   uint64_t footer_bytes_given_ = 0;  // what had been loaded when the queue last had no row group
