@@ -1,12 +1,17 @@
-"""Times repeated queries: after an append, unchanged, as a dashboard, and asked only once."""
+"""Times repeated queries through Python, the command line and PostgreSQL's protocol.
+
+They are asked after an append, unchanged, and as a dashboard. --once times those that never repeat.
+"""
 
 import argparse
+import json
 import math
 import secrets
 import statistics
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -14,11 +19,14 @@ from typing import Any
 
 import duckdb
 import numpy as np
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 import lacuna
 from harness.cluster import Cluster
+from harness.node import Node, cpu_seconds
+from harness.postgres import postgres_for
 
 SYMBOLS = 2000
 HOUR_MICROS = 3600 * 10**6
@@ -36,6 +44,10 @@ PANELS = {
     "total": f"SELECT count(*), sum(price * size) {SINCE}",
 }
 AFTER_APPEND = ("VWAP", "last", "bars", "top symbols", "top rows")
+
+Rows = Iterable[Sequence[Any]]
+# Asks a query. What it returns turns the answer into rows, which is not timed.
+FrontEnd = Callable[[str], Callable[[], Rows]]
 
 
 def write_hour(folder: Path, seed: int, rows: int, hour: int) -> Path:
@@ -55,78 +67,136 @@ def write_hour(folder: Path, seed: int, rows: int, hour: int) -> Path:
     return path
 
 
-def check(sql: str, answer: pa.Table, files: list[Path]) -> None:
+def check(sql: str, found: Rows, files: list[Path]) -> None:
     with duckdb.connect() as plain:
         plain.execute("SET TimeZone = 'UTC'")
         plain.read_parquet([str(file) for file in files]).create_view("trades")
         expected = plain.execute(sql).fetchall()
-    found = zip(*(column.to_pylist() for column in answer.columns), strict=True)
     for row, right in zip(found, expected, strict=True):
         pairs = zip(row, right, strict=True)
-        assert all(a == b or math.isclose(a, b, rel_tol=1e-9) for a, b in pairs), (sql, row, right)
+        assert all(a == b or math.isclose(float(a), b, rel_tol=1e-9) for a, b in pairs), (sql, row)
 
 
-def timed(host: lacuna.Host, sql: str, **options: Any) -> tuple[float, pa.Table]:
+def through_python(host: lacuna.Host, sql: str) -> Callable[[], Rows]:
+    answer = host.sql(sql, progress=False).to_arrow()
+    return lambda: zip(*(column.to_pylist() for column in answer.columns), strict=True)
+
+
+def through_command(host: Node, sql: str) -> Callable[[], Rows]:
+    text = host.run("query", sql, "--format=json").stdout
+    return lambda: json.loads(text)["rows"]
+
+
+def through_postgres(connection: psycopg.Connection[Any], sql: str) -> Callable[[], Rows]:
+    return connection.execute(sql.encode()).fetchall
+
+
+def timed(ask: FrontEnd, sql: str) -> tuple[float, Callable[[], Rows]]:
     start = time.perf_counter()
-    answer = host.sql(sql, progress=False, **options).to_arrow()
-    return (time.perf_counter() - start) * 1000, answer
+    rows = ask(sql)
+    return (time.perf_counter() - start) * 1000, rows
 
 
-def panel(name: str, end: int, hours: int) -> str:
-    return PANELS[name].format(since=(FIRST_HOUR + end - hours) * 3600)
+class Ticks:
+    def __init__(self, cluster: Cluster, files: list[Path], hours: int) -> None:
+        self.cluster, self.files, self.end = cluster, files, 0
+        self.append(hours)
+
+    def append(self, hours: int = 1) -> None:
+        """The new chunks are then held, as on a host that follows, but no partial is computed."""
+        self.cluster.publish("trades", *self.files[self.end : self.end + hours])
+        self.end += hours
+        for host in self.cluster.hosts:
+            host.run("fetch", "FROM trades")
+
+    def panel(self, name: str, hours: int) -> str:
+        return PANELS[name].format(since=(FIRST_HOUR + self.end - hours) * 3600)
+
+    def check(self, name: str, hours: int, rows: Rows) -> None:
+        check(self.panel(name, hours), rows, self.files[self.end - hours : self.end])
 
 
-def after_appends(cluster: Cluster, files: list[Path], hours: int) -> None:
-    """The window moves on with each hour. The new chunks are held, as on a host that follows."""
-    host = lacuna.connect(cluster.host.config)
+def after_appends(ticks: Ticks, ask: FrontEnd, hours: int, appends: int) -> str:
+    """The window moves on with each hour. No other span or front end has met those hours."""
     times = defaultdict(list)
-    for end in range(hours, len(files) + 1):
-        if end > hours:
-            cluster.publish("trades", files[end - 1])
-            host.fetch("FROM trades", progress=False)
+    for number in range(appends + 1):
+        if number > 0:
+            ticks.append()
+        for name in AFTER_APPEND:
+            took, rows = timed(ask, ticks.panel(name, hours))
+            times[name].append(took)
+            if number == appends:
+                ticks.check(name, hours, rows())
+    return " ".join(f"{statistics.median(times[name][1:]):.0f}" for name in AFTER_APPEND)
+
+
+def for_seconds(seconds: float) -> Iterator[int]:
+    end, number = time.monotonic() + seconds, 0
+    while number < 3 or time.monotonic() < end:
+        yield (number := number + 1)
+
+
+def unchanged(ticks: Ticks, ask: FrontEnd, hours: int) -> str:
+    """A count(*) needs the head check, and nothing else."""
+    queries = ["SELECT count(*) FROM trades", *(ticks.panel("top symbols", h) for h in (24, hours))]
+    times = ([timed(ask, sql)[0] for _ in for_seconds(0.2)] for sql in queries)
+    return " ".join(f"{statistics.median(one):.1f}" for one in times)
+
+
+def dashboard(ticks: Ticks, ask: FrontEnd, pids: list[int]) -> str:
+    answers = {name: ask(ticks.panel(name, 24)) for name in PANELS}
+    before, refreshes = sum(cpu_seconds(pids)), 0
+    for _ in for_seconds(1):
+        answers = {name: ask(ticks.panel(name, 24)) for name in PANELS}
+        refreshes += 1
+    used = (sum(cpu_seconds(pids)) - before) / refreshes
+    for name, rows in answers.items():
+        ticks.check(name, 24, rows())
+    return f"{used:.3f}"
+
+
+def repeated(ticks: Ticks, hours: int, appends: int) -> None:
+    host = ticks.cluster.host
+    with postgres_for(host) as port, psycopg.connect(port.address, autocommit=True) as connection:
+        front_ends: dict[str, FrontEnd] = {
+            "py": partial(through_python, lacuna.connect(host.config)),
+            "cli": partial(through_command, host),
+            "pg": partial(through_postgres, connection),
+        }
+
+        def report(title: str, measure: Callable[[FrontEnd], str]) -> None:
+            figures = (f"{name} {measure(ask)}" for name, ask in front_ends.items())
+            print(f"{title}: {' | '.join(figures)}", flush=True)
+
         for span in (24, hours):
-            for name in AFTER_APPEND:
-                took, answer = timed(host, sql := panel(name, end, span))
-                times[span, name].append(took)
-                if end == len(files):
-                    check(sql, answer, files)
-    for span in (24, hours):
-        figures = (
-            f"{name} {statistics.median(times[span, name][1:]):.1f}" for name in AFTER_APPEND
-        )
-        print(f"after an append, {span} hours, ms: {', '.join(figures)}")
+            title = f"append, {span} h, ms ({', '.join(AFTER_APPEND)})"
+            report(title, partial(after_appends, ticks, hours=span, appends=appends))
+        title = f"unchanged, ms (head check, 24 h, {hours} h)"
+        report(title, partial(unchanged, ticks, hours=hours))
+        pids = [host.pid, port.process.pid]
+        report("seven panels, the host's processor s", partial(dashboard, ticks, pids=pids))
 
 
-def unchanged(cluster: Cluster, files: list[Path], hours: int, rounds: int) -> None:
-    host = lacuna.connect(cluster.host.config)
-    queries = {"head check": "SELECT count(*) FROM trades"}
-    queries |= {f"{span} hours": panel("top symbols", len(files), span) for span in (24, hours)}
-    figures = (
-        f"{name} {statistics.median(timed(host, sql)[0] for _ in range(rounds)):.2f}"
-        for name, sql in queries.items()
-    )
-    print(f"unchanged, ms: {', '.join(figures)}")
-    panels = {sql: timed(host, sql)[1] for sql in (panel(name, len(files), 24) for name in PANELS)}
-    before = cluster.host.cpu_seconds()
-    for _ in range(rounds):
-        panels = {sql: timed(host, sql)[1] for sql in panels}
-    used = (cluster.host.cpu_seconds() - before) / rounds
-    print(f"seven panels, processor seconds a refresh: {used:.3f}")
-    for sql, answer in panels.items():
-        check(sql, answer, files)
-
-
-def asked_once(cluster: Cluster, end: int, rounds: int) -> None:
-    """Each has a constant that none before it had."""
-    host = lacuna.connect(cluster.host.config)
-    before, start = cluster.host.cpu_seconds(), time.perf_counter()
-    for number in range(rounds):
-        for name in PANELS:
-            sql = panel(name, end, 24).replace("price", f"(price + {number + 1})")
-            timed(host, sql.replace("sum(size)", f"sum(size + {number + 1})"))
-    took, used = time.perf_counter() - start, cluster.host.cpu_seconds() - before
+def asked_once(ticks: Ticks, rounds: int) -> None:
+    """Each has a constant that none before it had. The hosts take turns, and swap their roles."""
+    hosts, used = ticks.cluster.hosts, {True: 0.0, False: 0.0}
+    for half in range(2):
+        for index, host in enumerate(hosts):
+            host.restart(reuse=index == half)
+        links = [lacuna.connect(host.config) for host in hosts]
+        before = [host.cpu_seconds() for host in hosts]
+        for number in range(half * rounds + 1, (half + 1) * rounds + 1):
+            for name in PANELS:
+                sql = ticks.panel(name, 24).replace("price", f"(price + {number})")
+                sql = sql.replace("sum(size)", f"sum(size + {number})")
+                turns = links if number % 2 else links[::-1]
+                first, second = (list(through_python(link, sql)()) for link in turns)
+                assert first == second, sql
+        for index, host in enumerate(hosts):
+            used[index == half] += (host.cpu_seconds() - before[index]) / 2 / rounds
     print(
-        f"seven new queries: {took / rounds * 1000:.0f} ms, {used / rounds:.2f} processor seconds"
+        f"seven new queries, processor s: {used[True]:.3f} with reuse, {used[False]:.3f} without"
+        f" ({used[True] / used[False] - 1:+.1%})"
     )
 
 
@@ -134,21 +204,22 @@ def main() -> None:
     parser = argparse.ArgumentParser("bench.reuse", description=__doc__)
     parser.add_argument("--hours", type=int, default=120)
     parser.add_argument("--rows", type=int, default=250_000, help="an hour")
-    parser.add_argument("--appends", type=int, default=7)
-    parser.add_argument("--rounds", type=int, default=20)
+    parser.add_argument("--appends", type=int, default=3, help="for each figure")
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--reuse", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--once", type=int, metavar="ROUNDS", help="compare reuse on and off")
     options = parser.parse_args()
+    hours = 24 if options.once else options.hours
     with tempfile.TemporaryDirectory(prefix="lacuna-") as scratch:
         write = partial(write_hour, Path(scratch), secrets.randbelow(10**9), options.rows)
         with ThreadPoolExecutor(options.threads) as pool:
-            files = list(pool.map(write, range(options.hours + options.appends)))
+            files = list(pool.map(write, range(hours + 6 * options.appends)))
         settings = {"threads": options.threads, "follow": False, "reuse": options.reuse}
-        with Cluster(Path(scratch, "cluster"), **settings) as cluster:
-            cluster.publish("trades", *files[: options.hours])
-            after_appends(cluster, files, options.hours)
-            unchanged(cluster, files, options.hours, options.rounds)
-            asked_once(cluster, len(files), options.rounds)
+        with Cluster(Path(scratch, "cluster"), hosts=2 if options.once else 1, **settings) as up:
+            if options.once:
+                asked_once(Ticks(up, files, hours), options.once)
+            else:
+                repeated(Ticks(up, files, hours), hours, options.appends)
 
 
 if __name__ == "__main__":

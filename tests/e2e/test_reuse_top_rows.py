@@ -99,4 +99,4 @@ def test_only_new_rows_are_read_and_the_same_chunks_are_fetched(make_cluster, tm
     stats = ask()
     assert not stats["reuse"]["answer"]
     assert stats["reuse"]["row_groups"] > 16
-    assert stats["reuse"]["bytes"] == stats["bytes_needed"]
+    assert 0 <= stats["bytes_needed"] - stats["reuse"]["bytes"] < 1000  # those of the new row

@@ -56,10 +56,10 @@ CHOICES = {
     "zone": ["UTC", "America/New_York", "Asia/Kolkata"],
 }
 TOP_CHOICES = {
-    "columns": ["ts, sym, seen, venue", "ts, sym, seen + INTERVAL 1 DAY, venue", "price - size"],
-    "key": ["price * size", "price / size", "size * 0 + (price > 50)::INT", "abs(price - size)"],
-    "order": ["DESC", "ASC", "DESC NULLS FIRST", "DESC, size", "DESC, size DESC", "DESC, -size"],
-    "limit": ["1", "3", "2 OFFSET 1"],
+    "columns": ["ts, price, size, seen", "ts, price, size + 1, seen", "venue, sym", "price - size"],
+    "key": ["price", "size", "-price", "price + size", "price - size", "price * size"],
+    "order": ["DESC", "ASC", "DESC NULLS FIRST", "DESC, price", "DESC, seen", "DESC, ts DESC"],
+    "limit": ["3", "1", "5", "2 OFFSET 1"],
     "filter": ["size % 2 = 0", "size % 2 = 1", "sym = 'A'", "sym = 'B'", "hour(ts) % 2 = 0"],
     "since": CHOICES["since"],
     "zone": CHOICES["zone"],
@@ -196,6 +196,8 @@ def check_twins(cluster, nodes, folder, seed):
     for key, values in TOP_CHOICES.items():
         for value in values:
             check(top | {key: value})
+    for order in TOP_CHOICES["order"]:
+        check(top | {"key": "size", "order": order})  # whose ties the second key decides
     regulars.insert(0, top | {"limit": "40"})
     for change in [lambda: None, *table.changes()]:
         change()

@@ -121,7 +121,8 @@ Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root, duck::Lo
       if (!plan.wave) query.FinishFill(wave->fill);
       return nullptr;
     }
-    rows = recipe->top ? TopRows(*recipe).Finalize(context, *partial) : Accumulator(context, *recipe).Finalize(*partial);
+    rows = recipe->top ? TopRows(*recipe).Finalize(context, *partial)
+                       : Accumulator(context, *recipe).Finalize(*partial);
   }
   if (reused && reused->row_groups > 0) query.reuse->Count(*reused);
   return rows;

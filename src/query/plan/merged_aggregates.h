@@ -1,4 +1,5 @@
-// Answers the aggregates and top-Ns of a plan by merging partials. journal/reuse.md gives the reasons.
+// Answers the aggregates and top-Ns of a plan by merging partials. journal/reuse.md gives the
+// reasons.
 #pragma once
 
 #include "duckdb/planner/binder.hpp"

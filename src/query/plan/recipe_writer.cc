@@ -62,7 +62,8 @@ bool IsOnOneEqualKey(const duck::LogicalComparisonJoin& join) {
 
 class RecipeWriter {
  public:
-  explicit RecipeWriter(duck::ClientContext& context) : context_(context), key_(KeyOfSession(context)) {}
+  explicit RecipeWriter(duck::ClientContext& context)
+      : context_(context), key_(KeyOfSession(context)) {}
 
   std::optional<Recipe> Write(duck::LogicalAggregate& op) {
     if (!Descend(*op.children[0])) return std::nullopt;

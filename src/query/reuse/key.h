@@ -29,8 +29,7 @@ enum class KeyPart : uint8_t {
   kPiece,
   // Of what a probe has found.
   kRankKey,
-  kRankOrder,
-  kRankCount,
+  kRanking,
   kRankCondition,
   // Of an answer.
   kSql,

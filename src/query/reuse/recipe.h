@@ -1,4 +1,5 @@
-// An aggregate or a top-N of one scan, in the form in which it is computed a few row groups at a time.
+// An aggregate or a top-N of one scan, in the form in which it is computed a few row groups at a
+// time.
 #pragma once
 
 #include <optional>
@@ -27,7 +28,7 @@ struct Recipe {
   duck::vector<duck::unique_ptr<duck::BoundAggregateExpression>> aggregates;  // FILTERs over those
   // If set, `groups` are the sort keys, `inputs` are the columns, and there is no aggregate.
   std::optional<Top> top;
-  Digest key;                                                                 // of all the above
+  Digest key;  // of all the above
 };
 
 inline duck::vector<duck::LogicalType> TypesOf(const duck::vector<ExpressionPtr>& expressions) {

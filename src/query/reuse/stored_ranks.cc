@@ -61,9 +61,9 @@ class StoredRanks final : public KnownRanks {
         rows_min_(std::max(kRowsMin, goal.rows * kRowsPerRankMin)) {
     KeyWriter key = KeyOfSession(context);
     key.Add(KeyPart::kRankKey, Fingerprint(*goal.key->value));
-    key.Add(KeyPart::kRankOrder, goal.key->ranking.descending ? 1 : 0);
-    key.Add(KeyPart::kRankOrder, goal.key->ranking.nulls_first ? 1 : 0);
-    key.Add(KeyPart::kRankCount, goal.rows);
+    key.Add(KeyPart::kRanking, goal.key->ranking.descending ? 1 : 0);
+    key.Add(KeyPart::kRanking, goal.key->ranking.nulls_first ? 1 : 0);
+    key.Add(KeyPart::kRanking, goal.rows);
     of_goal_ = key.Finish();
     for (const Condition& condition : examined.conditions) {
       key.Add(KeyPart::kRankCondition, Fingerprint(*condition));

@@ -74,7 +74,8 @@ Examiner::Examiner(duck::ClientContext& context, ScanShape shape, std::vector<Co
   for (const Condition& value : values_) ForEachReference(*value, use);
 }
 
-void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit, const std::vector<bool>& unread) const {
+void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit,
+                       const std::vector<bool>& unread) const {
   QueryState& query = QueryState::Of(context_);
   WaveQueue waves(query, shape_);
   waves.Add(std::move(row_groups));
@@ -87,7 +88,8 @@ void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit, c
   query.FinishFills();
 }
 
-void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& visit, const std::vector<bool>& unread) const {
+void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& visit,
+                           const std::vector<bool>& unread) const {
   std::vector<size_t> read;
   for (size_t i = 0; i < wave.row_groups.size(); ++i) {
     if (unread.empty() || !unread[first_place + i]) read.push_back(i);

@@ -23,13 +23,15 @@ class Examiner {
 
   // Makes one fill, or a series. `visit` is called from several threads, but from one for each row
   // group. Those that are marked in `unread` are only fetched.
-  void Examine(std::vector<RowGroup> row_groups, const Visitor& visit, const std::vector<bool>& unread = {}) const;
+  void Examine(std::vector<RowGroup> row_groups, const Visitor& visit,
+               const std::vector<bool>& unread = {}) const;
 
   // What it reads.
   const ScanShape& shape() const { return shape_; }
 
  private:
-  void ExamineWave(const Wave& wave, size_t first_place, const Visitor& visit, const std::vector<bool>& unread) const;
+  void ExamineWave(const Wave& wave, size_t first_place, const Visitor& visit,
+                   const std::vector<bool>& unread) const;
 
   duck::ClientContext& context_;
   ScanShape shape_;

@@ -185,7 +185,8 @@ class Probe {
       for (size_t i = 0; i < batch.size(); ++i) {
         const auto row_group = std::make_shared<const RowGroup>(std::move(batch[i]));
         for (Rank& rank : findings[i].ranks) {
-          if (!last || !goal_.key->ranking(*last, rank)) winners.push_back({std::move(rank), row_group});
+          if (!last || !goal_.key->ranking(*last, rank))
+            winners.push_back({std::move(rank), row_group});
         }
       }
       std::ranges::sort(winners, [&](const Winner& a, const Winner& b) { return Precedes(a, b); });
@@ -236,12 +237,15 @@ class Probe {
         to_keep.push_back(place);
       }
     }
-    examiner_.Examine(std::move(row_groups), [&](size_t place, duck::DataChunk& keys) {
-      Finding& finding = findings[place];
-      finding.rows += keys.size();
-      if (goal_.key) AddRanks(keys, goal_, finding);
-      return goal_.key || finding.rows < goal_.rows;
-    }, known);
+    examiner_.Examine(
+        std::move(row_groups),
+        [&](size_t place, duck::DataChunk& keys) {
+          Finding& finding = findings[place];
+          finding.rows += keys.size();
+          if (goal_.key) AddRanks(keys, goal_, finding);
+          return goal_.key || finding.rows < goal_.rows;
+        },
+        known);
     for (Finding& finding : findings) {
       if (goal_.key) KeepEarliest(finding.ranks, goal_.rows, goal_.key->ranking);
     }

@@ -2,7 +2,8 @@
 //
 // A probe takes row groups in the most promising order, in growing waves, and fetches only the
 // columns that it filters and sorts on. The scan proper then reads just those that had winning
-// rows. What it fetches never depends on timing, so a query that is repeated fetches nothing. Nor does it depend on what is known from earlier probes.
+// rows. What it fetches never depends on timing, so a query that is repeated fetches nothing. Nor
+// does it depend on what is known from earlier probes.
 #pragma once
 
 #include <cstdint>
@@ -35,7 +36,8 @@ struct Goal {
   bool keep_ties = false;      // rows that tie with the last matter too: a later key orders them
   Condition only_if;           // if set, rows that fail it don't count
   // With a key, it may be set. It is given what the probe reads, and may return null.
-  std::unique_ptr<KnownRanks> (*recall)(duck::ClientContext&, const ScanShape&, const Goal&) = nullptr;
+  std::unique_ptr<KnownRanks> (*recall)(duck::ClientContext&, const ScanShape&,
+                                        const Goal&) = nullptr;
 };
 
 // In the table's order. Where probing can spare nothing, it gives what ListRowGroups does.
