@@ -28,7 +28,7 @@ def lake(shared_cluster, tmp_path_factory):
     return shared_cluster.host, oracle
 
 
-@pytest.mark.parametrize("limit", ["1", "7 OFFSET 150", "200"])
+@pytest.mark.parametrize("limit", ["1", "7 OFFSET 50", "100"])
 @pytest.mark.parametrize(
     ("columns", "rest"),
     [

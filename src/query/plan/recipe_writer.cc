@@ -40,8 +40,8 @@ bool IsRankedScan(duck::LogicalOperator& op) {
 // Each row group gives its own first rows, which must be few beside those that it has. One batch
 // holds the result, and so keeps its order.
 bool AreFew(uint64_t rows, const duck::LogicalGet& scan) {
-  constexpr uint64_t kAlwaysFew = 200;
-  constexpr uint64_t kRowsPerTopRow = 100;
+  constexpr uint64_t kAlwaysFew = 100;
+  constexpr uint64_t kRowsPerTopRow = 500;
   const format::Summary& table = TableOf(scan).root->tree.summary;
   const uint64_t share = table.rows / std::max<uint64_t>(table.row_groups, 1) / kRowsPerTopRow;
   return rows > 0 && rows <= std::clamp<uint64_t>(share, kAlwaysFew, STANDARD_VECTOR_SIZE);

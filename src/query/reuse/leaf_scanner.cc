@@ -79,9 +79,14 @@ void LeafScanner::Compete(duck::DataChunk& rows, TopRows& partial) {
   duck::SelectionVector entrants(rows.size());
   const duck::idx_t count = partial.MayEnter(groups_.data[0], rows.size(), entrants);
   if (count == 0) return;
-  if (count < rows.size()) rows.Slice(entrants, count);
-  groups_.Reset();
-  make_groups_.Execute(rows, groups_);
+  if (count < rows.size()) {
+    rows.Slice(entrants, count);
+    groups_.data[0].Slice(entrants, count);
+  }
+  for (size_t key = 1; key < groups_.ColumnCount(); ++key) {
+    make_groups_.ExecuteExpression(key, groups_.data[key]);
+  }
+  groups_.SetCardinality(count);
   duck::SelectionVector chosen(rows.size());
   const duck::idx_t chosen_count = partial.Choose(groups_, chosen);
   if (chosen_count == 0) return;
