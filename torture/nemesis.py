@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from harness.program import wait_until
+from torture import chain
 from torture.clients import Client
 from torture.faults import ROTTEN_ORIGIN, Faults
 from torture.layout import index_of, role_of
@@ -49,6 +50,10 @@ OF_THE_TIER = {kind for kind, role, _ in DISASTERS if role == "tier"}
 NEEDS_NETWORK = {*LINK, "cut_from_origins", "cut_from_catalog"}
 BRIEF = {"damage", "damage_database", "damage_floor", "empty_disk", "kill"}
 REPAIR_TIMEOUT_S = 120
+# Half of the faults of these kinds strike an origin at one link of a chain, in mid-file.
+BREAKS_A_LINK = {"kill", "pause", "full_disk", "cut_from_catalog", *LINK}
+AT_A_LINK_SHARE = 0.5
+CHAIN_WAIT_S = 8
 
 
 def is_spared(name: str) -> bool:
@@ -112,8 +117,29 @@ class Nemesis:
         weights = WEIGHTS[role]
         while not stop.wait(draw.uniform(rest_s, 1.5 * rest_s)):
             kind = draw.choices(list(weights), list(weights.values()))[0]
-            if able := [name for name in self._rig.names[role] if self._can(kind, name)]:
+            able = [name for name in self._rig.names[role] if self._can(kind, name)]
+            breaks_link = role == "origin" and kind in BREAKS_A_LINK and self._rig.network
+            if able and breaks_link and draw.random() < AT_A_LINK_SHARE:
+                self._strike_link(kind, able, random.Random(draw.random()), stop)
+            elif able:
                 self._strike(kind, [draw.choice(able)], random.Random(draw.random()), stop)
+
+    def _strike_link(
+        self, kind: str, able: list[str], draw: random.Random, stop: threading.Event
+    ) -> None:
+        """Slows a publisher, so that its next file can be followed from origin to origin."""
+        publisher, link = draw.choice(list(self._publishers)), draw.randrange(chain.LINKS)
+        with self._claim([publisher]):
+            began = time.time()
+            with self._rig.link_slowed(publisher, chain.CRAWL_MBIT_S):
+                applied = time.time()
+                while time.time() < applied + CHAIN_WAIT_S and not stop.is_set():
+                    victim = chain.chain_from(self._rig, publisher)[link : link + 1]
+                    if victim and victim[0] in able and not self._locks[victim[0]].locked():
+                        self._strike(kind, victim, draw, stop, link)
+                        break
+                times = {"began": began, "applied": applied, "lifting": time.time()}
+            self.recorder.write("fault", fault="slow_link", targets=[publisher], **times)
 
     def _disasters(self, stop: threading.Event) -> None:
         draw = random.Random(f"{self._seed} disasters")
@@ -138,13 +164,19 @@ class Nemesis:
             yield
 
     def _strike(
-        self, kind: str, targets: list[str], draw: random.Random, stop: threading.Event
+        self,
+        kind: str,
+        targets: list[str],
+        draw: random.Random,
+        stop: threading.Event,
+        link: int | None = None,
     ) -> None:
         with self._claim(targets):
             if stop.is_set():
                 return
             self.note_crashes(targets)
-            self._aim(kind, targets[0], draw)
+            if link is None:
+                self._aim(kind, targets[0], draw)
             began = time.time()
             with getattr(Faults(self._rig, self._publishers, targets, draw), kind)():
                 applied = time.time()
@@ -152,7 +184,7 @@ class Nemesis:
                 lifting = time.time()
             self.note_crashes(targets)
             times = {"began": began, "applied": applied, "lifting": lifting}
-            self.recorder.write("fault", fault=kind, targets=targets, **times)
+            self.recorder.write("fault", fault=kind, targets=targets, link=link, **times)
             if kind in OF_THE_TIER:
                 self.recorder.write("fault", fault="old_disk", targets=[ROTTEN_ORIGIN], **times)
 

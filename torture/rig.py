@@ -30,7 +30,7 @@ FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
 def may_isolate() -> bool:
-    if not all(map(shutil.which, ("unshare", "nsenter", "ip", "tc", "nft"))):
+    if not all(map(shutil.which, ("unshare", "nsenter", "ip", "ss", "tc", "nft"))):
         return False
     trial = "mount -t tmpfs trial /run && ip link add type veth && nft add table trial"
     line = ["unshare", "--net", "--mount", "sh", "-c", trial]

@@ -146,13 +146,13 @@ def nestings_of(seed):
     return {name: NESTINGS[(seed + i) % len(NESTINGS)] for i, name in enumerate(TYPES)}
 
 
-def write_seeded(path, seed):
+def write_seeded(path, seed, names=TYPES):
     """The first six are plain and not compressed, which leaves the most to gain."""
     random = np.random.default_rng(seed)
     nestings = nestings_of(seed)
-    arrays = [column(random, name, nestings[name]) for name in TYPES]
+    arrays = [column(random, name, nestings[name]) for name in names]
     fields = [
-        pa.field(n, a.type, nestings[n] != "required") for n, a in zip(TYPES, arrays, strict=True)
+        pa.field(n, a.type, nestings[n] != "required") for n, a in zip(names, arrays, strict=True)
     ]
     pq.write_table(
         pa.table(arrays, pa.schema(fields)),

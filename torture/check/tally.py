@@ -46,6 +46,8 @@ def _tally_faults(history: History, verdict: Verdict) -> None:
         role = role_of(fault["targets"][-1])
         verdict.tallies[f"faults of {role}s"][fault["fault"]] += 1
         totals["in all"] += 1
+        if (link := fault.get("link")) is not None:
+            verdict.tallies[f"faults at link {link + 1} of a chain"][fault["fault"]] += 1
         work = fills[fault["targets"][0]] if role == "host" else history["outcome"]
         hit = any(
             each["sent"] <= fault["applied"] and fault["began"] <= each["time"] for each in work
