@@ -82,7 +82,7 @@ def _plain_engine() -> duckdb.DuckDBPyConnection:
     return duckdb.connect()
 
 
-def _during(files: Sequence[Path]) -> str:
+def during(files: Sequence[Path]) -> str:
     start = min(time_span(file)[0] for file in files)
     end = max(time_span(file)[1] for file in files)
     return f"ts >= '{start}' AND ts < '{end}'"
@@ -99,7 +99,7 @@ class Question:
         totals = ", ".join(f"count({name}), sum({name})" for name in self.columns)
         return (
             f"SELECT count(*), sum(epoch_us(ts) % 1000000), {totals} FROM {source} "
-            f"WHERE {_during(self.files)}"
+            f"WHERE {during(self.files)}"
         )
 
     @functools.cached_property
@@ -134,7 +134,7 @@ class TopRows(Question):
     def sql(self, source: str = "ticks") -> str:
         names = ", ".join(f"{name}::DOUBLE" for name in self.columns)
         return (
-            f"SELECT epoch_us(ts), {names} FROM {source} WHERE {_during(self.files)} "
+            f"SELECT epoch_us(ts), {names} FROM {source} WHERE {during(self.files)} "
             f"ORDER BY {' DESC, '.join(self.columns)} DESC, ts LIMIT 100"
         )
 
@@ -146,6 +146,6 @@ class Join(Question):
         totals = ", ".join(f"sum({name})" for name in self.columns)
         return (
             f"SELECT symbol, {totals} FROM {source} JOIN (SELECT symbol FROM {source} "
-            f"WHERE {_during(self.files[-1:])} GROUP BY symbol ORDER BY count(*) DESC, symbol "
-            f"LIMIT 5) USING (symbol) WHERE {_during(self.files)} GROUP BY symbol ORDER BY symbol"
+            f"WHERE {during(self.files[-1:])} GROUP BY symbol ORDER BY count(*) DESC, symbol "
+            f"LIMIT 5) USING (symbol) WHERE {during(self.files)} GROUP BY symbol ORDER BY symbol"
         )

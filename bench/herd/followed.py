@@ -33,6 +33,7 @@ class FollowedPlan:
     flags: list[str] = field(default_factory=list)
     judged_hosts: list[int] | None = None  # instead of all
     overnight: bool = False  # The hosts have time to fetch, and then ask one at a time.
+    publisher_mbit_s: float | None = None  # instead of PUBLISHER_LINKS
 
 
 def _at_the_commit(shape: Shape, folder: Path, seed: int, quieter: int = 1) -> FollowedPlan:
@@ -108,7 +109,8 @@ class FollowedRun:
         system.start()
         self._live_earlier_hours()
         traffic.begin()
-        system.network.cap(["publisher"], PUBLISHER_LINKS * shape.link_mbit_s)
+        publisher_mbit_s = plan.publisher_mbit_s or PUBLISHER_LINKS * shape.link_mbit_s
+        system.network.cap(["publisher"], publisher_mbit_s)
         flags = [flag for flag in plan.flags if flag != "--spread" or system.following()]
         asks = plan.herd.asks
         with ThreadPoolExecutor(1 if plan.overnight else len(asks)) as pool:
