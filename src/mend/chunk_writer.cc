@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "format/footer.h"
+#include "mend/delta_pages.h"
 
 namespace lacuna::mend {
 namespace {
@@ -18,16 +19,16 @@ std::string Contents(arrow::io::BufferOutputStream& stream, size_t from) {
 }  // namespace
 
 ChunkWriter::ChunkWriter(const parquet::ColumnDescriptor& leaf,
-                         std::shared_ptr<parquet::WriterProperties> properties)
+                         std::shared_ptr<parquet::WriterProperties> properties, bool as_differences)
     : properties_(std::move(properties)),
       metadata_(parquet::ColumnChunkMetaDataBuilder::Make(properties_, &leaf)) {
   PARQUET_ASSIGN_OR_THROW(pages_, arrow::io::BufferOutputStream::Create());
   // Arrow takes an offset of 0 to mean that there is no dictionary.
   PARQUET_THROW_NOT_OK(pages_->Write(format::kParquetMagic));
-  writer_ = parquet::ColumnWriter::Make(
-      metadata_.get(),
-      parquet::PageWriter::Open(pages_, properties_->compression(leaf.path()), metadata_.get()),
-      properties_.get());
+  auto pages =
+      parquet::PageWriter::Open(pages_, properties_->compression(leaf.path()), metadata_.get());
+  if (as_differences) pages = AsDifferences(leaf, std::move(pages));
+  writer_ = parquet::ColumnWriter::Make(metadata_.get(), std::move(pages), properties_.get());
 }
 
 EncodedChunk ChunkWriter::Finish() && {

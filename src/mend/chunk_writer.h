@@ -17,9 +17,10 @@ struct EncodedChunk {
 
 class ChunkWriter {
  public:
-  // `leaf` must outlive it.
+  // `leaf` must outlive it. With `as_differences`, it has integers, and `properties` ask for plain
+  // pages: see delta_pages.h.
   ChunkWriter(const parquet::ColumnDescriptor& leaf,
-              std::shared_ptr<parquet::WriterProperties> properties);
+              std::shared_ptr<parquet::WriterProperties> properties, bool as_differences = false);
 
   template <typename Type>
   parquet::TypedColumnWriter<Type>& As() {

@@ -65,7 +65,7 @@ std::shared_ptr<parquet::WriterProperties> PropertiesOf(const Form& form) {
   builder.enable_write_page_index();
   builder.max_rows_per_page(kPageRows)->write_batch_size(kBatchCells);
   builder.dictionary_pagesize_limit(kDictionaryBytesMax);
-  if (!form.is_dictionary) builder.disable_dictionary()->encoding(Encoding::DELTA_BINARY_PACKED);
+  if (!form.is_dictionary) builder.disable_dictionary();
   if (form.is_compressed) builder.compression(arrow::Compression::ZSTD);
   return builder.build();
 }
@@ -94,14 +94,14 @@ class Transcoder {
 
   // The size of that many cells, if all were like the sample.
   uint64_t Estimate(const Form& form, int64_t cells) const {
-    ChunkWriter writer(leaf_, PropertiesOf(form));
+    ChunkWriter writer(leaf_, PropertiesOf(form), !form.is_dictionary);
     WriteBatch(writer);
     return std::move(writer).Finish().bytes.size() * static_cast<uint64_t>(cells) /
            static_cast<uint64_t>(std::max<int64_t>(cell_count_, 1));
   }
 
   std::optional<EncodedChunk> Encode(const Form& form, const Survey& before) && {
-    ChunkWriter writer(leaf_, PropertiesOf(form));
+    ChunkWriter writer(leaf_, PropertiesOf(form), !form.is_dictionary);
     const auto& column = writer.As<Written>();
     Survey after = before;
     for (after.cells = 0; cell_count_ > 0; ReadBatch()) {
