@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <utility>
 #include <vector>
 
 #include "base/mutex.h"
@@ -10,6 +11,7 @@
 #include "format/value_set.h"
 #include "mend/durations.h"
 #include "query/inspect/bounds.h"
+#include "query/inspect/fresh_values.h"
 #include "query/inspect/optional_nanoseconds.h"
 #include "query/inspect/reader.h"
 #include "query/inspect/value_sets.h"
@@ -38,14 +40,20 @@ bool AreWholeFloats(duckdb::Vector& values, size_t count) {
 // Writes only the piece's own cells of `facts.bounds`.
 void Decode(const InputParquet& file, const ScanArea& piece, format::FileFacts& facts,
             std::span<std::atomic<bool>> not_whole, std::span<ValueGatherer> texts) {
+  std::vector<FreshValues> fresh;
+  size_t row_group = SIZE_MAX;
   for (InputScan scan(file, piece); scan.Next();) {
     duckdb::DataChunk& batch = scan.batch();
+    if (std::exchange(row_group, scan.row_group()) != scan.row_group())
+      fresh.assign(batch.ColumnCount(), {});
     for (size_t i = 0; i < batch.ColumnCount(); ++i) {
-      format::Bounds& bounds = facts.bounds[scan.row_group()][piece.first_column + i];
-      bounds = format::Union(bounds, BoundsOfVector(batch.data[i], batch.size()));
-      texts[i].Add(batch.data[i], batch.size());
+      const size_t count = fresh[i].Narrow(batch.data[i], batch.size());
+      if (count == 0) continue;
+      format::Bounds& bounds = facts.bounds[row_group][piece.first_column + i];
+      bounds = format::Union(bounds, BoundsOfVector(batch.data[i], count));
+      texts[i].Add(batch.data[i], count);
       std::atomic<bool>& ruled_out = not_whole[piece.first_column + i];
-      if (!ruled_out && !AreWholeFloats(batch.data[i], batch.size())) ruled_out = true;
+      if (!ruled_out && !AreWholeFloats(batch.data[i], count)) ruled_out = true;
     }
   }
 }

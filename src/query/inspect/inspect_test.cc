@@ -57,6 +57,20 @@ TEST_F(InspectTest, BoundsAreInTheFormatsUnits) {
   EXPECT_EQ(facts.bounds.front(), expected);
 }
 
+TEST_F(InspectTest, ADictionarysLateEntriesCountInEachRowGroupThatHasThem) {
+  const format::FileFacts facts = Facts(Write(
+      R"(SELECT CASE i % 8192 WHEN 5000 THEN -(i // 8192) WHEN 8000 THEN 9.5 ELSE 1 + i % 3 END::DOUBLE,
+                CASE i WHEN 7000 THEN NULL WHEN 16000 THEN 'z' ELSE 'a' END
+         FROM range(16384) t(i))",
+      ", ROW_GROUP_SIZE 8192"));
+  Bounds with_null = Between("a", "a");
+  with_null.may_have_null = true;
+  const std::vector<std::vector<Bounds>> expected = {{Between(0.0, 9.5), with_null},
+                                                     {Between(-1.0, 9.5), Between("a", "z")}};
+  EXPECT_EQ(facts.bounds, expected);
+  EXPECT_TRUE(facts.whole_columns.empty());
+}
+
 TEST_F(InspectTest, ComparisonSeesOneBitAnywhere) {
   const std::vector<std::pair<std::string, std::string>> pairs = {
       {"0.0::DOUBLE", "-(0.0::DOUBLE)"},
