@@ -125,6 +125,7 @@ class Chain {
   }
 
   Deadline Plan() {
+    paces_.CountSent(Clock::now(), origins_.counters().uploaded_bytes);
     for (Seat& seat : seats_) Review(seat);
     for (Seat& seat : seats_) Tidy(seat);
     std::erase_if(seats_, [this](const Seat& seat) { return causes_.contains(seat.member); });
@@ -236,7 +237,7 @@ class Chain {
       Dismiss(seat);
     } else if (Clock::now() >= link.mark.time + kPeriod) {
       const double rate = Rate(link);
-      const bool is_low = paces_.Observe(origin, link.source == nullptr, rate);
+      const bool is_low = paces_.IsLow(origin, link.source == nullptr, rate);
       // One that has what its source had a period ago only waits for that source.
       const uint64_t slack = link.mark.offered_bytes == parcel_.size ? 0 : kUnwrittenBytesMax;
       const bool lags = link.transfer->received_bytes() + slack < link.mark.offered_bytes;
@@ -264,7 +265,7 @@ class Chain {
       Dismiss(seat);
       seat = {challenger.member, &challenger};
     } else if (time >= kTrialMax) {
-      paces_.Passed(AddressOf(seat.member), link.source == nullptr, Rate(link));
+      paces_.Passed(AddressOf(seat.member), link.source == nullptr);
       EndTrial(seat);
     }
   }

@@ -7,6 +7,8 @@ namespace lacuna::net {
 namespace {
 
 constexpr double kLowShare = 0.25;
+constexpr double kFullShare = 0.5;
+constexpr Duration kPeriod = std::chrono::milliseconds(200);
 constexpr Duration kFirstRest = std::chrono::seconds(5);
 constexpr Duration kFirstSentence = std::chrono::seconds(20);
 constexpr unsigned kDoublingsMax = 4;
@@ -28,12 +30,22 @@ std::shared_ptr<void> Paces::Open(const Address& origin, bool direct) {
           }};
 }
 
-bool Paces::Observe(const Address& origin, bool direct, double bytes_per_second) {
+void Paces::CountSent(Deadline now, uint64_t sent_bytes) {
   const MutexLock lock(mutex_);
-  const size_t sharing = direct ? direct_links_ : paces_[origin].links;
-  const double total = bytes_per_second * static_cast<double>(sharing);
-  if (direct) own_rate_ = std::max(own_rate_, total);
-  return total < kLowShare * own_rate_;
+  if (now < period_began_ + kPeriod) return;
+  const double seconds = Seconds(now - std::exchange(period_began_, now));
+  const uint64_t bytes = sent_bytes - std::exchange(sent_before_period_, sent_bytes);
+  sending_rate_ = static_cast<double>(bytes) / seconds;
+  own_rate_ = std::max(own_rate_, sending_rate_);
+}
+
+bool Paces::IsLow(const Address& origin, bool direct, double bytes_per_second) const {
+  const MutexLock lock(mutex_);
+  // TCP can leave one stream a fiftieth of another's share of a full link, and a new stream then
+  // beats it. Nothing is lost by waiting until the link has room.
+  if (direct && sending_rate_ >= kFullShare * own_rate_) return false;
+  const size_t sharing = direct ? direct_links_ : paces_.at(origin).links;
+  return bytes_per_second * static_cast<double>(sharing) < kLowShare * own_rate_;
 }
 
 std::shared_ptr<void> Paces::BeginTrial(const Address& origin) {
@@ -46,14 +58,12 @@ std::shared_ptr<void> Paces::BeginTrial(const Address& origin) {
           }};
 }
 
-void Paces::Passed(const Address& origin, bool direct, double bytes_per_second) {
+void Paces::Passed(const Address& origin, bool direct) {
   const MutexLock lock(mutex_);
   Pace& pace = paces_[origin];
   pace.next_trial = AfterDoubled(kFirstRest, pace.passes);
   // Then this node's own link is the limit. If nothing moved, that says nothing of its speed.
-  if (direct && bytes_per_second > 0) {
-    own_rate_ = bytes_per_second * static_cast<double>(direct_links_);
-  }
+  if (direct && sending_rate_ > 0) own_rate_ = sending_rate_;
 }
 
 void Paces::Lost(const Address& origin) {

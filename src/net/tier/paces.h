@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <string>
@@ -19,13 +20,15 @@ class Paces {
  public:
   // Counts a link into `origin` until the result is destroyed. A direct one is from this node.
   std::shared_ptr<void> Open(const Address& origin, bool direct);
-  // Takes the rate of one open link, and says whether it is far below its share.
-  bool Observe(const Address& origin, bool direct, double bytes_per_second);
+  // Takes the running total of what this node has sent. Call it often while a link is open.
+  void CountSent(Deadline now, uint64_t sent_bytes);
+  // Whether an open link's rate is far below its share, in a way that another origin might mend.
+  bool IsLow(const Address& origin, bool direct, double bytes_per_second) const;
 
   // Null if the origin is on trial, or has lately passed one. The trial lasts as the result does.
   std::shared_ptr<void> BeginTrial(const Address& origin);
-  // No stand-in did much better than this link's rate.
-  void Passed(const Address& origin, bool direct, double bytes_per_second);
+  // No stand-in did much better.
+  void Passed(const Address& origin, bool direct);
   // It counts as slow for a while, longer each time.
   void Lost(const Address& origin);
   bool IsSlow(const Address& origin) const;
@@ -54,6 +57,9 @@ class Paces {
   size_t direct_links_ LACUNA_GUARDED_BY(mutex_) = 0;
   // Bytes a second that this node has reason to think it can send in all.
   double own_rate_ LACUNA_GUARDED_BY(mutex_) = kAssumedRate;
+  double sending_rate_ LACUNA_GUARDED_BY(mutex_) = 0;  // in the last period
+  Deadline period_began_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t sent_before_period_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace lacuna::net
