@@ -58,7 +58,7 @@ class Publishing(Lacuna):
 
 def write_part(folder: Path, options: argparse.Namespace, part: int) -> Path:
     rows = options.rows if part >= EARLIER_HOURS else options.rows * FILES // OPEN_GROWTH
-    columns = {}
+    columns: dict[str, pa.ChunkedArray] = {}
     for feed in range(FEEDS):
         table = trades(options.rows, options.seed + feed, part).slice(0, rows)
         columns |= {name + str(feed or ""): table[name] for name in table.column_names}

@@ -103,9 +103,9 @@ class DifferencePages final : public parquet::PageWriter {
       next_->Compress(*stored, compressed_.get());
       stored = compressed_;
     }
-    return next_->WriteDataPage(parquet::DataPageV1(
-        stored, page.num_values(), parquet::Encoding::DELTA_BINARY_PACKED, parquet::Encoding::RLE,
-        parquet::Encoding::RLE, std::ssize(bytes_)));
+    return next_->WriteDataPage(
+        parquet::DataPageV1(stored, page.num_values(), parquet::Encoding::DELTA_BINARY_PACKED,
+                            parquet::Encoding::RLE, parquet::Encoding::RLE, std::ssize(bytes_)));
   }
 
   // The pages must come as they are.
