@@ -9,7 +9,6 @@ from bench.fleet.script import QUOTES, TICKS, Scene, Script
 
 # The quotes are sorted as they are published, so that a symbol prunes their row groups.
 FLAGS = {TICKS: [], QUOTES: ["--sort-by=symbol,ts", "--row-group-rows=16384"]}
-# Five times the bytes of the other publishes. At eight times, hosts would take it for a backfill.
 SPREAD_COLUMNS = 64
 
 

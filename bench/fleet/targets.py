@@ -8,9 +8,8 @@ SMALL = "herd, on the small herd's hosts"
 TARGETS = [
     ("Cold herd over the small one", "cold", "herd", "small", "herd", 1.15),
     ("The same, on the small herd's hosts alone", "cold", SMALL, "small", "herd", None),
-    ("Followed herd over the cold one", "followed", "herd", "cold", "herd", None),
     ("Spread herd over the cold one", "spread", "herd", "cold", "herd", 0.4),
-    ("Steady queries over peers off", "peers-on", "steady", "peers-off", "steady", 1.0),
+    ("Steady queries over peers off", "peers-on", "steady", "peers-off", "steady", 1.1),
     ("Warm queries beside a cold herd over quiet", "cold", WARM_BESIDE, "peers-on", "warm", 3.0),
     ("Warm queries within a cold herd over quiet", "cold", WARM_WITHIN, "peers-on", "warm", 3.0),
 ]

@@ -136,6 +136,6 @@ def test_the_checker_catches_a_crash_a_lost_reply_and_damage(records, tmp_path):
 
 
 def test_the_full_days_script_reads():
-    scenes = read_script(ROOT / "bench/fleet/day.toml").scenes
-    hours = [hour for scene in scenes for hour in scene.hours]
-    assert hours == list(range(1340, 1340 + len(hours)))
+    script = read_script(ROOT / "bench/fleet/day.toml")
+    hours = [*script.old_hours, *(hour for scene in script.scenes for hour in scene.hours)]
+    assert hours == list(range(len(hours)))
