@@ -1,20 +1,13 @@
 #include "host/wire/request_memory.h"
 
-#include "base/clock.h"
 #include "base/text.h"
 
 namespace lacuna::host {
-namespace {
-
-// A client may send its next request before the host has let go of the last.
-constexpr Duration kRoomWaitMax = std::chrono::seconds(1);
-
-}  // namespace
 
 Result<std::shared_ptr<void>> RequestMemory::Reserve(uint64_t bytes) {
   MutexLock lock(mutex_);
   const auto fits = [&]() LACUNA_REQUIRES(mutex_) { return bytes <= bytes_max_ - bytes_; };
-  if (!freed_.wait_for(lock, kRoomWaitMax, fits)) {
+  if (!freed_.wait_for(lock, wait_max_, fits)) {
     return Fail(Code::kMissing, Reason::kHostBusy,
                 "this request has {}, and running queries' requests already take {} of the {} "
                 "allowed; try again when some have ended, or raise memory_limit",

@@ -5,6 +5,7 @@
 #include "base/result_testing.h"
 #include "base/scratch_testing.h"
 #include "format/format_testing.h"
+#include "origin/store/metadata_cache.h"
 
 namespace lacuna::origin {
 namespace {
@@ -30,6 +31,18 @@ TEST_F(BlobStoreTest, AFileBelongsToOneTableAndGivesItsFooter) {
   EXPECT_FALSE(Held("quotes"));
   EXPECT_EQ(*store_->ReadMetadata("ticks", blob_), file_.footer->bytes());
   EXPECT_EQ(store_->ReadMetadata("quotes", blob_).error().code, Code::kMissing);
+}
+
+TEST_F(BlobStoreTest, CachedMetadataThatNobodyAsksForGoesThoughThereIsRoom) {
+  ASSERT_OK(Put(file_.bytes));
+  const std::string page = "a page";
+  ASSERT_OK(store_->PutPages("ticks", {&page, 1}));
+  for (const Duration idle_max : {Duration(std::chrono::hours(1)), Duration(1)}) {
+    MetadataCache cache(*store_, uint64_t{1} << 30U, idle_max);
+    ASSERT_NE(cache.Load("ticks", blob_), nullptr);
+    ASSERT_NE(cache.Load("ticks", {BlobKind::kPage, Sha256(page)}), nullptr);
+    EXPECT_EQ(cache.Find("ticks", blob_) == nullptr, idle_max == Duration(1));
+  }
 }
 
 TEST_F(BlobStoreTest, AnUploadWithAnyWrongByteIsRefusedAndLeavesNothing) {

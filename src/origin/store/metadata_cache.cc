@@ -4,13 +4,11 @@ namespace lacuna::origin {
 namespace {
 
 constexpr uint64_t kEntryOverheadBytes = 320;
-// It saves work only while hosts ask for the same items, as they do for a while after a publish.
-constexpr Duration kIdleTimeMax = std::chrono::minutes(10);
 
 }  // namespace
 
-MetadataCache::MetadataCache(BlobStore& store, uint64_t bytes_max)
-    : store_(store), items_(bytes_max, kIdleTimeMax) {}
+MetadataCache::MetadataCache(BlobStore& store, uint64_t bytes_max, Duration idle_max)
+    : store_(store), items_(bytes_max, idle_max) {}
 
 MetadataCache::Item MetadataCache::Find(const std::string& table, const BlobId& blob) {
   const MutexLock lock(mutex_);

@@ -18,7 +18,8 @@ class MetadataCache {
  public:
   using Item = std::shared_ptr<const std::string>;  // As net::AppendMetadataItem() writes it.
 
-  MetadataCache(BlobStore& store, uint64_t bytes_max);
+  // It saves work only while hosts ask for the same items, as they do for a while after a publish.
+  MetadataCache(BlobStore& store, uint64_t bytes_max, Duration idle_max = std::chrono::minutes(10));
 
   // Never waits for the disk. Null unless it is cached.
   Item Find(const std::string& table, const BlobId& blob);
