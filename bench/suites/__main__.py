@@ -1,16 +1,20 @@
-"""Times warm queries through the Python client, beside plain DuckDB on the same local files.
+"""Times warm queries through the Python client, beside other engines on the same local files.
 
-Both have the same number of threads and give Arrow. DuckDB runs in this process with its metadata
-cache on. They take turns, every answer is checked, and a query's figure is the ratio of medians.
+The rivals are the newest DuckDB, with its metadata cache on, and on ticks Polars' streaming engine.
+All have the same number of threads and give Arrow, and the host reuses nothing. They take turns,
+answers are checked, and a query's figure is the host's median over that of its best rival.
 """
 
 import argparse
+import itertools
 import os
+import random
 import re
 import statistics
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -20,10 +24,12 @@ import pyarrow as pa
 
 from bench.query.rig import connect_python, parquet_source
 from bench.query.timing import Times
-from bench.suites import answers, market, public
+from bench.suites import answers, lookups, market, public
+from bench.suites.rivals import Rival, open_rival
 from harness.cluster import Cluster
+from harness.node import Node
 
-QUERY_RATIO_MAX = 1.3
+BOTH = ("duckdb", "polars")
 
 
 @dataclass(frozen=True)
@@ -31,14 +37,18 @@ class Suite:
     data: str
     write: Callable[[Path, float], None]
     queries: Callable[[Path], dict[str, str]]
-    mean_ratio_max: float = 1.0
+    mean_ratio_max: float = 0.9
+    query_ratio_max: float = 1.3
+    rivals: tuple[str, ...] = ("duckdb",)
 
 
 SUITES = {
     "tpch": Suite("tpch", partial(public.write_tpc, "tpch"), public.tpc_queries),
     "tpcds": Suite("tpcds", partial(public.write_tpc, "tpcds"), public.tpc_queries),
     "clickbench": Suite("hits", public.write_hits, public.clickbench_queries),
-    "ticks": Suite("market", market.write_market, lambda _: market.TICKS, 0.5),
+    "ticks": Suite("market", market.write_market, lambda _: market.TICKS, 0.45, 1.0, BOTH),
+    "results": Suite("market", market.write_market, lambda _: market.RESULTS, 1.2, 1.2, BOTH),
+    "lookups": Suite("market", market.write_market, lambda _: {}, rivals=()),
     "shapes": Suite("market", market.write_market, lambda _: market.SHAPES),
 }
 
@@ -52,54 +62,78 @@ def tables_of(suite: Suite, folder: Path, scale: float) -> Path:
     return data
 
 
-def time_query(
-    text: str, ask_host: Callable[[str], pa.Table], rival: duckdb.DuckDBPyConnection, rounds: int
-) -> tuple[Times, Times]:
-    """The first round warms both, and is not timed."""
-    batch = [text.format(i=i) for i in range(market.LOOP)] if "{i}" in text else [text]
-    asks = (ask_host, lambda sql: rival.execute(sql).fetch_arrow_table())
-    times = (Times(), Times())
-    for turn in range(rounds + 1):
-        tables = {}
-        for side in (turn % 2, 1 - turn % 2):
+@dataclass
+class Contest:
+    """A host that has a suite's tables, and a DuckDB in this process that knows the answers."""
+
+    host: Node
+    oracle: duckdb.DuckDBPyConnection
+    scratch: Path
+
+    def time(self, name: str, text: str, rivals: list[Rival], rounds: int) -> list[Times]:
+        """The host's times, and then each rival's. A first round warms them, and is not timed."""
+        batch = [text.format(i=i) for i in range(market.LOOP)] if "{i}" in text else [text]
+        expected = [self.oracle.execute(sql).fetch_arrow_table() for sql in batch]
+        for rival in rivals:
+            rival.seconds(name, batch, self.scratch / "answer")
+            theirs = pa.ipc.open_file(self.scratch / "answer").read_all()
+            answers.check(batch[-1], theirs, expected[-1], self.oracle)
+        client = connect_python(self.host)
+
+        def ours() -> float:
             start = time.perf_counter()
-            tables[side] = [asks[side](sql) for sql in batch]
-            if turn > 0:
-                times[side].seconds.append(time.perf_counter() - start)
-        for sql, got, expected in zip(batch, tables[0], tables[1], strict=True):
-            answers.check(sql, got, expected, rival)
-    return times
+            tables = [client.sql(sql, progress=False).to_arrow() for sql in batch]
+            seconds = time.perf_counter() - start
+            for sql, got, right in zip(batch, tables, expected, strict=True):
+                answers.check(sql, got, right, self.oracle)
+            return seconds
+
+        ours()
+        sides = [ours, *(partial(rival.seconds, name, batch) for rival in rivals)]
+        times = [Times() for _ in sides]
+        for _ in range(rounds):
+            for side in random.sample(range(len(sides)), len(sides)):
+                times[side].seconds.append(sides[side]())
+        return times
 
 
-def run_suite(name: str, folder: Path, options: argparse.Namespace) -> str:
-    """Prints a line for each query, and returns the summary."""
-    suite, ratios = SUITES[name], {}
-    data = tables_of(suite, folder, options.scale)
-    rival = duckdb.connect(config={"threads": options.threads})
-    rival.execute("SET TimeZone = 'UTC'; SET parquet_metadata_cache = true")
-    rival.execute("SET enable_progress_bar = false")
+@contextmanager
+def open_contest(data: Path, threads: int) -> Iterator[Contest]:
+    oracle = duckdb.connect(config={"threads": threads})
+    oracle.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
     with (
-        tempfile.TemporaryDirectory(dir=folder) as scratch,
-        Cluster(Path(scratch), threads=options.threads, reuse=False) as cluster,
+        tempfile.TemporaryDirectory(dir=data.parent) as scratch,
+        Cluster(Path(scratch), threads=threads, reuse=False) as cluster,
     ):
         for table in (path for path in data.iterdir() if path.is_dir()):
             cluster.publish(table.name, table)
             files = parquet_source(sorted(table.iterdir()))
-            rival.execute(f'CREATE VIEW "{table.name}" AS FROM {files}')
-        host = connect_python(cluster.host)
+            oracle.execute(f'CREATE VIEW "{table.name}" AS FROM {files}')
+        yield Contest(cluster.host, oracle, Path(scratch))
+
+
+def run_suite(name: str, contest: Contest, data: Path, options: argparse.Namespace) -> str:
+    """Prints a line for each query, and returns the summary."""
+    if name == "lookups":
+        return lookups.run(contest.host, contest.oracle, options.threads)
+    suite, ratios = SUITES[name], {}
+    show = (lambda *_: None) if options.brief else partial(print, flush=True)
+    with ExitStack() as stack:
+        rivals = [stack.enter_context(open_rival(e, options.threads, data)) for e in suite.rivals]
+        names = [rival.name for rival in rivals]
+        show(f"\n| {name}, ms | Lacuna | {' | '.join(names)} | Ratio |")
+        show("|---" * (len(names) + 3) + "|")
         for query, text in suite.queries(data).items():
             if not re.search(options.only, query):
                 continue
-            ours, theirs = time_query(
-                text, lambda sql: host.sql(sql, progress=False).to_arrow(), rival, options.rounds
-            )
-            ratios[query] = ours.median / theirs.median
-            print(f"| {name} {query} | {ours} | {theirs} | {ratios[query]:.2f} |", flush=True)
+            times = contest.time(query, text, rivals, options.rounds)
+            ratios[query] = times[0].median / min(theirs.median for theirs in times[1:])
+            show(f"| {query} | {' | '.join(map(str, times))} | {ratios[query]:.2f} |")
     mean, worst = statistics.geometric_mean(ratios.values()), max(ratios, key=ratios.__getitem__)
-    slow = [f"{query} {ratio:.2f}" for query, ratio in ratios.items() if ratio > QUERY_RATIO_MAX]
+    slow = sum(ratio > suite.query_ratio_max for ratio in ratios.values())
     return (
-        f"{name}: geometric mean {mean:.2f} (target {suite.mean_ratio_max}), worst {worst}"
-        f" {ratios[worst]:.2f}, over {QUERY_RATIO_MAX}: {', '.join(slow) or 'none'}"
+        f"{name} over {' or '.join(names)}: mean {mean:.2f} (target {suite.mean_ratio_max}),"
+        f" worst {ratios[worst]:.2f} ({worst}), {slow} over {suite.query_ratio_max}"
     )
 
 
@@ -111,6 +145,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--only", default="", metavar="REGEX", help="of the queries' names")
+    parser.add_argument("--brief", action="store_true", help="only a line for each suite")
     options = parser.parse_args()
     names = options.suites or list(SUITES)
     if "clickbench" in names and not public.CLICKBENCH.exists():
@@ -118,15 +153,15 @@ def main() -> None:
             f"Skipping clickbench, whose queries.sql and create.sql are not in {public.CLICKBENCH}"
         )
         names.remove("clickbench")
-    print(
-        f"{options.threads} threads, load {os.getloadavg()[0]:.0f}, DuckDB {duckdb.__version__}\n"
-    )
-    print("| Query | Lacuna, ms | DuckDB, ms | Ratio |\n|---|---|---|---|")
+    summaries = [f"{options.threads} threads, load {os.getloadavg()[0]:.0f}"]
     with tempfile.TemporaryDirectory(prefix="lacuna-bench-") as temporary:
         folder = (options.folder or Path(temporary)).resolve()
         folder.mkdir(parents=True, exist_ok=True)
-        summaries = [run_suite(name, folder, options) for name in names]
-    print("", *summaries, sep="\n")
+        tables = {name: tables_of(SUITES[name], folder, options.scale) for name in names}
+        for data, sharing in itertools.groupby(names, tables.__getitem__):
+            with open_contest(data, options.threads) as contest:
+                summaries += [run_suite(name, contest, data, options) for name in sharing]
+    print(*summaries, sep="\n")
 
 
 if __name__ == "__main__":

@@ -10,25 +10,35 @@ from bench.ticks import same_rows
 LIMITED = re.compile(
     r"(?P<body>.*?)(?: ORDER BY (?P<order>.*))? LIMIT (?P<limit>\d+)(?: OFFSET (?P<offset>\d+))?;?"
 )
+LISTED_ROWS_MAX = 1_000_000
 Row = tuple[object, ...]
 
 
-def _rows(table: pa.Table) -> list[Row]:
-    """In one order, with floats last so that their last digits don't decide it."""
+def _plain(table: pa.Table) -> pa.Table:
+    """With one type for times and one for text, and with floats last."""
     columns = [
         column.cast(pa.timestamp("ns", column.type.tz)).cast(pa.int64())
         if pa.types.is_timestamp(column.type)
+        else column.cast(pa.string())
+        if pa.types.is_large_string(column.type)
         else column
         for column in table.columns
     ]
     columns.sort(key=lambda column: pa.types.is_floating(column.type))
-    plain = pa.table(columns, names=[str(i) for i in range(len(columns))])
+    return pa.table(columns, names=[str(i) for i in range(len(columns))])
+
+
+def _rows(table: pa.Table) -> list[Row]:
+    """In one order, which the last digits of floats don't decide."""
+    plain = _plain(table)
     ordered = plain.sort_by([(name, "ascending") for name in plain.column_names])
     return list(zip(*(column.to_pylist() for column in ordered.columns), strict=True))
 
 
 def check(sql: str, got: pa.Table, expected: pa.Table, rival: duckdb.DuckDBPyConnection) -> None:
     """Where a LIMIT cuts through a tie, any of the rows that tie will do."""
+    if len(expected) > LISTED_ROWS_MAX and _plain(got).equals(_plain(expected)):
+        return
     rows = _rows(got)
     if same_rows(rows, _rows(expected)):
         return

@@ -42,7 +42,8 @@ def write_market(folder: Path, scale: float) -> None:
 
 DAY = "ts >= '2027-01-06' AND ts < '2027-01-07'"
 HOUR = "ts >= '2027-01-06 15:00' AND ts < '2027-01-06 16:00'"
-FIFTY = ", ".join(f"'S{i:04}'" for i in range(0, SYMBOLS, 40))
+FIFTY_SYMBOLS = [f"S{i:04}" for i in range(0, SYMBOLS, 40)]
+FIFTY = ", ".join(f"'{symbol}'" for symbol in FIFTY_SYMBOLS)
 BAR = "arg_min(price, ts), max(price), min(price), arg_max(price, ts), sum(size)"
 MARKOUT = """
     SELECT t.sym, count(*), sum(((q.bid + q.ask) / 2 - t.price) * t.size)
@@ -66,6 +67,9 @@ TICKS = {
     "fifty markouts": MARKOUT.format(f"{DAY} AND sym IN ({FIFTY})", "t.ts + INTERVAL 1 MINUTE"),
     "a day's markouts": MARKOUT.format(DAY, "t.ts"),
 }
+
+# 392 MB as Arrow.
+RESULTS = {"a day's quotes": f"SELECT ts, sym, id, size, bid, ask FROM quotes WHERE {DAY}"}
 
 # Shapes at which a host has been much slower than DuckDB.
 SHAPES = {
