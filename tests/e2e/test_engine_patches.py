@@ -155,6 +155,8 @@ TESTED_ELSEWHERE = {
     "window-range-hints": "test_second_oracle.py",
     "information-schema": "test_postgres.py",
     "parquet-zstd-speed": "test_publish_files.py",
+    "grouping-by-buckets-speed": "test_scan_shortcuts.py",
+    "vectors-of-dictionaries-speed": "test_scan_shortcuts.py",
     "grouping-speed": "test_differential.py",
     "untrusted-pages": "src/query/inspect/pages_test.cc",
     "parquet-delta-speed": "test_reencoding_values.py",

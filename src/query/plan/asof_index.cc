@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 #include <utility>
 
 #include "duckdb/storage/buffer_manager.hpp"
@@ -12,6 +11,9 @@ namespace lacuna::query {
 namespace {
 
 constexpr size_t kSortTasksMax = 64;
+constexpr size_t kDealTasksMax = 16;
+// So that the tasks' counts stay small beside the rows.
+constexpr size_t kRowsPerPlace = 8;
 constexpr size_t kRowsPerSortTask = 65'536;
 
 // Calls `use` with a zero of a C++ type as wide as the vector's values.
@@ -57,9 +59,11 @@ AsofRows::Column AsofRows::Copy(duck::Vector& values, size_t count) {
   Column column;
   WithWidth(values, [&]<typename T>(T) {
     const std::span<T> copy = Allocate<T>(count);
-    for (size_t row = 0; row < count; ++row) {
-      std::memcpy(&copy[row], source.data + (source.sel->get_index(row) * sizeof(T)), sizeof(T));
-    }
+    const duck::sel_t* const rows = source.sel->data();
+    const duck::const_data_ptr_t bytes = source.data;
+    if (rows == nullptr) std::memcpy(copy.data(), bytes, count * sizeof(T));
+    for (size_t row = 0; rows != nullptr && row < count; ++row)
+      std::memcpy(&copy[row], bytes + (rows[row] * sizeof(T)), sizeof(T));
     column.values = reinterpret_cast<duck::data_ptr_t>(copy.data());
   });
   if (!source.validity.AllValid()) {
@@ -95,30 +99,23 @@ void AsofRows::Append(std::span<const uint32_t> row_keys, std::span<const int64_
 AsofIndex::AsofIndex(duck::ClientContext& context, std::vector<std::unique_ptr<AsofRows>> shares,
                      Ties ties)
     : shares_(std::move(shares)), ties_(ties), keys_(duck::BufferAllocator::Get(context)) {
-  Renumber();
-  memory_ = duck::BufferAllocator::Get(context).Allocate((starts_.back() + 1) * sizeof(Entry));
-  entries_ = reinterpret_cast<Entry*>(memory_.get());
-  Deal();
+  Renumber(*context.db);
+  Deal(context);
   Sort(*context.db);
 }
 
 // Each share has numbered the keys in its own way.
-void AsofIndex::Renumber() {
-  starts_ = {0};
-  for (const auto& share : shares_) {
-    std::vector<uint32_t> numbers;
-    for (const std::string_view key : share->keys.keys()) numbers.push_back(keys_.Add(key));
-    starts_.resize(keys_.keys().size() + 1);
-    for (const AsofRows::Block& block : share->blocks) {
-      for (uint32_t& key : block.keys) {
-        if (key == kNoKey) continue;
-        key = numbers[key];
-        ++starts_[key + 1];
-      }
-      blocks_.push_back(block);
-    }
+void AsofIndex::Renumber(duck::DatabaseInstance& database) {
+  std::vector<std::vector<uint32_t>> numbers(shares_.size());
+  for (size_t i = 0; i < shares_.size(); ++i) {
+    for (const std::string_view key : shares_[i]->keys.keys()) numbers[i].push_back(keys_.Add(key));
+    blocks_.insert(blocks_.end(), shares_[i]->blocks.begin(), shares_[i]->blocks.end());
   }
-  std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
+  RunSideTasks(database, shares_.size(), [&](size_t i) {
+    for (const AsofRows::Block& block : shares_[i]->blocks) {
+      for (uint32_t& key : block.keys) key = key == kNoKey ? key : numbers[i][key];
+    }
+  });
 }
 
 bool AsofIndex::ComesBefore(const Entry& one, const Entry& other) const {
@@ -130,18 +127,39 @@ bool AsofIndex::ComesBefore(const Entry& one, const Entry& other) const {
 }
 
 // If each key's rows were in order of time before the threads shared them out, they now are again.
-void AsofIndex::Deal() {
+// Each task takes a run of blocks, and has its own place among the entries of each key.
+void AsofIndex::Deal(duck::ClientContext& context) {
   std::ranges::sort(blocks_, [this](const AsofRows::Block& one, const AsofRows::Block& other) {
     return IsEarlier(ties_, one, 0, other, 0);
   });
-  std::vector<size_t> next = starts_;
-  for (uint32_t number = 0; number < blocks_.size(); ++number) {
-    const AsofRows::Block& block = blocks_[number];
-    for (uint32_t row = 0; row < block.keys.size(); ++row) {
-      if (block.keys[row] != kNoKey)
-        entries_[next[block.keys[row]]++] = {block.times[row], number, row};
-    }
+  size_t rows = 0;
+  for (const AsofRows::Block& block : blocks_) rows += block.keys.size();
+  const size_t keys = keys_.keys().size();
+  const size_t tasks =
+      std::clamp<size_t>(rows / std::max(kRowsPerSortTask, kRowsPerPlace * keys), 1, kDealTasksMax);
+  std::vector<std::vector<size_t>> places(tasks, std::vector<size_t>(keys));
+  const auto for_each_row = [&](const auto& visit) {
+    RunSideTasks(*context.db, tasks, [&](size_t task) {
+      size_t* const own = places[task].data();
+      for (size_t i = task * blocks_.size() / tasks; i < (task + 1) * blocks_.size() / tasks; ++i) {
+        const AsofRows::Block block = blocks_[i];
+        for (uint32_t row = 0; row < block.keys.size(); ++row) {
+          if (block.keys[row] == kNoKey) continue;
+          visit(own[block.keys[row]]++, Entry{block.times[row], static_cast<uint32_t>(i), row});
+        }
+      }
+    });
+  };
+  for_each_row([](size_t, Entry) {});
+  starts_ = {0};
+  for (size_t key = 0; key < keys; ++key) {
+    size_t next = starts_.back();
+    for (auto& own : places) next += std::exchange(own[key], next);
+    starts_.push_back(next);
   }
+  memory_ = duck::BufferAllocator::Get(context).Allocate((starts_.back() + 1) * sizeof(Entry));
+  entries_ = reinterpret_cast<Entry*>(memory_.get());
+  for_each_row([entries = entries_](size_t place, Entry entry) { entries[place] = entry; });
 }
 
 void AsofIndex::Sort(duck::DatabaseInstance& database) {
@@ -158,6 +176,12 @@ void AsofIndex::Sort(duck::DatabaseInstance& database) {
 
 std::span<AsofIndex::Entry> AsofIndex::EntriesOf(size_t key) const {
   return {entries_ + starts_[key], entries_ + starts_[key + 1]};
+}
+
+void AsofIndex::Prefetch(uint32_t key, size_t hint) const {
+  constexpr size_t kEntriesPerLine = 64 / sizeof(Entry);
+  for (const size_t ahead : {size_t{0}, kEntriesPerLine, 2 * kEntriesPerLine})
+    __builtin_prefetch(entries_ + std::min(starts_[key] + hint + ahead, starts_.back()));
 }
 
 const AsofIndex::Entry* AsofIndex::Latest(uint32_t key, int64_t time, size_t& hint) const {

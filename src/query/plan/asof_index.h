@@ -63,13 +63,14 @@ class AsofIndex {
   // The key's last row whose time is at most `time`, or null. The search starts from `hint` and
   // leaves it for the next, which is quick if that is for the same key and a little later.
   const Entry* Latest(uint32_t key, int64_t time, size_t& hint) const;
+  void Prefetch(uint32_t key, size_t hint) const;
   // A null entry gives a null. Text in `out` points into the index.
   void Gather(size_t column, std::span<const Entry* const> entries, duck::Vector& out) const;
 
  private:
-  void Renumber();
   bool ComesBefore(const Entry& one, const Entry& other) const;
-  void Deal();
+  void Renumber(duck::DatabaseInstance& database);
+  void Deal(duck::ClientContext& context);
   void Sort(duck::DatabaseInstance& database);
   std::span<Entry> EntriesOf(size_t key) const;
 

@@ -18,6 +18,7 @@
 #include "query/plan/asof_ties.h"
 #include "query/plan/join_conditions.h"
 #include "query/prune/key_set.h"
+#include "query/scan/asof_sieves.h"
 #include "query/types/bound_values.h"
 #include "query/types/expressions.h"
 
@@ -32,14 +33,15 @@ using duck::LogicalOperator;
 
 // Keys that are this far apart in number share a hint.
 constexpr size_t kHints = 16'384;
+constexpr size_t kPrefetchRows = 16;
 
 // Works out the keys and times of one side's rows. For one thread.
-class SideReader {
+class SideReader : public TimedKeys {
  public:
   // `expressions` are the keys and then the time. With `reversed`, later times come out smaller.
   SideReader(duck::ClientContext& context, const duck::vector<ExpressionPtr>& expressions,
              bool reversed)
-      : executor_(context, expressions), flip_(reversed ? -1 : 0) {
+      : executor_(context, expressions), reversed_(reversed) {
     duck::vector<duck::LogicalType> types;
     for (const ExpressionPtr& expression : expressions) types.push_back(expression->return_type);
     values_.Initialize(context, types);
@@ -48,26 +50,13 @@ class SideReader {
   void Read(DataChunk& rows, const KeyReader::Lookup& lookup) {
     values_.Reset();
     executor_.Execute(rows, values_);
-    const auto numbers = reader_.Read(values_, 0, values_.ColumnCount() - 1, lookup);
-    keys.assign(numbers.begin(), numbers.end());
-    duck::UnifiedVectorFormat time;
-    values_.data.back().ToUnifiedFormat(rows.size(), time);
-    times.resize(rows.size());
-    KeySet::Widen(time, values_.data.back().GetType().InternalType(), rows.size(), times.data());
-    for (size_t row = 0; row < rows.size(); ++row) {
-      times[row] ^= flip_;
-      if (!time.validity.RowIsValid(time.sel->get_index(row))) keys[row] = kNoKey;
-    }
+    TimedKeys::Read(values_, reversed_, lookup);
   }
-
-  std::vector<uint32_t> keys;
-  std::vector<int64_t> times;
 
  private:
   duck::ExpressionExecutor executor_;
   DataChunk values_;
-  KeyReader reader_;
-  int64_t flip_;
+  bool reversed_;
 };
 
 // An empty map stands for all the columns.
@@ -166,6 +155,10 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
     duck::SelectionVector kept(rows.size());
     thread.matches.clear();
     for (size_t row = 0; row < rows.size(); ++row) {
+      if (row + kPrefetchRows < rows.size()) {
+        const uint32_t soon = thread.side.keys[row + kPrefetchRows];
+        if (soon != kNoKey) index.Prefetch(soon, thread.hints[soon % kHints]);
+      }
       const uint32_t key = thread.side.keys[row];
       int64_t time = thread.side.times[row];
       const bool possible = key != kNoKey && !(strict_ && __builtin_sub_overflow(time, 1, &time));

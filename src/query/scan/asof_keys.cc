@@ -5,6 +5,7 @@
 
 #include "base/mutex.h"
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
+#include "query/prune/key_set.h"
 #include "query/scan/examine.h"
 #include "query/scan/tree_walk.h"
 #include "query/types/bound_values.h"
@@ -26,6 +27,14 @@ bool LooksBack(const KeyComparison& time) {
 bool IsStrict(const KeyComparison& time) {
   return time.comparison == ExpressionType::COMPARE_LESSTHAN ||
          time.comparison == ExpressionType::COMPARE_GREATERTHAN;
+}
+
+bool CanSift(const std::vector<KeyComparison>& keys, const KeyComparison& time) {
+  return KeySet::Takes(time.scanned->return_type) &&
+         std::ranges::all_of(keys, [](const KeyComparison& key) {
+           return key.comparison == ExpressionType::COMPARE_EQUAL &&
+                  IsOrdered(key.scanned->return_type);
+         });
 }
 
 // The right row could be the match of a left row at `moment`.
@@ -89,6 +98,7 @@ class StartSearch {
               const KeyComparison& time)
       : comparisons_(comparisons), time_(time) {
     for (const auto& [encoded, key] : keys) firsts_.emplace(encoded, key.first.order);
+    if (CanSift(comparisons, time)) MakeSieve(keys);
   }
 
   // `walked` has only the row groups that may have a start, and `examiner` gives Rows.
@@ -99,7 +109,8 @@ class StartSearch {
     TreeWalk::Amount amount = {1, 0, QueryState::Of(context).options().scan_footer_bytes_max};
     for (; !walk.done(); amount.row_groups = std::min(2 * amount.row_groups, kWaveRowGroupsMax)) {
       examiner.Examine(walk.Next(amount).row_groups, [this](size_t, duck::DataChunk& values) {
-        Note(Rows(values, comparisons_, time_), values.size());
+        if (sieve_) sieve_->Sift(values);
+        if (values.size() > 0) Note(Rows(values, comparisons_, time_), values.size());
         return true;
       });
       const MutexLock lock(mutex_);
@@ -116,6 +127,25 @@ class StartSearch {
   }
 
  private:
+  void MakeSieve(const AsofKeys::Keys& keys) {
+    sieve_.emplace(!LooksBack(time_), IsStrict(time_));
+    duck::vector<duck::LogicalType> types;
+    for (const KeyComparison& key : comparisons_) types.push_back(key.scanned->return_type);
+    types.push_back(time_.scanned->return_type);
+    duck::DataChunk limits;
+    limits.Initialize(duck::Allocator::DefaultAllocator(), types);
+    for (const auto& [encoded, key] : keys) {
+      const size_t row = limits.size();
+      for (size_t i = 0; i < key.values.size(); ++i) limits.SetValue(i, row, key.values[i]);
+      limits.SetValue(key.values.size(), row, key.first.value);
+      limits.SetCardinality(row + 1);
+      if (limits.size() < STANDARD_VECTOR_SIZE) continue;
+      sieve_->AddLimits(limits);
+      limits.Reset();
+    }
+    if (limits.size() > 0) sieve_->AddLimits(limits);
+  }
+
   void Note(const Rows& rows, size_t count) {
     boost::unordered_flat_map<std::string_view, size_t> latest;
     for (size_t row = 0; row < count; ++row) {
@@ -136,6 +166,7 @@ class StartSearch {
   const std::vector<KeyComparison>& comparisons_;
   const KeyComparison& time_;
   boost::unordered_flat_map<std::string_view, std::string_view> firsts_;  // by key
+  std::optional<StartsSieve> sieve_;
   Mutex mutex_;
   // The best so far.
   boost::unordered_flat_map<std::string_view, Moment> starts_ LACUNA_GUARDED_BY(mutex_);
@@ -166,7 +197,14 @@ ExpressionPtr NotBeforeStarts(duck::ClientContext& context, const ScanShape& sha
 
 }  // namespace
 
+AsofKeys::AsofKeys(std::vector<KeyComparison> keys, KeyComparison time, bool finds_starts)
+    : comparisons_(std::move(keys)), time_(std::move(time)), finds_starts_(finds_starts) {
+  if (CanSift(comparisons_, time_)) sieve_.emplace(!LooksBack(time_), kKeysMax);
+}
+
 bool AsofKeys::Observe(duck::DataChunk& values) {
+  if (sieve_) sieve_->Sift(values);
+  if (values.size() == 0) return true;
   const Rows rows(values, comparisons_, time_);
   boost::unordered_flat_map<std::string_view, size_t> firsts;
   std::optional<size_t> last;

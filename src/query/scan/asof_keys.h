@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "query/scan/asof_sieves.h"
 #include "query/scan/join_keys.h"
 #include "query/scan/scan_shape.h"
 #include "query/scan/watch.h"
@@ -46,8 +47,7 @@ class AsofKeys : public Watcher {
 
   // Each comparison has the right side's expression on its left. `finds_starts` says that step 2
   // may be used: `keys` are all of the join's, and the scan's matching rows are just the join's.
-  AsofKeys(std::vector<KeyComparison> keys, KeyComparison time, bool finds_starts)
-      : comparisons_(std::move(keys)), time_(std::move(time)), finds_starts_(finds_starts) {}
+  AsofKeys(std::vector<KeyComparison> keys, KeyComparison time, bool finds_starts);
 
   bool Observe(duck::DataChunk& values) override;
 
@@ -59,6 +59,7 @@ class AsofKeys : public Watcher {
   const std::vector<KeyComparison> comparisons_;
   const KeyComparison time_;
   const bool finds_starts_;
+  std::optional<FirstsSieve> sieve_;
 
   mutable Mutex mutex_;
   std::optional<Keys> keys_ LACUNA_GUARDED_BY(mutex_) = Keys();  // empty once there are too many

@@ -6,12 +6,9 @@
 #include <numeric>
 #include <utility>
 
-#include "duckdb/planner/expression/bound_conjunction_expression.hpp"
-#include "duckdb/planner/expression/bound_function_expression.hpp"
-#include "duckdb/planner/expression/bound_reference_expression.hpp"
 #include "duckdb/planner/table_filter_state.hpp"
-#include "query/prune/key_set.h"
 #include "query/scan/chunk_decoders.h"
+#include "query/scan/key_filters.h"
 #include "query/scan/side_tasks.h"
 #include "query/types/stored_values.h"
 
@@ -25,6 +22,8 @@ using duck::idx_t;
 constexpr uint64_t kAheadStoredBytesMin = uint64_t{128} << 10;
 constexpr uint64_t kAheadDecodedBytesMax = uint64_t{32} << 20;
 constexpr uint64_t kAheadPartsOfMemory = 128;
+// So many vectors must have had a row that passes the filters.
+constexpr int kAheadTrialVectors = 4;
 // A join's keys are no longer tested once they have let this share of so many rows pass.
 constexpr double kKeyFilterShareMax = 0.8;
 constexpr uint64_t kKeyFilterTrialRows = 16'384;
@@ -56,7 +55,8 @@ class RowGroupReader::Impl {
       filters_.push_back(
           {i, duck::TableFilterState::Initialize(context, *shape.filters[i].filter)});
     }
-    for (const Condition& condition : shape.conditions) AddKeyFilters(*condition);
+    for (KeyFilter& keys : KeyFiltersOf(shape))
+      key_filters_.push_back({.index = keys.slot, .select = std::move(keys.select)});
   }
 
   void Open(RowGroup row_group, std::shared_ptr<SharedFill> fill) {
@@ -64,6 +64,8 @@ class RowGroupReader::Impl {
     row_group_ = std::move(row_group);
     fill_ = std::move(fill);
     rows_left_ = row_group_.rows;
+    vectors_until_ahead_ = 0;
+    is_ahead_due_ = false;
     decoders_.OpenRowGroup(row_group_, fill_.get());
     for (size_t slot = 0; slot < columns_.size(); ++slot) {
       columns_[slot].decoded = row_group_.file && shape_.Decodes(row_group_, slot);
@@ -73,34 +75,25 @@ class RowGroupReader::Impl {
     std::ranges::stable_sort(key_filters_, {}, &Filter::SharePassed);
   }
 
+  // A filter that few vectors pass lets the other columns skip whole pages, which is quicker still.
   void DecodeAhead() {
-    if (context_.db->GetScheduler().NumberOfThreads() == 1) return;
-    if (!fill_ || fill_->fill->Progress().chunks_missing > 0) return;
-    std::vector<size_t> slots;
-    uint64_t stored_bytes = 0;
-    uint64_t decoded_bytes = 0;
-    for (size_t slot = 0; slot < columns_.size(); ++slot) {
-      const Column& column = columns_[slot];
-      if (!column.decoded || !column.stored || column.narrow ||
-          shape_.slots[slot].type.IsNested()) {
-        continue;
-      }
-      slots.push_back(slot);
-      stored_bytes += decoders_.StoredBytes(slot);
-      decoded_bytes += DecodedBytes(slot);
+    const auto may_drop = [&](const Filter& filter) { return !row_group_.Proves(filter.index); };
+    if (std::ranges::any_of(filters_, may_drop)) {
+      vectors_until_ahead_ = kAheadTrialVectors;
+    } else {
+      DecodeRest();
     }
-    const uint64_t room =
-        std::min(kAheadDecodedBytesMax, query_.options().memory_bytes_max / kAheadPartsOfMemory);
-    if (slots.size() < 2 || stored_bytes < kAheadStoredBytesMin || decoded_bytes > room) return;
-    RunSideTasks(*context_.db, slots.size(), [&](size_t i) { DecodeWhole(slots[i]); });
   }
 
   duck::DataChunk* Next() {
+    if (std::exchange(is_ahead_due_, false)) DecodeRest();
     while (rows_left_ > 0) {
       query_.ThrowIfStopped();
       const idx_t count = std::min<uint64_t>(rows_left_, STANDARD_VECTOR_SIZE);
       rows_left_ -= count;
-      if (ReadRows(count)) return &rows_;
+      if (!ReadRows(count)) continue;
+      is_ahead_due_ = vectors_until_ahead_ > 0 && --vectors_until_ahead_ == 0;
+      return &rows_;
     }
     fill_.reset();
     return nullptr;
@@ -129,25 +122,13 @@ class RowGroupReader::Impl {
     duck::unique_ptr<duck::TableFilterState> state;
     uint64_t rows_seen = 1;
     uint64_t rows_passed = 1;
-    std::shared_ptr<const KeySet> keys;  // for a key filter, whose `index` is a slot
+    decltype(KeyFilter::select) select;  // for a key filter, whose `index` is a slot
     uint64_t applied_at = 0;
 
     double SharePassed() const {
       return static_cast<double>(rows_passed) / static_cast<double>(rows_seen);
     }
   };
-
-  void AddKeyFilters(const duck::Expression& condition) {
-    if (condition.GetExpressionType() == duck::ExpressionType::CONJUNCTION_AND) {
-      for (const auto& part : condition.Cast<duck::BoundConjunctionExpression>().children)
-        AddKeyFilters(*part);
-    } else if (auto keys = KeySetOf(condition)) {
-      const duck::Expression& value = *condition.Cast<duck::BoundFunctionExpression>().children[0];
-      if (value.GetExpressionClass() != duck::ExpressionClass::BOUND_REF) return;
-      key_filters_.push_back(
-          {.index = value.Cast<duck::BoundReferenceExpression>().index, .keys = std::move(keys)});
-    }
-  }
 
   void OpenFile(std::shared_ptr<const ScanFile> file) {
     file_ = std::move(file);
@@ -178,15 +159,37 @@ class RowGroupReader::Impl {
     return values + std::min<uint64_t>(decoders_.UncompressedBytes(slot), UINT32_MAX);
   }
 
+  void DecodeRest() {
+    if (context_.db->GetScheduler().NumberOfThreads() == 1 || rows_left_ == 0) return;
+    if (!fill_ || fill_->fill->Progress().chunks_missing > 0) return;
+    std::vector<size_t> slots;
+    uint64_t stored_bytes = 0;
+    uint64_t decoded_bytes = 0;
+    for (size_t slot = 0; slot < columns_.size(); ++slot) {
+      const Column& column = columns_[slot];
+      if (!column.decoded || !column.stored || column.narrow ||
+          shape_.slots[slot].type.IsNested()) {
+        continue;
+      }
+      slots.push_back(slot);
+      stored_bytes += decoders_.StoredBytes(slot) * rows_left_ / row_group_.rows;
+      decoded_bytes += DecodedBytes(slot);
+    }
+    const uint64_t room =
+        std::min(kAheadDecodedBytesMax, query_.options().memory_bytes_max / kAheadPartsOfMemory);
+    if (slots.size() < 2 || stored_bytes < kAheadStoredBytesMin || decoded_bytes > room) return;
+    RunSideTasks(*context_.db, slots.size(), [&](size_t i) { DecodeWhole(slots[i]); });
+  }
+
   // May run for several slots at once.
   void DecodeWhole(size_t slot) {
     Column& column = columns_[slot];
     const duck::LogicalType& type = shape_.slots[slot].type;
     const idx_t width = duck::GetTypeIdSize(type.InternalType());
-    column.ahead_values = allocator_.Allocate((row_group_.rows + STANDARD_VECTOR_SIZE) * width);
+    column.ahead_values = allocator_.Allocate((rows_left_ + STANDARD_VECTOR_SIZE) * width);
     Levels levels;
-    for (uint64_t row = 0; row < row_group_.rows; row += STANDARD_VECTOR_SIZE) {
-      const idx_t count = std::min<uint64_t>(row_group_.rows - row, STANDARD_VECTOR_SIZE);
+    for (uint64_t row = 0; row < rows_left_; row += STANDARD_VECTOR_SIZE) {
+      const idx_t count = std::min<uint64_t>(rows_left_ - row, STANDARD_VECTOR_SIZE);
       duck::Vector& values =
           column.ahead.emplace_back(type, column.ahead_values.get() + (row * width));
       ReadAll(slot, count, levels, values);
@@ -273,7 +276,7 @@ class RowGroupReader::Impl {
       if (!std::exchange(column.filled, true)) Fill(entry.index, count, passed, passed_count);
       duck::SelectionVector kept(passed_count);
       entry.rows_seen += passed_count;
-      passed_count = entry.keys->Select(rows_.data[entry.index], count, passed, passed_count, kept);
+      passed_count = entry.select(rows_.data[entry.index], count, passed, passed_count, kept);
       entry.rows_passed += passed_count;
       passed.Initialize(kept);
     }
@@ -320,6 +323,8 @@ class RowGroupReader::Impl {
   std::shared_ptr<SharedFill> fill_;
   uint64_t rows_left_ = 0;
   uint64_t vectors_read_ = 0;
+  int vectors_until_ahead_ = 0;
+  bool is_ahead_due_ = false;
   Levels levels_;
   duck::DataChunk rows_;
 };

@@ -8,6 +8,7 @@
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 #include "query/types/time/parts.h"
+#include "query/types/time/same_unit.h"
 #include "query/types/time/text.h"
 
 namespace lacuna::query {
@@ -133,6 +134,13 @@ bool CastThroughMicros(Vector& source, Vector& result, idx_t count, CastParamete
   return all_converted;
 }
 
+bool CastToDate(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  Vector times(source);
+  CollapseIfInOneUnit(times, count, parameters.cast_data->Cast<Staged>().zone,
+                      duck::Interval::SECS_PER_DAY);
+  return CastThroughMicros(times, result, count, parameters);
+}
+
 BoundCastInfo BindNanos(BindCastInput& input, const LogicalType& source,
                         const LogicalType& target) {
   const LogicalType from = MicroType(source);
@@ -141,9 +149,10 @@ BoundCastInfo BindNanos(BindCastInput& input, const LogicalType& source,
   const bool to_wall_clock = from.id() == LogicalTypeId::TIMESTAMP_TZ &&
                              (to.id() == LogicalTypeId::DATE || NanoType(to) == &LocalNanosType());
   return {
-      CastThroughMicros,
+      IsNanos(source) && to.id() == LogicalTypeId::DATE ? CastToDate : CastThroughMicros,
       duck::make_uniq<Staged>(
-          to_wall_clock ? BindInstant(input, from, to) : input.GetCastFunction(from, to), nullptr)};
+          to_wall_clock ? BindInstant(input, from, to) : input.GetCastFunction(from, to),
+          to_wall_clock ? &ZoneOf(input.context) : nullptr)};
 }
 
 // A time in JSON is a string, with nothing in it to escape.

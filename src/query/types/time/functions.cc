@@ -15,6 +15,7 @@
 #include "query/types/time/digits.h"
 #include "query/types/time/micro_call.h"
 #include "query/types/time/parts.h"
+#include "query/types/time/same_unit.h"
 #include "query/types/time/text.h"
 
 namespace lacuna::query {
@@ -68,6 +69,22 @@ ScalarFunction FieldOf(const char* name, const LogicalType& type, Field field) {
       name, {type}, std::is_integral_v<Result> ? LogicalType::BIGINT : LogicalType::DOUBLE, body};
 }
 
+// The hour or the minute. The engine would make a date and a time of each row.
+template <int64_t kUnitSeconds, int64_t kPeriod>
+void ClockField(DataChunk& in, ExpressionState& state, Vector& out) {
+  const bool is_zoned = in.data[0].GetType() == ZonedNanosType();
+  const Zone& zone = is_zoned ? ZoneOf(state.GetContext()) : Zone::Named("UTC");
+  Vector times(in.data[0]);
+  CollapseIfInOneUnit(times, in.size(), &zone, kUnitSeconds);
+  WallClock clock(zone);
+  duck::UnaryExecutor::ExecuteWithNulls<int64_t, int64_t>(
+      times, out, in.size(), [&](int64_t nanos, duck::ValidityMask& valid, idx_t row) {
+        if (IsInfinite(nanos)) valid.SetInvalid(row);
+        const int64_t seconds = FloorDivide(nanos, kSecondNanos);
+        return FloorMod(FloorDivide(seconds + clock.OffsetAt(seconds), kUnitSeconds), kPeriod);
+      });
+}
+
 ExpressionPtr BindDatePart(Input& input) {
   const std::string part = PartOf(input);
   ExpressionPtr& time = input.children[1];
@@ -105,7 +122,10 @@ void RegisterFields(duck::ExtensionLoader& loader) {
                 CastTo(input, input.children[0], LogicalType::TIMESTAMP));
   };
   for (const LogicalType& type : NanoTimestampTypes()) {
+    loader.AddFunctionOverload(ScalarFunction("hour", {type}, LogicalType::BIGINT, ClockField<3600, 24>));
+    loader.AddFunctionOverload(ScalarFunction("minute", {type}, LogicalType::BIGINT, ClockField<60, 60>));
     for (const std::string& name : WallClockFields()) {
+      if (name == "hour" || name == "minute") continue;
       loader.AddFunctionOverload(Replaced(name, {type}, LogicalType::BIGINT, on_wall_clock));
     }
   }
@@ -179,8 +199,11 @@ std::optional<int64_t> ClockUnit(const std::string& part) {
 void TruncateInstant(DataChunk& in, ExpressionState& state, Vector& out) {
   const int64_t unit =
       ClockUnit(duck::StringUtil::Lower(in.data[0].GetValue(0).ToString())).value() / kSecondNanos;
-  WallClock clock(ZoneOf(state.GetContext()));
-  duck::UnaryExecutor::Execute<int64_t, int64_t>(in.data[1], out, in.size(), [&](int64_t nanos) {
+  const Zone& zone = ZoneOf(state.GetContext());
+  Vector times(in.data[1]);
+  CollapseIfInOneUnit(times, in.size(), &zone, unit);
+  WallClock clock(zone);
+  duck::UnaryExecutor::Execute<int64_t, int64_t>(times, out, in.size(), [&](int64_t nanos) {
     if (IsInfinite(nanos)) return nanos;
     const int64_t seconds = FloorDivide(nanos, kSecondNanos);
     const int64_t into_unit = FloorMod(seconds + clock.OffsetAt(seconds), unit);
