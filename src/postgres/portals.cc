@@ -285,7 +285,7 @@ Result<Portal> Portals::Foresee(BoundSql bound, std::vector<uint32_t>& parameter
 }
 
 Result<int64_t> Portals::SendRows(Portal& portal, int64_t rows_max) {
-  host::PieceBuffer pieces([this](std::string_view piece) { return connection_.Send(piece); });
+  host::PieceBuffer pieces([this](auto parts) { return connection_.Send(parts.front()); });
   int64_t sent = 0;
   const auto print = [&](const arrow::RecordBatch& slice, std::string& text) {
     return portal.copy ? AppendCopyRows(text, *portal.copy, portal.columns, slice, sent == 0)

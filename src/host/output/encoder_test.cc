@@ -47,8 +47,9 @@ std::vector<std::string> Encode(std::string_view format, const std::shared_ptr<a
   const Answer answer{
       arrow::schema({arrow::field("x", array->type())}), {{"t", "t@1-ab"}}, Json::object()};
   std::vector<std::string> pieces;
-  const auto encoder = *(*FindFormat(format))->open(answer, options, [&](std::string_view piece) {
-    pieces.emplace_back(piece);
+  const auto encoder = *(*FindFormat(format))->open(answer, options, [&](auto parts) {
+    pieces.emplace_back();
+    for (const std::string_view part : parts) pieces.back() += part;
     return Status();
   });
   for (int i = 0; i < batches; ++i) {

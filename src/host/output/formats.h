@@ -28,7 +28,7 @@ Result<std::unique_ptr<Encoder>> OpenTable(const Answer& answer, const EncoderOp
 // The answer's schema, with its versions under the metadata key "lacuna.versions".
 std::shared_ptr<arrow::Schema> SchemaWithVersions(const Answer& answer);
 
-// Gathers bytes into pieces that are large enough to send efficiently.
+// Gathers bytes into pieces that are large enough to send efficiently. Each has one part.
 class PieceBuffer {
  public:
   explicit PieceBuffer(Output output) : output_(std::move(output)) {}
@@ -37,7 +37,8 @@ class PieceBuffer {
   // Call these only where a piece may end.
   Status SendIfFull() { return bytes_.size() >= kPieceBytes ? Send() : Status(); }
   Status Send() {
-    Status status = output_(bytes_);
+    const std::string_view whole = bytes_;
+    Status status = output_({&whole, 1});
     bytes_.clear();
     return status;
   }

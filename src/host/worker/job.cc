@@ -118,16 +118,19 @@ class AnswerSink final : public query::Sink {
     answer_.versions = std::move(head["versions"]);
     answer_.releases = std::move(head["releases"]);
     answer_.definitions = head.value("definitions", "");
-    LACUNA_ASSIGN(encoder_, format->open(answer_, options_, [this](std::string_view piece) {
-      Send(piece);
+    LACUNA_ASSIGN(encoder_, format->open(answer_, options_, [this](auto parts) {
+      Send(parts);
       return Status();
     }));
     return {};
   }
 
-  void Send(std::string_view piece) {
-    for (size_t sent = 0; sent < piece.size(); sent += kBlockBytesMax) {
-      daemon_.Note(Kind::kData, piece.substr(sent, kBlockBytesMax), sent == 0 ? piece.size() : 0);
+  void Send(std::span<const std::string_view> parts) {
+    uint64_t piece_bytes = 0;
+    for (const std::string_view part : parts) piece_bytes += part.size();
+    for (const std::string_view part : parts) {
+      for (size_t sent = 0; sent < part.size(); sent += kBlockBytesMax)
+        daemon_.Note(Kind::kData, part.substr(sent, kBlockBytesMax), std::exchange(piece_bytes, 0));
     }
   }
 

@@ -11,6 +11,7 @@ namespace lacuna::query {
 namespace {
 
 constexpr size_t kSortTasksMax = 64;
+constexpr size_t kNearEntries = 10;
 constexpr size_t kDealTasksMax = 16;
 // So that the tasks' counts stay small beside the rows.
 constexpr size_t kRowsPerPlace = 8;
@@ -189,6 +190,13 @@ const AsofIndex::Entry* AsofIndex::Latest(uint32_t key, int64_t time, size_t& hi
   size_t low = 0;
   size_t high = entries.size();
   if (hint < high && entries[hint].time <= time) {
+    // The match is mostly among the next few, which are counted without a branch.
+    if (hint + kNearEntries < high && entries[hint + kNearEntries].time > time) {
+      size_t passed = 0;
+      for (size_t i = 1; i < kNearEntries; ++i) passed += entries[hint + i].time <= time ? 1 : 0;
+      hint += passed;
+      return &entries[hint];
+    }
     size_t step = 1;
     for (low = hint; low + step < high && entries[low + step].time <= time; step *= 2) low += step;
     high = std::min(high, low + step);
