@@ -89,7 +89,10 @@ class Contest:
             return seconds
 
         ours()
-        sides = [ours, *(partial(rival.seconds, name, batch) for rival in rivals)]
+        sides: list[Callable[[], float]] = [
+            ours,
+            *(partial(rival.seconds, name, batch) for rival in rivals),
+        ]
         times = [Times() for _ in sides]
         for _ in range(rounds):
             for side in random.sample(range(len(sides)), len(sides)):

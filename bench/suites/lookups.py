@@ -42,7 +42,8 @@ def run(host: Node, oracle: duckdb.DuckDBPyConnection, clients: int) -> str:
         for turn in (shares[:clients], shares[clients:]):
             ended = list(pool.map(look_up, [host.socket] * clients, turn))
     seconds = max(spans[-1][1] for spans in ended) - min(spans[0][0] for spans in ended)
+    rate = clients * LOOKUPS_A_CLIENT / seconds
     return (
         f"lookups: {wait * 1000:.2f} ms alone (target 2), and"
-        f" {clients * LOOKUPS_A_CLIENT / seconds:,.0f} a second from {clients} clients (target 4,000)"
+        f" {rate:,.0f} a second from {clients} clients (target 4,000)"
     )

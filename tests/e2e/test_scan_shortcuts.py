@@ -94,11 +94,21 @@ def test_text_keys_drop_only_rows_that_have_no_match(shared_cluster, oracle):
 def test_an_asof_join_finds_the_match_of_each_keys_first_row(shared_cluster, oracle, keys, order):
     same = " AND ".join(f"o.{key} = t.{key}" for key in keys.split(", "))
     orders = "(FROM orders WHERE id < 10000)"
-    sql = f"SELECT o.id, epoch(t.ts) FROM {orders} o ASOF JOIN tape t ON {same} AND o.ts {order} t.ts"
+    sql = (
+        f"SELECT o.id, epoch(t.ts) FROM {orders} o ASOF JOIN tape t ON {same} AND o.ts {order} t.ts"
+    )
     assert_alike(shared_cluster, oracle, sql)
 
 
-@pytest.mark.parametrize("rows", ["id = 41234", "id BETWEEN 7000 AND 7100", "id > 5000", "size < 8"])
+def test_an_asof_join_takes_left_rows_that_have_no_key(shared_cluster, oracle):
+    sql = """SELECT o.id, t.id FROM (FROM tape WHERE step IS NULL) o
+        ASOF LEFT JOIN tape t ON o.step = t.step AND o.ts >= t.ts"""
+    assert_alike(shared_cluster, oracle, sql)
+
+
+@pytest.mark.parametrize(
+    "rows", ["id = 41234", "id BETWEEN 7000 AND 7100", "id > 5000", "size < 8"]
+)
 def test_columns_that_are_decoded_ahead_midway_stay_in_step(shared_cluster, oracle, rows):
     sql = f"SELECT id, holed, note, size, step, noise FROM tape WHERE {rows}"
     assert_alike(shared_cluster, oracle, sql)

@@ -15,8 +15,8 @@
 
 namespace lacuna::host {
 
-// Takes the next piece of the encoded result, in parts. A piece is the unit that clients pass on, so
-// text formats end each at a row, and Arrow ends each where a reader would notice a cut.
+// Takes the next piece of the encoded result, in parts. A piece is the unit that clients pass on,
+// so text formats end each at a row, and Arrow ends each where a reader would notice a cut.
 using Output = std::function<Status(std::span<const std::string_view> parts)>;
 
 // What is known before the first row.

@@ -204,7 +204,6 @@ AsofKeys::AsofKeys(std::vector<KeyComparison> keys, KeyComparison time, bool fin
 
 bool AsofKeys::Observe(duck::DataChunk& values) {
   if (sieve_) sieve_->Sift(values);
-  if (values.size() == 0) return true;
   const Rows rows(values, comparisons_, time_);
   boost::unordered_flat_map<std::string_view, size_t> firsts;
   std::optional<size_t> last;

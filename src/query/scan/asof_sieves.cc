@@ -58,14 +58,16 @@ void StartsSieve::AddLimits(duck::DataChunk& values) {
 
 void StartsSieve::Sift(duck::DataChunk& values) {
   State& state = threads_.Mine();
-  state.rows.Read(values, reversed_, [&](std::string_view key, size_t) { return numbers_.Find(key); });
+  state.rows.Read(values, reversed_,
+                  [&](std::string_view key, size_t) { return numbers_.Find(key); });
   const auto& [keys, times] = std::tie(state.rows.keys, state.rows.times);
   state.latest.resize(limits_.size());
   duck::SelectionVector kept(values.size());
   size_t count = 0;
   for (uint32_t row = 0; row < values.size(); ++row) {
     const uint32_t key = keys[row];
-    if (key == kNoKey || times[row] > limits_[key] || (strict_ && times[row] == limits_[key])) continue;
+    if (key == kNoKey || times[row] > limits_[key] || (strict_ && times[row] == limits_[key]))
+      continue;
     uint32_t& latest = state.latest[key];
     if (latest == 0) kept.set_index(count++, row);
     if (latest == 0 || times[row] > times[latest - 1]) latest = row + 1;

@@ -1,5 +1,5 @@
-// AsofKeys compares rows of any type by their sort keys, which is slow. Where times are integers and
-// keys are compared with `=`, these first drop the many rows that can't matter to it.
+// AsofKeys compares rows of any type by their sort keys, which is slow. Where times are integers
+// and keys are compared with `=`, these first drop the many rows that can't matter to it.
 //
 // A row is its keys and then its time. With `reversed`, "earlier" and "later" change places. Each
 // sieve may be used by several threads at once.

@@ -1,4 +1,5 @@
-// Finds the conditions of a scan that are quick to test on rows: that a column has one of some keys.
+// Finds the conditions of a scan that are quick to test on rows: that a column has one of some
+// keys.
 #pragma once
 
 #include <functional>

@@ -92,7 +92,8 @@ class RowGroupReader::Impl {
       const idx_t count = std::min<uint64_t>(rows_left_, STANDARD_VECTOR_SIZE);
       rows_left_ -= count;
       if (!ReadRows(count)) continue;
-      is_ahead_due_ = vectors_until_ahead_ > 0 && --vectors_until_ahead_ == 0;
+      is_ahead_due_ = vectors_until_ahead_ == 1;
+      vectors_until_ahead_ = std::max(vectors_until_ahead_ - 1, 0);
       return &rows_;
     }
     fill_.reset();

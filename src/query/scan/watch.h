@@ -19,7 +19,8 @@ class Watcher {
  public:
   virtual ~Watcher() = default;
 
-  // Called from several threads at once, and may change `values`. Returns false to be shown no more.
+  // Called from several threads at once, and may change `values`. Returns false to be shown no
+  // more.
   virtual bool Observe(duck::DataChunk& values) = 0;
 
   // Whether it has been shown every row.

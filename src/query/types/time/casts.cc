@@ -148,11 +148,10 @@ BoundCastInfo BindNanos(BindCastInput& input, const LogicalType& source,
   if (IsNanos(source) && IsNanos(target) && from == to) return duck::DefaultCasts::ReinterpretCast;
   const bool to_wall_clock = from.id() == LogicalTypeId::TIMESTAMP_TZ &&
                              (to.id() == LogicalTypeId::DATE || NanoType(to) == &LocalNanosType());
-  return {
-      IsNanos(source) && to.id() == LogicalTypeId::DATE ? CastToDate : CastThroughMicros,
-      duck::make_uniq<Staged>(
-          to_wall_clock ? BindInstant(input, from, to) : input.GetCastFunction(from, to),
-          to_wall_clock ? &ZoneOf(input.context) : nullptr)};
+  return {IsNanos(source) && to.id() == LogicalTypeId::DATE ? CastToDate : CastThroughMicros,
+          duck::make_uniq<Staged>(
+              to_wall_clock ? BindInstant(input, from, to) : input.GetCastFunction(from, to),
+              to_wall_clock ? &ZoneOf(input.context) : nullptr)};
 }
 
 // A time in JSON is a string, with nothing in it to escape.

@@ -122,8 +122,10 @@ void RegisterFields(duck::ExtensionLoader& loader) {
                 CastTo(input, input.children[0], LogicalType::TIMESTAMP));
   };
   for (const LogicalType& type : NanoTimestampTypes()) {
-    loader.AddFunctionOverload(ScalarFunction("hour", {type}, LogicalType::BIGINT, ClockField<3600, 24>));
-    loader.AddFunctionOverload(ScalarFunction("minute", {type}, LogicalType::BIGINT, ClockField<60, 60>));
+    loader.AddFunctionOverload(
+        ScalarFunction("hour", {type}, LogicalType::BIGINT, ClockField<3600, 24>));
+    loader.AddFunctionOverload(
+        ScalarFunction("minute", {type}, LogicalType::BIGINT, ClockField<60, 60>));
     for (const std::string& name : WallClockFields()) {
       if (name == "hour" || name == "minute") continue;
       loader.AddFunctionOverload(Replaced(name, {type}, LogicalType::BIGINT, on_wall_clock));

@@ -1,4 +1,5 @@
-// Neighbouring rows mostly share their minute, hour or day, which then need be worked out only once.
+// Neighbouring rows mostly share their minute, hour or day, which then need be worked out only
+// once.
 #pragma once
 
 #include <cstdint>
