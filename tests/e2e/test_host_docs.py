@@ -32,9 +32,9 @@ def run_examples(page, language, variables, folder):
     return subprocess.check_output([*program, "-c", script], env=variables, cwd=folder, text=True)
 
 
-def test_python(variables, tmp_path):
+def test_python(variables, shared_cluster, tmp_path):
     output = run_examples("python.md", "python", variables, tmp_path)
-    assert "'name': 'monday'" in output
+    assert "monday" in shared_cluster.host.run("status").stdout
     assert re.search(r"^gains \[(-?[\d.e-]+(, )?){3}\] \{'ticks': 'ticks@1-", output, re.MULTILINE)
 
 
