@@ -12,7 +12,7 @@ namespace {
 
 void UseSql(std::string_view sql) {
   SessionState state{Settings()};
-  for (const std::string_view statement : CutIntoStatements(sql)) {
+  for (std::string_view rest = sql, statement; !(statement = TakeStatement(rest)).empty();) {
     const std::vector<Word> words = CutIntoWords(statement);
     LACUNA_CHECK(TextOf(words) == statement);
     std::ignore = state.Allow(words);

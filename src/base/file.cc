@@ -3,6 +3,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/text.h"
+
 namespace lacuna {
 namespace {
 
@@ -31,6 +33,12 @@ Status FileSystem::MakeDirectories(const Path& directory) {
 Result<std::string> FileSystem::ReadFile(const Path& path) {
   LACUNA_ASSIGN(const auto file, Open(path, OpenMode::kRead));
   LACUNA_ASSIGN(const FileInfo info, file->Stat());
+  // Far more than any file that is meant to be read whole.
+  constexpr uint64_t kBytesMax = uint64_t{1} << 30;
+  if (info.size > kBytesMax) {
+    return Fail(Code::kInvalid, Reason::kTooLarge, "{} has more than {}; is it the right file?",
+                path.string(), FormatSize(kBytesMax));
+  }
   return file->ReadString(0, info.size);
 }
 

@@ -9,9 +9,37 @@
 #include "base/text.h"
 #include "cli/config_file.h"
 
+namespace {
+
+// As in $HOME, cache-${USER}, data-$USER, %TEMP%, ~ and ~alice.
+bool IsForShell(const std::string& name) {
+  if (name.size() > 2 && name.starts_with('%') && name.ends_with('%')) return true;
+  if (name.starts_with('~')) return name.find('.') == name.npos;
+  const size_t dollar = name.find('$');
+  if (dollar == name.npos || dollar + 1 == name.size()) return false;
+  const char next = name[dollar + 1];
+  return dollar == 0 || next == '{' || (next >= 'A' && next <= 'Z');
+}
+
+// Or else it would be made, under that very name.
+void RefuseUnexpanded(const lacuna::Path& path) {
+  lacuna::Path start;
+  for (const lacuna::Path& name : path) {
+    start /= name;
+    if (!IsForShell(name) || lacuna::PosixFileSystem().Stat(start).ok()) continue;
+    throw CLI::ValidationError(std::format(
+        "'{}' does not exist, and is not expanded here; write the path in full, or in a config "
+        "file start it with ~/",
+        lacuna::Printable(name.native())));
+  }
+}
+
+}  // namespace
+
 template <>
 bool CLI::detail::lexical_cast<lacuna::Path>(const std::string& input, lacuna::Path& output) {
   output = lacuna::cli::LocalPath(input);
+  RefuseUnexpanded(output);
   return true;
 }
 

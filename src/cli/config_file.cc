@@ -61,6 +61,22 @@ void AddValues(const toml::node& node, const Path& folder, CLI::Option& option) 
   }
 }
 
+Status ApplyTable(const toml::table& table, const Path& folder, CLI::App& command) {
+  for (CLI::Option* option : SettingsOf(command)) {
+    const toml::node* node = table.get(ConfigKey(option->get_single_name()));
+    if (node == nullptr || !option->empty()) continue;
+    try {
+      AddValues(*node, folder, *option);
+      if (!option->empty()) option->run_callback();
+    } catch (const CLI::Error& error) {
+      const Error bad{Code::kInvalid, Reason::kBadConfig, error.what()};
+      const auto line = node->source().begin.line;
+      return line == 0 ? bad : WithContext(std::format("line {}", line), bad);
+    }
+  }
+  return {};
+}
+
 Status Apply(const std::string& text, const Path& folder, CLI::App& command) {
   toml::table table;
   try {
@@ -71,18 +87,7 @@ Status Apply(const std::string& text, const Path& folder, CLI::App& command) {
                 error.source().begin.line, error.description());
   }
   LACUNA_TRY(CheckKeys(table, command));
-  for (CLI::Option* option : SettingsOf(command)) {
-    const toml::node* node = table.get(ConfigKey(option->get_single_name()));
-    if (node == nullptr || !option->empty()) continue;
-    try {
-      AddValues(*node, folder, *option);
-      if (!option->empty()) option->run_callback();
-    } catch (const CLI::Error& error) {
-      return Fail(Code::kInvalid, Reason::kBadConfig, "line {}: {}", node->source().begin.line,
-                  error.what());
-    }
-  }
-  return {};
+  return ApplyTable(table, folder, command);
 }
 
 }  // namespace
@@ -116,6 +121,12 @@ Path DefaultConfigFile() {
   const auto found = std::ranges::find_if(
       places, [](const Path& place) { return PosixFileSystem().Stat(place).ok(); });
   return found == places.end() ? Path() : *found;
+}
+
+Status ApplySettings(const SettingTexts& settings, CLI::App& command) {
+  toml::table table;
+  for (const auto& [key, value] : settings) table.insert(key, value);
+  return ApplyTable(table, ".", command);
 }
 
 Status ApplyConfigFile(const Path& path, CLI::App& command) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,5 +30,10 @@ Path DefaultConfigFile();
 // Gives `command` the file's value for each setting that no flag gave. One file may serve several
 // commands, so only a key that none of them has is an error.
 Status ApplyConfigFile(const Path& path, CLI::App& command);
+
+// By config key. The items of a list have commas between them.
+using SettingTexts = std::map<std::string, std::string>;
+// As a config file with these would. It passes over keys that the command does not have.
+Status ApplySettings(const SettingTexts& settings, CLI::App& command);
 
 }  // namespace lacuna::cli

@@ -8,15 +8,21 @@
 
 namespace lacuna::cli {
 
+Result<std::vector<net::Address>> ParseAddresses(const std::vector<std::string>& texts) {
+  std::vector<net::Address> addresses;
+  for (const std::string& text : texts) {
+    LACUNA_ASSIGN(addresses.emplace_back(), net::Address::Parse(text));
+  }
+  return addresses;
+}
+
 Result<net::TierOptions> LoadTierOptions(const ConnectionSettings& settings) {
   LACUNA_TRY(RequireSetting(!settings.origins.empty(), "origins"));
   LACUNA_TRY(RequireSetting(!settings.ca.empty(), "ca"));
   LACUNA_TRY(RequireSetting(!settings.cert.empty(), "cert"));
   LACUNA_TRY(RequireSetting(!settings.key.empty(), "key"));
   net::TierOptions options;
-  for (const std::string& origin : settings.origins) {
-    LACUNA_ASSIGN(options.seeds.emplace_back(), net::Address::Parse(origin));
-  }
+  LACUNA_ASSIGN(options.seeds, ParseAddresses(settings.origins));
   LACUNA_ASSIGN(options.tls, net::TlsContext::Load({settings.ca, settings.cert, settings.key}));
   return options;
 }

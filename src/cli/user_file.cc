@@ -3,25 +3,37 @@
 #include <array>
 #include <cerrno>
 #include <fstream>
+#include <iostream>
 
 #include "base/text.h"
 
 namespace lacuna::cli {
+namespace {
 
-Result<std::string> ReadUserFile(const Path& path) {
-  constexpr size_t kBytesMax = size_t{256} << 20U;
-  std::ifstream file(path, std::ios::binary);
-  if (!file) return SystemError(errno, "open", path);
+Result<std::string> ReadToEnd(std::istream& file, const Path& path, size_t bytes_max) {
   std::string bytes;
   std::array<char, 16'384> block{};
-  while (file && bytes.size() <= kBytesMax) {
+  while (file && bytes.size() <= bytes_max) {
     file.read(block.data(), block.size());
     bytes.append(block.data(), file.gcount());
   }
   if (file.bad()) return SystemError(errno, "read", path);
   if (file.eof()) return bytes;
   return Fail(Code::kInvalid, Reason::kTooLarge, "{} has more than {}; is it the right file?",
-              path.string(), FormatSize(kBytesMax));
+              path.string(), FormatSize(bytes_max));
+}
+
+}  // namespace
+
+Result<std::string> ReadUserFile(const Path& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return SystemError(errno, "open", path);
+  return ReadToEnd(file, path, size_t{256} << 20U);
+}
+
+Result<std::string> ReadSqlArgument(const std::string& argument) {
+  // As much as a request may have. The host has a better message for a little too much.
+  return argument == "-" ? ReadToEnd(std::cin, "standard input", size_t{32} << 20U) : argument;
 }
 
 }  // namespace lacuna::cli

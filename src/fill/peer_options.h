@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/result.h"
+
 namespace lacuna::fill {
 
 struct PeerOptions {
@@ -22,5 +24,8 @@ struct PeerOptions {
   // Pieces read from disk and not yet sent.
   uint64_t upload_memory_bytes = uint64_t{32} << 20U;
 };
+
+// Fails if no machine could start with them.
+Status CheckPeerOptions(const PeerOptions& options);
 
 }  // namespace lacuna::fill

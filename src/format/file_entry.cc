@@ -63,9 +63,14 @@ FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const C
 
 std::optional<uint32_t> SupplyingColumn(const FileEntry& entry, const Footer& footer,
                                         const Column& column) {
-  const auto found = std::ranges::find_if(footer.columns(), [&](const FileColumn& stored) {
+  const auto supplies = [&](const FileColumn& stored) {
     return column.IsStoredAs(stored.name, entry.written_at);
-  });
+  };
+  // Most files have the table's columns in order, and a search for each would be quadratic. Only
+  // one can match a column that has had one name.
+  const bool has_place = column.stored_names.empty() && column.id < footer.columns().size();
+  if (has_place && supplies(footer.columns()[column.id])) return column.id;
+  const auto found = std::ranges::find_if(footer.columns(), supplies);
   if (found == footer.columns().end()) return std::nullopt;
   return static_cast<uint32_t>(found - footer.columns().begin());
 }

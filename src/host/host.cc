@@ -1,6 +1,7 @@
 #include "host/host.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -72,11 +73,6 @@ class RunningHost final : public Host {
 
   Status Open(FileSystem& file_system, HostOptions options) {
     const uint64_t memory = options.memory_bytes.value_or(DefaultMemoryBytes());
-    if (memory < kMemoryBytesMin) {
-      return Fail(Code::kInvalid, Reason::kBadSetting,
-                  "memory_limit is {}, but a host needs at least {}", FormatSize(memory),
-                  FormatSize(kMemoryBytesMin));
-    }
     if (options.threads == 0) options.threads = CoreCount();
     trimmer_.emplace(memory);
     // First, since it locks the folder.
@@ -226,7 +222,23 @@ class RunningHost final : public Host {
 
 }  // namespace
 
+Status CheckOptions(const HostOptions& options) {
+  if (options.memory_bytes && *options.memory_bytes < kMemoryBytesMin) {
+    return Fail(Code::kInvalid, Reason::kBadSetting,
+                "memory_limit is {}, but a host needs at least {}",
+                FormatSize(*options.memory_bytes), FormatSize(kMemoryBytesMin));
+  }
+  const size_t name_bytes = options.socket.filename().native().size();
+  if (name_bytes == 0 || name_bytes >= sizeof(sockaddr_un::sun_path)) {
+    return Fail(Code::kInvalid, Reason::kBadSocketPath,
+                "'{}' can't be a socket; give it a file name of 1 to 80 bytes",
+                options.socket.string());
+  }
+  return fill::CheckPeerOptions(options.filler.peers);
+}
+
 Result<std::unique_ptr<Host>> Host::Start(FileSystem& file_system, HostOptions options) {
+  LACUNA_TRY(CheckOptions(options));
   auto host = std::make_unique<RunningHost>();
   LACUNA_TRY(host->Open(file_system, std::move(options)));
   return host;

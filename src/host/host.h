@@ -42,6 +42,9 @@ struct HostOptions {
   uint64_t fetch_limit_bytes = 100'000'000'000;
 };
 
+// Fails if no machine could start a host with them. It opens no file.
+Status CheckOptions(const HostOptions& options);
+
 class Host {
  public:
   // Serves from the moment that this returns, and needs no origin to start. Fails with kConflict if

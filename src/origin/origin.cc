@@ -57,11 +57,8 @@ Result<Options> Complete(Options options) {
     return BadSetting(std::format("--cert is for {} {}; an origin needs one with the origin role",
                                   net::RoleName(identity.role), identity.name));
   }
-  if (options.repair_bytes_per_s == 0 || options.scrub_bytes_per_s == 0U) {
-    return BadSetting("--repair-rate and --scrub-rate must be above 0");
-  }
+  LACUNA_TRY(CheckOptions(options));
   if (options.advertise.empty()) options.advertise = options.listen.ToString();
-  LACUNA_TRY(CheckTierSettings(options));
   if (options.threads == 0) options.threads = std::min(CoreCount(), kDefaultThreadsMax);
   if (options.transfers_max == 0) {
     options.transfers_max = options.threads * kDefaultTransfersPerThread;
@@ -278,6 +275,14 @@ class RunningOrigin final : public Origin {
 };
 
 }  // namespace
+
+Status CheckOptions(Options options) {
+  if (options.repair_bytes_per_s == 0 || options.scrub_bytes_per_s == 0U) {
+    return BadSetting("--repair-rate and --scrub-rate must be above 0");
+  }
+  if (options.advertise.empty()) options.advertise = options.listen.ToString();
+  return CheckTierSettings(options);
+}
 
 Result<std::unique_ptr<Origin>> Origin::Start(FileSystem& file_system, Options options) {
   LACUNA_ASSIGN(options, Complete(std::move(options)));

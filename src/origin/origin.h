@@ -10,6 +10,9 @@
 
 namespace lacuna::origin {
 
+// Fails if no machine could start an origin with them. It needs no `tls`, and opens no file.
+Status CheckOptions(Options options);
+
 class Origin {
  public:
   // Accepts connections from the moment that it returns. It vouches for heads only once it has

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/text.h"
 #include "postgres/types.h"
 #include "postgres/words.h"
 
@@ -15,6 +16,13 @@ namespace lacuna::postgres {
 namespace {
 
 using host::Json;
+
+// A binary number of 8 bytes can be 8,000 digits.
+Status CheckTextLength(size_t bytes) {
+  if (bytes <= kMessageBytesMax) return {};
+  return SqlError("54000", "the parameters have over {} as text; send fewer",
+                  FormatSize(kMessageBytesMax));
+}
 
 // 0 if it is none that the protocol can carry.
 size_t NumberOf(const Word& parameter) {
@@ -132,6 +140,7 @@ Result<std::string> FromBinaryArray(const Type& type, std::string_view bytes) {
       text += "NULL";
     }
     if (count > 1) text += ',';
+    LACUNA_TRY(CheckTextLength(text.size()));
   }
   if (dimensions > 1 || first_index != 1 || !reader.done())
     return SqlError("22P02", "an array parameter must be well formed, with one dimension");
@@ -196,6 +205,7 @@ Result<BoundSql> BindParameters(std::string_view sql, std::span<const uint32_t> 
   const std::vector<Word> words = CutIntoWords(sql);
   std::vector<std::optional<std::string>> uses(types.size());
   BoundSql bound;
+  size_t text_bytes = 0;
   auto copied = sql.begin();
   for (size_t i = 0; i < words.size(); ++i) {
     if (words[i].kind != Word::Kind::kParameter) continue;
@@ -208,6 +218,8 @@ Result<BoundSql> BindParameters(std::string_view sql, std::span<const uint32_t> 
       LACUNA_ASSIGN(
           bound.params[name],
           Decode(told_types[index], request.value_formats.IsBinary(index), request.values[index]));
+      if (const Json& value = bound.params[name]; value.is_string())
+        LACUNA_TRY(CheckTextLength(text_bytes += value.get_ref<const std::string&>().size()));
     }
     bound.sql.append(copied, words[i].text.begin()).append(' ' + uses[index].value_or("") + ' ');
     copied = words[i].text.end();

@@ -7,13 +7,22 @@
 #include <utility>
 #include <vector>
 
+#include "base/text.h"
 #include "postgres/portals.h"
+#include "query/engine.h"
 
 namespace lacuna::postgres {
 namespace {
 
 constexpr size_t kStatementBytesMax = size_t{64} << 20;
 constexpr size_t kUnsentBytesMax = size_t{64} << 10;
+
+// The host would refuse it too, but cutting it into words first takes 24 times its size.
+Status CheckLength(std::string_view sql) {
+  if (sql.size() <= query::kSqlBytesMax) return {};
+  return SqlError("54000", "the SQL is {}, over the limit of {}; pass long lists as parameters",
+                  FormatSize(sql.size()), FormatSize(query::kSqlBytesMax));
+}
 
 struct Statement {
   std::string sql;
@@ -104,17 +113,19 @@ class Session {
   }
 
   Status Query(Reader& reader) {
-    std::vector<std::string_view> statements = CutIntoStatements(reader.Text());
+    std::string_view rest = reader.Text();
     if (!reader.done()) return Malformed("Query message");
-    if (statements.empty()) statements.emplace_back();
-    if (statements.size() > 1) state_.NoteBatch();
-    for (const std::string_view sql : statements) {
+    std::string_view next = TakeStatement(rest);
+    do {
+      const std::string_view sql = std::exchange(next, TakeStatement(rest));
+      if (!next.empty()) state_.NoteBatch();
+      LACUNA_TRY(CheckLength(sql));
       LACUNA_ASSIGN(Portal * portal, portals_.Open("", {.sql = std::string(sql)}, {}));
       ForgetStatements(*portal);
       LACUNA_TRY(portals_.Start(*portal));
       if (portal->answer && !portal->copy) LACUNA_TRY(portals_.Describe(*portal));
       LACUNA_TRY(portals_.Execute(*portal, INT64_MAX));
-    }
+    } while (!next.empty());
     return {};
   }
 
@@ -123,17 +134,19 @@ class Session {
     const std::string name(request.name);
     if (!name.empty() && statements_.contains(name))
       return SqlError("42P05", "prepared statement \"{}\" already exists", name);
-    const std::vector<std::string_view> parts = CutIntoStatements(request.sql);
-    if (parts.size() > 1)
+    std::string_view rest = request.sql;
+    const std::string_view sql = TakeStatement(rest);
+    LACUNA_TRY(CheckLength(sql));
+    if (!TakeStatement(rest).empty())
       return SqlError("42601", "cannot insert multiple commands into a prepared statement");
     size_t bytes = body.size();
     for (const auto& [other, statement] : statements_)
       bytes += other.size() + statement.sql.size() + 4 * statement.parameter_types.size() + 1024;
     if (bytes > kStatementBytesMax)
       return SqlError("54000", "the session has too many prepared statements; deallocate some");
-    LACUNA_ASSIGN(const size_t count, CountParameters(request.sql));
+    LACUNA_ASSIGN(const size_t count, CountParameters(sql));
     request.types.resize(std::max(count, request.types.size()), kUnspecified);
-    statements_[name] = {std::string(parts.empty() ? "" : parts[0]), std::move(request.types)};
+    statements_[name] = {std::string(sql), std::move(request.types)};
     AppendEmpty(out_, '1');
     return {};
   }
@@ -151,6 +164,7 @@ class Session {
     BindRequest examples;
     examples.values.assign(types.size(), "1");
     LACUNA_ASSIGN(BoundSql bound, BindParameters(statement.sql, types, types, examples));
+    LACUNA_TRY(CheckLength(bound.sql));
     FindWrittenTypes(statement.sql, types);
     LACUNA_ASSIGN(Portal portal, portals_.Foresee(std::move(bound), types));
     std::ranges::replace(types, uint32_t{kUnspecified}, uint32_t{kText});
@@ -170,6 +184,7 @@ class Session {
     }
     const auto& told = statement->found_types.empty() ? types : statement->found_types;
     LACUNA_ASSIGN(BoundSql bound, BindParameters(statement->sql, types, told, request));
+    LACUNA_TRY(CheckLength(bound.sql));
     LACUNA_ASSIGN(Portal * portal, portals_.Open(std::string(request.portal), std::move(bound),
                                                  std::move(request.result_formats)));
     portal->told_types = statement->told_types;

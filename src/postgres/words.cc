@@ -116,16 +116,22 @@ std::vector<Word> CutIntoWords(std::string_view sql) {
   return words;
 }
 
-std::vector<std::string_view> CutIntoStatements(std::string_view sql) {
-  const std::vector<Word> words = CutIntoWords(sql);
-  std::vector<std::string_view> statements;
-  for (auto first = words.begin(); first != words.end();) {
-    const auto end =
-        std::find_if(first, words.end(), [](const Word& word) { return word.Is(";"); });
-    if (end != first) statements.push_back(TextOf({first, end}));
-    first = end == words.end() ? end : end + 1;
+std::string_view TakeStatement(std::string_view& sql) {
+  std::string_view statement;
+  while (!sql.empty()) {
+    if (const size_t blank = BlankLength(sql); blank > 0) {
+      sql.remove_prefix(blank);
+      continue;
+    }
+    const std::string_view word = FirstWord(sql).text;
+    sql.remove_prefix(word.size());
+    if (word != ";") {
+      statement = {statement.empty() ? word.begin() : statement.begin(), word.end()};
+    } else if (!statement.empty()) {
+      break;
+    }
   }
-  return statements;
+  return statement;
 }
 
 std::string_view TextOf(Words words) {

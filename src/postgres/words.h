@@ -25,8 +25,9 @@ using Words = std::span<const Word>;
 
 // Any text will do. What is not SQL is left for the host to reject.
 std::vector<Word> CutIntoWords(std::string_view sql);
-// At semicolons. Empty statements are left out.
-std::vector<std::string_view> CutIntoStatements(std::string_view sql);
+// Takes the first statement off `sql`, up to a semicolon. Empty ones are skipped, so an empty
+// result is the end. It needs no memory, however long the text.
+std::string_view TakeStatement(std::string_view& sql);
 // From the first word's start to the last one's end.
 std::string_view TextOf(Words words);
 

@@ -31,8 +31,7 @@ Workspace WithoutRepeatedNotes(Workspace workspace) {
 }  // namespace
 
 Result<StagedList> ReadStagedList(const Path& path) {
-  LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(path));
-  LACUNA_TRY(CheckStagedListFormat(path, bytes));
+  LACUNA_ASSIGN(const std::string bytes, ReadStagedListBytes(path));
   StagedList list = DecodeStagedList(bytes);
   if (list.id.empty()) list.id = ListIdOf(bytes);
   if (list.complete && format::CheckTableName(list.table).ok()) return list;

@@ -1,12 +1,12 @@
 // follow, unfollow and watch.
 
-#include <iterator>
 #include <memory>
 #include <string>
 
 #include "cli/client/commands.h"
 #include "cli/client/report.h"
 #include "cli/command.h"
+#include "cli/user_file.h"
 
 namespace lacuna::cli {
 namespace {
@@ -55,12 +55,10 @@ void AddFollow(CLI::App& app) {
   CLI::App& command = AddCommand(
       app, "follow", "Fetch what a query needs whenever its tables change, before it is asked",
       "lacuna follow \"SELECT ts, price FROM ticks WHERE ts > now() - INTERVAL 1 DAY\" --name day",
-      [arguments] {
-        if (arguments->sql == "-")
-          arguments->sql.assign(std::istreambuf_iterator<char>(std::cin), {});
-        const Json request = {{"sql", arguments->sql},
-                              {"name", arguments->name},
-                              {"time_zone", arguments->time_zone}};
+      [arguments]() -> Status {
+        LACUNA_ASSIGN(const std::string sql, ReadSqlArgument(arguments->sql));
+        const Json request = {
+            {"sql", sql}, {"name", arguments->name}, {"time_zone", arguments->time_zone}};
         return arguments->reporter.Run("follow", request, [](const Json& reply) {
           return std::format("Following {} as '{}'\n", Listed(reply.at("tables")),
                              TextAt(reply, "name"));

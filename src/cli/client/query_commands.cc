@@ -1,7 +1,6 @@
 // query, explain and fetch.
 
 #include <iostream>
-#include <iterator>
 #include <memory>
 #include <optional>
 #include <string>
@@ -13,6 +12,7 @@
 #include "cli/client/result_output.h"
 #include "cli/client/snapshot.h"
 #include "cli/command.h"
+#include "cli/user_file.h"
 
 namespace lacuna::cli {
 namespace {
@@ -54,8 +54,8 @@ struct SqlArguments {
 
   Result<Json> Request(const HostLink& link) const {
     LACUNA_ASSIGN(const std::vector<std::string> names, WithSnapshot(at, link.socket()));
-    Json request = {{"sql", sql}, {"at", names}, {"time_zone", time_zone}};
-    if (sql == "-") request["sql"] = std::string(std::istreambuf_iterator<char>(std::cin), {});
+    LACUNA_ASSIGN(const std::string text, ReadSqlArgument(sql));
+    Json request = {{"sql", text}, {"at", names}, {"time_zone", time_zone}};
     if (!definitions.empty()) request["definitions"] = definitions;
     if (fetch_limit_bytes) request["fetch_limit"] = *fetch_limit_bytes;
     if (timeout) request["timeout"] = Seconds(*timeout);

@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/connection.h"
 #include "cli/node/peer_settings.h"
+#include "cli/node/setting_checks.h"
 #include "cli/tier_options.h"
 #include "host/host.h"
 
@@ -19,6 +20,12 @@ struct HostArguments {
   host::HostOptions options;
 };
 
+Status ParseMetricsAddress(HostArguments& arguments) {
+  if (arguments.metrics_listen.empty()) return {};
+  LACUNA_ASSIGN(arguments.options.metrics_listen, net::Address::Parse(arguments.metrics_listen));
+  return {};
+}
+
 Status RunHost(HostArguments& arguments) {
   const std::stop_token stop = StopOnSignal();
   ::umask(S_IRWXG | S_IRWXO);  // For the files that libraries make.
@@ -26,24 +33,15 @@ Status RunHost(HostArguments& arguments) {
   LACUNA_TRY(RequireSetting(!options.data.empty(), "data"));
   LACUNA_TRY(RequireSetting(!options.socket.empty(), "socket"));
   LACUNA_ASSIGN(options.tier, LoadTierOptions(arguments.connection));
-  if (!arguments.metrics_listen.empty()) {
-    LACUNA_ASSIGN(options.metrics_listen, net::Address::Parse(arguments.metrics_listen));
-  }
+  LACUNA_TRY(ParseMetricsAddress(arguments));
   LACUNA_ASSIGN(const auto running, host::Host::Start(PosixFileSystem(), options));
   WaitUntilStopped(stop);
   return {};
 }
 
-}  // namespace
-
-void AddHostCommands(CLI::App& app) {
-  auto arguments = std::make_shared<HostArguments>();
-  host::HostOptions& options = arguments->options;
-  CLI::App& command = AddCommand(app, "host", "Run this machine's host, which answers its queries",
-                                 "lacuna host --config host.toml\n"
-                                 "lacuna host --disk-budget 500G --memory-limit 16G",
-                                 [arguments] { return RunHost(*arguments); });
-  AddConnectionSettings(command, arguments->connection);
+void AddHostSettings(CLI::App& command, HostArguments& arguments) {
+  host::HostOptions& options = arguments.options;
+  AddConnectionSettings(command, arguments.connection);
   Setting(command, "data", options.data, "The folder for the mirror and the version floor");
   Setting(command, "socket", options.socket, "The Unix socket that clients use");
   Setting(command, "socket-for-group", options.socket_for_group,
@@ -71,9 +69,30 @@ void AddHostCommands(CLI::App& app) {
           "(default: true)");
   Setting(command, "small-queries-first", options.small_queries_first,
           "Slow large downloads a little, so that small queries wait less (default: false)");
-  Setting(command, "metrics-listen", arguments->metrics_listen,
+  Setting(command, "metrics-listen", arguments.metrics_listen,
           "HOST:PORT for /metrics and /health");
-  AddPeerSettings(command, arguments->options.filler.peers);
+  AddPeerSettings(command, arguments.options.filler.peers);
+}
+
+}  // namespace
+
+Status CheckHostSettings(const SettingTexts& settings) {
+  HostArguments arguments;
+  CLI::App command;
+  AddHostSettings(command, arguments);
+  LACUNA_TRY(ApplySettings(settings, command));
+  LACUNA_TRY(ParseAddresses(arguments.connection.origins));
+  LACUNA_TRY(ParseMetricsAddress(arguments));
+  return host::CheckOptions(arguments.options);
+}
+
+void AddHostCommands(CLI::App& app) {
+  auto arguments = std::make_shared<HostArguments>();
+  CLI::App& command = AddCommand(app, "host", "Run this machine's host, which answers its queries",
+                                 "lacuna host --config host.toml\n"
+                                 "lacuna host --disk-budget 500G --memory-limit 16G",
+                                 [arguments] { return RunHost(*arguments); });
+  AddHostSettings(command, *arguments);
 }
 
 }  // namespace lacuna::cli

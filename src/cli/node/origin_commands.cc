@@ -8,6 +8,8 @@
 #include "cli/connection.h"
 #include "cli/node/fleet_commands.h"
 #include "cli/node/origin_tier_commands.h"
+#include "cli/node/setting_checks.h"
+#include "cli/tier_options.h"
 #include "net/transport/socket.h"
 #include "origin/origin.h"
 
@@ -23,22 +25,13 @@ struct OriginArguments {
 };
 
 Result<origin::Options> ToOptions(const OriginArguments& arguments) {
-  const ConnectionSettings& connection = arguments.connection;
   origin::Options options = arguments.options;
-  LACUNA_TRY(RequireSetting(!options.data.empty(), "data"));
-  LACUNA_TRY(RequireSetting(!connection.ca.empty(), "ca"));
-  LACUNA_TRY(RequireSetting(!connection.cert.empty(), "cert"));
-  LACUNA_TRY(RequireSetting(!connection.key.empty(), "key"));
-  LACUNA_ASSIGN(options.tls,
-                net::TlsContext::Load({connection.ca, connection.cert, connection.key}));
   LACUNA_ASSIGN(options.listen, net::Address::Parse(arguments.listen));
   if (!arguments.metrics_listen.empty()) {
     LACUNA_ASSIGN(options.metrics_listen, net::Address::Parse(arguments.metrics_listen));
   }
-  for (const std::string& member : arguments.catalog) {
-    LACUNA_ASSIGN(options.catalog.emplace_back(), net::Address::Parse(member));
-  }
-  options.origins = connection.origins;
+  LACUNA_ASSIGN(options.catalog, ParseAddresses(arguments.catalog));
+  options.origins = arguments.connection.origins;
   return options;
 }
 
@@ -46,7 +39,14 @@ Status RunOrigin(const OriginArguments& arguments) {
   const std::stop_token stop = StopOnSignal();
   ::umask(S_IRWXG | S_IRWXO);  // For the files that libraries make.
   net::RaiseDescriptorLimit();
-  LACUNA_ASSIGN(const origin::Options options, ToOptions(arguments));
+  LACUNA_ASSIGN(origin::Options options, ToOptions(arguments));
+  const ConnectionSettings& connection = arguments.connection;
+  LACUNA_TRY(RequireSetting(!options.data.empty(), "data"));
+  LACUNA_TRY(RequireSetting(!connection.ca.empty(), "ca"));
+  LACUNA_TRY(RequireSetting(!connection.cert.empty(), "cert"));
+  LACUNA_TRY(RequireSetting(!connection.key.empty(), "key"));
+  LACUNA_ASSIGN(options.tls,
+                net::TlsContext::Load({connection.ca, connection.cert, connection.key}));
   LACUNA_ASSIGN(const auto origin, origin::Origin::Start(PosixFileSystem(), options));
   spdlog::info("serving {} on port {}, {}", options.data.string(), origin->port(),
                options.lone() ? "as a lone origin" : "in a tier");
@@ -75,22 +75,16 @@ void AddUpkeepSettings(CLI::App& command, origin::Options& options) {
           "Free what a publish has uploaded once it has been silent this long");
 }
 
-}  // namespace
-
-void AddOriginCommands(CLI::App& app) {
-  auto arguments = std::make_shared<OriginArguments>();
-  origin::Options& options = arguments->options;
-  CLI::App& command = AddCommand(app, "origin", "Run an origin, which stores and serves tables",
-                                 "lacuna origin --config /etc/lacuna/origin.toml",
-                                 [arguments] { return RunOrigin(*arguments); });
-  AddConnectionSettings(command, arguments->connection);
+void AddOriginSettings(CLI::App& command, OriginArguments& arguments) {
+  origin::Options& options = arguments.options;
+  AddConnectionSettings(command, arguments.connection);
   Setting(command, "data", options.data, "The folder for this origin's copies and records");
-  Setting(command, "listen", arguments->listen, "HOST:PORT to serve on")->capture_default_str();
+  Setting(command, "listen", arguments.listen, "HOST:PORT to serve on")->capture_default_str();
   Setting(command, "advertise", options.advertise,
           "HOST:PORT at which others reach it, and its name in the tier (default: --listen)");
-  Setting(command, "metrics-listen", arguments->metrics_listen,
+  Setting(command, "metrics-listen", arguments.metrics_listen,
           "HOST:PORT for /metrics and /health");
-  Setting(command, "catalog", arguments->catalog,
+  Setting(command, "catalog", arguments.catalog,
           "etcd's members, as HOST:PORT,... (default: a lone origin with its own catalog)")
       ->delimiter(',');
   Setting(command, "threads", options.threads, "Threads for TLS (default: one a core, up to 8)")
@@ -105,6 +99,25 @@ void AddOriginCommands(CLI::App& app) {
           "Memory for compressed footers and pages (default: 256 MiB)")
       ->transform(AsSize());
   AddUpkeepSettings(command, options);
+}
+
+}  // namespace
+
+Status CheckOriginSettings(const SettingTexts& settings) {
+  OriginArguments arguments;
+  CLI::App command;
+  AddOriginSettings(command, arguments);
+  LACUNA_TRY(ApplySettings(settings, command));
+  LACUNA_ASSIGN(const origin::Options options, ToOptions(arguments));
+  return origin::CheckOptions(options);
+}
+
+void AddOriginCommands(CLI::App& app) {
+  auto arguments = std::make_shared<OriginArguments>();
+  CLI::App& command = AddCommand(app, "origin", "Run an origin, which stores and serves tables",
+                                 "lacuna origin --config /etc/lacuna/origin.toml",
+                                 [arguments] { return RunOrigin(*arguments); });
+  AddOriginSettings(command, *arguments);
   AddTierCommands(app);
   AddFleetCommands(app);
 }

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/parallel.h"
+#include "base/text.h"
 #include "cli/etcd_flags.h"
 
 namespace lacuna::cli {
@@ -33,17 +34,59 @@ Status WriteIfChanged(const Path& path, const std::string& bytes) {
   return present.ok() && *present == bytes ? Status() : PosixFileSystem().WriteFile(path, bytes);
 }
 
+class Configs {
+ public:
+  explicit Configs(const std::vector<Machine>& machines) {
+    for (const Machine& machine : machines) {
+      if (machine.identity.role == Role::kOrigin) origins_.push_back(machine.address.ToString());
+      if (machine.identity.role == Role::kCatalog) catalog_.push_back(machine.address.ToString());
+    }
+  }
+
+  toml::table Of(const Machine& machine) const {
+    toml::table config{{"ca", "ca.pem"}, {"cert", "cert.pem"}, {"key", "key.pem"}};
+    const Role role = machine.identity.role;
+    const std::string listen = ListenAddressFor(machine.address).ToString();
+    if (role == Role::kOrigin) {
+      config.insert("data", "data");
+      config.insert("listen", listen);
+      config.insert("advertise", machine.address.ToString());
+      if (!catalog_.empty()) config.insert("catalog", catalog_);
+    } else if (role == Role::kHost) {
+      config.insert("data", "data");
+      config.insert("socket", "socket");
+      config.insert("peer_listen", listen);
+      if (listen != machine.address.ToString())
+        config.insert("peer_advertise", machine.address.ToString());
+    }
+    if (role != Role::kOrigin || !catalog_.empty()) config.insert("origins", origins_);
+    for (const auto& [key, value] : machine.settings) config.insert_or_assign(key, value);
+    return config;
+  }
+
+ private:
+  toml::array origins_;
+  toml::array catalog_;
+};
+
+SettingTexts TextsOf(const toml::table& config) {
+  SettingTexts texts;
+  for (const auto& [key, value] : config) {
+    std::string& text = texts[std::string(key.str())] = value.value_or("");
+    if (!value.is_array()) continue;
+    for (const toml::node& item : *value.as_array())
+      text.append(text.empty() ? "" : ",").append(item.value_or(""));
+  }
+  return texts;
+}
+
 class Writer {
  public:
   Writer(const std::vector<Machine>& machines, const net::Authority& authority,
          const BundleOptions& options, const std::vector<net::IssuedCertificate>& issued)
-      : authority_(authority), options_(options) {
+      : authority_(authority), options_(options), configs_(machines) {
     for (const Machine& machine : machines) {
-      if (machine.identity.role == Role::kOrigin) origins_.push_back(machine.address.ToString());
-      if (machine.identity.role == Role::kCatalog) {
-        catalog_.push_back(machine.address.ToString());
-        members_.push_back(MemberOf(machine));
-      }
+      if (machine.identity.role == Role::kCatalog) members_.push_back(MemberOf(machine));
     }
     for (const net::IssuedCertificate& certificate : issued) {
       std::set<std::string>& serials = unrevoked_[certificate.identity.name];
@@ -83,7 +126,7 @@ class Writer {
       LACUNA_TRY(WriteIfChanged(folder / "etcd.args", boost::algorithm::join(flags, "\n") + "\n"));
     }
     std::ostringstream text;
-    text << kBanner << toml::toml_formatter(ConfigOf(machine), toml::format_flags::none) << '\n';
+    text << kBanner << toml::toml_formatter(configs_.Of(machine), toml::format_flags::none) << '\n';
     return WriteIfChanged(folder / kConfigFile, text.str());
   }
 
@@ -109,37 +152,28 @@ class Writer {
            net::TlsContext::Load({folder / "ca.pem", folder / "cert.pem", folder / "key.pem"}).ok();
   }
 
-  toml::table ConfigOf(const Machine& machine) const {
-    toml::table config{{"ca", "ca.pem"}, {"cert", "cert.pem"}, {"key", "key.pem"}};
-    const Role role = machine.identity.role;
-    const std::string listen = ListenAddressFor(machine.address).ToString();
-    if (role == Role::kOrigin) {
-      config.insert("data", "data");
-      config.insert("listen", listen);
-      config.insert("advertise", machine.address.ToString());
-      if (!catalog_.empty()) config.insert("catalog", catalog_);
-    } else if (role == Role::kHost) {
-      config.insert("data", "data");
-      config.insert("socket", "socket");
-      config.insert("peer_listen", listen);
-      if (listen != machine.address.ToString())
-        config.insert("peer_advertise", machine.address.ToString());
-    }
-    if (role != Role::kOrigin || !catalog_.empty()) config.insert("origins", origins_);
-    for (const auto& [key, value] : machine.settings) config.insert_or_assign(key, value);
-    return config;
-  }
-
   const net::Authority& authority_;
   const BundleOptions& options_;
-  toml::array origins_;
-  toml::array catalog_;
+  const Configs configs_;
   std::vector<CatalogMember> members_;
   std::map<std::string, std::set<std::string>> unrevoked_;  // Serials, by name.
   std::atomic<size_t> issued_ = 0;
 };
 
 }  // namespace
+
+Status CheckConfigs(const std::vector<Machine>& machines, const ConfigCheck& check) {
+  const Configs configs(machines);
+  std::map<size_t, std::string> problems;
+  std::set<std::string> told;  // A bad default is in every config of its role.
+  for (const Machine& machine : machines) {
+    const Status status = check(machine.identity.role, TextsOf(configs.Of(machine)));
+    if (status.ok() || !told.insert(status.error().message).second) continue;
+    problems[machine.line] = std::format("{} would not start: {}", machine.identity.name,
+                                         Printable(status.error().message));
+  }
+  return RefuseBadLines(problems);
+}
 
 Result<BundleReport> WriteBundles(const std::vector<Machine>& machines,
                                   const net::Authority& authority, const BundleOptions& options) {

@@ -176,7 +176,15 @@ class Planner {
                                  static_cast<uint16_t>(machine.address.port + i)};
       LACUNA_TRY(Claim(address.ToString(), machine.line));
     }
-    return {};
+    if (!machine.settings.contains("metrics_listen")) return {};
+    // One that is no address is refused with the node's other settings.
+    const auto metrics = net::Address::Parse(machine.settings.at("metrics_listen"));
+    if (!metrics.ok() || metrics->port == 0) return {};
+    const std::string& own = machine.address.host;
+    const bool is_own = metrics->host == own || metrics->host == "0.0.0.0" || metrics->host == "::";
+    return Claim(is_own ? net::Address{own, metrics->port}.ToString()
+                        : std::format("{} on {}", metrics->ToString(), own),
+                 machine.line);
   }
 
   std::map<Role, size_t> last_lines_;
@@ -198,6 +206,16 @@ Status CheckShape(const std::vector<Machine>& machines) {
 }
 
 }  // namespace
+
+Status RefuseBadLines(const std::map<size_t, std::string>& problems) {
+  if (problems.empty()) return {};
+  std::string shown;
+  for (const auto& [number, problem] : problems | std::views::take(kProblemsShownMax)) {
+    shown += std::format("\n  line {}: {:.300}", number, problem);
+  }
+  return Bad("{} bad line{}, so nothing was written:{}", problems.size(),
+             problems.size() > 1 ? "s" : "", shown);
+}
 
 void AddDefaultGrants(net::Identity& identity) {
   if (!identity.read_tables.empty() || !identity.publish_tables.empty()) return;
@@ -228,14 +246,7 @@ Result<std::vector<Machine>> ParseMachineList(std::string_view bytes, const Role
       problems[line.number] = added.error().message;
     }
   }
-  if (!problems.empty()) {
-    std::string shown;
-    for (const auto& [number, problem] : problems | std::views::take(kProblemsShownMax)) {
-      shown += std::format("\n  line {}: {:.300}", number, problem);
-    }
-    return Bad("{} bad line{}, so nothing was written:{}", problems.size(),
-               problems.size() > 1 ? "s" : "", shown);
-  }
+  LACUNA_TRY(RefuseBadLines(problems));
   LACUNA_TRY(CheckShape(planner.machines));
   return std::move(planner.machines);
 }

@@ -26,6 +26,9 @@ using RoleKeys = std::map<net::Role, std::vector<std::string>>;
 // ends, tabs, comments and blank lines. An error lists the bad lines by number.
 Result<std::vector<Machine>> ParseMachineList(std::string_view bytes, const RoleKeys& keys);
 
+// Fails if there is any. They are by the number of their line.
+Status RefuseBadLines(const std::map<size_t, std::string>& problems);
+
 // Hosts read, and publishers publish, every table unless they were granted particular ones.
 void AddDefaultGrants(net::Identity& identity);
 

@@ -7,9 +7,11 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/config_file.h"
+#include "cli/node/setting_checks.h"
 #include "cli/plan/bundles.h"
 #include "cli/plan/issuing.h"
 #include "cli/plan/machine_list.h"
+#include "cli/tier_options.h"
 #include "cli/user_file.h"
 
 namespace lacuna::cli {
@@ -34,6 +36,17 @@ RoleKeys KeysOfRoles(CLI::App& app) {
   return keys;
 }
 
+Status CheckSettings(net::Role role, const SettingTexts& settings) {
+  if (role == net::Role::kHost) return CheckHostSettings(settings);
+  if (role == net::Role::kOrigin) return CheckOriginSettings(settings);
+  if (role != net::Role::kPublisher) return {};
+  CLI::App program;
+  AddPublishCommands(program);
+  CLI::App& publish = *program.get_subcommand("publish");
+  LACUNA_TRY(ApplySettings(settings, publish));
+  return ParseAddresses(publish.get_option("--origins")->results()).status();
+}
+
 std::string Several(const std::set<std::string>& names) {
   constexpr size_t kShownMax = 10;
   std::string text;
@@ -48,6 +61,8 @@ Status RunPlan(const Arguments& arguments, const RoleKeys& keys) {
   LACUNA_ASSIGN(const std::string text, ReadUserFile(arguments.file));
   const Result<std::vector<Machine>> machines = ParseMachineList(text, keys);
   if (!machines.ok()) return WithContext(arguments.file.string(), machines.error());
+  if (const Status checked = CheckConfigs(*machines, CheckSettings); !checked.ok())
+    return WithContext(arguments.file.string(), checked.error());
   LACUNA_ASSIGN(const net::Authority authority,
                 OpenOrCreateAuthority(arguments.authority.empty() ? arguments.out / "authority"
                                                                   : arguments.authority));

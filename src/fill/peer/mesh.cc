@@ -137,16 +137,10 @@ class LoopMesh final : public Mesh, private World {
   std::jthread thread_;
 };
 
-Result<net::Address> ParseSetting(std::string_view name, const std::string& text) {
-  auto address = net::Address::Parse(text);
-  if (!address.ok()) return WithContext(name, address.error());
-  return address;
-}
-
 Result<net::Address> Advertised(const PeerOptions& options, const net::Socket& listening) {
   net::Address address = listening.LocalAddress();
   if (!options.advertise.empty()) {
-    LACUNA_ASSIGN(const net::Address given, ParseSetting("peer_advertise", options.advertise));
+    LACUNA_ASSIGN(const net::Address given, net::Address::Parse(options.advertise));
     address = {.host = given.host, .port = given.port == 0 ? address.port : given.port};
   }
   if (address.host == "0.0.0.0" || address.host == "::") address.host.clear();
@@ -159,14 +153,11 @@ Result<std::unique_ptr<Mesh>> Mesh::Start(mirror::Mirror& mirror, net::Tier& tie
                                           std::shared_ptr<net::TlsContext> tls,
                                           PeerOptions options) {
   options.enabled = options.enabled && tls != nullptr;
-  if (options.site.size() > net::kSiteBytesMax) {
-    return Fail(Code::kInvalid, Reason::kBadSite, "the site label has {} bytes; use at most {}",
-                options.site.size(), net::kSiteBytesMax);
-  }
+  LACUNA_TRY(CheckPeerOptions(options));
   net::Contact self{.host = ByteReader(RandomBytes(sizeof(net::HostId))).U64()};
   std::optional<net::Socket> listening;
   if (options.enabled && options.serve) {
-    LACUNA_ASSIGN(const net::Address address, ParseSetting("peer_listen", options.listen));
+    LACUNA_ASSIGN(const net::Address address, net::Address::Parse(options.listen));
     LACUNA_ASSIGN(listening, net::ListenTcp(address));
     LACUNA_ASSIGN(self.address, Advertised(options, *listening));
   }

@@ -182,8 +182,12 @@ std::string StagedListEncoder::End(std::string_view id, uint64_t staged_at,
   return Frame(Record::kEnd, out.view());
 }
 
-Status CheckStagedListFormat(const Path& path, std::string_view bytes) {
-  return RefuseOtherFormat(Code::kInvalid, path.native(), bytes, kMagic);
+Result<std::string> ReadStagedListBytes(const Path& path) {
+  LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(path, OpenMode::kRead));
+  LACUNA_ASSIGN(const FileInfo info, file->Stat());
+  LACUNA_ASSIGN(const std::string start, file->ReadString(0, std::min(info.size, kMagic.size())));
+  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, path.native(), start, kMagic));
+  return start == kMagic ? PosixFileSystem().ReadFile(path) : std::string();
 }
 
 StagedList DecodeStagedList(std::string_view bytes) { return Decoder().Run(bytes); }

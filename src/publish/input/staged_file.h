@@ -85,8 +85,9 @@ struct StagedList {
   bool complete = false;
 };
 
-// Fails if the bytes are a list in another release's format.
-Status CheckStagedListFormat(const Path& path, std::string_view bytes);
+// Nothing, without reading on, if the file does not start as a list does. Fails if it is a list in
+// another release's format.
+Result<std::string> ReadStagedListBytes(const Path& path);
 // Reads as much as is sound, which may be nothing.
 StagedList DecodeStagedList(std::string_view bytes);
 

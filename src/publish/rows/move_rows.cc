@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "base/parallel.h"
+#include "base/text.h"
 #include "mend/cells.h"
 #include "publish/rows/file_builder.h"
 #include "publish/rows/leaf_rows.h"
@@ -18,6 +19,8 @@ namespace {
 // Once rows must spill, smaller runs give more pieces to work on side by side.
 constexpr uint64_t kRunsInMemory = 8;
 constexpr size_t kSpoolFiles = 16;
+// A chunk is read and written whole. One of this size is taken on however little memory was given.
+constexpr uint64_t kChunkBytesAlwaysTaken = uint64_t{1} << 30;
 
 Status Guarded(const std::function<Status()>& work) {
   try {
@@ -57,6 +60,20 @@ class Leaves {
   size_t count() const { return footer_.leaf_count() + (added_.name.empty() ? 0 : 1); }
   // What a row takes in memory, on average.
   const std::vector<uint64_t>& row_bytes() const { return row_bytes_; }
+
+  // Fails if a chunk with so many rows, of the input or the output, would not fit in memory.
+  Status CheckFit(uint64_t rows, const MoveOptions& options) const {
+    const auto widest = std::ranges::max_element(row_bytes_);
+    // The engine has as much again as the options give.
+    const uint64_t room = std::max(2 * options.memory_bytes_max, kChunkBytesAlwaysTaken);
+    if (rows == 0 || *widest <= room / rows) return {};
+    return Fail(Code::kInvalid, Reason::kTooLarge,
+                "{} of its column '{}' take {} in memory, and a chunk is rewritten whole; raise "
+                "--sort-memory above that, or use smaller row groups",
+                Count(rows, "row"),
+                Printable(descriptor(widest - row_bytes_.begin()).path()->ToDotString()),
+                FormatSize(*widest * rows));
+  }
 
   const parquet::ColumnDescriptor& descriptor(size_t leaf) const {
     return leaf < footer_.leaf_count() ? input_.leaf(static_cast<int>(leaf)) : added_leaf_;
@@ -226,6 +243,10 @@ class Reorderer {
   }
 
   Status Write(const RowOrder& order) {
+    uint64_t chunk_rows = std::min(group_rows_, footer_.rows());
+    for (uint32_t group = 0; group < footer_.row_group_count(); ++group)
+      chunk_rows = std::max(chunk_rows, footer_.rows(group));
+    LACUNA_TRY(leaves_.CheckFit(chunk_rows, options_));
     const bool spills = runs_.size() > 1;
     if (spills) LACUNA_TRY(spool_.Open(options_.temp_dir));
     std::vector<RowRef> refs;
@@ -376,6 +397,7 @@ Status WriteWithout(const SealedFile& input, const RowMarks& left_out, const Mov
         LACUNA_TRY(builder.Copy(place, input.bytes, sources[place]));
         continue;
       }
+      LACUNA_TRY(leaves.CheckFit(marks.size(), options));
       std::vector<RowRef> kept;
       for (size_t row = 0; row < marks.size(); ++row) {
         if (!marks[row]) kept.push_back(RefTo(0, row));

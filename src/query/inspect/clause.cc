@@ -77,7 +77,8 @@ InputParquet OpenSealed(const format::ByteSource& file,
 ClauseScan::ClauseScan(const BoundClause& bound, const InputParquet& file, size_t row_group)
     : bound_(bound),
       executor_(bound.context(), bound.expressions()),
-      rows_left_(static_cast<size_t>(file.metadata().row_groups[row_group].num_rows)) {
+      rows_left_(static_cast<size_t>(file.metadata().row_groups[row_group].num_rows)),
+      batch_rows_(BatchRows(file.metadata().row_groups[row_group])) {
   duck::vector<duck::LogicalType> types;
   for (const size_t place : bound.used()) {
     const publish::ExportColumn& column = bound.clause().columns[place];
@@ -95,7 +96,7 @@ ClauseScan::ClauseScan(const BoundClause& bound, const InputParquet& file, size_
 }
 
 size_t ClauseScan::Next() {
-  const size_t count = std::min<size_t>(rows_left_, STANDARD_VECTOR_SIZE);
+  const size_t count = std::min(rows_left_, batch_rows_);
   if (count == 0) return 0;
   rows_left_ -= count;
   columns_.Reset();

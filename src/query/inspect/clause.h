@@ -57,6 +57,7 @@ class ClauseScan {
   duck::DataChunk columns_;
   duck::DataChunk values_;
   size_t rows_left_ = 0;
+  const size_t batch_rows_;
 };
 
 }  // namespace lacuna::query

@@ -75,7 +75,7 @@ bool SameVectors(Vector& a, Vector& b, size_t count) {
 
 bool SameArea(const InputParquet& one, const InputParquet& other, const ScanArea& area) {
   InputScan left(one, area);
-  InputScan right(other, area);
+  InputScan right(other, area, one);
   while (left.Next()) {
     const size_t rows = left.batch().size();
     if (!right.Next() || right.batch().size() != rows) return false;

@@ -21,8 +21,6 @@ using publish::RowRef;
 using publish::SealedFile;
 
 constexpr const char* kKeysFunction = "lacuna_sort_keys";
-// A reader keeps a page and a dictionary for each column that it reads.
-constexpr size_t kColumnsAtOnce = 8;
 // What each thread of the engine's sort needs before it can spill.
 constexpr double kSortBytesPerThread = 32e6;
 constexpr double kSortBytesPerRow = 64;
@@ -145,10 +143,10 @@ uint64_t FingerprintGroup(const InputParquet& file, size_t group, size_t columns
                           const std::vector<bool>* left_out) {
   std::vector<uint64_t> rows(static_cast<size_t>(file.metadata().row_groups[group].num_rows));
   duck::Vector hashes(duck::LogicalType::HASH);
-  for (size_t column = 0; column < columns; column += kColumnsAtOnce) {
+  const size_t step = ColumnsAtOnce(file.metadata().row_groups[group], columns);
+  for (size_t column = 0; column < columns; column += step) {
     uint64_t* row = rows.data();
-    for (InputScan scan(file,
-                        {group, group + 1, column, std::min(column + kColumnsAtOnce, columns)});
+    for (InputScan scan(file, {group, group + 1, column, std::min(column + step, columns)});
          scan.Next();) {
       const size_t count = scan.batch().size();
       for (duck::Vector& values : scan.batch().data) {

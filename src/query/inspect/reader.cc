@@ -8,6 +8,7 @@
 #include "duckdb/common/error_data.hpp"
 #include "query/types/nanoseconds.h"
 #include "query/types/parquet_columns.h"
+#include "reader/struct_column_reader.hpp"
 
 namespace lacuna::query {
 namespace {
@@ -104,7 +105,8 @@ duckdb::DuckDB OpenDatabase() {
 // few columns at a time. Making a reader costs time for every column of the file, so a piece of
 // work is never small.
 constexpr uint64_t kPieceBytesMin = uint64_t{8} << 20;
-constexpr size_t kPieceColumnsMax = 8;
+constexpr size_t kPieceColumnsMin = 8;
+constexpr uint64_t kBatchBytesMax = uint64_t{32} << 20;  // of one column
 
 uint64_t DecodedBytes(const duckdb_parquet::RowGroup& row_group) {
   uint64_t bytes = 0;
@@ -114,7 +116,24 @@ uint64_t DecodedBytes(const duckdb_parquet::RowGroup& row_group) {
   return bytes;
 }
 
+size_t ColumnsAtOnce(uint64_t bytes, size_t columns) {
+  return std::max<size_t>(kPieceColumnsMin,
+                          columns * kPieceBytesMin / std::max(bytes, kPieceBytesMin));
+}
+
 }  // namespace
+
+size_t ColumnsAtOnce(const duckdb_parquet::RowGroup& row_group, size_t columns) {
+  return ColumnsAtOnce(DecodedBytes(row_group), columns);
+}
+
+size_t BatchRows(const duckdb_parquet::RowGroup& row_group) {
+  int64_t widest = 0;
+  for (const duckdb_parquet::ColumnChunk& chunk : row_group.columns)
+    widest = std::max(widest, chunk.meta_data.total_uncompressed_size);
+  const auto row_bytes = static_cast<uint64_t>(widest / std::max<int64_t>(row_group.num_rows, 1));
+  return std::clamp<size_t>(kBatchBytesMax / (row_bytes + 1), 1, STANDARD_VECTOR_SIZE);
+}
 
 std::vector<ScanArea> SplitIntoPieces(const duckdb_parquet::FileMetaData& metadata,
                                       size_t columns) {
@@ -125,7 +144,7 @@ std::vector<ScanArea> SplitIntoPieces(const duckdb_parquet::FileMetaData& metada
     while (end < row_groups && bytes < kPieceBytesMin) {
       bytes += DecodedBytes(metadata.row_groups[end++]);
     }
-    const size_t step = bytes < kPieceBytesMin ? columns : kPieceColumnsMax;
+    const size_t step = ColumnsAtOnce(bytes, columns);
     for (size_t column = 0; column < columns; column += step) {
       pieces.push_back({first, end, column, std::min(column + step, columns)});
     }
@@ -159,27 +178,47 @@ duckdb::ClientContext& InputParquet::Context() {
   return *connection.context;
 }
 
-InputScan::InputScan(const InputParquet& file, const ScanArea& area) : reader_(file.NewReader()) {
+InputScan::InputScan(const InputParquet& file, const ScanArea& area, const InputParquet& like)
+    : area_(area), reader_(file.NewReader()), next_group_(area.first_row_group) {
   duckdb::vector<duckdb::LogicalType> types;
   for (size_t column = area.first_column; column < area.end_column; ++column) {
     reader_->column_ids.push_back(duckdb::MultiFileLocalColumnId(column));
     reader_->column_indexes.emplace_back(column);
     types.push_back(reader_->columns[column].type);
   }
-  duckdb::vector<duckdb::idx_t> row_groups;
-  for (size_t i = area.first_row_group; i < area.end_row_group; ++i) row_groups.push_back(i);
-  reader_->InitializeScan(InputParquet::Context(), state_, std::move(row_groups));
+  for (size_t group = area.first_row_group; group < area.end_row_group; ++group)
+    batch_rows_.push_back(BatchRows(like.metadata().row_groups[group]));
+  reader_->InitializeScan(InputParquet::Context(), state_, {});
   batch_.Initialize(InputParquet::Context(), types);
 }
 
-bool InputScan::Next() {
-  batch_.Reset();
-  reader_->Scan(InputParquet::Context(), state_, batch_);
-  return batch_.size() > 0;
+duckdb::ColumnReader& InputScan::Column(size_t index) {
+  return state_.root_reader->Cast<duckdb::StructColumnReader>().GetChildReader(area_.first_column +
+                                                                               index);
 }
 
-size_t InputScan::row_group() const {
-  return state_.group_idx_list[static_cast<size_t>(state_.current_group)];
+// The engine's own Scan starts every column of the file again for each one that it reads, and its
+// batches have one size.
+bool InputScan::Next() {
+  batch_.Reset();
+  for (; rows_left_ <= 0; ++next_group_) {
+    if (next_group_ == area_.end_row_group) return false;
+    const auto& group = reader_->GetFileMetadata()->row_groups[next_group_];
+    for (size_t i = 0; i < batch_.ColumnCount(); ++i)
+      Column(i).InitializeRead(next_group_, group.columns, *state_.thrift_file_proto);
+    rows_left_ = group.num_rows;
+  }
+  const size_t rows =
+      std::min<size_t>(rows_left_, batch_rows_[row_group() - area_.first_row_group]);
+  batch_.SetCardinality(rows);
+  state_.define_buf.zero();
+  state_.repeat_buf.zero();
+  for (size_t i = 0; i < batch_.ColumnCount(); ++i) {
+    if (Column(i).Read(rows, state_.define_buf.ptr, state_.repeat_buf.ptr, batch_.data[i]) != rows)
+      throw duckdb::IOException("a column has fewer values than its row group has rows");
+  }
+  rows_left_ -= static_cast<int64_t>(rows);
+  return true;
 }
 
 std::string EngineMessage(const std::exception& exception) {

@@ -49,20 +49,33 @@ struct ScanArea {
 // Covers the file with areas, each worth a thread's while and of bounded memory.
 std::vector<ScanArea> SplitIntoPieces(const duckdb_parquet::FileMetaData& metadata, size_t columns);
 
+// How many of a row group's columns to read side by side.
+size_t ColumnsAtOnce(const duckdb_parquet::RowGroup& row_group, size_t columns);
+// A batch keeps its pages in memory, so it has fewer rows if values are long.
+size_t BatchRows(const duckdb_parquet::RowGroup& row_group);
+
 // Decodes an area in batches, none of which spans row groups. Throws what the engine throws.
 class InputScan {
  public:
-  InputScan(const InputParquet& file, const ScanArea& area);
+  InputScan(const InputParquet& file, const ScanArea& area) : InputScan(file, area, file) {}
+  // Cuts its batches as a scan of `like` does, which must have as many row groups.
+  InputScan(const InputParquet& file, const ScanArea& area, const InputParquet& like);
 
   // False at the end.
   bool Next();
   duckdb::DataChunk& batch() { return batch_; }
-  size_t row_group() const;
+  size_t row_group() const { return next_group_ - 1; }
 
  private:
+  duckdb::ColumnReader& Column(size_t index);
+
+  const ScanArea area_;
   const std::unique_ptr<duckdb::ParquetReader> reader_;
   duckdb::ParquetReaderScanState state_;
   duckdb::DataChunk batch_;
+  std::vector<size_t> batch_rows_;  // for each row group of the area
+  size_t next_group_ = 0;
+  int64_t rows_left_ = 0;  // of the row group
 };
 
 // The first line of what the engine has to say about a failure.

@@ -99,14 +99,11 @@ Result<std::vector<Json>> ReadActions(Store& store, const Object& object) {
            "add.deletionVector", "metaData", "protocol", "sidecar.path", "sidecar.sizeInBytes"},
           [&](Json row) { actions.push_back(std::move(row)); });
     }
-    LACUNA_ASSIGN(const std::string text, store.Read(object));
-    for (const auto line : std::views::split(text, '\n')) {
-      if (std::string_view(line.begin(), line.end()).find_first_not_of(" \r") == text.npos)
-        continue;
-      Json& action = actions.emplace_back(Json::parse(line.begin(), line.end()));
+    return store.ForEachLine(object, [&](std::string_view line) {
+      if (line.find_first_not_of(" \r") == line.npos) return;
+      Json& action = actions.emplace_back(Json::parse(line));
       if (action.contains("add") && action["add"].is_object()) action["add"].erase("stats");
-    }
-    return {};
+    });
   }));
   return actions;
 }

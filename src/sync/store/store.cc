@@ -10,6 +10,15 @@ namespace lacuna::sync {
 namespace {
 
 constexpr uint64_t kTemporaryBytesMax = uint64_t{4} << 30;
+constexpr uint64_t kWholeFileBytesMax = uint64_t{1} << 30;
+constexpr uint64_t kLineBytesMax = uint64_t{64} << 20;
+constexpr uint64_t kBlockBytes = uint64_t{1} << 20;
+
+Error TooLarge(const Object& object, std::string_view what, uint64_t bytes_max) {
+  return Fail(Code::kInvalid, Reason::kBadSource,
+              "{} is damaged ({} has over {}); have its writer repair it", Printable(object.url),
+              what, FormatSize(bytes_max));
+}
 
 Result<publish::FetchedFile> OpenLocal(const Object& object) {
   publish::FetchedFile opened;
@@ -116,7 +125,25 @@ Result<publish::FetchedFile> Store::Fetch(const Object& object) {
   return copy;
 }
 
+Status Store::ForEachLine(const Object& object, const std::function<void(std::string_view)>& take) {
+  LACUNA_ASSIGN(const publish::FetchedFile fetched, Fetch(object));
+  std::string line;
+  for (uint64_t offset = 0; offset < object.size; offset += kBlockBytes) {
+    LACUNA_ASSIGN(const std::string block,
+                  fetched.file->ReadString(offset, std::min(kBlockBytes, object.size - offset)));
+    std::string_view rest = block;
+    for (size_t end = 0; (end = rest.find('\n')) != rest.npos; rest.remove_prefix(end + 1)) {
+      take(line.append(rest.substr(0, end)));
+      line.clear();
+    }
+    if (line.append(rest).size() > kLineBytesMax) return TooLarge(object, "a line", kLineBytesMax);
+  }
+  take(line);
+  return {};
+}
+
 Result<std::string> Store::Read(const Object& object) {
+  if (object.size > kWholeFileBytesMax) return TooLarge(object, "it", kWholeFileBytesMax);
   LACUNA_ASSIGN(const publish::FetchedFile fetched, Fetch(object));
   return fetched.file->ReadString(0, object.size);
 }

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -41,7 +42,10 @@ class Store {
   // An object in S3 is downloaded into a file that has no name. Such files take 4 GiB in all, or
   // one takes more alone: a call waits for its room, so a thread may hold only one at a time.
   Result<publish::FetchedFile> Fetch(const Object& object);
+  // Both fail with kInvalid (bad_source) at what is too large to be metadata: a file for the first,
+  // and a line for the second.
   Result<std::string> Read(const Object& object);
+  Status ForEachLine(const Object& object, const std::function<void(std::string_view)>& take);
   // Only those bytes are downloaded. Fails with kInvalid (bad_source) if they pass its end.
   Result<std::string> ReadRange(const Object& object, uint64_t offset, uint64_t length);
   // Waits for that much of Fetch's room, and holds it until the result is destroyed.
