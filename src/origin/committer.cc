@@ -108,6 +108,7 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part,
 Result<Change> Committer::Prepare(const net::JointCommitRequest& request,
                                   const std::string& publisher,
                                   const std::vector<History>& histories, int attempt) {
+  LACUNA_CHECK(histories.size() == request.parts.size());
   std::vector<Record> records;
   for (size_t i = 0; i < histories.size(); ++i) {
     LACUNA_ASSIGN(records.emplace_back(), Prepare(request.parts[i], histories[i]));
@@ -127,6 +128,8 @@ Result<Change> Committer::Prepare(const net::JointCommitRequest& request,
     record.publisher = publisher;
     record.commit_id = request.commit_id;
     TableState to = histories[i].state();
+    LACUNA_CHECK(table == request.parts[i].token.table);
+    LACUNA_CHECK(record.number == to.head + 1 && record.parent == to.root);
     to.head = record.number;
     to.root = record.root;
     for (const auto& part : request.parts) {

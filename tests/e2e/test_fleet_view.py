@@ -1,9 +1,13 @@
 """What operators see of the hosts and of publishes, and who else may see it."""
 
 import base64
+import contextlib
 import http.client
+import http.server
 import json
+import ssl
 import struct
+import threading
 import time
 
 from host_support import SUM, numbers, publish, refusal, sum_of
@@ -124,13 +128,19 @@ def test_only_those_who_run_the_cluster_see_the_fleet(cluster):
         assert ("hidden" in page(config)) == (config == monitor)
 
 
-def summary(site=b"", table=b"t"):
-    def text(value):
-        return bytes([len(value)]) + value
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number // 128)
 
-    numbers = struct.pack("<4QB6I", 2**40, 0, 0, 2**40, 0, *[0] * 6)
-    version = text(table) + struct.pack("<QII", 1, 0, 7)
-    return b"LHS1" + text(b"99.0.0") + text(site) + numbers + b"\0\1" + version
+
+def text(value):
+    return varint(len(value)) + value
+
+
+def summary(site=b"", table=b"t", tables=1):
+    numbers = struct.pack("<4QB6I", 2**40, 3 * 10**11, 5 * 10**11, 2**40, 0, 250, 0, 0, 12, 9000, 3)
+    reads = [text(table + b"_" * n) + struct.pack("<QII", 1, 0, 7) for n in range(tables)]
+    head = b"LHS1" + text(b"99.0.0") + text(site) + numbers
+    return head + varint(0) + varint(tables) + b"".join(reads)
 
 
 def test_a_host_that_sends_no_summary_or_a_bad_one_is_listed_as_outdated(cluster):
@@ -157,3 +167,47 @@ def test_a_host_that_sends_no_summary_or_a_bad_one_is_listed_as_outdated(cluster
     assert seen["odd"]["site"] == '"} 1 \\' and seen["outsider"]["versions"] == []
     assert 'publish_hosts{table="t",site="\\"} 1 \\\\"} 1\n' in metrics_page(cluster.origin)
     assert metric(cluster.origin, "publish_hosts") == 1
+
+
+@contextlib.contextmanager
+def origin_that_has_heard_of(origin, count):
+    """Takes a member's place, since that many certificates would take minutes to issue and use."""
+    preamble = {"release": "0", "more": False, "publishes": []}
+    preamble["next"] = {"instance": "mock", "after": 1, "caught_up": True}
+
+    def news(names):
+        rows = (text(n) + bytes(4) + text(summary(b"site-" + n[-1:], tables=8)) for n in names)
+        return b"LFN1" + text(json.dumps(preamble).encode()) + varint(len(names)) + b"".join(rows)
+
+    everything = news([b"desk-%05d" % number for number in range(count)])
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            asked = self.rfile.read(int(self.headers["Content-Length"]))
+            body = news([]) if b"mock" in asked or self.path != "/v1/admin/fleet" else everything
+            self.send_response(503 if self.path.endswith("publishes") else 200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    origin.kill()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(*(origin.config.parent / name for name in ("cert.pem", "key.pem")))
+    name, port = origin.address.split(":")
+    with http.server.ThreadingHTTPServer((name, int(port)), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+def test_forty_thousand_hosts_are_each_listed_once(make_cluster):
+    cluster = make_cluster(origins=3, hosts=0)
+    with origin_that_has_heard_of(cluster.origins[-1], 40_000):
+        for origin in cluster.origins[:-1]:
+            wait_until(lambda o=origin: metric(o, "fleet_hosts") == 40_000, "the origins to hear")
+    listed = listing(cluster, "cluster", "hosts")["hosts"]
+    assert [host["name"] for host in listed] == [f"desk-{n:05}" for n in range(40_000)]
+    assert cluster.run("cluster", "hosts", "--site=site-7").stdout.endswith("\n4,000 hosts.\n")

@@ -185,6 +185,7 @@ Status Catalog::ReadOnce() {
 
 // Copies the catalog's changes into the ledger, and says whether the catalog has all of that.
 Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
+  LACUNA_CHECK(position.session != StoreSession::kNone && position.session == trusted_);
   if (position.revision <= followed_.revision) return true;
   const StoreSession session = position.session;
   LACUNA_ASSIGN(const auto writes, store_->Changes(session, followed_.revision, position.revision));

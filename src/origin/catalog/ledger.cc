@@ -282,6 +282,7 @@ void Ledger::Apply(Update update) {
   };
   const MutexLock lock(mutex_);
   for (auto& [name, newest] : update.newest) {
+    LACUNA_CHECK(!newest.empty());
     Table& table = tables_[name];
     // What was staged lies between. Its writer flushed the ledger first.
     if (newest.front().number != table.state->head + 1) table.recent.clear();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "origin/catalog/peers.h"
@@ -15,10 +16,13 @@ class Gossip {
  public:
   Gossip(Peers& peers, Fleet& fleet) : peers_(peers), fleet_(fleet) {}
 
-  // Asks each member that is up, once. Blocks.
+  // Asks each member that is up for all its news. Blocks.
   void Round();
 
  private:
+  // Returns those that have more.
+  std::set<std::string> Ask(const std::set<std::string>& addresses);
+
   Peers& peers_;
   Fleet& fleet_;
   std::map<std::string, FleetCursor> cursors_;  // By address.

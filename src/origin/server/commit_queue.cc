@@ -69,6 +69,7 @@ std::optional<Deadline> CommitQueue::TryTake(const std::string& table, const net
   const uint64_t head = ledger_.Of(table).state().head;
   const MutexLock lock(mutex_);
   Line& line = lines_.at(table);
+  LACUNA_CHECK(!line.waiting.empty());
   if (line.waiting.front() != &waiter) return Deadline::max();
   if (head == line.turn.head && Clock::now() < line.turn.ends) return After(kLookInterval);
   line.turn = {ticket, head, After(kTurnMax)};
@@ -78,7 +79,8 @@ std::optional<Deadline> CommitQueue::TryTake(const std::string& table, const net
 void CommitQueue::Leave(const std::string& table, const net::Signal& waiter) {
   const MutexLock lock(mutex_);
   Line& line = lines_.at(table);
-  line.waiting.remove(&waiter);
+  const size_t places = line.waiting.remove(&waiter);
+  LACUNA_CHECK(places == 1);
   if (!line.waiting.empty()) line.waiting.front()->Notify();
 }
 

@@ -80,7 +80,10 @@ class NoticeBoard::Tables {
 
   void Leave(const net::NoticeRequest& request, const net::Signal& signal) {
     const MutexLock lock(mutex_);
-    for (const auto& [name, cursor] : request.tables) tables_.at(name).waiting.erase(&signal);
+    for (const auto& [name, cursor] : request.tables) {
+      const size_t places = tables_.at(name).waiting.erase(&signal);
+      LACUNA_CHECK(places == 1);
+    }
   }
 
   // Between Join and Leave. No commit then waits for this host, unless it comes back.

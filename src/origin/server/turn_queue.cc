@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "base/result.h"
+
 namespace lacuna::origin {
 
 TurnQueue::Ticket::Ticket(TurnQueue& admission, std::string client,
@@ -27,6 +29,7 @@ TurnQueue::Ticket::~Ticket() {
   on_decided_ = nullptr;
   if (state_ == State::kWaiting) admission_.DecideLocked(ours, *this, State::kRefused);
   if (state_ == State::kAdmitted) {
+    LACUNA_CHECK(ours.admitted > 0 && ours.admitted <= admission_.load_.admitted);
     --ours.admitted;
     --admission_.load_.admitted;
     admission_.AdmitWaitersLocked();
@@ -49,9 +52,12 @@ bool TurnQueue::MayTakeLocked(const Client& client) const {
 }
 
 void TurnQueue::DecideLocked(Client& client, Ticket& ticket, Ticket::State state) {
-  std::erase(client.waiting, &ticket);
+  LACUNA_CHECK(ticket.state_ == Ticket::State::kWaiting && load_.waiting > 0);
+  const size_t places = std::erase(client.waiting, &ticket);
+  LACUNA_CHECK(places == 1);
   --load_.waiting;
   if (state == Ticket::State::kAdmitted) {
+    LACUNA_CHECK(load_.admitted < turns_);
     ++client.admitted;
     ++load_.admitted;
     client.waiting_since = ++clock_;

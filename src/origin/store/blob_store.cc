@@ -61,6 +61,7 @@ BlobStore::Upload::~Upload() {
 }
 
 Status BlobStore::Upload::Append(std::string_view bytes) {
+  LACUNA_CHECK(file_ != nullptr && written_ <= size_);  // A blob that is named never changes.
   if (bytes.size() > size_ - written_) {
     return Fail(Code::kCorrupt, Reason::kWrongSize, "the upload is longer than its {} bytes",
                 size_);
@@ -87,6 +88,7 @@ BlobStore::Collector::~Collector() {
 // The removal is not synced: a crash may bring back a good copy, and the next sweep finds it.
 Result<bool> BlobStore::Collector::Remove(const std::string& table, const BlobId& blob) {
   const MutexLock lock(store_.names_mutex_);
+  LACUNA_CHECK(store_.touched_.has_value());
   if (store_.touched_->contains({table, blob})) return false;
   LACUNA_TRY(store_.file_system_.Remove(store_.PathOf(table, blob)));
   store_.damaged_.erase({table, blob});
@@ -175,6 +177,7 @@ void BlobStore::TouchLocked(const Key& key) {
 }
 
 Status BlobStore::Name(Upload& upload, const Key& key) {
+  LACUNA_CHECK(upload.file_ != nullptr && upload.written_ == upload.size_);
   // A crash or a failure here leaves a file in uploads/, which nothing reads.
   LACUNA_TRY(upload.file_->Sync());
   // From here a crash leaves the whole blob or none of it.

@@ -157,6 +157,7 @@ Result<uint64_t> Steward::FetchMissing(const Chores& chores) {
     rest = rest.subspan(batch.size());
     unsupplied += batch.size() - copied;
     const MutexLock lock(mutex_);
+    LACUNA_CHECK(last_.missing >= batch.size() + rest.size());
     last_.missing -= copied;
   }
   return unsupplied;

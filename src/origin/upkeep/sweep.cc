@@ -134,6 +134,7 @@ Result<uint64_t> Sweep(Core& core, const std::string& table, const Inventory& in
   uint64_t freed_bytes = 0;
   bool spared_any = false;
   for (const BlobStore::Stored& stored : FindGarbage(fresh).blobs) {
+    LACUNA_CHECK(fresh.needed.complete && !fresh.needed.blobs.contains(stored.id));
     LACUNA_ASSIGN(const bool removed, collector.Remove(table, stored.id));
     freed_bytes += removed ? stored.size : 0;
     spared_any = spared_any || !removed;
