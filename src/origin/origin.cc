@@ -25,6 +25,7 @@ constexpr size_t kDefaultTransfersPerThread = 16;
 constexpr size_t kDefaultQueuePerThread = 128;
 constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 constexpr Duration kChoreInterval = std::chrono::seconds(1);
+constexpr Duration kPingPause = kChoreInterval / 2;  // And as long again, with jitter.
 constexpr Duration kGossipInterval = std::chrono::seconds(2);
 constexpr Duration kTellingTimeout = std::chrono::seconds(2);
 constexpr Duration kCatalogVisitInterval = std::chrono::minutes(1);
@@ -188,7 +189,7 @@ class RunningOrigin final : public Origin {
       steward_.CheckDisk();
       FlushLedger();
     });
-    if (!options.lone()) Repeat(kChoreInterval, [this] { core_->peers().Ping(); });
+    if (!options.lone()) Repeat(kPingPause, [this] { Ping(); });
     Repeat(kGossipInterval, [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
       gossip.Round();
       core_->fleet().Forget();
@@ -210,6 +211,11 @@ class RunningOrigin final : public Origin {
                                            .health = [this] { return core_->catalog().health(); },
                                            .tls = options.tls}));
     return {};
+  }
+
+  // A steady pace could fall into step with another origin's stalls.
+  void Ping() {
+    if (SleepFor(Jitter(kPingPause), stop_.get_token())) core_->peers().Ping();
   }
 
   void WatchCertificates(const Options& options) {

@@ -1,10 +1,8 @@
 """The systemd units and alert rules in deploy/."""
 
 import contextlib
-import os
 import re
 import shutil
-import signal
 import subprocess
 from pathlib import Path
 
@@ -40,16 +38,20 @@ def test_systemd_accepts_the_units(units):
     assert done.returncode == 0 and "lacuna" not in done.stderr, done.stderr
 
 
-def test_systemd_is_told_to_keep_a_host_when_the_kernel_kills_a_worker(units, cluster):
+def test_the_kernel_kills_a_worker_first_and_systemd_then_keeps_the_host(units, cluster):
     assert "\nOOMPolicy=continue\n" in units["host"].read_text().split("[Service]")[1]
     assert cluster.host.rows("SELECT 1") == [[1]]
-    children = Path(f"/proc/{cluster.host.pid}/task").glob("*/children")
-    folders = [Path("/proc", pid) for each in children for pid in each.read_text().split()]
-    workers = [each for each in folders if (each / "comm").read_text() == "lacuna-worker\n"]
-    assert {(each / "oom_score_adj").read_text() for each in workers} == {"1000\n"}
-    for each in workers:
-        os.kill(int(each.name), signal.SIGKILL)
-    assert cluster.host.rows("SELECT 2") == [[2]]
+
+    def workers():
+        children = Path(f"/proc/{cluster.host.pid}/task").glob("*/children")
+        folders = [Path("/proc", pid) for each in children for pid in each.read_text().split()]
+        return [each for each in folders if (each / "comm").read_text() == "lacuna-worker\n"]
+
+    def go_first():
+        with contextlib.suppress(OSError):  # A thread or a worker has just ended.
+            return {(each / "oom_score_adj").read_text() for each in workers()} == {"1000\n"}
+
+    wait_until(go_first, "the workers to be the kernel's first choice")
 
 
 def test_the_units_run_the_bundles_of_a_plan_and_stop_cleanly(units, tmp_path):

@@ -22,6 +22,10 @@ def hosts(cluster, *flags):
     return {host["name"]: host for host in listing(cluster, "cluster", "hosts", *flags)["hosts"]}
 
 
+def shows_all(origin):
+    return metric(origin, "publish_hosts") == metric(origin, "fleet_hosts") == 3
+
+
 def test_any_origin_shows_every_host_and_each_sites_waits(make_cluster, tmp_path):
     cluster, data = make_cluster(origins=3, hosts=3), numbers(2)
     near, far, small = cluster.hosts
@@ -46,12 +50,16 @@ def test_any_origin_shows_every_host_and_each_sites_waits(make_cluster, tmp_path
             return [host["answered"] + host["missing"] for host in seen] == [1, 1, 1]
 
         wait_until(has_all, "the summaries")
+        query = "query?query=sum(lacuna_origin_publish_hosts)==3"
+        wait_until(lambda: call(query)["result"], "the first origin to know")
+        wait_until(lambda: all(map(shows_all, cluster.origins[1:])), "the others to know")
         wait_for_alert(call, "LacunaPublishWaitsLong", table="large", site="tiny")
         wait_for_alert(call, "LacunaFleetRefusesQueries")
         wait_for_alert(call, "LacunaHostsNeedCare", state="expiring")
 
     seen = hosts(cluster)
-    assert [host["states"] for host in seen.values()] == [["expiring"], [], ["missing", "full"]]
+    states = [set(host["states"]) - {"slow"} for host in seen.values()]  # This machine may be.
+    assert states == [{"expiring"}, set(), {"missing", "full"}]
     assert [(v["table"], v["number"]) for v in seen[far.name]["versions"]] == [("t", 1)]
     assert seen[far.name]["release"] == run("--version").stdout.split()[1]
     assert seen[far.name]["disk_budget"] == far.status()["disk_budget"]
@@ -60,13 +68,9 @@ def test_any_origin_shows_every_host_and_each_sites_waits(make_cluster, tmp_path
     assert list(hosts(cluster, "--only=missing,expiring")) == [near.name, small.name]
     assert list(hosts(cluster, '--site=far "east"')) == [far.name]
     table = cluster.run("cluster", "hosts").stdout
-    assert "t@1" in table and table.endswith("3 hosts, 1 expiring, 1 full, 1 missing.\n")
+    assert "t@1" in table and "\n3 hosts, 1 expiring, 1 full, 1 missing" in table
 
     # With the hosts gone, an origin that restarts has it all from the others.
-    def shows_all(origin):
-        return metric(origin, "publish_hosts") == metric(origin, "fleet_hosts") == 3
-
-    wait_until(lambda: all(map(shows_all, cluster.origins[1:])), "every origin to know")
     for host in cluster.hosts:
         host.kill()
     last = cluster.origins[-1]

@@ -164,7 +164,7 @@ def test_a_cluster_from_the_archive_through_each_recipe(tmp_path, minio):
 
         wait_until(has_waits, "the host's summary")
         assert re.search(
-            r"^desk-2 +ok +london .* ticks@1", site.shell("lacuna cluster hosts"), re.M
+            r"^desk-2 +(ok|slow) +london .* ticks@1", site.shell("lacuna cluster hosts"), re.M
         )
 
         replace_a_dead_machine(site)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import threading
@@ -105,7 +106,7 @@ def test_origins_leave_an_etcd_leader_that_stalls_and_name_a_member_that_dies(
 
 def state_of(cluster, origin):
     lines = cluster.run("cluster", "status").stdout.splitlines()
-    return next(line for line in lines if line.startswith(f"{origin.address} ")).split("  ")[1]
+    return re.split("  +", next(each for each in lines if each.startswith(f"{origin.address} ")))[1]
 
 
 def test_an_origin_that_stalls_or_scrubs_too_slowly_is_named(cluster, ticks, tmp_path):
@@ -120,7 +121,8 @@ def test_an_origin_that_stalls_or_scrubs_too_slowly_is_named(cluster, ticks, tmp
         sick.restart(scrub_rate="10", scrub_interval="1m")
         wait_until(lambda: state_of(cluster, sick) == "scrub late", "the status")
         wait_for_alert(call, "LacunaScrubLate")
-        assert [state_of(cluster, other) for other in cluster.origins[1:]] == ["ok", "ok"]
+        others = cluster.origins[1:]
+        wait_until(lambda: {state_of(cluster, each) for each in others} == {"ok"}, "the others")
 
 
 def run_with(member, program):

@@ -8,8 +8,8 @@ namespace {
 
 constexpr Duration kLatenessMin = std::chrono::milliseconds(100);
 constexpr int kTimesTheOthers = 4;
-constexpr size_t kLateRoundsOfSlow = 5;
-constexpr size_t kLateRoundsOfCured = 2;
+constexpr size_t kLateRoundsOfSlow = 4;
+constexpr size_t kLateRoundsOfCured = 1;
 constexpr size_t kRoundsOfPrompt = 3;
 
 }  // namespace

@@ -19,7 +19,7 @@ class Punctuality {
 
   // A server that is left out, as one that refuses connections should be, starts afresh.
   void Note(const Round& round);
-  // Most of its last answers were late. That ends only once few are.
+  // Half of its last answers were late. That ends only once hardly any are.
   bool IsSlow(const std::string& server) const;
   // It has answered in each of the last few rounds, and in time.
   bool IsPrompt(const std::string& server) const;

@@ -16,17 +16,23 @@ void Repeat(Punctuality& punctuality, int rounds, Duration a, Duration b, Durati
 TEST(Punctuality, AServerThatKeepsStallingIsSlowUntilItHasStopped) {
   Punctuality punctuality;
   Repeat(punctuality, 1, 1ms, 1ms, 1ms);
-  Repeat(punctuality, 4, 400ms, 2ms, 1ms);
+  Repeat(punctuality, 3, 400ms, 2ms, 1ms);
   EXPECT_FALSE(punctuality.IsSlow("a"));
   EXPECT_FALSE(punctuality.IsPrompt("a"));
   Repeat(punctuality, 1, 400ms, 2ms, 1ms);
-  Repeat(punctuality, 5, 1ms, 1ms, 1ms);
+  Repeat(punctuality, 6, 1ms, 1ms, 1ms);
   EXPECT_TRUE(punctuality.IsSlow("a"));
   EXPECT_FALSE(punctuality.IsPrompt("a"));
   EXPECT_TRUE(punctuality.IsPrompt("b"));
   Repeat(punctuality, 1, 1ms, 1ms, 1ms);
   EXPECT_FALSE(punctuality.IsSlow("a"));
   EXPECT_TRUE(punctuality.IsPrompt("a"));
+}
+
+TEST(Punctuality, EveryOtherAnswerBeingLateIsEnough) {
+  Punctuality punctuality;
+  for (int round = 0; round < 8; ++round) Repeat(punctuality, 1, (round % 2) * 700ms, 1ms, 1ms);
+  EXPECT_TRUE(punctuality.IsSlow("a"));
 }
 
 TEST(Punctuality, NobodyIsBlamedForDistanceOrForTheAskersOwnStalls) {
