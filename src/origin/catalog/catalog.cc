@@ -138,7 +138,8 @@ std::vector<net::CatalogMemberStatus> Catalog::members() const {
 
 void Catalog::Survey(const std::stop_token& stop) {
   // A steady pace could fall into step with a member's stalls.
-  for (bool noted = true; !peers_.lone(); SleepFor(noted ? Jitter(kSurveyInterval) : kRetryPause, stop)) {
+  for (bool noted = true; !peers_.lone();
+       SleepFor(noted ? Jitter(kSurveyInterval) : kRetryPause, stop)) {
     const CatalogStore::Condition condition = store_->Survey(stop);
     if (stop.stop_requested()) return;
     full_ = condition.full;

@@ -18,7 +18,8 @@ void Gossip::Round() {
 
 std::set<std::string> Gossip::Ask(const std::set<std::string>& addresses) {
   std::vector<Peers::Question> questions = peers_.ToOthers(addresses, kFleetPath);
-  for (Peers::Question& question : questions) question.body = net::ToJson(cursors_[question.address]);
+  for (Peers::Question& question : questions)
+    question.body = net::ToJson(cursors_[question.address]);
   std::set<std::string> with_more;
   const auto take = [&](size_t index, const Result<std::string>& answer) {
     const Result<FleetNews> news = answer ? DecodeNews(*answer, Clock::now()) : answer.error();
