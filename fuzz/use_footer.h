@@ -7,6 +7,7 @@
 #include "format/file_entry.h"
 #include "format/footer.h"
 #include "format/merge.h"
+#include "format/outline.h"
 #include "format/parquet/relocate.h"
 
 namespace lacuna::format {
@@ -18,8 +19,10 @@ inline void UseExcerpts(const FooterPtr& from) {
   for (uint32_t column = 0; column < std::min(from->columns().size(), kColumnsMax); ++column) {
     const FileColumn& stored = from->columns()[column];
     joined = JoinExcerpts(joined, CutExcerpt(from, {&stored.name, 1}));
+    LACUNA_CHECK(Covers(*joined, {&stored.name, 1}));
     LACUNA_CHECK(from->bounds(column).size() == joined->row_group_count());
     for (uint32_t row_group = 0; row_group < from->row_group_count(); ++row_group) {
+      LACUNA_CHECK(joined->sketch(row_group) == from->sketch(row_group));
       const uint32_t index =
           from->chunk_index(row_group, stored.first_leaf + stored.leaf_count - 1);
       LACUNA_CHECK(joined->chunk(index) == from->chunk(index));
@@ -31,6 +34,10 @@ inline void UseExcerpts(const FooterPtr& from) {
 // Does with a footer all that hosts and publishers do, since much of it is decoded late.
 inline void UseFooter(const FooterPtr& footer) {
   UseExcerpts(footer);
+  const FooterParts parts(*footer);
+  std::vector<std::string> names = {"absent"};
+  if (!footer->columns().empty()) names.push_back(footer->columns().back().name);
+  UseExcerpts(CheckProof(parts.Prove(names), footer->id(), parts.outline(), names).value());
   std::string moved;
   for (uint32_t index = 0; index < footer->chunk_count(); ++index) {
     const Chunk chunk = footer->chunk(index);

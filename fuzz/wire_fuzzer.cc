@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "fuzzer.h"
+#include "net/column_wire.h"
 #include "net/notice_wire.h"
 #include "net/preview.h"
 #include "net/restore_wire.h"
@@ -40,6 +41,9 @@ void CheckBulk(std::string_view input) {
     }
   }
   Previewed().Keep(input);
+  if (const auto names = DecodeColumnNames(input)) {
+    LACUNA_CHECK(DecodeColumnNames(EncodeColumnNames(*names).value_or("")) == names);
+  }
   if (const auto present = DecodePresence(input, 11); present.ok())
     LACUNA_CHECK(present->size() == 11);
 }

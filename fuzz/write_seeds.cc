@@ -9,6 +9,7 @@
 #include "fill/peer/message.h"
 #include "format/excerpt.h"
 #include "format/format_testing.h"
+#include "format/outline.h"
 #include "format/parquet/layout.h"
 #include "host/wire/frames.h"
 #include "mirror/store/pin_set.h"
@@ -34,6 +35,8 @@ class Seeds {
     for (const FileColumn& column : footer->columns()) names.push_back(column.name);
     const std::string excerpt = CutExcerpt(footer, names)->excerpt_bytes();
     Add("excerpt", excerpt.substr(0, excerpt.size() - sizeof(uint64_t)));
+    names.resize(names.size() / 2);
+    Add("proof", FooterParts(*footer).Prove(names));
   }
 
   void AddSamples(const Path& folder) const {

@@ -55,6 +55,7 @@ class Relay:
     `refuse` maps one to a reply that it gets without reaching the origin.
 
     With `previews` off, as at an origin of an earlier release, all metadata goes by "metadata".
+    With `by_column` off, as there too, footers come whole.
 
     A head check that is unvouched is named "announced". A host repeats a head check that is slow.
     The repeat is listed as "heads again", is not spoiled, and waits while the first is spoiled.
@@ -64,6 +65,7 @@ class Relay:
         self.spoil: dict[str, Callable[[Reply], Reply]] = {}
         self.refuse: dict[str, Reply] = {}
         self.previews = True
+        self.by_column = True
         self.calls: list[str] = []
         self.holding = threading.Event()
         self._hold: tuple[str, bool] | None = None
@@ -118,6 +120,8 @@ class Relay:
                     wanted.pop("preview_since", None)
             request = json.dumps(asked).encode()
             handler.headers.replace_header("Content-Length", str(len(request)))
+        if not self.by_column:
+            del handler.headers["Lacuna-Columns"]
         ended = threading.Event()
         first = self._checks.setdefault(request, ended) if call == "heads" else ended
         if first is not ended:

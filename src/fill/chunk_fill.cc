@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "base/mutex.h"
-#include "fill/metadata_fetch.h"
 #include "fill/refusal.h"
 
 namespace lacuna::fill {
@@ -17,23 +16,6 @@ namespace {
 
 // How often one read or commit fetches a lost chunk yet again before it blames the disk.
 constexpr int kRefetchesMax = 2;
-
-// A fill that has only an excerpt can't make the file. So it needs the whole footer again, if the
-// mirror has evicted it or found it damaged since the excerpt was cut.
-Status RestoreFooters(mirror::Mirror& mirror, Transfers& transfers,
-                      std::span<const format::FileChunks> files, const std::stop_token& stop,
-                      Urgency urgency) {
-  std::map<std::string, std::vector<Piece>> lost;
-  for (const auto& [table, footer, chunks] : files) {
-    if (footer->whole() || mirror.GetExcerpt(table, footer->id(), {})) continue;
-    lost[table].push_back({.hash = footer->id(), .length = footer->size()});
-  }
-  for (auto& [table, pieces] : lost) {
-    LACUNA_TRY(FetchMetadata(mirror, transfers, table, PieceKind::kFooter, std::move(pieces), stop,
-                             urgency));
-  }
-  return {};
-}
 
 // The state of a fill's chunks, which it shares with their transfers. A slot is a chunk's place
 // among all the chunks listed, file by file.
@@ -53,7 +35,6 @@ class Chunks final : public Waiter {
   }
 
   mirror::Admission& admission() { return *admission_; }
-  const std::vector<format::FileChunks>& files() const { return files_; }
   // These two read only what never changes after the constructor.
   uint32_t ChunkOf(size_t slot) const LACUNA_UNCHECKED { return slots_[slot].index; }
   const format::FileChunks& FileOf(size_t slot) const LACUNA_UNCHECKED {
@@ -194,9 +175,7 @@ class Chunks final : public Waiter {
   Status Store(size_t slot, const format::VerifiedChunk& arrived) {
     if (Has(slot)) return {};  // Another fill has written it.
     LACUNA_ASSIGN(const auto chunk, arrived.As(FileOf(slot).footer, ChunkOf(slot)));
-    const Status written = admission_->Write(chunk);
-    // The file has just been lost. The read or commit that misses the chunk fetches both again.
-    return !written.ok() && written.error().reason == Reason::kFillIncomplete ? Status() : written;
+    return admission_->Write(chunk);
   }
 
   void Settle(size_t place, std::optional<Source> source) {
@@ -250,13 +229,9 @@ class Chunks final : public Waiter {
 
 class ChunkFill final : public Fill {
  public:
-  ChunkFill(mirror::Mirror& mirror, Transfers& transfers, FillTally& tally,
-            std::shared_ptr<Chunks> chunks, std::stop_token stop)
-      : mirror_(mirror),
-        transfers_(transfers),
-        tally_(tally),
-        chunks_(std::move(chunks)),
-        stop_(std::move(stop)) {
+  ChunkFill(Transfers& transfers, FillTally& tally, std::shared_ptr<Chunks> chunks,
+            std::stop_token stop)
+      : transfers_(transfers), tally_(tally), chunks_(std::move(chunks)), stop_(std::move(stop)) {
     ++tally_.active;
     Order(chunks_->AwaitLacking());
   }
@@ -315,9 +290,6 @@ class ChunkFill final : public Fill {
       for (const Need& need : needs) damaged.Add(need.piece.length);
     }
     Status ready = may_refetch_(damaged.bytes);
-    if (ready.ok()) {
-      ready = RestoreFooters(mirror_, transfers_, chunks_->files(), stop_, chunks_->urgency());
-    }
     if (!ready.ok()) {
       chunks_->Failed(ready.error());
       return ready;
@@ -357,7 +329,6 @@ class ChunkFill final : public Fill {
            error.reason == Reason::kFillIncomplete;
   }
 
-  mirror::Mirror& mirror_;
   Transfers& transfers_;
   FillTally& tally_;
   const std::shared_ptr<Chunks> chunks_;
@@ -378,11 +349,8 @@ Result<std::unique_ptr<Fill>> StartFill(mirror::Mirror& mirror, Transfers& trans
   if (!admission.ok()) return AsRefusal(admission.error());
   const Urgency urgency =
       tenant.purpose == mirror::Purpose::kQuery ? Urgency::kQuery : Urgency::kAhead;
-  if ((*admission)->coverage().lacking.chunks > 0) {
-    LACUNA_TRY(RestoreFooters(mirror, transfers, needs, stop, urgency));
-  }
   auto chunks = std::make_shared<Chunks>(std::move(needs), *std::move(admission), urgency);
-  return std::make_unique<ChunkFill>(mirror, transfers, tally, std::move(chunks), std::move(stop));
+  return std::make_unique<ChunkFill>(transfers, tally, std::move(chunks), std::move(stop));
 }
 
 }  // namespace lacuna::fill

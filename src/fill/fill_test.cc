@@ -104,14 +104,10 @@ TEST_F(FillTest, ChunksAreReadableOnArrivalAndHeldOnlyAfterFinish) {
   EXPECT_EQ(supplier_.waiting(), 0);
 }
 
-TEST_F(FillTest, AnExcerptOfAFileThatTheMirrorLacksBringsTheFooterFirst) {
+TEST_F(FillTest, AnExcerptIsEnoughForAFileThatTheMirrorLacks) {
   const std::vector<uint32_t> chunks = {1, 4};
   const format::FooterPtr excerpt = format::CutExcerptOfChunks(file_.footer, chunks);
-  auto starting = std::async(std::launch::async, [&] {
-    return *StartFill(*mirror_, transfers_, tally_, {{"ticks", excerpt, chunks}}, {});
-  });
-  ASSERT_OK(supplier_.Next()->Deliver(0, file_.footer->bytes(), Source::kOrigin));
-  const auto fill = starting.get();
+  const auto fill = *StartFill(*mirror_, transfers_, tally_, {{"ticks", excerpt, chunks}}, {});
   Deliver(*supplier_.Next());
   ASSERT_OK(fill->Finish());
   EXPECT_EQ(Held(), 2);

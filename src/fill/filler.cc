@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "fill/chunk_fill.h"
+#include "fill/footer_plan.h"
 #include "fill/metadata_fetch.h"
 #include "fill/peer/mesh.h"
 #include "fill/transfers.h"
@@ -48,10 +49,12 @@ class MirrorFiller final : public Filler {
 
   Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
                                                  std::span<const format::FileEntry> files,
+                                                 std::span<const std::string> columns,
                                                  std::stop_token stop) override {
-    std::vector<Piece> pieces;
-    for (const auto& file : files) pieces.push_back({.hash = file.id, .length = file.footer_size});
-    return Fetch<format::FooterPtr>(table, PieceKind::kFooter, std::move(pieces), stop);
+    FooterPlan plan(shared_->mirror, table, files, columns);
+    LACUNA_ASSIGN(const auto fetched,
+                  Fetch<format::FooterPtr>(table, PieceKind::kFooter, plan.Pieces(), stop));
+    return std::move(plan).Finish(fetched);
   }
 
   Result<std::unique_ptr<Fill>> Start(std::vector<format::FileChunks> needs, std::stop_token stop,

@@ -66,8 +66,12 @@ class Filler {
   virtual Result<std::vector<format::PagePtr>> Pages(const std::string& table,
                                                      std::span<const Digest> ids,
                                                      std::stop_token stop) = 0;
+  // Excerpts that cover the columns. Of a file with an outline it fetches only those that it lacks.
+  // A footer that came whole and that the mirror has no room for is given whole, so that a fill can
+  // store it.
   virtual Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
                                                          std::span<const format::FileEntry> files,
+                                                         std::span<const std::string> columns,
                                                          std::stop_token stop) = 0;
 
   // Pins what is held, reserves room for the rest and returns while it is being fetched. With

@@ -1,6 +1,7 @@
 #include "fill/metadata_fetch.h"
 
 #include <condition_variable>
+#include <map>
 #include <memory>
 #include <utility>
 
@@ -49,7 +50,12 @@ class MetadataWaiter final : public Waiter {
   }
 
   bool Recheck(size_t slot) override {
-    auto piece = FindMetadata(mirror_, table_, kind_, pieces_[slot].hash);
+    std::optional<VerifiedPiece> piece;
+    if (const auto& wanted = pieces_[slot].columns; !wanted) {
+      piece = FindMetadata(mirror_, table_, kind_, pieces_[slot].hash);
+    } else if (auto excerpt = mirror_.GetExcerpt(table_, wanted->file, *wanted->names)) {
+      piece = std::move(excerpt);
+    }
     if (!piece) return false;
     Keep(slot, *std::move(piece));
     return true;
@@ -80,7 +86,7 @@ class MetadataWaiter final : public Waiter {
 
  private:
   bool TakeFrom(net::Previewed& previewed, size_t slot) {
-    std::optional<std::string> bytes = previewed.Find(pieces_[slot].hash);
+    std::optional<std::string> bytes = previewed.Find(pieces_[slot].blob());
     if (!bytes) return false;
     const Result<VerifiedPiece> piece = VerifyPiece(kind_, pieces_[slot], *std::move(bytes));
     if (piece.ok()) Arrived(slot, *piece, Source::kOrigin);
@@ -125,9 +131,11 @@ Result<std::vector<VerifiedPiece>> FetchMetadata(mirror::Mirror& mirror, Transfe
                                                  net::Previewed* previewed) {
   const auto waiter =
       std::make_shared<MetadataWaiter>(mirror, table, kind, std::move(pieces), urgency);
-  if (auto needs = waiter->Lacking(previewed); !needs.empty()) {
-    transfers.Join(waiter, table, kind, std::move(needs));
+  std::map<bool, std::vector<Need>> orders;  // A request asks for columns of all its files or none.
+  for (Need& need : waiter->Lacking(previewed)) {
+    orders[need.piece.columns != nullptr].push_back(std::move(need));
   }
+  for (auto& [by_column, needs] : orders) transfers.Join(waiter, table, kind, std::move(needs));
   auto results = waiter->Wait(stop);
   if (!results.ok()) transfers.Leave(*waiter);
   return results;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "format/outline.h"
+
 namespace lacuna::fill {
 
 Piece ChunkPiece(const format::FooterPtr& footer, uint32_t index) {
@@ -24,7 +26,10 @@ Result<VerifiedPiece> VerifyPiece(PieceKind kind, const Piece& piece, std::strin
     case PieceKind::kPage:
       return widen(format::Page::Parse(std::move(bytes), piece.hash));
     case PieceKind::kFooter:
-      return widen(format::Footer::Parse(std::move(bytes), piece.hash));
+      if (const auto& wanted = piece.columns; wanted && format::FileOfProof(bytes)) {
+        return widen(format::CheckProof(bytes, wanted->file, wanted->outline, *wanted->names));
+      }
+      return widen(format::Footer::Parse(std::move(bytes), piece.blob()));
     case PieceKind::kChunk:
       return widen(format::VerifiedChunk::Verify(piece.footer, piece.index, std::move(bytes)));
   }

@@ -13,6 +13,9 @@ namespace {
 // A value set is filed under its column's id plus this, where older readers never look.
 constexpr uint32_t kValueSetIds = uint32_t{1} << 31;
 
+constexpr uint32_t kHashId = UINT32_MAX;
+constexpr size_t kHashBytes = 32;
+
 bool Comparable(const std::optional<Value>& a, const std::optional<Value>& b) {
   return a && b && a->index() == b->index();
 }
@@ -77,6 +80,39 @@ BoundsSet BoundsSet::FromBytes(std::string bytes) {
   BoundsSet set;
   set.bytes_ = std::move(bytes);
   return set;
+}
+
+std::string BoundsSet::BytesWithHash(std::string_view hash) const {
+  uint32_t next_id = 0;
+  ForEachEncoded(bytes_, [&](uint32_t id, std::string_view /*encoded*/) {
+    next_id = id + 1;
+    return true;
+  });
+  ByteWriter out;
+  out.Raw(bytes_);
+  out.Varint(kHashId - next_id);
+  out.String(hash);
+  return out.Take();
+}
+
+std::string BoundsSet::TakeHash() {
+  if (bytes_.size() <= kHashBytes || bytes_[bytes_.size() - kHashBytes - 1] != kHashBytes)
+    return {};
+  size_t end = 0;
+  std::string hash;
+  ForEachEncoded(bytes_, [&](uint32_t id, std::string_view encoded) {
+    if (id == kHashId) {
+      hash = encoded;
+    } else {
+      end = encoded.data() + encoded.size() - bytes_.data();
+    }
+    return id != kHashId;
+  });
+  if (hash.size() != kHashBytes || FromBytes(bytes_.substr(0, end)).BytesWithHash(hash) != bytes_) {
+    return {};
+  }
+  bytes_.resize(end);
+  return hash;
 }
 
 Bounds BoundsSet::Get(uint32_t column_id) const {

@@ -53,6 +53,10 @@ class BoundsSet {
   // In order of id.
   std::vector<std::pair<uint32_t, Bounds>> All() const;
   const std::string& bytes() const { return bytes_; }
+  // A file's entry stores a hash after its bounds, under an id that 0.1.2 passes over.
+  std::string BytesWithHash(std::string_view hash) const;
+  // Takes that hash off, if there is one.
+  std::string TakeHash();
   bool operator==(const BoundsSet&) const = default;
 
  private:

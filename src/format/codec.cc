@@ -161,7 +161,8 @@ void WriteFileEntry(const FileEntry& entry, ByteWriter& out) {
     out.U8(value.text ? 1 : 0);
     if (value.text) out.String(*value.text);
   }
-  out.String(entry.bounds.bytes());
+  out.String(entry.outline ? entry.bounds.BytesWithHash(entry.outline->view())
+                           : entry.bounds.bytes());
 }
 
 FileEntry ReadFileEntry(ByteReader& in) {
@@ -182,6 +183,7 @@ FileEntry ReadFileEntry(ByteReader& in) {
     if (ReadFlag(in)) value.text = in.String();
   }
   entry.bounds = BoundsSet::FromBytes(std::string(in.String()));
+  entry.outline = Digest::FromBytes(entry.bounds.TakeHash());
   return entry;
 }
 

@@ -1,9 +1,9 @@
 #include "format/excerpt.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <ranges>
-#include <set>
 #include <utility>
 
 #include "base/bytes.h"
@@ -13,67 +13,69 @@
 namespace lacuna::format {
 namespace {
 
-constexpr std::string_view kMagic = "LXC1";
+constexpr std::string_view kMagic = "LXC2";
 
 uint64_t CheckOf(const Digest& id, std::string_view bytes) {
   return FastHash(bytes, FastHash(id.view()));
-}
-
-bool IsListed(std::string_view name, const auto& names) {
-  return std::ranges::any_of(names,
-                             [&](std::string_view other) { return SameColumnName(name, other); });
 }
 
 }  // namespace
 
 class ExcerptCodec {
  public:
-  static bool Covers(const Footer& footer, const auto& names) {
-    return footer.whole() || std::ranges::all_of(names, [&](std::string_view name) {
-             return footer.FindColumn(name) || IsListed(name, footer.absent_);
-           });
+  static bool Covers(const Footer& footer, std::string_view name) {
+    if (footer.whole() || footer.FindColumn(name)) return true;
+    for (ByteReader in(footer.names_); !in.rest().empty();) {
+      if (SameColumnName(in.String(), name)) return false;
+    }
+    return true;
   }
 
   static bool Includes(const Footer& a, const Footer& b) {
     if (a.whole() || b.whole()) return a.whole();
-    return Covers(a, b.absent_) && Covers(a, b.columns_ | std::views::transform(&FileColumn::name));
+    return std::ranges::includes(a.columns_, b.columns_, {}, &FileColumn::first_leaf,
+                                 &FileColumn::first_leaf);
   }
 
   explicit ExcerptCodec(const Footer& any) : any_(any) {}
 
-  void AddNames(const Footer& from, const auto& names) {
-    for (uint32_t column = 0; column < from.columns_.size(); ++column) {
-      if (IsListed(from.columns_[column].name, names)) AddColumn(from, column);
-    }
-    for (const std::string_view name : names) {
-      if (!from.FindColumn(name)) absent_.insert(name);
-    }
+  void AddColumn(const Footer& from, uint32_t column) {
+    columns_.try_emplace(from.columns_[column].first_leaf, &from, column);
   }
 
   void AddAll(const Footer& from) {
     for (uint32_t column = 0; column < from.columns_.size(); ++column) AddColumn(from, column);
-    absent_.insert(from.absent_.begin(), from.absent_.end());
   }
 
-  size_t column_count() const { return columns_.size(); }
+  // Gives `from` itself if that is an excerpt with no other column.
+  FooterPtr FinishCut(const FooterPtr& from) const {
+    return !from->whole() && columns_.size() == from->columns().size() ? from : Finish();
+  }
 
   FooterPtr Finish() const {
-    ByteWriter out;
-    out.Raw(kMagic);
-    out.Varint(any_.footer_offset_);
-    out.Varint(any_.size_);
-    out.Varint(any_.leaf_count_);
-    out.Varint(any_.row_groups_.size());
-    for (const Footer::RowGroup& row_group : any_.row_groups_) out.Varint(row_group.rows);
-    out.Varint(absent_.size());
-    for (const std::string_view name : absent_) out.String(name);
-    out.Varint(columns_.size());
+    std::deque<std::string> encoded;
+    std::vector<std::string_view> parts;
     for (const auto& [from, column] : std::views::values(columns_)) {
-      out.String(from->whole() ? EncodePart(*from, column) : from->parts_[column].encoded);
+      parts.push_back(from->whole() ? encoded.emplace_back(EncodePart(*from, column))
+                                    : from->parts_[column].encoded);
     }
-    std::string bytes = out.Take();
-    AppendExcerptEnd(any_.id_, bytes);
-    return Parse(std::move(bytes), any_.id_).value();
+    const std::string_view head =
+        any_.whole() ? encoded.emplace_back(EncodeHead(any_)) : any_.head_;
+    return AssembleExcerpt(any_.id_, head, parts).value();
+  }
+
+  static std::string EncodeHead(const Footer& whole) {
+    ByteWriter out;
+    out.Varint(whole.footer_offset_);
+    out.Varint(whole.size_);
+    out.Varint(whole.leaf_count_);
+    out.Varint(whole.row_group_count());
+    for (uint32_t row_group = 0; row_group < whole.row_group_count(); ++row_group) {
+      out.Varint(whole.rows(row_group));
+      for (const uint32_t sample : whole.sketch(row_group)) out.U32(sample);
+    }
+    for (const FileColumn& column : whole.columns_) out.String(column.name);
+    return out.Take();
   }
 
   static Result<FooterPtr> Parse(std::string bytes, const Digest& id) {
@@ -89,7 +91,7 @@ class ExcerptCodec {
         ByteReader(all.substr(body.size())).U64() != CheckOf(id, body)) {
       in.Reject();
     }
-    ReadHead(in, *footer);
+    if (!ReadHead(in.String(), *footer)) in.Reject();
     const size_t count = in.Count();
     footer->column_elements_.push_back(0);
     for (size_t i = 0; i < count && in.ok(); ++i) {
@@ -98,11 +100,6 @@ class ExcerptCodec {
     if (in.done()) return footer;
     return Fail(Code::kCorrupt, Reason::kFooterDamaged,
                 "an excerpt of the footer of file {} is damaged", id.Hex());
-  }
-
- private:
-  void AddColumn(const Footer& from, uint32_t column) {
-    columns_.try_emplace(from.columns_[column].first_leaf, &from, column);
   }
 
   static std::string EncodePart(const Footer& whole, uint32_t column) {
@@ -124,13 +121,17 @@ class ExcerptCodec {
     return out.Take();
   }
 
-  static void ReadHead(ByteReader& in, Footer& footer) {
+ private:
+  static bool ReadHead(std::string_view head, Footer& footer) {
+    ByteReader in(head);
+    footer.head_ = head;
     footer.footer_offset_ = in.Varint();
     footer.size_ = in.Varint();
     footer.leaf_count_ = ReadVarint32(in);
-    footer.row_groups_.resize(in.Count());
+    footer.row_groups_.resize(in.Count(sizeof(Footer::Sketch)));
     for (Footer::RowGroup& row_group : footer.row_groups_) {
       row_group.rows = in.Varint();
+      row_group.thrift = in.Raw(sizeof(Footer::Sketch));
       if (__builtin_add_overflow(footer.rows_, row_group.rows, &footer.rows_)) in.Reject();
     }
     // Each chunk takes some bytes of a footer.
@@ -138,8 +139,8 @@ class ExcerptCodec {
         uint64_t{footer.leaf_count_} * footer.row_groups_.size() > footer.size_) {
       in.Reject();
     }
-    footer.absent_.resize(in.Count());
-    for (std::string_view& name : footer.absent_) name = in.String();
+    footer.names_ = in.rest();
+    return in.ok();
   }
 
   static bool ReadPart(std::string_view encoded, Footer& footer) {
@@ -172,10 +173,30 @@ class ExcerptCodec {
 
   const Footer& any_;
   std::map<uint32_t, std::pair<const Footer*, uint32_t>> columns_;  // by first leaf
-  std::set<std::string_view> absent_;
 };
 
-bool Covers(const Footer& footer, ColumnNames names) { return ExcerptCodec::Covers(footer, names); }
+bool IsListed(std::string_view name, ColumnNames names) {
+  return std::ranges::any_of(names,
+                             [&](std::string_view other) { return SameColumnName(name, other); });
+}
+
+void AddStoredNames(const Column& column, std::vector<std::string>& names) {
+  if (column.stored_names.empty()) names.push_back(column.name);
+  for (const StoredColumnName& stored : column.stored_names) names.push_back(stored.name);
+}
+
+bool IsTimeType(std::string_view type) { return type.starts_with("TIMESTAMP") || type == "DATE"; }
+
+bool Covers(const Footer& footer, ColumnNames names) {
+  return std::ranges::all_of(
+      names, [&](std::string_view name) { return ExcerptCodec::Covers(footer, name); });
+}
+
+bool CoversColumn(const Footer& footer, const Column& column) {
+  std::vector<std::string> names;
+  AddStoredNames(column, names);
+  return Covers(footer, names);
+}
 
 bool CoversChunks(const Footer& footer, std::span<const uint32_t> chunks) {
   return std::ranges::all_of(chunks,
@@ -185,22 +206,20 @@ bool CoversChunks(const Footer& footer, std::span<const uint32_t> chunks) {
 FooterPtr CutExcerpt(const FooterPtr& from, ColumnNames names) {
   LACUNA_CHECK(Covers(*from, names));
   ExcerptCodec excerpt(*from);
-  excerpt.AddNames(*from, names);
-  const bool same = !from->whole() && excerpt.column_count() == from->columns().size();
-  return same ? from : excerpt.Finish();
+  for (uint32_t column = 0; column < from->columns().size(); ++column) {
+    if (IsListed(from->columns()[column].name, names)) excerpt.AddColumn(*from, column);
+  }
+  return excerpt.FinishCut(from);
 }
 
 FooterPtr CutExcerptOfChunks(const FooterPtr& from, std::span<const uint32_t> chunks) {
-  std::set<uint32_t> columns;
+  ExcerptCodec excerpt(*from);
   for (const uint32_t index : chunks) {
     const std::optional<uint32_t> column = from->ColumnOf(index);
     LACUNA_CHECK(column.has_value());
-    columns.insert(*column);
+    excerpt.AddColumn(*from, *column);
   }
-  std::vector<std::string> names;
-  names.reserve(columns.size());
-  for (const uint32_t column : columns) names.push_back(from->columns()[column].name);
-  return CutExcerpt(from, names);
+  return excerpt.FinishCut(from);
 }
 
 FooterPtr JoinExcerpts(const FooterPtr& a, const FooterPtr& b) {
@@ -211,6 +230,24 @@ FooterPtr JoinExcerpts(const FooterPtr& a, const FooterPtr& b) {
   both.AddAll(*a);
   both.AddAll(*b);
   return both.Finish();
+}
+
+std::string EncodeExcerptHead(const Footer& whole) { return ExcerptCodec::EncodeHead(whole); }
+
+std::string EncodePart(const Footer& whole, uint32_t column) {
+  return ExcerptCodec::EncodePart(whole, column);
+}
+
+Result<FooterPtr> AssembleExcerpt(const Digest& id, std::string_view head,
+                                  std::span<const std::string_view> parts) {
+  ByteWriter out;
+  out.Raw(kMagic);
+  out.String(head);
+  out.Varint(parts.size());
+  for (const std::string_view part : parts) out.String(part);
+  std::string bytes = out.Take();
+  AppendExcerptEnd(id, bytes);
+  return ParseExcerpt(std::move(bytes), id);
 }
 
 Result<FooterPtr> ParseExcerpt(std::string bytes, const Digest& id) {

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "format/excerpt.h"
+#include "format/outline.h"
+
 namespace lacuna::format {
 namespace {
 
@@ -36,7 +39,8 @@ FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const C
   entry.name = std::move(name);
   entry.id = footer.id();
   entry.size = footer.file_size();
-  entry.footer_size = footer.bytes().size();
+  entry.footer_size = footer.size();
+  entry.outline = OutlineOf(footer);
   entry.rows = footer.rows();
   entry.row_groups = footer.row_group_count();
   entry.written_at = written_at;
@@ -46,6 +50,7 @@ FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const C
   for (const Column& column : columns) {
     const std::optional<uint32_t> supplier = SupplyingColumn(entry, footer, column);
     const bool partitioned = entry.PartitionValueOf(column) != nullptr;
+    if (!supplier && !partitioned && !CoversColumn(footer, column)) continue;
     Bounds bounds = supplier || partitioned ? Bounds::NoRows() : Bounds::AllNull();
     if (supplier) {
       for (const Bounds& part : SuppliedBounds(footer, *supplier, column)) {
@@ -59,6 +64,14 @@ FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const C
   }
   entry.bounds = BoundsSet(std::move(all));
   return entry;
+}
+
+uint64_t ExcerptBytesToFetch(const FileEntry& entry, size_t columns) {
+  constexpr uint64_t kHeadBytes = 2048;
+  constexpr uint64_t kBytesPerChunk = 100;
+  if (!entry.outline) return entry.footer_size;
+  return std::min(entry.footer_size,
+                  kHeadBytes + (entry.row_groups * (columns + 1) * kBytesPerChunk));
 }
 
 std::optional<uint32_t> SupplyingColumn(const FileEntry& entry, const Footer& footer,

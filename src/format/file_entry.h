@@ -32,6 +32,8 @@ struct FileEntry {
   uint64_t written_at = 0;  // a version number: see Column
   std::vector<PartitionValue> partition;
   BoundsSet bounds;
+  // See outline.h. Without it, hosts fetch the whole footer.
+  std::optional<Digest> outline;
 
   // All null if the column was added after the file.
   Bounds BoundsOf(const Column& column) const;
@@ -59,9 +61,13 @@ struct TypedPartitionValue {
   Bounds bounds;
 };
 
-// The entry for a sealed file in a version with these columns.
+// The entry for a sealed file in a version with these columns. Of an excerpt, it gives unknown
+// bounds for the columns that are left out.
 FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const Column> columns,
                        uint64_t written_at, std::span<const TypedPartitionValue> partition = {});
+
+// About how much a host must fetch to have this many columns of the file's footer.
+uint64_t ExcerptBytesToFetch(const FileEntry& entry, size_t columns);
 
 // The place in footer.columns() of the file's column that supplies `column`, if one does.
 std::optional<uint32_t> SupplyingColumn(const FileEntry& entry, const Footer& footer,

@@ -180,7 +180,7 @@ size_t Footer::memory_bytes() const {
   size_t total = sizeof(Footer) + bytes_.capacity() + HeapBytes(columns_) +
                  HeapBytes(column_elements_) + HeapBytes(schema_) + HeapBytes(row_groups_) +
                  HeapBytes(chunks_) + HeapBytes(key_values_) + HeapBytes(bounds_offsets_) +
-                 HeapBytes(parts_) + HeapBytes(absent_);
+                 HeapBytes(parts_);
   for (const FileColumn& column : columns_) total += column.name.size() + column.type.size();
   return total;
 }
@@ -224,6 +224,25 @@ std::string_view Footer::Record(uint32_t index) const {
 uint64_t Footer::rows(uint32_t row_group) const {
   LACUNA_CHECK(row_group < row_groups_.size());
   return row_groups_[row_group].rows;
+}
+
+Footer::Sketch Footer::sketch(uint32_t row_group) const {
+  LACUNA_CHECK(row_group < row_groups_.size());
+  if (!whole_) {
+    ByteReader in(row_groups_[row_group].thrift);
+    return {in.U32(), in.U32(), in.U32()};
+  }
+  const auto chunks = std::span(chunks_).subspan(chunk_index(row_group, 0), leaf_count_);
+  uint64_t total = 0;
+  for (const ChunkPlace& place : chunks) total += place.length;
+  Sketch sketch{};
+  uint64_t end = 0;
+  for (uint32_t leaf = 0, sample = 0; leaf < leaf_count_; ++leaf) {
+    for (end += chunks[leaf].length; sample < 3 && 6 * end > total * (2 * sample + 1); ++sample) {
+      sketch[sample] = static_cast<uint32_t>(chunk(chunk_index(row_group, leaf)).sha256.Prefix());
+    }
+  }
+  return sketch;
 }
 
 ByteRange Footer::chunk_range(uint32_t index) const {

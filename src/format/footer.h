@@ -1,6 +1,7 @@
 // The footer of a sealed file: the one place where footer bytes become checked ranges.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -113,6 +114,11 @@ class Footer {
   // The encoded SchemaElements that describe columns()[column].
   std::span<const std::string_view> column_schema_thrift(uint32_t column) const;
 
+  // From the hashes of the chunks at a sixth, a half and five sixths of the row group's bytes. Two
+  // row groups that have most of their bytes in equal chunks agree in most places.
+  using Sketch = std::array<uint32_t, 3>;
+  Sketch sketch(uint32_t row_group) const;
+
   // For an excerpt only.
   const std::string& excerpt_bytes() const;
 
@@ -144,7 +150,7 @@ class Footer {
   friend class ExcerptCodec;
   struct RowGroup {
     uint64_t rows = 0;
-    std::string_view thrift;
+    std::string_view thrift;  // or in an excerpt, the sketch
   };
   struct ChunkPlace {
     uint64_t offset;
@@ -183,8 +189,9 @@ class Footer {
   std::string_view bounds_base64_;
   std::vector<uint32_t> bounds_offsets_;  // where each column's bounds start, then the end
   // In an excerpt.
-  std::vector<Part> parts_;               // by column
-  std::vector<std::string_view> absent_;  // names that the file is known not to have
+  std::vector<Part> parts_;  // by column
+  std::string_view head_;
+  std::string_view names_;  // of all the file's columns
 };
 
 // The kCorrupt error for bytes that are not this chunk.

@@ -18,16 +18,11 @@ struct RowGroup {
 // Whether most of the two row groups' bytes are in equal chunks. A correction changes a few.
 bool SameRows(const format::Footer& footer, uint32_t first_chunk,
               const format::Footer& other_footer, uint32_t other_first_chunk) {
-  uint64_t equal_bytes = 0;
-  uint64_t bytes = 0;
-  for (uint32_t leaf = 0; leaf < footer.leaf_count(); ++leaf) {
-    const format::Chunk chunk = footer.chunk(first_chunk + leaf);
-    bytes += chunk.length;
-    if (chunk.sha256 == other_footer.chunk(other_first_chunk + leaf).sha256) {
-      equal_bytes += chunk.length;
-    }
-  }
-  return equal_bytes * 2 > bytes;
+  const auto own = footer.sketch(first_chunk / footer.leaf_count());
+  const auto other = other_footer.sketch(other_first_chunk / footer.leaf_count());
+  size_t equal = 0;
+  for (size_t i = 0; i < own.size(); ++i) equal += own[i] == other[i] ? 1 : 0;
+  return equal * 2 > own.size();
 }
 
 // False for a chunk that the excerpt does not cover, which is a hole.
@@ -39,8 +34,7 @@ bool HasHash(const SparseFile& file, uint32_t index, const Digest& sha256) {
 // The search for the holes of one file.
 class SourceFinder {
  public:
-  SourceFinder(FileSet& files, SparseFile& file, Twins twins)
-      : files_(files), file_(file), twins_(twins) {}
+  SourceFinder(FileSet& files, SparseFile& file) : files_(files), file_(file) {}
 
   // All of `holes` are in one row group.
   Status Search(std::span<const uint32_t> holes, std::span<const std::vector<Place>> places) {
@@ -50,7 +44,7 @@ class SourceFinder {
       LACUNA_ASSIGN(std::optional<Donor> source, FirstHeld(holes[i], places[i]));
       if (source) any.push_back(std::move(*source));
     }
-    const auto twin = twins_ == Twins::kFind ? FindTwin(first_chunk, any) : std::nullopt;
+    const auto twin = FindTwin(first_chunk, any);
     // Of many equal chunks, the one to move is the one that the compaction did.
     for (Donor& source : any) {
       std::optional<Donor> better;
@@ -66,8 +60,8 @@ class SourceFinder {
   std::vector<Donor> TakeDonors() { return std::move(sources_); }
 
  private:
-  // The row group of another file that has the same rows. Each try compares a whole row group, and
-  // small chunks are often equal by chance, so only the largest ones' sources are tried.
+  // The row group of another file that has the same rows. Small
+  // chunks are often equal by chance, so only the largest ones' sources are tried.
   std::optional<RowGroup> FindTwin(uint32_t first_chunk, std::span<const Donor> sources) {
     std::vector<const Donor*> leads;
     for (const Donor& source : sources) {
@@ -82,20 +76,9 @@ class SourceFinder {
       const uint32_t leaves = lead->file()->footer()->leaf_count();
       if (leaves != footer_.leaf_count()) continue;
       RowGroup group{lead->file(), lead->index() - (lead->index() % leaves)};
-      const format::FooterPtr own = Whole(file_);
-      const format::FooterPtr other = Whole(*group.file);
-      if (own && other && SameRows(*own, first_chunk, *other, group.first_chunk)) return group;
+      if (SameRows(footer_, first_chunk, *group.file->footer(), group.first_chunk)) return group;
     }
     return std::nullopt;
-  }
-
-  // Null if it can't be read, which costs only a second copy of a chunk.
-  format::FooterPtr Whole(SparseFile& file) {
-    if (!wholes_.Contains(file.key())) {
-      const Result<format::FooterPtr> whole = files_.WholeFooter(file);
-      wholes_.Put(file.key(), whole.ok() ? *whole : nullptr, 1);
-    }
-    return *wholes_.Find(file.key());
   }
 
   std::optional<Donor> Take(uint32_t wanted, const SparseFilePtr& file, uint32_t index) const {
@@ -118,10 +101,8 @@ class SourceFinder {
 
   FileSet& files_;
   SparseFile& file_;
-  const Twins twins_;
   const format::FooterPtr excerpt_ = file_.footer();
   const format::Footer& footer_ = *excerpt_;
-  LruMap<int64_t, format::FooterPtr> wholes_{kTwinTriesMax + 1};  // by file key
   std::vector<Donor> sources_;
 };
 
@@ -136,7 +117,7 @@ Result<SparseFilePtr> ConfirmPlace(FileSet& files, const Place& place, const Dig
 }
 
 Result<std::vector<Donor>> FindDonors(Presence& presence, FileSet& files, SparseFile& file,
-                                      std::span<const uint32_t> holes, Twins twins) {
+                                      std::span<const uint32_t> holes) {
   if (holes.empty()) return std::vector<Donor>();
   const format::FooterPtr excerpt = file.footer();
   const format::Footer& footer = *excerpt;
@@ -144,7 +125,7 @@ Result<std::vector<Donor>> FindDonors(Presence& presence, FileSet& files, Sparse
   hashes.reserve(holes.size());
   for (const uint32_t index : holes) hashes.push_back(footer.chunk(index).sha256);
   LACUNA_ASSIGN(const auto places, presence.FindPlaces(hashes));
-  SourceFinder finder(files, file, twins);
+  SourceFinder finder(files, file);
   for (size_t first = 0, end = 0; first < holes.size(); first = end) {
     const uint32_t row_group = holes[first] / footer.leaf_count();
     while (end < holes.size() && holes[end] / footer.leaf_count() == row_group) ++end;

@@ -27,11 +27,8 @@ struct Donor {
 // The file at `place`, if a chunk with this hash is readable there. Otherwise null.
 Result<SparseFilePtr> ConfirmPlace(FileSet& files, const Place& place, const Digest& sha256);
 
-// Whether Donor::same_rows is wanted. Telling it takes the whole footers of both files.
-enum class Twins : uint8_t { kFind, kIgnore };
-
 // Sources for as many of the `holes` of `file`, which ascend, as have one.
 Result<std::vector<Donor>> FindDonors(Presence& presence, FileSet& files, SparseFile& file,
-                                      std::span<const uint32_t> holes, Twins twins);
+                                      std::span<const uint32_t> holes);
 
 }  // namespace lacuna::mirror

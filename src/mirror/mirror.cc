@@ -8,7 +8,6 @@
 #include "base/parallel.h"
 #include "base/spare_buffers.h"
 #include "base/text.h"
-#include "format/excerpt.h"
 #include "mirror/carry.h"
 #include "mirror/parts.h"
 #include "mirror/seated_admission.h"
@@ -101,7 +100,8 @@ Status StoreFooters(Parts& parts, const std::string& table,
   std::vector<Claim> claims;
   for (const format::FooterPtr& footer : footers) {
     LACUNA_ASSIGN(const SparseFilePtr file, parts.files.Obtain(table, footer));
-    parts.clock.Advance(footer->bytes().size());
+    if (!footer->whole()) file->Widen(footer);
+    parts.clock.Advance(footer->whole() ? footer->size() : footer->excerpt_bytes().size());
     file->Warm(file->footer_slot(), static_cast<float>(parts.clock.now()));
     claims.emplace_back(file, std::vector<uint32_t>());
   }
@@ -126,17 +126,13 @@ SparseFilePtr LookUp(Parts& parts, const FileName& name) {
   return file;
 }
 
-format::FooterPtr WholeFooter(Parts& parts, const SparseFilePtr& file) {
-  return file ? OrNothing(parts, [&] { return parts.recorder.WholeFooter(file); }) : nullptr;
-}
-
 Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& coverage) {
   LACUNA_ASSIGN(const SparseFilePtr file,
                 parts.files.Obtain(needed.table, needed.footer, needed.chunks));
   const auto no_moves = parts.recorder.HoldOffMoves();
   const std::vector<uint32_t> unheld = file->Unheld(needed.chunks);
   LACUNA_ASSIGN(const std::vector<Donor> sources,
-                FindDonors(parts.presence, parts.files, *file, unheld, Twins::kIgnore));
+                FindDonors(parts.presence, parts.files, *file, unheld));
   for (const uint32_t index : needed.chunks) {
     const uint64_t length = needed.footer->chunk_range(index).length;
     if (length == 0) continue;
@@ -231,18 +227,20 @@ format::PagePtr Mirror::GetPage(const std::string& table, const Digest& id) {
 }
 
 format::FooterPtr Mirror::GetFooter(const std::string& table, const Digest& id) {
-  return WholeFooter(*parts_, LookUp(*parts_, {table, id}));
+  const SparseFilePtr file = LookUp(*parts_, {table, id});
+  return file ? OrNothing(*parts_, [&] { return parts_->recorder.WholeFooter(file); }) : nullptr;
+}
+
+bool Mirror::HasFooter(const std::string& table, const Digest& id) {
+  const SparseFilePtr file = LookUp(*parts_, {table, id});
+  return file && !file->marked();
 }
 
 format::FooterPtr Mirror::GetExcerpt(const std::string& table, const Digest& id,
                                      std::span<const std::string> columns) {
   const SparseFilePtr file = LookUp(*parts_, {table, id});
-  if (!file) return nullptr;
-  if (format::FooterPtr known = file->footer(); format::Covers(*known, columns)) return known;
-  const format::FooterPtr whole = WholeFooter(*parts_, file);
-  if (!whole) return nullptr;
-  file->Widen(format::CutExcerpt(whole, columns));
-  return file->footer();
+  return file ? OrNothing(*parts_, [&] { return parts_->recorder.Excerpt(file, columns); })
+              : nullptr;
 }
 
 Status Mirror::PutRoot(const format::Root& root) {
@@ -265,9 +263,10 @@ Status Mirror::Flush(std::span<const Digest> ids) {
   Batch batch;
   std::vector<Claim> claims;
   for (const SparseFilePtr& file : parts_->files.PeekAll(ids)) {
-    if (!file->chores().hold_footer) continue;
+    const SparseFile::Chores chores = file->chores();
+    if (!chores.hold_footer && !chores.save_excerpt) continue;
     claims.emplace_back(file, std::vector<uint32_t>());
-    batch[file].hold_footer = true;
+    batch[file].hold_footer = chores.hold_footer;
   }
   if (batch.empty() && !parts_->pages.AnyPending(ids)) return parts_->presence.SettleRemovals();
   return parts_->recorder.Commit(batch);
@@ -348,8 +347,11 @@ std::vector<bool> Mirror::HasByHash(const std::string& table, std::span<const Di
 FileUses Mirror::Uses(const std::string& table, const Digest& id) {
   const SparseFilePtr file = OrNothing(*parts_, [&] { return parts_->files.Find({table, id}); });
   parts_->recorder.TrimCache();
-  format::FooterPtr footer = WholeFooter(*parts_, file);
-  return footer ? FileUses{std::move(footer), file->Uses(parts_->clock.now())} : FileUses();
+  if (!file) return {};
+  // In this order, since the excerpt only grows.
+  FileUses uses{.chunks = file->Uses(parts_->clock.now())};
+  uses.footer = file->footer();
+  return uses;
 }
 
 void Mirror::Revive(const std::string& table, const Digest& id) {

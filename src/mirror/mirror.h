@@ -47,12 +47,15 @@ class Mirror {
   std::shared_ptr<const format::Root> GetRoot(const std::string& table, const Digest& id);
   format::PagePtr GetPage(const std::string& table, const Digest& id);
   format::FooterPtr GetFooter(const std::string& table, const Digest& id);
-  // The footer's excerpt, with at least these columns. Once it has been cut, it is stored with the
-  // file's row, and the footer is not read again.
+  // Whether GetFooter would likely succeed, without reading it.
+  bool HasFooter(const std::string& table, const Digest& id);
+  // The footer's excerpt, with at least these columns. Once it has been put or cut, it is stored
+  // with the file's row.
   format::FooterPtr GetExcerpt(const std::string& table, const Digest& id,
                                std::span<const std::string> columns);
   Status PutRoot(const format::Root& root);
   Status PutPages(const std::string& table, std::span<const format::PagePtr> pages);
+  // Whole ones, or excerpts, which add to what is known of their files.
   Status PutFooters(const std::string& table, std::span<const format::FooterPtr> footers);
 
   // Call it before an answer leaves, with the id of each root, page and footer that the query
@@ -66,9 +69,6 @@ class Mirror {
   // For when the table has had two histories, so that its numbers may mean other versions.
   Status ForgetNumbers(const std::string& table);
 
-  // A footer in `needed` may be an excerpt. If the mirror lacks that file, or finds it damaged,
-  // Write and Commit fail with kMissing (fill_incomplete) until the whole footer is put again.
-  //
   // Starts a fill. Pins what is held, carries over what is held under other offsets, and reserves
   // space for the rest, evicting if it must. If all is held, it touches no disk. While other
   // queries have the room, it waits its turn. Fails with kNoSpace (over_budget or disk_full),

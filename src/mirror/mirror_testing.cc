@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/excerpt.h"
+
 namespace lacuna::mirror {
 namespace {
 
@@ -17,7 +19,10 @@ Status ReadAndCompare(Admission& admission, const std::string& table, const form
 }  // namespace
 
 format::FileChunks Wish::ToChunks(const std::string& table) const {
-  return chunks.empty() ? file->AllChunks(table) : format::FileChunks{table, file->footer, chunks};
+  format::FileChunks needed = file->AllChunks(table);
+  if (!chunks.empty()) needed.chunks = chunks;
+  if (by_column) needed.footer = format::CutExcerptOfChunks(needed.footer, needed.chunks);
+  return needed;
 }
 
 Result<ChunkCount> Supply(Admission& admission, std::span<const Wish> wishes) {
@@ -26,7 +31,8 @@ Result<ChunkCount> Supply(Admission& admission, std::span<const Wish> wishes) {
     const auto wish = std::ranges::find(wishes, wanted.footer->id(),
                                         [](const Wish& of) { return of.file->footer->id(); });
     for (const uint32_t index : wanted.chunks) {
-      LACUNA_TRY(admission.Write(wish->file->Verified(index)));
+      const format::VerifiedChunk chunk = wish->file->Verified(index);
+      LACUNA_TRY(admission.Write(wish->by_column ? chunk.As(wanted.footer, index).value() : chunk));
       fetched.Add(wanted.footer->chunk_range(index).length);
     }
   }
@@ -65,9 +71,12 @@ Result<std::vector<format::PagePtr>> TestVersions::Pages(const std::string& /*ta
 }
 
 Result<std::vector<format::FooterPtr>> TestVersions::Footers(
-    const std::string& /*table*/, std::span<const format::FileEntry> files) {
+    const std::string& /*table*/, std::span<const format::FileEntry> files,
+    std::span<const std::string> columns) {
   std::vector<format::FooterPtr> footers;
-  for (const format::FileEntry& file : files) footers.push_back(table_.files.at(file.id).footer);
+  for (const format::FileEntry& file : files) {
+    footers.push_back(format::CutExcerpt(table_.files.at(file.id).footer, columns));
+  }
   return footers;
 }
 

@@ -16,6 +16,7 @@ namespace lacuna::mirror {
 struct Wish {
   const format::TestFile* file = nullptr;
   std::vector<uint32_t> chunks;
+  bool by_column = false;  // The mirror is given only an excerpt of the footer.
 
   format::FileChunks ToChunks(const std::string& table) const;
 };
@@ -36,7 +37,8 @@ class TestVersions final : public VersionSource {
   Result<std::vector<format::PagePtr>> Pages(const std::string& table,
                                              std::span<const Digest> ids) override;
   Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
-                                                 std::span<const format::FileEntry> files) override;
+                                                 std::span<const format::FileEntry> files,
+                                                 std::span<const std::string> columns) override;
 
  private:
   format::TestTable& table_;

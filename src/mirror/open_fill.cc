@@ -250,9 +250,8 @@ class FillAdmission final : public Admission {
       }
       // Also for chunks that are written already, or this fill would have to sync another's copies.
       const auto no_moves = parts_.recorder.HoldOffMoves();
-      LACUNA_ASSIGN(std::vector<Donor> sources,
-                    FindDonors(parts_.presence, parts_.files, *file,
-                               file->Unheld(need.claim.indexes()), Twins::kFind));
+      LACUNA_ASSIGN(std::vector<Donor> sources, FindDonors(parts_.presence, parts_.files, *file,
+                                                           file->Unheld(need.claim.indexes())));
       for (Donor& source : sources) {
         const uint32_t index = source.wanted;
         need.borrowed.emplace(index, std::move(source));
@@ -424,7 +423,7 @@ class FillAdmission final : public Admission {
       const auto no_moves = parts_.recorder.HoldOffMoves();
       const std::vector<uint32_t> unheld = file->Unheld(need.claim.indexes());
       const Result<std::vector<Donor>> sources =
-          FindDonors(parts_.presence, parts_.files, *file, unheld, Twins::kIgnore);
+          FindDonors(parts_.presence, parts_.files, *file, unheld);
       return file->Held(file->footer_slot()) && sources.ok() && sources->size() == unheld.size();
     });
   }

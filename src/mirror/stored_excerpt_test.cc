@@ -28,6 +28,17 @@ class StoredExcerptTest : public MirrorFixture {
 
   void DamageFooter() { Overwrite(PathOf(file_), file_.footer->footer_offset() + 9, "damage"); }
 
+  uint64_t FetchesByColumn(const format::TestFile& file, std::vector<uint32_t> chunks) {
+    const Wish wish{&file, std::move(chunks), true};
+    return RunQuery(*mirror_, kTable, {&wish, 1}).value().chunks;
+  }
+
+  Status Put(const format::TestFile& file, const std::vector<std::string>& columns) {
+    const format::FooterPtr excerpt = format::CutExcerpt(file.footer, columns);
+    LACUNA_TRY(mirror_->PutFooters(kTable, {&excerpt, 1}));
+    return mirror_->Flush({&excerpt->id(), 1});
+  }
+
   const format::TestFile file_ = File(1);
 };
 
@@ -77,6 +88,45 @@ TEST_F(StoredExcerptTest, ACompactionMovesChunksThatOnlyExcerptsName) {
   ASSERT_OK(admission->Commit());
   EXPECT_EQ(mirror_->usage().carried.chunks, 2);
   EXPECT_EQ(HeldChunks(), 2);
+}
+
+TEST_F(StoredExcerptTest, AFileWithoutItsFooterGainsColumnsAndLosesNothing) {
+  ASSERT_EQ(FetchesByColumn(file_, {1, 5}), 2);
+  Restart();
+  EXPECT_EQ(mirror_->GetFooter(kTable, file_.footer->id()), nullptr);
+  EXPECT_FALSE(mirror_->HasFooter(kTable, file_.footer->id()));
+  EXPECT_NE(Excerpt({"c1", "absent"}), nullptr);
+  EXPECT_EQ(Excerpt({"c2"}), nullptr);
+  ASSERT_OK(Put(file_, {"c2"}));
+  ASSERT_OK(mirror_->PutFooters(kTable, {&file_.footer, 1}));  // As an origin of 0.1.2 sends it.
+  ASSERT_NE(Excerpt({"c3"}), nullptr);
+  ASSERT_OK(mirror_->Flush({&file_.footer->id(), 1}));
+  Restart();
+  EXPECT_NE(Excerpt({"c1", "c2", "c3"}), nullptr);
+  EXPECT_EQ(mirror_->Verify().value().damaged_files, 0);
+  EXPECT_EQ(FetchesByColumn(file_, {1, 5}), 0);
+}
+
+TEST_F(StoredExcerptTest, DamageToItsMarkOrItsExcerptCostsARefetch) {
+  ASSERT_EQ(FetchesByColumn(file_, {1, 5}), 2);
+  Overwrite(PathOf(file_), file_.bytes.size() - 20, "damage");
+  EXPECT_EQ(mirror_->Verify().value().damaged_files, 1);
+  ASSERT_EQ(FetchesByColumn(file_, {1, 5}), 2);
+  ASSERT_EQ(ChangeDatabase("UPDATE maps SET map = zeroblob(length(map)) WHERE key < 0"), 1);
+  EXPECT_EQ(Excerpt({}), nullptr);
+  EXPECT_EQ(FetchesByColumn(file_, {1, 5}), 2);
+}
+
+TEST_F(StoredExcerptTest, ExcerptsThatFillTheBudgetMakeRoomForChunks) {
+  SetBudget(4 * kFileBytes);
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    const auto many =
+        format::MakeTestFile({.row_groups = 400, .rows_per_row_group = 1, .seed = seed});
+    ASSERT_OK(Put(many, {"c1", "c2"}));
+  }
+  const std::vector<format::TestFile> files = {File(1), File(2)};
+  const std::vector<Wish> wishes = {{&files[0]}, {&files[1]}};
+  EXPECT_EQ(RunQuery(*mirror_, kTable, wishes).value().chunks, 2 * kChunks);
 }
 
 }  // namespace

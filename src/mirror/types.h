@@ -87,8 +87,10 @@ class VersionSource {
   virtual Result<format::Root> Newest(const std::string& table) = 0;
   virtual Result<std::vector<format::PagePtr>> Pages(const std::string& table,
                                                      std::span<const Digest> ids) = 0;
-  virtual Result<std::vector<format::FooterPtr>> Footers(
-      const std::string& table, std::span<const format::FileEntry> files) = 0;
+  // Each covers the columns.
+  virtual Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
+                                                         std::span<const format::FileEntry> files,
+                                                         std::span<const std::string> columns) = 0;
 };
 
 struct ChunkCount {
@@ -149,7 +151,7 @@ struct FilePresence {
 
 // How much the held chunks of one file have been used.
 struct FileUses {
-  format::FooterPtr footer;
+  format::FooterPtr footer;  // an excerpt
   // By index, for those that a query has used. Older uses count for less than 1.
   std::vector<std::pair<uint32_t, double>> chunks;
 };

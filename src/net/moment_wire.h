@@ -24,6 +24,8 @@ struct HeadsRequest {
     std::optional<format::Token> floor;
     // Asks for a preview (net/preview.h) of what is newer than this version, which may be 0.
     std::optional<uint64_t> preview_since;
+    // The preview may then have proofs of these columns (format/outline.h) in place of footers.
+    std::optional<std::vector<std::string>> preview_columns;
   };
 
   std::vector<Wanted> tables;      // A table may repeat.

@@ -41,6 +41,7 @@ struct SpreadFile {
   // If there are any, only the front with these leaves is on the origins so far (format/front.h).
   // The file is listed again when it is whole.
   std::vector<uint32_t> leaves;
+  std::optional<Digest> outline;
 };
 
 // A publish that is under way, or the part of it that the other side lacks.
@@ -118,7 +119,7 @@ struct HeartbeatReply {
   bool cut_off = false;  // From the catalog, so it would never have news of the tables.
 };
 
-LACUNA_GROWN_JSON(SpreadFile, (id, footer_size), leaves)
+LACUNA_GROWN_JSON(SpreadFile, (id, footer_size), leaves, outline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadNews, id, first, files, replaces, replaces_all, held)
 LACUNA_GROWN_JSON(SpreadRequest, (table, news, lasts_s, left_open), committed)
 LACUNA_GROWN_JSON(SpreadReply, (files, hosts_fetching), followed)

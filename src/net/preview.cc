@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "format/outline.h"
 #include "net/wire.h"
 
 namespace lacuna::net {
@@ -34,7 +35,8 @@ void Previewed::Keep(std::string_view items) {
     if (!bytes.ok()) return;
     const uint64_t size = bytes->size();
     room -= size;
-    const Digest id = Sha256(*bytes);
+    const std::optional<Digest> file = format::FileOfProof(*bytes);
+    const Digest id = file ? *file : Sha256(*bytes);
     const MutexLock lock(mutex_);
     blobs_.Put(id, *std::move(bytes), size + kEntryOverheadBytes);
   }

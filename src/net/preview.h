@@ -1,6 +1,7 @@
 // A preview is the roots, pages and footers that come with a head reply, because the host is likely
-// to ask for them next. They come without names, and are found only by the SHA-256 of their bytes.
-// So one is used only when the chain of hashes from a token has named it.
+// to ask for them next. They come without names, and are found only by the SHA-256 of their bytes,
+// or for a proof of some columns by its file's id. So one is used only when the chain of hashes
+// from a token has named it.
 #pragma once
 
 #include <cstdint>

@@ -126,7 +126,8 @@ LACUNA_INSTANTIATE(OriginStatus);
 LACUNA_GROWN_JSON(ClusterStatus, (copies, origins), catalog)
 LACUNA_INSTANTIATE(ClusterStatus);
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest::Wanted, table, floor, preview_since)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest::Wanted, table, floor, preview_since,
+                                                preview_columns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest, tables, all, time_ms, tag, unvouched)
 LACUNA_INSTANTIATE(HeadsRequest);
 LACUNA_GROWN_JSON(HeadsReply::Found,

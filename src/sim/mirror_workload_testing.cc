@@ -8,6 +8,7 @@
 
 #include "base/sqlite.h"
 #include "format/format_testing.h"
+#include "format/outline.h"
 #include "mirror/mirror.h"
 #include "mirror/mirror_testing.h"
 #include "mirror/store/presence_schema.h"
@@ -72,7 +73,8 @@ class MirrorWorkload final : public Workload {
     if (!mirror_) return {"open", Open(disk, random)};
     // A process lives for few steps, so what can befall a spread must come soon.
     if (!staged_.empty() && random.Percent(60)) return DuringSpread(random);
-    const uint64_t choice = random.Below(128);
+    const uint64_t choice = random.Below(140);
+    if (choice >= 128) return {"column", PutColumn(random)};
     if (choice >= 125) return {"earlier pin", PinAsEarlierRelease(disk, PinName(random))};
     if (choice >= 120) return {"unpin", Unpin(PinName(random))};
     if (choice >= 116) return {"pin", Pin(PinName(random), {})};
@@ -192,6 +194,7 @@ class MirrorWorkload final : public Workload {
         chosen.insert(random.Below(chunks));
       }
       wish.chunks.assign(chosen.begin(), chosen.end());
+      wish.by_column = wish.chunks.front() % 2 == 0;
     }
     return wishes;
   }
@@ -385,6 +388,19 @@ class MirrorWorkload final : public Workload {
       return mirror_->Flush(ids);
     });
     if (status.ok() && !tight_) after_.held.insert(ids.begin(), ids.end());
+    return UnlessOverBudget(status);
+  }
+
+  // As a query does that rules the file out by this column, and so needs no chunk of it.
+  Status PutColumn(Random& random) {
+    const format::FooterPtr whole = TheSource().files[random.Below(2)].footer;
+    const std::string& column = whole->columns()[random.Below(whole->columns().size())].name;
+    const format::FooterPtr excerpt = format::CutExcerpt(whole, {&column, 1});
+    const Status status = WithinBudget([&]() -> Status {
+      LACUNA_TRY(mirror_->PutFooters(kTable, {&excerpt, 1}));
+      return mirror_->Flush({&whole->id(), 1});
+    });
+    if (status.ok() && !tight_) after_.held.insert(format::ProofName(whole->id(), {&column, 1}));
     return UnlessOverBudget(status);
   }
 

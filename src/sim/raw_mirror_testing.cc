@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/sqlite.h"
-#include "format/excerpt.h"
+#include "format/outline.h"
 #include "mirror/store/presence_schema.h"
 #include "sim/contents.h"
 
@@ -17,6 +17,7 @@ struct Row {
   Digest id;
   std::string map;
   std::string excerpt;
+  uint64_t footer_size = 0;
 };
 
 Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
@@ -27,10 +28,14 @@ Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
     return Fail(Code::kCorrupt, Reason::Named("file_gone"), "{} has a row, and is gone",
                 path.string());
   }
+  const format::Footer& footer = *source.footer;
+  const bool marked = row.footer_size != footer.size();
+  const std::string end = marked ? std::string(row.id.view()) + "LMK1" : footer.bytes();
+  const std::string expected = source.bytes.substr(0, source.bytes.size() - end.size()) + end;
   std::set<uint64_t> blocks;
   const auto check = [&](format::ByteRange range, const Digest& hash) -> Status {
     if (bytes->size() < range.end() ||
-        bytes->compare(range.offset, range.length, source.bytes, range.offset, range.length) != 0) {
+        bytes->compare(range.offset, range.length, expected, range.offset, range.length) != 0) {
       return Fail(Code::kCorrupt, Reason::Named("bit_without_bytes"),
                   "{} is held at byte {}, with wrong bytes", path.string(), range.offset);
     }
@@ -40,9 +45,11 @@ Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
     raw.held.insert(hash);
     return {};
   };
-  const format::Footer& footer = *source.footer;
-  LACUNA_TRY(check({footer.footer_offset(), footer.bytes().size()}, row.id));
+  LACUNA_TRY(check({footer.file_size() - end.size(), end.size()}, row.id));
   LACUNA_ASSIGN(const format::FooterPtr excerpt, format::ParseExcerpt(row.excerpt, row.id));
+  for (const format::FileColumn& column : (marked ? *excerpt : footer).columns()) {
+    raw.held.insert(format::ProofName(row.id, {&column.name, 1}));
+  }
   for (uint32_t index = 0; index < footer.chunk_count(); ++index) {
     if ((static_cast<uint8_t>(row.map.at(index / 8)) & (1U << (index % 8))) == 0) continue;
     LACUNA_TRY(check(footer.chunk_range(index), footer.chunk(index).sha256));
@@ -66,11 +73,12 @@ Result<RawMirror> ReadRawMirror(FileSystem& disk, const Path& folder,
                                mirror::kPresenceSchema));
   std::vector<Row> rows;
   LACUNA_TRY(database->Query(
-      "SELECT table_name, id, map, (SELECT map FROM maps AS other WHERE other.key = -files.key) "
+      "SELECT table_name, id, map, (SELECT map FROM maps AS other WHERE other.key = -files.key), "
+      "footer_size "
       "FROM files JOIN maps USING (key)",
       [&](const SqlRow& row) {
         rows.push_back({std::string(row.Bytes(0)), row.Hash(1), std::string(row.Bytes(2)),
-                        std::string(row.Bytes(3))});
+                        std::string(row.Bytes(3)), row.Uint(4)});
       }));
   LACUNA_TRY(database->Query("SELECT bytes FROM pages",
                              [&](const SqlRow& row) { raw.held.insert(Sha256(row.Bytes(0))); }));

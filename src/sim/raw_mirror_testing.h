@@ -14,7 +14,8 @@
 namespace lacuna::sim {
 
 struct RawMirror {
-  // The hashes of the chunks whose bits are set, and the ids of footers, roots and pages.
+  // The hashes of the chunks whose bits are set, and the ids of footers, roots and pages. Also
+  // the ProofName of each column whose part of a footer is stored or could be cut.
   std::set<Digest> held;
   // The blocks that those chunks and footers touch.
   uint64_t needed_bytes = 0;

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from host_support import sparse_files
+from host_support import relay_for, sparse_files
 
 from harness.host_client import HostConnection
 
@@ -40,13 +40,21 @@ def wide(cluster, folder):
     return cluster
 
 
+@pytest.fixture
+def whole(wide):
+    """Its host has got whole footers, as from origins of 0.1.2."""
+    with relay_for(wide) as relay:
+        relay.by_column = relay.previews = False
+        yield wide
+
+
 def call(host, path, **body):
     with contextlib.closing(HostConnection(host.socket)) as connection:
         return connection.call(f"/v1/{path}", body)
 
 
-def test_a_restarted_host_reads_no_footer_for_columns_that_it_has_read(wide):
-    host = wide.host
+def test_a_restarted_host_reads_no_footer_for_columns_that_it_has_read(whole):
+    host = whole.host
     assert host.rows(ONE_KEY) == [[total(1), total(2)]]
     host.stop()
     for file in sparse_files(host):
@@ -83,28 +91,35 @@ def test_two_scans_of_one_table_read_different_columns_in_one_fill(wide):
 
 def test_explain_estimates_from_as_many_footers_as_the_fetch_limit_allows(wide):
     host = wide.host
-    guess = call(host, "explain", sql=ONE_KEY, fetch_limit="1M")
+    sql = "SELECT * FROM t WHERE key = 7"
+    guess = call(host, "explain", sql=sql, fetch_limit="1M")
     need = guess["tables"]["t"]
     assert guess["estimate"] == "sampled" and FILES / 2 < need["files_estimated"] < FILES
     assert host.status()["metadata_bytes_fetched"] < 300_000
-    assert "an estimate for" in host.run("explain", ONE_KEY, "--fetch-limit=1M").stdout
+    assert "an estimate for" in host.run("explain", sql, "--fetch-limit=1M").stdout
 
-    exact = call(host, "explain", sql=ONE_KEY)
+    exact = call(host, "explain", sql=sql)
     assert exact["estimate"] == "exact" and "files_estimated" not in exact["tables"]["t"]
-    assert (need["files"], need["row_groups"], need["chunks_needed"]) == (FILES, FILES, 3 * FILES)
-    fetched = host.query(ONE_KEY)["stats"]["bytes_fetched"]
+    chunks = (COLUMNS + 1) * FILES
+    assert (need["files"], need["row_groups"], need["chunks_needed"]) == (FILES, FILES, chunks)
+    fetched = host.query(sql)["stats"]["bytes_fetched"]
     assert exact["tables"]["t"]["bytes_to_fetch"] == fetched
     assert need["bytes_to_fetch"] == pytest.approx(fetched, rel=0.05)
     # Footers that are held cost nothing, so the limit no longer matters.
-    assert call(host, "explain", sql=ONE_KEY, fetch_limit="1M")["estimate"] == "exact"
+    assert call(host, "explain", sql=sql, fetch_limit="1M")["estimate"] == "exact"
 
 
-def test_a_pin_keeps_the_footers_from_which_other_columns_are_cut_offline(wide):
-    host = wide.host
+@pytest.mark.parametrize("footers", ["wide", "whole"])
+def test_a_pin_keeps_what_it_had_of_the_footers(request, footers):
+    cluster = request.getfixturevalue(footers)
+    host = cluster.host
     host.run("fetch", ONE_KEY, "--pin", "kept")
     host.run("evict", "--all")
-    wide.origin.stop()
+    cluster.origin.stop()
     host.restart()
-    assert host.rows(ONE_KEY, at=wide.token) == [[total(1), total(2)]]
-    other = call(host, "explain", sql="SELECT c5 FROM t WHERE key = 7", at=[wide.token])
-    assert other["tables"]["t"]["chunks_held"] == FILES
+    assert host.rows(ONE_KEY, at=cluster.token) == [[total(1), total(2)]]
+    other = call(host, "explain", sql="SELECT c5 FROM t WHERE key = 7", at=[cluster.token])
+    if footers == "whole":
+        assert other["tables"]["t"]["chunks_held"] == FILES
+    else:
+        assert other["refused"] == "missing"

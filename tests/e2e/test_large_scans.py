@@ -32,7 +32,8 @@ def mirrored_bytes(host):
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("large")
     with Cluster(folder / "cluster", disk_budget=BUDGET, threads=4) as started:
-        started.publish("t", *(write(folder / f"{i}.parquet", p) for i, p in enumerate(PARTS)))
+        files = [write(folder / f"{i}.parquet", part) for i, part in enumerate(PARTS)]
+        started.publish("t", *files, "--keep-encoding")
         yield started
     assert not started.crashes()
 

@@ -1,4 +1,4 @@
-// `compact`, `expire`, `keep` and `export`.
+// `compact`, `index`, `expire`, `keep` and `export`.
 #include <chrono>
 
 #include "base/text.h"
@@ -6,6 +6,7 @@
 #include "cli/publisher/output.h"
 #include "publish/compact.h"
 #include "publish/export.h"
+#include "publish/index.h"
 #include "query/inspect/rewrite.h"
 
 namespace lacuna::cli {
@@ -14,6 +15,10 @@ namespace {
 struct CompactArguments : TableArguments {
   FileSelection selection;
   publish::CompactOptions options;
+};
+
+struct IndexArguments : TableArguments {
+  FileSelection selection;
 };
 
 struct ExpireArguments : TableArguments {
@@ -53,6 +58,16 @@ Status RunCompact(PublisherSession& session, const CompactArguments& arguments) 
   }
   return PrintOutcome(session, done.outcome, arguments.json,
                       {{"inputs", done.inputs}, {"outputs", done.outputs}, {"bytes", done.bytes}});
+}
+
+Status RunIndex(PublisherSession& session, const IndexArguments& arguments) {
+  LACUNA_ASSIGN(const publish::Snapshot head, session.table().Open(""));
+  LACUNA_ASSIGN(const auto files, session.Select(head.root, arguments.selection));
+  LACUNA_ASSIGN(const publish::Indexed done,
+                publish::Index(session.table(), head, files, session.workspace()));
+  session.Tell(done.files == 0 ? "no file needs indexing, so no version was made"
+                               : std::format("indexed {}", Count(done.files, "file")));
+  return PrintOutcome(session, done.outcome, arguments.json, {{"indexed", done.files}});
 }
 
 // As in "1-5, 8".
@@ -151,6 +166,16 @@ void AddCompact(CLI::App& app) {
   AddSortMemorySetting(command, *arguments);
 }
 
+void AddIndex(CLI::App& app) {
+  auto arguments = std::make_shared<IndexArguments>();
+  CLI::App& command = AddTableCommand(
+      app, "index", "Let hosts fetch the footers of 0.1's files by column; print the token",
+      "lacuna index ticks\nlacuna index ticks --prefix date=2027-01-05/", *arguments,
+      [arguments](PublisherSession& session) { return RunIndex(session, *arguments); });
+  AddFileFilterOptions(command, arguments->selection);
+  AddJobsSetting(command, *arguments);
+}
+
 void AddExpire(CLI::App& app) {
   auto arguments = std::make_shared<ExpireArguments>();
   CLI::App& command = AddTableCommand(
@@ -194,6 +219,7 @@ void AddExport(CLI::App& app) {
 
 void AddTableUpkeepCommands(CLI::App& app) {
   AddCompact(app);
+  AddIndex(app);
   AddExpire(app);
   AddKeep(app);
   AddExport(app);

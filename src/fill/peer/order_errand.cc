@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "net/column_wire.h"
 #include "net/tier/batch.h"
 #include "net/wire.h"
 
@@ -29,10 +30,13 @@ std::unique_ptr<net::Batch> BatchOf(const Order& order, uint32_t first) {
       ranges.push_back({piece.footer->id(), range.offset, range.length});
     } else {
       const bool footer = order.kind() == PieceKind::kFooter;
-      blobs.push_back({footer ? net::BlobKind::kFile : net::BlobKind::kPage, piece.hash});
+      blobs.push_back({footer ? net::BlobKind::kFile : net::BlobKind::kPage, piece.blob()});
     }
   }
-  return blobs.empty() ? net::RangeBatch(std::move(ranges)) : net::MetadataBatch(std::move(blobs));
+  if (blobs.empty()) return net::RangeBatch(std::move(ranges));
+  const auto& columns = order.pieces()[first].columns;
+  return columns ? net::ProofBatch(std::move(blobs), *columns->names)
+                 : net::MetadataBatch(std::move(blobs));
 }
 
 // Blocks.

@@ -50,8 +50,14 @@ std::vector<bool> Shelf::Has(const Listing& listing) {
       chunks ? mirror_.HasByHash(table, hashes) : std::vector<bool>(hashes.size());
   for (size_t at = 0; at < hashes.size(); ++at) {
     if (has[at]) continue;
-    has[at] = chunks ? FindPlace(table, hashes[at]).has_value()
-                     : FindMetadata(mirror_, table, listing.kind(), hashes[at]).has_value();
+    if (chunks) {
+      has[at] = FindPlace(table, hashes[at]).has_value();
+    } else if (listing.kind() == PieceKind::kFooter) {
+      // A proof of some columns can be passed on only as it came.
+      has[at] = FindCompressed(table, hashes[at]) || mirror_.HasFooter(table, hashes[at]);
+    } else {
+      has[at] = FindMetadata(mirror_, table, listing.kind(), hashes[at]).has_value();
+    }
   }
   return has;
 }

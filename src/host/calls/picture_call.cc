@@ -8,7 +8,6 @@
 #include "base/mutex.h"
 #include "base/parallel.h"
 #include "base/text.h"
-#include "format/excerpt.h"
 #include "format/file_entry.h"
 #include "host/calls.h"
 
@@ -94,32 +93,12 @@ class Painter {
     }
   }
 
-  // Only a footer says which chunks are which column's. Its stored excerpt has the columns that
-  // were read, and is widened if others are held.
-  format::FooterPtr FooterOfHeldColumns(const mirror::FilePresence& file) const {
-    format::FooterPtr excerpt = mirror_.GetExcerpt(root_.table, file.id, {});
-    if (excerpt == nullptr || excerpt->chunk_count() != file.map.size()) return nullptr;
-    std::vector<uint32_t> held_leaves;
-    for (uint32_t leaf = 0; leaf < file.leaves; ++leaf) {
-      size_t chunk = leaf;
-      while (chunk < file.map.size() && !file.map[chunk]) chunk += file.leaves;
-      if (chunk < file.map.size()) held_leaves.push_back(leaf);
-    }
-    if (format::CoversChunks(*excerpt, held_leaves)) return excerpt;
-    const format::FooterPtr whole = mirror_.GetFooter(root_.table, file.id);
-    if (whole == nullptr) return nullptr;
-    std::vector<std::string> names;
-    for (const uint32_t leaf : held_leaves) {
-      if (const auto column = whole->ColumnOf(leaf))
-        names.push_back(whole->columns()[*column].name);
-    }
-    return mirror_.GetExcerpt(root_.table, file.id, names);
-  }
-
   void PaintFile(const PlacedFile& placed) {
     const mirror::FilePresence& file = *placed.presence;
-    const format::FooterPtr footer = FooterOfHeldColumns(file);
-    if (footer == nullptr || placed.first_row_group + footer->row_group_count() > row_groups_) {
+    // It has every column of which a chunk is held.
+    const format::FooterPtr footer = mirror_.GetExcerpt(root_.table, file.id, {});
+    if (footer == nullptr || footer->chunk_count() != file.map.size() ||
+        placed.first_row_group + footer->row_group_count() > row_groups_) {
       return;
     }
     std::vector<std::optional<uint32_t>> suppliers;

@@ -4,6 +4,8 @@
 #include <map>
 #include <ranges>
 
+#include "format/excerpt.h"
+
 namespace lacuna::host::follow {
 namespace {
 
@@ -27,7 +29,7 @@ std::vector<Region::Sample> Samples(const Reading& reading, const format::Column
   std::vector<Region::Sample> samples;
   for (const FileReading& file : reading) {
     const format::FooterPtr footer = footers(file.entry->id);
-    if (!footer) {
+    if (!footer || !format::CoversColumn(*footer, key)) {
       samples.push_back({file.entry->BoundsOf(key), std::ranges::count(file.groups, true) > 0});
       continue;
     }
@@ -87,6 +89,15 @@ std::optional<std::vector<Filter>> LearnFilters(std::span<const format::Column> 
   double best_score = std::max(kScoreMin, 2 * share / (1 + share));  // that of fetching all
   const format::Column* best = nullptr;
   for (const format::Column& key : columns) {
+    // A query that filtered on it would have put it in the excerpts.
+    const auto left_out = [&](const FileReading& file) {
+      const format::FooterPtr excerpt = remembered(file.entry->id);
+      return excerpt && !format::CoversColumn(*excerpt, key);
+    };
+    const auto read = [](const FileReading& file) {
+      return std::ranges::count(file.groups, true) > 0;
+    };
+    if (std::ranges::any_of(*partial.front() | std::views::filter(read), left_out)) continue;
     const double score =
         Score(LearnValues(earlier, key, remembered), Samples(*partial.front(), key, remembered));
     if (score <= best_score) continue;

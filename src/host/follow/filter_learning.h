@@ -18,7 +18,7 @@ struct FileReading {
 // The files of one publish.
 using Reading = std::vector<FileReading>;
 
-// Null unless the footer is at hand.
+// As much of a footer as queries have read, or null.
 using FindFooter = std::function<format::FooterPtr(const Digest& id)>;
 
 // `readings` are of one leaf, newest first. Gives no filters if nearly all was read, or one that

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "format/excerpt.h"
+
 namespace lacuna::host::follow {
 
 std::optional<Leaf> LeafAt(const format::Root& root, uint64_t written_at,
                            const format::Footer& footer, uint32_t place) {
-  const format::FileColumn& stored = *std::prev(
-      std::ranges::upper_bound(footer.columns(), place, {}, &format::FileColumn::first_leaf));
+  const std::optional<uint32_t> known = footer.ColumnOf(place);
+  if (!known) return std::nullopt;
+  const format::FileColumn& stored = footer.columns()[*known];
   for (const format::Column& column : root.columns) {
     if (column.IsStoredAs(stored.name, written_at))
       return Leaf{column.name, place - stored.first_leaf};
@@ -15,15 +18,28 @@ std::optional<Leaf> LeafAt(const format::Root& root, uint64_t written_at,
   return std::nullopt;
 }
 
-bool IsTime(const format::Column& column) {
-  return column.type.starts_with("TIMESTAMP") || column.type == "DATE";
-}
+bool IsTime(const format::Column& column) { return format::IsTimeType(column.type); }
 
 const format::Column& TimeColumn(const format::Root& root) {
   const auto time = std::ranges::find_if(root.columns, [](const format::Column& column) {
     return !column.partition && IsTime(column);
   });
   return time == root.columns.end() ? root.columns.front() : *time;
+}
+
+void AddColumnsUsed(const Forecast& forecast, const format::Root& root,
+                    std::vector<std::string>& names) {
+  const auto add = [&](const std::string& name) {
+    const format::Column* const column = format::FindColumn(root.columns, name);
+    if (column != nullptr) format::AddStoredNames(*column, names);
+  };
+  for (const auto& [leaf, filters] : forecast) {
+    add(leaf.column);
+    for (const Filter& filter : filters) {
+      add(filter.key.name);
+      format::AddStoredNames(filter.key, names);
+    }
+  }
 }
 
 bool MayWant(const Forecast& forecast, const format::FileEntry& entry) {

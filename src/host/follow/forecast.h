@@ -23,8 +23,8 @@ struct Leaf {
   auto operator<=>(const Leaf&) const = default;
 };
 
-// Nothing if the file's leaf supplies no column of the version. See format::Column for
-// `written_at`.
+// Nothing if the file's leaf is not in the excerpt, or supplies no column of the version. See
+// format::Column for `written_at`.
 std::optional<Leaf> LeafAt(const format::Root& root, uint64_t written_at,
                            const format::Footer& footer, uint32_t place);
 
@@ -42,6 +42,9 @@ struct Filter {
 // For each leaf that is wanted, the filters that its row groups must all pass.
 using Forecast = std::map<Leaf, std::vector<Filter>>;
 
+// Appends the names of the columns that a footer must cover for WantedChunks.
+void AddColumnsUsed(const Forecast& forecast, const format::Root& root,
+                    std::vector<std::string>& names);
 // Whether the file's footer is worth fetching.
 bool MayWant(const Forecast& forecast, const format::FileEntry& entry);
 // Keeps `chunks` ascending and distinct.

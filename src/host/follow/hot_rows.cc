@@ -4,6 +4,8 @@
 #include <unordered_set>
 #include <utility>
 
+#include "format/excerpt.h"
+
 namespace lacuna::host::follow {
 namespace {
 
@@ -25,11 +27,16 @@ HotRows::HotRows(mirror::Mirror& mirror, const Predictor& predictor,
   const format::Root& root = *predictor.root();
   if (root.columns.empty()) return;
   time_column_ = TimeColumn(root).name;
+  std::vector<std::string> time_names;
+  format::AddStoredNames(TimeColumn(root), time_names);
   for (const format::FileEntry& entry : old_files) {
     const mirror::FileUses held = mirror.Uses(root.table, entry.id);
     if (held.chunks.empty()) continue;
     const format::Footer& footer = *held.footer;
-    const std::vector<format::Bounds> times = RowGroupBounds(entry, footer, TimeColumn(root));
+    const format::FooterPtr timed = mirror.GetExcerpt(root.table, entry.id, time_names);
+    const std::vector<format::Bounds> times =
+        timed ? RowGroupBounds(entry, *timed, TimeColumn(root))
+              : std::vector(footer.row_group_count(), entry.BoundsOf(TimeColumn(root)));
     std::map<uint32_t, std::optional<Leaf>> leaves;
     for (const auto& [index, uses] : held.chunks) {
       const auto [place, is_new] = leaves.try_emplace(index % footer.leaf_count());

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <span>
 #include <vector>
 
@@ -26,6 +25,8 @@ class HotRows {
   bool empty() const { return chunks_.empty(); }
   // `root` describes the new files. Its columns go by name, since --replace-all makes them anew.
   bool MayBeIn(const format::Root& root, const format::FileEntry& file) const;
+  // For each leaf that is hot, what its queries filter on.
+  const Forecast& columns() const { return filters_; }
   // The chunks that equal hot ones, and for the other hot ones those of the same column that
   // overlap them in time. Over all calls, it gives no more than a few dozen times what is hot.
   std::vector<format::FileChunks> FindIn(const format::Root& root, std::span<const NewFile> files);
@@ -39,7 +40,7 @@ class HotRows {
 
   std::string time_column_;
   std::vector<HotChunk> chunks_;
-  std::map<Leaf, std::vector<Filter>> filters_;
+  Forecast filters_;
   Region times_;
   uint64_t bytes_left_ = 0;
 };

@@ -54,11 +54,8 @@ std::vector<std::pair<Digest, std::vector<bool>>> Signature(std::span<const Read
 }  // namespace
 
 Predictor::Predictor(Trust trust, RootPtr root, std::vector<format::FileEntry> newest,
-                     FindFooter footers, FindFooter excerpts)
-    : trust_(trust),
-      footers_(std::move(footers)),
-      excerpts_(std::move(excerpts)),
-      root_(std::move(root)) {
+                     FindFooter excerpts)
+    : trust_(trust), excerpts_(std::move(excerpts)), root_(std::move(root)) {
   AddPublish(std::move(newest));
 }
 
@@ -277,7 +274,7 @@ const Forecast& Predictor::Expect(Deadline now, size_t publishes_after) {
   for (const Leaf& leaf : expected_leaves_) {
     const std::vector<Reading> readings = ReadingsOf(leaf);
     const auto [filters, is_new] = learnt.try_emplace(Signature(readings));
-    if (is_new) filters->second = LearnFilters(root_->columns, readings, footers_);
+    if (is_new) filters->second = LearnFilters(root_->columns, readings, excerpts_);
     if (const auto& found = filters->second) forecast[leaf] = *found;
   }
   return forecast;
@@ -297,7 +294,7 @@ bool Predictor::IsHot(const Digest& file, const Leaf& leaf, double uses) const {
 }
 
 std::vector<Filter> Predictor::FiltersOf(const Leaf& leaf) const {
-  return LearnFilters(root_->columns, ReadingsOf(leaf), footers_).value_or(std::vector<Filter>());
+  return LearnFilters(root_->columns, ReadingsOf(leaf), excerpts_).value_or(std::vector<Filter>());
 }
 
 }  // namespace lacuna::host::follow

@@ -38,9 +38,7 @@ class Predictor {
   enum class Trust : uint8_t { kLearned, kStated };
 
   // `newest` are the files of the version's last publish.
-  // `excerpts` gives, cheaply, as much of a footer as queries have read.
-  Predictor(Trust trust, RootPtr root, std::vector<format::FileEntry> newest, FindFooter footers,
-            FindFooter excerpts);
+  Predictor(Trust trust, RootPtr root, std::vector<format::FileEntry> newest, FindFooter excerpts);
 
   const RootPtr& root() const { return root_; }
 
@@ -105,7 +103,6 @@ class Predictor {
   std::vector<Reading> ReadingsOf(const Leaf& leaf) const;
 
   const Trust trust_;
-  const FindFooter footers_;
   const FindFooter excerpts_;
   RootPtr root_;
   uint64_t newest_ = 0;         // the last publish's number, counting from 1

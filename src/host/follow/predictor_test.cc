@@ -29,7 +29,7 @@ class PredictorTest : public ::testing::Test {
     const format::Root& root = table_.roots.back();
     const FindFooter footers = [this](const Digest& id) { return table_.files.at(id).footer; };
     predictor_.emplace(Predictor::Trust::kLearned, std::make_shared<const format::Root>(root),
-                       NewestFiles(root.tree, table_.pages).value(), footers, footers);
+                       NewestFiles(root.tree, table_.pages).value(), footers);
   }
 
   Predictor::Change CatchUp() {

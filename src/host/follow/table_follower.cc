@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "format/excerpt.h"
 #include "format/new_table.h"
 #include "net/notice_wire.h"
 
@@ -59,7 +60,6 @@ class HeldPages final : public format::PageSource {
 Predictor StartPredictor(mirror::Mirror& mirror, Predictor::Trust trust, const RootPtr& root) {
   HeldPages pages(mirror, root->table);
   return {trust, root, NewestFiles(root->tree, pages).value(),
-          [&mirror, table = root->table](const Digest& id) { return mirror.GetFooter(table, id); },
           [&mirror, table = root->table](const Digest& id) {
             return mirror.GetExcerpt(table, id, {});
           }};
@@ -176,7 +176,8 @@ Status TableFollower::Advance(const RootPtr& root) {
 Status TableFollower::FetchPublish(const Predictor::Publish& publish) {
   std::vector<format::FileEntry> entries = publish.files;
   std::erase_if(entries, [&](const auto& entry) { return !MayWant(publish.forecast, entry); });
-  LACUNA_ASSIGN(const std::vector<NewFile> files, WithFooters(std::move(entries)));
+  LACUNA_ASSIGN(const std::vector<NewFile> files,
+                WithFooters(std::move(entries), {publish.forecast}));
   std::vector<format::FileChunks> needs;
   for (const auto& [entry, footer] : files) {
     std::vector<uint32_t> chunks = WantedChunks(publish.forecast, root(), entry, *footer);
@@ -195,7 +196,7 @@ Status TableFollower::FetchPublish(const Predictor::Publish& publish) {
 
 Status TableFollower::PlanRewarm(HotRows& hot, std::vector<format::FileEntry> files) {
   std::erase_if(files, [&](const auto& entry) { return !hot.MayBeIn(root(), entry); });
-  LACUNA_ASSIGN(const std::vector<NewFile> opened, WithFooters(std::move(files)));
+  LACUNA_ASSIGN(const std::vector<NewFile> opened, WithFooters(std::move(files), {hot.columns()}));
   const uint64_t bytes_max = BytesMax();
   uint64_t bytes = 0;
   for (const format::FileChunks& file : hot.FindIn(root(), opened)) {
@@ -300,19 +301,21 @@ Status TableFollower::FetchStaged(const net::SpreadNews& news, Spread& spread) {
                            spread.files_done < news.files.size();) {
     const net::SpreadFile& file = news.files[spread.files_done++];
     if (!leaves.insert_or_assign(file.id, file.leaves).second) continue;
-    entries.push_back({.id = file.id, .footer_size = file.footer_size});
+    entries.push_back({.id = file.id, .footer_size = file.footer_size, .outline = file.outline});
     if (!spread.files.contains(file.id)) bytes += file.footer_size;
   }
-  const bool follows =
-      !learned_.Expect(Clock::now()).empty() || (stated_ && !stated_->Expect(Clock::now()).empty());
+  const Forecast learned = learned_.Expect(Clock::now());
+  const Forecast stated = stated_ ? stated_->Expect(Clock::now()) : Forecast();
+  const bool follows = !learned.empty() || !stated.empty();
   if ((!follows && spread.hot->empty()) || spread.fetched_bytes > BytesMax()) return {};
 
   std::set<Digest> news_to_it;
   for (const format::FileEntry& entry : entries) {
     if (spread.files.insert(entry.id).second) news_to_it.insert(entry.id);
-    if (!means_.mirror.GetFooter(table_, entry.id)) uncommitted_.insert(entry.id);
+    if (!means_.mirror.GetExcerpt(table_, entry.id, {})) uncommitted_.insert(entry.id);
   }
-  LACUNA_ASSIGN(std::vector<NewFile> files, WithFooters(std::move(entries)));
+  LACUNA_ASSIGN(std::vector<NewFile> files,
+                WithFooters(std::move(entries), {learned, stated, spread.hot->columns()}));
   std::vector<format::FileChunks> needs;
   for (NewFile& file : files) {
     const format::Footer& footer = *file.footer;
@@ -365,11 +368,17 @@ std::vector<uint32_t> TableFollower::WantedOfStaged(const net::SpreadNews& news,
 }
 
 Result<std::vector<NewFile>> TableFollower::WithFooters(
-    std::vector<format::FileEntry> files) const {
+    std::vector<format::FileEntry> files, std::initializer_list<Forecast> forecasts) const {
+  std::vector<std::string> columns;
+  for (const Forecast& forecast : forecasts) AddColumnsUsed(forecast, root(), columns);
+  if (!root().columns.empty()) format::AddStoredNames(TimeColumn(root()), columns);
+  std::ranges::sort(columns);
+  columns.erase(std::ranges::unique(columns).begin(), columns.end());
   uint64_t bytes = 0;
-  std::erase_if(files,
-                [&](const auto& file) { return (bytes += file.footer_size) > kFooterBytesMax; });
-  LACUNA_ASSIGN(const auto footers, means_.filler.Footers(table_, files, means_.stop));
+  std::erase_if(files, [&](const format::FileEntry& file) {
+    return (bytes += format::ExcerptBytesToFetch(file, columns.size())) > kFooterBytesMax;
+  });
+  LACUNA_ASSIGN(const auto footers, means_.filler.Footers(table_, files, columns, means_.stop));
   std::vector<NewFile> opened;
   opened.reserve(files.size());
   for (size_t i = 0; i < files.size(); ++i) opened.push_back({std::move(files[i]), footers[i]});

@@ -85,7 +85,8 @@ class TableFollower {
   Status FetchStaged(const net::SpreadNews& news, Spread& spread);
   std::vector<uint32_t> WantedOfStaged(const net::SpreadNews& news, Spread& spread,
                                        const NewFile& file);
-  Result<std::vector<NewFile>> WithFooters(std::vector<format::FileEntry> files) const;
+  Result<std::vector<NewFile>> WithFooters(std::vector<format::FileEntry> files,
+                                           std::initializer_list<Forecast> forecasts) const;
   Status Fetch(std::vector<format::FileChunks> needs);
   uint64_t BytesMax() const;
   void Log(std::string_view what, const Status& status) const;

@@ -28,9 +28,11 @@ bool HeadCheck::Outlook::SameVersions(const Outlook& other) const {
   return std::ranges::equal(heads, other.heads, {}, &Pinned::token, &Pinned::token);
 }
 
-HeadCheck::HeadCheck(Heads& heads, std::vector<std::string> tables, const net::Limit& limit)
+HeadCheck::HeadCheck(Heads& heads, std::vector<std::string> tables, std::vector<std::string> names,
+                     const net::Limit& limit)
     : heads_(heads),
       tables_(std::move(tables)),
+      names_(std::move(names)),
       limit_(limit),
       best_(Assume(heads, tables_)),
       asking_([this](const std::stop_token& stop) { Ask(stop); }),
@@ -41,7 +43,7 @@ void HeadCheck::Ask(const std::stop_token& stop) {
   const std::stop_callback on_destruction(stop, end);
   const std::stop_callback on_cancel(limit_.stop, end);
   Result<std::vector<Pinned>> heads =
-      heads_.PinLatest(tables_, {limit_.deadline, ended_.get_token()}, /*preview=*/true);
+      heads_.PinLatest(tables_, {limit_.deadline, ended_.get_token()}, &names_);
   {
     const MutexLock lock(mutex_);
     best_ = heads.ok() ? Result<Outlook>(Outlook{Standing::kVouched, *std::move(heads)})

@@ -32,7 +32,9 @@ class HeadCheck {
     bool SameVersions(const Outlook& other) const;
   };
 
-  HeadCheck(Heads& heads, std::vector<std::string> tables, const net::Limit& limit);
+  // `names` are for the preview, as in Heads::PinLatest.
+  HeadCheck(Heads& heads, std::vector<std::string> tables, std::vector<std::string> names,
+            const net::Limit& limit);
 
   // The best that is known, once that is at least `least`. Fails as Heads::PinLatest does.
   Result<Outlook> Await(Standing least);
@@ -52,6 +54,7 @@ class HeadCheck {
 
   Heads& heads_;
   const std::vector<std::string> tables_;
+  const std::vector<std::string> names_;
   const net::Limit limit_;
   const Clock::time_point start_ = Clock::now();
   std::stop_source ended_;

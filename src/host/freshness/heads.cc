@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "base/text.h"
+#include "host/freshness/preview_columns.h"
 #include "net/preview.h"
 
 namespace lacuna::host {
@@ -130,7 +131,8 @@ Heads::~Heads() {
 }
 
 Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables,
-                                             const net::Limit& limit, bool preview) {
+                                             const net::Limit& limit,
+                                             const std::vector<std::string>* preview) {
   // The floors are read before the question is sent, so a true head can't be below them.
   net::HeadsRequest request;
   std::vector<std::string> uuids;
@@ -140,7 +142,11 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
     heeded[table] = mirror_.floor().Heeded(table);
     LACUNA_ASSIGN(const std::optional<mirror::Head> floor, mirror_.floor().Get(table));
     request.tables.push_back({table, floor ? std::optional(floor->token) : std::nullopt});
-    if (preview) request.tables.back().preview_since = NewestNumber(table);
+    if (preview != nullptr) {
+      request.tables.back().preview_since = NewestNumber(table);
+      request.tables.back().preview_columns =
+          ColumnsToPreview(*preview, Likeliest(table).value_or(Pinned()).root.get());
+    }
     uuids.push_back(floor ? floor->uuid : "");
   }
   for (const std::string& table : tables) {
@@ -634,8 +640,9 @@ Result<std::vector<format::PagePtr>> Heads::Pages(const std::string& table,
 }
 
 Result<std::vector<format::FooterPtr>> Heads::Footers(const std::string& table,
-                                                      std::span<const format::FileEntry> files) {
-  return filler_.Footers(table, files, stopping_.get_token());
+                                                      std::span<const format::FileEntry> files,
+                                                      std::span<const std::string> columns) {
+  return filler_.Footers(table, files, columns, stopping_.get_token());
 }
 
 }  // namespace lacuna::host

@@ -55,9 +55,11 @@ class Heads final : public mirror::VersionSource {
 
   // Asks an origin, every time, for the heads of one moment. Refuses as stale without a reply by
   // the deadline, or if a head is not the floor or one of its descendants. The deadline does not
-  // cover fetching the roots. `preview` is for a caller that will go on to read the versions.
+  // cover fetching the roots. `preview` is for a caller that will go on to read the versions, and
+  // has the NamesInSql of its query.
   Result<std::vector<Pinned>> PinLatest(std::span<const std::string> tables,
-                                        const net::Limit& limit, bool preview = false);
+                                        const net::Limit& limit,
+                                        const std::vector<std::string>* preview = nullptr);
   // Two guesses at the result of PinLatest. Neither is `latest`, and neither changes what this host
   // has heard or stored. The first asks nobody. The second asks an origin what it has heard, which
   // needs no catalog, and fails if that is behind this host or of another history.
@@ -116,7 +118,8 @@ class Heads final : public mirror::VersionSource {
   Result<std::vector<format::PagePtr>> Pages(const std::string& table,
                                              std::span<const Digest> ids) override;
   Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
-                                                 std::span<const format::FileEntry> files) override;
+                                                 std::span<const format::FileEntry> files,
+                                                 std::span<const std::string> columns) override;
   // Cancels the calls above, for shutdown.
   void Stop() { stopping_.request_stop(); }
 

@@ -130,7 +130,7 @@ Status Versions::PinAllLocked(std::span<const Wanted> named, bool ask_latest,
 // latest, all are from this second moment.
 Status Versions::PinLatestLocked(const net::Limit& limit) {
   const std::vector<std::string> tables(hindsight_.latest.begin(), hindsight_.latest.end());
-  Result<std::vector<Pinned>> heads = heads_.PinLatest(tables, limit, /*preview=*/true);
+  Result<std::vector<Pinned>> heads = heads_.PinLatest(tables, limit, &hindsight_.names_in_sql);
   if (!heads.ok()) {
     latest_expired_ = heads.error().reason == Reason::kVersionExpired;
     return heads.error();
@@ -154,7 +154,8 @@ void Versions::AllowGuess() {
 Status Versions::GuessLatestLocked(const net::Limit& limit) {
   std::vector<std::string> tables(hindsight_.latest.begin(), hindsight_.latest.end());
   if (!hindsight_.check || hindsight_.check->tables() != tables) {
-    hindsight_.check = std::make_unique<HeadCheck>(heads_, std::move(tables), limit);
+    hindsight_.check =
+        std::make_unique<HeadCheck>(heads_, std::move(tables), hindsight_.names_in_sql, limit);
   }
   return guess_ended_ = AdoptLocked(hindsight_.check->Guess(futile_));
 }

@@ -15,6 +15,11 @@ constexpr uint64_t kSampleBytesMax = uint64_t{32} << 20U;
 // What a scan keeps for each row group that it lists.
 constexpr uint64_t kRowGroupBytes = 128;
 
+uint64_t CostOf(const format::Footer& excerpt) {
+  return std::min(excerpt.memory_bytes() + (excerpt.row_group_count() * kRowGroupBytes),
+                  excerpt.size());
+}
+
 }  // namespace
 
 FooterLoader::FooterLoader(mirror::Mirror& mirror, fill::Filler& filler, uint64_t fetch_limit_bytes,
@@ -33,38 +38,41 @@ Result<query::LoadedFooters> FooterLoader::Load(const query::FooterRequest& requ
   for (const format::FileEntry& file : request.files) {
     const format::FooterPtr& held =
         loaded.footers.emplace_back(mirror_.GetExcerpt(table, file.id, request.columns));
-    if (request.sample && !TakeIntoSample(table, file, held != nullptr)) continue;
+    const uint64_t bytes = format::ExcerptBytesToFetch(file, request.columns.size());
+    if (request.sample &&
+        !TakeIntoSample(table, file, held ? std::nullopt : std::optional(bytes))) {
+      continue;
+    }
     if (held) {
-      const uint64_t bytes = held->memory_bytes() + (held->row_group_count() * kRowGroupBytes);
-      loaded.cost_bytes += std::min(bytes, file.footer_size);
+      loaded.cost_bytes += CostOf(*held);
       continue;
     }
     places.push_back(loaded.footers.size() - 1);
     lacking.push_back(file);
-    loaded.cost_bytes += file.footer_size;
   }
   if (lacking.empty()) return loaded;
-  LACUNA_ASSIGN(const auto fetched, filler_.Footers(table, lacking, stop_));
+  LACUNA_ASSIGN(auto fetched, filler_.Footers(table, lacking, request.columns, stop_));
   for (size_t i = 0; i < fetched.size(); ++i) {
-    const format::FooterPtr stored = mirror_.GetExcerpt(table, lacking[i].id, request.columns);
-    loaded.footers[places[i]] = stored ? stored : fetched[i];
+    const bool by_column = lacking[i].outline && !fetched[i]->whole();
+    loaded.cost_bytes += by_column ? CostOf(*fetched[i]) : lacking[i].footer_size;
+    loaded.footers[places[i]] = std::move(fetched[i]);
   }
   return loaded;
 }
 
 bool FooterLoader::TakeIntoSample(const std::string& table, const format::FileEntry& file,
-                                  bool held) {
+                                  std::optional<uint64_t> bytes_to_fetch) {
   const MutexLock lock(mutex_);
   const auto [known, is_new] =
       sampled_[table].try_emplace(file.id, Sampled{file.size, file.row_groups});
   bool& opened = known->second.opened;
+  if (!bytes_to_fetch) return opened = true;
   // A table's first footer may be larger than a sample, since an estimate needs one to go by.
-  const bool first = sampled_[table].size() == 1 && file.footer_size <= fetch_limit_bytes_;
-  if (!held && is_new && (first || file.footer_size <= sample_bytes_left_)) {
-    sample_bytes_left_ -= std::min(sample_bytes_left_, file.footer_size);
+  const bool first = sampled_[table].size() == 1 && *bytes_to_fetch <= fetch_limit_bytes_;
+  if (is_new && (first || *bytes_to_fetch <= sample_bytes_left_)) {
+    sample_bytes_left_ -= std::min(sample_bytes_left_, *bytes_to_fetch);
     opened = true;
   }
-  opened = opened || held;
   return opened;
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <stop_token>
 #include <string>
 
@@ -31,8 +32,7 @@ class FooterLoader {
   FooterLoader(mirror::Mirror& mirror, fill::Filler& filler, uint64_t fetch_limit_bytes,
                std::stop_token stop);
 
-  // As query::Source::Footers. A footer that the mirror has no room for is given whole, so that a
-  // fill can store it.
+  // As query::Source::Footers.
   Result<query::LoadedFooters> Load(const query::FooterRequest& request);
   Sample SampleOf(const std::string& table) const;
 
@@ -44,7 +44,8 @@ class FooterLoader {
   };
 
   // Notes the file, and returns whether it is in the sample.
-  bool TakeIntoSample(const std::string& table, const format::FileEntry& file, bool held);
+  bool TakeIntoSample(const std::string& table, const format::FileEntry& file,
+                      std::optional<uint64_t> bytes_to_fetch);
 
   mirror::Mirror& mirror_;
   fill::Filler& filler_;

@@ -7,6 +7,7 @@
 
 #include "base/executor.h"
 #include "base/text.h"
+#include "host/freshness/preview_columns.h"
 #include "host/memory_trimmer.h"
 #include "host/metrics.h"
 #include "host/run/board.h"
@@ -235,6 +236,7 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
                                {run.spec.sql, run.spec.named, run.asker.user, run.asker.stop});
   LACUNA_TRY(definitions.Choose(run.spec.definitions));
   Course course;
+  course.hindsight.names_in_sql = NamesInSql(run.spec.sql, definitions.offered());
   std::unique_ptr<Attempt> attempt;
   Result<Json> reply = Json();
   const auto once = [&](Step step) -> std::optional<Failure> {

@@ -115,12 +115,7 @@ Status WorkerCalls::Footers(ByteReader& in, CallReply& reply) {
   const std::string table(in.String());
   const std::vector<std::string> columns = ReadTexts(in);
   const bool sample = in.U8() != 0;
-  std::vector<format::FileEntry> files(in.Count(Digest::kSize));
-  for (format::FileEntry& file : files) {
-    file.id = in.Hash();
-    for (uint64_t* number : {&file.size, &file.footer_size, &file.row_groups})
-      *number = in.Varint();
-  }
+  const std::vector<format::FileEntry> files = ReadFiles(in);
   if (!in.done() || !format::CheckTableName(table).ok()) return Garbled();
   LACUNA_ASSIGN(const auto loaded, LoadFooters({table, files, columns, sample}));
   reply.head.U64(loaded.cost_bytes);
@@ -156,16 +151,21 @@ Result<std::vector<format::FileChunks>> WorkerCalls::Needs(ByteReader& in) {
     needs.push_back({file.table, known ? *kept : nullptr, std::move(file.chunks)});
   }
   lock.unlock();
-  for (const auto& [table, places] : forgotten) {
-    std::vector<format::FileEntry> files;
-    for (const size_t i : places) {
-      files.push_back({.id = named[i].id, .footer_size = named[i].footer_size});
-    }
+  for (auto& [table, places] : forgotten) {
     lock.lock();
-    const std::vector<std::string> columns(columns_[table].begin(), columns_[table].end());
+    const std::vector<std::string> all(columns_[table].begin(), columns_[table].end());
     lock.unlock();
-    LACUNA_ASSIGN(const auto loaded, LoadFooters({table, files, columns}));
-    for (size_t i = 0; i < places.size(); ++i) needs[places[i]].footer = loaded.footers[i];
+    // The mirror's excerpt will mostly do, and may lack columns that other files were asked for.
+    for (const format::ColumnNames columns : {format::ColumnNames(), format::ColumnNames(all)}) {
+      std::vector<format::FileEntry> files;
+      for (const size_t i : places) {
+        files.push_back({.id = named[i].id, .footer_size = named[i].footer_size});
+      }
+      LACUNA_ASSIGN(const auto loaded, LoadFooters({table, files, columns}));
+      for (size_t i = 0; i < places.size(); ++i) needs[places[i]].footer = loaded.footers[i];
+      std::erase_if(places,
+                    [&](size_t i) { return CoversChunks(*needs[i].footer, needs[i].chunks); });
+    }
   }
   for (const auto& [table, footer, chunks] : needs) {
     if (std::ranges::adjacent_find(chunks, std::greater_equal()) != chunks.end()) return Garbled();

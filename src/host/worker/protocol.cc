@@ -104,6 +104,27 @@ std::vector<std::string> ReadTexts(ByteReader& in) {
   return texts;
 }
 
+void WriteFiles(std::span<const format::FileEntry> files, ByteWriter& out) {
+  out.Varint(files.size());
+  for (const format::FileEntry& file : files) {
+    out.Hash(file.id);
+    for (const uint64_t number : {file.size, file.footer_size, file.row_groups}) out.Varint(number);
+    out.String(file.outline ? file.outline->view() : "");
+  }
+}
+
+std::vector<format::FileEntry> ReadFiles(ByteReader& in) {
+  std::vector<format::FileEntry> files(in.Count(Digest::kSize));
+  for (format::FileEntry& file : files) {
+    file = {.id = in.Hash(),
+            .size = in.Varint(),
+            .footer_size = in.Varint(),
+            .row_groups = in.Varint(),
+            .outline = Digest::FromBytes(in.String())};
+  }
+  return files;
+}
+
 void WriteNeeds(std::span<const format::FileChunks> needs, ByteWriter& out) {
   out.Varint(needs.size());
   for (const format::FileChunks& file : needs) {

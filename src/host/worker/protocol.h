@@ -109,6 +109,9 @@ void WriteStatus(const Status& status, ByteWriter& out);
 Status ReadStatus(ByteReader& in);
 void WriteTexts(std::span<const std::string> texts, ByteWriter& out);
 std::vector<std::string> ReadTexts(ByteReader& in);
+// Only what query::FooterRequest uses of them.
+void WriteFiles(std::span<const format::FileEntry> files, ByteWriter& out);
+std::vector<format::FileEntry> ReadFiles(ByteReader& in);
 void WriteNeeds(std::span<const format::FileChunks> needs, ByteWriter& out);
 std::vector<NamedChunks> ReadNeeds(ByteReader& in);
 

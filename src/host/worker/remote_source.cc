@@ -89,11 +89,7 @@ Result<query::LoadedFooters> RemoteSource::Footers(const query::FooterRequest& r
   out.String(request.table);
   WriteTexts(request.columns, out);
   out.U8(request.sample ? 1 : 0);
-  out.Varint(request.files.size());
-  for (const format::FileEntry& file : request.files) {
-    out.Hash(file.id);
-    for (const uint64_t number : {file.size, file.footer_size, file.row_groups}) out.Varint(number);
-  }
+  WriteFiles(request.files, out);
   LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kFooters, out.view()));
   ByteReader in(reply);
   query::LoadedFooters loaded{std::vector<format::FooterPtr>(request.files.size()), in.U64()};

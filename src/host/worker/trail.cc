@@ -43,13 +43,7 @@ class Follower {
   Status Footers() {
     const std::string table(in_.String());
     const std::vector<std::string> columns = ReadTexts(in_);
-    std::vector<format::FileEntry> files(in_.Count());
-    for (format::FileEntry& file : files) {
-      file = {.id = in_.Hash(),
-              .size = in_.Varint(),
-              .footer_size = in_.Varint(),
-              .row_groups = in_.Varint()};
-    }
+    const std::vector<format::FileEntry> files = ReadFiles(in_);
     LACUNA_ASSIGN(const query::LoadedFooters loaded, source_.Footers({table, files, columns}));
     for (const format::FooterPtr& footer : loaded.footers) footers_[footer->id()] = footer;
     return {};
@@ -140,11 +134,7 @@ Result<query::LoadedFooters> TrailingSource::Footers(const query::FooterRequest&
   step.U8(static_cast<uint8_t>(Step::kFooters));
   step.String(request.table);
   WriteTexts(request.columns, step);
-  step.Varint(request.files.size());
-  for (const format::FileEntry& file : request.files) {
-    step.Hash(file.id);
-    for (const uint64_t size : {file.size, file.footer_size, file.row_groups}) step.Varint(size);
-  }
+  WriteFiles(request.files, step);
   {
     const MutexLock lock(mutex_);
     Append(step, uses_);

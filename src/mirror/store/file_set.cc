@@ -68,6 +68,7 @@ void FileSet::Remember(const format::FooterPtr& whole) {
 
 Result<format::FooterPtr> FileSet::WholeFooter(SparseFile& file) {
   if (format::FooterPtr whole = file.WholeFooter()) return whole;
+  if (file.marked()) return nullptr;
   const format::FooterPtr excerpt = file.footer();
   LACUNA_ASSIGN(format::FooterPtr whole,
                 ReadFooter(file.name(), excerpt->file_size(), excerpt->size()));

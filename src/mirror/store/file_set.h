@@ -36,8 +36,8 @@ class FileSet {
   // `chunks`, as the result's then does.
   Result<SparseFilePtr> Obtain(const std::string& table, const format::FooterPtr& footer,
                                std::span<const uint32_t> chunks = {});
-  // From memory, or else read and checked. Fails with kCorrupt or kNotFound if the disk's copy is
-  // damaged or gone, and leaves the repair to the caller.
+  // From memory, or else read and checked. Null for a file with a mark. Fails with kCorrupt or
+  // kNotFound if the disk's copy is damaged or gone, and leaves the repair to the caller.
   Result<format::FooterPtr> WholeFooter(SparseFile& file);
   // Removes an entry of the folder, unless it is a file that is held or in memory.
   Status RemoveIfStray(const std::string& entry);

@@ -32,12 +32,13 @@ struct FileName {
   auto operator<=>(const FileName&) const = default;
 };
 
-// A file has a row exactly when its footer is held.
+// A file has a row exactly when its footer, or its mark, is held.
 struct FileRow {
   int64_t key = 0;  // grows in the order in which files were first seen
   FileName name;
   uint64_t file_size = 0;
-  uint64_t footer_size = 0;
+  uint64_t footer_size =
+      0;  // For a file with a mark, that of its excerpt, and less than the whole.
   uint32_t row_groups = 0;
   uint32_t leaves = 0;
   ChunkCount held;

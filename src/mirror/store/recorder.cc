@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "format/excerpt.h"
 
 namespace lacuna::mirror {
 namespace {
@@ -27,8 +28,8 @@ Status Recorder::Commit(const Batch& batch) {
   const auto holds_chunks = [](const auto& entry) { return !entry.second.change.hold.empty(); };
   Status status = commit();
   if (std::ranges::any_of(batch.items(), holds_chunks)) return status;
-  // A file may be dropped as damaged between the two steps. Unlike a chunk, its footer may be in
-  // memory, so it can be written again.
+  // A file may be dropped as damaged between the two steps. Unlike a chunk, its footer or its mark
+  // can be written again.
   for (int rewrites = 0; rewrites < kFooterRewritesMax; ++rewrites) {
     if (status.ok() || status.error().reason != Reason::kFillIncomplete) break;
     status = commit();
@@ -206,6 +207,15 @@ Result<format::FooterPtr> Recorder::WholeFooter(const SparseFilePtr& file) {
   if (code != Code::kCorrupt && code != Code::kNotFound) return whole;
   LACUNA_TRY(Repair(file, {}));
   return nullptr;
+}
+
+Result<format::FooterPtr> Recorder::Excerpt(const SparseFilePtr& file,
+                                            std::span<const std::string> columns) {
+  if (format::FooterPtr known = file->footer(); format::Covers(*known, columns)) return known;
+  LACUNA_ASSIGN(const format::FooterPtr whole, WholeFooter(file));
+  if (!whole) return nullptr;
+  file->Widen(format::CutExcerpt(whole, columns));
+  return file->footer();
 }
 
 Status Recorder::Heal() {

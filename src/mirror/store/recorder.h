@@ -83,8 +83,12 @@ class Recorder {
   // Stops holding whatever of these claimed chunks fails its SHA-256, or the whole file.
   Status Repair(const SparseFilePtr& file, std::span<const uint32_t> suspects);
 
-  // Null if the mirror lacks the file's footer. If that is damaged, it stops holding the file.
+  // Null if the mirror lacks the whole footer. If that is damaged, it stops holding the file.
   Result<format::FooterPtr> WholeFooter(const SparseFilePtr& file);
+  // The file's excerpt, widened from its whole footer if it lacks these columns. Null if that can't
+  // be done.
+  Result<format::FooterPtr> Excerpt(const SparseFilePtr& file,
+                                    std::span<const std::string> columns);
 
   // Calls `action`. If that meets a damaged database, replaces the database and calls it again.
   template <typename Action>

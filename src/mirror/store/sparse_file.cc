@@ -13,6 +13,8 @@ namespace {
 // What a chunk adds to the file system's extent tree and to the presence database.
 constexpr uint64_t kChunkOverheadBytes = 96;
 
+constexpr std::string_view kMarkTag = "LMK1";
+
 uint64_t RoundDown(uint64_t offset) { return offset / kBlockBytes * kBlockBytes; }
 uint64_t RoundUp(uint64_t offset) { return RoundDown(offset + kBlockBytes - 1); }
 
@@ -83,7 +85,23 @@ format::FooterPtr SparseFile::WholeFooter() const {
 }
 
 format::ByteRange SparseFile::RangeLocked(uint32_t index) const {
-  return index == footer_slot_ ? footer_range_ : excerpt_->chunk_range(index);
+  if (index != footer_slot_) return excerpt_->chunk_range(index);
+  if (!MarkedLocked()) return footer_range_;
+  const uint64_t length = std::min(Digest::kSize + kMarkTag.size(), footer_range_.length);
+  return {footer_range_.end() - length, length};
+}
+
+bool SparseFile::MarkedLocked() const {
+  return footer_.state == State::kHole ? !unheld_whole_ : marked_;
+}
+
+bool SparseFile::marked() const {
+  const MutexLock lock(mutex_);
+  return MarkedLocked();
+}
+
+std::string SparseFile::Mark() const {
+  return std::string(name_.id.view()).append(kMarkTag).substr(0, footer_range_.length);
 }
 
 uint64_t SparseFile::allocated_bytes() const {
@@ -138,18 +156,17 @@ Status SparseFile::WriteFooter() {
   const std::scoped_lock exclusive(sync_mutex_, layout_mutex_);
   if (Readable(footer_slot())) return {};
   const format::FooterPtr whole = WholeFooter();
-  if (!whole) {
-    return Fail(Code::kMissing, Reason::kFillIncomplete,
-                "the footer of {} was lost; run the query again", name_.ToString());
-  }
-  Offer(whole);
+  if (whole) Offer(whole);
+  const std::string mark = Mark();
+  const std::string_view end = whole ? whole->bytes() : mark;
   Status status = file_.Create();
   if (!status.ok() && status.error().code == Code::kNotFound) {
     LACUNA_TRY(disk_.file_system.MakeDirectories(disk_.folder));
     status = file_.Create();
   }
-  if (status.ok()) status = file_.Write(footer_range_.offset, whole->bytes());
+  if (status.ok()) status = file_.Write(footer_range_.end() - end.size(), end);
   const MutexLock lock(mutex_);
+  marked_ = !whole;
   dirty_holes_ = !status.ok();
   footer_lost_ = footer_lost_ && !status.ok();
   if (status.ok()) SetLocked(footer_slot(), State::kWritten);
@@ -287,12 +304,16 @@ bool SparseFile::SizeIntact() const {
 Result<bool> SparseFile::FooterIntact() {
   if (!SizeIntact()) return false;
   file_.Reopen();
-  std::string bytes(footer_range_.length, '\0');
-  const Status read = Read(footer_slot(), bytes);
+  MutexLock lock(mutex_);
+  const bool marked = MarkedLocked();
+  const format::ByteRange range = RangeLocked(footer_slot_);
+  lock.unlock();
+  std::string bytes(range.length, '\0');
+  const Status read = file_.Read(range.offset, bytes);
   // It may have been deleted or cut short just now.
   if (!read.ok() && !SizeIntact()) return false;
   LACUNA_TRY(read);
-  return Sha256(bytes) == name_.id;
+  return marked ? bytes == Mark() : Sha256(bytes) == name_.id;
 }
 
 void SparseFile::AddClaims(std::span<const uint32_t> indexes) {

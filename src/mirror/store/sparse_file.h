@@ -62,6 +62,9 @@ struct HeldSlot {
 //
 // Its memory follows the columns that are used. It has an excerpt of the footer, which only grows,
 // and covers every chunk that is claimed or readable. It keeps the whole footer until that is held.
+//
+// A file that is made without the whole footer ends in a *mark* with its id instead, which takes
+// the footer's slot. Its excerpt is then all that the host knows of it.
 class SparseFile {
  public:
   // With no `row`, nothing of it is on disk yet. `excerpt` covers the chunks that the row holds.
@@ -79,10 +82,11 @@ class SparseFile {
 
   // Adds another excerpt's columns to its own.
   void Widen(const format::FooterPtr& excerpt);
-  // Lets it write its footer, if it must, for as long as anyone keeps `whole`.
+  // Lets it write its whole footer, if it must, for as long as anyone keeps `whole`.
   void Offer(const format::FooterPtr& whole);
   // Null unless it has the whole footer in memory.
   format::FooterPtr WholeFooter() const;
+  bool marked() const;
 
   // Readable: held, or written and not yet held. A chunk of no bytes always is.
   bool Readable(uint32_t index) const;
@@ -98,8 +102,7 @@ class SparseFile {
 
   // Charges the budget for the holes among these claimed slots.
   void Reserve(std::span<const uint32_t> indexes);
-  // Makes the file, unless its footer is readable. Fails with kMissing (fill_incomplete) if it has
-  // only the excerpt, and so does Write.
+  // Makes the file, unless its footer is readable.
   Status WriteFooter();
   // Does nothing if the chunk is readable or nobody claims it.
   Status Write(const format::VerifiedChunk& chunk);
@@ -121,7 +124,7 @@ class SparseFile {
   void DropUnclaimed();
   Status PunchHoles();
 
-  // Whether the file at its path has this footer. Fails only if that can't be told.
+  // Whether the file at its path has this footer, or its mark. Fails only if that can't be told.
   Result<bool> FooterIntact();
   // A cheaper test, which finds deletion and truncation.
   bool SizeIntact() const;
@@ -152,6 +155,7 @@ class SparseFile {
   struct Chores {
     bool hold_footer = false;
     bool save_row = false;
+    bool save_excerpt = false;  // It has columns that could not be cut again.
     bool save_heat = false;
     bool punch = false;
     // Since when it has had unheld bytes. Those that no retry can use date from the epoch.
@@ -184,6 +188,8 @@ class SparseFile {
   };
 
   format::ByteRange RangeLocked(uint32_t index) const LACUNA_REQUIRES(mutex_);
+  bool MarkedLocked() const LACUNA_REQUIRES(mutex_);
+  std::string Mark() const;
   State StateLocked(uint32_t index) const LACUNA_REQUIRES(mutex_);
   void Load(const FileRow& row);
   void AddClaims(std::span<const uint32_t> indexes);
@@ -221,6 +227,7 @@ class SparseFile {
   uint64_t discards_ LACUNA_GUARDED_BY(mutex_) = 0;  // a write that overlaps one can't be trusted
   Deadline leftovers_since_ LACUNA_GUARDED_BY(mutex_);
   bool dirty_holes_ LACUNA_GUARDED_BY(mutex_) = false;  // holes may have allocated blocks
+  bool marked_ LACUNA_GUARDED_BY(mutex_) = false;       // if the footer is no hole
   bool footer_evicted_ LACUNA_GUARDED_BY(mutex_) = false;
   // To a failed sync, after a query may have used it.
   bool footer_lost_ LACUNA_GUARDED_BY(mutex_) = false;
@@ -228,6 +235,7 @@ class SparseFile {
   bool row_stale_ LACUNA_GUARDED_BY(mutex_) = false;
   bool heat_stale_ LACUNA_GUARDED_BY(mutex_) = false;
   bool excerpt_stale_ LACUNA_GUARDED_BY(mutex_) = true;
+  bool excerpt_staged_ LACUNA_GUARDED_BY(mutex_) = false;
   std::optional<uint64_t> staged_bytes_ LACUNA_GUARDED_BY(mutex_);
   uint64_t recorded_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t allocated_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;

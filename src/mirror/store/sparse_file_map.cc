@@ -51,6 +51,7 @@ void SparseFile::Load(const FileRow& row) {
   for (const uint32_t index : row.HeldChunks(footer_slot_)) slots_[index].state = State::kHeld;
   excerpt_stale_ = row_stale_ = row.excerpt != excerpt_->excerpt_bytes();
   footer_.state = State::kHeld;
+  marked_ = row.footer_size != footer_range_.length;
   retired_ = row.retired;
   recorded_bytes_ = allocated_bytes_ = row.allocated_bytes;
   MeasureLocked();
@@ -64,6 +65,7 @@ FileRow SparseFile::RowLocked() const {
   row.name = name_;
   row.file_size = footer_range_.end();
   row.footer_size = footer_range_.length;
+  if (marked_) row.footer_size = std::min(excerpt_->excerpt_bytes().size(), row.footer_size - 1);
   row.row_groups = excerpt_->row_group_count();
   row.leaves = excerpt_->leaf_count();
   row.allocated_bytes = allocated_bytes_;
@@ -203,7 +205,7 @@ Status SparseFile::Stage(const MapChange& change, Update& update) {
   if (footer_.recorded() && changed) {
     MeasureLocked();
     update.files.push_back(RowLocked());
-    excerpt_stale_ = false;
+    excerpt_staged_ = std::exchange(excerpt_stale_, false);
     staged_bytes_ = allocated_bytes_;
   } else if (!footer_.recorded() && recorded_bytes_ > 0) {
     update.removed_files.push_back(key_);
@@ -223,6 +225,7 @@ void SparseFile::Finish(bool committed) {
   ReplaceLocked(State::kLeaving, committed ? State::kDurable : State::kHeld);
   if (committed && left) leftovers_since_ = {};
   const std::optional<uint64_t> staged_bytes = std::exchange(staged_bytes_, std::nullopt);
+  excerpt_staged_ = false;
   if (footer_.state == State::kHeld) unheld_whole_.reset();
   ChargeMemoryLocked();
   if (!committed) {
@@ -252,6 +255,7 @@ SparseFile::Chores SparseFile::chores() const {
   Chores chores;
   chores.hold_footer = footer_lost_ || (footer_unheld && !footer_evicted_);
   chores.save_row = row_stale_ && recorded_bytes_ > 0;
+  chores.save_excerpt = marked_ && footer == State::kHeld && (excerpt_stale_ || excerpt_staged_);
   chores.save_heat = heat_stale_ && recorded_bytes_ > 0;
   if (unheld_chunks_ > 0) chores.leftovers_since = leftovers_since_;
   chores.punch = dirty_holes_;

@@ -119,7 +119,8 @@ Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope
       // The log of a large transaction may be all that is in the way.
       LACUNA_TRY(presence_.Shrink());
       if (ExcessBytes() < excess) continue;
-      return OverBudget(purpose, needed - plan.bytes);
+      const uint64_t at_most = plan.victims.empty() ? 0 : plan.bytes + plan.excerpt_bytes;
+      if (at_most < needed) return OverBudget(purpose, needed - at_most);
     }
     been_full_ = true;
     last_lead_ = plan.victims.front().rank - RankOf(static_cast<float>(clock_.now()), false);

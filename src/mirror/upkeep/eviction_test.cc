@@ -262,9 +262,10 @@ TEST_F(EvictionTest, AFillDoesNotWaitForOriginsToSayWhatIsDead) {
                                                std::span<const Digest> ids) override {
       return versions.Pages(table, ids);
     }
-    Result<std::vector<format::FooterPtr>> Footers(
-        const std::string& table, std::span<const format::FileEntry> files) override {
-      return versions.Footers(table, files);
+    Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
+                                                   std::span<const format::FileEntry> files,
+                                                   std::span<const std::string> columns) override {
+      return versions.Footers(table, files, columns);
     }
 
     format::TestTable history;

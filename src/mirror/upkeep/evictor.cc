@@ -72,8 +72,10 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     const auto place = static_cast<uint32_t>(plan.files.size());
     plan.files.push_back(row.name);
     for (const HeldSlot& slot : candidates) {
-      if (slot.rank < scope.rank_below)
-        Offer({slot.rank, place, slot.index, slot.length}, bytes, plan);
+      if (slot.rank >= scope.rank_below) continue;
+      Offer({slot.rank, place, slot.index, slot.length}, bytes, plan);
+      if (slot.index == file->footer_slot() && file->marked())
+        plan.excerpt_bytes += row.footer_size;
     }
   }
   return plan;

@@ -31,6 +31,8 @@ struct EvictionPlan {
   std::vector<FileName> files;
   std::vector<Victim> victims;
   uint64_t bytes = 0;
+  // The excerpts of the files that could go whole. They are freed only when the database shrinks.
+  uint64_t excerpt_bytes = 0;
   const AskLog::Since* spared = nullptr;  // as in MapChange
 };
 

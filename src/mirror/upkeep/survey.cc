@@ -6,6 +6,7 @@
 #include <unordered_set>
 #include <utility>
 
+#include "format/excerpt.h"
 #include "format/file_entry.h"
 #include "format/tree/tree.h"
 
@@ -48,17 +49,35 @@ bool MayOverlap(const format::Bounds& a, const format::Bounds& b) {
   return !below(a, b) && !below(b, a);
 }
 
+const format::Column* TimeColumnOf(const format::Root& root) {
+  const auto time = std::ranges::find_if(root.columns, [](const format::Column& column) {
+    return !column.partition && format::IsTimeType(column.type);
+  });
+  return time == root.columns.end() ? nullptr : &*time;
+}
+
 // A compaction or a correction leaves each row's time as it was, so only the files that overlap
 // the old one in time can have its chunks. With no time column, any file can.
 format::NodeFilter SuccessorFilter(const format::Root& root, const format::Footer& old) {
-  const auto time = std::ranges::find_if(root.columns, [](const format::Column& column) {
-    return !column.partition && (column.type.starts_with("TIMESTAMP") || column.type == "DATE");
-  });
-  if (time == root.columns.end()) return {};
-  const format::FileEntry entry = format::DescribeFile("old", old, root.columns, root.number);
+  const format::Column* const time = TimeColumnOf(root);
+  if (time == nullptr) return {};
+  const format::FileEntry entry = format::DescribeFile("old", old, {time, 1}, root.number);
   return [column = *time, bounds = entry.BoundsOf(*time)](const format::TreeNode& node) {
     return MayOverlap(node.BoundsOf(column), bounds);
   };
+}
+
+// Of the columns that the excerpt has.
+std::vector<uint32_t> ChunksOf(const format::Footer& excerpt) {
+  std::vector<uint32_t> chunks;
+  for (uint32_t row_group = 0; row_group < excerpt.row_group_count(); ++row_group) {
+    for (const format::FileColumn& column : excerpt.columns()) {
+      for (uint32_t leaf = 0; leaf < column.leaf_count; ++leaf) {
+        chunks.push_back(excerpt.chunk_index(row_group, column.first_leaf + leaf));
+      }
+    }
+  }
+  return chunks;
 }
 
 }  // namespace
@@ -132,32 +151,35 @@ Status Survey::SurveyTable(const std::string& table, Seen& seen) {
 Status Survey::Judge(const format::Root& root, const FileName& name) {
   LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(name));
   if (!file) return {};
-  LACUNA_ASSIGN(const format::FooterPtr whole, recorder_.WholeFooter(file));
-  if (!whole) return {};
-  const format::Footer& old = *whole;
-  std::unordered_set<uint64_t> unmatched;
-  for (uint32_t index = 0; index < old.chunk_count(); ++index) {
-    unmatched.insert(old.chunk(index).sha256.Prefix());
-  }
   // With only its footer held, what became of its chunks is not worth a fetch.
-  if (file->HeldSlots().size() > 1) {
+  const bool holds_chunks = file->HeldSlots().size() > 1;
+  if (const format::Column* const time = TimeColumnOf(root); time != nullptr && holds_chunks) {
+    std::vector<std::string> names;
+    format::AddStoredNames(*time, names);
+    LACUNA_TRY(recorder_.Excerpt(file, names));
+  }
+  const format::FooterPtr old = file->footer();
+  std::vector<uint32_t> dead = ChunksOf(*old);
+  std::unordered_set<uint64_t> unmatched;
+  for (const uint32_t index : dead) unmatched.insert(old->chunk(index).sha256.Prefix());
+  if (holds_chunks) {
     TablePages pages(*source_, name.table);
     LACUNA_ASSIGN(const auto entries,
-                  format::ListFiles(root.tree, pages, SuccessorFilter(root, old)));
-    uint64_t footer_bytes = 0;
-    for (const format::FileEntry& entry : entries) footer_bytes += entry.footer_size;
-    if (footer_bytes > kSuccessorFooterBytesMax) return {};
-    LACUNA_ASSIGN(const auto successors, source_->Footers(name.table, entries));
+                  format::ListFiles(root.tree, pages, SuccessorFilter(root, *old)));
+    std::vector<std::string> columns;
+    for (const format::FileColumn& column : old->columns()) columns.push_back(column.name);
+    uint64_t bytes = 0;
+    for (const auto& entry : entries) bytes += format::ExcerptBytesToFetch(entry, columns.size());
+    if (bytes > kSuccessorFooterBytesMax) return {};
+    LACUNA_ASSIGN(const auto successors, source_->Footers(name.table, entries, columns));
     for (const format::FooterPtr& footer : successors) {
-      for (uint32_t index = 0; index < footer->chunk_count() && !unmatched.empty(); ++index) {
+      for (const uint32_t index : ChunksOf(*footer)) {
         unmatched.erase(footer->chunk(index).sha256.Prefix());
       }
     }
   }
-  std::vector<uint32_t> dead;
-  for (uint32_t index = 0; index < old.chunk_count(); ++index) {
-    if (unmatched.contains(old.chunk(index).sha256.Prefix())) dead.push_back(index);
-  }
+  std::erase_if(
+      dead, [&](uint32_t index) { return !unmatched.contains(old->chunk(index).sha256.Prefix()); });
   file->Retire(dead);
   return {};
 }

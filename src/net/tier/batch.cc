@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/spare_buffers.h"
+#include "net/column_wire.h"
 #include "net/tier/origins.h"
 
 namespace lacuna::net {
@@ -124,8 +125,12 @@ class Ranges final : public Batch {
 
 class Metadata final : public Batch {
  public:
-  explicit Metadata(std::vector<BlobId> blobs) : blobs_(std::move(blobs)) {}
+  Metadata(std::vector<BlobId> blobs, std::optional<std::string> columns)
+      : blobs_(std::move(blobs)), columns_(std::move(columns)) {}
 
+  Headers headers() const override {
+    return columns_ ? Headers{{std::string(kColumnsHeader), *columns_}} : Headers();
+  }
   Call call() const override { return Call::kGetMetadata; }
   size_t size() const override { return blobs_.size(); }
   BlobId BlobOf(size_t index) const override { return blobs_[index]; }
@@ -139,6 +144,7 @@ class Metadata final : public Batch {
 
  private:
   const std::vector<BlobId> blobs_;
+  std::optional<std::string> columns_;
 };
 
 }  // namespace
@@ -148,7 +154,11 @@ std::unique_ptr<Batch> RangeBatch(std::vector<FileRange> ranges) {
 }
 
 std::unique_ptr<Batch> MetadataBatch(std::vector<BlobId> blobs) {
-  return std::make_unique<Metadata>(std::move(blobs));
+  return std::make_unique<Metadata>(std::move(blobs), std::nullopt);
+}
+
+std::unique_ptr<Batch> ProofBatch(std::vector<BlobId> files, std::span<const std::string> columns) {
+  return std::make_unique<Metadata>(std::move(files), EncodeColumnNames(columns));
 }
 
 }  // namespace lacuna::net

@@ -35,6 +35,7 @@ class Batch {
   virtual ~Batch() = default;
 
   virtual Call call() const = 0;
+  virtual Headers headers() const { return {}; }
   virtual size_t size() const = 0;
   virtual BlobId BlobOf(size_t index) const = 0;
 
@@ -46,6 +47,8 @@ class Batch {
 std::unique_ptr<Batch> RangeBatch(std::vector<FileRange> ranges);
 // Its items arrive compressed.
 std::unique_ptr<Batch> MetadataBatch(std::vector<BlobId> blobs);
+// The same, for some columns of files' footers, as net/column_wire.h has it.
+std::unique_ptr<Batch> ProofBatch(std::vector<BlobId> files, std::span<const std::string> columns);
 
 // The items at `indexes`.
 template <typename T>

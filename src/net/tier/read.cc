@@ -119,6 +119,7 @@ class TierCarrier final : public Carrier, public std::enable_shared_from_this<Ti
         .held = [&] { return live() && asked.held(); }};
     const std::string body = batch_->RequestFor(asked.pieces);
     net::Request request = RequestFor(batch_->call(), table_, body);
+    request.headers = batch_->headers();
     if (asked.spare) request.headers.Add(std::string(kSpareHeader), "1");
     if (!live()) co_return;
     Outcome outcome = co_await origins_.Send(origin, std::move(request), sink, options);

@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <charconv>
 
+#include "format/byte_source.h"
+#include "format/parquet/layout.h"
 #include "format/tree/page.h"
 #include "net/chain_wire.h"
+#include "net/column_wire.h"
 #include "net/transport/socket.h"
 #include "origin/server/replies.h"
 
@@ -111,11 +114,40 @@ net::Task<Status> Downloads::WritePaced(net::AsyncExchange& exchange, std::strin
 net::Task<Status> Downloads::GetMetadata(net::AsyncExchange& exchange, const net::Route& route) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
   LACUNA_CO_ASSIGN(const std::vector<BlobId> blobs, net::DecodeBlobs(body));
-  co_return co_await SendStream(exchange, {}, WriteMetadata(exchange, route.table, blobs));
+  const auto header = exchange.request().headers.Find(net::kColumnsHeader);
+  const Columns columns = header ? net::DecodeColumnNames(*header) : std::nullopt;
+  co_return co_await SendStream(exchange, {}, WriteMetadata(exchange, route.table, blobs, columns));
+}
+
+net::Task<MetadataCache::Item> Downloads::FindWhole(net::AsyncExchange& exchange,
+                                                    const std::string& table, BlobId blob) {
+  if (MetadataCache::Item item = cache_.Find(table, blob)) co_return item;
+  if (const auto front = uploads_.fronts().Find(table, blob.digest);
+      front && blob.kind == BlobKind::kFile) {
+    co_return front->footer_item();
+  }
+  co_return co_await Blocking(exchange, [&] { return cache_.Load(table, blob); });
+}
+
+net::Task<MetadataCache::Item> Downloads::FindProof(net::AsyncExchange& exchange,
+                                                    const std::string& table, BlobId file,
+                                                    format::ColumnNames columns) {
+  if (MetadataCache::Item item = proofs_.Find(table, file.digest, columns)) co_return item;
+  const auto read = [&]() -> Result<std::string> {
+    const auto front = uploads_.fronts().Find(table, file.digest);
+    if (!front) return core_.store().ReadMetadata(table, file);
+    LACUNA_ASSIGN(const auto source, format::ByteSource::Of(*front->packed()));
+    return format::ReadTail(source);
+  };
+  co_return co_await Blocking(exchange, [&] {
+    const ProofCache::Parts parts = proofs_.LoadParts(table, file.digest, read);
+    return parts ? proofs_.Make(table, *parts, columns) : nullptr;
+  });
 }
 
 net::Task<Status> Downloads::WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
-                                           const std::vector<BlobId>& blobs) {
+                                           const std::vector<BlobId>& blobs,
+                                           const Columns& columns) {
   std::string small_items;  // Gathered, so that a page does not cost a packet.
   uint64_t reply_bytes = 0;
   for (const BlobId& blob : blobs) {
@@ -123,12 +155,12 @@ net::Task<Status> Downloads::WriteMetadata(net::AsyncExchange& exchange, const s
       net::AppendMetadataItem(small_items, {net::ItemState::kAskAgain, {}});
       continue;
     }
-    MetadataCache::Item item = cache_.Find(table, blob);
-    if (const auto front = item ? nullptr : uploads_.fronts().Find(table, blob.digest);
-        front && blob.kind == BlobKind::kFile) {
-      item = front->footer_item();
+    MetadataCache::Item item;
+    if (columns && blob.kind == BlobKind::kFile) {
+      item = co_await FindProof(exchange, table, blob, *columns);
+    } else {
+      item = co_await FindWhole(exchange, table, blob);
     }
-    if (!item) item = co_await Blocking(exchange, [&] { return cache_.Load(table, blob); });
     if (!item) {
       net::AppendMetadataItem(small_items, {net::ItemState::kNotHere, {}});
       continue;

@@ -12,6 +12,7 @@
 #include "origin/server/uploads.h"
 #include "origin/store/arrivals.h"
 #include "origin/store/metadata_cache.h"
+#include "origin/store/proof_cache.h"
 
 namespace lacuna::origin {
 
@@ -28,6 +29,7 @@ class Downloads {
   Downloads(Core& core, const Options& options)
       : core_(core),
         cache_(core.store(), options.metadata_cache_bytes),
+        proofs_(options.metadata_cache_bytes),
         send_bytes_per_s_(static_cast<double>(options.send_bytes_per_s)) {}
 
   net::Task<Status> GetMetadata(net::AsyncExchange& exchange, const net::Route& route);
@@ -44,12 +46,14 @@ class Downloads {
   net::Task<Status> PutMetadata(net::AsyncExchange& exchange, const net::Route& route);
   net::Task<Status> Claim(net::AsyncExchange& exchange, const net::Route& route);
 
+  ProofCache& proofs() { return proofs_; }
   Uploads& uploads() { return uploads_; }
   const Counts& sent_bytes() const { return sent_bytes_; }  // By the client's role.
   uint64_t bytes_received() const { return bytes_received_ + uploads_.bytes_received(); }
 
  private:
   using OpenFile = std::shared_ptr<const BlobStore::OpenFile>;
+  using Columns = std::optional<std::vector<std::string>>;
   struct Located {
     net::FileRange range;
     std::shared_ptr<const File> front;  // If there is one, the range's offset is in this.
@@ -65,7 +69,12 @@ class Downloads {
   net::Task<Status> Write(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WritePaced(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
-                                  const std::vector<BlobId>& blobs);
+                                  const std::vector<BlobId>& blobs, const Columns& columns);
+  // Null if this origin has no good copy.
+  net::Task<MetadataCache::Item> FindWhole(net::AsyncExchange& exchange, const std::string& table,
+                                           BlobId blob);
+  net::Task<MetadataCache::Item> FindProof(net::AsyncExchange& exchange, const std::string& table,
+                                           BlobId file, format::ColumnNames columns);
   net::Task<Status> WriteRanges(net::AsyncExchange& exchange, const std::string& table,
                                 std::string_view preamble, std::span<const Located> ranges);
 
@@ -73,6 +82,7 @@ class Downloads {
   Arrivals arrivals_;
   Uploads uploads_{core_, arrivals_};
   MetadataCache cache_;
+  ProofCache proofs_;
   const double send_bytes_per_s_;
   Mutex pace_mutex_;
   // When what has been sent to hosts would have left at that rate.

@@ -73,7 +73,7 @@ class Router {
   NoticeBoard notices_;
   Crowd crowd_;
   CommitQueue commit_queue_{core_.ledger()};
-  Previews previews_{core_.fetcher()};
+  Previews previews_{core_.fetcher(), downloads_.proofs()};
 
   TurnQueue reads_;
   TurnQueue spare_reads_;

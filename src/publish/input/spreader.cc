@@ -212,9 +212,9 @@ std::shared_ptr<void> Spreader::AwaitUploadTurn(Part part, uint64_t bytes, uint6
           }};
 }
 
-void Spreader::Add(const Digest& file, uint64_t footer_size, std::vector<uint32_t> leaves) {
+void Spreader::Add(const format::FileEntry& file, std::vector<uint32_t> leaves) {
   const MutexLock lock(mutex_);
-  state_->withheld.push_back({file, footer_size, std::move(leaves)});
+  state_->withheld.push_back({file.id, file.footer_size, std::move(leaves), file.outline});
   AnnounceLocked();
 }
 

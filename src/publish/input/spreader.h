@@ -68,7 +68,7 @@ class Spreader {
   // before all else.
   std::shared_ptr<void> AwaitUploadTurn(Part part, uint64_t bytes, uint64_t total_bytes);
   // The file is on the origins, or with `leaves` its front is.
-  void Add(const Digest& file, uint64_t footer_size, std::vector<uint32_t> leaves = {});
+  void Add(const format::FileEntry& file, std::vector<uint32_t> leaves = {});
   // Waits, for as long as Options::hold, until the followers have what they want of the files.
   // Returns how many still don't.
   uint64_t Hold();

@@ -164,7 +164,7 @@ class Stager {
       const auto [place, found] = earlier[i];
       StagedFile file = *found;
       if (!present[i] || !Name(inputs_[place], file).ok()) continue;
-      if (IsToBeSpread(file)) options_.spreader->Add(file.entry.id, file.entry.footer_size);
+      if (IsToBeSpread(file)) options_.spreader->Add(file.entry);
       staged_[place] = std::move(file);
       Advance(inputs_[place].stamp.size * kPasses);
     }
@@ -216,8 +216,7 @@ class Stager {
       if (!accepted({})) return {};
       if (!sent.ok()) return WithContext(input.path.native(), sent.error());
       if (options_.log != nullptr) options_.log->Add(staged);
-      if (spread && problems_.empty())
-        options_.spreader->Add(staged.entry.id, staged.entry.footer_size);
+      if (spread && problems_.empty()) options_.spreader->Add(staged.entry);
     }
     result = std::move(staged);
     return {};

@@ -66,7 +66,7 @@ Status UploadForFollowers(Table& table, const format::ByteSource& data,
     // If no origin takes it, the file simply goes whole.
     front.suffices = front.suffices && origin.ok();
     if (origin.ok()) {
-      spreader.Add(footer.id(), footer.bytes().size(), front.leaves);
+      spreader.Add(format::DescribeFile("", footer, {}, 0), front.leaves);
       rest = {*origin, front.leaves, file.size - size,
               Ending(turn, format::Pack(file, format::RestOf(ranges)))};
     }

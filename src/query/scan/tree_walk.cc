@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "format/excerpt.h"
 #include "query/prune/listed_values.h"
 #include "query/types/expressions.h"
 
@@ -61,9 +62,7 @@ TreeWalk::TreeWalk(duck::ClientContext& context, const ScanShape& shape,
   std::ranges::copy_if(judged, std::back_inserter(judged_slots_),
                        [&](size_t slot) { return shape.slots[slot].column != nullptr; });
   for (const Slot& slot : shape.slots) {
-    if (slot.column == nullptr) continue;
-    if (slot.column->stored_names.empty()) stored_names_.push_back(slot.column->name);
-    for (const auto& stored : slot.column->stored_names) stored_names_.push_back(stored.name);
+    if (slot.column != nullptr) format::AddStoredNames(*slot.column, stored_names_);
   }
   const format::Tree& tree = shape.table->root->tree;
   if (tree.files) AddNode(format::TreeNode(tree), 0);
@@ -291,7 +290,8 @@ void TreeWalk::OpenFiles(const std::vector<Item>& files) {
     entries.push_back({.id = file.id,
                        .size = file.size,
                        .footer_size = file.footer_size,
-                       .row_groups = file.row_groups});
+                       .row_groups = file.row_groups,
+                       .outline = file.outline});
   }
   auto [footers, cost_bytes] = query_.Take(
       query_.source().Footers({shape_.table->root->table, entries, stored_names_, sample_}));

@@ -1,0 +1,75 @@
+#include "publish/index.h"
+
+#include <map>
+#include <vector>
+
+#include "base/mutex.h"
+#include "base/parallel.h"
+#include "format/outline.h"
+#include "format/tree/tree.h"
+#include "format/tree/tree_edit.h"
+
+namespace lacuna::publish {
+namespace {
+
+using Outlines = std::map<Digest, Digest>;  // by file
+
+Result<Outlines> ReadOutlines(Table& table, std::span<const format::FileEntry* const> files,
+                              const Workspace& workspace) {
+  uint64_t total_bytes = 0;
+  for (const format::FileEntry* file : files) total_bytes += file->footer_size;
+  Mutex mutex;
+  Outlines outlines;
+  uint64_t done_bytes = 0;
+  LACUNA_TRY(ParallelFor(files.size(), workspace.jobs, [&](size_t i) -> Status {
+    LACUNA_ASSIGN(const auto footers, table.Footers({files[i], 1}));
+    const Digest outline = format::FooterParts(*footers.front()).outline();
+    const MutexLock lock(mutex);
+    outlines[files[i]->id] = outline;
+    workspace.progress(done_bytes += files[i]->footer_size, total_bytes);
+    return {};
+  }));
+  return outlines;
+}
+
+}  // namespace
+
+Result<Indexed> Index(Table& table, const Snapshot& snapshot,
+                      std::span<const format::FileEntry> files, const Workspace& workspace) {
+  std::vector<const format::FileEntry*> lacking;
+  std::vector<std::string> names;
+  for (const format::FileEntry& file : files) {
+    if (file.outline || file.footer_size < format::kOutlinedFooterBytesMin) continue;
+    lacking.push_back(&file);
+    names.push_back(file.name);
+  }
+  Indexed done{.outcome = {Outcome::Kind::kUnchanged, snapshot.version}};
+  if (lacking.empty()) return done;
+  LACUNA_ASSIGN(const Outlines outlines, ReadOutlines(table, lacking, workspace));
+  const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
+    if (!head) {
+      return Fail(Code::kConflict, Reason::kTableChanged, "{} was dropped meanwhile", table.name());
+    }
+    Draft draft = DraftAfter(table, head);
+    LACUNA_ASSIGN(auto found, format::FindFiles(draft.root.tree, table, names));
+    format::TreeEdit edit;
+    for (std::optional<format::NamedFile>& file : found) {
+      if (!file || file->absorbed || file->entry.outline || !outlines.contains(file->entry.id)) {
+        continue;
+      }
+      file->entry.outline = outlines.at(file->entry.id);
+      edit.update.push_back(std::move(file->entry));
+    }
+    done.files = edit.update.size();
+    if (edit.update.empty()) return std::optional<Draft>();
+    LACUNA_ASSIGN(auto edited, format::EditTree(draft.root.tree, draft.root.columns, edit, table));
+    draft.root.operation = "index";
+    draft.root.tree = std::move(edited.tree);
+    draft.pages = std::move(edited.pages);
+    return draft;
+  };
+  LACUNA_ASSIGN(done.outcome, Commit(table, NewCommitId(), drafter));
+  return done;
+}
+
+}  // namespace lacuna::publish
