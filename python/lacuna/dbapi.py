@@ -186,7 +186,7 @@ class Rows:
 
 
 class Cursor:
-    """Streams one answer at a time. `versions` has the token of each table that it read."""
+    """Streams one answer at a time. `versions` and `definitions` are as in `lacuna.Result`."""
 
     rowcount = -1
 
@@ -196,6 +196,7 @@ class Cursor:
         self.closed = False
         self.description: list[Row] | None = None
         self.versions: dict[str, str] = {}
+        self.definitions: str | None = None
         self._result: lacuna.Result | None = None
         self._batches: Iterator[pa.RecordBatch] = iter(())
         self._unread = pa.table({})
@@ -214,6 +215,7 @@ class Cursor:
             else:
                 self._unread, self._batches = result.schema.empty_table(), result.batches()
         self._result, self.versions = result, result.versions
+        self.definitions = result.definitions
         self.description = [(f.name, f.type, None, None, None, None, True) for f in result.schema]
         return self
 

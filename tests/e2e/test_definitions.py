@@ -17,6 +17,7 @@ from manual import examples, run_script
 from publishing import write
 
 import lacuna
+import lacuna.dbapi
 from harness.host_client import HostConnection
 from harness.postgres import postgres_for
 from harness.program import ROOT, run, wait_until
@@ -114,6 +115,9 @@ def test_every_front_end_names_the_same_hash(desk):
     connection.request("POST", "/v1/query", json.dumps({"sql": sql, "format": "csv"}))
     assert connection.getresponse().headers["Lacuna-Definitions"] == digest
     connection.close()
+    cursor = lacuna.dbapi.connect(desk.host.config).cursor()
+    cursor.execute(sql)
+    assert cursor.definitions == digest
     host = lacuna.connect(desk.host.config)
     assert host.sql(sql).to_pandas().attrs["lacuna.definitions"] == digest
     assert host.sql("SELECT max(x) AS v, 1 AS twice FROM t").definitions is None
@@ -264,6 +268,8 @@ def test_a_pin_works_through_a_view_offline(own_desk):
     desk.cluster.origin.stop()
     desk.host.restart()
     assert desk.value("FROM v", "--at=trip") == desk.value("FROM v", "--at", desk.token) == 9999
+    desk.share("CREATE VIEW w AS SELECT min(x) FROM t")
+    assert desk.value("FROM w", "--at=trip") == 0
 
 
 def test_a_follow_goes_where_its_view_goes(own_desk):
@@ -415,7 +421,6 @@ def test_a_users_own_stay_private(own_desk):
 
 def test_listings_show_views_and_survive_broken_ones(desk):
     desk.share("CREATE VIEW v AS SELECT x / 2 AS half FROM t; CREATE VIEW broken AS FROM nowhere")
-    desk.host.run("definitions")
     assert ["v"] in desk.host.rows("SHOW TABLES")
     columns = "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'v'"
     assert desk.host.rows(columns) == [["half", "DOUBLE"]]

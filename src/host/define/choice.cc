@@ -29,7 +29,8 @@ Status DefinitionChoice::Choose(const std::string& hash) {
     library_ = std::make_shared<const Library>(std::vector{std::move(kept)});
   } else {
     library_ = store_.Known(query_.user);
-    if (library_->Mentioned({&query_.sql, 1}).empty()) return {};
+    const bool lists = store_.has_team() && MayListViews(query_.sql);
+    if (!lists && library_->Mentioned({&query_.sql, 1}).empty()) return {};
     library_ = store_.Read(query_.user);
   }
   Select();
@@ -79,10 +80,20 @@ Result<std::string> DefinitionChoice::Confirm(const Used& used, bool needs_origi
   return store_.Keep(query_.user, JoinDefinitions(std::move(definitions)), own);
 }
 
+// Other refusals must not wait for the team's folder, which is likely to hang when the host is
+// offline.
+bool DefinitionChoice::MayBeOfUnknownName(const Error& error) const {
+  const bool names_versions = !query_.named.by_table.empty() || query_.named.for_others;
+  return LacksName(error) || error.reason == Reason::kBadSql ||
+         (names_versions && (error.reason == Reason::kLatestUnconfirmed ||
+                             error.reason == Reason::kOriginsUnreachable));
+}
+
 bool DefinitionChoice::Reconsider(const Error& error) {
   if (error.code == Code::kCancelled) return false;
   // That is the usual end of a guess after a publish, and must stay cheap.
   if (error.reason == Reason::kOvertaken && !std::exchange(hidden_, false)) return false;
+  if (offered_.empty() && !MayBeOfUnknownName(error)) return false;
   if (LacksName(error)) missed_ += error.message + '\n';
   if (!is_repeat_) library_ = store_.Read(query_.user);
   if (check_) check_->AwaitBriefly();

@@ -48,6 +48,7 @@ class DefinitionChoice {
 
  private:
   void Select();
+  bool MayBeOfUnknownName(const Error& error) const;
   bool IsNamedAsTable(const std::string& name) const;
 
   DefinitionStore& store_;

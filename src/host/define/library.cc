@@ -13,7 +13,25 @@ namespace {
 
 bool IsNameCharacter(unsigned char c) { return std::isalnum(c) != 0 || c == '_'; }
 
+// In lower case, wherever it stands: a name in a string may reach query_table.
+std::string TakeWord(std::string_view& text) {
+  const auto* const begin = std::ranges::find_if(text, IsNameCharacter);
+  const auto* const end = std::find_if_not(begin, text.end(), IsNameCharacter);
+  text = {end, text.end()};
+  return ToLower({begin, end});
+}
+
 }  // namespace
+
+bool MayListViews(std::string_view sql) {
+  for (std::string before; !sql.empty();) {
+    std::string word = TakeWord(sql);
+    if (word == "information_schema") return true;
+    if (word == "tables" && (before == "show" || before == "all")) return true;
+    before = std::move(word);
+  }
+  return false;
+}
 
 Library::Library(std::vector<SqlFile> files) : files_(std::move(files)) {
   for (const SqlFile& file : files_) {
@@ -41,25 +59,18 @@ void Library::Add(query::Definition definition) {
 
 std::vector<query::Definition> Library::Mentioned(std::span<const std::string_view> texts) const {
   if (definitions_.empty()) return {};
+  if (std::ranges::any_of(texts, MayListViews)) return definitions_;
   std::set<size_t> found;
   std::vector<std::string_view> unread(texts.begin(), texts.end());
-  std::string before;
   while (!unread.empty()) {
-    const std::string_view text = unread.back();
+    std::string_view text = unread.back();
     unread.pop_back();
-    for (auto end = text.begin(); end != text.end();) {
-      const auto begin = std::find_if(end, text.end(), IsNameCharacter);
-      end = std::find_if_not(begin, text.end(), IsNameCharacter);
-      std::string word = ToLower({begin, end});
-      const bool lists_views = word == "information_schema" ||
-                               (word == "tables" && (before == "show" || before == "all"));
-      if (lists_views) return definitions_;
-      if (const auto named = by_name_.find(word); named != by_name_.end()) {
-        for (const size_t i : named->second) {
-          if (found.insert(i).second) unread.emplace_back(definitions_[i].text);
-        }
+    while (!text.empty()) {
+      const auto named = by_name_.find(TakeWord(text));
+      if (named == by_name_.end()) continue;
+      for (const size_t i : named->second) {
+        if (found.insert(i).second) unread.emplace_back(definitions_[i].text);
       }
-      before = std::move(word);
     }
   }
   std::vector<query::Definition> mentioned;

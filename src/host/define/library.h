@@ -34,8 +34,7 @@ class Library {
   const std::multimap<std::string, std::string>& problems() const { return problems_; }
   bool IsOwn(const query::Definition& definition) const { return own_.contains(definition.file); }
 
-  // All that SQL with the words of `texts` could use, directly or not. It reads each byte once,
-  // and none if there are no definitions.
+  // All that SQL with the words of `texts` could use or list, directly or not.
   std::vector<query::Definition> Mentioned(std::span<const std::string_view> texts) const;
 
  private:
@@ -47,6 +46,9 @@ class Library {
   std::set<std::string> own_;
   std::unordered_map<std::string, std::vector<size_t>> by_name_;
 };
+
+// Whether it may be SHOW TABLES, or a query of information_schema.
+bool MayListViews(std::string_view sql);
 
 // One file's text for these, whatever files and order they came in. Splitting it gives them again.
 std::string JoinDefinitions(std::vector<query::Definition> definitions);

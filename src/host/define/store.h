@@ -30,6 +30,7 @@ class DefinitionStore {
   };
   DefinitionStore(FileSystem& file_system, Options options);
 
+  bool has_team() const { return !options_.team.empty(); }
   bool MayRead(const std::string& table) const { return options_.may_read(table); }
 
   // As they were last read. It never touches the team's files, which may be on a server that hangs.
