@@ -85,10 +85,13 @@ const Column* FindSameColumn(std::span<const Column> columns, const Column& colu
   const auto first_name = [](const Column& of) -> const std::string& {
     return of.stored_names.empty() ? of.name : of.stored_names.front().name;
   };
-  const auto found = std::ranges::find_if(columns, [&](const Column& other) {
+  const auto is_same = [&](const Column& other) {
     return other.added_at == column.added_at &&
            SameColumnName(first_name(other), first_name(column));
-  });
+  };
+  // Where it is unless columns were dropped. A search for each would be quadratic.
+  if (column.id < columns.size() && is_same(columns[column.id])) return &columns[column.id];
+  const auto found = std::ranges::find_if(columns, is_same);
   return found == columns.end() ? nullptr : &*found;
 }
 

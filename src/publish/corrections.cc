@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "publish/columns/bounds_index.h"
 #include "publish/columns/widening.h"
 #include "publish/extent.h"
 
@@ -32,8 +33,9 @@ class Clocks {
   // The first timestamp tells the time. Without one, any date, time or integer may.
   explicit Clocks(const format::Root& head) : basis_(head) {
     basis_.columns.clear();
+    const BoundsIndex bounds(head.tree.summary);
     for (const format::Column& column : head.columns) {
-      const std::optional<Span> all = SpanOf(head.tree.summary.BoundsOf(column));
+      const std::optional<Span> all = SpanOf(bounds.Of(column));
       if (!all || column.type.ends_with("[]")) continue;
       if (column.type.starts_with("TIMESTAMP")) {
         basis_.columns = {column};

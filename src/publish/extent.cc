@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "publish/columns/bounds_index.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -50,8 +51,8 @@ bool MayShareValue(const Bounds& a, const Bounds& b) {
 
 Extent ExtentOf(const format::FileEntry& file, const format::Root& basis) {
   Extent extent{file.rows};
-  for (const format::Column& column : basis.columns)
-    extent.columns.push_back(file.BoundsOf(column));
+  const BoundsIndex bounds(file);
+  for (const format::Column& column : basis.columns) extent.columns.push_back(bounds.Of(column));
   return extent;
 }
 

@@ -285,7 +285,8 @@ Result<std::optional<std::string>> SchemaChange::TypeFor(const Tally& tally,
 SchemaChange::Tally& SchemaChange::TallyOf(size_t place) {
   if (!tallies_.contains(place)) {
     const Column& column = root_.columns[place];
-    const Bounds published = root_.tree.summary.BoundsOf(column);
+    if (!published_) published_.emplace(root_.tree.summary);
+    const Bounds published = published_->Of(column);
     tallies_[place] = {column, HasValues(published), {column.type, published, Bounds::NoRows()}};
   }
   return tallies_[place];

@@ -14,6 +14,7 @@
 
 #include "base/result.h"
 #include "format/root.h"
+#include "publish/columns/bounds_index.h"
 #include "publish/columns/folder_types.h"
 #include "publish/columns/widening.h"
 #include "publish/input/staged_file.h"
@@ -107,6 +108,7 @@ class SchemaChange {
   bool declared_ = false;
   std::set<std::string> notes_;
   std::unordered_map<size_t, Tally> tallies_;  // by place
+  std::optional<BoundsIndex> published_;       // the tree's, as the first tally found it
 };
 
 // Fails with kNotFound (no_such_column), suggesting a near name.

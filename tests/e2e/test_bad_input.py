@@ -154,6 +154,31 @@ def test_long_texts_are_read_in_small_batches_and_not_sorted_past_the_memory(
     assert shared_cluster.host.rows("SELECT sum(n) FROM long") == [[1_999_000]]
 
 
+@pytest.mark.release_only
+def test_long_texts_that_rows_share_are_not_expanded(shared_cluster, tmp_path):
+    # So many rows that the sort spills.
+    count = 1_500_000
+    words = pa.array(["a" * 2**19, "b" * 2**19, "c"])
+    places = pa.array([i % 2 if i % 500 < 2 else 2 for i in range(count)], pa.int8())
+    rows = pa.table({"n": range(count), "s": pa.DictionaryArray.from_arrays(places, words)})
+    path = tmp_path / "shared.parquet"
+    options = {"row_group_size": 100_000, "dictionary_pagesize_limit": 2**24, "store_schema": False}
+    pq.write_table(rows, path, **options)
+    flags = ["--sort-by=n % 500, n", "--sort-memory=64M", "--jobs=1"]
+    code, errors, usage = measured(
+        shared_cluster.publisher_config, "publish", "shared", path, *flags
+    )
+    assert code == 0, errors
+    assert usage.ru_maxrss < 500_000 + resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    sql = "SELECT n, s[1], strlen(s) FROM shared WHERE n IN (1000, 1001, 1002) ORDER BY n"
+    assert shared_cluster.host.rows(sql) == [[1000, "a", 2**19], [1001, "b", 2**19], [1002, "c", 1]]
+    flags = ["--delete-where=lower(s) LIKE 'a%'"]
+    code, errors, usage = measured(shared_cluster.publisher_config, "publish", "shared", *flags)
+    assert code == 0, errors
+    assert usage.ru_maxrss < 500_000 + resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    assert shared_cluster.host.rows("SELECT count(*) FROM shared") == [[count - 3000]]
+
+
 def test_small_batches_sort_delete_and_bound_rightly(shared_cluster, tmp_path):
     numbers = [(i * 7) % 900 for i in range(900)]
     rows = pa.table({"n": numbers, "s": [f"{n:04}" * 25_000 for n in numbers]})

@@ -268,8 +268,8 @@ def test_a_pin_works_through_a_view_offline(own_desk):
     desk.cluster.origin.stop()
     desk.host.restart()
     assert desk.value("FROM v", "--at=trip") == desk.value("FROM v", "--at", desk.token) == 9999
-    desk.share("CREATE VIEW w AS SELECT min(x) FROM t")
-    assert desk.value("FROM w", "--at=trip") == 0
+    desk.share("CREATE VIEW w AS SELECT max(x) + 1 FROM t")
+    assert desk.value("FROM w", "--at=trip") == 10_000
 
 
 def test_a_follow_goes_where_its_view_goes(own_desk):

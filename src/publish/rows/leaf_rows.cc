@@ -6,6 +6,7 @@
 #include <bitset>
 #include <cstring>
 #include <memory>
+#include <unordered_map>
 
 #include "base/bytes.h"
 #include "mend/cells.h"
@@ -18,6 +19,9 @@ using parquet::ByteArray;
 constexpr size_t kCellsAtOnce = 4096;
 constexpr size_t kTextBlockBytes = size_t{64} << 10;
 constexpr size_t kSampleMax = 8192;
+// Rows share such a text, in memory and in a temporary file, as they do in a dictionary.
+constexpr size_t kLongTextBytes = 1024;
+constexpr int64_t kWriteBatchBytesMax = int64_t{8} << 20;
 
 bool IsText(const parquet::ColumnDescriptor& leaf) {
   return leaf.physical_type() == parquet::Type::BYTE_ARRAY;
@@ -78,6 +82,19 @@ void ChooseEncoding(const parquet::ColumnDescriptor& leaf, const std::vector<cha
   if (seen.count() * 3 < sampled) return;
   builder.disable_dictionary();
   if (rises * 4 > sampled * 3) builder.encoding(parquet::Encoding::DELTA_BINARY_PACKED);
+}
+
+// Arrow looks at the size of a page once in 1,024 values, and drops a dictionary of over 1 MiB.
+// Long texts that rows share would then be expanded.
+void AllowForLongTexts(const std::vector<char>& values,
+                       parquet::WriterProperties::Builder& builder) {
+  const auto count = static_cast<int64_t>(values.size() / sizeof(ByteArray));
+  int64_t bytes = 0;
+  for (int64_t i = 0; i < count; ++i) bytes += At<ByteArray>(values, i).len;
+  const int64_t batch = kWriteBatchBytesMax / ((bytes / std::max<int64_t>(count, 1)) + 1);
+  if (batch >= parquet::DEFAULT_WRITE_BATCH_SIZE) return;
+  builder.write_batch_size(std::max<int64_t>(batch, 1))
+      ->dictionary_pagesize_limit(int64_t{1} << 30);
 }
 
 }  // namespace
@@ -228,13 +245,21 @@ std::string LeafRows::Serialize() const {
     return out.Take();
   }
   out.Varint(cells());
+  std::unordered_map<const uint8_t*, size_t> first_cells;
   for (size_t cell = 0; cell < cells(); ++cell) {
-    if (HasValue(cell)) out.String(std::string_view(At<ByteArray>(slots_, cell)));
+    if (!HasValue(cell)) continue;
+    const auto text = At<ByteArray>(slots_, cell);
+    const size_t first =
+        text.len < kLongTextBytes ? cell : first_cells.try_emplace(text.ptr, cell).first->second;
+    // An even number is twice a length, and an odd one names an earlier cell.
+    out.Varint(first == cell ? 2 * uint64_t{text.len} : (2 * first) + 1);
+    if (first == cell) out.Raw(std::string_view(text));
   }
   return out.Take();
 }
 
 LeafRows LeafRows::Deserialize(const parquet::ColumnDescriptor& leaf, std::string_view bytes) {
+  constexpr const char* kDamaged = "a temporary file is damaged";
   LeafRows rows(leaf);
   ByteReader in(bytes);
   Assign(rows.definitions_, in.String());
@@ -244,13 +269,16 @@ LeafRows LeafRows::Deserialize(const parquet::ColumnDescriptor& leaf, std::strin
     Interner interner(rows.texts_);
     for (size_t cell = 0; cell < rows.cells(); ++cell) {
       if (!rows.HasValue(cell)) continue;
-      const ByteArray kept = interner.Keep(in.String());
+      const uint64_t head = in.Varint();
+      if (head % 2 == 1 && head / 2 >= cell) throw parquet::ParquetException(kDamaged);
+      const ByteArray kept =
+          head % 2 == 0 ? interner.Keep(in.Raw(head / 2)) : At<ByteArray>(rows.slots_, head / 2);
       std::memcpy(rows.slots_.data() + (cell * sizeof kept), &kept, sizeof kept);
     }
   } else {
     Assign(rows.slots_, in.String());
   }
-  if (!in.done()) throw parquet::ParquetException("a temporary file is damaged");
+  if (!in.done()) throw parquet::ParquetException(kDamaged);
   rows.FindRows();
   return rows;
 }
@@ -274,6 +302,7 @@ EncodedChunk LeafRows::Encode() && {
   builder.disable_write_page_index()->set_size_statistics_level(parquet::SizeStatisticsLevel::None);
   builder.compression(arrow::Compression::ZSTD)->max_statistics_size(64);
   ChooseEncoding(*leaf_, slots_, width_, builder);
+  if (IsText(*leaf_)) AllowForLongTexts(slots_, builder);
   mend::ChunkWriter writer(*leaf_, builder.build());
   mend::WithPhysicalType(leaf_->physical_type(), [&]<typename Type>(Type) {
     using Value = Type::c_type;

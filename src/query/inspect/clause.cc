@@ -13,6 +13,28 @@
 #include "query/types/time/literals.h"
 
 namespace lacuna::query {
+namespace {
+
+// Rows may share long texts in a dictionary, but whatever is made of them has a copy for each.
+size_t EndOfPart(duck::DataChunk& columns, size_t first) {
+  constexpr uint64_t kTextBytesMax = uint64_t{32} << 20;
+  size_t end = columns.size();
+  for (duck::Vector& column : columns.data) {
+    if (column.GetType().InternalType() != duck::PhysicalType::VARCHAR) continue;
+    duck::UnifiedVectorFormat values;
+    column.ToUnifiedFormat(columns.size(), values);
+    const auto* texts = duck::UnifiedVectorFormat::GetData<duck::string_t>(values);
+    uint64_t bytes = 0;
+    for (size_t row = first; row < end; ++row) {
+      const size_t place = values.sel->get_index(row);
+      if (values.validity.RowIsValid(place)) bytes += texts[place].GetSize();
+      if (bytes > kTextBytesMax) end = row + 1;
+    }
+  }
+  return end;
+}
+
+}  // namespace
 
 BoundClause::BoundClause(const publish::Clause& clause)
     : clause_(clause), connection_(*InputParquet::Context().db) {
@@ -89,6 +111,7 @@ ClauseScan::ClauseScan(const BoundClause& bound, const InputParquet& file, size_
                                    : nullptr);
   }
   if (!types.empty()) columns_.Initialize(bound.context(), types);
+  if (!types.empty()) part_.InitializeEmpty(types);
   types.clear();
   for (const ExpressionPtr& expression : bound.expressions())
     types.push_back(expression->return_type);
@@ -96,8 +119,23 @@ ClauseScan::ClauseScan(const BoundClause& bound, const InputParquet& file, size_
 }
 
 size_t ClauseScan::Next() {
+  if (rows_given_ == columns_.size() && !ReadBatch()) return 0;
+  const size_t first = rows_given_;
+  rows_given_ = EndOfPart(columns_, first);
+  const size_t count = rows_given_ - first;
+  const bool is_whole = count == columns_.size();
+  for (size_t i = 0; !is_whole && i < part_.ColumnCount(); ++i)
+    part_.data[i].Slice(columns_.data[i], first, rows_given_);
+  part_.SetCardinality(count);
+  values_.Reset();
+  executor_.Execute(is_whole ? columns_ : part_, values_);
+  return count;
+}
+
+bool ClauseScan::ReadBatch() {
   const size_t count = std::min(rows_left_, batch_rows_);
-  if (count == 0) return 0;
+  if (count == 0) return false;
+  rows_given_ = 0;
   rows_left_ -= count;
   columns_.Reset();
   for (size_t i = 0; i < scans_.size(); ++i) {
@@ -113,9 +151,7 @@ size_t ClauseScan::Next() {
     }
   }
   columns_.SetCardinality(count);
-  values_.Reset();
-  executor_.Execute(columns_, values_);
-  return count;
+  return true;
 }
 
 }  // namespace lacuna::query

@@ -51,11 +51,15 @@ class ClauseScan {
   duck::DataChunk& values() { return values_; }
 
  private:
+  bool ReadBatch();
+
   const BoundClause& bound_;
   duck::ExpressionExecutor executor_;
   std::vector<std::unique_ptr<InputScan>> scans_;  // for each used column that the file has
   duck::DataChunk columns_;
+  duck::DataChunk part_;  // of those, if their texts are long
   duck::DataChunk values_;
+  size_t rows_given_ = 0;  // of the columns
   size_t rows_left_ = 0;
   const size_t batch_rows_;
 };
