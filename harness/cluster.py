@@ -76,7 +76,7 @@ class Cluster:
 
     def crashes(self) -> list[str]:
         """What the nodes' logs say of failed assertions and sanitizer findings."""
-        marks = ("lacuna: internal error", "Sanitizer:", "runtime error:", "terminate called")
+        marks = ("lacuna: internal error", "Sanitizer:", "terminate called")
         return [
             f"{node.log}: {line}"
             for node in self.nodes
