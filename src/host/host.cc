@@ -165,8 +165,7 @@ class RunningHost final : public Host {
     if (!CanConfineFiles()) {
       spdlog::warn("this kernel has no Landlock, so workers are not kept from the host's files");
     }
-    workers_.emplace(std::move(settings), std::max(memory, kMemoryCapBytesMin),
-                     options.small_queries_first, helpers_);
+    workers_.emplace(std::move(settings), std::max(memory, kMemoryCapBytesMin), helpers_);
     // Spares the first query the start of a worker.
     return workers_->StartSpare();
   }

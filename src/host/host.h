@@ -35,10 +35,6 @@ struct HostOptions {
   Duration query_timeout{};  // For queries that name none. Zero means none.
   bool follow = true;
   bool reuse = true;  // Otherwise every answer is computed afresh.
-  // Cuts a small query's wait beside this host's large download by 30 to 40%. Off, since the herd
-  // then takes 6% longer. Turn it on for a host that serves dashboards while it fetches much.
-  // See journal/small-queries-first.md.
-  bool small_queries_first = false;
   uint64_t fetch_limit_bytes = 100'000'000'000;
 };
 

@@ -67,8 +67,6 @@ void AddHostSettings(CLI::App& command, HostArguments& arguments) {
   Setting(command, "reuse", options.reuse,
           "Keep small results in memory, so that a repeated query scans only its new rows "
           "(default: true)");
-  Setting(command, "small-queries-first", options.small_queries_first,
-          "Slow large downloads a little, so that small queries wait less (default: false)");
   Setting(command, "metrics-listen", arguments.metrics_listen,
           "HOST:PORT for /metrics and /health");
   AddPeerSettings(command, arguments.options.filler.peers);

@@ -38,6 +38,7 @@ void Loop::Rouse() {
 void Loop::StopWorkers() {
   origin_.Stop();
   store_.workers.Stop();
+  store_first_.workers.Stop();
   serve_.workers.Stop();
 }
 

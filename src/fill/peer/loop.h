@@ -44,8 +44,9 @@ class Loop {
   void CallOrigin(auto job, auto then) {
     origin_.Run([this, both = Chain(std::move(job), std::move(then))]() mutable { Post(both()); });
   }
-  void Store(uint64_t bytes, auto job, auto then) {
-    Gather(store_, bytes, Chain(std::move(job), std::move(then)));
+  // The pieces of a `small` fill don't wait behind those of a large one.
+  void Store(uint64_t bytes, bool small, auto job, auto then) {
+    Gather(small ? store_first_ : store_, bytes, Chain(std::move(job), std::move(then)));
   }
   void Serve(uint64_t bytes, auto job, auto then) {
     Gather(serve_, bytes, Chain(std::move(job), std::move(then)));
@@ -79,6 +80,7 @@ class Loop {
   bool rousing_ LACUNA_GUARDED_BY(mutex_) = false;
   ThreadPool origin_{kOriginThreadsMax};
   DiskQueue store_{.workers = ThreadPool(StoreThreadsMax())};
+  DiskQueue store_first_{.workers = ThreadPool(StoreThreadsMax())};
   DiskQueue serve_{.workers = ThreadPool(1)};
 };
 

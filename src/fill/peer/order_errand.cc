@@ -55,6 +55,13 @@ Status Deliver(Order& order, size_t place, std::string bytes, Source source, She
   return {};
 }
 
+bool IsSmall(const Order& order) {
+  constexpr uint64_t kSmallBytesMax = uint64_t{4} << 20U;
+  uint64_t bytes = 0;
+  for (const Piece& piece : order.pieces()) bytes += piece.length;
+  return bytes <= kSmallBytesMax;
+}
+
 class OrderErrand final : public Errand {
  public:
   OrderErrand(ErrandMeans means, std::shared_ptr<Order> order, uint32_t first,
@@ -65,6 +72,7 @@ class OrderErrand final : public Errand {
         listing_(ListingOf(*order_, first)),
         carrier_(
             means.tier.CarrierFor(means.loop.executor(), order_->table(), BatchOf(*order_, first))),
+        small_(IsSmall(*order_)),
         then_(std::move(then)) {}
 
   const ListingPtr& listing() const override { return listing_; }
@@ -78,7 +86,7 @@ class OrderErrand final : public Errand {
              std::function<void(const Status&)> then) override {
     const uint64_t size = bytes.size();
     means_.loop.Store(
-        size,
+        size, small_ && !ahead(),
         [&shelf = means_.shelf, order = order_, place = first_ + piece, source,
          bytes = std::move(bytes)]() mutable {
           return Deliver(*order, place, std::move(bytes), source, shelf);
@@ -100,6 +108,7 @@ class OrderErrand final : public Errand {
   const uint32_t first_;
   const ListingPtr listing_;
   const std::shared_ptr<net::Carrier> carrier_;
+  const bool small_;
   const std::function<void()> then_;
 };
 

@@ -47,6 +47,7 @@ TlsLink::TlsLink(const net::Executor& executor, std::unique_ptr<net::Stream> str
       host_(host),
       writable_(executor) {
   TuneSocket(stream_->socket().fd());
+  stream_->SetBetweenHosts();
   Send(home.self);
 }
 

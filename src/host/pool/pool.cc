@@ -54,12 +54,10 @@ uint64_t BytesIn(const Path& folder) {
 
 }  // namespace
 
-WorkerPool::WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, bool small_queries_first,
-                       ThreadPool& helpers)
+WorkerPool::WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, ThreadPool& helpers)
     : settings_(std::move(settings)),
       plan_(memory_bytes_max),
       cores_(CoreCount()),
-      small_queries_first_(small_queries_first),
       helpers_(helpers),
       spawner_(settings_),
       supervisor_([this](const std::stop_token& stop) { Supervise(stop); }) {}
@@ -157,8 +155,7 @@ void WorkerPool::GiveBack(WorkerPtr worker) {
   GiveWayLocked();
   if (worker->alone) --alone_;
   worker->idle_since = Clock::now();
-  if (small_queries_first_ && worker->jobs_done > 0 &&
-      worker->idle_since - worker->busy_since < kSmallQueryTimeMax) {
+  if (worker->jobs_done > 0 && worker->idle_since - worker->busy_since < kSmallQueryTimeMax) {
     net::LinkQueue::OfProcess().KeepShortUntil(After(kSmallQueriesExpectedFor));
   }
   if (keep && !worker->condemned.stop_requested()) {
@@ -171,6 +168,8 @@ void WorkerPool::GiveBack(WorkerPtr worker) {
 
 void WorkerPool::GiveWayLocked() {
   const Deadline now = Clock::now();
+  net::LinkQueue::OfProcess().MakeWayFor(busy_.empty() ? Deadline::min()
+                                                       : busy_.back()->busy_since);
   const auto is_old = [&](const WorkerPtr& worker) {
     return now - worker->busy_since >= RightOfWay::kOldAge;
   };

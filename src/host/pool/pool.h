@@ -74,8 +74,7 @@ class WorkerPool {
   };
 
   // `memory_bytes_max` is for the daemon and all its children. `helpers` must outlive the pool.
-  WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, bool small_queries_first,
-             ThreadPool& helpers);
+  WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, ThreadPool& helpers);
 
   // Waits for its turn, until there is memory for one more. Fails with kCancelled, or as Spawner.
   Result<Loan> Take(Turn turn, uid_t user, const std::stop_token& stop);
@@ -113,7 +112,6 @@ class WorkerPool {
   const WorkerSettings settings_;
   const MemoryPlan plan_;
   const size_t cores_;
-  const bool small_queries_first_;  // on the link
   ThreadPool& helpers_;
   Spawner spawner_;
   std::atomic<bool> tight_ = false;

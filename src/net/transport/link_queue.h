@@ -1,9 +1,10 @@
-// Keeps this process's large downloads from building a queue on the machine's link, in which the
-// answers to its small questions would wait.
+// Keeps a host's large downloads from building a queue on the machine's link, in which the answers
+// to its small questions would wait.
 //
 // TCP sends until a queue overflows. So each large flow gets a receive window, and together they
-// come to what the link carries in a few milliseconds. They widen whenever the link runs below its
-// best rate, so that little is lost to uneven delays or to other programs' traffic.
+// come to what the link carries in a round trip and a few milliseconds. Flows between hosts have
+// one even where nobody asks small questions: a host's acknowledgements wait in its neighbours'
+// queues, so it can't keep its own short unless they do.
 // journal/small-queries-first.md has the measurements.
 #pragma once
 
@@ -22,48 +23,63 @@ class LinkQueue {
  public:
   static LinkQueue& OfProcess();
 
-  // Windows cost a download a few percent, so there are none unless this has asked for them.
+  // Small queries are likely until `end`.
   void KeepShortUntil(Deadline end) { short_until_ = end; }
+  // When the newest of the running queries began. Downloads that are older make way for a moment.
+  void MakeWayFor(Deadline began) { newest_query_ = began; }
 
-  // What a flow may have under way: `bytes`, and a round trip at `bytes_per_second`.
-  struct Share {
-    double bytes = 0;
-    double bytes_per_second = 0;
+  // What a large flow has lately done.
+  struct Flow {
+    uint64_t bytes = 0;
+    Duration span{};  // in which they came
+    Duration least_round_trip{};
+    Duration round_trip{};  // with its queues
+    bool between_hosts = false;
   };
-  // A large flow has brought `bytes` in the `span` before `now`. Gives nothing if it has no limit.
-  std::optional<Share> Report(uint64_t bytes, Duration span, Deadline now);
-  // A small one has.
-  void Count(uint64_t bytes) { period_bytes_ += bytes; }
+  // Gives the bytes that it may have under way, or nothing if it has no limit.
+  std::optional<double> Report(const Flow& flow, Deadline now);
+  // What a small flow has brought.
+  void Count(uint64_t bytes) { small_bytes_ += bytes; }
 
  private:
+  struct Period {
+    Deadline began;
+    double bytes = 0;
+    double byte_seconds_queued = 0;
+    Duration flow_time{};
+  };
+
   void EndPeriod(Deadline now) LACUNA_REQUIRES(mutex_);
 
   std::atomic<Deadline> short_until_ = Deadline::min();
-  std::atomic<uint64_t> period_bytes_ = 0;
+  std::atomic<Deadline> newest_query_ = Deadline::min();
+  std::atomic<uint64_t> small_bytes_ = 0;
   Mutex mutex_;
   Deadline busy_since_ LACUNA_GUARDED_BY(mutex_);
-  Deadline period_began_ LACUNA_GUARDED_BY(mutex_);
-  Duration period_flow_time_ LACUNA_GUARDED_BY(mutex_){};
+  Period period_ LACUNA_GUARDED_BY(mutex_);
   double flows_ LACUNA_GUARDED_BY(mutex_) = 1;
   double rate_ LACUNA_GUARDED_BY(mutex_) = 0;       // A moving average, in bytes a second.
   double best_rate_ LACUNA_GUARDED_BY(mutex_) = 0;  // Since the link was last idle.
-  double queue_seconds_ LACUNA_GUARDED_BY(mutex_) = 0;
+  // What queues other than this link's add to a round trip.
+  double others_seconds_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 
-// What arrives on a TCP connection. It leaves the socket with no window of ours. Not thread-safe.
+// What arrives on a TCP connection. Not thread-safe.
 class Inflow {
  public:
   explicit Inflow(const Socket& socket) : socket_(socket) {}
-  Inflow(const Inflow&) = delete;
-  Inflow& operator=(const Inflow&) = delete;
-  ~Inflow() { Limit(std::nullopt); }
 
-  void Received(size_t bytes);
+  void SetBetweenHosts() { between_hosts_ = true; }
+  // What comes next is another reply, which may be small.
+  void Restart() { total_bytes_ = 0; }
+  // `expected` more are known to be on their way.
+  void Received(size_t bytes, uint64_t expected);
 
  private:
-  void Limit(const std::optional<LinkQueue::Share>& share);
+  void Limit(std::optional<double> window_bytes);
 
   const Socket& socket_;
+  bool between_hosts_ = false;
   uint64_t total_bytes_ = 0;
   uint64_t unreported_bytes_ = 0;
   Deadline reported_at_;

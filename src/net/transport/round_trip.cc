@@ -8,11 +8,12 @@
 
 namespace lacuna::net {
 
-Duration LeastRoundTrip(const Socket& socket) {
+RoundTrips RoundTripsOf(const Socket& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   if (::getsockopt(socket.fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
-  return std::chrono::microseconds(info.tcpi_min_rtt == UINT32_MAX ? 0 : info.tcpi_min_rtt);
+  if (info.tcpi_min_rtt == UINT32_MAX) return {};
+  return {std::chrono::microseconds(info.tcpi_min_rtt), std::chrono::microseconds(info.tcpi_rtt)};
 }
 
 }  // namespace lacuna::net

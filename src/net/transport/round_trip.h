@@ -6,8 +6,13 @@
 
 namespace lacuna::net {
 
-// The shortest round trip of the last few minutes, which leaves out the time spent in queues.
-// Zero if the socket has none.
-Duration LeastRoundTrip(const Socket& socket);
+// Both are zero if the socket has none.
+struct RoundTrips {
+  Duration least{};   // Of the last few minutes, which leaves out the time spent in queues.
+  Duration recent{};  // A moving average, over what this end has sent.
+};
+
+RoundTrips RoundTripsOf(const Socket& socket);
+inline Duration LeastRoundTrip(const Socket& socket) { return RoundTripsOf(socket).least; }
 
 }  // namespace lacuna::net

@@ -91,7 +91,7 @@ class Stream::Impl {
   bool drained = false;
   uint64_t expected = 0;
   std::optional<Readiness> readiness;
-  std::optional<Inflow> inflow;  // Each use of a pooled stream starts a new one.
+  Inflow inflow{channel.socket()};
   size_t turn_bytes = 0;
 
  private:
@@ -131,7 +131,7 @@ void Stream::Shutdown() { socket().Shutdown(); }
 
 void Stream::Detach() {
   impl_->readiness.reset();
-  impl_->inflow.reset();
+  impl_->inflow.Restart();
   impl_->expected = 0;
 }
 
@@ -139,6 +139,8 @@ void Stream::Attach(const Executor& executor) {
   impl_->readiness.emplace(executor, socket().fd());
   impl_->crew = Crew::Of(executor);
 }
+
+void Stream::SetBetweenHosts() { impl_->inflow.SetBetweenHosts(); }
 
 void Stream::Expect(uint64_t bytes) { impl_->expected = bytes; }
 
@@ -157,10 +159,7 @@ Task<Result<size_t>> Stream::ReadSome(std::span<char> buffer, Deadline deadline)
                      co_await impl.Move(std::min<uint64_t>(buffer.size(), impl.expected), read));
     impl.drained = received < buffer.size();
     impl.expected -= std::min<uint64_t>(impl.expected, received);
-    if (received > 0 && peer() != nullptr) {
-      if (!impl_->inflow) impl_->inflow.emplace(socket());
-      impl_->inflow->Received(received);
-    }
+    if (received > 0 && peer() != nullptr) impl.inflow.Received(received, impl.expected);
     if (impl_->Spend(received)) co_await Yield();
     if (received > 0) co_return received;
     if (!in_time || Clock::now() >= deadline) co_return TimedOut();

@@ -42,6 +42,8 @@ class Stream {
   const Identity* peer() const;
   // For socket options and statistics.
   const Socket& socket() const;
+  // See LinkQueue.
+  void SetBetweenHosts();
 
   // Reads at least one byte. The end of the stream is the error "closed".
   Task<Result<size_t>> ReadSome(std::span<char> buffer, Deadline deadline);
