@@ -26,7 +26,11 @@ constexpr int kStartsMax = 3;
 std::vector<char*> WorkersEnvironment() {
   // Otherwise Arrow starts a thread as it loads, and the template must have only one when it forks.
   static std::string no_thread = "JE_ARROW_MALLOC_CONF=background_thread:false";
-  std::vector<char*> kept = {no_thread.data()};
+  // The engine makes and frees many small objects at a time, and a result's buffers come and go.
+  static std::string heap =
+      "GLIBC_TUNABLES=glibc.malloc.tcache_count=64:glibc.malloc.mxfast=0:"
+      "glibc.malloc.mmap_threshold=4194304:glibc.malloc.trim_threshold=16777216";
+  std::vector<char*> kept = {no_thread.data(), heap.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view name = std::string_view(*entry).substr(0, std::strcspn(*entry, "="));
     if (name == "LD_LIBRARY_PATH" || name == "LACUNA_LOG" || name == "ARROW_DEFAULT_MEMORY_POOL" ||

@@ -37,6 +37,12 @@ void Daemon::Note(Kind kind, std::string_view body, uint64_t tag) {
   if (in_job_ && !link_.Queue(kind, tag, body)) EndWithoutDaemon();
 }
 
+void Daemon::Note(Kind kind, std::span<const std::string_view> parts, uint64_t tag) {
+  if (parts.size() == 1) return Note(kind, parts.front(), tag);
+  const MutexLock lock(job_mutex_);
+  if (in_job_ && !link_.Send(kind, tag, parts)) EndWithoutDaemon();
+}
+
 void Daemon::Tell(Kind kind, std::string_view body) {
   const MutexLock lock(job_mutex_);
   if (in_job_ && !link_.Send(kind, 0, body)) EndWithoutDaemon();

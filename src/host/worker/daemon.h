@@ -22,6 +22,8 @@ class Daemon {
   Result<std::string> Call(Kind kind, std::string_view body = {});
   // A call whose reply is not needed. It leaves with the next message that can't wait.
   void Note(Kind kind, std::string_view body, uint64_t tag = 0);
+  // The same for a body in parts, which leaves at once if there are several.
+  void Note(Kind kind, std::span<const std::string_view> parts, uint64_t tag);
   // The same, but it leaves at once.
   void Tell(Kind kind, std::string_view body = {});
   // Waits for the next job. Its inputs are yet to be received.

@@ -128,9 +128,17 @@ class AnswerSink final : public query::Sink {
   void Send(std::span<const std::string_view> parts) {
     uint64_t piece_bytes = 0;
     for (const std::string_view part : parts) piece_bytes += part.size();
-    for (const std::string_view part : parts) {
-      for (size_t sent = 0; sent < part.size(); sent += kBlockBytesMax)
-        daemon_.Note(Kind::kData, part.substr(sent, kBlockBytesMax), std::exchange(piece_bytes, 0));
+    std::vector<std::string_view> block;
+    uint64_t sent = 0;
+    for (std::string_view part : parts) {
+      while (!part.empty()) {
+        block.push_back(part.substr(0, kBlockBytesMax - (sent % kBlockBytesMax)));
+        part.remove_prefix(block.back().size());
+        sent += block.back().size();
+        if (sent % kBlockBytesMax != 0 && sent != piece_bytes) continue;
+        daemon_.Note(Kind::kData, block, sent <= kBlockBytesMax ? piece_bytes : 0);
+        block.clear();
+      }
     }
   }
 

@@ -34,7 +34,11 @@ class Uses {
     for (const duck::ColumnBinding& column : named_) {
       if (references_.contains(column.table_index)) used.insert(column.column_index);
     }
-    return reads_every_row_ && used.size() == cte_.children[0]->GetColumnBindings().size() &&
+    const LogicalOperator& top = *cte_.children[0];
+    for (size_t i = 0; top.type == Type::LOGICAL_PROJECTION && i < top.expressions.size(); ++i) {
+      if (top.expressions[i]->IsFoldable()) used.insert(i);
+    }
+    return references_.size() > 1 && reads_every_row_ && used.size() == cte_.children[0]->GetColumnBindings().size() &&
            used.size() <= kSharedColumnsMax;
   }
 
@@ -83,8 +87,11 @@ bool IsWorthSharing(duck::LogicalMaterializedCTE& cte) {
 void InlinePlainCtes(LogicalOperator& op, std::set<duck::idx_t>& plain_ctes) {
   if (op.type == Type::LOGICAL_MATERIALIZED_CTE) {
     auto& cte = op.Cast<duck::LogicalMaterializedCTE>();
-    if (cte.materialize == duck::CTEMaterialize::CTE_MATERIALIZE_DEFAULT &&
-        IsPlainScan(*cte.children[0], plain_ctes) && !IsWorthSharing(cte)) {
+    const bool is_open = cte.materialize == duck::CTEMaterialize::CTE_MATERIALIZE_DEFAULT;
+    if (is_open && IsWorthSharing(cte)) {
+      // Under a LIMIT, the engine would run it for each use.
+      cte.materialize = duck::CTEMaterialize::CTE_MATERIALIZE_ALWAYS;
+    } else if (is_open && IsPlainScan(*cte.children[0], plain_ctes)) {
       cte.materialize = duck::CTEMaterialize::CTE_MATERIALIZE_NEVER;
       plain_ctes.insert(cte.table_index);
     }
