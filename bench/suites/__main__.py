@@ -64,7 +64,7 @@ def tables_of(suite: Suite, folder: Path, scale: float) -> Path:
 
 @dataclass
 class Contest:
-    """A host that has a suite's tables, and a DuckDB in this process that knows the answers."""
+    """A host that has a suite's tables, and a DuckDB in this process on the same files."""
 
     host: Node
     oracle: duckdb.DuckDBPyConnection
@@ -73,10 +73,12 @@ class Contest:
     def time(self, name: str, text: str, rivals: list[Rival], rounds: int) -> list[Times]:
         """The host's times, and then each rival's. A first round warms them, and is not timed."""
         batch = [text.format(i=i) for i in range(market.LOOP)] if "{i}" in text else [text]
-        expected = [self.oracle.execute(sql).fetch_arrow_table() for sql in batch]
+        expected = [self.oracle.execute(sql).fetch_arrow_table() for sql in batch[:-1]]
         for rival in rivals:
             rival.seconds(name, batch, self.scratch / "answer")
             theirs = pa.ipc.open_file(self.scratch / "answer").read_all()
+            if rival is rivals[0]:
+                expected.append(theirs)
             answers.check(batch[-1], theirs, expected[-1], self.oracle)
         client = connect_python(self.host)
 

@@ -10,7 +10,8 @@ from bench.ticks import same_rows
 LIMITED = re.compile(
     r"(?P<body>.*?)(?: ORDER BY (?P<order>.*))? LIMIT (?P<limit>\d+)(?: OFFSET (?P<offset>\d+))?;?"
 )
-LISTED_ROWS_MAX = 1_000_000
+# A larger answer is first compared without making Python objects of it.
+LISTED_ROWS_MAX = 100_000
 Row = tuple[object, ...]
 
 
@@ -28,16 +29,26 @@ def _plain(table: pa.Table) -> pa.Table:
     return pa.table(columns, names=[str(i) for i in range(len(columns))])
 
 
-def _rows(table: pa.Table) -> list[Row]:
+def _sorted(table: pa.Table) -> pa.Table:
     """In one order, which the last digits of floats don't decide."""
     plain = _plain(table)
-    ordered = plain.sort_by([(name, "ascending") for name in plain.column_names])
-    return list(zip(*(column.to_pylist() for column in ordered.columns), strict=True))
+    return plain.sort_by([(name, "ascending") for name in plain.column_names])
+
+
+def _rows(table: pa.Table) -> list[Row]:
+    return list(zip(*(column.to_pylist() for column in _sorted(table).columns), strict=True))
+
+
+def _same_numbers(got: pa.Table, expected: pa.Table) -> bool:
+    pairs = zip(_sorted(got).columns, _sorted(expected).columns, strict=True)
+    return all(one.cast(other.type).equals(other) for one, other in pairs)
 
 
 def check(sql: str, got: pa.Table, expected: pa.Table, rival: duckdb.DuckDBPyConnection) -> None:
     """Where a LIMIT cuts through a tie, any of the rows that tie will do."""
-    if len(expected) > LISTED_ROWS_MAX and _plain(got).equals(_plain(expected)):
+    if len(expected) > LISTED_ROWS_MAX and (
+        _plain(got).equals(_plain(expected)) or _same_numbers(got, expected)
+    ):
         return
     rows = _rows(got)
     if same_rows(rows, _rows(expected)):

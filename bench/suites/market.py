@@ -1,5 +1,7 @@
 """Two days of trades and quotes in hourly files, and our own queries on them."""
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -12,32 +14,38 @@ FIRST_HOUR = 499_765  # 2027-01-05 13:00 UTC
 ROWS_AN_HOUR = {"trades": 250_000, "quotes": 1_000_000}
 
 
-def write_market(folder: Path, scale: float) -> None:
+def _write_hour(folder: Path, table: str, hour: int, rows: int, names: pa.Array) -> None:
     """Times are distinct whole microseconds, since plain DuckDB drops the last three digits."""
     random = np.random.default_rng()
-    names = pa.array([f"S{i:04}" for i in random.permutation(SYMBOLS)])
     popularity = 1 / np.arange(1, SYMBOLS + 1)
+    offsets = np.unique(random.integers(HOUR_MICROS, size=rows))
+    count = len(offsets)
+    ranks = random.choice(SYMBOLS, count, p=popularity / popularity.sum())
+    price = np.round(20 + ranks % 400 + random.normal(0, 0.3, count), 2)
+    columns = {
+        "ts": pa.array((hour * HOUR_MICROS + offsets) * 1000, pa.timestamp("ns", "UTC")),
+        "sym": names.take(ranks),
+        "id": hour * 10**8 + np.arange(count),
+        "size": 100 * random.geometric(0.3, count),
+        "venue": pa.array(list("ABCDEFG")).take(random.integers(7, size=count)),
+    }
+    if table == "trades":
+        columns |= {"price": price, "order_id": random.integers(10**9, size=count)}
+        columns |= {f"signal_{i}": random.random(count) for i in range(6)}
+    else:
+        columns |= {"bid": price - 0.01, "ask": price + 0.01}
+    path = folder / table / f"{hour}.parquet"
+    pq.write_table(pa.table(columns), path, row_group_size=125_000, compression="zstd")
+
+
+def write_market(folder: Path, scale: float) -> None:
+    names = pa.array([f"S{i:04}" for i in np.random.default_rng().permutation(SYMBOLS)])
+    hours = [FIRST_HOUR + 24 * day + i for day in range(2) for i in range(8)]
     for table, rows_an_hour in ROWS_AN_HOUR.items():
         (folder / table).mkdir()
-        for hour in (FIRST_HOUR + 24 * day + i for day in range(2) for i in range(8)):
-            offsets = np.unique(random.integers(HOUR_MICROS, size=int(rows_an_hour * scale)))
-            count = len(offsets)
-            ranks = random.choice(SYMBOLS, count, p=popularity / popularity.sum())
-            price = np.round(20 + ranks % 400 + random.normal(0, 0.3, count), 2)
-            columns = {
-                "ts": pa.array((hour * HOUR_MICROS + offsets) * 1000, pa.timestamp("ns", "UTC")),
-                "sym": names.take(ranks),
-                "id": hour * 10**8 + np.arange(count),
-                "size": 100 * random.geometric(0.3, count),
-                "venue": pa.array(list("ABCDEFG")).take(random.integers(7, size=count)),
-            }
-            if table == "trades":
-                columns |= {"price": price, "order_id": random.integers(10**9, size=count)}
-                columns |= {f"signal_{i}": random.random(count) for i in range(6)}
-            else:
-                columns |= {"bid": price - 0.01, "ask": price + 0.01}
-            path = folder / table / f"{hour}.parquet"
-            pq.write_table(pa.table(columns), path, row_group_size=125_000, compression="zstd")
+        write = partial(_write_hour, folder, table, rows=int(rows_an_hour * scale), names=names)
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(write, hours))
 
 
 DAY = "ts >= '2027-01-06' AND ts < '2027-01-07'"

@@ -112,3 +112,16 @@ def test_an_asof_join_takes_left_rows_that_have_no_key(shared_cluster, oracle):
 def test_columns_that_are_decoded_ahead_midway_stay_in_step(shared_cluster, oracle, rows):
     sql = f"SELECT id, holed, note, size, step, noise FROM tape WHERE {rows}"
     assert_alike(shared_cluster, oracle, sql)
+
+
+def test_a_join_that_is_totalled_twice_under_a_limit_runs_once(shared_cluster, oracle):
+    sql = """WITH j AS (SELECT t.symbol, o.size, 0 AS zero FROM tape t, orders o WHERE t.id = o.id)
+        SELECT symbol, avg(size) FROM j GROUP BY 1 UNION ALL SELECT 'all', avg(size) FROM j
+        ORDER BY 1 LIMIT 100"""
+    assert_alike(shared_cluster, oracle, sql)
+    assert rows_of(ask(shared_cluster.host, f"EXPLAIN {sql}"))[0][1].count("HASH_JOIN") == 1
+
+
+def test_buffers_of_any_size_arrive_whole(shared_cluster, oracle):
+    sql = "SELECT id, repeat(note, 9), size::TINYINT, noise, step IS NULL FROM tape"
+    assert_alike(shared_cluster, oracle, sql)

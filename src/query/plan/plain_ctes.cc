@@ -38,7 +38,8 @@ class Uses {
     for (size_t i = 0; top.type == Type::LOGICAL_PROJECTION && i < top.expressions.size(); ++i) {
       if (top.expressions[i]->IsFoldable()) used.insert(i);
     }
-    return references_.size() > 1 && reads_every_row_ && used.size() == cte_.children[0]->GetColumnBindings().size() &&
+    return references_.size() > 1 && reads_every_row_ &&
+           used.size() == cte_.children[0]->GetColumnBindings().size() &&
            used.size() <= kSharedColumnsMax;
   }
 
