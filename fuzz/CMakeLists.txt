@@ -23,7 +23,7 @@ set(patterns base/*.cc format/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/t
     cli/command.cc cli/plan/machine_list.cc postgres/catalog.cc postgres/parameters.cc postgres/session_state.cc
     postgres/settings.cc postgres/spelling.cc postgres/wire.cc postgres/words.cc
     postgres/relations.cc
-    query/postgres/zone_names.cc
+    host/reuse/shelf_format.cc query/postgres/zone_names.cc
     mend/calendar.cc mend/variant_json.cc sync/delta/roaring.cc sync/iceberg/avro.cc
     sync/spark/batch.cc publish/input/table_formats.cc)
 list(TRANSFORM patterns PREPEND ${root}/src/)

@@ -21,7 +21,9 @@
 #include "host/metrics.h"
 #include "host/pool/pool.h"
 #include "host/reuse/shelf.h"
+#include "host/reuse/shelf_saver.h"
 #include "host/run/board.h"
+#include "host/run/precomputer.h"
 #include "host/run/queries.h"
 #include "host/spill_account.h"
 #include "host/summary.h"
@@ -97,7 +99,9 @@ class RunningHost final : public Host {
     OpenDefinitions(file_system, options);
     parts_.emplace(Parts{*mirror_, *filler_, *workers_, board_, *heads_, notices_, *follower_,
                          helpers_, metrics_, *spill_, *request_memory_, *trimmer_, *shelf_,
-                         *definitions_, options.fetch_limit_bytes, options.query_timeout});
+                         precomputer_, *definitions_, options.fetch_limit_bytes,
+                         options.query_timeout});
+    LACUNA_TRY(StartReuse(options));
     heads_->OnAccepted([this](const std::string& table) { follower_->Forget(table); });
     follower_->Start();
     LACUNA_TRY(Listen(file_system, options));
@@ -129,11 +133,12 @@ class RunningHost final : public Host {
                      {quiet, stop, {statement.user}});
       return tables.ok() ? follower_->NoteTables(statement, *tables) : tables.status();
     };
+    const auto fetched = [this](const std::string& table) { precomputer_.NoteFetched(table); };
     LACUNA_ASSIGN(
         follower_,
         follow::Follower::Open(file_system, *mirror_, filler_->Ahead(), notices_,
                                {options.follow, options.fetch_limit_bytes, options.data / "follows",
-                                options.data / "habits", heard_of, fetch}));
+                                options.data / "habits", heard_of, fetch, fetched}));
     return {};
   }
 
@@ -144,6 +149,13 @@ class RunningHost final : public Host {
     definitions_.emplace(file_system, DefinitionStore::Options{
                                           options.data / "definitions", options.definitions,
                                           may_read, [this] { follower_->RunStatementsAgain(); }});
+  }
+
+  Status StartReuse(const HostOptions& options) {
+    if (!options.reuse) return mirror_->derived().Remove();
+    shelf_saver_.emplace(*shelf_, *mirror_);
+    precomputer_.Start(*parts_);
+    return {};
   }
 
   Status StartWorkers(const HostOptions& options, uint64_t memory) {
@@ -213,8 +225,10 @@ class RunningHost final : public Host {
   std::optional<RequestMemory> request_memory_;
   std::optional<MemoryTrimmer> trimmer_;
   std::optional<Shelf> shelf_;
+  std::optional<ShelfSaver> shelf_saver_;
   std::optional<DefinitionStore> definitions_;
   std::optional<Parts> parts_;
+  Precomputer precomputer_;
   std::unique_ptr<net::HttpServer> metrics_server_;
   std::unique_ptr<net::HttpServer> server_;
 };

@@ -19,6 +19,7 @@ class Notices;
 class DefinitionStore;
 class HostMetrics;
 class MemoryTrimmer;
+class Precomputer;
 class QueryBoard;
 class RequestMemory;
 class Shelf;
@@ -39,6 +40,7 @@ struct Parts {
   RequestMemory& request_memory;
   MemoryTrimmer& trimmer;
   Shelf& shelf;
+  Precomputer& precomputer;
   DefinitionStore& definitions;
   uint64_t fetch_limit_bytes = 0;
   Duration query_timeout{};  // Zero means none.

@@ -186,6 +186,7 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       pins(*folder.pins),
       disk{file_system, options.folder / kSparseFolder,
            DescriptorCache(file_system, options.descriptors_max, options.io_threads_max)},
+      derived(file_system, options.folder / "partials"),
       clock(presence.totals().clock,
             options.half_life_budgets * static_cast<double>(folder.budget_bytes)),
       files(disk, presence, options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
@@ -195,7 +196,7 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       survey(presence, files, recorder, options.survey_wait),
       budget(folder.budget_bytes,
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
-             pins, files, pages, recorder, evictor, survey, clock),
+             pins, derived, files, pages, recorder, evictor, survey, clock),
       tenancy(budget, options.room_wait),
       janitor(options, disk, presence, files, pages, recorder, budget),
       errands(options.tidy_interval > Duration::zero()) {}
@@ -368,6 +369,10 @@ Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes) {
     return reservation;
   });
 }
+
+DerivedFile& Mirror::derived() { return parts_->derived; }
+
+uint64_t Mirror::RoomForDerived() { return parts_->budget.RoomForDerived(); }
 
 Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> chunks,
                    std::span<const Digest> metadata, std::span<const PinRecord> records) {

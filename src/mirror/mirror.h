@@ -20,6 +20,7 @@
 #include "format/tree/page.h"
 #include "mirror/admission.h"
 #include "mirror/floor.h"
+#include "mirror/store/derived_file.h"
 #include "mirror/types.h"
 
 namespace lacuna::mirror {
@@ -98,6 +99,12 @@ class Mirror {
   // Counts `bytes` against the budget, evicting if it must, until the result is destroyed. For
   // query spill. It never waits, and fails with kNoSpace.
   Result<std::shared_ptr<void>> Reserve(uint64_t bytes);
+
+  // It counts against the budget. It is removed if a fill can't fit beside it, and erased when a
+  // table or some files are evicted outright.
+  DerivedFile& derived();
+  // How large it may be now. Nothing is evicted for it.
+  uint64_t RoomForDerived();
 
   // Keeps every copy of these chunks, and the roots, pages and footers in `metadata`, from
   // eviction. A pin goes by hash, so it outlasts restarts, compactions and the loss of what it

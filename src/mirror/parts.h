@@ -18,6 +18,7 @@
 
 #include "base/file.h"
 #include "mirror/floor.h"
+#include "mirror/store/derived_file.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/heat.h"
 #include "mirror/store/page_store.h"
@@ -52,6 +53,7 @@ struct Parts {
   Presence& presence;
   PinStore& pins;
   Disk disk;
+  DerivedFile derived;
   HeatClock clock;
   FileSet files;
   PageStore pages;

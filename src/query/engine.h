@@ -43,9 +43,10 @@ struct EngineOptions {
 
 enum class Mode : uint8_t {
   kRun,
-  kExplain,  // Tells the source what the query needs, and starts no fill.
-  kFetch,    // Makes the query's fills, and runs it only if they depend on data.
-  kCheck,    // Has no SQL. Its advice is the problem of each definition, or an empty string.
+  kExplain,     // Tells the source what the query needs, and starts no fill.
+  kFetch,       // Makes the query's fills, and runs it only if they depend on data.
+  kCheck,       // Has no SQL. Its advice is the problem of each definition, or an empty string.
+  kPrecompute,  // Only leaves its partials in the ReuseStore, and takes one thread.
 };
 
 // Streams in a request are read during Run and stay the caller's to release.

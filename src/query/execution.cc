@@ -215,6 +215,7 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
   CheckParameters(query, *statement.query, parameters);
 
   const bool explaining = request.mode == Mode::kExplain;
+  if (request.mode == Mode::kPrecompute && !statement.preparations.empty()) return {};
   query.mode = explaining ? Mode::kExplain : Mode::kRun;
   for (auto& preparation : statement.preparations) {
     Parameters none;

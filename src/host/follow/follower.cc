@@ -175,6 +175,9 @@ class ThreadedFollower final : public Follower {
 
     TableFollower follower;
     uint64_t fills = 0;
+    // When `fetched` was last called.
+    uint64_t told_version = 0;
+    uint64_t told_bytes = 0;
     Deadline interest_ends = After(kInterest);
   };
 
@@ -214,7 +217,9 @@ class ThreadedFollower final : public Follower {
       Deadline next = Deadline::max();
       bool fetching = runner.busy();
       for (auto& [name, table] : tables_) {
-        next = std::min(next, table.follower.Step());
+        const Deadline step_at = table.follower.Step();
+        next = std::min(next, step_at);
+        if (step_at > Clock::now() && !table.follower.fetching()) TellIfFetched(name, table);
         fetching = fetching || table.follower.fetching();
       }
       std::erase_if(tables_, [&](const auto& entry) {
@@ -236,6 +241,14 @@ class ThreadedFollower final : public Follower {
     }
     SaveHabits();
     tables_.clear();  // which ends their fills
+  }
+
+  // What is spread is fetched before there is a version with it.
+  void TellIfFetched(const std::string& name, Table& table) const {
+    const uint64_t version = table.follower.root().number;
+    const uint64_t bytes = table.follower.usefulness().fetched_bytes();
+    if (std::exchange(table.told_version, version) == version) return;
+    if (std::exchange(table.told_bytes, bytes) != bytes) options_.fetched(name);
   }
 
   void SaveHabits() {

@@ -38,6 +38,8 @@ struct FollowerOptions {
   // Makes the statement's fills at the latest versions, for Purpose::kAhead, and releases nothing.
   // Several calls may run at once.
   std::function<Status(const Statement&, const std::stop_token&)> fetch;
+  // It has fetched ahead for a new version of the table, and is done with that.
+  std::function<void(const std::string& table)> fetched;
 };
 
 struct TableReport {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "host/output/encoder.h"
+#include "host/run/precomputer.h"
 #include "host/run/query_run.h"
 
 namespace lacuna::host {
@@ -66,6 +67,12 @@ Result<Json> Release(Attempt& attempt) {
   return head;
 }
 
+std::set<std::string> TablesOf(const Json& versions) {
+  std::set<std::string> tables;
+  for (const auto& [name, token] : versions.items()) tables.insert(name.substr(0, name.find('@')));
+  return tables;
+}
+
 }  // namespace
 
 Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const AnswerFormat& format,
@@ -92,6 +99,10 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
     const Status sent = outbox.Drain({attempt.activity(), attempt.activity().stop(), {}});
     LACUNA_TRY(ran);
     LACUNA_TRY(sent);
+    const bool latest = spec.named.by_table.empty() && !spec.named.for_others;
+    if (latest && attempt.activity().reused.row_groups > 0) {
+      parts.precomputer.NoteRecurring(spec, asker.user, TablesOf(attempt.versions().Tokens()));
+    }
     return stats;
   });
 }
@@ -139,10 +150,22 @@ Result<std::vector<std::string>> FetchAhead(const Parts& parts, QuerySpec spec,
     return HeadOf(attempt);
   };
   LACUNA_ASSIGN(const Json head, RunAttempts({"follow", parts, spec, asker}, fetch));
-  std::set<std::string> tables;
-  for (const auto& [name, token] : head.at("versions").items())
-    tables.insert(name.substr(0, name.find('@')));
+  parts.precomputer.RunOnce(spec, asker.user);
+  const std::set<std::string> tables = TablesOf(head.at("versions"));
   return std::vector(tables.begin(), tables.end());
+}
+
+Status Precompute(const Parts& parts, QuerySpec spec, const Asker& asker) {
+  spec.ahead = true;
+  spec.fetch_limit_bytes = 0;
+  spec.progress = false;
+  spec.dialect.now_micros = 0;
+  const auto compute = [](Attempt& attempt) -> Result<Json> {
+    attempt.source().HideFromFollower();
+    LACUNA_TRY(attempt.Execute(query::Mode::kPrecompute));
+    return Json();
+  };
+  return RunAttempts({"precompute", parts, spec, asker}, compute).status();
 }
 
 Status CheckDefinitions(const Parts& parts, std::vector<query::Definition>& definitions,

@@ -21,6 +21,8 @@ namespace lacuna::host {
 struct NamedStream {
   std::string name;
   std::string stream;  // Arrow IPC, not yet checked
+
+  bool operator==(const NamedStream&) const = default;
 };
 
 struct QuerySpec {
@@ -65,6 +67,9 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
 // For `lacuna follow`. Its fills give way to queries, it raises no floor, and no metric counts it.
 // Returns the tables that it read.
 Result<std::vector<std::string>> FetchAhead(const Parts& parts, QuerySpec spec, const Asker& asker);
+// Computes the partials that the query would at the latest versions, on one thread. It fetches no
+// chunk, and is otherwise like FetchAhead.
+Status Precompute(const Parts& parts, QuerySpec spec, const Asker& asker);
 // Parses each in a worker, and sets its problem.
 Status CheckDefinitions(const Parts& parts, std::vector<query::Definition>& definitions,
                         const Asker& asker);

@@ -141,9 +141,10 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   {
     const MutexLock lock(mutex_);
     if (options_.will_pin) chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
-    if (!in_series_ && standing != Standing::kVouched) {
+    const bool teaches = !in_series_ && !hidden_from_follower_;
+    if (teaches && standing != Standing::kVouched) {
       unobserved_.push_back(needs);
-    } else if (!in_series_) {
+    } else if (teaches) {
       parts_.follower.Observe(newest_roots_, needs, options_.purpose);
     }
   }

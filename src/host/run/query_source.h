@@ -58,6 +58,8 @@ class QuerySource final : public query::Source {
   Status Pin(const std::string& name, std::span<const mirror::PinRecord> records);
   // By table, what Explain() was told, and an estimate for the files that its sample left out.
   Json Explanation() const;
+  // Its fills are to say nothing of what should be fetched ahead. Call it first.
+  void HideFromFollower() { hidden_from_follower_ = true; }
 
  private:
   struct Need {
@@ -90,6 +92,7 @@ class QuerySource final : public query::Source {
 
   std::atomic<bool> in_series_ = false;
 
+  bool hidden_from_follower_ = false;
   mutable Mutex mutex_;
   // One for each table.
   std::vector<std::shared_ptr<const format::Root>> newest_roots_ LACUNA_GUARDED_BY(mutex_);

@@ -28,7 +28,8 @@ class WorkerSession {
         link_(worker.process->link()),
         calls_(parts.source, parts.activity.timeline, worker,
                2 * pool_.settings().engine.scan_footer_bytes_max, stop_.get_token(),
-               {parts.parts.shelf, parts.activity.user().id, parts.activity.reused}) {}
+               {parts.parts.shelf, parts.activity.user().id, parts.parts.mirror.derived().epoch(),
+                parts.activity.reused}) {}
   WorkerSession(const WorkerSession&) = delete;
   WorkerSession& operator=(const WorkerSession&) = delete;
   ~WorkerSession() {

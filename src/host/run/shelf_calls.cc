@@ -8,15 +8,15 @@ constexpr size_t kReplyBytesMax = size_t{32} << 20;
 
 }  // namespace
 
-ShelfCalls::ShelfCalls(Shelf& shelf, uid_t user, ReuseTally& tally)
-    : shelf_(shelf), user_(user), tally_(tally) {
+ShelfCalls::ShelfCalls(Shelf& shelf, uid_t user, uint64_t epoch, ReuseTally& tally)
+    : shelf_(shelf), user_(user), epoch_(epoch), tally_(tally) {
   tally.Clear();
 }
 
 bool ShelfCalls::Answer(Kind kind, ByteReader& in, ByteWriter& reply) const {
   if (kind == Kind::kKeep) {
     const Digest key = in.Hash();
-    if (in.ok()) shelf_.Keep(user_, key, in.rest());
+    if (in.ok()) shelf_.Keep({user_, key, std::make_shared<const std::string>(in.rest())}, epoch_);
     return in.ok();
   }
   if (kind == Kind::kReused) {

@@ -14,8 +14,8 @@ namespace lacuna::host {
 // Thread-safe. Its arguments must outlive it.
 class ShelfCalls {
  public:
-  // Clears the tally, since only a query's last run counts.
-  ShelfCalls(Shelf& shelf, uid_t user, ReuseTally& tally);
+  // Clears the tally, since only a query's last run counts. `epoch` is for Shelf::Keep.
+  ShelfCalls(Shelf& shelf, uid_t user, uint64_t epoch, ReuseTally& tally);
 
   // For kRecall, kKeep and kReused. Returns false if the call is malformed.
   bool Answer(Kind kind, ByteReader& in, ByteWriter& reply) const;
@@ -23,6 +23,7 @@ class ShelfCalls {
  private:
   Shelf& shelf_;
   uid_t user_;
+  uint64_t epoch_;
   ReuseTally& tally_;
 };
 

@@ -25,17 +25,19 @@ constexpr uint64_t kFillsReady = 4;
 constexpr float kLeadTolerance = 0.25;
 // Roots and pages are small and every query needs them, so they are evicted only past this share.
 constexpr uint64_t kPageShare = 8;
+constexpr uint64_t kDerivedShare = 32;
 
 }  // namespace
 
 Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, const PinStore& pins,
-               FileSet& files, PageStore& pages, Recorder& recorder, Evictor& evictor,
-               Survey& survey, const HeatClock& clock)
+               DerivedFile& derived, FileSet& files, PageStore& pages, Recorder& recorder,
+               Evictor& evictor, Survey& survey, const HeatClock& clock)
     : is_default_(kind == Kind::kDefault),
       bytes_(bytes),
       disk_(disk),
       presence_(presence),
       pins_(pins),
+      derived_(derived),
       files_(files),
       pages_(pages),
       recorder_(recorder),
@@ -50,7 +52,7 @@ uint64_t Budget::used_bytes() const {
   const Totals totals = presence_.totals();
   const auto files = static_cast<int64_t>(totals.allocated_bytes) + disk_.unrecorded_bytes;
   return std::max<int64_t>(files, 0) + disk_.reserved_bytes + totals.database_bytes +
-         pins_.disk_bytes() + pages_.pending_bytes() + kFixedBytes +
+         pins_.disk_bytes() + derived_.bytes() + pages_.pending_bytes() + kFixedBytes +
          (totals.files * kFolderEntryBytes);
 }
 
@@ -62,6 +64,11 @@ int64_t Budget::DiskSpareBytes() const {
 }
 
 int64_t Budget::SpareBytes() const { return std::min(-ExcessBytes(), DiskSpareBytes()); }
+
+uint64_t Budget::RoomForDerived() const {
+  const int64_t room = SpareBytes() + static_cast<int64_t>(derived_.bytes());
+  return std::min<uint64_t>(std::max<int64_t>(room, 0), bytes_ / kDerivedShare);
+}
 
 void Budget::GrowDefault() {
   const Result<DiskSpace> space = disk_.file_system.Space(disk_.folder.parent_path());
@@ -116,7 +123,8 @@ Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope
     const auto needed = static_cast<uint64_t>(excess);
     LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(needed + (bytes_ / kSlackShare), scope));
     if (plan.bytes < needed) {
-      // The log of a large transaction may be all that is in the way.
+      // What was derived, or the log of a large transaction, may be all that is in the way.
+      LACUNA_TRY(derived_.Remove());
       LACUNA_TRY(presence_.Shrink());
       if (ExcessBytes() < excess) continue;
       const uint64_t at_most = plan.victims.empty() ? 0 : plan.bytes + plan.excerpt_bytes;
@@ -158,6 +166,7 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
   const Turn turn(turn_mutex_);
   been_full_ = false;
   const uint64_t used_before = used_bytes();
+  if (!request.dead_only && request.keep_bytes == 0) LACUNA_TRY(derived_.Erase());
   LACUNA_TRY(recorder_.Reclaim(files_.Loaded()));
   Evictor::Scope scope{.table = request.table};
   if (request.dead_only) scope.rank_below = 0;

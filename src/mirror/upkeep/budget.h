@@ -9,6 +9,7 @@
 
 #include "base/mutex.h"
 #include "base/result.h"
+#include "mirror/store/derived_file.h"
 #include "mirror/store/file_set.h"
 #include "mirror/store/page_store.h"
 #include "mirror/store/pin_store.h"
@@ -34,14 +35,15 @@ class Budget {
   enum class Kind : uint8_t { kGiven, kDefault };
 
   Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, const PinStore& pins,
-         FileSet& files, PageStore& pages, Recorder& recorder, Evictor& evictor, Survey& survey,
-         const HeatClock& clock);
+         DerivedFile& derived, FileSet& files, PageStore& pages, Recorder& recorder,
+         Evictor& evictor, Survey& survey, const HeatClock& clock);
 
   uint64_t bytes() const { return bytes_; }
   // Allocated and reserved.
   uint64_t used_bytes() const;
   // How much more fits in both the budget and the disk. Negative if too much is promised.
   int64_t SpareBytes() const;
+  uint64_t RoomForDerived() const;
 
   // `bytes` is about what the caller will reserve.
   Turn TakeTurn(uint64_t bytes, Dead dead);
@@ -79,6 +81,7 @@ class Budget {
   Disk& disk_;
   Presence& presence_;
   const PinStore& pins_;
+  DerivedFile& derived_;
   FileSet& files_;
   PageStore& pages_;
   Recorder& recorder_;

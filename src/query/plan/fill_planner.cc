@@ -127,6 +127,9 @@ void PlanFills(duck::OptimizerExtensionInput& input,
     if (plan->type == duck::LogicalOperatorType::LOGICAL_EXPLAIN) return;
     MergeAggregates(input.optimizer.binder, plan);
     return;
+  } else if (query.mode == Mode::kPrecompute) {
+    StartKnownFill(query, scans);
+    MergeAggregates(input.optimizer.binder, plan);
   } else if (!StartKnownFill(query, scans)) {
     // So that it fetches all that a run would.
     MergeAggregates(input.optimizer.binder, plan);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "duckdb/parallel/task_scheduler.hpp"
 #include "query/reuse/partial.h"
 #include "query/scan/side_tasks.h"
 
@@ -91,8 +90,8 @@ std::optional<std::string> MergeRun::Finish() {
   std::optional<RowGroupFeed> feed;
   if (leaves_wanted_ > 0) feed.emplace(context_, shape_, plan_);
   const auto threads =
-      std::min<size_t>({static_cast<size_t>(context_.db->GetScheduler().NumberOfThreads()),
-                        feed ? feed->threads() : SIZE_MAX, leaves_wanted_ + ready_.size()});
+      std::min<size_t>({ThreadsBesideEngine(context_), feed ? feed->threads() : SIZE_MAX,
+                        leaves_wanted_ + ready_.size()});
   RunSideTasks(*context_.db, threads, [&](size_t) {
     try {
       Work(feed ? &*feed : nullptr);

@@ -9,8 +9,8 @@
 #include "base/mutex.h"
 #include "base/parallel.h"
 #include "duckdb/execution/expression_executor.hpp"
-#include "duckdb/parallel/task_scheduler.hpp"
 #include "query/scan/row_group_reader.h"
+#include "query/scan/side_tasks.h"
 #include "query/scan/wave_queue.h"
 #include "query/types/expressions.h"
 
@@ -95,8 +95,7 @@ void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& 
     if (unread.empty() || !unread[first_place + i]) read.push_back(i);
   }
   const size_t count = read.size();
-  const size_t threads =
-      std::min<size_t>(count, duck::TaskScheduler::GetScheduler(context_).NumberOfThreads());
+  const size_t threads = std::min<size_t>(count, ThreadsBesideEngine(context_));
   std::atomic<size_t> next = 0;
   Mutex mutex;
   std::exception_ptr failure;

@@ -7,6 +7,8 @@
 
 #include "base/result.h"
 #include "duckdb/parallel/task_executor.hpp"
+#include "duckdb/parallel/task_scheduler.hpp"
+#include "query/query_state.h"
 
 namespace lacuna::query {
 namespace {
@@ -30,6 +32,11 @@ class SideTask : public duck::BaseExecutorTask {
 };
 
 }  // namespace
+
+size_t ThreadsBesideEngine(duck::ClientContext& context) {
+  if (QueryState::Of(context).mode == Mode::kPrecompute) return 1;
+  return duck::TaskScheduler::GetScheduler(context).NumberOfThreads();
+}
 
 void RunSideTasks(duck::DatabaseInstance& database, size_t count,
                   const std::function<void(size_t)>& task) {
