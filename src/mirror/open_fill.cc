@@ -60,8 +60,7 @@ class FillAdmission final : public Admission {
       : parts_(parts),
         purpose_(tenant.purpose),
         number_(++parts.fills_begun),
-        passing_(tenant.passing),
-        use_counted_(tenant.passing) {}
+        passing_(tenant.passing) {}
   FillAdmission(const FillAdmission&) = delete;
   FillAdmission& operator=(const FillAdmission&) = delete;
   ~FillAdmission() override {
@@ -91,6 +90,7 @@ class FillAdmission final : public Admission {
 
   // Nobody else may be using the admission.
   void FinishCarries() {
+    LACUNA_CHECK(committed_);
     CarryOver();
     // If it fails, the chunks stay held where they are.
     static_cast<void>(Commit());
@@ -167,7 +167,7 @@ class FillAdmission final : public Admission {
     // If the database is replaced on the way, more is unheld than the batch says.
     for (uint64_t rebuilds = parts_.presence.rebuilds();;) {
       LACUNA_ASSIGN(const Batch batch, CheckedChanges());
-      if (!std::exchange(use_counted_, true)) CountUse();
+      if (!passing_ && !std::exchange(use_counted_, true)) CountUse();
       if (batch.empty()) return parts_.presence.SettleRemovals();
       const Status committed = parts_.recorder.Commit(batch);
       if (!committed.ok() && committed.error().code == Code::kNoSpace && AllHeldSomewhere()) {
@@ -351,6 +351,7 @@ class FillAdmission final : public Admission {
     for (size_t i = 0; i < carries.size(); ++i) {
       Need& need = *carries[i].to;
       const auto source = need.borrowed.find(carries[i].index);
+      LACUNA_CHECK(source != need.borrowed.end());
       const uint64_t length = Length(need.file(), source->first);
       if (copied[i].ok()) {
         ++parts_.carried_chunks;
@@ -472,7 +473,7 @@ class FillAdmission final : public Admission {
 
   Mutex commit_mutex_;
   std::vector<Donor> moves_;  // old copies, to be released by the commit
-  bool use_counted_ LACUNA_GUARDED_BY(commit_mutex_);
+  bool use_counted_ LACUNA_GUARDED_BY(commit_mutex_) = false;
 };
 
 }  // namespace

@@ -56,6 +56,8 @@ std::vector<SparseFilePtr> FileSet::PeekAll(std::span<const Digest> ids) {
 }
 
 SparseFilePtr FileSet::Insert(SparseFilePtr file) {
+  // With two maps of one file, each would punch what the other holds.
+  LACUNA_CHECK(!Peek(file->name()));
   const MutexLock lock(mutex_);
   by_id_.emplace(file->name().id, Entry{files_.insert(files_.end(), file)});
   return file;

@@ -36,6 +36,7 @@ SparseFile::SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr
       excerpt_(std::move(excerpt)) {
   if (row != nullptr) Load(*row);
   const MutexLock lock(mutex_);
+  LACUNA_CHECK(excerpt_->id() == name_.id);
   ChargeMemoryLocked();
 }
 
@@ -64,6 +65,7 @@ void SparseFile::ChargeMemoryLocked() {
 }
 
 void SparseFile::Widen(const format::FooterPtr& excerpt) {
+  LACUNA_CHECK(excerpt->id() == name_.id);
   const MutexLock lock(mutex_);
   format::FooterPtr both = format::JoinExcerpts(excerpt_, excerpt);
   if (both == excerpt_) return;
@@ -73,6 +75,7 @@ void SparseFile::Widen(const format::FooterPtr& excerpt) {
 }
 
 void SparseFile::Offer(const format::FooterPtr& whole) {
+  LACUNA_CHECK(whole->id() == name_.id);
   const MutexLock lock(mutex_);
   whole_ = whole;
   if (footer_.state != State::kHeld) unheld_whole_ = whole;
@@ -175,6 +178,7 @@ Status SparseFile::WriteFooter() {
 }
 
 Status SparseFile::Write(const format::VerifiedChunk& chunk) {
+  LACUNA_CHECK(chunk.footer()->id() == name_.id);
   const uint32_t index = chunk.index();
   const auto wanted = [&]() LACUNA_REQUIRES(mutex_) {
     return slots_.contains(index) && slots_[index].state == State::kHole &&
@@ -327,6 +331,7 @@ void SparseFile::RemoveClaims(std::span<const uint32_t> indexes) {
   const MutexLock lock(mutex_);
   bool was_reserved = false;
   const auto remove = [&](Slot& slot) {
+    LACUNA_CHECK(slot.claims > 0);
     --slot.claims;
     was_reserved = was_reserved || (slot.claims == 0 && slot.reserved);
   };

@@ -97,11 +97,22 @@ SparseFile::State SparseFile::StateLocked(uint32_t index) const {
 }
 
 void SparseFile::SetLocked(uint32_t index, State state) {
-  if (StateLocked(index) == state) return;
+  const State from = StateLocked(index);
+  if (from == state) return;
+  // A slot is held only by way of a write, a sync and a transaction, in that order.
+  const bool in_transaction = from == State::kEntering || from == State::kLeaving;
+  LACUNA_CHECK(state != State::kWritten || from == State::kHole);
+  LACUNA_CHECK(state != State::kSyncing || from == State::kWritten);
+  LACUNA_CHECK(state != State::kDurable || from >= State::kSyncing);
+  LACUNA_CHECK(state != State::kEntering || from == State::kDurable);
+  LACUNA_CHECK(state != State::kHeld || in_transaction);
+  // A hole may be punched, and a transaction may yet leave the slot's bit set.
+  LACUNA_CHECK(state != State::kHole || !in_transaction);
   const auto unheld = [&](State of) {
     return index < footer_slot() && of != State::kHole && of != State::kHeld ? 1U : 0U;
   };
-  unheld_chunks_ += unheld(state) - unheld(slots_[index].state);
+  unheld_chunks_ += unheld(state) - unheld(from);
+  LACUNA_CHECK(unheld_chunks_ <= footer_slot_);
   slots_[index].state = state;
 }
 
@@ -186,6 +197,7 @@ void SparseFile::EvictLocked(std::span<const uint32_t> indexes, Update& update) 
 
 Status SparseFile::Stage(const MapChange& change, Update& update) {
   const MutexLock lock(mutex_);
+  LACUNA_CHECK(!staged_bytes_);  // The last transaction was finished.
   std::vector<uint32_t> hold = change.hold;
   if (change.hold_footer || !hold.empty()) hold.push_back(footer_slot());
   for (const uint32_t index : hold) {
