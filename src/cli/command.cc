@@ -210,10 +210,10 @@ std::stop_token StopOnSignal() {
   return token;
 }
 
-void WaitUntilStopped(const std::stop_token& stop) {
+void WaitUntilStopped(const std::stop_token& stop, Duration trim_interval) {
   // Each of malloc's arenas keeps the most that its threads ever needed at once. Threads take turns
   // at all kinds of work, so a daemon would creep up to that peak in every arena.
-  while (SleepFor(std::chrono::minutes(1), stop)) ::malloc_trim(0);
+  while (SleepFor(trim_interval, stop)) ::malloc_trim(0);
 }
 
 int RunProgram(CLI::App& app, int argc, char** argv) {

@@ -74,7 +74,8 @@ Status RequireSetting(bool present, const std::string& name);
 // starts.
 std::stop_token StopOnSignal();
 // For a daemon's main thread. Meanwhile it gives freed memory back to the system now and then.
-void WaitUntilStopped(const std::stop_token& stop);
+void WaitUntilStopped(const std::stop_token& stop,
+                      Duration trim_interval = std::chrono::minutes(1));
 
 // Parses the command line, runs the command and returns the exit code.
 int RunProgram(CLI::App& app, int argc, char** argv);
