@@ -46,8 +46,7 @@ struct LedgerReply {
   std::string instance;
   bool whole = false;
   Summary summary;
-  // Only an earlier release leaves it out. It is then trusted as that release trusted it.
-  std::optional<Roster> vouched;
+  Roster vouched;       // See Testimony.
   int64_t time_ms = 0;  // So that an origin knows the others' clocks before its first commit.
 };
 
@@ -146,7 +145,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, standing, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, seats)
 LACUNA_GROWN_JSON(Summary, (roster, tables), tags, settled_ms, accepted_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerRequest, fingerprint, restoring)
-LACUNA_GROWN_JSON(LedgerReply, (instance, whole, summary), vouched, time_ms)
+LACUNA_GROWN_JSON(LedgerReply, (instance, whole, summary, vouched), time_ms)
 LACUNA_GROWN_JSON(RecordsRequest, (table, first, count), through)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordsReply, records)
 LACUNA_GROWN_JSON(Mark, (table, number, root, retention_revision), roster, settled_ms, tag,

@@ -82,8 +82,7 @@ void Recovery::Hear() {
       if (auto reply = ParseReply<LedgerReply>(answer)) {
         peers_.NoteClock(questions[i].address, reply->time_ms, sent);
         evidence_.roster.Merge(reply->summary.roster);
-        evidence_.heard[questions[i].address] = {reply->instance, reply->whole,
-                                                 reply->vouched.value_or(reply->summary.roster)};
+        evidence_.heard[questions[i].address] = {reply->instance, reply->whole, reply->vouched};
         summaries_[questions[i].address] = std::move(reply->summary);
       }
       return Awaited(evidence_).empty();
