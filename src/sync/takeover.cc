@@ -26,10 +26,10 @@ std::string Describe(const Record& record) {
 Error Refusal(const format::Root& head, std::string_view history, const Record& now,
               std::string_view advice) {
   return Fail(Code::kInvalid, Reason::kOtherSource,
-              "'{}' {}, and this source is {}. {}To replace the table's {} {} with this "
+              "'{}' {}, and this source is {}. {}To replace the table's {} with this "
               "source's, add --take-over; with --dry-run it shows what that would do",
               head.table, Printable(history), Printable(Describe(now)), advice,
-              head.tree.summary.rows, head.tree.summary.rows == 1 ? "row" : "rows");
+              Count(head.tree.summary.rows, "row"));
 }
 
 }  // namespace

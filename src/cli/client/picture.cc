@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/text.h"
 #include "cli/client/report.h"
 
 namespace lacuna::cli {
@@ -130,7 +131,7 @@ std::string DrawForTerminal(const Json& picture) {
     rest = rest.subspan(count);
   }
   if (empty > 0) {
-    text += TerminalLine({.label = std::format("{} other column{}", empty, empty == 1 ? "" : "s"),
+    text += TerminalLine({.label = Count(empty, "other column"),
                           .cells = std::vector<uint64_t>(lines.front().cells.size())},
                          row_groups);
   }

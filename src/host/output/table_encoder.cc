@@ -50,7 +50,7 @@ class TableEncoder final : public Encoder {
     if (widths_.empty()) LayOut();
     const auto seconds = std::chrono::duration<double>(stats.at("seconds").get<double>());
     std::string& out = buffer_.bytes();
-    out += std::format("\n{} row{} in {}, {} fetched\n", rows_, rows_ == 1 ? "" : "s",
+    out += std::format("\n{} in {}, {} fetched\n", Count(rows_, "row"),
                        FormatDuration(std::chrono::duration_cast<Duration>(seconds)),
                        FormatSize(stats.at("bytes_fetched").get<uint64_t>()));
     if (rows_shown_ < rows_) {
