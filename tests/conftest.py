@@ -3,6 +3,8 @@ import itertools
 import signal
 
 import pytest
+from publishing import write
+from tier_table import Ticks
 
 from harness.cluster import Cluster
 from harness.program import ROOT
@@ -40,6 +42,28 @@ def shared_cluster(tmp_path_factory):
     """One origin and one host for a whole file: inject no faults, and use your own tables."""
     with checked_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def make_tier(make_cluster, tmp_path):
+    """Makes a cluster and its empty table `ticks`. The settings are the origins'."""
+
+    def make(origins=5, hosts=1, **settings):
+        cluster = make_cluster(origins=origins, hosts=hosts, origin_settings=settings)
+        return cluster, Ticks(cluster, tmp_path / "files")
+
+    return make
+
+
+@pytest.fixture
+def append(tmp_path):
+    """Publishes a file of one row, with this value of x."""
+
+    def append(cluster, table, value, *flags):
+        path = write(tmp_path / table / f"{value}.parquet", x=[value])
+        return cluster.publish(table, path, *flags)
+
+    return append
 
 
 @pytest.fixture

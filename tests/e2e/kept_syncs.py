@@ -3,16 +3,10 @@
 LACUNA_BIN=that/lacuna PYTHONPATH=.:python python tests/e2e/kept_syncs.py stores/syncs/NAME.tar.xz
 """
 
-import sys
-import tarfile
-import tempfile
-from pathlib import Path
-
 import pyarrow as pa
 from delta_log import Log, field
+from kept_faults import keep
 from publishing import write
-
-from harness.cluster import Cluster
 
 MAPPED = {"features": ["columnMapping"], "delta.columnMapping.mode": "name"}
 
@@ -51,9 +45,4 @@ def sync_tables(cluster, lake):
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as scratch, Cluster(Path(scratch, "cluster")) as cluster:
-        sync_tables(cluster, Path(scratch, "lake"))
-        cluster.origin.kill()
-        with tarfile.open(Path(__file__).parent / sys.argv[1], "w:xz") as archive:
-            archive.add(cluster.origin.data, "origin")
-            archive.add(Path(scratch, "lake"), "lake")
+    keep(sync_tables)

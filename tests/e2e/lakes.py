@@ -51,6 +51,17 @@ def running_writer(name, minio, scratch, prelude):
         yield writer
 
 
+def writer_fixture(name, prelude):
+    """A fixture that keeps one such writer running for a whole file."""
+
+    @pytest.fixture(scope="module")
+    def writer(minio, tmp_path_factory):
+        with running_writer(name, minio, tmp_path_factory.mktemp("out"), prelude) as made:
+            yield made
+
+    return writer
+
+
 class Spy:
     """Relays requests to the server. `before(key)` is called ahead of each read of an object."""
 

@@ -1,4 +1,4 @@
-"""What stands in for an operator's systemd and Prometheus."""
+"""What stands in for an operator's systemd and Prometheus, and the certificates that they issue."""
 
 import collections
 import contextlib
@@ -14,7 +14,8 @@ from pathlib import Path
 
 from manual import examples, run_script
 
-from harness.program import ROOT, wait_until
+from harness.config import read_config, write_config
+from harness.program import ROOT, run, wait_until
 
 PROMETHEUS = Path(sys.executable).with_name("prometheus")
 ALERTS = ROOT / "deploy/alerts.yml"
@@ -64,3 +65,11 @@ def wait_for_alert(call, name, **labels):
     """Until its condition holds, which is before its `for` has passed."""
     wanted = (labels | {"alertname": name}).items()
     wait_until(lambda: any(wanted <= a["labels"].items() for a in call("alerts")["alerts"]), name)
+
+
+def issue(cluster, name, *flags):
+    """Returns the path of a config with a new certificate."""
+    bundle, authority = cluster.directory / name, cluster.directory / "authority"
+    run("cert", "issue", name, *flags, "--authority", authority, "--out", bundle)
+    write_config(bundle / "config.toml", read_config(cluster.publisher_config))
+    return bundle / "config.toml"

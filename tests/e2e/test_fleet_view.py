@@ -11,7 +11,7 @@ import threading
 import time
 
 from host_support import SUM, numbers, publish, refusal, sum_of
-from operating import prometheus, wait_for_alert
+from operating import issue, prometheus, wait_for_alert
 from publishing import listing
 
 from harness.program import run, wait_until
@@ -92,24 +92,6 @@ def test_any_origin_shows_every_host_and_each_sites_waits(make_cluster, tmp_path
         "POST", "/v1/admin/fleet", b'{"instance":"","after":0,"caught_up":false}'
     )[1]
     assert b"tiny" in raw and b"secret" not in raw and b"sum" not in raw
-
-
-def issue(cluster, name, *flags):
-    folder = cluster.directory / name
-    run(
-        "cert",
-        "issue",
-        name,
-        *flags,
-        "--authority",
-        cluster.directory / "authority",
-        "--out",
-        folder,
-    )
-    config = folder / "config.toml"
-    origins = json.dumps([cluster.origin.address])
-    config.write_text(f'ca="ca.pem"\ncert="cert.pem"\nkey="key.pem"\norigins={origins}\n')
-    return config
 
 
 def test_only_those_who_run_the_cluster_see_the_fleet(cluster):

@@ -8,10 +8,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from operating import issue
 from publishing import listing, refusal
 from tier_table import Ticks
 
-from harness.config import read_config, write_config
 from harness.program import run, wait_until
 from harness.tier import (
     OriginConnection,
@@ -25,23 +25,6 @@ from harness.tier import (
 
 HEAD = "/v1/tables/ticks/head"
 RANGES = "/v1/tables/ticks/ranges"
-
-
-def issue(cluster, name, *flags):
-    """Returns the path of a config with a new certificate."""
-    bundle = cluster.directory / name
-    run(
-        "cert",
-        "issue",
-        name,
-        *flags,
-        "--authority",
-        cluster.directory / "authority",
-        "--out",
-        bundle,
-    )
-    write_config(bundle / "config.toml", read_config(cluster.publisher_config))
-    return bundle / "config.toml"
 
 
 def connect(cluster, config=None):

@@ -11,15 +11,6 @@ from harness.tokens import number_of
 EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
 
 
-@pytest.fixture
-def append(tmp_path):
-    def append(cluster, table, value, *flags):
-        path = write(tmp_path / table / f"{value}.parquet", x=[value])
-        return cluster.publish(table, path, *flags)
-
-    return append
-
-
 def files_stored(cluster, table):
     return sum(path.parent.name == table for path in blob_paths(cluster.origin, "*.file"))
 

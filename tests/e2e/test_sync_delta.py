@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from delta_log import Log, field, roaring, z85
-from lakes import both, on_disk, running_writer
+from lakes import both, on_disk, writer_fixture
 from publishing import columns, values
 
 import lacuna
@@ -42,10 +42,7 @@ def everything():
 """
 
 
-@pytest.fixture(scope="module")
-def writer(minio, tmp_path_factory):
-    with running_writer("delta", minio, tmp_path_factory.mktemp("out"), PRELUDE) as made:
-        yield made
+writer = writer_fixture("delta", PRELUDE)
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from iceberg_catalog import RestCatalog
-from lakes import both, on_disk, running_writer
+from lakes import both, on_disk, writer_fixture
 from publishing import values
 
 pytest_plugins = ["lakes"]
@@ -47,10 +47,7 @@ def add_deletes(content, rows):
 """
 
 
-@pytest.fixture(scope="module")
-def writer(minio, tmp_path_factory):
-    with running_writer("iceberg", minio, tmp_path_factory.mktemp("out"), PRELUDE) as made:
-        yield made
+writer = writer_fixture("iceberg", PRELUDE)
 
 
 @pytest.fixture

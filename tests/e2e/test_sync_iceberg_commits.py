@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from iceberg_catalog import PREFIX, RestCatalog
-from lakes import both, on_disk, running_writer
+from lakes import both, on_disk, writer_fixture
 from publishing import values
 
 from harness.program import command_line
@@ -43,10 +43,7 @@ TIDY = {"write.metadata.delete-after-commit.enabled": "true",
 """
 
 
-@pytest.fixture(scope="module")
-def writer(minio, tmp_path_factory):
-    with running_writer("iceberg", minio, tmp_path_factory.mktemp("out"), PRELUDE) as made:
-        yield made
+writer = writer_fixture("iceberg", PRELUDE)
 
 
 @pytest.fixture

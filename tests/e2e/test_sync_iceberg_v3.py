@@ -1,7 +1,7 @@
 """Iceberg's format version 3. PyIceberg reads most of it, and has the schemas to write it with."""
 
 import pytest
-from lakes import both, on_disk, running_writer
+from lakes import both, on_disk, writer_fixture
 
 pytest_plugins = ["lakes"]
 
@@ -97,10 +97,7 @@ X = field(1, "x", "long")
 """
 
 
-@pytest.fixture(scope="module")
-def writer(minio, tmp_path_factory):
-    with running_writer("iceberg", minio, tmp_path_factory.mktemp("out"), PRELUDE) as made:
-        yield made
+writer = writer_fixture("iceberg", PRELUDE)
 
 
 @pytest.fixture

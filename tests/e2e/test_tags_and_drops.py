@@ -24,15 +24,6 @@ needs_faketime = pytest.mark.skipif(
 EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
 
 
-@pytest.fixture
-def append(tmp_path):
-    def append(cluster, table, value, *flags):
-        path = write(tmp_path / table / f"{value}.parquet", x=[value])
-        return cluster.publish(table, path, *flags)
-
-    return append
-
-
 def ask(cluster, table, origin=None, **when):
     """The version, or the reason why there is none."""
     link = OriginConnection(origin or cluster.origin, tls_context(cluster.publisher_config))

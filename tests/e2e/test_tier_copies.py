@@ -10,7 +10,7 @@ import pytest
 from host_support import CHUNK_BYTES, SUM, numbers, publish, sum_of
 from publishing import listing, refusal, start
 from tier_support import add_origin
-from tier_table import SQL, Repeating, Ticks
+from tier_table import SQL, Repeating
 
 from harness.program import wait_until
 from harness.tier import (
@@ -23,15 +23,6 @@ from harness.tier import (
     wait_settled,
 )
 from harness.tokens import number_of
-
-
-@pytest.fixture
-def make_tier(make_cluster, tmp_path):
-    def make(origins=5, hosts=1, **settings):
-        cluster = make_cluster(origins=origins, hosts=hosts, origin_settings=settings)
-        return cluster, Ticks(cluster, tmp_path / "files")
-
-    return make
 
 
 def copy_counts(origins):

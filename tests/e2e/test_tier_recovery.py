@@ -12,7 +12,7 @@ from tier_support import (
     start_all,
     wait_for_head,
 )
-from tier_table import SQL, Ticks
+from tier_table import SQL
 
 from harness.program import wait_until
 from harness.tier import blob_paths, catalog_leader, etcdctl, metric, tier_status, wait_settled
@@ -22,10 +22,9 @@ UNAVAILABLE = "catalog_unavailable"
 
 
 @pytest.fixture
-def make_tier(make_cluster, tmp_path):
+def make_tier(make_tier):
     def make(origins, **settings):
-        cluster = make_cluster(origins=origins, origin_settings=settings)
-        ticks = Ticks(cluster, tmp_path / "files")
+        cluster, ticks = make_tier(origins, **settings)
         ticks.append()
         wait_for_head(cluster, ticks.head)
         return cluster, ticks

@@ -1,8 +1,6 @@
 """Three copies of staged files, and beside origins that are full or were emptied."""
 
-import pytest
 from tier_support import add_origin
-from tier_table import Ticks
 
 from harness.program import wait_until
 from harness.tier import (
@@ -14,15 +12,6 @@ from harness.tier import (
     tls_context,
     wait_settled,
 )
-
-
-@pytest.fixture
-def make_tier(make_cluster, tmp_path):
-    def make(origins, **settings):
-        cluster = make_cluster(origins=origins, origin_settings=settings)
-        return cluster, Ticks(cluster, tmp_path / "files")
-
-    return make
 
 
 def stage(ticks, files):
