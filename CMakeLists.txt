@@ -44,7 +44,7 @@ target_link_libraries(power_cuts PRIVATE lacuna_sim_testing)
 
 # Loading DuckDB and Arrow takes longer than a warm query. So `lacuna` holds only the commands that
 # talk to the local host, and hands the others to `lacuna-core`.
-add_executable(lacuna-core src/cli/core_main.cc)
+add_executable(lacuna-core src/cli/core_main.cc src/cli/snappy_main.cc)
 target_link_libraries(lacuna-core PRIVATE lacuna_cli)
 # Tests only: the same program, but for a part of its keys. See tests/e2e/test_reuse_twins.py.
 add_executable(forgetful src/cli/core_main.cc src/cli/forgetful_main.cc)
