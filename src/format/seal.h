@@ -30,6 +30,9 @@ struct FileFacts {
   std::vector<size_t> whole_columns;
   // By column, a ValueSet or nothing. Not sealed either.
   std::vector<std::string> value_sets;
+  // digests[row_group][column] is a hash of the values, or empty. It spares the proof of a
+  // re-encoding a second reading. Not sealed.
+  std::vector<std::vector<std::string>> digests;
 };
 
 // Reads only the footer, and returns the number of rows in each row group. Fails with kInvalid

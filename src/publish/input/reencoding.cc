@@ -14,7 +14,7 @@ Result<std::optional<SealedFile>> ReencodeAndProve(const SealedFile& input,
   LACUNA_ASSIGN(std::optional<mend::Reencoded> smaller,
                 mend::Reencode(input.bytes, *input.footer, facts, threads_max, create));
   if (!smaller || smaller->footer->file_size() >= input.footer->file_size()) return std::nullopt;
-  LACUNA_ASSIGN(const bool alike, workspace.evaluator->ReadAlike(input, smaller->bytes,
+  LACUNA_ASSIGN(const bool alike, workspace.evaluator->ReadAlike(input, facts, smaller->bytes,
                                                                  smaller->changed, threads_max));
   if (!alike) {
     return Fail(Code::kCorrupt, Reason::kRewriteMismatch,

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "format/byte_source.h"
 #include "format/footer.h"
+#include "format/seal.h"
 #include "format/tree/tree.h"
 #include "publish/export.h"
 
@@ -59,8 +60,9 @@ class Evaluator {
                                        std::span<const format::FileColumn> columns,
                                        const RowMarks& left_out, size_t threads_max) = 0;
   // Whether `other` reads as `file` does, bit for bit and in the same order. It must have the same
-  // schema and row groups, and the same bytes in all chunks but those that `changed` marks.
-  virtual Result<bool> ReadAlike(const SealedFile& file, const format::ByteSource& other,
+  // schema and row groups, and the same bytes in all chunks but those that `changed` marks. `facts`
+  // are `file`'s.
+  virtual Result<bool> ReadAlike(const SealedFile& file, const format::FileFacts& facts, const format::ByteSource& other,
                                  const std::vector<bool>& changed, size_t threads_max) = 0;
 };
 

@@ -1,89 +1,40 @@
 #include "query/inspect/compare.h"
 
+#include <algorithm>
 #include <atomic>
-#include <cstring>
+#include <string>
 
 #include "base/parallel.h"
 #include "query/inspect/clause.h"
 #include "query/inspect/reader.h"
+#include "query/inspect/value_digest.h"
 
 namespace lacuna::query {
 namespace {
 
-using duckdb::FlatVector;
-using duckdb::ListVector;
-using duckdb::PhysicalType;
-using duckdb::Vector;
+// By row group and column, counted from an area's first.
+using Digests = std::vector<std::vector<std::string>>;
 
-bool SameNulls(Vector& a, Vector& b, size_t count) {
-  const duckdb::ValidityMask& left = FlatVector::Validity(a);
-  const duckdb::ValidityMask& right = FlatVector::Validity(b);
-  if (left.AllValid() && right.AllValid()) return true;
-  for (size_t row = 0; row < count; ++row) {
-    if (left.RowIsValid(row) != right.RowIsValid(row)) return false;
+Digests Read(const InputParquet& file, const ScanArea& area, const InputParquet& like) {
+  Digests digests(area.end_row_group - area.first_row_group,
+                  std::vector<std::string>(area.end_column - area.first_column));
+  for (InputScan scan(file, area, like); scan.Next();) {
+    std::vector<std::string>& row = digests[scan.row_group() - area.first_row_group];
+    for (size_t i = 0; i < row.size(); ++i)
+      AddToDigest(scan.batch().data[i], scan.batch().size(), row[i]);
   }
-  return true;
+  return digests;
 }
 
-// SQL's equality would take one NaN for another, and -0 for 0.
-bool SameBits(Vector& a, Vector& b, size_t count) {
-  const size_t width = duckdb::GetTypeIdSize(a.GetType().InternalType());
-  if (std::memcmp(a.GetData(), b.GetData(), count * width) == 0) return true;
-  const duckdb::ValidityMask& valid = FlatVector::Validity(a);
-  for (size_t row = 0; row < count; ++row) {
-    const size_t at = row * width;
-    if (valid.RowIsValid(row) && std::memcmp(a.GetData() + at, b.GetData() + at, width) != 0)
-      return false;
+// As sealing found them, if it took them all.
+Digests Expected(const InputParquet& file, const format::FileFacts& facts, const ScanArea& area) {
+  Digests digests;
+  for (size_t group = area.first_row_group; group < area.end_row_group; ++group) {
+    const auto known = std::span(facts.digests.at(group)).first(area.end_column).subspan(area.first_column);
+    if (std::ranges::any_of(known, &std::string::empty)) return Read(file, area, file);
+    digests.emplace_back(known.begin(), known.end());
   }
-  return true;
-}
-
-bool SameTexts(Vector& a, Vector& b, size_t count) {
-  const auto* left = FlatVector::GetData<duckdb::string_t>(a);
-  const auto* right = FlatVector::GetData<duckdb::string_t>(b);
-  for (size_t row = 0; row < count; ++row) {
-    if (!FlatVector::IsNull(a, row) && left[row] != right[row]) return false;
-  }
-  return true;
-}
-
-bool SameVectors(Vector& a, Vector& b, size_t count) {
-  if (count == 0) return true;
-  a.Flatten(count);
-  b.Flatten(count);
-  if (!SameNulls(a, b, count)) return false;
-  switch (a.GetType().InternalType()) {
-    case PhysicalType::VARCHAR:
-      return SameTexts(a, b, count);
-    case PhysicalType::LIST: {
-      const size_t items = ListVector::GetListSize(a);
-      return items == ListVector::GetListSize(b) && SameBits(a, b, count) &&
-             SameVectors(ListVector::GetEntry(a), ListVector::GetEntry(b), items);
-    }
-    case PhysicalType::STRUCT: {
-      const auto& left = duckdb::StructVector::GetEntries(a);
-      const auto& right = duckdb::StructVector::GetEntries(b);
-      for (size_t i = 0; i < left.size(); ++i) {
-        if (!SameVectors(*left[i], *right[i], count)) return false;
-      }
-      return true;
-    }
-    default:
-      return SameBits(a, b, count);
-  }
-}
-
-bool SameArea(const InputParquet& one, const InputParquet& other, const ScanArea& area) {
-  InputScan left(one, area);
-  InputScan right(other, area, one);
-  while (left.Next()) {
-    const size_t rows = left.batch().size();
-    if (!right.Next() || right.batch().size() != rows) return false;
-    for (size_t i = 0; i < left.batch().ColumnCount(); ++i) {
-      if (!SameVectors(left.batch().data[i], right.batch().data[i], rows)) return false;
-    }
-  }
-  return !right.Next();
+  return digests;
 }
 
 // The runs of a piece's columns that have a changed chunk in it.
@@ -105,7 +56,7 @@ void AddChangedAreas(const format::Footer& footer, const std::vector<bool>& chan
 
 }  // namespace
 
-Result<bool> CompareFiles(const publish::SealedFile& file, const format::ByteSource& other,
+Result<bool> CompareFiles(const publish::SealedFile& file, const format::FileFacts& facts, const format::ByteSource& other,
                           const std::vector<bool>& changed, size_t threads_max) {
   std::atomic<bool> same = true;
   LACUNA_TRY(CatchUnreadable([&] {
@@ -116,7 +67,7 @@ Result<bool> CompareFiles(const publish::SealedFile& file, const format::ByteSou
       AddChangedAreas(*file.footer, changed, piece, areas);
     return ParallelFor(areas.size(), threads_max, [&](size_t i) {
       return CatchUnreadable([&] {
-        if (!SameArea(left, right, areas[i])) same = false;
+        if (Read(right, areas[i], left) != Expected(left, facts, areas[i])) same = false;
         return Status();
       });
     });

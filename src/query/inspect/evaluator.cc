@@ -246,9 +246,9 @@ class EngineEvaluator : public publish::Evaluator {
     return sum.load();
   }
 
-  Result<bool> ReadAlike(const SealedFile& file, const format::ByteSource& other,
+  Result<bool> ReadAlike(const SealedFile& file, const format::FileFacts& facts, const format::ByteSource& other,
                          const std::vector<bool>& changed, size_t threads_max) override {
-    return CompareFiles(file, other, changed, threads_max);
+    return CompareFiles(file, facts, other, changed, threads_max);
   }
 
  private:

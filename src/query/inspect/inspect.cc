@@ -14,6 +14,7 @@
 #include "query/inspect/fresh_values.h"
 #include "query/inspect/optional_nanoseconds.h"
 #include "query/inspect/reader.h"
+#include "query/inspect/value_digest.h"
 #include "query/inspect/value_sets.h"
 #include "query/types/file_types.h"
 #include "query/types/parquet_columns.h"
@@ -37,9 +38,28 @@ bool AreWholeFloats(duckdb::Vector& values, size_t count) {
   return values.GetType() == duckdb::LogicalType::DOUBLE && AreWhole<double>(values, count);
 }
 
-// Writes only the piece's own cells of `facts.bounds`.
+// By row group and column. Only a guess: re-encoding must save two bytes a value, and nearly all
+// that it changes are flat integers.
+std::vector<std::vector<bool>> LikelyToBeReencoded(const InputParquet& file) {
+  using duckdb_parquet::Type;
+  const auto reader = file.NewReader();
+  std::vector<std::vector<bool>> likely;
+  for (const duckdb_parquet::RowGroup& group : file.metadata().row_groups) {
+    std::vector<bool>& row = likely.emplace_back();
+    for (size_t column = 0; column < file.column_count(); ++column) {
+      const duckdb::ParquetColumnSchema& field = reader->root_schema->children[column];
+      const bool is_leaf = !field.type.IsNested() && field.column_index < group.columns.size();
+      const auto* chunk = is_leaf ? &group.columns[field.column_index].meta_data : nullptr;
+      row.push_back(is_leaf && (chunk->type == Type::INT32 || chunk->type == Type::INT64) &&
+                    chunk->total_compressed_size / 2 > chunk->num_values);
+    }
+  }
+  return likely;
+}
+
+// Writes only the piece's own cells of `facts.bounds` and `facts.digests`.
 void Decode(const InputParquet& file, const ScanArea& piece, format::FileFacts& facts,
-            std::span<std::atomic<bool>> not_whole, std::span<ValueGatherer> texts) {
+            const std::vector<std::vector<bool>>& digested, std::span<std::atomic<bool>> not_whole, std::span<ValueGatherer> texts) {
   std::vector<FreshValues> fresh;
   size_t row_group = SIZE_MAX;
   for (InputScan scan(file, piece); scan.Next();) {
@@ -47,12 +67,18 @@ void Decode(const InputParquet& file, const ScanArea& piece, format::FileFacts& 
     if (std::exchange(row_group, scan.row_group()) != scan.row_group())
       fresh.assign(batch.ColumnCount(), {});
     for (size_t i = 0; i < batch.ColumnCount(); ++i) {
-      const size_t count = fresh[i].Narrow(batch.data[i], batch.size());
+      const size_t column = piece.first_column + i;
+      size_t count = batch.size();
+      if (digested[row_group][column]) {
+        AddToDigest(batch.data[i], count, facts.digests[row_group][column]);
+      } else {
+        count = fresh[i].Narrow(batch.data[i], count);
+      }
       if (count == 0) continue;
-      format::Bounds& bounds = facts.bounds[row_group][piece.first_column + i];
+      format::Bounds& bounds = facts.bounds[row_group][column];
       bounds = format::Union(bounds, BoundsOfVector(batch.data[i], count));
       texts[i].Add(batch.data[i], count);
-      std::atomic<bool>& ruled_out = not_whole[piece.first_column + i];
+      std::atomic<bool>& ruled_out = not_whole[column];
       if (!ruled_out && !AreWholeFloats(batch.data[i], count)) ruled_out = true;
     }
   }
@@ -67,6 +93,7 @@ format::FileFacts FactsOfNoRows(const InputParquet& file) {
   facts.has_optional_nanoseconds = HasOptionalNanoseconds(*reader);
   facts.bounds.assign(reader->NumRowGroups(),
                       std::vector(facts.columns.size(), format::Bounds::NoRows()));
+  facts.digests.assign(reader->NumRowGroups(), std::vector<std::string>(facts.columns.size()));
   return facts;
 }
 
@@ -75,12 +102,13 @@ Status DecodeAll(const InputParquet& file, size_t threads_max, format::FileFacts
   const std::vector<ScanArea> pieces = SplitIntoPieces(file.metadata(), facts.columns.size());
   std::vector<std::atomic<bool>> not_whole(facts.columns.size());
   std::vector<ValueGatherer> texts(facts.columns.size());
+  const std::vector<std::vector<bool>> digested = LikelyToBeReencoded(file);
   Mutex texts_mutex;
   LACUNA_TRY(ParallelFor(pieces.size(), threads_max, [&](size_t i) {
     return CatchUnreadable([&] {
       const ScanArea& piece = pieces[i];
       std::vector<ValueGatherer> own(piece.end_column - piece.first_column);
-      Decode(file, piece, facts, not_whole, own);
+      Decode(file, piece, facts, digested, not_whole, own);
       const MutexLock lock(texts_mutex);
       for (size_t column = 0; column < own.size(); ++column)
         texts[piece.first_column + column].Add(own[column]);

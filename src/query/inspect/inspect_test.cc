@@ -76,6 +76,9 @@ TEST_F(InspectTest, ComparisonSeesOneBitAnywhere) {
       {"0.0::DOUBLE", "-(0.0::DOUBLE)"},
       {"'nan'::DOUBLE", "-('nan'::DOUBLE)"},
       {"0::BIGINT", "NULL::BIGINT"},
+      {"i * 1000003", "i * 1000003 + 1"},
+      {"''", "NULL::VARCHAR"},
+      {"{'a': NULL::INT}", "NULL::STRUCT(a INT)"},
       {"'a text that is not inlined'", "'a text that is not inlineD'"},
       {"[[1], [2, 3]]", "[[1, 2], [3]]"},
       {"[]::INT[]", "NULL::INT[]"},
@@ -88,11 +91,12 @@ TEST_F(InspectTest, ComparisonSeesOneBitAnywhere) {
     };
     const std::string bytes = file(usual, "");
     const format::ByteSource source = format::ByteSource::Of(bytes);
-    const publish::SealedFile sealed{source, *format::Seal(source, Facts(bytes))};
+    const format::FileFacts facts = Facts(bytes);
+    const publish::SealedFile sealed{source, *format::Seal(source, facts)};
     std::vector<bool> changed(sealed.footer->chunk_count());
     changed.back() = true;
     const auto alike = [&](const std::string& other) {
-      return *CompareFiles(sealed, format::ByteSource::Of(other), changed, 2);
+      return *CompareFiles(sealed, facts, format::ByteSource::Of(other), changed, 2);
     };
     EXPECT_TRUE(alike(file(usual, ", CODEC zstd"))) << usual;
     EXPECT_FALSE(alike(file(odd, ""))) << odd;
