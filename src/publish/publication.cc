@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/tree.h"
+#include "publish/held_files.h"
 #include "publish/input/reencoding.h"
 #include "publish/input/table_formats.h"
 #include "publish/sift.h"
@@ -143,15 +144,24 @@ Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
   return std::move(arrivals.files);
 }
 
+Status Publication::Recall(const FolderMemory& memory) {
+  // Other commands take the place of rows, and may need any file.
+  if (!head_ || change_.replace_all || change_.based_on || !change_.delete_where.empty()) return {};
+  LACUNA_ASSIGN(held_, FindHeldFiles(table_, start_.tree, change_, inputs_, memory));
+  return {};
+}
+
 Status Publication::StartSpreading() {
   const bool wanted = request_.spread.value_or(!start_.properties.contains(kSpreadProperty));
-  if (!wanted || !head_ || inputs_.empty()) return {};
+  if (!wanted || !head_ || inputs_.size() == held_.size()) return {};
+  std::vector<InputFile> inputs = inputs_;
+  std::erase_if(inputs, [this](const InputFile& input) { return held_.contains(input.name); });
   Spreader::Options options{.replaces_all = change_.replace_all,
-                            .doubtful = FirstOfEachSchema(inputs_, workspace_.jobs),
+                            .doubtful = FirstOfEachSchema(inputs, workspace_.jobs),
                             .check = std::bind_front(&Publication::IsToBeSpread, this),
                             .hold = request_.hold};
   std::vector<std::string> names(removed_.begin(), removed_.end());
-  for (const InputFile& input : inputs_) names.push_back(input.name);
+  for (const InputFile& input : inputs) names.push_back(input.name);
   LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
   for (size_t i = 0; i < names.size() && !change_.replace_all; ++i) {
     if (!found[i]) continue;
@@ -183,6 +193,7 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   SchemaChange(renamed, {}).Edit({.rename = change_.columns.rename}, {}, judged_later);
   options.root = &renamed;
   options.order = order_;
+  options.held = &held_;
   if (!KeepsEncoding()) {
     options.should_reencode = [this, rehearses = options.keep_going](const StagedFile& file) {
       if (!rehearses) return ShouldReencode(file);

@@ -39,6 +39,9 @@ class Publication {
   // The files that a commit on the head would add.
   Result<std::vector<const StagedFile*>> NewFiles() const;
 
+  // Before StartSpreading. Finds the files that need not be read.
+  Status Recall(const FolderMemory& memory);
+
   // Before StageInputs. It does nothing if the table is not to be spread. The spread ends with the
   // publication, unless it is left open.
   Status StartSpreading();
@@ -92,6 +95,7 @@ class Publication {
   PublishRequest request_;  // with the options of its lists
   const Workspace workspace_;
   std::vector<InputFile> inputs_;
+  StagedByName held_;  // those that the table has already
   std::optional<Snapshot> head_;  // when the command began
   format::Root start_;            // a draft on top of that
   std::optional<net::Version> required_head_;

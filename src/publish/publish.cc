@@ -32,6 +32,8 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
     LACUNA_ASSIGN(const bool is_new, publication.CheckEarly(file));
     return is_new ? Result<bool>(true) : publication.UploadsAgain(file);
   };
+  const FolderMemory memory(workspace, table.name(), publication.PathsDigest());
+  LACUNA_TRY(publication.Recall(memory));
   LACUNA_TRY(publication.StartSpreading());
   Problems bad_files;
   LACUNA_TRY(publication.StageInputs({.should_upload = should_upload, .log = &log}, bad_files));
@@ -57,6 +59,7 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
   }
   // A sync has no other record of the files that it found to be unchanged.
   if (!request.amend || receipt.outcome.kind != Outcome::Kind::kUnchanged) log.Discard();
+  if (!request.amend) memory.Keep(publication.files());
   return receipt;
 }
 

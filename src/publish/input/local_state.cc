@@ -31,6 +31,14 @@ void DeleteAbandonedRecords(const Path& state_dir) {
   }
 }
 
+// A file system's clock moves in steps, so a file that is written again within one keeps its stamp.
+bool WouldShowAChange(const FileStamp& stamp, int64_t read_nanos) {
+  using std::chrono::nanoseconds;
+  const bool coarse = stamp.changed_nanos % std::nano::den == 0;
+  const nanoseconds step = coarse ? std::chrono::seconds(2) : std::chrono::milliseconds(10);
+  return stamp.changed_nanos + step.count() < read_nanos;
+}
+
 Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
   LACUNA_TRY(PosixFileSystem().MakeDirectories(path.parent_path()));
   LACUNA_ASSIGN(auto file, PosixFileSystem().Open(path, OpenMode::kCreate));
@@ -133,6 +141,36 @@ void ResumeLog::Discard() {
   const MutexLock lock(mutex_);
   if (file_) std::ignore = PosixFileSystem().Remove(path_);
   file_.reset();
+}
+
+FolderMemory::FolderMemory(const Workspace& workspace, std::string table, const Digest& command)
+    : path_(workspace.state_dir / command.Hex().append(".held").append(kResumeSuffix)),
+      table_(std::move(table)),
+      began_nanos_(WallMicros() * 1000) {}
+
+std::vector<StagedFile> FolderMemory::Recall(std::span<const InputFile> inputs) const {
+  const Result<std::string> bytes = PosixFileSystem().ReadFile(path_);
+  if (!bytes.ok()) return {};
+  std::unordered_map<std::string_view, const InputFile*> by_name;
+  for (const InputFile& input : inputs) by_name[input.name] = &input;
+  std::vector<StagedFile> files = DecodeStagedList(*bytes).files;
+  std::erase_if(files, [&](const StagedFile& file) {
+    const auto input = by_name.find(file.entry.name);
+    return input == by_name.end() || !input->second->from_folder ||
+           input->second->absolute_path != file.source || input->second->stamp != file.stamp;
+  });
+  for (StagedFile& file : files) file.from_folder = true;
+  return files;
+}
+
+void FolderMemory::Keep(std::span<const StagedFile> files) const {
+  StagedListEncoder encoder;
+  std::string records;
+  for (const StagedFile& file : files) {
+    if (file.from_folder && WouldShowAChange(file.stamp, began_nanos_)) records += encoder.Add(file);
+  }
+  if (records.empty()) return;
+  std::ignore = PosixFileSystem().WriteFile(path_, StagedListEncoder::Begin(table_) + records);
 }
 
 }  // namespace lacuna::publish

@@ -1,5 +1,5 @@
-// What a publisher remembers on its own disk between an interrupted command and its retry. Records
-// that nobody comes back for are deleted after 30 days.
+// What a publisher remembers on its own disk from one run of a command to the next. Records that
+// nobody comes back for are deleted after 30 days.
 #pragma once
 
 #include <cstdint>
@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "base/file.h"
 #include "base/hash.h"
@@ -68,6 +69,24 @@ class ResumeLog {
   std::unique_ptr<File> file_ LACUNA_GUARDED_BY(mutex_);  // null if another process has it
   uint64_t size_ LACUNA_GUARDED_BY(mutex_) = 0;
   StagedListEncoder encoder_ LACUNA_GUARDED_BY(mutex_);
+};
+
+// What the last run of a command that succeeded made of the files in its folders. It says nothing
+// of the table: see publish/held_files.h. Losing it only costs time.
+class FolderMemory {
+ public:
+  // Make it before any file is read.
+  FolderMemory(const Workspace& workspace, std::string table, const Digest& command);
+
+  // Those of `inputs` that it knows, and that have not changed since.
+  std::vector<StagedFile> Recall(std::span<const InputFile> inputs) const;
+  // Replaces all that it knows.
+  void Keep(std::span<const StagedFile> files) const;
+
+ private:
+  const Path path_;
+  const std::string table_;
+  const int64_t began_nanos_;
 };
 
 }  // namespace lacuna::publish

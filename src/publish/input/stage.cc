@@ -29,6 +29,8 @@ namespace {
 constexpr uint64_t kPasses = 3;
 constexpr size_t kNotesMax = 20;
 constexpr uint64_t kBytesPerThread = 8 << 20;
+// With this much each, threads seldom wait for each other, so one file may have them all.
+constexpr uint64_t kBytesPerBusyThread = 32 << 20;
 
 bool IsDate(const format::PartitionValue& value) {
   return value.text && !value.text->empty() && KeepsPartitionText("DATE", *value.text);
@@ -109,7 +111,10 @@ class Stager {
         workspace_(workspace),
         problems_(problems),
         staged_(inputs.size()) {
-    for (const InputFile& input : inputs) total_bytes_ += input.stamp.size;
+    for (size_t i = 0; i < inputs.size(); ++i) {
+      staged_[i] = AsHeld(inputs[i]);
+      if (!staged_[i]) total_bytes_ += inputs[i].stamp.size;
+    }
   }
 
   Result<std::vector<StagedFile>> Run() {
@@ -148,12 +153,21 @@ class Stager {
     return options_.spreader != nullptr && problems_.empty() && options_.spreader->Admit(file);
   }
 
+  // The values of its folders depend on the table's columns, and it was judged with the old ones.
+  std::optional<StagedFile> AsHeld(const InputFile& input) const {
+    if (options_.held == nullptr || !options_.held->contains(input.name)) return std::nullopt;
+    const StagedFile& held = options_.held->at(input.name);
+    const auto partition = PartitionOfInput(input, *held.schema, options_);
+    if (!partition.ok() || *partition != held.entry.partition) return std::nullopt;
+    return held;
+  }
+
   // Takes over each file that an earlier run uploaded, if the origins still have it.
   Status Resume() {
     std::vector<std::pair<size_t, const StagedFile*>> earlier;
     std::vector<net::BlobId> blobs;
     for (size_t i = 0; options_.log != nullptr && i < inputs_.size(); ++i) {
-      if (const StagedFile* file = options_.log->Find(inputs_[i])) {
+      if (const StagedFile* file = staged_[i] ? nullptr : options_.log->Find(inputs_[i])) {
         earlier.emplace_back(i, file);
         blobs.push_back({net::BlobKind::kFile, file->entry.id});
       }
@@ -309,12 +323,13 @@ class Stager {
   }
 
   // Threads go to files in proportion to their size, so that one huge file uses them all. Any large
-  // one gets up to half, so that it is on its way while the next are prepared.
+  // one gets many, so that it is on its way while the next are prepared.
   size_t ThreadsFor(const InputFile& input, uint64_t among_bytes) const {
     const double share = static_cast<double>(input.stamp.size) / static_cast<double>(among_bytes);
     const size_t least = std::min<size_t>(input.stamp.size / kBytesPerThread, workspace_.jobs / 2);
     const auto fair = static_cast<size_t>(share * static_cast<double>(workspace_.jobs));
-    return std::max({least, std::min(fair, workspace_.jobs), size_t{1}});
+    const size_t busy = input.stamp.size / kBytesPerBusyThread;
+    return std::max({least, std::min(std::max(fair, busy), workspace_.jobs), size_t{1}});
   }
 
   Result<mend::Mended> Mend(const InputFile& input, const format::ByteSource& data,

@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <span>
+#include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/result.h"
@@ -17,6 +19,8 @@
 #include "publish/workspace.h"
 
 namespace lacuna::publish {
+
+using StagedByName = std::unordered_map<std::string, StagedFile>;
 
 struct StageOptions {
   // The table, whose `column=value` folders count even above a file's name.
@@ -35,6 +39,7 @@ struct StageOptions {
   std::function<Result<bool>(const StagedFile&)> has_unmended;
   // Look at every file, rather than stop at the first bad one.
   bool keep_going = false;
+  const StagedByName* held = nullptr;  // Files that need not be read, nor uploaded.
   ResumeLog* log = nullptr;
   Spreader* spreader = nullptr;  // Hears of each file that is on the origins.
 };
