@@ -3,11 +3,13 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/hash.h"
+#include "net/wire.h"
 #include "net/wire_json.h"
 
 namespace lacuna::net {
@@ -50,6 +52,18 @@ struct PublishReport {
   std::vector<std::string> slow;  // The origins that a stand-in overtook.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishReport, took_ms, slow)
+
+// Beside the fields of a Membership. An origin of c472ea5 does not say.
+struct Silence {
+  std::set<std::string> silent;  // The members that do not answer this origin.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Silence, silent)
+
+inline std::string Encode(const Membership& membership, const Silence& silence) {
+  nlohmann::json reply = nlohmann::json::parse(Encode(membership));
+  reply.update(silence);
+  return ToJson(reply);
+}
 
 struct ProgressRequest {
   std::string table;

@@ -20,6 +20,7 @@ namespace {
 
 constexpr uint64_t kPagesBytesPerRequest = kRequestBytesMax / 4;
 constexpr Duration kRestartPause = std::chrono::milliseconds(500);
+constexpr Duration kSilenceAgeMax = std::chrono::seconds(10);
 
 bool LacksOrigins(const Error& error) {
   return error.reason == Reason::kOriginsUnreachable || error.reason == Reason::kTooFewOrigins ||
@@ -173,6 +174,7 @@ struct Tier::State {
 
   Status Spread(std::string_view table, std::span<const Digest> blobs, size_t copies_max,
                 const Courier& courier, const Limit& limit) {
+    directory.ExpireAfter(kSilenceAgeMax);
     return WithRoster(table, limit, [&](const Roster& roster) {
       const size_t copies = std::min(copies_max, roster.placement.copies());
       return RunHere(net::Spread(origins, roster, blobs, copies, courier, limit));

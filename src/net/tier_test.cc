@@ -460,6 +460,21 @@ TEST_F(TierTest, UploadWaitsForABusyOwnerAndClaimSeesIt) {
   EXPECT_EQ(*tier_->Claim("ticks", ids), (std::vector<bool>{true, false}));
 }
 
+TEST_F(TierTest, AnOwnerThatTheTierCannotReachIsAskedOnlyIfNeeded) {
+  options_.ping_timeout = 1h;
+  StartTier(4);
+  const std::vector<BlobId> ids = {{BlobKind::kFile, Sha256("file")}};
+  const std::vector<MockOrigin*> rank = Rank(ids[0].digest);
+  for (MockOrigin* origin : rank) origin->Set(membership_, {{rank[0]->address().ToString()}});
+  ASSERT_OK(tier_->Claim("ticks", ids));
+  ASSERT_OK(Put("file"));
+  EXPECT_TRUE(rank[0]->Calls(Call::kClaim).empty());
+  EXPECT_EQ(PlacesOf(ids[0].digest), (std::vector<size_t>{1, 2, 3}));
+  rank[3]->Set(Refusing(Code::kNoSpace, Reason::kDiskFull));
+  ASSERT_OK(Put("file"));
+  EXPECT_TRUE(rank[0]->Has(ids[0].digest));
+}
+
 TEST_F(TierTest, UnreadableFileIsTheCallersError) {
   StartTier(4);
   const auto unreadable = [](uint64_t, std::span<char>) -> Status {

@@ -95,7 +95,7 @@ class Publication {
   PublishRequest request_;  // with the options of its lists
   const Workspace workspace_;
   std::vector<InputFile> inputs_;
-  StagedByName held_;  // those that the table has already
+  StagedByName held_;             // those that the table has already
   std::optional<Snapshot> head_;  // when the command began
   format::Root start_;            // a draft on top of that
   std::optional<net::Version> required_head_;

@@ -93,7 +93,7 @@ class Chain {
 
   const Address& AddressOf(size_t member) const { return roster_.addresses[member]; }
   bool IsFit(size_t member) const {
-    return !origins_.IsDown(AddressOf(member)) && !paces_.IsSlow(AddressOf(member));
+    return IsUp(origins_, roster_, member) && !paces_.IsSlow(AddressOf(member));
   }
   bool HasFitStandIn() const { return !stand_ins_.empty() && IsFit(stand_ins_.front()); }
   size_t TakeStandIn() {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "net/chain_wire.h"
 #include "net/tier/ask.h"
 #include "net/transport/socket.h"
 
@@ -53,29 +54,37 @@ Task<Result<Membership>> Directory::Fetch(Limit limit) {
   Membership membership;
   const auto accept = [&](const Address& from, std::string_view body) -> Status {
     LACUNA_ASSIGN(membership, Decode<Membership>(body));
-    return Adopt(from, membership);
+    LACUNA_ASSIGN(Silence silence, FromJson<Silence>(body));
+    return Adopt(from, membership, std::move(silence.silent));
   };
   const Question question{RequestFor(Call::kMembership), accept};
   LACUNA_CO_TRY(co_await AskAny(origins_, AnyOrder(), question, limit));
   co_return membership;
 }
 
-Status Directory::Adopt(const Address& from, Membership membership) {
+Status Directory::Adopt(const Address& from, Membership membership, std::set<std::string> silent) {
   if (membership.lone) membership.members = {{.address = from.ToString()}};
   if (membership.members.empty()) return BadReply("lists no origins");
-  Roster roster{membership.revision, Placement(std::move(membership.members)), {}};
+  Roster roster{
+      membership.revision, Placement(std::move(membership.members)), {}, std::move(silent)};
   for (const Member& member : roster.placement.members()) {
     LACUNA_ASSIGN(Address address, Address::Parse(member.address));
     roster.addresses.push_back(std::move(address));
   }
   const MutexLock lock(mutex_);
   roster_ = std::make_shared<const Roster>(std::move(roster));
+  adopted_ = Clock::now();
   return {};
 }
 
 void Directory::NoteRevision(uint64_t revision) {
   const MutexLock lock(mutex_);
   if (roster_ && roster_->revision != revision) stale_ = true;
+}
+
+void Directory::ExpireAfter(Duration age) {
+  const MutexLock lock(mutex_);
+  if (Clock::now() > adopted_ + age) stale_ = true;
 }
 
 std::vector<Address> Directory::AnyOrder() const {

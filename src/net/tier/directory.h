@@ -25,6 +25,8 @@ class Directory {
   // Asks now, and adopts the answer.
   Task<Result<Membership>> Fetch(Limit limit);
   void NoteRevision(uint64_t revision);
+  // For uploads, which go by the roster's word on who is silent.
+  void ExpireAfter(Duration age);
 
   // Every origin known, for a question that any can answer: connected ones first, suspects last.
   std::vector<Address> AnyOrder() const;
@@ -35,11 +37,12 @@ class Directory {
   // The roster, or null, and whether it should be fetched.
   std::pair<RosterPtr, bool> Known() const;
   Task<Result<RosterPtr>> Refresh(Limit limit);
-  Status Adopt(const Address& from, Membership membership);
+  Status Adopt(const Address& from, Membership membership, std::set<std::string> silent);
 
   Origins& origins_;
   mutable Mutex mutex_;
   RosterPtr roster_ LACUNA_GUARDED_BY(mutex_);
+  Deadline adopted_ LACUNA_GUARDED_BY(mutex_);
   bool stale_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 

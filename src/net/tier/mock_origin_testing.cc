@@ -62,9 +62,10 @@ void MockOrigin::Set(Faults faults) {
   faults_ = std::move(faults);
 }
 
-void MockOrigin::Set(Membership membership) {
+void MockOrigin::Set(Membership membership, Silence silence) {
   const std::scoped_lock lock(mutex_);
   membership_ = std::move(membership);
+  silence_ = std::move(silence);
 }
 
 void MockOrigin::Store(const Digest& digest, std::string bytes) {
@@ -116,7 +117,7 @@ std::string MockOrigin::Answer(const Route& route, const std::string& body) {
   const std::scoped_lock lock(mutex_);
   switch (route.call) {
     case Call::kMembership:
-      return Encode(membership_);
+      return Encode(membership_, silence_);
     case Call::kHead:
       return Encode(HeadReply{VersionOf(route.table, kHeadNumber), true, membership_.revision});
     case Call::kHistory: {

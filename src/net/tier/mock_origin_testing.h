@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "net/chain_wire.h"
 #include "net/http/server.h"
 #include "net/wire.h"
 
@@ -46,7 +47,7 @@ class MockOrigin {
   const Address& address() const { return address_; }
   void Kill() { server_.reset(); }
   void Set(Faults faults);
-  void Set(Membership membership);
+  void Set(Membership membership, Silence silence = {});
   void Store(const Digest& digest, std::string bytes);
   bool Has(const Digest& digest) const;
   // When each such request arrived.
@@ -64,6 +65,7 @@ class MockOrigin {
   mutable std::recursive_mutex mutex_;
   Faults faults_;
   Membership membership_;
+  Silence silence_;
   std::map<Digest, std::string> blobs_;
   std::map<Call, std::vector<Deadline>> calls_;
   std::unique_ptr<HttpServer> server_;

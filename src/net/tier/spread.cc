@@ -100,12 +100,15 @@ Status CheckSomeActive(const Roster& roster) {
               "every origin is retiring; add one that takes new copies");
 }
 
+bool IsUp(const Origins& origins, const Roster& roster, size_t member) {
+  return !origins.IsDown(roster.addresses[member]) && !roster.IsSilent(member);
+}
+
 std::vector<size_t> WritingOrder(const Origins& origins, const Roster& roster, const Digest& blob) {
   std::vector<size_t> rank = roster.placement.Rank(blob);
   rank.resize(roster.placement.active());
   // An owner that was slow to answer keeps its place, or its copy would have to be moved later.
-  std::ranges::stable_partition(
-      rank, [&](size_t member) { return !origins.IsDown(roster.addresses[member]); });
+  std::ranges::stable_partition(rank, [&](size_t member) { return IsUp(origins, roster, member); });
   return rank;
 }
 

@@ -24,6 +24,8 @@ Task<Status> Spread(Origins& origins, const Roster& roster, std::span<const Dige
 Status CheckSomeActive(const Roster& roster);
 // The active members in the blob's rank order, but those that are down last.
 std::vector<size_t> WritingOrder(const Origins& origins, const Roster& roster, const Digest& blob);
+// As far as this node and the tier know. Finding out takes a silent origin's timeout.
+bool IsUp(const Origins& origins, const Roster& roster, size_t member);
 // Repeats `attempt` while the origin is overloaded, and once after a lost connection if no other
 // origin could stand in.
 Task<Outcome> Insist(Origins& origins, Address origin, std::function<Task<Outcome>()> attempt,

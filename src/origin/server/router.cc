@@ -234,7 +234,9 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
   const CatalogCall call{route, *exchange.peer(), exchange.request()};
   switch (route.call) {
     case Call::kMembership:
-      return AtOnce(exchange, [this](auto) { return net::Encode(core_.peers().membership()); });
+      return AtOnce(exchange, [this](auto) {
+        return net::Encode(core_.peers().membership(), net::Silence{core_.peers().DownFor({})});
+      });
     case Call::kClusterStatus:
       return InTurn(exchange, reports_,
                     [this](auto) { return net::Encode(GatherStatus(core_, steward_)); });

@@ -167,7 +167,8 @@ void FolderMemory::Keep(std::span<const StagedFile> files) const {
   StagedListEncoder encoder;
   std::string records;
   for (const StagedFile& file : files) {
-    if (file.from_folder && WouldShowAChange(file.stamp, began_nanos_)) records += encoder.Add(file);
+    if (file.from_folder && WouldShowAChange(file.stamp, began_nanos_))
+      records += encoder.Add(file);
   }
   if (records.empty()) return;
   std::ignore = PosixFileSystem().WriteFile(path_, StagedListEncoder::Begin(table_) + records);

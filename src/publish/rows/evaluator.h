@@ -62,8 +62,9 @@ class Evaluator {
   // Whether `other` reads as `file` does, bit for bit and in the same order. It must have the same
   // schema and row groups, and the same bytes in all chunks but those that `changed` marks. `facts`
   // are `file`'s.
-  virtual Result<bool> ReadAlike(const SealedFile& file, const format::FileFacts& facts, const format::ByteSource& other,
-                                 const std::vector<bool>& changed, size_t threads_max) = 0;
+  virtual Result<bool> ReadAlike(const SealedFile& file, const format::FileFacts& facts,
+                                 const format::ByteSource& other, const std::vector<bool>& changed,
+                                 size_t threads_max) = 0;
 };
 
 }  // namespace lacuna::publish

@@ -30,7 +30,8 @@ Digests Read(const InputParquet& file, const ScanArea& area, const InputParquet&
 Digests Expected(const InputParquet& file, const format::FileFacts& facts, const ScanArea& area) {
   Digests digests;
   for (size_t group = area.first_row_group; group < area.end_row_group; ++group) {
-    const auto known = std::span(facts.digests.at(group)).first(area.end_column).subspan(area.first_column);
+    const auto known =
+        std::span(facts.digests.at(group)).first(area.end_column).subspan(area.first_column);
     if (std::ranges::any_of(known, &std::string::empty)) return Read(file, area, file);
     digests.emplace_back(known.begin(), known.end());
   }
@@ -56,8 +57,9 @@ void AddChangedAreas(const format::Footer& footer, const std::vector<bool>& chan
 
 }  // namespace
 
-Result<bool> CompareFiles(const publish::SealedFile& file, const format::FileFacts& facts, const format::ByteSource& other,
-                          const std::vector<bool>& changed, size_t threads_max) {
+Result<bool> CompareFiles(const publish::SealedFile& file, const format::FileFacts& facts,
+                          const format::ByteSource& other, const std::vector<bool>& changed,
+                          size_t threads_max) {
   std::atomic<bool> same = true;
   LACUNA_TRY(CatchUnreadable([&] {
     const InputParquet left = OpenSealed(file.bytes, file.footer->columns());

@@ -11,7 +11,8 @@
 namespace lacuna::query {
 
 // As Evaluator::ReadAlike. Fails with kInvalid (unreadable) if the engine can't read one of them.
-Result<bool> CompareFiles(const publish::SealedFile& file, const format::FileFacts& facts, const format::ByteSource& other,
-                          const std::vector<bool>& changed, size_t threads_max);
+Result<bool> CompareFiles(const publish::SealedFile& file, const format::FileFacts& facts,
+                          const format::ByteSource& other, const std::vector<bool>& changed,
+                          size_t threads_max);
 
 }  // namespace lacuna::query

@@ -246,8 +246,9 @@ class EngineEvaluator : public publish::Evaluator {
     return sum.load();
   }
 
-  Result<bool> ReadAlike(const SealedFile& file, const format::FileFacts& facts, const format::ByteSource& other,
-                         const std::vector<bool>& changed, size_t threads_max) override {
+  Result<bool> ReadAlike(const SealedFile& file, const format::FileFacts& facts,
+                         const format::ByteSource& other, const std::vector<bool>& changed,
+                         size_t threads_max) override {
     return CompareFiles(file, facts, other, changed, threads_max);
   }
 

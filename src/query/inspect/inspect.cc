@@ -59,7 +59,8 @@ std::vector<std::vector<bool>> LikelyToBeReencoded(const InputParquet& file) {
 
 // Writes only the piece's own cells of `facts.bounds` and `facts.digests`.
 void Decode(const InputParquet& file, const ScanArea& piece, format::FileFacts& facts,
-            const std::vector<std::vector<bool>>& digested, std::span<std::atomic<bool>> not_whole, std::span<ValueGatherer> texts) {
+            const std::vector<std::vector<bool>>& digested, std::span<std::atomic<bool>> not_whole,
+            std::span<ValueGatherer> texts) {
   std::vector<FreshValues> fresh;
   size_t row_group = SIZE_MAX;
   for (InputScan scan(file, piece); scan.Next();) {

@@ -69,7 +69,8 @@ void AppendVector(Vector& vector, size_t count, std::string& out) {
     kByWidth.at(std::countr_zero(duckdb::GetTypeIdSize(type)))(values, count, out);
   }
   if (type == PhysicalType::LIST) {
-    AppendVector(duckdb::ListVector::GetEntry(vector), duckdb::ListVector::GetListSize(vector), out);
+    AppendVector(duckdb::ListVector::GetEntry(vector), duckdb::ListVector::GetListSize(vector),
+                 out);
   }
 }
 
