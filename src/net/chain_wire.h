@@ -55,7 +55,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishReport, took_ms, slow)
 
 // Beside the fields of a Membership. An origin of c472ea5 does not say.
 struct Silence {
-  std::set<std::string> silent;  // The members that do not answer this origin.
+  std::set<std::string> silent;  // The members that have not answered this origin for a while.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Silence, silent)
 

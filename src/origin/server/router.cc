@@ -18,6 +18,9 @@
 namespace lacuna::origin {
 namespace {
 
+// One that has only restarted may be back before the next ping, and should get its own copies.
+constexpr Duration kSilentAfter = std::chrono::seconds(30);
+
 using net::Call;
 using net::Task;
 
@@ -235,7 +238,7 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
   switch (route.call) {
     case Call::kMembership:
       return AtOnce(exchange, [this](auto) {
-        return net::Encode(core_.peers().membership(), net::Silence{core_.peers().DownFor({})});
+        return net::Encode(core_.peers().membership(), net::Silence{core_.peers().DownFor(kSilentAfter)});
       });
     case Call::kClusterStatus:
       return InTurn(exchange, reports_,
