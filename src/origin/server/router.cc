@@ -238,7 +238,8 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
   switch (route.call) {
     case Call::kMembership:
       return AtOnce(exchange, [this](auto) {
-        return net::Encode(core_.peers().membership(), net::Silence{core_.peers().DownFor(kSilentAfter)});
+        return net::Encode(core_.peers().membership(),
+                           net::Silence{core_.peers().DownFor(kSilentAfter)});
       });
     case Call::kClusterStatus:
       return InTurn(exchange, reports_,
