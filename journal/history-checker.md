@@ -275,8 +275,7 @@ The manual was read against the rules once more. The rules fitted the new promis
 | Dividing a fill at a far site | All hosts were near | `--far-hosts`, whose hosts start the same fill together. They took 61 to 67% of it from peers. |
 | The same bits for sums of floats | There were no floats | A new rule, across hosts and restarts |
 
-Still without a rule: that hosts erase the spread files of a failed publish, that `--no-spread` and `--keep-encoding` are remembered,
-and that reuse keeps users apart. No fault ends only a host's old connections, and no cut parts two far hosts.
+No fault ends only a host's old connections, and no cut parts two far hosts.
 
 Each run had 8 hosts and six cores of a machine with a load of 40 to 85. No answer was wrong, and nothing was lost. The first four
 ran the program of `f06bcf5` with the checker of `037a008`.
@@ -308,3 +307,30 @@ The power-cut simulator passed seeds 80,001 to 80,100 at `f06bcf5`, with 352,294
   found that a pin had lost a table. That host's `presence.db` had been damaged, the pin was added to 6 and 8 s later, and the host met
   the damage after 10 s and started an empty database. The rule excused only pins from before the damage. The host was at fault for
   keeping pins in a cache at all. They [now have a file of their own](pins-apart.md), and the rule excuses no damage to the database.
+
+## Definitions, footers by column and failed spreads
+
+A fresh list of the manual's promises showed these with no rule. Most went onto one new table, so that the other tables'
+clients draw what they drew before, and their probes still see a single fill.
+
+| Promise | Why it was not reached | Now |
+|---|---|---|
+| A view's answer, and its hash | No definitions | Eight editions share one name and one query text, so a result that is reused across an edit is wrong. |
+| Footers by column | An hour's footer is under 16 KiB. Only ballast and merged files had outlines, and neither is ever spread. | Every file of the table has 256 chunks. |
+| Partials of top rows | Few such queries came twice | The report counts them: 94 of 895 answers in the first run |
+| Promise 8 with a proven filter | The repeated totals read their filter's column | Answers are repeated with no fetching allowed. |
+| A failed spread is erased | It can't be seen in an answer | The refused file's followed column is a marker, which is looked for in the hosts' files during the spread and at the end. |
+| `--no-spread` and `--keep-encoding` are remembered | Never given | The table's properties are read after each commit. What they then do is left to `make test`. |
+| `lacuna index` changes no answer | It needs 0.1's files | The upgrade runs it while the publisher and half of the hosts are old. |
+| Damage to `partials` and `backlog` is harmless | New files | They are damaged with the floor. |
+| Reuse keeps users apart | One user | A test in `test_access.py`. Faults add nothing to it. |
+
+A host remembers only in memory which files it has from a spread. So one that restarts keeps those of a failed publish until they
+are evicted, and the rule judges only hosts that kept running.
+
+| Seed | Program | Run | Faults | Answers | Outcome |
+|---|---|---|---|---|---|
+| 90001 | `733a7c3` | 8 hosts, 40 s, the checker as it was | 52 | 4,576 | Passed |
+| 90002 | `a61fc6f` | 8 hosts, 50 s | 71 | 5,483 | Passed |
+| 90003 | `a61fc6f` | The upgrade, with 4 hosts and `--step 2.5` | 10 restarts | 2,988 | Failed: the checker gave `index` an option that it lacks |
+| 90003 | `e6bd672` | The same, without that option | 10 restarts | 3,081 | Passed, with 274 files indexed |

@@ -157,11 +157,13 @@ class Faults:
 
     @contextlib.contextmanager
     def damage_floor(self) -> Lasting:
-        """Always the same one of a host's two copies of its floor, and of its pins."""
+        """Always the same one of a host's two copies of its floor and of its pins, and what else it
+        reads as it starts and can do without."""
         with self.kill():
             for node in self._nodes:
                 copy = "ab"[index_of(node.name) % 2]
                 damage.spoil([node.data / f"floor.{copy}", node.data / f"pins.{copy}"], self.draw)
+                damage.spoil([node.data / "partials", node.data / "backlog"], self.draw)
             yield
 
     @contextlib.contextmanager

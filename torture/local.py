@@ -11,10 +11,12 @@ from torture import finale
 from torture.clients import Caller
 from torture.copies import record_copies
 from torture.crew import Crew
+from torture.depth import DepthReader, DepthWriter
 from torture.gauge import gauging
-from torture.layout import AUDITOR, Users, description, is_tight
+from torture.layout import AUDITOR, Users, description, follows, is_tight
 from torture.nemesis import Nemesis
 from torture.pair import PairReader, PairWriter
+from torture.publishers import Publisher
 from torture.records import Recorder
 from torture.rig import Rig
 from torture.sources import TABLES
@@ -30,6 +32,14 @@ SCANNING_HOSTS = 2
 def _is_enough(callers: list[Caller], nemesis: Nemesis) -> bool:
     answers = sum(caller.answers for caller in callers)
     return answers >= ENOUGH_ANSWERS and nemesis.recorder.written >= ENOUGH_FAULTS
+
+
+def _make_depth(rig: Rig, publisher: Publisher, seed: int) -> DepthWriter:
+    followers = [rig.nodes[name] for name in rig.names["host"] if follows(name)]
+    recorder, draw = Recorder(rig.records, "depth"), random.Random(f"{seed} depth")
+    depth = DepthWriter(publisher, recorder, rig.folder / "sources/depth", draw, followers)
+    depth.append()
+    return depth
 
 
 def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
@@ -64,6 +74,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         last = publishers["publisher-2"]
         pair = PairWriter(last, Recorder(rig.records, "pair"), folder / "sources/pair", draw)
         pair.load()
+        depth = _make_depth(rig, publishers["publisher-1"], options.seed)
 
         nemesis = Nemesis(rig, clients, publishers, options.seed, options.faults)
         callers = [client.caller for client in clients.values()]
@@ -71,6 +82,8 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         jobs += users.specialists(rig.nodes)
         jobs += [steward.run, *map(steward.reader, callers), pair.run, pair.back_up]
         jobs += [PairReader(each, random.Random(draw.random())).run for each in callers]
+        jobs.append(depth.run)
+        jobs += [DepthReader(each, depth, random.Random(draw.random())).run for each in callers]
         publishing = [
             partial(each.run, think_s=options.publish_think) for each in publishers.values()
         ]
@@ -87,6 +100,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
             load.work_for(CALM_S)
 
         steward.close_books()
+        depth.close_books()
         pair.restore_elsewhere()
         rig.start_nodes([AUDITOR])
         finale.audit(users.caller(rig.nodes[AUDITOR]), finale.close_books(first))

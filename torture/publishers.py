@@ -332,6 +332,9 @@ class Publisher:
         scratch = f"--temp-dir={self.bundle / 'disk'}"
         self._change(table, "compact", "compact", f"--max-row-groups={MERGED_ROW_GROUPS}", scratch)
 
+    def index(self, table: str) -> None:
+        self._change(table, "index", "index")
+
     def _rollback(self, table: str, steps: int = 0) -> None:
         target = self._earlier(table, steps or self.draw.randint(1, 4))
         self._change(table, "rollback", "rollback", target, target=target)

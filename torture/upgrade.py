@@ -1,6 +1,7 @@
 """Upgrades a cluster node by node under load, in the manual's order, and checks its promises."""
 
 import argparse
+import dataclasses
 import shutil
 import sys
 import tempfile
@@ -52,10 +53,15 @@ class Upgrade:
         for table in TABLES:
             wait_until(partial(publisher.create, table), f"the table {table}")
         with Crew([job for client in self._clients for job in client.jobs()]) as load:
-            with Crew([partial(publisher.run_calmly, think_s=PUBLISH_THINK_S)]):
-                for node in self._cluster.origins + self._cluster.hosts:
-                    load.work_for(step_s)
-                    self._upgrade(node)
+            half = len(self._cluster.hosts) // 2
+            early, late = self._cluster.hosts[:half], self._cluster.hosts[half:]
+            for nodes in (self._cluster.origins + early, late):
+                with Crew([partial(publisher.run_calmly, think_s=PUBLISH_THINK_S)]):
+                    for node in nodes:
+                        load.work_for(step_s)
+                        self._upgrade(node)
+                # The first time, the old publisher and half of the hosts go on with its result.
+                dataclasses.replace(publisher, program=LACUNA).index(TABLES[0])
             publisher.program = LACUNA
             self._recorder.write("upgraded")
             with Crew([partial(publisher.run, think_s=PUBLISH_THINK_S)]):

@@ -1,6 +1,7 @@
 """Who can reach a node: TLS versions, the metrics port and the host's socket."""
 
 import contextlib
+import json
 import os
 import shutil
 import socket
@@ -10,6 +11,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from reuse_support import hour_of_ticks, save
 
 from harness.deployment import Placement, node_of_bundle, write_bundles
 from harness.network import Network
@@ -107,25 +109,46 @@ def test_the_socket_admits_its_group_only_if_asked_and_never_others(cluster, for
         assert not admitted(NOBODY)
 
 
-@needs_root
-@needs_curl
-def test_a_worker_serves_one_user(cluster):
-    def workers_after_a_query_by(user):
-        curl = [
-            "curl",
-            "-sf",
-            "--unix-socket",
-            path,
-            "--json",
-            '{"sql": "SELECT 1"}',
-            "http://host/v1/query",
-        ]
-        subprocess.run(curl, check=True, cwd="/", user=user, group=path.stat().st_gid)
-        return cluster.host.status()["workers_started"]
+@pytest.fixture
+def query_as(cluster):
+    """Shares the host. Gives a function that takes a user and a query, and returns the answer."""
+
+    def query(user, sql):
+        body = json.dumps({"sql": sql})
+        curl = ["curl", "-sf", "--unix-socket", path, "--json", body, "http://host/v1/query"]
+        return json.loads(
+            subprocess.check_output(curl, cwd="/", user=user, group=path.stat().st_gid)
+        )
 
     with tempfile.TemporaryDirectory() as folder:
         os.chmod(folder, 0o755)
         path = Path(folder, "socket")
         cluster.host.address = str(path)
         cluster.host.restart(socket=path, socket_for_group=True)
-        assert [workers_after_a_query_by(user) for user in (0, NOBODY)] == [1, 2]
+        yield query
+
+
+@needs_root
+@needs_curl
+def test_a_worker_serves_one_user(cluster, query_as):
+    def workers_after_a_query_by(user):
+        query_as(user, "SELECT 1")
+        return cluster.host.status()["workers_started"]
+
+    assert [workers_after_a_query_by(user) for user in (0, NOBODY)] == [1, 2]
+
+
+@needs_root
+@needs_curl
+def test_reuse_keeps_users_apart_across_a_restart_too(cluster, query_as, tmp_path):
+    cluster.publish("ticks", save(tmp_path / "0.parquet", hour_of_ticks(0)))
+    queries = ["SELECT sum(size) FROM ticks", "SELECT price FROM ticks ORDER BY 1 DESC LIMIT 3"]
+
+    def reused_by(user):
+        stats = (query_as(user, sql)["stats"]["reuse"] for sql in queries)
+        return [each["answer"] or each["row_groups"] > 0 for each in stats]
+
+    for user in (NOBODY, 0):
+        assert [reused_by(user), reused_by(user)] == [[False, False], [True, True]]
+    cluster.host.restart()
+    assert reused_by(NOBODY - 1) == [False, False]

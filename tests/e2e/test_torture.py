@@ -33,6 +33,7 @@ def test_a_short_run_under_faults_keeps_every_promise(tmp_path):
     assert "faults of hosts" in done.stdout
     assert "publishes spread" in done.stdout
     assert "calls on the pair" in done.stdout
+    assert "answers through a view" in done.stdout
 
 
 def test_the_gauge_records_a_process_that_gets_no_time(tmp_path):
@@ -288,6 +289,19 @@ def a_pin_that_a_crash_lost(story):
     story.call_pair(15, "pin", bids=1)
     story.fault("kill", 16, 17)
     story.call_pair(22, "read pin", bids=1)["reply"] = {"reason": "no_such_tag"}
+
+
+def a_pin_that_went_with_the_database(story):
+    story.pair()
+    story.call_pair(15, "pin", bids=1)
+    story.fault("damage_database", 16, 17)
+    story.call_pair(22, "read pin", bids=1)["reply"] = {"reason": "no_such_tag"}
+
+
+def a_sum_of_floats_with_other_digits(story):
+    for at, total in ((25, 0.1 + 0.2), (26, 0.3)):
+        query = {"host": "host-0", "at": token(2), "reuse": {"answer": False}}
+        story.add("float_sums", at, **query, reply={"rows": [[total]]})
 
 
 def a_watch_that_goes_back(story):
@@ -573,6 +587,8 @@ def a_node_that_crashes(story):
         (a_pin_with_half_of_a_commit, "9: a pin or a join"),
         (a_pin_that_moved_on_by_itself, "versions: a pin gives"),
         (a_pin_that_a_crash_lost, "versions: a pin lasts"),
+        (a_pin_that_went_with_the_database, "versions: a pin lasts"),
+        (a_sum_of_floats_with_other_digits, "reuse: a version's sums"),
         (a_watch_that_goes_back, "3: `watch`, pins and queries"),
         (a_watch_of_origins_that_went_back, "3: `watch` gives no version"),
         (old_rows_in_rows_since, "versions: `rows_since`"),

@@ -5,6 +5,7 @@ from pathlib import Path
 from torture.check import (
     answers,
     commits,
+    depth,
     freshness,
     holding,
     names,
@@ -24,7 +25,7 @@ def check_records(records: list[Record]) -> Verdict:
     history = History(records)
     verdict = Verdict()
     promises = (answers, freshness, holding, commits, together, names, progress, waits, upgrading)
-    for part in (*promises, pair, tally):
+    for part in (*promises, pair, depth, tally):
         part.check(history, verdict)
     return verdict
 

@@ -12,6 +12,7 @@ from torture.records import Record
 from torture.sources import TABLES, Source
 
 COPIES = 3
+WITHOUT_AN_ID = {"compact", "index"}  # They take no `--id`, and change no row.
 LOSES_COPIES = {"empty_disk", "old_disk", "damage"}
 
 
@@ -46,7 +47,7 @@ def _check_log(history: History, verdict: Verdict) -> None:
         verdict.require("6: a number names one version for good", first is entry, entry, first)
         intent = history.intents.get(entry["commit_id"])
         asked = uses[entry["table"], entry["commit_id"]] == 1 and (
-            intent or entry["operation"] == "compact"
+            intent or entry["operation"] in WITHOUT_AN_ID
         )
         verdict.require("publishing: a version is one request, applied once", asked, entry, entry)
         versions = history.versions[entry["table"]]

@@ -7,6 +7,7 @@ from torture.check.freshness import CUTS, LOSES_FLOOR
 from torture.check.history import History, is_answer
 from torture.check.progress import ENDS_PROCESS
 from torture.check.verdict import Verdict
+from torture.depth import DEPTH
 from torture.model import Contents
 from torture.records import Record
 from torture.sources import Source
@@ -64,7 +65,10 @@ def _own_work(history: History, steps: dict[str, Record]) -> tuple[bool, bool]:
     before, after = first["reply"], last["reply"]
     if "following" not in before or "following" not in after:
         return tight, follows
-    ahead = [sum(t["bytes_fetched"] for t in s["following"]["tables"]) for s in (before, after)]
+    ahead = [
+        sum(t["bytes_fetched"] for t in status["following"]["tables"] if t["name"] != DEPTH)
+        for status in (before, after)
+    ]
     return (
         tight and before["chunk_bytes_evicted"] != after["chunk_bytes_evicted"],
         follows and (before["following"]["busy"] or ahead[0] != ahead[1]),
