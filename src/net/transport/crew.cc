@@ -1,11 +1,12 @@
 #include "net/transport/crew.h"
 
+#include <sys/resource.h>
+
 #include <boost/asio/async_result.hpp>
 #include <boost/asio/defer.hpp>
 #include <boost/asio/dispatch.hpp>
 #include <boost/asio/strand.hpp>
 #include <boost/asio/use_awaitable.hpp>
-#include <ctime>
 #include <utility>
 
 #include "base/clock.h"
@@ -19,18 +20,23 @@ constexpr Duration kPeriod = std::chrono::milliseconds(10);
 constexpr double kBusyShare = 0.8;
 constexpr Duration kShift = std::chrono::milliseconds(250);
 
-// True at most once a period. It goes by processor time: a thread that waits for a core gains
-// nothing from another that would too.
+// True at most once a period. Beside other busy programs a thread gets only part of a core, and is
+// busy if it has never slept.
 bool ThreadIsBusy() {
-  thread_local Deadline period_began;
-  thread_local Duration used_before{};
+  struct Use {
+    Deadline at;
+    Duration time{};
+    long sleeps = 0;
+  };
+  thread_local Use last;
   const Deadline now = Clock::now();
-  if (now - period_began < kPeriod) return false;
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  const Duration used = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  return used - std::exchange(used_before, used) >
-         kBusyShare * (now - std::exchange(period_began, now));
+  if (now - last.at < kPeriod) return false;
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  const Duration time = std::chrono::seconds(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+                        std::chrono::microseconds(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
+  const Use before = std::exchange(last, {now, time, usage.ru_nvcsw});
+  return last.sleeps == before.sleeps || time - before.time > kBusyShare * (now - before.at);
 }
 
 // How a context knows its crew.
