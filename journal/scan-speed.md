@@ -42,7 +42,7 @@ The patches:
 
 - **Dictionaries.** The engine gave each dictionary of an optional column a null entry, used or not, so every operator
   checked every row for null. And pyarrow's pages have 20,000 rows, so one vector in ten spanned two and was copied out.
-  This patch alone explains the queries with one key or none, which gained a fifth to a quarter.
+  The two patches were not timed apart, but only this one bears on the queries that group by symbol alone.
 - **Buckets.** Rows were grouped by dictionary entry only if that was the sole key. In rows that are in order of time, a
   bucket is the same through most vectors, so it may now stand beside the dictionary.
 
