@@ -46,7 +46,7 @@ class Division {
   bool HasRoom(uint32_t rank, bool reading) const;
   // Whether nothing has come for so long that claims should be ignored.
   bool Stalled(uint32_t rank) const;
-  bool idle() const { return under_way_.empty(); }
+  size_t batches() const { return under_way_.size(); }
   // For a new neighbour.
   std::vector<Claim> UnderWay() const;
 

@@ -23,6 +23,11 @@ std::vector<uint64_t> CostsOf(const Errand& errand) {
   return costs;
 }
 
+uint64_t SmallCrowdBytes(const Tuning& tuning, Place place) {
+  if (!place.far()) return tuning.small_crowd_bytes;
+  return static_cast<uint64_t>(tuning.small_far_crowd_round_trips * Seconds(place.distance) * tuning.link_bytes_per_second_min);
+}
+
 }  // namespace
 
 Download::Download(World& world, Uploader& uploader, uint32_t stream,
@@ -46,7 +51,7 @@ Download::Download(World& world, Uploader& uploader, uint32_t stream,
       trail_(std::move(trail).value_or(Trail())),
       small_(errand_->listing()->chunks() && !errand_->ahead() &&
              std::max(trail_.rank, tuning_.front_ranks) * bytes() <
-                 (place.far() ? tuning_.small_far_crowd_bytes : tuning_.small_crowd_bytes)) {
+                 SmallCrowdBytes(tuning_, place)) {
   if (small_) trail_.rank = 0;
 }
 
@@ -110,8 +115,10 @@ void Download::OnParcel(const LinkPtr& link, uint32_t piece, std::string bytes) 
 }
 
 void Download::OnInterest(const LinkPtr& link, const Listing& wanted) {
-  if (ended() || !errand_->listing()->Overlaps(wanted)) return;
-  if (wanted.id() == errand_->listing()->id()) ++twins_;
+  const Listing& own = *errand_->listing();
+  if (wanted.id() != own.id() && wanted.kind() == own.kind() && wanted.table() == own.table()) ++others_;
+  if (ended() || !own.Overlaps(wanted)) return;
+  if (wanted.id() == own.id()) ++twins_;
   accompanied_ = true;
   if (small_ && state_ == State::kUnannounced) {
     trail_.neighbours.push_back(link);
@@ -155,12 +162,12 @@ void Download::OnClaim(Link& link, const Listing& listing, const Claim& claim) {
 
 Turns::Company Download::company() const {
   const bool meeting = (state_ == State::kAnnouncing || dialling_ > 0) &&
-                       world_.now() - announced_at_ < tuning_.meeting_max;
+                       world_.now() - announced_at_ < std::max(tuning_.meeting_max, tuning_.meeting_round_trips * place_.distance);
   const bool proven = exchange_.neighbours() > 0 && (accompanied_ || helped_at_);
   return {.rank = trail_.rank,
           .hopeful = proven || meeting || exchange_.expectant(),
           .proven = proven,
-          .local = exchange_.HasLocals()};
+          .local = exchange_.HasLocals(), .twins = exchange_.neighbours() - std::min(others_, exchange_.neighbours())};
 }
 
 bool Download::ShouldAnnounce() const {
@@ -202,7 +209,9 @@ void Download::OnIntroduction(const net::Introduction& introduction) {
   state_ = State::kIntroduced;
   size_t count = tuning_.further_contacts;
   if (!std::exchange(ranked_, true)) {
-    trail_.rank = introduction.rank;
+    // A far host that is first at its own origin must still not begin as if it were alone.
+    const bool preceded = place_.far() && !introduction.contacts.empty();
+    trail_.rank = std::max<uint32_t>(introduction.rank, preceded ? 1 : 0);
     // As many twins again have yet to begin.
     count = tuning_.contacts -
             (errand_->listing()->chunks()

@@ -227,9 +227,20 @@ TEST_F(FarTraderTest, AClaimOutsideTheListBreaksTheProtocol) {
   EXPECT_FALSE(trader_.OnMessage(link_, Claim{1, 0, {kPieces}}).ok());
 }
 
-TEST_F(FarTraderTest, ALoneHostReadsEverythingAtOnce) {
-  distance_ = 80ms;
-  EXPECT_EQ(Start().reads.at(0).pieces, All());
+TEST_F(FarTraderTest, ALoneHostReadsEverythingAtOnceOnMoreLanesTheFartherItIs) {
+  size_t nearer_lanes = 1;
+  for (const Duration distance : {80ms, 160ms}) {
+    distance_ = distance;
+    const FakeErrand& errand = Start(std::to_string(distance.count()));
+    PieceSet asked;
+    for (const FakeErrand::Read& read : errand.reads) {
+      asked.insert(asked.end(), read.pieces.begin(), read.pieces.end());
+    }
+    std::ranges::sort(asked);
+    EXPECT_EQ(asked, All());
+    EXPECT_GT(errand.reads.size(), nearer_lanes);
+    nearer_lanes = errand.reads.size();
+  }
 }
 
 TEST_F(TraderTest, AQuickFillIsOneReadAndTellsNobody) {

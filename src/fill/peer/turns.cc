@@ -6,7 +6,7 @@
 
 namespace lacuna::fill::peer {
 
-Turns::Turns(const World& world, const Wants& wants, const net::Lanes& lanes, Exchange& exchange,
+Turns::Turns(const World& world, const Wants& wants, net::Lanes& lanes, Exchange& exchange,
              Division& division, Place place, std::minstd_rand& random)
     : world_(world),
       tuning_(world.tuning()),
@@ -22,21 +22,26 @@ std::optional<Turns::Batch> Turns::Next(const Company& company) {
   if (lanes_.blocked()) return std::nullopt;
   const bool divides = Divides(company);
   if (!divides && !IsTurn(company)) return std::nullopt;
-  const bool whole = !divides && !company.proven && (company.rank == 0 || !company.hopeful);
-  PieceSet pieces = divides ? ChooseShare(company.rank) : Choose(whole);
+  const bool alone = !divides && IsAlone(company);
+  const bool whole = alone && (!place_.far() || wants_.total_cost() <= tuning_.far_whole_bytes_max);
+  PieceSet pieces = divides ? ChooseShare(company) : whole ? Unread(wants_.NoPieces()) : Choose(company);
   if (pieces.empty()) return std::nullopt;
   // Neighbours supply much of what such a host gets, or may be about to.
   const bool spare = !divides && company.proven && company.rank >= tuning_.front_ranks &&
                      NeighboursWorth() > tuning_.spare_worth;
-  if (place_.far() && !whole && !divides) ClaimPieces(pieces);
-  return Batch{std::move(pieces), {whole, spare}};
+  if (place_.far() && !alone && !divides) ClaimPieces(pieces);
+  return Batch{std::move(pieces), {whole, spare, alone}};
+}
+
+bool Turns::IsAlone(const Company& company) {
+  return !company.proven && (company.rank == 0 || !company.hopeful);
 }
 
 bool Turns::Divides(const Company& company) const {
   // Others would lose nothing if a host that has fallen behind them used an uplink that is idle.
   const bool has_time = static_cast<double>(wants_.missing() * wants_.mean_cost()) >
                         tuning_.reads_max * lanes_.batch_seconds() * exchange_.bytes_per_second();
-  if (has_time && exchange_.lag() > tuning_.lag_for_more_contacts && division_.idle()) return false;
+  if (has_time && exchange_.lag() > tuning_.lag_for_more_contacts && division_.batches() == 0) return false;
   return company.local && company.hopeful && wants_.total_cost() > tuning_.first_batch_bytes &&
          !IsUnhelped() && !division_.Stalled(company.rank);
 }
@@ -59,34 +64,46 @@ Claim Turns::ClaimPieces(PieceSet pieces) {
   return claim;
 }
 
-uint64_t Turns::ShareBytes(size_t open_pieces) const {
-  const double pieces = std::max(static_cast<double>(open_pieces) * tuning_.share_of_open,
-                                 wants_.size() * tuning_.share_of_all_min);
-  const auto bytes = static_cast<uint64_t>(pieces * static_cast<double>(wants_.mean_cost()));
-  return std::clamp(bytes, tuning_.first_batch_bytes, tuning_.share_bytes_max);
+size_t Turns::Width(const Company& company) const {
+  return std::max(tuning_.width_min, (lanes_.width() + company.twins) / (1 + company.twins));
 }
 
-void Turns::ClaimShare(uint32_t rank) {
+uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
+  size_t lanes = lanes_.width();
+  auto pieces = static_cast<double>(wants_.missing());
+  if (company.twins > 0) {
+    lanes = std::min(std::max(Width(company) * (1 + company.twins), division_.batches()), tuning_.site_batches_max);
+    pieces = tuning_.share_of_open * static_cast<double>(open_pieces);
+  }
+  const double bytes = std::ceil(pieces / static_cast<double>(lanes)) * static_cast<double>(wants_.mean_cost());
+  // A short list is spread over all of the lanes.
+  const uint64_t least = std::min(tuning_.share_bytes_min, wants_.total_cost() / lanes);
+  return std::clamp(static_cast<uint64_t>(bytes), least, tuning_.share_bytes_max);
+}
+
+void Turns::ClaimShares(const Company& company) {
   const bool reading =
       lanes_.size() > 0 ||
       (lanes_.last().bytes > 0 && world_.now() - lanes_.last().ended_at < place_.distance);
-  if (settling_ || lanes_.size() >= tuning_.far_reads_max || !division_.HasRoom(rank, reading))
-    return;
-  PieceSet open = Unread(exchange_.Offered());
-  std::erase_if(open, [&](uint32_t piece) { return !division_.IsOpen(piece); });
-  if (open.empty()) return;
-  const uint64_t bytes = ShareBytes(open.size());
-  open = BatchOf(std::move(open), bytes);
-  settling_.emplace(world_.now() + division_.SettlingTime(), ClaimPieces(std::move(open)));
+  while (lanes_.size() + settling_.size() < Width(company) && (company.twins == 0 || settling_.empty()) && division_.HasRoom(company.rank, reading)) {
+    PieceSet open = Unread(exchange_.Offered());
+    std::erase_if(open, [&](uint32_t piece) { return !division_.IsOpen(piece); });
+    if (open.empty()) return;
+    const uint64_t bytes = ShareBytes(open.size(), company);
+    open.resize(std::min(open.size(), 1 + static_cast<size_t>(tuning_.claims_among * wants_.size())));
+    open = BatchOf(std::move(open), bytes);
+    settling_.emplace_back(world_.now() + division_.SettlingTime(), ClaimPieces(std::move(open)));
+  }
 }
 
-PieceSet Turns::ChooseShare(uint32_t rank) {
-  if (settling_ && settling_->first <= world_.now()) {
-    PieceSet won = division_.Won(std::exchange(settling_, std::nullopt)->second);
+PieceSet Turns::ChooseShare(const Company& company) {
+  while (!settling_.empty() && settling_.front().first <= world_.now()) {
+    PieceSet won = division_.Won(settling_.front().second);
+    settling_.pop_front();
     std::erase_if(won, [&](uint32_t piece) { return lanes_.due(piece); });
     if (!won.empty()) return won;
   }
-  ClaimShare(rank);
+  ClaimShares(company);
   return {};
 }
 
@@ -94,8 +111,11 @@ bool Turns::IsTurn(const Company& company) const {
   const bool measured = lanes_.last().bytes > 0;
   // Without its neighbours' help, a host must not depend on which origins it happened to choose.
   const bool unhelped = IsUnhelped();
-  if (lanes_.size() >= (unhelped ? 2 * tuning_.reads_max : measured ? tuning_.reads_max : 1))
-    return false;
+  size_t lanes_max = unhelped ? 2 * tuning_.reads_max : measured ? tuning_.reads_max : 1;
+  if (place_.far() && (lanes_max > 1 || IsAlone(company))) {
+    lanes_max = std::max(lanes_max, Width(company));
+  }
+  if (lanes_.size() >= lanes_max) return false;
   if (company.rank < tuning_.front_ranks || !company.hopeful || (company.local && unhelped))
     return true;
   const double rested = Seconds(world_.now() - lanes_.last().ended_at);
@@ -119,23 +139,26 @@ double Turns::NeighboursWorth() const {
   return std::min(1.0, exchange_.bytes_per_second() * LastSeconds() / lanes_.last().bytes);
 }
 
-PieceSet Turns::Choose(bool whole) {
-  PieceSet pieces = Unread(whole ? wants_.NoPieces() : exchange_.Offered());
-  if (whole) return pieces;
+PieceSet Turns::Choose(const Company& company) {
+  PieceSet pieces = Unread(exchange_.Offered());
   if (pieces.empty()) pieces = Unread(wants_.NoPieces());
+  if (place_.far() && (company.proven || IsAlone(company))) {
+    const uint64_t bytes = ShareBytes(pieces.size(), company);
+    return BatchOf(std::move(pieces), bytes);
+  }
   const double growth =
       std::min<double>(tuning_.batch_growth_max, lanes_.batch_seconds() / LastSeconds());
   const uint64_t bytes = lanes_.last().bytes == 0
                              ? tuning_.first_batch_bytes
                              : static_cast<uint64_t>(growth * lanes_.last().bytes);
-  return BatchOf(std::move(pieces), std::max(bytes, place_.far() ? ShareBytes(wants_.size()) : 0));
+  return BatchOf(std::move(pieces), bytes);
 }
 
 PieceSet Turns::BatchOf(PieceSet pieces, uint64_t bytes_max) {
   if (pieces.empty()) return pieces;
   // Pieces that lie together are in one file, so they take one request, and complete row groups.
   std::ranges::rotate(pieces, pieces.begin() + static_cast<ptrdiff_t>(random_() % pieces.size()));
-  pieces = lanes_.WithFirst(std::move(pieces));
+  pieces = lanes_.FromOneOrigin(std::move(pieces));
   size_t count = 1;
   for (uint64_t bytes = wants_.cost(pieces[0]); count < pieces.size(); ++count) {
     bytes += wants_.cost(pieces[count]);

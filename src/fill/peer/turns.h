@@ -3,11 +3,14 @@
 // A host that is alone asks for everything at once. In company it reads short batches, from
 // anywhere in the list, of what no neighbour offers, so that each has something new to give. The
 // first few hosts at each origin never stop reading. The rest take turns, and rest between them
-// only as far as their neighbours deliver. Hosts that share an uplink divide the list instead,
-// unless they measure the origins to be far quicker than their neighbours.
+// only as far as their neighbours deliver.
+//
+// One connection can't fill a far host's link, so that keeps several lanes. Hosts that share an
+// uplink divide the list, unless they measure the origins to be far quicker than their neighbours.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <random>
 #include <utility>
@@ -27,13 +30,14 @@ class Turns {
     bool hopeful = false;  // Some may be about to help.
     bool proven = false;   // One has delivered, or is fetching the same pieces now.
     bool local = false;    // Some are behind the same uplink.
+    size_t twins = 0;      // So many want the very same list, or have yet to say.
   };
   struct Batch {
     PieceSet pieces;
     net::Lanes::Manner manner;
   };
 
-  Turns(const World& world, const Wants& wants, const net::Lanes& lanes, Exchange& exchange,
+  Turns(const World& world, const Wants& wants, net::Lanes& lanes, Exchange& exchange,
         Division& division, Place place, std::minstd_rand& random);
 
   // The read to start now, if any.
@@ -41,30 +45,33 @@ class Turns {
   void Tick(const Company& company);
 
  private:
+  static bool IsAlone(const Company& company);
   bool Divides(const Company& company) const;
   // Whether neighbours have had time to deliver, and are far slower than the origins.
   bool IsUnhelped() const;
-  PieceSet ChooseShare(uint32_t rank);
-  uint64_t ShareBytes(size_t open_pieces) const;
-  void ClaimShare(uint32_t rank);
+  PieceSet ChooseShare(const Company& company);
+  // This host's part of the lanes that would fill a link.
+  size_t Width(const Company& company) const;
+  uint64_t ShareBytes(size_t open_pieces, const Company& company) const;
+  void ClaimShares(const Company& company);
   Claim ClaimPieces(PieceSet pieces);
   PieceSet BatchOf(PieceSet pieces, uint64_t bytes_max);
   bool IsTurn(const Company& company) const;
   // The neighbours' speed over that of the last read, up to 1.
   double NeighboursWorth() const;
-  PieceSet Choose(bool whole);
+  PieceSet Choose(const Company& company);
   PieceSet Unread(const PieceBits& except) const;
   double LastSeconds() const;
 
   const World& world_;
   const Tuning& tuning_;
   const Wants& wants_;
-  const net::Lanes& lanes_;
+  net::Lanes& lanes_;
   Exchange& exchange_;
   Division& division_;
   const Place place_;
   std::minstd_rand& random_;
-  std::optional<std::pair<Deadline, Claim>> settling_;  // Its own, and when that may be read.
+  std::deque<std::pair<Deadline, Claim>> settling_;  // Its own, and when each may be read.
   Deadline served_at_;  // When local neighbours were last not refusing what they offer.
 };
 

@@ -34,17 +34,18 @@ void Lanes::Take(const PieceSet& pieces, Manner manner) {
   Dispatch();
 }
 
-PieceSet Lanes::WithFirst(PieceSet pieces) const {
-  if (!copies_ || pieces.empty()) return pieces;
+PieceSet Lanes::FromOneOrigin(PieceSet pieces) {
+  if (!copies_) return pieces;
   const Layout& layout = copies_->layout();
-  const uint32_t blob = layout.blobs[pieces.front()];
-  const auto elsewhere = [&](uint32_t piece) {
-    const std::vector<size_t>& rank = layout.ranks[layout.blobs[piece]];
-    return layout.blobs[piece] != blob &&
-           std::cmp_greater_equal(
-               std::ranges::find(rank, layout.ranks[blob].front()) - rank.begin(), layout.copies);
-  };
-  std::erase_if(pieces, elsewhere);
+  for (const size_t origin : Preference()) {
+    const auto owned = [&](uint32_t piece) {
+      const std::vector<size_t>& rank = layout.ranks[layout.blobs[piece]];
+      return std::cmp_less(std::ranges::find(rank, origin) - rank.begin(), layout.copies);
+    };
+    if (carrier_.ReputeOf(origin).suspect || std::ranges::none_of(pieces, owned)) continue;
+    std::erase_if(pieces, std::not_fn(owned));
+    break;
+  }
   return pieces;
 }
 
@@ -79,7 +80,7 @@ std::vector<Copies::Standing> Lanes::Standings() const {
     const int patiences = lane.manner.spare ? tuning_.spare_redial_patiences : 2;
     standing.silent = lane.silent;
     standing.redial = lane.silent && count == 1 && lane.silence >= patiences * Patience();
-    if (count >= tuning_.origin_lanes_max) standing.free = false;
+    if (std::cmp_greater_equal(count, std::max(tuning_.origin_lanes_max, width()))) standing.free = false;
   }
   return standings;
 }
@@ -90,7 +91,12 @@ std::vector<size_t> Lanes::Preference() {
   std::vector<size_t> order(copies_->layout().origins);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::shuffle(order, random_);
-  if (copies_->layout().tiny || carrier_.RoundTrip() >= tuning_.far_min) {
+  if (IsFar()) {  // The connection that has just delivered is past its slow start.
+    std::vector<Deadline> delivered_at(order.size());
+    for (const size_t at : order) delivered_at[at] = std::max(carrier_.ReputeOf(at).delivered_at, carrier_.now() - (2 * carrier_.RoundTrip()));
+    std::ranges::stable_sort(order, std::greater(), [&](size_t at) { return delivered_at[at]; });
+  }
+  if (copies_->layout().tiny || IsFar()) {
     std::ranges::stable_partition(order, [&](size_t at) { return carrier_.IsConnected(at); });
   }
   return order;
@@ -131,7 +137,7 @@ void Lanes::Dispatch() {
   }
   if (pieces.empty()) return;
   const std::vector<size_t> chosen =
-      ShareOut(shares, Preference(), manner_.whole ? tuning_.bytes_per_origin : UINT64_MAX,
+      ShareOut(shares, Preference(), !manner_.whole ? UINT64_MAX : IsFar() ? tuning_.far_bytes_per_origin : tuning_.bytes_per_origin,
                tuning_.origins_for_speed_max);
   std::map<size_t, PieceSet> loads;
   for (size_t at = 0; at < pieces.size(); ++at) loads[chosen[at]].push_back(pieces[at]);
@@ -262,8 +268,8 @@ void Lanes::Judge(LaneAt lane, const Company& company) {
   const auto stored = [&](uint32_t piece) { return wants_.stored(piece); };
   const bool overtaken =
       lane->late && 2 * std::ranges::count_if(lane->owed, stored) > std::ssize(lane->owed);
-  // Hosts that read the whole list read it in the same order, and have nothing to trade.
-  if (overtaken || (company.proven && lane->manner.whole && IsLong(*lane))) {
+  // Hosts that began alone are reading the same pieces, and have nothing to trade.
+  if (overtaken || (company.proven && lane->manner.alone && IsLong(*lane))) {
     for (const uint32_t piece : lane->owed) due_[piece] = !company.proven;
     if (!company.proven && !company.hungry) carrier_.Suspect(lane->origin);
     return Finish(lane);
@@ -361,7 +367,7 @@ void Lanes::Finish(LaneAt lane) {
 void Lanes::Rate(const Lane& lane) {
   const bool lasted = Age(lane) >= PeriodSeconds();
   if (!lasted && lane.received_bytes < tuning_.sample_bytes_min) return;
-  const double mean = static_cast<double>(lane.received_bytes) / std::max(Age(lane), 1e-6);
+  const double mean = MeanRate(lane);
   // The best that another origin did meanwhile, or else the last before.
   std::pair<Deadline, double> rival{Deadline::min(), 0};
   for (size_t other = 0; other < copies_->layout().origins; ++other) {
@@ -399,6 +405,18 @@ void Lanes::Drop(Which which) {
 
 double Lanes::batch_seconds() const {
   return std::max(tuning_.batch_seconds, tuning_.batch_round_trips * Seconds(carrier_.RoundTrip()));
+}
+
+size_t Lanes::width() const {
+  double rate = 0;
+  for (const Lane& lane : lanes_) rate += MeanRate(lane);
+  const double in_flight = std::max(rate, tuning_.link_bytes_per_second_min) * Seconds(carrier_.RoundTrip());
+  const double width = tuning_.width_factor * in_flight / tuning_.connection_window_bytes;
+  return std::clamp(static_cast<size_t>(width), tuning_.width_min, tuning_.width_max);
+}
+
+double Lanes::MeanRate(const Lane& lane) const {
+  return lane.received_bytes == 0 ? 0 : static_cast<double>(lane.received_bytes) / std::max(Age(lane), 1e-6);
 }
 
 Duration Lanes::Patience() const {

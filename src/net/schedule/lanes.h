@@ -32,6 +32,7 @@ class Lanes {
   struct Manner {
     bool whole = true;   // All that is missing, so it is shared out for speed.
     bool spare = false;  // As in Limit.
+    bool alone = false;  // It was not sized for company, so it is cut if that comes.
   };
   // The neighbours, all together.
   struct Company {
@@ -61,8 +62,8 @@ class Lanes {
   std::optional<Error> TakeFailure() { return std::exchange(failure_, std::nullopt); }
   std::optional<Error> Overload() const { return copies_ ? copies_->Overload() : std::nullopt; }
 
-  // Those of `pieces` that one origin has together with the first, in the same order.
-  PieceSet WithFirst(PieceSet pieces) const;
+  // Those of `pieces` that the origin which it would rather ask has, in the same order.
+  PieceSet FromOneOrigin(PieceSet pieces);
   bool due(uint32_t piece) const { return due_[piece]; }
   size_t size() const { return lanes_.size(); }
   // Whether some piece is due that no origin can be asked for now.
@@ -72,6 +73,8 @@ class Lanes {
   const Sample& last() const { return last_; }
   // How long a lane should take among neighbours.
   double batch_seconds() const;
+  // How many lanes it takes to fill this node's link from afar.
+  size_t width() const;
 
  private:
   struct Lane {
@@ -122,9 +125,11 @@ class Lanes {
   void Finish(LaneAt lane);
   void Rate(const Lane& lane);
 
+  bool IsFar() const { return carrier_.RoundTrip() >= tuning_.far_min; }
   Duration Patience() const;
   double PeriodSeconds() const { return std::max(batch_seconds(), Seconds(Patience())); }
   double Age(const Lane& lane) const { return Seconds(carrier_.now() - lane.started_at); }
+  double MeanRate(const Lane& lane) const;
   static double BytesLeft(const Lane& lane);
   bool IsLong(const Lane& lane) const;
   bool IsHeld() const { return checking_bytes_ > tuning_.checking_bytes_max; }

@@ -27,7 +27,7 @@ LACUNA_KNOB(Duration, trail_life, seconds(1))
 // fill a host's link, a few hide each other's disk waits, and more add only requests.
 LACUNA_KNOB(uint64_t, bytes_per_origin, uint64_t{2} << 20U)
 LACUNA_KNOB(size_t, origins_for_speed_max, 8)
-LACUNA_KNOB(int, origin_lanes_max, 4)
+LACUNA_KNOB(size_t, origin_lanes_max, 4)
 // One more chance covers a restart, a reset, or a connection that was cut off.
 LACUNA_KNOB(int, failures_max, 2)
 LACUNA_KNOB(Duration, rest_after_failure, milliseconds(100))
@@ -116,15 +116,28 @@ LACUNA_KNOB(Duration, far_min, milliseconds(5))
 LACUNA_KNOB(Duration, far_labelled_min, microseconds(1500))
 // Without labels, a neighbour is at the same site if it is this many times nearer than the origins.
 LACUNA_KNOB(int, nearness, 3)
-// As small_crowd_bytes. Less than this crosses an uplink while the hosts would still be meeting.
-LACUNA_KNOB(uint64_t, small_far_crowd_bytes, uint64_t{8} << 20U)
-// A far batch spends its first six round trips or so in TCP's slow start. So it is as long as it
-// can be while the site's batches still end together: this part of what nobody has claimed.
-LACUNA_KNOB(double, share_of_open, 1.0 / 64)
-LACUNA_KNOB(double, share_of_all_min, 1.0 / 200)
-LACUNA_KNOB(uint64_t, share_bytes_max, uint64_t{32} << 20U)
+// As small_crowd_bytes: what a link brings in so many round trips, while hosts would be meeting.
+LACUNA_KNOB(double, small_far_crowd_round_trips, 2)
+// Linux's largest send buffer lets one connection bring this much in a round trip. So a host keeps
+// enough lanes to fill its link, and more for the gaps between them and for their slow starts.
+LACUNA_KNOB(double, connection_window_bytes, 2.2e6)
+LACUNA_KNOB(double, link_bytes_per_second_min, 125e6)
+LACUNA_KNOB(double, width_factor, 2)
+LACUNA_KNOB(size_t, width_min, 3)
+LACUNA_KNOB(size_t, width_max, 32)
+// A slow start takes a round trip less for each doubling of the connections that share the bytes.
+LACUNA_KNOB(uint64_t, far_bytes_per_origin, uint64_t{64} << 10U)
+// Up to this much is in before a new connection would have been of use.
+LACUNA_KNOB(uint64_t, far_whole_bytes_max, uint64_t{6} << 20U)
+// A batch is as long as it can be while the site's batches still end together: this part of one
+// lane's share of what nobody has claimed.
+LACUNA_KNOB(double, share_of_open, 0.4)
+LACUNA_KNOB(uint64_t, share_bytes_min, 4'400'000)
+LACUNA_KNOB(uint64_t, share_bytes_max, 12'000'000)
+// Hosts pass pieces on roughly in order, so they claim among the first of them, this part of all.
+LACUNA_KNOB(double, claims_among, 0.4)
 LACUNA_KNOB(double, batch_round_trips, 12)
-LACUNA_KNOB(size_t, far_reads_max, 3)
+LACUNA_KNOB(int, meeting_round_trips, 4)
 // A host starts reading while its site has fewer batches than the first under way, and goes on up
 // to the second. Fewer leave the uplink idle, and more only make each piece later.
 LACUNA_KNOB(size_t, site_batches_to_join, 24)

@@ -112,6 +112,32 @@ TEST_P(FarSite, ALoneHostOrAWideUplinkIsNoSlowerThanWithPeersOff) {
   }
 }
 
+// Three connections would need three floors.
+TEST_P(FarSite, ALoneHostFillsItsLinkThoughOneConnectionCannot) {
+  scenario_.hosts = scenario_.far_hosts = 1;
+  scenario_.far_ms = 160;
+  EXPECT_LT(Simulate(scenario_).far_p99, 1.7);
+}
+
+TEST_P(FarSite, HostsThatShareFewColumnsAreAboutAsQuickAsWithPeersOff) {
+  scenario_.hosts = scenario_.far_hosts = 3;
+  scenario_.far_ms = 160;
+  scenario_.uplink_mbit_s = 3000;
+  scenario_.row_groups = 35;
+  scenario_.columns = 120;
+  const double with = Simulate(scenario_).far_p99;
+  scenario_.peers = false;
+  EXPECT_LT(with, 1.25 * Simulate(scenario_).far_p99);
+}
+
+// The head check brings all of the metadata, so they have not met when they begin on the chunks.
+TEST_P(FarSite, HostsThatBeginBeforeTheyHaveMetReadLittleTwice) {
+  scenario_.hosts = scenario_.far_hosts = 48;
+  scenario_.origins = 20;
+  scenario_.footer_bytes = 20'000;
+  EXPECT_LT(Simulate(scenario_).copies_crossing, 1.25);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FarSite, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedHerd, testing::Values(1, 2));
 

@@ -15,7 +15,7 @@ constexpr double kSettleSteps = 16;
 
 // Linux's defaults.
 constexpr double kFirstWindowBytes = 14'480;
-constexpr double kWindowBytesMax = 3 << 20;
+constexpr double kWindowBytesMax = 2.2e6;  // As measured with a send buffer of 4 MB.
 constexpr Duration kIdleRestart = std::chrono::milliseconds(200);
 
 // Queues stand only on a link that is nearly full.
