@@ -103,10 +103,8 @@ bool Division::IsOpen(uint32_t number) const {
          (!piece.arrived_at || world_.now() - *piece.arrived_at >= Patience());
 }
 
-bool Division::HasRoom(uint32_t rank, bool reading) const {
-  const Deadline now = world_.now();
-  if (reading) return under_way_.size() < tuning_.site_batches_max;
-  return under_way_.size() < tuning_.site_batches_to_join && now - full_at_ >= Stagger(rank);
+bool Division::IsTurnToJoin(uint32_t rank, bool since_start) const {
+  return world_.now() - (since_start ? started_at_ : full_at_) >= Stagger(rank);
 }
 
 bool Division::Stalled(uint32_t rank) const {

@@ -42,8 +42,8 @@ class Division {
 
   // Whether no claim on it stands, and no neighbour has lately offered it.
   bool IsOpen(uint32_t piece) const;
-  // Whether the host should claim a batch. `reading` says that it has just been doing so.
-  bool HasRoom(uint32_t rank, bool reading) const;
+  // Whether the hosts of lower rank have had time to claim, since there has been room or at all.
+  bool IsTurnToJoin(uint32_t rank, bool since_start) const;
   // Whether nothing has come for so long that claims should be ignored.
   bool Stalled(uint32_t rank) const;
   size_t batches() const { return under_way_.size(); }

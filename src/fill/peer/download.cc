@@ -23,6 +23,12 @@ std::vector<uint64_t> CostsOf(const Errand& errand) {
   return costs;
 }
 
+bool IsMostlyElse(const Listing& theirs, const Listing& own) {
+  const auto shared = [&](const Digest& hash) { return theirs.Find(hash).has_value(); };
+  return theirs.kind() == own.kind() && theirs.table() == own.table() && theirs.id() != own.id() &&
+         4 * std::ranges::count_if(own.hashes(), shared) < 3 * std::ssize(own.hashes());
+}
+
 uint64_t SmallCrowdBytes(const Tuning& tuning, Place place) {
   if (!place.far()) return tuning.small_crowd_bytes;
   return static_cast<uint64_t>(tuning.small_far_crowd_round_trips * Seconds(place.distance) * tuning.link_bytes_per_second_min);
@@ -116,7 +122,7 @@ void Download::OnParcel(const LinkPtr& link, uint32_t piece, std::string bytes) 
 
 void Download::OnInterest(const LinkPtr& link, const Listing& wanted) {
   const Listing& own = *errand_->listing();
-  if (wanted.id() != own.id() && wanted.kind() == own.kind() && wanted.table() == own.table()) ++others_;
+  if (place_.far() && IsMostlyElse(wanted, own)) ++others_;
   if (ended() || !own.Overlaps(wanted)) return;
   if (wanted.id() == own.id()) ++twins_;
   accompanied_ = true;
@@ -167,7 +173,7 @@ Turns::Company Download::company() const {
   return {.rank = trail_.rank,
           .hopeful = proven || meeting || exchange_.expectant(),
           .proven = proven,
-          .local = exchange_.HasLocals(), .twins = exchange_.neighbours() - std::min(others_, exchange_.neighbours())};
+          .local = exchange_.HasLocals(), .alike = exchange_.neighbours() - std::min(others_, exchange_.neighbours())};
 }
 
 bool Download::ShouldAnnounce() const {

@@ -65,14 +65,14 @@ Claim Turns::ClaimPieces(PieceSet pieces) {
 }
 
 size_t Turns::Width(const Company& company) const {
-  return std::max(tuning_.width_min, (lanes_.width() + company.twins) / (1 + company.twins));
+  return std::max(tuning_.width_min, (lanes_.width() + company.alike) / (1 + company.alike));
 }
 
 uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
   size_t lanes = lanes_.width();
   auto pieces = static_cast<double>(wants_.missing());
-  if (company.twins > 0) {
-    lanes = std::min(std::max(Width(company) * (1 + company.twins), division_.batches()), tuning_.site_batches_max);
+  if (company.alike > 0) {
+    lanes = std::min(std::max(Width(company) * (1 + company.alike), division_.batches()), tuning_.site_batches_max);
     pieces = tuning_.share_of_open * static_cast<double>(open_pieces);
   }
   const double bytes = std::ceil(pieces / static_cast<double>(lanes)) * static_cast<double>(wants_.mean_cost());
@@ -85,7 +85,14 @@ void Turns::ClaimShares(const Company& company) {
   const bool reading =
       lanes_.size() > 0 ||
       (lanes_.last().bytes > 0 && world_.now() - lanes_.last().ended_at < place_.distance);
-  while (lanes_.size() + settling_.size() < Width(company) && (company.twins == 0 || settling_.empty()) && division_.HasRoom(company.rank, reading)) {
+  // Nobody else will fetch most of what a host wants that has none alike, so it claims all at once.
+  const bool own = company.alike == 0;
+  const auto has_room = [&] {
+    const size_t batches_max = own || reading ? tuning_.site_batches_max : tuning_.site_batches_to_join;
+    return (own || settling_.empty()) && division_.batches() < batches_max &&
+           (reading || division_.IsTurnToJoin(company.rank, own));
+  };
+  while (lanes_.size() + settling_.size() < Width(company) && has_room()) {
     PieceSet open = Unread(exchange_.Offered());
     std::erase_if(open, [&](uint32_t piece) { return !division_.IsOpen(piece); });
     if (open.empty()) return;

@@ -30,7 +30,7 @@ class Turns {
     bool hopeful = false;  // Some may be about to help.
     bool proven = false;   // One has delivered, or is fetching the same pieces now.
     bool local = false;    // Some are behind the same uplink.
-    size_t twins = 0;      // So many want the very same list, or have yet to say.
+    size_t alike = 0;      // So many want most of the same, or have yet to say.
   };
   struct Batch {
     PieceSet pieces;
