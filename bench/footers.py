@@ -1,9 +1,10 @@
-"""The processor time of warm queries over many footers, on a host with 1 GB."""
+"""What many footers cost a host with 1 GB: in warm queries, in bytes, and in `status`."""
 
 import argparse
 import contextlib
 import statistics
 import tempfile
+import time
 from pathlib import Path
 
 import duckdb
@@ -46,6 +47,28 @@ def one_symbol(cluster: Cluster, source: Path, counts: list[int], rounds: int) -
         end = f"TIMESTAMPTZ '2026-01-05 00:00:00+00' + INTERVAL {FILE_SPAN_S * files} SECOND"
         where = f"symbol = '{symbol}' AND ts < {end}"
         report(cluster, f"One symbol in {files} files", source, where, rounds)
+    status = cluster.host.status()
+    fetched, stored = (
+        status[key] / files / 1e3 for key in ("metadata_bytes_fetched", "footer_bytes")
+    )
+    print(f"Metadata for 4 of 120 columns: {fetched:.0f} KB a file fetched, {stored:.0f} stored")
+
+
+def picture(cluster: Cluster, table: str, rounds: int) -> None:
+    """Every chunk is held."""
+    cluster.host.restart(memory_limit="8G")
+    cluster.host.run("fetch", f"FROM {table}", timeout=3600)
+    cluster.host.restart()
+    seconds = []
+    for _ in range(rounds + 1):
+        began = time.perf_counter()
+        assert table in cluster.host.run("status", table).stdout
+        seconds.append(time.perf_counter() - began)
+    print(
+        f"`status` with {cluster.host.status()['held_chunks']:,} chunks: "
+        f"{statistics.median(seconds[1:]):.3f} s, {seconds[0]:.3f} after a restart",
+        flush=True,
+    )
 
 
 def nothing_pruned(cluster: Cluster, source: Path, options: argparse.Namespace) -> None:
@@ -62,6 +85,7 @@ def main() -> None:
     parser.add_argument("--small-files", type=int, default=1000)
     parser.add_argument("--small-row-groups", type=int, default=16)
     parser.add_argument("--small-columns", type=int, default=120)
+    parser.add_argument("--status", action="store_true", help="also time `status`, with all held")
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
     with (
@@ -72,6 +96,8 @@ def main() -> None:
             one_symbol(cluster, Path(name) / "sorted", options.files, options.rounds)
         if options.small_files:
             nothing_pruned(cluster, Path(name) / "small", options)
+        if options.status:
+            picture(cluster, "sorted", options.rounds)
 
 
 if __name__ == "__main__":

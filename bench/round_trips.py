@@ -33,8 +33,9 @@ ROUNDS = 5
 class Ticks:
     """Hourly files of a table, and the sum of each one's sizes."""
 
-    def __init__(self, cluster: Cluster, table: str) -> None:
-        self._cluster, self._table = cluster, table
+    def __init__(self, cluster: Cluster, table: str, wide: bool = False) -> None:
+        """A wide one has 120 columns, and 64 row groups a file."""
+        self._cluster, self._table, self._wide = cluster, table, wide
         self.sums: list[int] = []
 
     def append(self, files: int, rows: int) -> None:
@@ -46,9 +47,11 @@ class Ticks:
                 "symbol": random.zipf(1.2, rows) % 3000,
                 "size": random.integers(1, 500, rows),
             }
+            columns |= {f"c{i}": columns["size"] + i for i in range(117 * self._wide)}
+            group_rows = rows // 64 if self._wide else 100_000
             self.sums.append(int(columns["size"].sum()))
             paths.append(self._cluster.directory.parent / f"{self._table}{hour}.parquet")
-            pyarrow.parquet.write_table(pyarrow.table(columns), paths[-1], row_group_size=100_000)
+            pyarrow.parquet.write_table(pyarrow.table(columns), paths[-1], group_rows)
         self._cluster.publish(self._table, *paths)
 
     def last_hour(self) -> str:
@@ -66,7 +69,8 @@ def timed_ms(host: Node, sql: str, expected: int, **options: Any) -> float:
 
 def after_appends(cluster: Cluster) -> Iterator[str]:
     left, right = Ticks(cluster, "t"), Ticks(cluster, "u")
-    alone, joined = [], []
+    wide = Ticks(cluster, "w", wide=True)
+    alone, joined, of_wide = [], [], []
     for _ in range(ROUNDS + 1):
         left.append(1, 2000)
         sql = f"SELECT sum(size) FROM {left.last_hour()}"
@@ -75,8 +79,13 @@ def after_appends(cluster: Cluster) -> Iterator[str]:
         right.append(2, 2000)
         sql = f"SELECT sum(r.size) FROM {left.last_hour()} JOIN {right.last_hour()} r USING (ts)"
         joined.append(timed_ms(cluster.host, sql, right.sums[-1]))
-    one, two = (statistics.median(times[1:]) / ROUND_TRIP_MS for times in (alone, joined))
-    yield f"Small and cold, after an append: {one:.1f} round trips; a join, {two:.1f}"
+        wide.append(1, 1024)
+        sql = f"SELECT sum(size) FROM {wide.last_hour()}"
+        of_wide.append(timed_ms(cluster.host, sql, wide.sums[-1]))
+    one, two, three = (
+        statistics.median(times[1:]) / ROUND_TRIP_MS for times in (alone, joined, of_wide)
+    )
+    yield f"Small and cold: {one:.1f} round trips; a join, {two:.1f}; of 120 columns, {three:.1f}"
 
 
 def warm_and_proven(cluster: Cluster) -> Iterator[str]:

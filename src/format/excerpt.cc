@@ -19,12 +19,30 @@ uint64_t CheckOf(const Digest& id, std::string_view bytes) {
   return FastHash(bytes, FastHash(id.view()));
 }
 
+// Names mostly come in the file's order, so each search starts where the last one ended. Otherwise
+// asking for all columns would be quadratic.
+class ColumnFinder {
+ public:
+  explicit ColumnFinder(const Footer& footer) : columns_(footer.columns()) {}
+
+  std::optional<uint32_t> Find(std::string_view name) {
+    for (size_t tried = 0; tried < columns_.size(); ++tried) {
+      const uint32_t column = std::exchange(next_, (next_ + 1) % columns_.size());
+      if (SameColumnName(columns_[column].name, name)) return column;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  const std::vector<FileColumn>& columns_;
+  uint32_t next_ = 0;
+};
+
 }  // namespace
 
 class ExcerptCodec {
  public:
-  static bool Covers(const Footer& footer, std::string_view name) {
-    if (footer.whole() || footer.FindColumn(name)) return true;
+  static bool FileLacks(const Footer& footer, std::string_view name) {
     for (ByteReader in(footer.names_); !in.rest().empty();) {
       if (SameColumnName(in.String(), name)) return false;
     }
@@ -188,8 +206,10 @@ void AddStoredNames(const Column& column, std::vector<std::string>& names) {
 bool IsTimeType(std::string_view type) { return type.starts_with("TIMESTAMP") || type == "DATE"; }
 
 bool Covers(const Footer& footer, ColumnNames names) {
-  return std::ranges::all_of(
-      names, [&](std::string_view name) { return ExcerptCodec::Covers(footer, name); });
+  ColumnFinder finder(footer);
+  return footer.whole() || std::ranges::all_of(names, [&](std::string_view name) {
+           return finder.Find(name) || ExcerptCodec::FileLacks(footer, name);
+         });
 }
 
 bool CoversColumn(const Footer& footer, const Column& column) {
@@ -206,8 +226,9 @@ bool CoversChunks(const Footer& footer, std::span<const uint32_t> chunks) {
 FooterPtr CutExcerpt(const FooterPtr& from, ColumnNames names) {
   LACUNA_CHECK(Covers(*from, names));
   ExcerptCodec excerpt(*from);
-  for (uint32_t column = 0; column < from->columns().size(); ++column) {
-    if (IsListed(from->columns()[column].name, names)) excerpt.AddColumn(*from, column);
+  ColumnFinder finder(*from);
+  for (const std::string& name : names) {
+    if (const std::optional<uint32_t> column = finder.Find(name)) excerpt.AddColumn(*from, *column);
   }
   return excerpt.FinishCut(from);
 }

@@ -10,6 +10,7 @@
 #include "base/control_group.h"
 #include "base/parallel.h"
 #include "base/text.h"
+#include "fill/later_fills.h"
 #include "host/api.h"
 #include "host/calls.h"
 #include "host/define/store.h"
@@ -90,6 +91,7 @@ class RunningHost final : public Host {
                                   options.data, options.filler.peers.site});
     options.filler.tls = options.tier.tls;
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
+    later_fills_.emplace(file_system, options.data / "backlog", *mirror_, *filler_);
     heads_.emplace(*mirror_, *tier_, *filler_);
     LACUNA_TRY(OpenFollower(file_system, options));
     LACUNA_TRY(StartWorkers(options, memory));
@@ -97,9 +99,9 @@ class RunningHost final : public Host {
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
     shelf_.emplace(std::min(memory / 32, kShelfBytesMax));
     OpenDefinitions(file_system, options);
-    parts_.emplace(Parts{*mirror_, *filler_, *workers_, board_, *heads_, notices_, *follower_,
-                         helpers_, metrics_, *spill_, *request_memory_, *trimmer_, *shelf_,
-                         precomputer_, *definitions_, options.fetch_limit_bytes,
+    parts_.emplace(Parts{*mirror_, *filler_, *later_fills_, *workers_, board_, *heads_, notices_,
+                         *follower_, helpers_, metrics_, *spill_, *request_memory_, *trimmer_,
+                         *shelf_, precomputer_, *definitions_, options.fetch_limit_bytes,
                          options.query_timeout});
     LACUNA_TRY(StartReuse(options));
     heads_->OnAccepted([this](const std::string& table) { follower_->Forget(table); });
@@ -216,6 +218,7 @@ class RunningHost final : public Host {
   HostMetrics metrics_;
   std::optional<Heartbeat> heartbeat_;
   std::unique_ptr<fill::Filler> filler_;
+  std::optional<fill::LaterFills> later_fills_;
   std::optional<Heads> heads_;
   std::unique_ptr<follow::Follower> follower_;
   ThreadPool helpers_{kQueriesMax * kHelpersPerQuery};

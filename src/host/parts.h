@@ -9,6 +9,10 @@
 #include "host/freshness/heads.h"
 #include "mirror/mirror.h"
 
+namespace lacuna::fill {
+class LaterFills;
+}
+
 namespace lacuna::host {
 
 namespace follow {
@@ -29,6 +33,7 @@ class WorkerPool;
 struct Parts {
   mirror::Mirror& mirror;
   fill::Filler& filler;
+  fill::LaterFills& later_fills;
   WorkerPool& workers;
   QueryBoard& board;
   Heads& heads;

@@ -316,6 +316,18 @@ Coverage Mirror::Examine(std::span<const format::FileChunks> needed) {
   return coverage;
 }
 
+std::vector<format::FileChunks> Mirror::Holes(std::span<const format::FileChunks> needed) {
+  std::vector<format::FileChunks> holes;
+  for (const auto& [table, footer, chunks] : needed) {
+    const SparseFilePtr file =
+        OrNothing(*parts_, [&] { return parts_->files.Obtain(table, footer, chunks); });
+    holes.push_back({table, footer, file ? file->Holes(chunks) : chunks});
+    if (holes.back().chunks.empty()) holes.pop_back();
+    parts_->recorder.TrimCache();
+  }
+  return holes;
+}
+
 Result<std::string> Mirror::ReadByHash(const std::string& table, const Digest& sha256,
                                        const Digest& id, uint32_t index) {
   std::optional<std::string> bytes;
@@ -455,17 +467,14 @@ Result<std::vector<TableUsage>> Mirror::Tables() {
 
 Result<std::vector<FilePresence>> Mirror::Presence(const std::string& table) {
   return parts_->recorder.Healing([&]() -> Result<std::vector<FilePresence>> {
-    LACUNA_ASSIGN(const std::vector<FileRow> rows, parts_->presence.ListFiles(table));
+    LACUNA_ASSIGN(const std::vector<FileRow> rows, parts_->presence.ListMaps(table));
     std::vector<FilePresence> files;
-    for (const FileRow& listed : rows) {
-      if (listed.held.chunks == 0) continue;
-      LACUNA_ASSIGN(const std::optional<FileRow> row, parts_->presence.FindFile(listed.name));
-      if (!row) continue;
-      const size_t chunks = size_t{row->row_groups} * row->leaves;
-      if ((chunks + 7) / 8 != row->map.size()) continue;
+    for (const FileRow& row : rows) {
+      const size_t chunks = size_t{row.row_groups} * row.leaves;
+      if ((chunks + 7) / 8 != row.map.size()) continue;
       std::vector<bool> map(chunks);
-      for (size_t index = 0; index < chunks; ++index) map[index] = row->Holds(index);
-      files.push_back({row->name.id, row->row_groups, row->leaves, row->held, std::move(map)});
+      for (size_t index = 0; index < chunks; ++index) map[index] = row.Holds(index);
+      files.push_back({row.name.id, row.row_groups, row.leaves, row.held, std::move(map)});
     }
     return files;
   });

@@ -81,6 +81,8 @@ class Mirror {
   // What is held, without changing anything. Bytes that are only written count as lacking, though
   // a Begin that comes soon enough need not fetch them.
   Coverage Examine(std::span<const format::FileChunks> needed);
+  // Those of `needed` that are neither held nor written at their own offsets.
+  std::vector<format::FileChunks> Holes(std::span<const format::FileChunks> needed);
 
   // For peers: the checked bytes of chunk `index` of file `id`, held or only written so far, or
   // else of any chunk of the table that is held with this hash. Fails with kNotFound.

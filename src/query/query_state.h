@@ -93,7 +93,8 @@ class QueryState : public duck::ClientContextState {
   Mode mode = Mode::kRun;
   Dialect dialect;
   ReuseStore* reuse = nullptr;
-  bool answering = false;  // the sink has been called
+  bool answering = false;                  // the sink has been called
+  std::atomic<uint64_t> proven_bytes = 0;  // for ListNeedsToAwait
   Foresight foresight = Foresight::kExact;
   std::vector<std::string> advice;
   duck::case_insensitive_map_t<InputTable> user_tables;

@@ -82,6 +82,10 @@ class Source {
   // budget. Returns how large each should be, or 0 if the refusal stands.
   virtual Result<uint64_t> BeginSeries() { return 0; }
 
+  // Offers to do without those of these chunks that no scan will read. If it returns true, the next
+  // fill or Explain() leaves them out, and the source may fetch them once the query is answered.
+  virtual Result<bool> Defer(std::span<const format::FileChunks> /*needs*/) { return false; }
+
   // In Mode::kExplain this takes the place of StartFill, and may be called several times.
   virtual Status Explain(std::span<const format::FileChunks> needs) = 0;
 };

@@ -9,6 +9,7 @@
 #include "base/sqlite.h"
 #include "format/format_testing.h"
 #include "format/outline.h"
+#include "mirror/backlog.h"
 #include "mirror/mirror.h"
 #include "mirror/mirror_testing.h"
 #include "mirror/store/presence_schema.h"
@@ -23,6 +24,7 @@ using mirror::Mirror;
 using mirror::Wish;
 
 constexpr const char* kFolder = "/host/data";
+constexpr const char* kBacklog = "/host/data/backlog";
 constexpr const char* kTable = "ticks";
 constexpr size_t kSmallFiles = 6;
 // Room for about half of the chunks, once the database has had its share.
@@ -57,6 +59,7 @@ struct Promises {
   std::set<Digest> held;
   std::set<Digest> pinned;
   std::map<std::string, bool> pins;  // Whether each exists. One that is in doubt has no entry.
+  mirror::Backlog::Chunks backlog;   // At least these.
   uint64_t floor = 0;
   uint64_t sequence = 0;
 };
@@ -73,7 +76,8 @@ class MirrorWorkload final : public Workload {
     if (!mirror_) return {"open", Open(disk, random)};
     // A process lives for few steps, so what can befall a spread must come soon.
     if (!staged_.empty() && random.Percent(60)) return DuringSpread(random);
-    const uint64_t choice = random.Below(140);
+    const uint64_t choice = random.Below(146);
+    if (choice >= 140) return {"backlog", ChangeBacklog(disk, random)};
     if (choice >= 128) return {"column", PutColumn(random)};
     if (choice >= 125) return {"earlier pin", PinAsEarlierRelease(disk, PinName(random))};
     if (choice >= 120) return {"unpin", Unpin(PinName(random))};
@@ -107,6 +111,7 @@ class MirrorWorkload final : public Workload {
       return Fail(Code::kCorrupt, Reason::Named("partial_fill"),
                   "{} of a fill's {} new chunks are held", there, fill_.size());
     }
+    LACUNA_TRY(CheckBacklog(disk, promises));
     LACUNA_TRY(CheckRestart(disk, promises, raw));
     return promises.pins.empty() ? Status() : CheckPinsWithoutDatabase(disk, promises);
   }
@@ -402,6 +407,29 @@ class MirrorWorkload final : public Workload {
     });
     if (status.ok() && !tight_) after_.held.insert(format::ProofName(whole->id(), {&column, 1}));
     return UnlessOverBudget(status);
+  }
+
+  Status ChangeBacklog(FileSystem& disk, Random& random) {
+    mirror::Backlog backlog(disk, kBacklog);
+    if (random.Percent(30)) {
+      const mirror::Backlog::Chunks done = backlog.First(1);
+      for (const auto& [file, chunks] : done) during_.backlog.erase(file);
+      after_.backlog = during_.backlog;
+      return backlog.Remove(done);
+    }
+    LACUNA_TRY(backlog.Add(Needed(Wishes(random, 0, kSmallFiles))));
+    after_.backlog = backlog.First(SIZE_MAX);
+    return {};
+  }
+
+  static Status CheckBacklog(FileSystem& disk, const Promises& promises) {
+    mirror::Backlog::Chunks found = mirror::Backlog(disk, kBacklog).First(SIZE_MAX);
+    for (const auto& [file, chunks] : promises.backlog) {
+      if (std::ranges::includes(found[file], chunks)) continue;
+      return Fail(Code::kCorrupt, Reason::Named("confirmed_lost"), "the backlog lacks chunks of {}",
+                  file.ToString());
+    }
+    return {};
   }
 
   // No fault here damages what is held.

@@ -13,7 +13,7 @@ from sql_support import plain_duckdb
 from harness.cluster import Cluster
 
 BUDGET = 4_000_000
-PARTS = [numbers(groups=25, start=i * 1_000_000) for i in range(10)]  # Each column is 5 budgets.
+PARTS = [numbers(groups=25, start=i * 1_000_000) for i in range(10)]  # A column is 2.5 budgets.
 HOT = "SELECT sum(a), count(*) FROM hot"
 
 
@@ -32,8 +32,7 @@ def mirrored_bytes(host):
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("large")
     with Cluster(folder / "cluster", disk_budget=BUDGET, threads=4) as started:
-        files = [write(folder / f"{i}.parquet", part) for i, part in enumerate(PARTS)]
-        started.publish("t", *files, "--keep-encoding")
+        started.publish("t", *(write(folder / f"{i}.parquet", p) for i, p in enumerate(PARTS)))
         yield started
     assert not started.crashes()
 
@@ -110,7 +109,7 @@ def test_several_at_once_are_all_answered(cluster):
 def test_the_fetch_limit_refuses_it_before_it_begins_and_a_fetch_must_fit(cluster):
     host = cluster.host
     before = host.chunk_bytes_fetched()
-    assert refusal(host.query(SUM, "--fetch-limit", 2 * BUDGET)) == ("missing", "fetch_limit")
+    assert refusal(host.query(SUM, "--fetch-limit", BUDGET)) == ("missing", "fetch_limit")
     assert "over_budget" in host.run("fetch", SUM, check=False).stderr
     assert host.chunk_bytes_fetched() == before
 

@@ -145,6 +145,10 @@ std::string DescribeExplanation(const Json& reply) {
                     Count(CountAt(need, "row_groups"), "row group"),
                     Count(CountAt(need, "files"), "file"), SizeAt(need, "bytes_held"),
                     Count(CountAt(need, "chunks_held"), "chunk"), SizeAt(need, "bytes_to_fetch"));
+    if (need.contains("bytes_to_fetch_later")) {
+      text += std::format("  later     {}, which the answer does not wait for\n",
+                          SizeAt(need, "bytes_to_fetch_later"));
+    }
     if (need.contains("files_estimated")) {
       text += std::format("  That is an estimate for {}, whose footers were not fetched.\n",
                           Count(CountAt(need, "files_estimated"), "file"));

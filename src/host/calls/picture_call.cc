@@ -106,6 +106,8 @@ class Painter {
     for (const format::Column& column : root_.columns) {
       suppliers.push_back(format::SupplyingColumn(placed.entry, *footer, column));
     }
+    std::vector<uint64_t> cells(footer->row_group_count());
+    for (size_t at = 0; at < cells.size(); ++at) cells[at] = CellOf(placed.first_row_group + at);
     const MutexLock lock(mutex_);
     for (size_t column = 0; column < suppliers.size(); ++column) {
       const std::optional<uint32_t>& supplier = suppliers[column];
@@ -115,7 +117,7 @@ class Painter {
         const auto begin = file.map.begin() + footer->chunk_index(row_group, leaves.first_leaf);
         const auto end = begin + leaves.leaf_count;
         if (std::find(begin, end, true) == end) continue;
-        ++held_[column][CellOf(placed.first_row_group + row_group)];
+        ++held_[column][cells[row_group]];
       }
     }
   }

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "fill/later_fills.h"
 #include "host/calls.h"
 #include "host/pool/pool.h"
 #include "host/spill_account.h"
@@ -77,6 +78,8 @@ std::vector<Figure> Figures(const Parts& parts) {
       {"floor_damaged", kGauge, parts.mirror.floor().damaged() ? 1U : 0U, "1 if the floor is lost"},
       {"fills_active", kGauge, fills.fills_active, "Fills running now"},
       {"fills_waiting", kGauge, usage.fills_waiting, "Fills waiting for room in the budget"},
+      {"chunks_to_fetch_later", kGauge, parts.later_fills.chunks_left(),
+       "Chunks that answers did not wait for, and that are still to come"},
       {"room_takeovers", kCounter, usage.takeovers, "Fills that gave up their room to another"},
       {"peers_connected", kGauge, fills.peers_connected, "Links to other hosts"},
       {"memory_bytes", kGauge, workers.total_bytes, "Memory of the daemon and its workers"},

@@ -158,7 +158,9 @@ Result<Json> Attempt::Release() {
   LACUNA_TRY(source_.Await(Standing::kVouched));
   const Timeline::Wait wait(activity_.timeline, Phase::kSyncs);
   LACUNA_TRY(source_.FlushMetadata());
-  return versions_.Release();
+  LACUNA_ASSIGN(Json releases, versions_.Release());
+  source_.StartLaterFill();
+  return releases;
 }
 
 Json Attempt::Stats(uint64_t rows) const {

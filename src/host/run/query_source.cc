@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "fill/later_fills.h"
 #include "host/follow/follower.h"
 #include "host/memory_trimmer.h"
 
@@ -141,12 +142,7 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   {
     const MutexLock lock(mutex_);
     if (options_.will_pin) chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
-    const bool teaches = !in_series_ && !hidden_from_follower_;
-    if (teaches && standing != Standing::kVouched) {
-      unobserved_.push_back(needs);
-    } else if (teaches) {
-      parts_.follower.Observe(newest_roots_, needs, options_.purpose);
-    }
+    if (!in_series_ && !hidden_from_follower_) Observe(needs, standing);
   }
   mirror::Tenant tenant = tenant_;
   tenant.passing = in_series_;
@@ -168,6 +164,37 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
     fills_to_pin_.push_back(fill);
   }
   return fills_.Add(std::move(fill));
+}
+
+void QuerySource::Observe(std::vector<format::FileChunks> needs, Standing standing) {
+  // The follower should fetch the proven columns too.
+  const auto deferred =
+      std::span(deferred_).subspan(std::exchange(deferred_observed_, deferred_.size()));
+  needs.insert(needs.end(), deferred.begin(), deferred.end());
+  if (standing == Standing::kVouched) {
+    parts_.follower.Observe(newest_roots_, needs, options_.purpose);
+  } else {
+    unobserved_.push_back(std::move(needs));
+  }
+}
+
+// With nothing lacking it declines, so that the chunks count as used and stay with the others.
+Result<bool> QuerySource::Defer(std::span<const format::FileChunks> needs) {
+  std::vector<format::FileChunks> lacking = parts_.mirror.Holes(needs);
+  if (lacking.empty()) return false;
+  const MutexLock lock(mutex_);
+  if (!in_series_) std::ranges::move(lacking, std::back_inserter(deferred_));
+  return true;
+}
+
+void QuerySource::StartLaterFill() {
+  MutexLock lock(mutex_);
+  const std::vector<format::FileChunks> later = parts_.mirror.Holes(std::exchange(deferred_, {}));
+  deferred_observed_ = 0;
+  lock.unlock();
+  if (later.empty() || in_series_) return;
+  const uint64_t bytes = fills_.totals().bytes_missing + parts_.mirror.Examine(later).lacking.bytes;
+  if (bytes <= options_.fetch_limit_bytes) parts_.later_fills.Add(later);
 }
 
 Status QuerySource::CheckFill(std::span<const format::FileChunks> needs) {
@@ -256,6 +283,22 @@ QuerySource::Need QuerySource::WithEstimate(Need need, const FooterLoader::Sampl
   return need;
 }
 
+uint64_t QuerySource::BytesLater(const std::string& table) const {
+  std::map<Digest, std::set<uint32_t>> counted;
+  uint64_t bytes = 0;
+  for (format::FileChunks file : deferred_) {
+    if (file.table != table) continue;
+    std::set<uint32_t>& skipped = counted[file.footer->id()];
+    if (const auto awaited = explained_.find({table, file.footer->id()});
+        awaited != explained_.end()) {
+      skipped.insert(awaited->second.begin(), awaited->second.end());
+    }
+    std::erase_if(file.chunks, [&](uint32_t index) { return !skipped.insert(index).second; });
+    bytes += parts_.mirror.Examine({&file, 1}).lacking.bytes;
+  }
+  return bytes;
+}
+
 Json QuerySource::Explanation() const {
   const Json tokens = versions_.Tokens();
   const MutexLock lock(mutex_);
@@ -271,6 +314,9 @@ Json QuerySource::Explanation() const {
                      {"chunks_held", need.chunks - need.lacking.chunks},
                      {"bytes_held", need.bytes - need.lacking.bytes},
                      {"bytes_to_fetch", need.lacking.bytes}};
+    if (const uint64_t later = BytesLater(table); later > 0) {
+      tables[table]["bytes_to_fetch_later"] = WithEstimate({.bytes = later}, sample).bytes;
+    }
     if (sample.skipped.count > 0) tables[table]["files_estimated"] = sample.skipped.count;
   }
   return tables;

@@ -47,6 +47,7 @@ class QuerySource final : public query::Source {
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override;
   Result<uint64_t> BeginSeries() override;
+  Result<bool> Defer(std::span<const format::FileChunks> needs) override;
   Status Explain(std::span<const format::FileChunks> needs) override;
 
   // As Versions::Await. The follower learns of the fills only once their versions are vouched for.
@@ -54,6 +55,9 @@ class QuerySource final : public query::Source {
   // Makes the roots, pages and footers used so far durable. Without them, the chunks of an answered
   // query would be of no use offline after a crash.
   Status FlushMetadata();
+  // Call it once the answer is released. It has the deferred chunks fetched, if the fetch limit
+  // leaves room for them.
+  void StartLaterFill();
   // Keeps all that the run used from eviction.
   Status Pin(const std::string& name, std::span<const mirror::PinRecord> records);
   // By table, what Explain() was told, and an estimate for the files that its sample left out.
@@ -77,6 +81,8 @@ class QuerySource final : public query::Source {
   void NoteMetadata(std::span<const Digest> ids);
   template <typename Lacks>
   Result<Standing> AwaitLeaveToFetch(const Lacks& lacks);
+  void Observe(std::vector<format::FileChunks> needs, Standing standing) LACUNA_REQUIRES(mutex_);
+  uint64_t BytesLater(const std::string& table) const LACUNA_REQUIRES(mutex_);
   Status CheckFill(std::span<const format::FileChunks> needs);
 
   const Parts& parts_;
@@ -97,6 +103,9 @@ class QuerySource final : public query::Source {
   // One for each table.
   std::vector<std::shared_ptr<const format::Root>> newest_roots_ LACUNA_GUARDED_BY(mutex_);
   std::vector<std::vector<format::FileChunks>> unobserved_ LACUNA_GUARDED_BY(mutex_);
+  // What Defer() found lacking. That from `deferred_observed_` on is news to the follower.
+  std::vector<format::FileChunks> deferred_ LACUNA_GUARDED_BY(mutex_);
+  size_t deferred_observed_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::vector<Digest> metadata_ LACUNA_GUARDED_BY(mutex_);
   size_t metadata_flushed_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::vector<format::FileChunks> chunks_to_pin_ LACUNA_GUARDED_BY(mutex_);

@@ -57,6 +57,7 @@ Status WorkerCalls::Answer(Kind kind, std::string_view body, CallReply& reply) {
       return Footers(in, reply);
     case Kind::kStartFill:
     case Kind::kMissingBytes:
+    case Kind::kDefer:
     case Kind::kExplain:
       return AboutNeeds(kind, in, reply);
     case Kind::kCheckSize:
@@ -176,6 +177,11 @@ Result<std::vector<format::FileChunks>> WorkerCalls::Needs(ByteReader& in) {
 
 Status WorkerCalls::AboutNeeds(Kind kind, ByteReader& in, CallReply& reply) {
   LACUNA_ASSIGN(std::vector<format::FileChunks> needs, Needs(in));
+  if (kind == Kind::kDefer) {
+    LACUNA_ASSIGN(const bool deferred, source_.Defer(needs));
+    reply.head.U8(deferred ? 1 : 0);
+    return {};
+  }
   if (kind == Kind::kExplain) return source_.Explain(needs);
   if (kind == Kind::kMissingBytes) {
     LACUNA_ASSIGN(const uint64_t bytes, source_.MissingBytes(needs));

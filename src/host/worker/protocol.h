@@ -41,6 +41,7 @@ enum class Kind : uint8_t {
   kMissingBytes,
   kCheckSize,
   kBeginSeries,
+  kDefer,
   kExplain,
   kTakeComplete,
   kRead,

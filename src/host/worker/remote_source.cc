@@ -127,6 +127,13 @@ Result<uint64_t> RemoteSource::BeginSeries() {
   return ByteReader(reply).U64();
 }
 
+Result<bool> RemoteSource::Defer(std::span<const format::FileChunks> needs) {
+  ByteWriter out;
+  WriteNeeds(needs, out);
+  LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kDefer, out.view()));
+  return ByteReader(reply).U8() != 0;
+}
+
 Status RemoteSource::Explain(std::span<const format::FileChunks> needs) {
   ByteWriter out;
   WriteNeeds(needs, out);

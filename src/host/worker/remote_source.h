@@ -43,6 +43,7 @@ class RemoteSource final : public query::Source {
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override;
   Result<uint64_t> BeginSeries() override;
+  Result<bool> Defer(std::span<const format::FileChunks> needs) override;
   Status Explain(std::span<const format::FileChunks> needs) override;
 
  private:

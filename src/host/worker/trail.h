@@ -39,6 +39,9 @@ class TrailingSource final : public query::Source {
   }
   Status CheckSize(const query::ScanSize& size) override { return inner_.CheckSize(size); }
   Result<uint64_t> BeginSeries() override;
+  Result<bool> Defer(std::span<const format::FileChunks> needs) override {
+    return inner_.Defer(needs);
+  }
   Status Explain(std::span<const format::FileChunks> needs) override {
     return inner_.Explain(needs);
   }

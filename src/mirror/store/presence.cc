@@ -264,6 +264,19 @@ Result<std::vector<FileRow>> Presence::ListFiles(const std::string& table, int64
   return files;
 }
 
+Result<std::vector<FileRow>> Presence::ListMaps(const std::string& table) {
+  static const std::string kSql = std::format(
+      "SELECT {}, map FROM files JOIN maps USING (key) WHERE table_name = ? AND held_chunks > 0 "
+      "ORDER BY key",
+      kFileColumns);
+  std::vector<FileRow> files;
+  const auto on_row = [&](const SqlRow& row) {
+    files.emplace_back(ToFileRow(row)).map = row.Bytes(13);
+  };
+  LACUNA_TRY(Use([&](Database& database) { return database.Query(kSql, on_row, table); }));
+  return files;
+}
+
 Result<std::vector<TableUsage>> Presence::ListTables() {
   std::vector<TableUsage> tables;
   LACUNA_TRY(Use([&](Database& database) {

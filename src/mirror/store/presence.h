@@ -127,6 +127,8 @@ class Presence {
   Result<std::optional<FileRow>> FindFile(const FileName& name);
   // Rows without `map`, `heat` and `excerpt`, in order of key. An empty table means all.
   Result<std::vector<FileRow>> ListFiles(const std::string& table = {}, int64_t after_key = 0);
+  // The rows of the table that have a chunk held, without `heat` and `excerpt`, in order of key.
+  Result<std::vector<FileRow>> ListMaps(const std::string& table);
   Result<std::vector<TableUsage>> ListTables();
 
   // A few places for each hash.

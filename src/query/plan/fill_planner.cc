@@ -72,7 +72,7 @@ void Explain(duck::ClientContext& context, std::deque<Foreseen>& scans) {
       walk.TakeSample();
       const TreeWalk::Amount amount = {.footer_bytes = query.options().scan_footer_bytes_max};
       for (scan.row_groups = walk.Next(amount).row_groups; !walk.done();) {
-        query.Check(query.source().Explain(ListNeeds(scan.shape, scan.row_groups)));
+        query.Check(query.source().Explain(ListNeedsToAwait(query, scan.shape, scan.row_groups)));
         advisor.Add(scan.row_groups);
         scan.row_groups.clear();
         scan.row_groups = walk.Next(amount).row_groups;
@@ -82,7 +82,7 @@ void Explain(duck::ClientContext& context, std::deque<Foreseen>& scans) {
     if (const auto advice = advisor.Advice()) query.advice.push_back(*advice);
     parts.push_back({&scan.shape, scan.row_groups});
   }
-  query.Check(query.source().Explain(ListNeeds(parts)));
+  query.Check(query.source().Explain(ListNeedsToAwait(query, parts)));
   for (Foreseen& scan : scans) {
     if (scan.foresight != Foresight::kExact) continue;
     scan.plan->wave = std::make_shared<Wave>(std::move(scan.row_groups));
@@ -97,7 +97,7 @@ bool StartKnownFill(QueryState& query, std::deque<Foreseen>& scans) {
   std::vector<ScanPart> parts;
   parts.reserve(scans.size());
   for (Foreseen& scan : scans) parts.push_back({&scan.shape, scan.row_groups});
-  const auto fill = query.StartFillIfItFits(ListNeeds(parts));
+  const auto fill = query.StartFillIfItFits(ListNeedsToAwait(query, parts));
   if (!fill) return false;  // Each scan then makes its own series of fills.
   for (Foreseen& scan : scans) {
     scan.plan->wave = std::make_shared<Wave>(std::move(scan.row_groups), *fill, scans.size() > 1);

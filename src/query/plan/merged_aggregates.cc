@@ -68,7 +68,7 @@ std::shared_ptr<const Wave> StartJoinedScan(duck::ClientContext& context,
   }
   auto row_groups = ListRowGroups(context, shape);
   if (!row_groups || row_groups->size() <= 1) return nullptr;
-  auto fill = query.StartFillIfItFits(ListNeeds(shape, *row_groups));
+  auto fill = query.StartFillIfItFits(ListNeedsToAwait(query, shape, *row_groups));
   if (!all_below) shape.conditions.clear();
   return fill ? std::make_shared<Wave>(*std::move(row_groups), *std::move(fill)) : nullptr;
 }

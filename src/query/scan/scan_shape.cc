@@ -100,7 +100,7 @@ void ScanShape::AppendChunks(const RowGroup& row_group, std::vector<uint32_t>& c
     chunks.push_back(first + leaf);
   };
   for (size_t slot = 0; slot < slots.size(); ++slot) {
-    if (fetches_proven_filters || Decodes(row_group, slot)) {
+    if ((fetches_proven_filters && !row_group.defers_proven) || Decodes(row_group, slot)) {
       ForEachLeaf(*row_group.file, slot, append);
     }
   }

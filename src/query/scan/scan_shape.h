@@ -54,6 +54,7 @@ struct RowGroup {
   uint64_t rows = 0;
   uint64_t proven_filters = 0;  // bit i: the bounds show that every row passes filter i
   bool all_match = false;       // the same for all filters and conditions
+  bool defers_proven = false;   // its fill has only the chunks that are decoded
   size_t fill_file = 0;         // the file's place in the fill that has its chunks
 
   bool Proves(size_t filter) const { return filter < 64 && ((proven_filters >> filter) & 1) != 0; }
@@ -86,7 +87,7 @@ struct ScanShape {
   // Rows that fail these are dropped above the scan, so it may leave them out.
   std::vector<Condition> conditions;
   uint64_t unused_rows = 0;  // at the table's start: they are counted, and may be given as nulls
-  // A column whose filter the bounds prove is not decoded. It is fetched all the same, so that a
+  // A column whose filter the bounds prove is not decoded. It is fetched, now or later, so that a
   // host that has answered for a day can answer for any hour of it while cut off.
   bool fetches_proven_filters = true;
 };

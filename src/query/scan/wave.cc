@@ -14,6 +14,23 @@ constexpr uint64_t kFirstFooterBytes = uint64_t{32} << 20;
 // How far over a limit an estimate must be for the rest of the footers not to be worth fetching.
 constexpr double kEstimateMargin = 4;
 
+// Less is not worth a second fill, with its requests and syncs. It counts what is held too, so that
+// a query which was answered without these chunks never comes to need them.
+constexpr uint64_t kDeferredBytesMin = 1'000'000;
+
+uint64_t ProvenBytes(const ScanShape& shape, const RowGroup& row_group) {
+  if (!row_group.file || row_group.proven_filters == 0 || !shape.fetches_proven_filters) return 0;
+  const format::Footer& footer = *row_group.file->footer;
+  uint64_t bytes = 0;
+  for (size_t slot = 0; slot < shape.slots.size(); ++slot) {
+    if (shape.Decodes(row_group, slot)) continue;
+    shape.ForEachLeaf(*row_group.file, slot, [&](uint32_t leaf) {
+      bytes += footer.chunk_range(footer.chunk_index(row_group.index, leaf)).length;
+    });
+  }
+  return bytes;
+}
+
 ScanSize Scaled(ScanSize size, double factor) {
   size.bytes_needed = static_cast<uint64_t>(static_cast<double>(size.bytes_needed) * factor);
   size.bytes_missing = static_cast<uint64_t>(static_cast<double>(size.bytes_missing) * factor);
@@ -83,6 +100,29 @@ std::vector<format::FileChunks> ListNeeds(std::span<const ScanPart> parts) {
 std::vector<format::FileChunks> ListNeeds(const ScanShape& shape, std::span<RowGroup> row_groups) {
   const ScanPart part = {&shape, row_groups};
   return ListNeeds({&part, 1});
+}
+
+std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query,
+                                                 std::span<const ScanPart> parts) {
+  std::vector<format::FileChunks> all = ListNeeds(parts);
+  if ((query.mode != Mode::kRun && query.mode != Mode::kExplain) || all.empty()) return all;
+  for (const auto& [shape, row_groups] : parts) {
+    for (const RowGroup& row_group : row_groups) {
+      if (query.proven_bytes >= kDeferredBytesMin) break;
+      query.proven_bytes += ProvenBytes(*shape, row_group);
+    }
+  }
+  if (query.proven_bytes < kDeferredBytesMin || !query.Take(query.source().Defer(all))) return all;
+  for (const ScanPart& part : parts) {
+    for (RowGroup& row_group : part.row_groups) row_group.defers_proven = true;
+  }
+  return ListNeeds(parts);
+}
+
+std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query, const ScanShape& shape,
+                                                 std::span<RowGroup> row_groups) {
+  const ScanPart part = {&shape, row_groups};
+  return ListNeedsToAwait(query, {&part, 1});
 }
 
 std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,

@@ -28,6 +28,13 @@ struct ScanPart {
 std::vector<format::FileChunks> ListNeeds(std::span<const ScanPart> parts);
 std::vector<format::FileChunks> ListNeeds(const ScanShape& shape, std::span<RowGroup> row_groups);
 
+// As ListNeeds, for a fill that the query will wait for. It leaves out the columns whose filters
+// the bounds prove, if they are large and the source will fetch them later.
+std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query,
+                                                 std::span<const ScanPart> parts);
+std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query, const ScanShape& shape,
+                                                 std::span<RowGroup> row_groups);
+
 // All the scan's row groups, in order, or nothing if their footers are too many to keep at once.
 // Before it returns, the source has had the chance to refuse a large scan for its size.
 std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,

@@ -36,7 +36,7 @@ uint64_t WaveQueue::BytesOf(const RowGroup& row_group) const {
 }
 
 void WaveQueue::Add(std::vector<RowGroup> row_groups) {
-  if (auto fill = query_.StartFillIfItFits(ListNeeds(shape_, row_groups))) {
+  if (auto fill = query_.StartFillIfItFits(ListNeedsToAwait(query_, shape_, row_groups))) {
     const MutexLock starting(starting_);
     ForgetReleased();
     on_disk_.push_back({*fill});
