@@ -100,3 +100,10 @@ It copied, checked and synced all its chunks before it answered. Now it reads th
 
 That is still 1.5 to 2.3 times a warm query, so "about as fast" is missed. About 50 ms is the merged file's footer, which a host that follows
 has already. At first the *second* query waited 50 ms too, to sync the half-made copies, which it took for its own.
+
+## Details as of 0.2.0
+
+What a failed fill had fetched stays for 30 seconds, so that a retry need not fetch it. It is not held, and is evicted
+before anything else. The room that is kept ready is as large as the recent fills, and only chunks that are little used
+make way for it. The saved partials take at most a thirty-second of the budget, and go when a table is evicted or
+dropped.

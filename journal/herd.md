@@ -150,3 +150,11 @@ the origins had room, so the liars had nobody to lie to. Every second origin now
 - With 400 hosts whose uploads are all capped, and origins that are hopelessly short, the simulated median is 12.0 floors against 9.2 with peers off, while p99 is 12.8 against 14.6.
   Short batches share an origin evenly, where whole reads queue, and the first in the queue end early.
 - The code is plainer but hardly smaller: 92 constants for 105, in as many lines.
+
+## Details as of 0.2.0
+
+A host whose read is slow, or whose origin reports a crowd, asks that origin for up to eight peers. It spreads its
+requests over them, so a slow one is simply asked less often, and has at most 32 MiB of requests open for each fill.
+Meanwhile it reads from the origins what no peer offers. Those reads have their own queue, so a query for other data
+does not wait behind a herd. A host serves one disk read at a time. An origin remembers who wanted what for ten minutes,
+up to 32 entries for each host and table, and 65,536 in all.

@@ -75,3 +75,9 @@ The target is met on a link like the fleet's, and **missed at 10 Gbit/s and abov
 budget fetches over eight connections. A fill of 10 or 34 MB gets one or two, and must be synced before its room is free, so a
 series runs at 0.65 to 1.0 GB/s whatever the link. Larger fills would spare less of what is held. A budget of 3 GB or more has
 fills of up to 256 MB and eight connections, but we did not measure a scan that large.
+
+## Details as of 0.2.0
+
+A scan of very many files goes in steps, but is refused at once if a sample puts it at four times the fetch limit.
+Fetching a damaged chunk again counts towards that limit. Queries wait for room oldest first, and one that loses its
+room fetches its chunks again when it needs them.

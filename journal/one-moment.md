@@ -105,3 +105,7 @@ the first, and two on the second.
 
 The unbroken build, with the clients of the last row, ran `--seed 18 --seconds 200 --hosts 12`. It had 319 faults, 28 commits
 across tables and 23,539 answers, of which 5,331 read both tables at their latest, and broke no rule.
+
+## Details as of 0.2.0
+
+Before an origin answers for a time, it has most origins close that time to further commits.

@@ -105,3 +105,8 @@ ordinary loss into a conflict.
 The old recovery elected records among ledgers and wrote them to the catalog, and a separate path copied the catalog over the ledger.
 Now the catalog and the other ledgers are all merged into this origin's ledger by one function, which never overwrites. Whatever the
 catalog then lacks is pushed from there. A verdict and a restore from a backup are the same two steps with another source.
+
+## Details as of 0.2.0
+
+A catalog that has gone back in time looks sound, which is why every restart or election is followed by a comparison.
+Where that needs every origin, it means those that are members or in `origins`, and are not forgotten.

@@ -84,3 +84,8 @@ one table. Its limits count for each query, where those for workers used to star
 It parsed the whole footer of each file to learn which chunks are which column's. It now uses the stored excerpt, and widens
 that once if other columns are held. For 230,000 chunks, with 4 of 120 columns read, `status` fell from 73 to 23 ms, and from
 0.15 to 0.02 processor seconds. It was not run at ten times that size.
+
+## Details as of 0.2.0
+
+A preview shrinks from 256 KiB as the crowd grows. Then only far hosts get one, of as little as 16 KiB. A host sends an
+`unvouched` check when its real one is late, so that it can fetch meanwhile.

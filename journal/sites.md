@@ -74,3 +74,10 @@ They save copies but hardly time, and the last cost 8 hosts 0.02, so none was ke
 - With a fifth of the hosts paused or killed, it takes 1.53. What they had fetched and not passed on must cross again.
 - The two layers that time a read from the origins are still there. `tuning_list.h` has the upper one's numbers, and the simulator
   still has a model of the lower. A near herd replays exactly as it did before this change.
+
+## Details as of 0.2.0
+
+Origins introduce a far host only to hosts at about the same distance. Those that are three times nearer to each other
+than to the origins are one site. Hosts join in only until two dozen batches are under way, and take over a claim whose
+chunks have stopped for about a second. A host that is alone, whose fill is small, or that finds the origins much
+quicker than its neighbours, reads everything itself. `net/schedule/tuning_list.h` has the numbers.

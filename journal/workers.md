@@ -163,3 +163,8 @@ cause](growth.md), and it now does.
 - A worker can read other workers' spill files, since all share one folder. It would take a fault in the engine that SQL can exploit.
 - `threads` bounds one query. Sixteen large queries at once can run sixteen times as many threads.
 - Queries wait for a worker in the order in which they came, so a small one can wait behind a burst of large ones.
+
+## Details as of 0.2.0
+
+Near the limit, the daemon normally kills the largest worker that has not begun to answer. A worker may make only the
+system calls that queries need.
