@@ -43,6 +43,26 @@ worth at 40 Mbit/s, and the origin after a slow one would get the blame. Our fir
 lacked anything that its source had had a quarter of a second before. But an origin keeps up to 1 MiB unwritten until
 more comes, so a pause of the publisher would have got a healthy one replaced. The rule now allows for that.
 
+Healthy origins still lost trials. With eight files on one full link, BBR gave the streams from 1.2 to 63 MB/s each, and
+a new stream, which starts fast, beat a starved one by ten to one. Every one of 13 publishes named one to three of six
+origins as slow, and sent their files again. We had also taken the link's speed to be one stream's rate times their
+number, which a lucky stream made four times too high. The link's rate is now counted from the bytes sent, and the
+publisher tries no stand-in while its link is at least half full, since a slow stream costs nothing until then. Copies
+between origins are judged as before, and they soon find an origin that is really slow.
+
+| `bench.uploading`'s files, on stores in memory, at a load of 60 | Copies sent | Plain copies of time | Origins named |
+|---|---|---|---|
+| Before, eight runs | 1.08 to 1.26 | 1.14 to 1.87 | 1 to 3 |
+| After, six runs | 1.05 | 1.08 to 1.15 | None |
+| After, with one origin at 40 Mbit/s, four runs | 1.05 | 1.08 to 1.16 | That one |
+
+The last 0.05 is packets' headers.
+
+A silent origin cost each publish a timeout of 2 s, and another whenever its suspicion ran out. The other origins know
+of it, so the membership now says so, and it is tried last. A publish of 1.5 to 1.9 s took 2.9 to 3.6 s with one of five
+origins paused, and then 1.6 to 2.5 s. At first one missed ping was enough, but an origin that had just restarted then
+lost its copies to stand-ins. So it takes 30 s of silence.
+
 Not noticed: an origin that takes bytes fast and syncs slowly, one that is slow only in sending, and any origin while
 the files are under 512 KiB. A dead or paused one is still found by pings.
 
@@ -79,24 +99,23 @@ very busy, with a load of 60 to 110 on 32 cores, and each figure is one run.
 With every link at 100 Mbit/s, where each upload looks slow at first, the publisher sent 1.07 copies in 1.16 times a
 plain one. So futile trials cost little.
 
-A last run, at a load of 50, sent 1.15 copies in 1.20 plain ones, and its slowest of 50 took 7.1 s. That is over the 1.1
-copies that we want. A trial among streams that share the link unevenly is the likely cause, but we did not look.
-
 On uncapped loopback, with only what is sent to one origin's port held to 40 Mbit/s, 0.37 GB took 0.99 and 1.07 times
 the usual. It took 2.0 times in a run beside other benchmarks. Claims and pages still go to a slow origin.
 
-Two things miss their targets, and each had only this one attempt.
+Two things are still at or over their targets.
 
-- **An hour in one file** took 1.57 plain copies (0.46 GB). Its owners follow from its digest, which is known only once it
-  is decoded and sealed, so nothing overlaps that, or the origins' check at the end.
-- **The slowest of 50** should take 3 s. Lost races fell to 49, which is one for each publisher but the first. But commits
-  then followed each other 110 to 490 ms apart, and 50 to 380 ms with the stores in memory, where the slowest took 8.4 s
-  against 12.6 s at c472ea5. A turn is a series of round trips and syncs, and on that machine each waited for a core. The
-  target needs under 60 ms a turn, and a quiet machine was not to be had. If that misses too, the origin must rebase.
+- **An hour in one file** took 1.57 plain copies (0.46 GB), and later 1.24 and 3.2 in two runs at a load of 60. Its owners
+  follow from its digest, which is known only once it is decoded and sealed, so nothing overlaps that, or the origins'
+  check at the end. Sealing has since become [a little cheaper](re-encoding.md#the-publishers-time). An upload that starts
+  before the digest is known was not built.
+- **The slowest of 50** should take 3 s. It took 2.7 to 3.8 s on a quiet machine, and 2.6, 2.6 and 4.3 s on a busy one.
+  Each loses one race, and then commits follow each other about 40 ms apart, after 0.4 s for the programs to start. With
+  the stores in memory it was the same, so the cause is not the syncs but a turn's round trips, each of which waits for
+  a core. To do much better, the origin must rebase.
 
 ## Tests
 
 `test_chain.py` puts a gate before each origin, and kills, pauses, slows, fills or damages each of the three links in
 mid-file. The power-cut simulator passes a file through three stores, which finish in any order while their source is
-not durable, gives up or is damaged. The history checker's files are large enough to be passed on, and too small for
-trials. By hand, both releases' publishers were run against four origins as those were upgraded one by one.
+not durable, gives up or is damaged. The history checker slows a publisher's link, follows its file from origin to origin
+by their sockets' counts, and strikes the first, second or third. By hand, both releases' publishers were run against four origins as those were upgraded one by one.

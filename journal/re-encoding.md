@@ -57,9 +57,53 @@ This is with `engine/patches/parquet-delta-speed.patch`, whose own share was not
 lookup skips most of a chunk unread. The benchmark first compared the shortest waits, and showed up to 1.38, even for equal
 chunks: the re-encoded table was always asked just after the checking engine had emptied the caches.
 
+Two warm queries were slower than at c472ea5, both on re-encoded files, so we suspected the new chunks. That was wrong.
+Neither query reads the one column that changes, since its filter on the time is proven. Processor ms, on one build:
+
+| | Re-encoded | `--keep-encoding` |
+|---|---|---|
+| `bench.reuse`'s top rows | 309 | 311 |
+| `bench.round_trips`' scan | 61 | 59 |
+| `bench.reuse`'s last prices and bars, which do read the time | 222 and 201 | 357 and 334 |
+
+The scan groups by a small integer. c472ea5 used the engine's array of groups for that, and [partials](reuse.md) used its
+hash table: 985 samples against 591. Top rows had the same profile in both programs, and the same processor time in three
+pairs of runs (208, 248 and 277 ms against 216, 257 and 270), so its longer waits were not reproduced.
+
+## The publisher's time
+
+Re-encoding took two to three times the processor time of sealing alone, and on 8 cores that can be the whole wait. A
+profile of pyarrow's ticks had no one cause. The writer's chunk was decompressed three times, and that was 30%.
+
+| Change | Share of the profile before | After |
+|---|---|---|
+| Pack differences a block at a time. Arrow still cuts the pages and writes the levels, and the bytes are the same. | 10% | 3% |
+| Look at each dictionary entry once, for bounds, value sets and whole numbers | 12%, and 37% of 120 narrow columns | 6%, and 16% |
+| Give Arrow the engine's snappy. The environment's build calls `MemCopy64` and `memmove` for each element. | 19% | 7% |
+| Take a digest of the values while sealing, so that the proof reads only the new chunk | 15% | 9%, of which sealing pays 6 |
+
+User seconds a GB with four threads, as the median of three runs in turn at a load of 80:
+
+| Files | Before | The first two | All four | `--keep-encoding`, before and after |
+|---|---|---|---|---|
+| `bench/fleet/market_files.py` | 10.3 | 8.3 | 5.9 | 3.3, 3.0 |
+| pyarrow's ticks | 10.5 | 8.3 | 6.5 | 4.2, 3.2 |
+| DuckDB's | 12.3 | 9.7 | 7.7 | 4.7, 3.9 |
+| 120 columns, most of them runs, under zstd | 37 | 21 | 19 | 27, 18 |
+
+The generator's files, which keep their chunks, stayed at about 4. What is left is two passes of snappy (19%), SHA-256
+(10%), and the kernel's copies and fresh pages (14%). A file with 32 MiB for each thread now gets every thread, and not
+half, so that only one file is left to send when the processors are done. That was reasoned, and not timed.
+
+| Tried or weighed | Why not |
+|---|---|
+| The system's allocator for Arrow, with and without higher thresholds for giving memory back | The same time on a 0.9 GB file: 7.0 to 7.7 user s against 7.1 to 7.6. It saves a third of the memory. |
+| Feed the encoder from sealing's own decode | About a quarter less again. But the engine gives logical values, so it would be a second path, for flat integers only, and would run before we know that the table lacks the file. |
+| Re-encode first, and compare the two forms while sealing | It keeps the exact comparison, but has the same trouble, and needs a footer before there are bounds |
+
 ## Is it the default?
 
-This is worked out from the figures above, and was not measured on separate machines. An hour of 11.5 GB from pyarrow
+This is worked out from the first figures above, before the publisher's time was cut by 40%. An hour of 11.5 GB from pyarrow
 takes the longer of its processor time and its time on the publisher's link. A cold VWAP herd then takes 9.6 s, or 5.8 s
 re-encoded. The release's three copies in 81 s imply a link of 3.4 Gbit/s.
 
@@ -71,14 +115,17 @@ re-encoded. The release's three copies in 81 s imply a link of 3.4 Gbit/s.
 | 32 cores, 3.4 Gbit/s | 27, 37 | 12, 18 |
 | 32 cores, 10 Gbit/s | 9, 19 | 6, 12 |
 
-It wins below about 0.5 Gbit/s for each core, so it is the default. A default that went by the machine would give equal
+With that cut, the row in bold is about 14 and 20, so it wins or ties below about 1 Gbit/s for each core, and is the
+default. `python -m bench.closing` measures this with hosts that follow. At a load of 30 to 80 it showed only the load.
+
+A default that went by the machine would give equal
 data different chunks, and hosts would fetch a correction whole. The manual says when to use `--keep-encoding`.
 
 ## The proof, and the same data once
 
 Arrow decodes and encodes, at the depth of levels and raw values, and floats go as integers so that no dictionary can
-merge two NaNs. The engine then reads both forms of each changed column and compares their bits. The sort's fingerprint
-would not do: it ignores order, and is only a hash. The values being equal, the bounds are not worked out again. If
+merge two NaNs. The engine reads both forms of each changed column, and a 128-bit hash of all their bits, nulls and
+lengths must be equal. The sort's fingerprint would not do, since it ignores order. The values being equal, the bounds are not worked out again. If
 anything fails, the file is stored as it is, since a publish that worked without temporary space must go on working.
 
 A file still goes by the id that it would have had as the user wrote it, as a sorted one does. Going by the new id would
@@ -90,11 +137,17 @@ rewrote its own durations, and with them any chunk whose codec differed from the
 ## What was left out, and missed
 
 - **VWAP's columns stay at 0.61**, so their herd is about 0.66 of the user's floor, and not 0.6. Only the time shrinks.
-  The other three are bit-packed dictionary codes under snappy, which copies them. zstd would save under half a byte a
-  value, and add an entropy decoder to a scan that has none. That was reasoned, and not timed.
-- **`BYTE_STREAM_SPLIT`** gains 7% on noisy doubles, and Spark's vectorized reader lacks it (SPARK-56894). Spark 4.1.2
-  read 20 types in five of the tests' seeded files, nested and not, the same before and after re-encoding. That check is
-  not among the tests.
-- **Sharing one decode** between the bounds and the proof would save about an eighth of the time, going by a profile. The
-  original is now decompressed three times: twice by the engine, and once by Arrow.
+  The other three are bit-packed dictionary codes under snappy. The target needs 0.555, and these were tried with
+  pyarrow and plain DuckDB, as the least of nine scans:
+
+  | Also under zstd | VWAP's share | A scan of one such column |
+  |---|---|---|
+  | The time's differences | 0.59 | 43% longer than bare ones |
+  | The codes too, in pages of 8,192 rows | 0.56 | Symbols 31% longer than the writer's, and sizes 41% |
+  | The codes in one page a chunk | 0.56 | No longer, but a lookup must decompress the whole chunk |
+
+  Differences of sizes are larger than their codes (1.47 bytes against 0.89). The last two rows would also make the
+  publisher encode every column, to save 0.1 to 0.2 bytes a value, and the start-to-answer time governs.
+- **`BYTE_STREAM_SPLIT`** gains 7% on noisy doubles, and Spark's vectorized reader lacks it (SPARK-56894). `make spark-check`
+  has Spark 4.1.2 read 20 types in eight seeded files, nested and not, before and after re-encoding.
 - **Sorted files** are left to the sort's own choice, so that a re-sort and a sorted publish agree.
