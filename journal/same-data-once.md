@@ -96,3 +96,19 @@ day was sorted by symbol into three files and one is removed. It is left out wit
 
 A file that `--delete-where` had emptied was simply removed, so the next hourly run brought its rows back. It now leaves a mark
 in the place of its successors.
+
+## Not reading what the table has
+
+A file's id needs all of it decoded, so a job that published its whole folder every hour decoded the whole table.
+
+| Option | Why not, or why |
+|---|---|
+| Note each file's stamp in the table, as `sync` does | Any machine could use it. But a publish that adds nothing makes no version to hold the notes, and a retry needs the file's description too. |
+| Keep the log from which an import resumes | That log stands in for the upload as well, so after an upgrade `--replace-all` would reuse what an earlier release had misread |
+| **A local list of what the last run made of each file, used only for files that the table would leave out** | Chosen. The table still decides, by the same rules, so the list can't add or hide a row while the stamps are true. |
+
+A stamp has the inode, the size and both times. A file that changed within a step of the disk's clock before it was read
+is not remembered, since a second change could keep its stamp. A file whose copies the origins have lost is read again.
+
+Publishing 276 MB again took 0.07 processor s, against 1.7 at c472ea5. For 2,000 tiny files it took 0.25 s, where reading
+them takes 11.6, and the list had 3 MB.
