@@ -22,6 +22,7 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 - [The order of rows](order.md)
 - [Corrections, and files that come back](corrections.md)
 - [Columns that come and go](column-changes.md)
+- [Wide files and long texts](wide-and-long-inputs.md)
 - [Syncing from a lake](sync.md), [which of its files are committed](committed-snapshots.md) and
   [what a synced table must remember](sync-state.md)
 
@@ -34,11 +35,15 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 - [Freeing space](collection.md)
 - [The transport](transport.md)
 - [Making a revocation stick](revocation.md)
+- [Seeing the fleet](fleet-view.md)
+- [Machines that are sick and not dead](sick-machines.md)
+- [Which etcd](etcd-version.md)
 - [Origins as a cache of a bucket](bucket-as-store.md), a study that was not built
 
 ## A host's mirror
 
 - [The presence store](presence-store.md)
+- [Pins apart from the presence database](pins-apart.md)
 - [Excerpts of footers](footer-excerpts.md)
 - [Eviction](eviction.md)
 - [Scans larger than the budget](large-scans.md)
@@ -69,11 +74,13 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 - [Building DuckDB with patches](engine-patches.md)
 - [Workers](workers.md), which replaced [the first memory cap](memory-cap.md)
 - [Reusing partials and answers](reuse.md)
+- [Views and macros](definitions.md)
 - [Streaming results](result-streaming.md)
 - [PostgreSQL's protocol, the DB-API and lazy Polars](front-ends.md)
 - [PostgreSQL's meaning on its port](postgres-dialect.md)
 - [Snapshots in other processes](snapshots-in-processes.md)
-- Speed: [warm queries](warm-speed.md), [one host's gaps](one-host-speed.md) and [public suites](suites.md)
+- Speed: [warm queries](warm-speed.md), [one host's gaps](one-host-speed.md), [public suites](suites.md) and
+  [scans against the newest DuckDB and Polars](scan-speed.md)
 
 ## The code
 
