@@ -318,7 +318,7 @@ clients draw what they drew before, and their probes still see a single fill.
 | A view's answer, and its hash | No definitions | Eight editions share one name and one query text, so a result that is reused across an edit is wrong. |
 | Footers by column | An hour's footer is under 16 KiB. Only ballast and merged files had outlines, and neither is ever spread. | Every file of the table has 256 chunks. |
 | Partials of top rows | Few such queries came twice | The report counts them: 94 of 895 answers in the first run |
-| Promise 8 with a proven filter | The repeated totals read their filter's column | Answers are repeated with no fetching allowed. |
+| Promise 8 with a proven filter | The repeated totals read their filter's column, and no other has the 1 MB from which it comes later | One column has 1.2 MB. Answers are repeated with no fetching allowed while it is on its way. Only this table defers a column, so the other tables' probes need no excuse for one. |
 | A failed spread is erased | It can't be seen in an answer | The refused file's followed column is a marker, which is looked for in the hosts' files during the spread and at the end. |
 | `--no-spread` and `--keep-encoding` are remembered | Never given | The table's properties are read after each commit. What they then do is left to `make test`. |
 | `lacuna index` changes no answer | It needs 0.1's files | The upgrade runs it while the publisher and half of the hosts are old. |
@@ -334,3 +334,6 @@ are evicted, and the rule judges only hosts that kept running.
 | 90002 | `a61fc6f` | 8 hosts, 50 s | 71 | 5,483 | Passed |
 | 90003 | `a61fc6f` | The upgrade, with 4 hosts and `--step 2.5` | 10 restarts | 2,988 | Failed: the checker gave `index` an option that it lacks |
 | 90003 | `e6bd672` | The same, without that option | 10 restarts | 3,081 | Passed, with 274 files indexed |
+| 90004 | `0cf797f` | 8 hosts, four of them far, 50 s | 71 | 4,757 | Passed. A first try did not start, as `bench_wire` was not built. |
+| 90005 | `0d2fc1d` | 8 hosts, 55 s | 71 | 5,979 | Passed, but no column came later |
+| 90006 | `67b9be9` | The same, with the large column | 61 | 4,340 | Passed. 25 statuses had chunks still to come. |

@@ -4,6 +4,7 @@ macro that keep changing under one name, and its one writer also spreads files t
 Every command is repeated until it is confirmed, so the writer knows what the table should hold.
 """
 
+import base64
 import contextlib
 import itertools
 import random
@@ -29,6 +30,7 @@ GROUP_ROWS = 100
 BATCH_ROWS = ROW_GROUPS * GROUP_ROWS
 BATCHES_KEPT = 6
 EDITIONS = 8
+NOTE_BYTES = 1500  # In the first batch, which stays. No answer waits for so large a proven column.
 # What each flag has the table remember, and what its `properties` then say.
 FLAGS = {
     "--no-spread": ("spread", "off"),
@@ -46,6 +48,8 @@ def columns_of(batch: int, revision: int) -> dict[str, Any]:
         "id": range(batch * BATCH_ROWS, (batch + 1) * BATCH_ROWS),
         "batch": [batch] * BATCH_ROWS,
     }
+    notes = (random.Random(row).randbytes(0 if batch else NOTE_BYTES) for row in columns["id"])
+    columns["note"] = [f"n{base64.b64encode(note).decode()}" for note in notes]
     for column in range(COLUMNS):
         draw = random.Random(f"{batch} {column} {revision * ((column + revision) % 3 == 0)}")
         columns[f"c{column}"] = [draw.randrange(1000) for _ in range(BATCH_ROWS)]
@@ -56,17 +60,20 @@ def definitions(edition: int) -> str:
     """Neighbouring editions differ only in the macro, or only in the view."""
     first = edition // 2 * 7
     return (
-        f"CREATE VIEW book AS SELECT id, batch, c{first} AS a, c{first + 5} AS b FROM {DEPTH};\n"
+        f"CREATE VIEW book AS SELECT id, batch, note, c{first} AS a, c{first + 5} AS b "
+        f"FROM {DEPTH};\n"
         f"CREATE MACRO blend(x, y) AS x * {2 + edition % 2} + y;\n"
     )
 
 
-def draw_query(draw: random.Random, newest: int) -> str:
+def draw_filter(draw: random.Random, newest: int) -> str:
     """The bounds prove the filter for most row groups, and one on `id` cuts one."""
     since = newest - draw.randrange(1, BATCHES_KEPT)
-    rows = "FROM book WHERE " + draw.choice(
-        [f"batch >= {since}", f"id > {since * BATCH_ROWS + 150}"]
-    )
+    return draw.choice([f"batch >= {since}", f"id > {since * BATCH_ROWS + 150}"])
+
+
+def draw_query(draw: random.Random, condition: str) -> str:
+    rows = f"FROM book WHERE {condition}"
     order = draw.choice(["blend(a, b) DESC", "blend(a, b)", "a DESC", "a // 100"])
     return draw.choice(
         [
@@ -110,7 +117,9 @@ class DepthWriter:
 
     def append(self) -> None:
         batch = self.newest + 1
-        self._publish("append", batch, 0, [b for b in self._revisions if b <= batch - BATCHES_KEPT])
+        self._publish(
+            "append", batch, 0, [b for b in self._revisions if 0 < b <= batch - BATCHES_KEPT]
+        )
         self.newest = batch
 
     def _correct(self) -> None:
@@ -122,7 +131,8 @@ class DepthWriter:
 
         path = self.folder / str(next(self._serial)) / name
         path.parent.mkdir(parents=True)
-        rows = pyarrow.table({n: pyarrow.array(v, pyarrow.int32()) for n, v in columns.items()})
+        schema = pyarrow.schema((name, "string" if name == "note" else "int32") for name in columns)
+        rows = pyarrow.table(columns, schema)
         plain = {"compression": "none", "use_dictionary": False}
         pyarrow.parquet.write_table(rows, path, row_group_size=GROUP_ROWS, **plain)
         return path
@@ -172,10 +182,12 @@ class DepthReader:
     caller: Caller
     writer: DepthWriter
     draw: random.Random
+    evicts: bool
     _answered: list[Record] = field(default_factory=list)  # What would repeat each answer.
 
     def run(self, stop: threading.Event) -> None:
         rounds: dict[Callable[[], None], float] = {self._define: 1, self._ask: 4, self._repeat: 2}
+        rounds[self._outrun_a_column] = 0.4
         self._define()
         while not stop.wait(self.draw.uniform(0, REST_S)):
             self.draw.choices(list(rounds), list(rounds.values()))[0]()
@@ -193,10 +205,22 @@ class DepthReader:
         return self.caller.call_aside("depth_query", "query", body, **notes)
 
     def _ask(self) -> None:
-        sql = draw_query(self.draw, self.writer.newest)
+        self._ask_where(draw_filter(self.draw, self.writer.newest))
+
+    def _ask_where(self, condition: str) -> bool:
+        sql = draw_query(self.draw, condition)
         if "rows" in (reply := self._query({"sql": sql})):
             at = [reply["versions"][DEPTH]]
             self._answered.append({"sql": sql, "at": at, "definitions": reply.get("definitions")})
+        return "rows" in reply
+
+    def _outrun_a_column(self) -> None:
+        """The repeat comes while the notes are still on their way."""
+        if self.evicts:
+            self.caller.upkeep("evict", {"table": DEPTH})
+        if self._ask_where("note > 'm'"):
+            self.caller.upkeep("status", None)
+            self._query(self._answered[-1] | {"fetch_limit": 0})
 
     def _repeat(self) -> None:
         if self._answered:

@@ -45,6 +45,11 @@ def is_tight(host: str) -> bool:
     return index_of(host) % 4 == 1
 
 
+def evicts(host: str) -> bool:
+    """Whether its clients run `evict` now and then."""
+    return is_tight(host) or index_of(host) % 8 == 2
+
+
 def follows(host: str) -> bool:
     """Whether it fetches ahead. On the others, a probe's fill is the only one."""
     return index_of(host) % 2 == 1
@@ -104,9 +109,8 @@ class Users:
         return Caller(host, Recorder(self.folder, host.name))
 
     def client(self, host: Node, think_s: float, life: int = 0) -> Client:
-        evicts = is_tight(host.name) or index_of(host.name) % 8 == 2
         seed = f"{self.seed} {host.name} {life}"
-        client = Client(self.caller(host), self._sightings, seed, think_s, evicts)
+        client = Client(self.caller(host), self._sightings, seed, think_s, evicts(host.name))
         if index_of(host.name) < HOSTS_AIMING_AT_COMMITS:
             client.aim_at_commits(self._notebook.committing_together)
         if follows(host.name):

@@ -13,7 +13,7 @@ from torture.copies import record_copies
 from torture.crew import Crew
 from torture.depth import DepthReader, DepthWriter
 from torture.gauge import gauging
-from torture.layout import AUDITOR, Users, description, follows, is_tight
+from torture.layout import AUDITOR, Users, description, evicts, follows, is_tight
 from torture.nemesis import Nemesis
 from torture.pair import PairReader, PairWriter
 from torture.publishers import Publisher
@@ -83,7 +83,10 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         jobs += [steward.run, *map(steward.reader, callers), pair.run, pair.back_up]
         jobs += [PairReader(each, random.Random(draw.random())).run for each in callers]
         jobs.append(depth.run)
-        jobs += [DepthReader(each, depth, random.Random(draw.random())).run for each in callers]
+        jobs += [
+            DepthReader(each, depth, random.Random(draw.random()), evicts(each.host.name)).run
+            for each in callers
+        ]
         publishing = [
             partial(each.run, think_s=options.publish_think) for each in publishers.values()
         ]

@@ -157,5 +157,7 @@ def check(history: History, verdict: Verdict) -> None:
     _check_queries(history, verdict)
     _check_properties(history, verdict)
     _check_spreads(history, verdict)
+    later = sum(bool(each["reply"].get("chunks_to_fetch_later")) for each in history["status"])
+    verdict.tallies["following"]["statuses with chunks to fetch later"] = later
     for edit in history["depth_edit"]:
         verdict.tallies["commits to the wide table"][edit["step"]] += 1

@@ -71,8 +71,7 @@ def _own_work(history: History, steps: dict[str, Record]) -> tuple[bool, bool]:
     ]
     return (
         tight and before["chunk_bytes_evicted"] != after["chunk_bytes_evicted"],
-        before.get("chunks_to_fetch_later", 0) > 0
-        or (follows and (before["following"]["busy"] or ahead[0] != ahead[1])),
+        follows and (before["following"]["busy"] or ahead[0] != ahead[1]),
     )
 
 
