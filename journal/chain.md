@@ -113,9 +113,30 @@ Two things are still at or over their targets.
   the stores in memory it was the same, so the cause is not the syncs but a turn's round trips, each of which waits for
   a core. To do much better, the origin must rebase.
 
+## On separate machines
+
+Four files of 0.91 GB from `bench/fleet/market_files.py`, an 8-core publisher and six origins, before the
+[cuts in its processor time](re-encoding.md#the-publishers-time). Each is one run.
+
+| | Seconds to the commit | |
+|---|---|---|
+| c472ea5, on origins of 2 cores | 30.1 | Twelve streams |
+| The chain, on origins of 2 cores | 25.9 | |
+| On origins of 8 cores | 20.3 | The publisher had sent all by 12 s, and then waited for the copies |
+| The same with `--keep-encoding` | 20.8 | A flat 50 MB/s a file |
+
+That is 0.67 of the release's time, against a target of 0.4. We first blamed the processors, but they were busy for 6 s of
+the 20. One plain TCP stream between two such machines gave 65 to 330 MB/s, by the pair, and a file goes at the slowest of
+its three pairs, with only four files to run side by side. On one machine, with the same 3 ms and packets of 60,000
+bytes, a file passed all three links at 370 MB/s, so the chain itself does not stop and wait. Several streams for each link
+would help only if the limit is each stream's and not each pair's. Spreading a file's pieces over all origins would help
+either way, and was not built. An hour in more files uses more pairs.
+
 ## Tests
 
 `test_chain.py` puts a gate before each origin, and kills, pauses, slows, fills or damages each of the three links in
 mid-file. The power-cut simulator passes a file through three stores, which finish in any order while their source is
 not durable, gives up or is damaged. The history checker slows a publisher's link, follows its file from origin to origin
-by their sockets' counts, and strikes the first, second or third. By hand, both releases' publishers were run against four origins as those were upgraded one by one.
+by their sockets' counts, and strikes the first, second or third. In two minutes with `LACUNA_SCALE=8` it made 2, 3
+and 6 such faults, and broke no rule. By hand, both releases' publishers were run against four origins as those were
+upgraded one by one.
