@@ -35,9 +35,6 @@ Four things had to change with it, or the cost would have stayed.
 - The search for files to unload walked every file in memory, once for each file looked up, whenever running fills kept
   the cache over its bound. It now waits for an eighth more growth.
 
-A fill that has only an excerpt can't write the footer of a file that has been evicted or deleted meanwhile. It fetches
-the footer again, as it would a lost chunk.
-
 ## Figures
 
 From `python -m bench.footers`, on a host with 1 GB and 4 threads. The machine had a load of 40 to 110 on 32 cores, so
@@ -76,19 +73,4 @@ noise: 4.4 to 5.2 s before, and 4.8 to 5.3 after. The next step would be to leav
 row of presence. Once all 120 columns are held, loading it takes all 7,680 records and slots. Rows of presence by column
 would mend that, with a migration.
 
-**Footers are still fetched and stored whole.** An excerpt of 4 of 120 columns is about an eightieth of its footer, so the
-target of a fifteenth is in reach, but nothing on the chain vouches for a part. This design is not built:
-
-- A file's id stays the hash of its whole footer. Then old files, files that are published again and files of old
-  publishers are all recognised as now, and no chunk moves. A new form of seal would change every id.
-- A part is a function of the footer alone. A *directory* is an excerpt's head, with each column's name and the SHA-256
-  of its part: 5 KB for 120 columns, so four columns would cost 22 KB in all. The file's entry in its page gives the
-  directory's SHA-256. Origins cut parts from the footer when asked, and store nothing new.
-- A `BoundsSet` passes over ids that it does not know, so the entry can carry the hash where old hosts ignore it. New
-  files get it at publish. A command gives it to an existing table, by reading the footers and committing new pages.
-- A host asks for the directory and the parts by name in one request, and falls back on the footer if an old origin or
-  entry can't serve them. Peers trade parts by hash, as they do pages.
-- The work is in the mirror, where a file has a row exactly when its footer is held, and where three things want the
-  whole footer: finding the row group that a compaction moved, judging which chunks are dead, and learning a habit's
-  filter. Each needs a form that uses only held columns. It would also end the sparse file's having its footer, and
-  explaining or querying a new column offline.
+[Footers by column](footers-by-column.md) took excerpts onto the wire, and has the figures for 37,500 files.

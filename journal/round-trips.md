@@ -19,8 +19,8 @@ A host says which version it has, and the head reply brings the root, the newest
   waits at most 0.1 s for the first gathering. We considered a second request beside the check, but every warm query
   would pay for it.
 
-A footer of the recommended layout is over the bound, so such a table takes three round trips. Origins of the last release
-ignore the request, and the host fetches as before.
+A footer of the recommended layout is over the bound, so only [the query's columns](footers-by-column.md#previews) come.
+Origins of the last release ignore the request, and the host fetches as before.
 
 In the simulator (`herd_sim --hosts 200 --far-hosts 50 --labelled 1`, 80 ms away, in floors of 8.9 s):
 
@@ -72,7 +72,9 @@ announcement that would have let it fetch; the test with a paused catalog found 
 The first two are times over the round trip, so they include planning, syncs and the machine's load. The tests show that
 nothing but heads and chunks is asked for. A fetch that is shorter than the pause still waits for the catalog.
 
-A query still waits for a column whose filter the bounds prove.
+To take the load out, we ran the same 600 ms away. That gave 2.1, 3.1 for the join, and 2.1 for files of 120 columns and 64
+row groups. So the join's extra half at 80 ms is work and not a request. One join in three took 5.1, the first after the
+tables became known. Our guess is the handshakes of a second connection, and we did not prove it.
 
 ## One loop
 
@@ -83,7 +85,10 @@ one table. Its limits count for each query, where those for workers used to star
 
 It parsed the whole footer of each file to learn which chunks are which column's. It now uses the stored excerpt, and widens
 that once if other columns are held. For 230,000 chunks, with 4 of 120 columns read, `status` fell from 73 to 23 ms, and from
-0.15 to 0.02 processor seconds. It was not run at ten times that size.
+0.15 to 0.02 processor seconds. At 2.4 million chunks it took 0.32 s, because listing the maps read each
+file's row with its excerpt, which is 500 KB once all columns are held. Reading only the maps gave 0.05 s. The first `status`
+after a restart still takes 1.4 to 3.1 s, since it loads every file with a slot for each chunk, and so would each one on a host
+whose cache can't hold them. We made no attempt at that.
 
 ## Details as of 0.2.0
 

@@ -4,11 +4,13 @@
 #include <deque>
 #include <map>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/bytes.h"
 #include "format/codec.h"
 #include "format/parquet/chunk_record.h"
+#include "format/token.h"
 
 namespace lacuna::format {
 namespace {
@@ -25,17 +27,17 @@ class ColumnFinder {
  public:
   explicit ColumnFinder(const Footer& footer) : columns_(footer.columns()) {}
 
-  std::optional<uint32_t> Find(std::string_view name) {
+  bool Has(std::string_view name) {
     for (size_t tried = 0; tried < columns_.size(); ++tried) {
-      const uint32_t column = std::exchange(next_, (next_ + 1) % columns_.size());
-      if (SameColumnName(columns_[column].name, name)) return column;
+      const size_t column = std::exchange(next_, (next_ + 1) % columns_.size());
+      if (SameColumnName(columns_[column].name, name)) return true;
     }
-    return std::nullopt;
+    return false;
   }
 
  private:
   const std::vector<FileColumn>& columns_;
-  uint32_t next_ = 0;
+  size_t next_ = 0;
 };
 
 }  // namespace
@@ -208,7 +210,7 @@ bool IsTimeType(std::string_view type) { return type.starts_with("TIMESTAMP") ||
 bool Covers(const Footer& footer, ColumnNames names) {
   ColumnFinder finder(footer);
   return footer.whole() || std::ranges::all_of(names, [&](std::string_view name) {
-           return finder.Find(name) || ExcerptCodec::FileLacks(footer, name);
+           return finder.Has(name) || ExcerptCodec::FileLacks(footer, name);
          });
 }
 
@@ -226,9 +228,10 @@ bool CoversChunks(const Footer& footer, std::span<const uint32_t> chunks) {
 FooterPtr CutExcerpt(const FooterPtr& from, ColumnNames names) {
   LACUNA_CHECK(Covers(*from, names));
   ExcerptCodec excerpt(*from);
-  ColumnFinder finder(*from);
-  for (const std::string& name : names) {
-    if (const std::optional<uint32_t> column = finder.Find(name)) excerpt.AddColumn(*from, *column);
+  std::set<std::string> wanted;
+  for (const std::string& name : names) wanted.insert(FoldCase(name));
+  for (uint32_t column = 0; column < from->columns().size(); ++column) {
+    if (wanted.contains(FoldCase(from->columns()[column].name))) excerpt.AddColumn(*from, column);
   }
   return excerpt.FinishCut(from);
 }
