@@ -44,6 +44,8 @@ PANELS = {
     "total": f"SELECT count(*), sum(price * size) {SINCE}",
 }
 AFTER_APPEND = ("VWAP", "last", "bars", "top symbols", "top rows")
+FOLLOW_SECONDS = 0.5  # from a publish to the next query
+PUBLISHES_TO_LEARN = 3
 
 Rows = Iterable[Sequence[Any]]
 # Asks a query. What it returns turns the answer into rows, which is not timed.
@@ -100,12 +102,16 @@ def timed(ask: FrontEnd, sql: str) -> tuple[float, Callable[[], Rows]]:
 class Ticks:
     def __init__(self, cluster: Cluster, files: list[Path], hours: int) -> None:
         self.cluster, self.files, self.end = cluster, files, 0
+        self.following = False
         self.append(hours)
 
     def append(self, hours: int = 1) -> None:
-        """The new chunks are then held, as on a host that follows, but no partial is computed."""
+        """Then the new chunks are held. Only a host that follows has computed their partials."""
         self.cluster.publish("trades", *self.files[self.end : self.end + hours])
         self.end += hours
+        if self.following:
+            time.sleep(FOLLOW_SECONDS)
+            return
         for host in self.cluster.hosts:
             host.run("fetch", "FROM trades")
 
@@ -164,17 +170,23 @@ def repeated(ticks: Ticks, hours: int, appends: int) -> None:
             "pg": partial(through_postgres, connection),
         }
 
-        def report(title: str, measure: Callable[[FrontEnd], str]) -> None:
-            figures = (f"{name} {measure(ask)}" for name, ask in front_ends.items())
-            print(f"{title}: {' | '.join(figures)}", flush=True)
+        def each(measure: Callable[[FrontEnd], str]) -> str:
+            return " | ".join(f"{name} {measure(ask)}" for name, ask in front_ends.items())
 
         for span in (24, hours):
-            title = f"append, {span} h, ms ({', '.join(AFTER_APPEND)})"
-            report(title, partial(after_appends, ticks, hours=span, appends=appends))
-        title = f"unchanged, ms (head check, 24 h, {hours} h)"
-        report(title, partial(unchanged, ticks, hours=hours))
-        pids = [host.pid, port.process.pid]
-        report("seven panels, the host's processor s", partial(dashboard, ticks, pids=pids))
+            figures = each(partial(after_appends, ticks, hours=span, appends=appends))
+            print(f"append, {span} h, ms ({', '.join(AFTER_APPEND)}): {figures}", flush=True)
+        figures = each(partial(unchanged, ticks, hours=hours))
+        used = each(partial(dashboard, ticks, pids=[host.pid, port.process.pid]))
+        print(f"unchanged, ms (head check, 24 h, {hours} h): {figures}; 7 panels, CPU s: {used}")
+
+
+def followed(ticks: Ticks, hours: int, appends: int) -> None:
+    ticks.cluster.host.restart(follow=True)
+    ticks.following = True
+    ask = partial(through_python, lacuna.connect(ticks.cluster.host.config))
+    after_appends(ticks, ask, hours, PUBLISHES_TO_LEARN)
+    print(f"append, {hours} h, on a host that follows: py {after_appends(ticks, ask, hours, appends)}")
 
 
 def asked_once(ticks: Ticks, rounds: int) -> None:
@@ -213,13 +225,15 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="lacuna-") as scratch:
         write = partial(write_hour, Path(scratch), secrets.randbelow(10**9), options.rows)
         with ThreadPoolExecutor(options.threads) as pool:
-            files = list(pool.map(write, range(hours + 6 * options.appends)))
+            files = list(pool.map(write, range(hours + 7 * options.appends + PUBLISHES_TO_LEARN)))
         settings = {"threads": options.threads, "follow": False, "reuse": options.reuse}
         with Cluster(Path(scratch, "cluster"), hosts=2 if options.once else 1, **settings) as up:
+            ticks = Ticks(up, files, hours)
             if options.once:
-                asked_once(Ticks(up, files, hours), options.once)
-            else:
-                repeated(Ticks(up, files, hours), hours, options.appends)
+                asked_once(ticks, options.once)
+                return
+            repeated(ticks, hours, options.appends)
+            followed(ticks, hours, options.appends)
 
 
 if __name__ == "__main__":
