@@ -15,11 +15,50 @@ hash of the chunks' hashes and of all that is done to their rows.
 | What is stored? | The engine's states | Rewriting `avg` as a sum and a count, and so on, needs a rule for each aggregate, and its own overflows. States tie a partial to one build, which memory does anyway. |
 | When is it computed? | While the query is planned, once its fill has started. The result replaces the aggregate. | An operator in the plan could not give up. Here, too many groups or any error just leaves the engine's plan in place, with the same fill. |
 | Joins | A side of up to 16,384 rows is computed first. It prunes the scan as before, and its columns become lookups by the key, whose contents are in the partial's key. | Aggregating below the join and merging above it brings back the engine's order of sums |
-| Where? | In the daemon's memory, by user | Workers are replaced often, and can open no file |
+| Where? | In the daemon's memory, by user, and [saved now and then](#across-a-restart) | Workers are replaced often, and can open no file |
 
 The same code runs with `reuse = false`, which is why the bits are the same. A piece is kept if it is under 2% of its
 chunks, or under 25% near either end of the scan, where the next append or bound will need it. The fill still names every
 chunk, so eviction, following, limits and pins see no difference.
+
+## The top N rows
+
+A top-N has two steps, and each has its own partials. The *probe* reads the sort key's columns, and keeps each row group's
+first N ranks. Then the few row groups with winners are read whole, and their first N rows go through the same tree as an
+aggregate's groups. Where the probe has nothing to spare, only the second step runs, over all row groups.
+
+- One step would have been simpler, but the second alone fetches every column of every row group, and the first alone
+  leaves up to N row groups to decode each time.
+- A probe used to skip rows that could not beat its Nth so far. Ranks that are kept can't be cut like that, since the
+  best rows may later leave the window. To pay for it, a row group's first 128 rows now set its bound, not its first 2,048.
+- The engine picks among ties as its threads fall, so reuse could not have matched it. Ties now go by the table's order,
+  in the probe too. Its choice had depended on what was held, which decides the size of its waves.
+- Each row group starts with no bound, which costs about 2.7 µs for each of the N. With reuse off, a top 1,000 of one
+  column took 185 processor ms against the engine's 53. So N is at most 100, or a 500th of a row group. Above that only
+  the probe is reused.
+- Evaluating the first key twice, to filter and then to sort, doubled a query with a costly key. It is evaluated once.
+
+With reuse off, seven top-N shapes over 6 million rows took within 5% of the processor time of `51cab36`, or less. The
+worst case is a key that rises through the table and has no bounds, so that every row enters: 315 ms against 217, in one run.
+
+## Across a restart
+
+| Question | Choice | What was weighed, and not built |
+|---|---|---|
+| What is written? | The most recently used 128 MiB, as one file, at exit and after a pause of 10 s and 4 s for each MiB | A log writes less, but needs segments and cleaning. Rows in `presence.db` would be synced with every fill. |
+| What survives a crash? | Whatever does. Nothing is synced, and each entry has its own checksum. | |
+| Which build? | A hash of the inode, size and time of change of the program and each library, which also seeds the checksums | The version number misses a rebuilt engine or new zone rules. The libraries have no build ids, and hashing them would read hundreds of megabytes at each start. |
+| Whose room? | Free room in the disk budget, up to a thirty-second. A fill that can't otherwise fit removes the file. | As a reservation it would evict chunks, and fills would wait for it to end |
+| Dropped tables | Evicting a table erases the file, and nothing computed before that is saved again | Keys name no table, so there is no finer way. If the table's chunks had all gone already, its results stay until they are the least used. |
+
+## Computing ahead
+
+A query that has reused something was asked before, so that is the test of recurring, and needs no new message from the
+worker. Matching texts would miss a dashboard that writes its bounds as literals, whose last text still computes the new
+row groups. A run goes only as far as the partials, and may fetch no chunk, so a query that has none costs its planning.
+
+It takes one thread and waits for an idle host. A lower priority for the process could not be taken back when the worker
+next runs a user's query. Its fills are hidden from the follower, which would otherwise learn from its own guesses.
 
 ## Answers
 
@@ -53,6 +92,7 @@ the shipped one has no switch for it. The test reads the parts from `key.h`, so 
 | Partition value | Moving a file to another folder |
 | Column | The same integers as milliseconds, and then as microseconds |
 | Rows | One more row in a file that has none of the columns read |
+| A top-N's key, order, limit or columns; a probe's key, order or condition | A twin. The sort key showed only once a second key had ties to decide. A probe's count of ranks can't be shown, since with too few it only reads more row groups. |
 | Dialect | Where nulls sort. The first test went through `lacuna postgres`, whose requests differ in other ways too, and passed. |
 
 The user is the shelf's own part of the key, and `shelf_test.cc` checks it.
