@@ -186,7 +186,9 @@ def followed(ticks: Ticks, hours: int, appends: int) -> None:
     ticks.following = True
     ask = partial(through_python, lacuna.connect(ticks.cluster.host.config))
     after_appends(ticks, ask, hours, PUBLISHES_TO_LEARN)
-    print(f"append, {hours} h, on a host that follows: py {after_appends(ticks, ask, hours, appends)}")
+    print(
+        f"append, {hours} h, on a host that follows: py {after_appends(ticks, ask, hours, appends)}"
+    )
 
 
 def asked_once(ticks: Ticks, rounds: int) -> None:

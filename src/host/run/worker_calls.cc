@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <utility>
 
 #include "format/excerpt.h"
@@ -54,7 +55,9 @@ Status WorkerCalls::Answer(Kind kind, std::string_view body, CallReply& reply) {
     case Kind::kPages:
       return Pages(in, reply);
     case Kind::kFooters:
-      return Footers(in, reply);
+      return Footers(in, &reply);
+    case Kind::kRepeat:
+      return Repeat(in);
     case Kind::kStartFill:
     case Kind::kMissingBytes:
     case Kind::kDefer:
@@ -112,19 +115,49 @@ Status WorkerCalls::Pages(ByteReader& in, CallReply& reply) {
   return {};
 }
 
-Status WorkerCalls::Footers(ByteReader& in, CallReply& reply) {
+Status WorkerCalls::Footers(ByteReader& in, CallReply* reply) {
   const std::string table(in.String());
   const std::vector<std::string> columns = ReadTexts(in);
   const bool sample = in.U8() != 0;
   const std::vector<format::FileEntry> files = ReadFiles(in);
   if (!in.done() || !format::CheckTableName(table).ok()) return Garbled();
   LACUNA_ASSIGN(const auto loaded, LoadFooters({table, files, columns, sample}));
-  reply.head.U64(loaded.cost_bytes);
+  if (reply == nullptr) return {};
+  reply->head.U64(loaded.cost_bytes);
   for (const format::FooterPtr& footer : loaded.footers) {
     const format::FooterPtr excerpt = footer ? format::CutExcerpt(footer, columns) : nullptr;
-    AddPiece(excerpt ? excerpt->excerpt_bytes() : std::string_view(), excerpt, reply);
+    AddPiece(excerpt ? excerpt->excerpt_bytes() : std::string_view(), excerpt, *reply);
   }
   return {};
+}
+
+Status WorkerCalls::Repeat(ByteReader& in) {
+  while (!in.rest().empty()) {
+    const auto kind = static_cast<Kind>(in.U8());
+    ByteReader body(in.String());
+    CallReply unused;
+    if (kind == Kind::kPages) {
+      LACUNA_TRY(Pages(body, unused));
+    } else if (kind == Kind::kFooters) {
+      LACUNA_TRY(Footers(body, nullptr));
+    } else {
+      LACUNA_TRY(kind == Kind::kStartFill ? RepeatFill(body) : Garbled());
+    }
+  }
+  return {};
+}
+
+Status WorkerCalls::RepeatFill(ByteReader& in) {
+  LACUNA_ASSIGN(std::vector<format::FileChunks> needs, Needs(in));
+  std::optional<Timeline::Wait> wait(std::in_place, timeline_, Phase::kRoom);
+  LACUNA_ASSIGN(const auto fill, source_.StartFill(std::move(needs), stop_));
+  while (fill->Progress().chunks_arrived < fill->Progress().chunks_missing) {
+    wait.emplace(timeline_, Phase::kFetch);
+    LACUNA_ASSIGN(const std::vector<fill::RowGroupRef> complete, fill->TakeComplete());
+    if (complete.empty()) break;
+  }
+  wait.emplace(timeline_, Phase::kSyncs);
+  return fill->Finish();
 }
 
 Result<query::LoadedFooters> WorkerCalls::LoadFooters(const query::FooterRequest& request) {

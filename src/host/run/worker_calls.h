@@ -31,7 +31,7 @@ struct CallReply {
 // For a message that no sound worker sends.
 [[nodiscard]] Error Garbled();
 
-// Thread-safe, but for kResolve, kPages and kFooters. `stop` ends its waits for chunks.
+// Thread-safe, but for kResolve, kPages, kFooters and kRepeat. `stop` ends its waits for chunks.
 class WorkerCalls {
  public:
   WorkerCalls(query::Source& source, Timeline& timeline, Worker& worker, uint64_t footer_bytes_max,
@@ -50,7 +50,10 @@ class WorkerCalls {
 
   Status Resolve(ByteReader& in, CallReply& reply);
   Status Pages(ByteReader& in, CallReply& reply);
-  Status Footers(ByteReader& in, CallReply& reply);
+  // With no `reply`, it only loads them.
+  Status Footers(ByteReader& in, CallReply* reply);
+  Status Repeat(ByteReader& in);
+  Status RepeatFill(ByteReader& in);
   Result<query::LoadedFooters> LoadFooters(const query::FooterRequest& request);
   Result<std::vector<format::FileChunks>> Needs(ByteReader& in);
   Status AboutNeeds(Kind kind, ByteReader& in, CallReply& reply);

@@ -87,7 +87,7 @@ Result<std::shared_ptr<arrow::RecordBatchReader>> KnownAnswer::Recall() {
   if (!entry) return nullptr;
   const auto rows = Decode(std::move(entry->rows));
   if (!rows.ok()) return nullptr;
-  LACUNA_ASSIGN(const bool held, FollowTrail(entry->trail, source_));
+  LACUNA_ASSIGN(const bool held, FollowTrail(entry->trail, store_.daemon()));
   if (!held) return nullptr;
   store_.Count(entry->reused);
   key_.reset();

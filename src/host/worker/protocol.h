@@ -54,6 +54,10 @@ enum class Kind : uint8_t {
   kRecall,  // These three stand for query::ReuseStore.
   kKeep,
   kReused,
+  // Bodies of kPages, kFooters and kStartFill, each after its kind and length. It has their
+  // effects,
+  // finishes each fill, and returns nothing.
+  kRepeat,
 
   // From a worker, and not calls.
   kHello,  // the tag is its process id

@@ -18,6 +18,7 @@ class RemoteStore final : public query::ReuseStore {
   void Count(const query::Reused& reused) override;
   void NoteUnrepeatable() override { repeatable_ = false; }
 
+  Daemon& daemon() const { return daemon_; }
   bool repeatable() const { return repeatable_; }
 
  private:

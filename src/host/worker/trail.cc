@@ -1,6 +1,5 @@
 #include "host/worker/trail.h"
 
-#include <map>
 #include <utility>
 
 #include "host/worker/protocol.h"
@@ -12,57 +11,11 @@ namespace {
 // Following a longer one would keep too many footers in memory.
 constexpr size_t kTrailBytesMax = size_t{1} << 20;
 
-enum class Step : uint8_t { kPages, kFooters, kFill };
-
 Digest KeyOf(std::span<const std::shared_ptr<const format::Root>> roots) {
   query::KeyWriter key;
   for (const auto& root : roots) key.Add(query::KeyPart::kVersion, root->Encode());
   return key.Finish();
 }
-
-class Follower {
- public:
-  Follower(std::string_view uses, query::Source& source) : in_(uses), source_(source) {}
-
-  Status Run() {
-    while (!in_.rest().empty()) {
-      const auto step = static_cast<Step>(in_.U8());
-      LACUNA_TRY(step == Step::kPages ? Pages() : step == Step::kFooters ? Footers() : Fill());
-    }
-    return {};
-  }
-
- private:
-  Status Pages() {
-    const std::string table(in_.String());
-    std::vector<Digest> ids(in_.Count());
-    for (Digest& id : ids) id = in_.Hash();
-    return source_.Pages(table, ids).status();
-  }
-
-  Status Footers() {
-    const std::string table(in_.String());
-    const std::vector<std::string> columns = ReadTexts(in_);
-    const std::vector<format::FileEntry> files = ReadFiles(in_);
-    LACUNA_ASSIGN(const query::LoadedFooters loaded, source_.Footers({table, files, columns}));
-    for (const format::FooterPtr& footer : loaded.footers) footers_[footer->id()] = footer;
-    return {};
-  }
-
-  // No chunk is read, so any excerpt of a file's footer serves.
-  Status Fill() {
-    std::vector<format::FileChunks> needs;
-    for (NamedChunks& file : ReadNeeds(in_)) {
-      needs.push_back({std::move(file.table), footers_.at(file.id), std::move(file.chunks)});
-    }
-    LACUNA_ASSIGN(const auto fill, source_.StartFill(std::move(needs), {}));
-    return fill->Finish();
-  }
-
-  ByteReader in_;
-  query::Source& source_;
-  std::map<Digest, format::FooterPtr> footers_;
-};
 
 }  // namespace
 
@@ -83,6 +36,14 @@ query::Reused TrailingSource::needed() const {
 void TrailingSource::Append(const ByteWriter& step, ByteWriter& steps) {
   lost_ = lost_ || steps.size() + step.size() > kTrailBytesMax;
   if (!lost_) steps.Raw(step.view());
+}
+
+void TrailingSource::Use(Kind call, const ByteWriter& body) {
+  ByteWriter step;
+  step.U8(static_cast<uint8_t>(call));
+  step.String(body.view());
+  const MutexLock lock(mutex_);
+  Append(step, uses_);
 }
 
 void TrailingSource::Lose() {
@@ -118,38 +79,33 @@ Result<std::vector<std::shared_ptr<const format::Root>>> TrailingSource::Resolve
 Result<std::vector<format::PagePtr>> TrailingSource::Pages(const std::string& table,
                                                            std::span<const Digest> ids) {
   ByteWriter step;
-  step.U8(static_cast<uint8_t>(Step::kPages));
   step.String(table);
   step.Varint(ids.size());
-  for (const Digest& id : ids) step.Hash(id);
-  {
-    const MutexLock lock(mutex_);
-    Append(step, uses_);
+  for (const Digest& id : ids) {
+    step.Hash(id);
+    step.U8(static_cast<uint8_t>(Supply::kCached));
   }
+  Use(Kind::kPages, step);
   return inner_.Pages(table, ids);
 }
 
 Result<query::LoadedFooters> TrailingSource::Footers(const query::FooterRequest& request) {
   ByteWriter step;
-  step.U8(static_cast<uint8_t>(Step::kFooters));
   step.String(request.table);
   WriteTexts(request.columns, step);
+  step.U8(request.sample ? 1 : 0);
   WriteFiles(request.files, step);
-  {
-    const MutexLock lock(mutex_);
-    Append(step, uses_);
-  }
+  Use(Kind::kFooters, step);
   return inner_.Footers(request);
 }
 
 Result<std::unique_ptr<fill::Fill>> TrailingSource::StartFill(std::vector<format::FileChunks> needs,
                                                               std::stop_token stop) {
   ByteWriter step;
-  step.U8(static_cast<uint8_t>(Step::kFill));
   WriteNeeds(needs, step);
+  Use(Kind::kStartFill, step);
   {
     const MutexLock lock(mutex_);
-    Append(step, uses_);
     for (const auto& [table, footer, chunks] : needs) {
       uint32_t last = UINT32_MAX;
       for (const uint32_t chunk : chunks) {
@@ -170,10 +126,10 @@ Result<bool> HasSameVersions(std::string_view trail, query::Source& source) {
   return true;
 }
 
-Result<bool> FollowTrail(std::string_view trail, query::Source& source) {
+Result<bool> FollowTrail(std::string_view trail, Daemon& daemon) {
   ByteReader in(trail);
   in.String();
-  const Status status = Follower(in.rest(), source).Run();
+  const Status status = daemon.Call(Kind::kRepeat, in.rest()).status();
   if (!status.ok() && status.error().reason != Reason::kOverBudget) return status.error();
   return status.ok();
 }

@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/mutex.h"
+#include "host/worker/daemon.h"
 #include "query/reuse/store.h"
 #include "query/source.h"
 
@@ -48,6 +49,7 @@ class TrailingSource final : public query::Source {
 
  private:
   void Append(const ByteWriter& step, ByteWriter& steps) LACUNA_REQUIRES(mutex_);
+  void Use(Kind call, const ByteWriter& body);
   void Lose();
 
   query::Source& inner_;
@@ -60,7 +62,8 @@ class TrailingSource final : public query::Source {
 
 // Pins the trail's tables, and returns whether they are at the same versions.
 Result<bool> HasSameVersions(std::string_view trail, query::Source& source);
-// After that. Returns once the fills are durable, or false if the disk budget is now too small.
-Result<bool> FollowTrail(std::string_view trail, query::Source& source);
+// After that. Returns once the fills are durable, or false if the disk budget is now too small. The
+// daemon does it all, so that no footer need come to the worker.
+Result<bool> FollowTrail(std::string_view trail, Daemon& daemon);
 
 }  // namespace lacuna::host
