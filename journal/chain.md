@@ -126,11 +126,13 @@ Four files of 0.91 GB from `bench/fleet/market_files.py`, an 8-core publisher an
 | The same with `--keep-encoding` | 20.8 | A flat 50 MB/s a file |
 
 That is 0.67 of the release's time, against a target of 0.4. We first blamed the processors, but they were busy for 6 s of
-the 20. One plain TCP stream between two such machines gave 65 to 330 MB/s, by the pair, and a file goes at the slowest of
-its three pairs, with only four files to run side by side. On one machine, with the same 3 ms and packets of 60,000
-bytes, a file passed all three links at 370 MB/s, so the chain itself does not stop and wait. Several streams for each link
-would help only if the limit is each stream's and not each pair's. Spreading a file's pieces over all origins would help
-either way, and was not built. An hour in more files uses more pairs.
+the 20. We then suspected stop-and-wait, but on one machine, with the same 3 ms and packets of 60,000 bytes, a file passed
+all three links at 370 MB/s. The cause is the tunnel between those machines. On three pairs of them, one plain TCP stream
+gave 54 to 68 MB/s, and a file's chain 55 to 59, with its windows open and the origins 75% idle. So a chain goes as fast
+as one plain stream, and four files give only four of those.
+
+Four streams between one pair gave 94 to 133 MB/s. So several streams for each link would about halve the time there, and
+are the next thing to build. Until then, an hour in more files has more streams.
 
 ## Tests
 
