@@ -292,7 +292,9 @@ The power-cut simulator passed seeds 80,001 to 80,100 at `f06bcf5`, with 352,294
 
 - **80102.** A query at a time that had not yet come was refused as `origins_unreachable` after 5 s, while one catalog member of three
   had a lossy link. Reads took up to 1.6 s on both other members, so it was probably the leader, and settling a time takes several
-  such steps. That is an inference. It is not fixed, and the rule still allows no such refusal.
+  such steps: a read, a write, three reads to confirm it, and a read to answer. The host gave them the 5 s of a head check, which is one
+  step. With each step held to 0.9 s, `test_slow_catalog.py` got the same refusal. Now a host that gets no answer about a time makes
+  a head check, and if that passes it waits 15 s more. One that is cut off is refused a second later than before.
 - **80103.** The rule on floats also judged hosts of `c472ea5`, which promise no such thing: 132 of 260 sums differed. With only the
   upgraded hosts' 125, the same records pass.
 - **80105.** A scan on a host with a budget of 6 MB was refused after 47 s, for want of 1.44 MB. The host then held 0.3 MB of chunks in

@@ -97,6 +97,12 @@ void Division::Tick() {
   if (under_way_.size() >= tuning_.site_batches_to_join) full_at_ = now;
 }
 
+bool Division::IsFading(uint32_t number) const {
+  const Piece& piece = pieces_[number];
+  return piece.batch != nullptr && piece.claims < tuning_.claims_per_piece_max &&
+         world_.now() - piece.batch->moved_at > Patience() * 2 / 3;
+}
+
 bool Division::IsOpen(uint32_t number) const {
   const Piece& piece = pieces_[number];
   return piece.batch == nullptr &&

@@ -42,6 +42,8 @@ class Division {
 
   // Whether no claim on it stands, and no neighbour has lately offered it.
   bool IsOpen(uint32_t piece) const;
+  // Whether a claim on the piece will soon lapse, and other hosts would accept a new one.
+  bool IsFading(uint32_t piece) const;
   // Whether the hosts of lower rank have had time to claim, since there has been room or at all.
   bool IsTurnToJoin(uint32_t rank, bool since_start) const;
   // Whether nothing has come for so long that claims should be ignored.

@@ -31,7 +31,8 @@ bool IsMostlyElse(const Listing& theirs, const Listing& own) {
 
 uint64_t SmallCrowdBytes(const Tuning& tuning, Place place) {
   if (!place.far()) return tuning.small_crowd_bytes;
-  return static_cast<uint64_t>(tuning.small_far_crowd_round_trips * Seconds(place.distance) * tuning.link_bytes_per_second_min);
+  return static_cast<uint64_t>(tuning.small_far_crowd_round_trips * Seconds(place.distance) *
+                               tuning.link_bytes_per_second_min);
 }
 
 }  // namespace
@@ -167,13 +168,16 @@ void Download::OnClaim(Link& link, const Listing& listing, const Claim& claim) {
 }
 
 Turns::Company Download::company() const {
-  const bool meeting = (state_ == State::kAnnouncing || dialling_ > 0) &&
-                       world_.now() - announced_at_ < std::max(tuning_.meeting_max, tuning_.meeting_round_trips * place_.distance);
+  const bool meeting =
+      (state_ == State::kAnnouncing || dialling_ > 0) &&
+      world_.now() - announced_at_ <
+          std::max(tuning_.meeting_max, tuning_.meeting_round_trips * place_.distance);
   const bool proven = exchange_.neighbours() > 0 && (accompanied_ || helped_at_);
   return {.rank = trail_.rank,
           .hopeful = proven || meeting || exchange_.expectant(),
           .proven = proven,
-          .local = exchange_.HasLocals(), .alike = exchange_.neighbours() - std::min(others_, exchange_.neighbours())};
+          .local = exchange_.HasLocals(),
+          .alike = exchange_.neighbours() - std::min(others_, exchange_.neighbours())};
 }
 
 bool Download::ShouldAnnounce() const {

@@ -109,7 +109,7 @@ class Download : public std::enable_shared_from_this<Download> {
   bool ranked_ = false;  // By an introduction, and not only by a guess.
   size_t dialling_ = 0;
   size_t twins_ = 0;                   // Neighbours that are fetching the very same list.
-  size_t others_ = 0;  // Those whose lists lack much of this one.
+  size_t others_ = 0;                  // Those whose lists lack much of this one.
   bool accompanied_ = false;           // A neighbour is fetching some of the same pieces.
   std::optional<Deadline> helped_at_;  // When a neighbour last delivered.
   std::optional<Failure> failure_;     // Of the origins. Neighbours may yet make up for it.

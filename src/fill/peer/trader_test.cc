@@ -222,6 +222,22 @@ TEST_F(FarTraderTest, ANeighbourThatClaimsEverythingAndBringsNothingCostsSeconds
   EXPECT_TRUE(errand.outcome.value().ok());
 }
 
+TEST_F(FarTraderTest, ItRenewsTheClaimOfALaneThatFlowsWithoutEndingAPiece) {
+  FakeErrand& errand = StartInCompany();
+  Pass(200ms);
+  while (errand.reads.size() > 1) errand.CompleteRead();
+  Pass(200ms);
+  link_->Take<Claim>();
+  const FakeErrand::Read read = errand.reads.at(0);
+  for (int step = 0; step < 10; ++step) {
+    read.on_bytes(1000);
+    Pass(100ms);
+  }
+  const std::vector<Claim> claims = link_->Take<Claim>();
+  ASSERT_EQ(claims.size(), 1);
+  EXPECT_EQ(claims[0].pieces, read.pieces);
+}
+
 TEST_F(FarTraderTest, AClaimOutsideTheListBreaksTheProtocol) {
   StartInCompany();
   EXPECT_FALSE(trader_.OnMessage(link_, Claim{1, 0, {kPieces}}).ok());

@@ -24,7 +24,9 @@ std::optional<Turns::Batch> Turns::Next(const Company& company) {
   if (!divides && !IsTurn(company)) return std::nullopt;
   const bool alone = !divides && IsAlone(company);
   const bool whole = alone && (!place_.far() || wants_.total_cost() <= tuning_.far_whole_bytes_max);
-  PieceSet pieces = divides ? ChooseShare(company) : whole ? Unread(wants_.NoPieces()) : Choose(company);
+  PieceSet pieces = divides ? ChooseShare(company)
+                    : whole ? Unread(wants_.NoPieces())
+                            : Choose(company);
   if (pieces.empty()) return std::nullopt;
   // Neighbours supply much of what such a host gets, or may be about to.
   const bool spare = !divides && company.proven && company.rank >= tuning_.front_ranks &&
@@ -41,7 +43,8 @@ bool Turns::Divides(const Company& company) const {
   // Others would lose nothing if a host that has fallen behind them used an uplink that is idle.
   const bool has_time = static_cast<double>(wants_.missing() * wants_.mean_cost()) >
                         tuning_.reads_max * lanes_.batch_seconds() * exchange_.bytes_per_second();
-  if (has_time && exchange_.lag() > tuning_.lag_for_more_contacts && division_.batches() == 0) return false;
+  if (has_time && exchange_.lag() > tuning_.lag_for_more_contacts && division_.batches() == 0)
+    return false;
   return company.local && company.hopeful && wants_.total_cost() > tuning_.first_batch_bytes &&
          !IsUnhelped() && !division_.Stalled(company.rank);
 }
@@ -69,16 +72,25 @@ size_t Turns::Width(const Company& company) const {
 }
 
 uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
-  size_t lanes = lanes_.width();
-  auto pieces = static_cast<double>(wants_.missing());
+  const auto mean_bytes = static_cast<double>(wants_.mean_cost());
+  // What one round leaves over may need a new connection, with a slow start of its own.
+  auto lanes = static_cast<double>(lanes_.width());
+  const bool one_round = static_cast<double>(wants_.total_cost()) <=
+                         tuning_.lanes_filled * lanes * tuning_.own_share_bytes_max;
+  if (one_round) lanes *= tuning_.lanes_filled;
+  double bytes = std::ceil(wants_.missing() / lanes) * mean_bytes;
+  if (!one_round) bytes = std::min(bytes, tuning_.share_bytes_max);
   if (company.alike > 0) {
-    lanes = std::min(std::max(Width(company) * (1 + company.alike), division_.batches()), tuning_.site_batches_max);
-    pieces = tuning_.share_of_open * static_cast<double>(open_pieces);
+    lanes = static_cast<double>(
+        std::min(tuning_.site_batches_max,
+                 std::max(Width(company) * (1 + company.alike), division_.batches())));
+    bytes = std::min(tuning_.share_of_open * static_cast<double>(open_pieces) * mean_bytes / lanes,
+                     tuning_.share_bytes_max);
   }
-  const double bytes = std::ceil(pieces / static_cast<double>(lanes)) * static_cast<double>(wants_.mean_cost());
   // A short list is spread over all of the lanes.
-  const uint64_t least = std::min(tuning_.share_bytes_min, wants_.total_cost() / lanes);
-  return std::clamp(static_cast<uint64_t>(bytes), least, tuning_.share_bytes_max);
+  const double least =
+      std::min(tuning_.share_bytes_min, static_cast<double>(wants_.total_cost()) / lanes);
+  return static_cast<uint64_t>(std::max(bytes, least));
 }
 
 void Turns::ClaimShares(const Company& company) {
@@ -88,7 +100,8 @@ void Turns::ClaimShares(const Company& company) {
   // Nobody else will fetch most of what a host wants that has none alike, so it claims all at once.
   const bool own = company.alike == 0;
   const auto has_room = [&] {
-    const size_t batches_max = own || reading ? tuning_.site_batches_max : tuning_.site_batches_to_join;
+    const size_t batches_max =
+        own || reading ? tuning_.site_batches_max : tuning_.site_batches_to_join;
     return (own || settling_.empty()) && division_.batches() < batches_max &&
            (reading || division_.IsTurnToJoin(company.rank, own));
   };
@@ -97,7 +110,8 @@ void Turns::ClaimShares(const Company& company) {
     std::erase_if(open, [&](uint32_t piece) { return !division_.IsOpen(piece); });
     if (open.empty()) return;
     const uint64_t bytes = ShareBytes(open.size(), company);
-    open.resize(std::min(open.size(), 1 + static_cast<size_t>(tuning_.claims_among * wants_.size())));
+    open.resize(
+        std::min(open.size(), 1 + static_cast<size_t>(tuning_.claims_among * wants_.size())));
     open = BatchOf(std::move(open), bytes);
     settling_.emplace_back(world_.now() + division_.SettlingTime(), ClaimPieces(std::move(open)));
   }
@@ -188,6 +202,11 @@ double Turns::LastSeconds() const {
 
 void Turns::Tick(const Company& company) {
   if (!company.local || !exchange_.Refused()) served_at_ = world_.now();
+  if (!company.local) return;
+  // Others see only whole pieces come, and would take over from a lane that has lost a few packets.
+  lanes_.ForEachAlive([&](const PieceSet& owed) {
+    if (!wants_.stored(owed.back()) && division_.IsFading(owed.back())) ClaimPieces(owed);
+  });
 }
 
 }  // namespace lacuna::fill::peer

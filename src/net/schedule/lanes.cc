@@ -80,7 +80,8 @@ std::vector<Copies::Standing> Lanes::Standings() const {
     const int patiences = lane.manner.spare ? tuning_.spare_redial_patiences : 2;
     standing.silent = lane.silent;
     standing.redial = lane.silent && count == 1 && lane.silence >= patiences * Patience();
-    if (std::cmp_greater_equal(count, std::max(tuning_.origin_lanes_max, width()))) standing.free = false;
+    if (std::cmp_greater_equal(count, std::max(tuning_.origin_lanes_max, width())))
+      standing.free = false;
   }
   return standings;
 }
@@ -91,14 +92,21 @@ std::vector<size_t> Lanes::Preference() {
   std::vector<size_t> order(copies_->layout().origins);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::shuffle(order, random_);
-  if (IsFar()) {  // The connection that has just delivered is past its slow start.
-    std::vector<Deadline> delivered_at(order.size());
-    for (const size_t at : order) delivered_at[at] = std::max(carrier_.ReputeOf(at).delivered_at, carrier_.now() - (2 * carrier_.RoundTrip()));
-    std::ranges::stable_sort(order, std::greater(), [&](size_t at) { return delivered_at[at]; });
+  if (!copies_->layout().tiny && !IsFar()) return order;
+  // One that has just delivered is past its slow start, too.
+  const Deadline now = carrier_.now();
+  const Deadline long_ago = now - (2 * carrier_.RoundTrip());
+  std::vector<Deadline> warmth(order.size(), Deadline::min());
+  for (const size_t at : order) {
+    if (!carrier_.IsConnected(at)) continue;
+    warmth[at] = std::max(carrier_.ReputeOf(at).delivered_at, long_ago);
   }
-  if (copies_->layout().tiny || IsFar()) {
-    std::ranges::stable_partition(order, [&](size_t at) { return carrier_.IsConnected(at); });
+  // A lane that has just been started has yet to take its connection.
+  for (const Lane& lane : lanes_) {
+    if (now - lane.started_at >= kTick / 10) continue;
+    warmth[lane.origin] = std::min(warmth[lane.origin], long_ago - kTick);
   }
+  std::ranges::stable_sort(order, std::greater(), [&](size_t at) { return warmth[at]; });
   return order;
 }
 
@@ -136,9 +144,11 @@ void Lanes::Dispatch() {
     shares.push_back({wants_.cost(piece), options.emplace_back(std::move(origins))});
   }
   if (pieces.empty()) return;
-  const std::vector<size_t> chosen =
-      ShareOut(shares, Preference(), !manner_.whole ? UINT64_MAX : IsFar() ? tuning_.far_bytes_per_origin : tuning_.bytes_per_origin,
-               tuning_.origins_for_speed_max);
+  const std::vector<size_t> chosen = ShareOut(shares, Preference(),
+                                              !manner_.whole ? UINT64_MAX
+                                              : IsFar()      ? tuning_.far_bytes_per_origin
+                                                             : tuning_.bytes_per_origin,
+                                              tuning_.origins_for_speed_max);
   std::map<size_t, PieceSet> loads;
   for (size_t at = 0; at < pieces.size(); ++at) loads[chosen[at]].push_back(pieces[at]);
   for (auto& [origin, load] : loads) {
@@ -410,13 +420,16 @@ double Lanes::batch_seconds() const {
 size_t Lanes::width() const {
   double rate = 0;
   for (const Lane& lane : lanes_) rate += MeanRate(lane);
-  const double in_flight = std::max(rate, tuning_.link_bytes_per_second_min) * Seconds(carrier_.RoundTrip());
+  const double in_flight =
+      std::max(rate, tuning_.link_bytes_per_second_min) * Seconds(carrier_.RoundTrip());
   const double width = tuning_.width_factor * in_flight / tuning_.connection_window_bytes;
   return std::clamp(static_cast<size_t>(width), tuning_.width_min, tuning_.width_max);
 }
 
 double Lanes::MeanRate(const Lane& lane) const {
-  return lane.received_bytes == 0 ? 0 : static_cast<double>(lane.received_bytes) / std::max(Age(lane), 1e-6);
+  return lane.received_bytes == 0
+             ? 0
+             : static_cast<double>(lane.received_bytes) / std::max(Age(lane), 1e-6);
 }
 
 Duration Lanes::Patience() const {
@@ -436,6 +449,12 @@ bool Lanes::IsLong(const Lane& lane) const {
       Age(lane) * BytesLeft(lane) / static_cast<double>(lane.received_bytes + wants_.mean_cost());
   return lane.owed.size() > 1 && Age(lane) >= tuning_.judged_after_seconds &&
          seconds_left > tuning_.reads_max * batch_seconds();
+}
+
+void Lanes::ForEachAlive(const std::function<void(const PieceSet&)>& take) const {
+  for (const Lane& lane : lanes_) {
+    if (lane.received_bytes > 0 && !lane.silent && !lane.owed.empty()) take(lane.owed);
+  }
 }
 
 bool Lanes::slow() const {

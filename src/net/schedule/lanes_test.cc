@@ -126,11 +126,17 @@ TEST_F(LanesTest, ASilentOriginCostsOnePatienceAndIsSuspected) {
 TEST_F(LanesTest, PatienceGrowsWithTheRoundTrip) {
   round_trip_ = 150ms;
   origins_[0].bytes_per_second = 0;
-  Start();
+  lanes_.Take(wants_.WantedExcept(wants_.NoPieces()), {.whole = false});
   Pass(4 * round_trip_);
   EXPECT_EQ(Requests(), 1);
   Pass(2 * round_trip_);
   EXPECT_EQ(wants_.missing(), 0);
+}
+
+TEST_F(LanesTest, FromAfarEvenASmallReadUsesEveryCopy) {
+  round_trip_ = 150ms;
+  Start();
+  for (const Origin& origin : origins_) EXPECT_EQ(origin.requests, 1);
 }
 
 TEST_F(LanesTest, AStallOfThisNodeIsNotASilence) {

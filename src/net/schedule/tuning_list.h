@@ -122,7 +122,7 @@ LACUNA_KNOB(double, small_far_crowd_round_trips, 2)
 // enough lanes to fill its link, and more for the gaps between them and for their slow starts.
 LACUNA_KNOB(double, connection_window_bytes, 2.2e6)
 LACUNA_KNOB(double, link_bytes_per_second_min, 125e6)
-LACUNA_KNOB(double, width_factor, 2)
+LACUNA_KNOB(double, width_factor, 3)
 LACUNA_KNOB(size_t, width_min, 3)
 LACUNA_KNOB(size_t, width_max, 32)
 // A slow start takes a round trip less for each doubling of the connections that share the bytes.
@@ -132,8 +132,12 @@ LACUNA_KNOB(uint64_t, far_whole_bytes_max, uint64_t{6} << 20U)
 // A batch is as long as it can be while the site's batches still end together: this part of one
 // lane's share of what nobody has claimed.
 LACUNA_KNOB(double, share_of_open, 0.4)
-LACUNA_KNOB(uint64_t, share_bytes_min, 4'400'000)
-LACUNA_KNOB(uint64_t, share_bytes_max, 12'000'000)
+LACUNA_KNOB(double, share_bytes_min, 4.4e6)
+LACUNA_KNOB(double, share_bytes_max, 12e6)
+// A host with a list of its own asks for it in one round, on this part of its lanes, if no batch is
+// then longer than the second.
+LACUNA_KNOB(double, lanes_filled, 0.8)
+LACUNA_KNOB(double, own_share_bytes_max, 32e6)
 // Hosts pass pieces on roughly in order, so they claim among the first of them, this part of all.
 LACUNA_KNOB(double, claims_among, 0.4)
 LACUNA_KNOB(double, batch_round_trips, 12)
