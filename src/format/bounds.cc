@@ -38,6 +38,13 @@ Bounds Decode(std::string_view encoded) {
 
 }  // namespace
 
+bool MayOverlap(const Bounds& a, const Bounds& b) {
+  const auto below = [](const Bounds& low, const Bounds& high) {
+    return Comparable(low.max, high.min) && *low.max < *high.min;
+  };
+  return !below(a, b) && !below(b, a);
+}
+
 Bounds Union(const Bounds& a, const Bounds& b) {
   Bounds both;
   if (!a.may_have_value) {

@@ -37,6 +37,8 @@ struct Bounds {
 
 // Bounds that cover the rows of both. They have no value set.
 Bounds Union(const Bounds& a, const Bounds& b);
+// False only if one range ends below the other's start. Ends of different kinds rule out nothing.
+bool MayOverlap(const Bounds& a, const Bounds& b);
 
 // Bounds by column id, in the compact form that pages store. Decodes only what is asked for.
 class BoundsSet {

@@ -34,6 +34,15 @@ Bounds ThroughSeal(const Bounds& bounds) {
 
 Bounds ThroughPage(const Bounds& bounds) { return BoundsSet({{7, bounds}}).Get(7); }
 
+TEST(BoundsTest, RangesAreApartOnlyIfEndsOfOneKindSaySo) {
+  const Bounds low = Between(Int128{1}, Int128{5});
+  EXPECT_TRUE(MayOverlap(low, Between(Int128{5}, Int128{9})));
+  EXPECT_FALSE(MayOverlap(low, Between(Int128{6}, Int128{9})));
+  EXPECT_FALSE(MayOverlap(Between(Int128{6}, Int128{9}), low));
+  EXPECT_TRUE(MayOverlap(low, Bounds()));
+  EXPECT_TRUE(MayOverlap(low, Between(2.0, 3.0)));
+}
+
 TEST(Bounds, SealKeepsNumbersAndShortStringsExactly) {
   const Int128 largest = std::numeric_limits<Int128>::max();
   for (const Bounds& bounds :

@@ -10,10 +10,6 @@ namespace {
 
 using format::Bounds;
 
-bool IsBelow(const Bounds& low, const Bounds& high) {
-  return low.max && high.min && *low.max < *high.min;
-}
-
 // Of the `wanted` parts of one merged file, in their order.
 Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& basis,
                                            const format::FileEntry& merged,
@@ -46,7 +42,7 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
 
 bool MayShareValue(const Bounds& a, const Bounds& b) {
   return (a.may_have_null && b.may_have_null) || (a.may_have_nan && b.may_have_nan) ||
-         (a.may_have_value && b.may_have_value && !IsBelow(a, b) && !IsBelow(b, a));
+         (a.may_have_value && b.may_have_value && format::MayOverlap(a, b));
 }
 
 Extent ExtentOf(const format::FileEntry& file, const format::Root& basis) {

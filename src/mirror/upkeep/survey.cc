@@ -42,13 +42,6 @@ Result<std::vector<uint64_t>> ListFilePrefixes(const format::Root& root,
   return prefixes;
 }
 
-bool MayOverlap(const format::Bounds& a, const format::Bounds& b) {
-  const auto below = [](const format::Bounds& low, const format::Bounds& high) {
-    return low.max && high.min && low.max->index() == high.min->index() && *low.max < *high.min;
-  };
-  return !below(a, b) && !below(b, a);
-}
-
 const format::Column* TimeColumnOf(const format::Root& root) {
   const auto time = std::ranges::find_if(root.columns, [](const format::Column& column) {
     return !column.partition && format::IsTimeType(column.type);
@@ -63,7 +56,7 @@ format::NodeFilter SuccessorFilter(const format::Root& root, const format::Foote
   if (time == nullptr) return {};
   const format::FileEntry entry = format::DescribeFile("old", old, {time, 1}, root.number);
   return [column = *time, bounds = entry.BoundsOf(*time)](const format::TreeNode& node) {
-    return MayOverlap(node.BoundsOf(column), bounds);
+    return format::MayOverlap(node.BoundsOf(column), bounds);
   };
 }
 
