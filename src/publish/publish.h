@@ -36,6 +36,9 @@ struct PublishRequest {
   std::optional<std::string> sort_by;
   uint64_t row_group_rows = 0;  // likewise, unless it is 0
   // Whether files keep their writer's encoding, if not as the table says. It then says so.
+  // Keeping it halves the publisher's processor time. It is off since ticks are then stored and
+  // fetched at twice the size. Turn it on where a few cores feed a fast link. See
+  // journal/re-encoding.md.
   std::optional<bool> keep_encoding;
   bool replace_all = false;
   bool allow_duplicates = false;  // see Change
@@ -47,7 +50,10 @@ struct PublishRequest {
   // Whether followers may fetch the files before the commit, which the table then remembers.
   // Stage() spreads only if this is true, and only for once.
   std::optional<bool> spread;
-  Duration hold{};                                // How long the commit waits for them to.
+  // How long the commit waits for them to, so that their first queries find the bytes held. Off,
+  // since it delays the version for everyone. Set it where a short publish is followed at once by
+  // queries that must be quick. See journal/following.md.
+  Duration hold{};
   std::string if_latest;                          // a version that must still be the head
   std::map<std::string, std::string> properties;  // see Change
   std::map<std::string, std::string> remarks;

@@ -15,7 +15,9 @@ namespace lacuna::publish {
 struct BackupRequest {
   std::vector<std::string> tables;  // Empty: all.
   bool prune = false;               // Let go of the versions that have expired on the tier.
-  bool verify = false;              // Reread the files that the folder has, and replace bad ones.
+  // Reread the files that the folder has, and replace bad ones. Off, since it reads the whole
+  // backup. Turn it on now and then, to find rot. See journal/backup-in-a-bucket.md.
+  bool verify = false;
 };
 
 // Adds the tables as they are at one moment, with their histories and tags. Without `prune`, the
