@@ -32,7 +32,7 @@ Division::Division(const World& world, Place place, uint32_t pieces)
       full_at_(world.now()),
       arrived_at_(world.now()) {}
 
-Claim Division::Claimed(Claim claim) {
+SiteClaim Division::Claimed(SiteClaim claim) {
   const Deadline now = world_.now();
   std::erase_if(claim.pieces, [&](uint32_t number) {
     Piece& piece = pieces_[number];
@@ -60,7 +60,7 @@ Duration Division::SettlingTime() const {
   return Times(place_.distance, tuning_.settling_round_trips);
 }
 
-PieceSet Division::Won(const Claim& claim) const {
+PieceSet Division::Won(const SiteClaim& claim) const {
   PieceSet won = claim.pieces;
   std::erase_if(won, [&](uint32_t number) {
     const Piece& piece = pieces_[number];
@@ -117,10 +117,10 @@ bool Division::Stalled(uint32_t rank) const {
   return world_.now() - arrived_at_ >= (2 * LeastPatience()) + Stagger(rank);
 }
 
-std::vector<Claim> Division::UnderWay() const {
-  std::vector<Claim> claims;
+std::vector<SiteClaim> Division::UnderWay() const {
+  std::vector<SiteClaim> claims;
   for (const Batch& batch : under_way_) {
-    Claim& claim = claims.emplace_back(batch.claim);
+    SiteClaim& claim = claims.emplace_back(batch.claim);
     if (world_.now() - batch.claimed_at > SettlingTime()) claim.lot = 0;
   }
   return claims;

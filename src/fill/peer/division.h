@@ -32,10 +32,10 @@ class Division {
   Division(const World& world, Place place, uint32_t pieces);
 
   // By this host or another. Returns the part that its neighbours may not have heard of.
-  Claim Claimed(Claim claim);
+  SiteClaim Claimed(SiteClaim claim);
   // How long a host waits for claims that cross its own, before it reads what it has Won().
   Duration SettlingTime() const;
-  PieceSet Won(const Claim& claim) const;
+  PieceSet Won(const SiteClaim& claim) const;
   // The piece is stored, or a neighbour at the site offers it.
   void Arrived(uint32_t piece);
   void Tick();
@@ -50,13 +50,13 @@ class Division {
   bool Stalled(uint32_t rank) const;
   size_t batches() const { return under_way_.size(); }
   // For a new neighbour.
-  std::vector<Claim> UnderWay() const;
+  std::vector<SiteClaim> UnderWay() const;
 
  private:
   struct Batch {
     Deadline claimed_at;
     Deadline moved_at;  // When one of its pieces last arrived.
-    Claim claim;
+    SiteClaim claim;
     size_t owed = 0;
   };
   struct Piece {

@@ -143,7 +143,7 @@ void Download::Meet(const LinkPtr& link) {
 
 void Download::TellOfClaims(Link& link) {
   if (!exchange_.IsLocal(link)) return;
-  for (Claim& claim : division_.UnderWay()) {
+  for (SiteClaim& claim : division_.UnderWay()) {
     claim.stream = stream_;
     link.Send(std::move(claim));
   }
@@ -155,7 +155,7 @@ void Download::OnOffer(Link& link, const Offer& offer) {
   for (const uint32_t piece : offer.pieces) division_.Arrived(piece);
 }
 
-void Download::OnClaim(Link& link, const Listing& listing, const Claim& claim) {
+void Download::OnClaim(Link& link, const Listing& listing, const SiteClaim& claim) {
   const Listing& own = *errand_->listing();
   if (!exchange_.IsLocal(link) || listing.table() != own.table()) return;
   PieceSet pieces;

@@ -54,7 +54,7 @@ class Download : public std::enable_shared_from_this<Download> {
   void OnInterest(const LinkPtr& link, const Listing& wanted);
 
   // Someone at the site of the host at `link` is reading these places of `listing`.
-  void OnClaim(Link& link, const Listing& listing, const Claim& claim);
+  void OnClaim(Link& link, const Listing& listing, const SiteClaim& claim);
   // An introduction that comes after this download has ended goes to `next`.
   void SetNext(const std::shared_ptr<Download>& next) { next_ = next; }
 

@@ -42,7 +42,7 @@ bool Exchange::IsLocal(const Link& link) const {
   return neighbour != nullptr && neighbour->local;
 }
 
-void Exchange::Spread(Claim claim, const Link* source) {
+void Exchange::Spread(SiteClaim claim, const Link* source) {
   claim.stream = stream_;
   for (const Neighbour& neighbour : neighbours_) {
     if (claim.pieces.empty() || !neighbour.local || neighbour.link.get() == source) continue;

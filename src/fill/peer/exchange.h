@@ -48,7 +48,7 @@ class Exchange {
   bool IsLocal(const Link& link) const;
   bool HasLocals() const { return std::ranges::any_of(neighbours_, &Neighbour::local); }
   // Tells the local neighbours, but for `source`, of a claim.
-  void Spread(Claim claim, const Link* source = nullptr);
+  void Spread(SiteClaim claim, const Link* source = nullptr);
   size_t neighbours() const { return neighbours_.size(); }
   // Whether it would ask for much more if only its neighbours had it.
   bool hungry() const { return open_bytes_ < window_bytes_ / 2; }

@@ -59,11 +59,11 @@ struct Done {
 };
 // Some host at this site is reading these pieces from the origins. Only hosts that are far from
 // those send it, and only to each other.
-struct Claim {
+struct SiteClaim {
   uint32_t stream = 0;
   uint32_t lot = 0;  // Of claims that cross, the lower wins. Zero for one that can no longer lose.
   PieceSet pieces;
-  bool operator==(const Claim&) const = default;
+  bool operator==(const SiteClaim&) const = default;
 };
 
 // From the uploader.
@@ -104,7 +104,7 @@ struct Closed {
 
 // A message's type on the wire is its place here, so add only at the end.
 using Message = std::variant<Hello, Want, List, Request, Done, AskList, Offer, Data, Decline, Ready,
-                             Closed, Claim>;
+                             Closed, SiteClaim>;
 
 Digest ListId(std::string_view table, PieceKind kind, const std::vector<Digest>& hashes);
 

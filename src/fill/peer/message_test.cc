@@ -18,7 +18,7 @@ std::vector<Message> OneOfEach() {
           Decline{7, 1, true},
           Ready{7},
           Closed{7},
-          Claim{7, 99, {3, 4, 8}}};
+          SiteClaim{7, 99, {3, 4, 8}}};
 }
 
 std::string Encoded(const Message& message) {

@@ -67,7 +67,7 @@ void Trader::Stop() {
 
 Status Trader::OnMessage(const LinkPtr& link, const Message& message) {
   const auto route = [&](const auto& typed) -> Status {
-    if constexpr (std::is_same_v<decltype(typed), const Claim&>) {
+    if constexpr (std::is_same_v<decltype(typed), const SiteClaim&>) {
       return OnClaim(*link, typed);
     } else if constexpr (requires { uploader_.On(link, typed); }) {
       return uploader_.On(link, typed);
@@ -124,7 +124,7 @@ void Trader::OnInterest(const LinkPtr& link, const Listing& wanted) {
   for (const auto& download : downloads_ | std::views::values) download->OnInterest(link, wanted);
 }
 
-Status Trader::OnClaim(Link& link, const Claim& claim) {
+Status Trader::OnClaim(Link& link, const SiteClaim& claim) {
   const ListingPtr listing = uploader_.ListOf(link, claim.stream);
   if (!listing || claim.pieces.empty()) return {};
   if (claim.pieces.back() >= listing->size()) {

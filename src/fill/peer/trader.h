@@ -54,7 +54,7 @@ class Trader {
   };
 
   void OnInterest(const LinkPtr& link, const Listing& wanted);
-  Status OnClaim(Link& link, const Claim& claim);
+  Status OnClaim(Link& link, const SiteClaim& claim);
   void Sweep();
   bool Yields(const Download& download) const;
 

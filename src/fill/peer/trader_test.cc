@@ -201,12 +201,12 @@ class FarTraderTest : public TraderTest {
 
 TEST_F(FarTraderTest, ItReadsOnlyWhatItHasClaimedAndNobodyElseWon) {
   FakeErrand& errand = StartInCompany();
-  link_->Take<Claim>();
+  link_->Take<SiteClaim>();
   Pass(10ms);
-  const PieceSet claimed = link_->Take<Claim>().at(0).pieces;
+  const PieceSet claimed = link_->Take<SiteClaim>().at(0).pieces;
   ASSERT_GT(claimed.size(), 1);
   errand.reads.clear();
-  ASSERT_OK(trader_.OnMessage(link_, Claim{1, 0, {claimed[0]}}));
+  ASSERT_OK(trader_.OnMessage(link_, SiteClaim{1, 0, {claimed[0]}}));
   Pass(40ms);
   EXPECT_EQ(errand.reads.at(0).pieces, PieceSet(claimed.begin() + 1, claimed.end()));
 }
@@ -215,7 +215,7 @@ TEST_F(FarTraderTest, ANeighbourThatClaimsEverythingAndBringsNothingCostsSeconds
   FakeErrand& errand = StartInCompany();
   for (Duration waited{}; !errand.outcome; waited += 10ms) {
     ASSERT_LT(waited, 10s);
-    ASSERT_OK(trader_.OnMessage(link_, Claim{1, 0, All()}));
+    ASSERT_OK(trader_.OnMessage(link_, SiteClaim{1, 0, All()}));
     Pass(10ms);
     while (!errand.reads.empty()) errand.CompleteRead();
   }
@@ -227,20 +227,20 @@ TEST_F(FarTraderTest, ItRenewsTheClaimOfALaneThatFlowsWithoutEndingAPiece) {
   Pass(200ms);
   while (errand.reads.size() > 1) errand.CompleteRead();
   Pass(200ms);
-  link_->Take<Claim>();
+  link_->Take<SiteClaim>();
   const FakeErrand::Read read = errand.reads.at(0);
   for (int step = 0; step < 10; ++step) {
     read.on_bytes(1000);
     Pass(100ms);
   }
-  const std::vector<Claim> claims = link_->Take<Claim>();
+  const std::vector<SiteClaim> claims = link_->Take<SiteClaim>();
   ASSERT_EQ(claims.size(), 1);
   EXPECT_EQ(claims[0].pieces, read.pieces);
 }
 
 TEST_F(FarTraderTest, AClaimOutsideTheListBreaksTheProtocol) {
   StartInCompany();
-  EXPECT_FALSE(trader_.OnMessage(link_, Claim{1, 0, {kPieces}}).ok());
+  EXPECT_FALSE(trader_.OnMessage(link_, SiteClaim{1, 0, {kPieces}}).ok());
 }
 
 TEST_F(FarTraderTest, ALoneHostReadsEverythingAtOnceOnMoreLanesTheFartherItIs) {

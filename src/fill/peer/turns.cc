@@ -61,8 +61,8 @@ bool Turns::IsUnhelped() const {
          NeighboursWorth() < tuning_.spare_worth;
 }
 
-Claim Turns::ClaimPieces(PieceSet pieces) {
-  Claim claim = {.lot = static_cast<uint32_t>(random_()), .pieces = std::move(pieces)};
+SiteClaim Turns::ClaimPieces(PieceSet pieces) {
+  SiteClaim claim = {.lot = static_cast<uint32_t>(random_()), .pieces = std::move(pieces)};
   exchange_.Spread(division_.Claimed(claim));
   return claim;
 }

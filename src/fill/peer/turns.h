@@ -54,7 +54,7 @@ class Turns {
   size_t Width(const Company& company) const;
   uint64_t ShareBytes(size_t open_pieces, const Company& company) const;
   void ClaimShares(const Company& company);
-  Claim ClaimPieces(PieceSet pieces);
+  SiteClaim ClaimPieces(PieceSet pieces);
   PieceSet BatchOf(PieceSet pieces, uint64_t bytes_max);
   bool IsTurn(const Company& company) const;
   // The neighbours' speed over that of the last read, up to 1.
@@ -71,7 +71,7 @@ class Turns {
   Division& division_;
   const Place place_;
   std::minstd_rand& random_;
-  std::deque<std::pair<Deadline, Claim>> settling_;  // Its own, and when each may be read.
+  std::deque<std::pair<Deadline, SiteClaim>> settling_;  // Its own, and when each may be read.
   Deadline served_at_;  // When local neighbours were last not refusing what they offer.
 };
 
