@@ -137,7 +137,7 @@ Status DefinitionStore::Put(const User& user, const std::string& name, std::stri
 Status DefinitionStore::Remove(const User& user, const std::string& name) {
   const MutexLock lock(write_mutex_);
   if (!file_system_.Stat(FolderOf(user) / name).ok()) {
-    return Fail(Code::kNotFound, Reason::Named("no_such_definitions"),
+    return Fail(Code::kNotFound, Reason::kNoSuchDefinitions,
                 "you have defined no file '{}'; `lacuna definitions` lists them", name);
   }
   LACUNA_TRY(file_system_.Remove(FolderOf(user) / name));
@@ -171,7 +171,7 @@ Result<SqlFile> DefinitionStore::Recall(const User& user, const std::string& has
     if (!text.ok() || Sha256(*text).Hex() != hash) continue;
     return SqlFile{.name = "definitions " + hash.substr(0, 8), .bytes = *text, .own = own};
   }
-  return Fail(Code::kNotFound, Reason::Named("no_such_definitions"),
+  return Fail(Code::kNotFound, Reason::kNoSuchDefinitions,
               "this host keeps no definitions {} for you; `lacuna definitions HASH` prints them on "
               "the host that gave the answer",
               hash);

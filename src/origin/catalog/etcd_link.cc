@@ -138,7 +138,7 @@ Status CheckVersion(std::string_view version) {
   for (const auto& [faulty, fixed] : kFaultyAndFixed) {
     if (release < faulty || release >= fixed) continue;
     return Fail(
-        Code::kUnavailable, Reason::Named("etcd_version_refused"),
+        Code::kUnavailable, Reason::kEtcdVersionRefused,
         "version {:.40} can give stale reads after a pause; upgrade it to {}.{}.{} or later",
         version, fixed[0], fixed[1], fixed[2]);
   }
