@@ -141,6 +141,16 @@ class Story:
         reply = reply.get(act, {"versions": versions, "rows": rows})
         return self.add("pair_call", sent + 0.1, **call, reply=reply)
 
+    def since_lacks_a_version(self, step, dropped):
+        """That step makes bids@3. Then `rows_since` @1 says that @2 has expired."""
+        self.pair()
+        self.add("pair_edit", 30, step=step, batches={token(3, "bids"): [0, 1]})
+        if dropped:
+            self.add("pair_drop", 41, began=40)
+        message = "bids@2, which is needed to tell, has expired"
+        reply = {"error": "invalid", "reason": "rows_mixed", "message": message}
+        self.call_pair(40, "since", since=1, bids=3)["reply"] = reply
+
     def version(self, time, table, number, token, commit_id):
         entry = {"table": table, "number": number, "token": token, "operation": "append"}
         self.add("version", time, **entry, commit_id=commit_id)
@@ -269,6 +279,17 @@ def test_pins_watches_and_backups_pass(story):
     story.fault("empty_disk", 30, 31)
     story.call_pair(40, "read pin", bids=2)["reply"] = {"reason": "no_such_tag"}
     assert story.broken_rules() == []
+
+
+def test_rows_since_may_fail_only_for_a_rollback_and_an_expiry(story):
+    story.since_lacks_a_version("rollback", dropped=True)
+    assert story.broken_rules() == []
+
+
+@pytest.mark.parametrize(("step", "dropped"), [("compact", True), ("rollback", False)])
+def test_rows_since_may_not_fail_with_only_one_of_them(story, step, dropped):
+    story.since_lacks_a_version(step, dropped)
+    assert [rule.split(":")[0] for rule in story.broken_rules()] == ["progress", "1"]
 
 
 def a_pin_with_half_of_a_commit(story):

@@ -1,6 +1,7 @@
 """The two tables that share their files: pins, `watch`, `rows_since`, reused names and backups."""
 
 import math
+import re
 from collections import defaultdict
 
 from harness.tokens import number_of
@@ -49,6 +50,21 @@ class Pair:
     def is_torn(self, tokens: list[str]) -> bool:
         sides = ({number_of(t) >= commit[_table(t)] for t in tokens} for commit in self._commits)
         return any(len(side) > 1 for side in sides)
+
+    def lacks_a_rollbacks_version(self, call: Record) -> bool:
+        """Whether `rows_since` says that a version has expired which it may well have needed."""
+        reply = call["reply"]
+        lacking = re.search(
+            r"(\w+@\d+), which is needed to tell, has expired", reply.get("message", "")
+        )
+        if reply.get("reason") != "rows_mixed" or not (lacking and call["since"]):
+            return False
+        return number_of(call["since"]) < number_of(lacking[1]) and any(
+            edit["step"] == "rollback"
+            and number_of(lacking[1]) <= number_of(token)
+            and self.made(token) < call["time"]
+            for token, edit in self._edits[_table(call["since"])]
+        )
 
     def was_dropped(self, start: float, end: float) -> bool:
         return any(drop["began"] <= end and start <= drop["time"] for drop in self.drops)
@@ -130,7 +146,8 @@ def _check_progress(verdict: Verdict, causes: Causes, pair: Pair, call: Record) 
         return
     reason = call["reply"].get("reason")
     start = pair.made(call["since"]) if call["since"] else 0 if call["at"] else call["sent"]
-    if reason in OF_A_DROP and pair.was_dropped(start, call["time"]):
+    of_a_drop = reason in OF_A_DROP or pair.lacks_a_rollbacks_version(call)  # Nothing else expires.
+    if of_a_drop and pair.was_dropped(start, call["time"]):
         verdict.tallies["causes of refusals and long waits"]["table_dropped"] += 1
     elif not (call["at"] and reason in NOT_PINNED):
         causes.judge(verdict, call)
