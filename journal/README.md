@@ -44,7 +44,8 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 
 - [The presence store](presence-store.md)
 - [Pins apart from the presence database](pins-apart.md)
-- [Excerpts of footers](footer-excerpts.md)
+- [Excerpts of footers](footer-excerpts.md), and [fetching footers by column](footers-by-column.md)
+- [Columns whose filters are proven](proven-filters.md)
 - [Eviction](eviction.md)
 - [Scans larger than the budget](large-scans.md)
 - [The version floor](version-floor.md)

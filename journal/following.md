@@ -155,7 +155,7 @@ Nothing was measured at the real size, or on separate machines.
 
 ## Against the first targets
 
-The figures are in [the manual](../docs/following.md#figures). Each is one run, where three were wanted, and only the first workload was run at
+The figures are in [the manual](../docs/performance.md#many-hosts-at-once). Each is one run, where three were wanted, and only the first workload was run at
 both the standard and the real size.
 
 | Target | Result |
@@ -182,3 +182,17 @@ probing, but one lucky stream would keep it narrow for good, so it was not built
 
 The price is that a wide window leaves more to fetch at the commit. In those three runs p99 was 0.19, 0.21 and 0.45 floors, and the last misses
 the target of 0.4.
+
+## Details as of 0.2.0
+
+A host goes on following a column while at least three in four recent publishes were read, and the next query restarts a
+habit that has stopped. A night's look back must be under 200 publishes, and after a weekend the host has at most the
+last day's. After a restart it fetches what it missed, and after a re-sort it slowly fetches the often-read rows. If
+eviction leaves too little room for a publish, it fetches what fits.
+
+A backfill is a file whose rows all come before the last few publishes, by the table's first date or time column. In a
+table without one, it is a publish of over 256 MiB that is eight times larger than any recent one. A slow followed query
+holds up no other, unless eight are slow at once. A watch's token does not make a running query start again.
+
+Spreading begins once the files' names and schemas have been checked. The columns that most hosts follow are uploaded
+first, up to half of each file, and no byte is sent twice.

@@ -151,3 +151,9 @@ rewrote its own durations, and with them any chunk whose codec differed from the
 - **`BYTE_STREAM_SPLIT`** gains 7% on noisy doubles, and Spark's vectorized reader lacks it (SPARK-56894). `make spark-check`
   has Spark 4.1.2 read 20 types in eight seeded files, nested and not, before and after re-encoding.
 - **Sorted files** are left to the sort's own choice, so that a re-sort and a sorted publish agree.
+
+## Details as of 0.2.0
+
+Chunks of 16 KiB to 64 MiB are tried, and a new encoding must save a quarter of the chunk and two bytes a value. Times
+and sequences become `DELTA_BINARY_PACKED`, and values that repeat get a dictionary. The values of both forms must have
+the same 128-bit hash. A sorted file has the sort's encodings.

@@ -124,3 +124,10 @@ Over 120 hours, at a load of 130, the four aggregates took 45 to 57 ms, which wa
 - A join on several keys, or with several matches for a row, is the engine's. Explain foresees no reuse through a join.
 - A query that gives up for its many groups first wastes part of a row group on each thread. The next one does not.
 - The cost of a reused query still grows with its files, since their footers are listed and their chunks marked as used.
+
+## Details as of 0.2.0
+
+An answer is not kept if its query sends over 1 MiB of its own, or if it has over 64 KiB and a twentieth of what the
+query reads. A top-N keeps partials for 100 rows, or for up to 2,048 if row groups have 500 times as many. A host
+computes ahead for the last 32 queries that reused something, for three publishes after each was asked. It waits up to 2
+seconds for other queries to end before each, and fetches no chunk for this.
