@@ -63,7 +63,7 @@ next runs a user's query. Its fills are hidden from the follower, which would ot
 ## Answers
 
 An answer is kept as Arrow batches, with the query's *trail*: the versions, pages, footers and fills that it asked for.
-A worker follows the trail again in place of planning and scanning. So the head check, the floor and the fills take their
+The daemon follows the trail again in place of planning and scanning. So the head check, the floor and the fills take their
 usual path, and any format can be encoded. Keeping encoded bytes in the daemon would spare the worker, but they contain
 release numbers and stats, and every rule of a release would have needed a second home.
 
@@ -99,29 +99,54 @@ The user is the shelf's own part of the key, and `shelf_test.cc` checks it.
 
 ## Figures
 
-`python -m bench.reuse --hours 25 --appends 3 --rounds 8 --threads 4`: 250,000 trades an hour in two row groups, and
-2,000 symbols, through Python. It is one run of each, with a load of about 90 on 32 cores, so only the processor times
-deserve much trust.
+`python -m bench.reuse`: 250,000 trades an hour in two row groups, 2,000 symbols and 8 threads. The load was 50 to 85 on 32
+cores, and each figure is a median of three appends, so only the processor times deserve much trust. The ranges are over
+VWAP, last prices, one symbol's bars, the top symbols and the top rows, in one run of `c472ea5` and two of ours.
 
-| | c472ea5 | Now |
-|---|---|---|
-| A day's VWAP after an append | 153 to 211 ms | 15 to 28 ms |
-| Last prices | 130 to 205 ms | 20 to 43 ms |
-| One symbol's bars | 117 to 123 ms | 9 to 17 ms |
-| The top ten symbols | 44 to 56 ms | 13 to 21 ms |
-| The top ten rows | 62 to 144 ms | 81 to 84 ms |
-| An unchanged query, beyond a `count(*)` | 29 to 37 ms | 0.7 to 3 ms |
-| Seven unchanged panels, processor time | 1.38 s | 0.019 s |
-| Seven new queries, processor time | 1.50 s | 1.56 s |
+| | `c472ea5` | Python | Command line | PostgreSQL |
+|---|---|---|---|---|
+| A day, after an append | 31 to 95 ms | 10 to 27 | 14 to 28 | 9 to 27 |
+| Five days, after an append | 63 to 183 ms | 11 to 24 | 18 to 29 | 10 to 21 |
+| The same, on a host that follows | 77 to 222 ms | 7 to 29 | | |
+| Five days unchanged, beyond a `count(*)`, in the last run | 77 to 80 ms | -0.5 | 0.2 | -0.1 |
+| Seven unchanged panels, the host's processor time | 1.1 s | 0.011 to 0.014 | 0.014 to 0.017 | 0.020 to 0.021 |
 
-Over 120 hours, at a load of 130, the four aggregates took 45 to 57 ms, which was no more than over 24.
+The worker used to follow a known answer's trail itself, for which each footer was cut, sent and parsed. Over 300 asks in
+turn, moving that to the daemon took five unchanged days from 2.3 ms beyond a `count(*)` to 1.1, and one day from 0.6 to 0.2.
+
+## Missed: ten times over five days
+
+It is 3 to 14 times. With every partial known, such a query still takes 3 to 7 ms for its head check, planning, listing 120
+footers and its result, and no one step of that is over a tenth. After an append, VWAP adds 1 to 1.7 ms to recall about
+25 partials, 2 to 3 to scan each new row group, and 2 to 3 for the last merges. The command line adds 6 ms to start.
+
+| Attempt | Result |
+|---|---|
+| Merging a piece's recalled children while its new rows are scanned | It moved 0.4 to 0.6 ms off the critical path, and no run showed it. With a moving bound the root's first child is new too, so the largest merge can't start early. Not kept. |
+| Four children to a piece, not eight | 26, 26 and 22 processor ms for three queries, against 29, 26 and 19. Not kept. |
+| Computing ahead | 5 to 22 times. A moving bound still costs the merges on its side. |
+
+## Missed: 3% for a query that is asked once
+
+`--once` gives seven new queries to two hosts in turn, with reuse on and off, and swaps their roles halfway. The machine has no
+counter of instructions, so it goes by processor time. It gave 2.1% while a round took 1.2 s. Later that day a round took 0.73 s,
+and four runs gave 4.5 to 8.1%. The cost is in keeping the partials near a scan's ends, of about 70 KB for each row group
+with 2,000 symbols.
+
+| Attempt | Cost |
+|---|---|
+| Saving to disk only what has been reused | 5.1%, so it is not the saving. Not kept. |
+| Keeping no partial of the tree at all | 0.4 and -0.1%, so keys and lookups cost nothing |
+| Keeping only those under 2% of their chunks, at the ends too | 1.8 and -0.9% |
+
+The last meets the target. But then each append or moved bound rescans the whole piece at that end, which is eight row groups
+on average, so we did not take it. Keeping the ends only from a query's second asking would spare both, at the price of one
+slower refresh. It needs a mark for each recipe, and is not built.
 
 ## Not done
 
-- The top N *rows* have no partials, so after an append they cost what they did. Their scan is planned by a probe, which
-  fetches as it goes. Keeping each row group's best ranks for the probe looks like the way.
-- Nothing outlasts a restart of the host, and fetching ahead computes no partials.
-- A join on several keys, or with several matches for a row, is the engine's. Explain foresees no reuse through a join.
+- A join on several keys, or with several matches for a row, is the engine's. Explain foresees no reuse through a join, or
+  for a top-N that needs a probe.
 - A query that gives up for its many groups first wastes part of a row group on each thread. The next one does not.
 - The cost of a reused query still grows with its files, since their footers are listed and their chunks marked as used.
 
