@@ -72,8 +72,8 @@ They save copies but hardly time, and the last cost 8 hosts 0.02, so none was ke
 - On a wide uplink, a herd takes 1.32 to 1.34 where peers off takes 1.42. But if every host's uploads are capped too, it takes 2.1 (the
   release took 27), because hosts first wait to see that their neighbours refuse.
 - With a fifth of the hosts paused or killed, it takes 1.53. What they had fetched and not passed on must cross again.
-- The two layers that time a read from the origins are still there. `tuning_list.h` has the upper one's numbers, and the simulator
-  still has a model of the lower. A near herd replays exactly as it did before this change.
+- The two layers that time a read from the origins were still there. [One scheduler](one-scheduler.md) replaced them, and changed
+  the sizes of batches. A near herd replays exactly as it did before this change.
 
 ## Details as of 0.2.0
 

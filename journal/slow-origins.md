@@ -1,5 +1,7 @@
 # Going round slow origins
 
+[One scheduler](one-scheduler.md) has since taken over these rules, with trials in place of probes and no `crowded` reads.
+
 ## Problem
 
 A host must leave a dead, paused or slow origin in well under a second. But from the host, a slow
