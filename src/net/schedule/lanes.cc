@@ -73,13 +73,14 @@ void Lanes::GiveUp(Error error) {
 
 std::vector<Copies::Standing> Lanes::Standings() const {
   std::vector<Copies::Standing> standings = copies_->Standings();
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : lanes_) {  // An origin's newest lane speaks for it.
     Copies::Standing& standing = standings[lane.origin];
-    const auto count = std::ranges::count(lanes_, lane.origin, &Lane::origin);
+    const auto count = std::ranges::count_if(
+        lanes_, [&](const Lane& other) { return other.origin == lane.origin && !other.silent; });
     // The origins keep spare requests waiting, in silence, for as long as others need them.
     const int patiences = lane.manner.spare ? tuning_.spare_redial_patiences : 2;
     standing.silent = lane.silent;
-    standing.redial = lane.silent && count == 1 && lane.silence >= patiences * Patience();
+    standing.redial = lane.silent && !lane.redial && lane.silence >= patiences * Patience();
     if (std::cmp_greater_equal(count, std::max(tuning_.origin_lanes_max, width())))
       standing.free = false;
   }
@@ -159,10 +160,13 @@ void Lanes::Dispatch() {
 
 void Lanes::Start(size_t origin, PieceSet pieces, Lane::Purpose purpose) {
   const auto silences = static_cast<int>(std::ranges::count(lanes_, true, &Lane::silent));
+  const bool redial = std::ranges::any_of(
+      lanes_, [&](const Lane& other) { return other.origin == origin && other.silent; });
   const auto lane =
       lanes_.insert(lanes_.end(), {.origin = origin,
                                    .owed = pieces,
                                    .purpose = purpose,
+                                   .redial = redial,
                                    .manner = manner_,
                                    .doublings = std::min(silences, tuning_.doublings_max),
                                    .started_at = carrier_.now()});
@@ -199,7 +203,7 @@ void Lanes::OnBytes(Lane& lane, uint64_t bytes) {
   lane.received_bytes += bytes;
   lane.period_bytes += bytes;
   lane.silence = {};
-  lane.silent = false;
+  lane.silent = lane.redial = false;
 }
 
 void Lanes::OnPiece(LaneAt lane, uint32_t piece, std::string bytes) {

@@ -85,6 +85,7 @@ class Lanes {
     size_t origin = 0;
     PieceSet owed;
     Purpose purpose = Purpose::kFirst;
+    bool redial = false;  // Its origin was silent already, and still is.
     Manner manner;
     int doublings = 0;  // Of its patience: each further silence is likelier to be our own trouble.
     Deadline started_at;

@@ -139,6 +139,15 @@ TEST_F(LanesTest, FromAfarEvenASmallReadUsesEveryCopy) {
   for (const Origin& origin : origins_) EXPECT_EQ(origin.requests, 1);
 }
 
+TEST_F(LanesTest, OriginsWhoseManyLanesAllFallSilentAreEachAskedOnceMore) {
+  for (Origin& origin : origins_) origin.bytes_per_second = 0;
+  for (uint32_t piece = 0; piece < 12; ++piece) lanes_.Take({piece}, {.whole = false});
+  ASSERT_EQ(Requests(), 12);
+  Pass(5s);
+  EXPECT_GT(Requests(), 12);
+  EXPECT_LE(Requests(), 15);
+}
+
 TEST_F(LanesTest, AStallOfThisNodeIsNotASilence) {
   Start();
   now_ += 5s;
