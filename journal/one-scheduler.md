@@ -55,10 +55,12 @@ These are simulated p99 waits in floors, with previewed footers. Each step inclu
 | Lanes by rate times round trip, shared among hosts that want the same, and batches from origins that are warm | 3.2 | 4.3 | 1.25 | 1.70 |
 | One piece, not a batch, until a host has met its site | 3.2 | 4.9 | 1.22 | 1.34 |
 | Batches of at most 12 MB, claimed among the first pieces; a list of a host's own is claimed at once | 3.3 | 3.9 | 1.22 | 1.30 |
+| As shipped: one round, renewed claims, and half as many lanes again, which took a lone host from 1.26 to 1.21 | 3.6 | 4.5 | 1.22 | 1.28 |
 
 The 1,000 hosts went from 3.42 floors and 3.15 copies to 1.42 and 1.12, in one run each. The Zipf lists are 150 MB, or eight round trips
-of the link, so a lone host needs 2.5 floors too. With peers off, 3 and 40 such hosts took 3.2 and 7.0. Queries of 4 MB took the same
-with and without peers, and those of 22 MB 5% longer at p99.
+of the link, so a lone host needs 2.5 floors too. With peers off, 3 such hosts take 2.8, so peers cost their slowest host
+a quarter, for a cause that was not traced. Forty took 7.0, with fewer lanes. Queries of 4 MB take the same with and without peers,
+and those of 22 MB 9% longer at p99.
 
 Real hosts in namespaces, on a machine with a load of 70 to 110, showed two things that the simulator had not. Each figure is one run.
 
