@@ -527,6 +527,11 @@ def a_refusal_long_after_the_fault(story):
     story.refusal(40)
 
 
+def a_query_that_hangs_on_after_a_short_fault(story):
+    story.fault("clock_jump", 24, 27)
+    story.ask(25, {"broken": "TimeoutError"}, took=150)
+
+
 def a_refusal_because_of_a_lying_peer(story):
     story.fault("lying_peer", 20, 40)
     story.refusal(25, "missing", "bad_reply")
@@ -628,6 +633,7 @@ def a_node_that_crashes(story):
         (a_refusal_with_three_origins_to_ask, "progress: a query is answered"),
         (a_refusal_while_two_origins_are_repaired, "progress: a query is answered"),
         (a_refusal_long_after_the_fault, "progress: a query is answered"),
+        (a_query_that_hangs_on_after_a_short_fault, "progress: a query is answered"),
         (a_refusal_because_of_a_lying_peer, "progress: a query is answered"),
         (cold_queries_that_peers_hold_up, "10: a query waits"),
         (a_twin_that_peers_slow_by_a_tenth_of_a_second, "10: the same query"),

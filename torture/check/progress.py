@@ -41,7 +41,9 @@ class Causes:
         reply, wait_s = query["reply"], query["time"] - query["sent"]
         longest_s = LONGEST_SCAN_S if query.get("shape") == "scan" else LONGEST_WAIT_S
         prompt = is_answer(query) and wait_s <= longest_s
-        cause = None if prompt else self.of(query)
+        # A fault that was long over when the wait ended does not explain it.
+        last_part = query | {"sent": max(query["sent"], query["time"] - longest_s)}
+        cause = None if prompt else self.of(last_part)
         if cause:
             verdict.tallies["causes of refusals and long waits"][cause] += 1
         else:
