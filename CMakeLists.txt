@@ -68,4 +68,7 @@ foreach(source IN LISTS benchmarks)
   target_link_libraries(bench_${name} PRIVATE lacuna_cli_testing)
 endforeach()
 
+# Tests only. See harness/faketime.py.
+add_library(true_timers MODULE torture/true_timers.cc)
+
 include(cmake/tidy.cmake)

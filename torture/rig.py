@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 
 from harness.deployment import Placement, write_bundles
+from harness.faketime import FAKETIME_VARIABLES, HAS_FAKETIME
 from harness.network import FarSite, Network
 from harness.node import Node
 from harness.program import ROOT, wait_until
@@ -26,7 +27,6 @@ HOST_LINK_MBIT_S = 20 * SCALE  # Slow enough for a fault to land inside a fill.
 FAR_ROUND_TRIP_MS = 40
 DISK_BYTES = 4 << 30
 PORTS_PER_NODE = 2  # etcd needs two, and so does a host behind a liar.
-FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
 def may_isolate() -> bool:
@@ -98,12 +98,9 @@ class Rig(contextlib.ExitStack):
             return self.enter(name)
         return self.enter(name) + [
             "env",
-            f"LD_PRELOAD={FAKETIME}",
+            *map("=".join, FAKETIME_VARIABLES.items()),
             f"FAKETIME_TIMESTAMP_FILE={self.bundle(name) / 'clock'}",
             "FAKETIME_CACHE_DURATION=1",
-            "FAKETIME_DONT_FAKE_MONOTONIC=1",
-            "FAKETIME_FORCE_MONOTONIC_FIX=0",
-            "NO_FAKE_STAT=1",
         ]
 
     def start_nodes(self, group: Iterable[str]) -> None:
@@ -141,7 +138,7 @@ class Rig(contextlib.ExitStack):
 
     def has_clock(self, name: str) -> bool:
         """etcd is written in Go, which libfaketime does not reach."""
-        return bool(FAKETIME) and role_of(name) != "catalog" and index_of(name) % 3 == 1
+        return HAS_FAKETIME and role_of(name) != "catalog" and index_of(name) % 3 == 1
 
     def set_clock(self, name: str, offset_s: int) -> None:
         draft = self.bundle(name) / "clock.new"

@@ -5,7 +5,6 @@ import itertools
 import os
 import time
 from datetime import UTC, datetime
-from pathlib import Path
 
 import pytest
 from publishing import columns, heads, listing, refusal, values, write
@@ -13,13 +12,13 @@ from step_relay import StepRelay, held_at_step
 from tier_support import SANITIZED, replace_catalog, start_all, wait_for_head
 
 from harness.commits import Committer
+from harness.faketime import FAKETIME_VARIABLES, HAS_FAKETIME
 from harness.program import wait_until
 from harness.tier import OriginConnection, blob_paths, etcdctl, tls_context
 from harness.tokens import number_of
 
-FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 needs_faketime = pytest.mark.skipif(
-    not FAKETIME or SANITIZED, reason="needs faketime, which can't be loaded before a sanitizer"
+    not HAS_FAKETIME or SANITIZED, reason="needs faketime, which can't be loaded before a sanitizer"
 )
 EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
 
@@ -88,8 +87,7 @@ def test_a_time_names_what_was_the_latest_then(shared_cluster, append):
 
 
 def restart_with_clock(origins, offset):
-    variables = {"LD_PRELOAD": str(FAKETIME), "FAKETIME": offset, "NO_FAKE_STAT": "1"}
-    variables |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+    variables = FAKETIME_VARIABLES | {"FAKETIME": offset}
     for origin in origins:
         origin.stop()
     for origin in origins:
