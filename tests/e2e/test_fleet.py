@@ -12,6 +12,7 @@ from bench.fleet.check import History, read_records
 from bench.fleet.script import read_script
 from harness.program import ROOT
 
+SHAPES = ("totals", "symbol", "top", "join")
 SCRIPT = """
 steady = 12
 warm_hosts = 1
@@ -29,9 +30,7 @@ scene = [
 """
 
 
-@pytest.fixture(scope="module")
-def records(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("fleet")
+def play_day(folder):
     script = folder / "day.toml"
     script.write_text(SCRIPT)
     machines = Machines(folder, 7)
@@ -52,12 +51,12 @@ def records(tmp_path_factory):
     return folder / "out"
 
 
-def test_a_day_keeps_every_promise(records):
+def check_promises(records):
     reporting = start("bench.fleet", "report", records, stdout=subprocess.PIPE, text=True)
     printed = reporting.communicate()[0]
     assert reporting.returncode == 0, printed
     history = History([records])
-    assert {answer["shape"] for answer in history.answers} == {"totals", "symbol", "top", "join"}
+    assert {answer["shape"] for answer in history.answers} == set(SHAPES)
     assert sum(answer["kind"] == "herd" for answer in history.answers) == 6
     assert {commit["command"] for commit in history.commits} == {"commit", "compact", "publish"}
     assert len(history.verifications) == 3
@@ -72,22 +71,16 @@ def violations_after(records, tmp_path, replies=None, **more):
     return "\n".join(History([tmp_path]).violations())
 
 
-@pytest.fixture
-def replies(records):
-    return read_records([records], "replies")
-
-
 def last_answer(replies, shape):
     return [r for r in replies if r["shape"] == shape and r.get("rows") and r["rows"][0][1]][-1]
 
 
-@pytest.mark.parametrize("shape", ["totals", "symbol", "top", "join"])
-def test_the_checker_catches_a_wrong_answer(records, replies, tmp_path, shape):
+def forge_a_wrong_answer(records, replies, tmp_path, shape):
     last_answer(replies, shape)["rows"][-1][-1] += 1
     assert violations_after(records, tmp_path, replies).startswith("wrong rows")
 
 
-def test_the_checker_catches_an_old_version_and_half_a_commit(records, replies, tmp_path):
+def forge_an_old_version_and_half_a_commit(records, replies, tmp_path):
     joint = [c["together"] for c in read_records([records], "commits") if c["command"] == "commit"]
     first, last = ({token.split("@")[0]: token for token in joint[place]} for place in (0, -1))
     versions = {"ticks": last["ticks"], "quotes": first["quotes"]}
@@ -99,7 +92,7 @@ def test_the_checker_catches_an_old_version_and_half_a_commit(records, replies, 
     assert "went back" in found
 
 
-def test_only_a_fault_on_its_own_machine_excuses_a_refusal(records, replies, tmp_path):
+def forge_a_refusal_that_only_its_own_machines_fault_excuses(records, replies, tmp_path):
     reply = last_answer(replies, "totals")
     del reply["rows"], reply["versions"]
     reply |= {"refused": "stale", "time": reply["sent"] + 5}
@@ -114,14 +107,14 @@ def test_only_a_fault_on_its_own_machine_excuses_a_refusal(records, replies, tmp
     assert "a healthy host did not answer" in with_fault("loss", reply["machine"])
 
 
-def test_the_checker_catches_an_answer_from_behind_a_partition(records, replies, tmp_path):
+def forge_an_answer_from_behind_a_partition(records, replies, tmp_path):
     sent, machine = replies[-1]["sent"], replies[-1]["machine"]
     fault = {"time": 0, "kind": "partition", "machines": [machine], "slack": 0}
     faults = [fault | {"from": sent - 1, "until": sent + 10}]
     assert "did not refuse as stale" in violations_after(records, tmp_path, faults=faults)
 
 
-def test_the_checker_catches_a_crash_a_lost_reply_and_damage(records, tmp_path):
+def forge_a_crash_a_lost_reply_and_damage(records, replies, tmp_path):
     where = {"time": 0, "machine": "m", "host": "host-9"}
     found = violations_after(
         records,
@@ -133,6 +126,23 @@ def test_the_checker_catches_a_crash_a_lost_reply_and_damage(records, tmp_path):
     assert "ended by itself" in found
     assert "never replied" in found
     assert "did not read back" in found
+
+
+FORGERIES = [
+    *(functools.partial(forge_a_wrong_answer, shape=shape) for shape in SHAPES),
+    forge_an_old_version_and_half_a_commit,
+    forge_a_refusal_that_only_its_own_machines_fault_excuses,
+    forge_an_answer_from_behind_a_partition,
+    forge_a_crash_a_lost_reply_and_damage,
+]
+
+
+def test_a_day_keeps_every_promise_and_the_checker_catches_each_forgery(tmp_path, tmp_path_factory):
+    """One test, since each process of a parallel run would play the day again for a fixture."""
+    records = play_day(tmp_path)
+    check_promises(records)
+    for forge in FORGERIES:
+        forge(records, read_records([records], "replies"), tmp_path_factory.mktemp("forged"))
 
 
 def test_the_full_days_script_reads():
