@@ -31,7 +31,7 @@ def test_a_round_is_played_and_a_wrong_answer_is_caught(tmp_path):
     )
 
     def step(*arguments):
-        shared = [f"--market={market}", f"--sources={sources}", "--budget=12M", "--everyday=5"]
+        shared = [f"--market={market}", f"--sources={sources}", "--budget=8M", "--everyday=5"]
         machines.step("bench.fleet.market", machines.addresses, *arguments, *shared)
 
     try:

@@ -145,7 +145,7 @@ def test_escapes_in_data_stay_text_on_a_terminal(host, format):
 
 def test_a_terminal_gets_a_screenful_and_no_binary(host, token):
     _, shown = on_terminal(host, "query", "SELECT range FROM range(500), v")
-    assert "1000 rows" in shown
+    assert "1,000 rows" in shown
     assert "Showing the first 40" in shown
     assert token in shown
     assert on_terminal(host, "query", "FROM v", "--format=arrow") == (1, "")
