@@ -58,6 +58,7 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
   [its rendezvous](rendezvous.md)
 - [Tuning the herd on real hosts](herd-tuning.md)
 - [Sites behind a narrow uplink](sites.md)
+- [One scheduler for origins and neighbours](one-scheduler.md)
 - [Round trips](round-trips.md)
 - [Small queries beside a herd](small-queries-first.md)
 - [The processor time of passing data on](relay-cost.md)
