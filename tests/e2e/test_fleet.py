@@ -5,7 +5,6 @@ import json
 import subprocess
 import time
 
-import pytest
 from fleet_steps import Machines, start
 
 from bench.fleet.check import History, read_records
