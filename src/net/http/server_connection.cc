@@ -30,7 +30,7 @@ class HandledExchange final : public BlockingExchange {
  public:
   // `body` is the request's, if it has been read already.
   HandledExchange(AsyncExchange& inner, int socket, Executor executor,
-                   std::optional<std::string> body)
+                  std::optional<std::string> body)
       : inner_(inner), socket_(socket), executor_(std::move(executor)), body_(std::move(body)) {}
 
   const RequestHead& request() const override { return inner_.request(); }
@@ -182,7 +182,7 @@ class ServerExchange final : public AsyncExchange {
       if (read.ok()) body = *std::move(read);  // The handler's own read repeats a failure.
     }
     HandledExchange blocking(*this, stream_.socket().fd(),
-                              co_await boost::asio::this_coro::executor, std::move(body));
+                             co_await boost::asio::this_coro::executor, std::move(body));
     co_await Offload([&] { handler(blocking); });
   }
 
