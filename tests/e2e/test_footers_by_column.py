@@ -47,7 +47,7 @@ def metadata(host):
 
 
 def test_four_of_120_columns_cost_a_fifteenth_and_whole_footers_still_serve(make_cluster):
-    cluster = make_cluster(hosts=2, follow=False, peers=False)
+    cluster = make_cluster(hosts=3, follow=False, peers=False)
     tokens = [append(cluster, number) for number in range(3)]
     with relay_for(cluster) as relay:
         relay.by_column = relay.previews = False
@@ -56,6 +56,9 @@ def test_four_of_120_columns_cost_a_fifteenth_and_whole_footers_still_serve(make
         check(cluster.host, [0, 1, 2], 8)
         assert metadata(cluster.host)[0] < whole[0] + 1000
 
+    # The origin takes the footers apart for the first who asks. Under a sanitizer that can be so
+    # slow that the host asks again, and counts both replies.
+    check(cluster.hosts[2], [0, 1, 2], 2)
     host = cluster.hosts[1]
     check(host, [0, 1, 2], 1, 7, 50, 118)
     fetched, stored = metadata(host)
