@@ -339,3 +339,38 @@ are evicted, and the rule judges only hosts that kept running.
 | 90004 | `0cf797f` | 8 hosts, four of them far, 50 s | 71 | 4,757 | Passed. A first try did not start, as `bench_wire` was not built. |
 | 90005 | `0d2fc1d` | 8 hosts, 55 s | 71 | 5,979 | Passed, but no column came later |
 | 90006 | `67b9be9` | The same, with the large column | 61 | 4,340 | Passed. 25 statuses had chunks still to come. |
+| 91001 | Near `1d2244f` | 8 hosts, five of them far, 60 s | | | Failed: a rule lacked a right refusal of `rows_since` |
+| 90007 | `1d2244f` | 8 hosts, four of them far, 55 s | 83 | 4,769 | Passed, though two queries hung. It fails the rule that came of it. |
+| 90008 | `1d2244f` | 8 hosts, 60 s, only clock jumps | 11 | 7,034 | Passed |
+| 90009 | `28088cb` | 150 s, only clock jumps, on four tight hosts | 59 | 10,839 | Failed: the hang again |
+| 80102 | `28088cb` | 8 hosts, 240 s | 302 | 17,166 | Failed: a paused etcd ended |
+| 80105 | `28088cb` | 8 hosts, 240 s | 300 | 15,690 | Passed |
+| 80102 | `d53a178` | 8 hosts, 240 s | 288 | 15,431 | Passed |
+| 80105 | `d53a178` | 8 hosts, 240 s | 297 | 16,057 | Passed |
+| 92001 | `d53a178` | 10 hosts, five of them far, 240 s | 292 | 13,486 | Passed |
+| 92002 | `d53a178` | The upgrade from `c472ea5` | 14 restarts | 13,068 | Passed |
+| 92003 | `d53a178` | Scale 8, 8 hosts, five of them far, 120 s | 140 | 6,524 | Passed |
+
+Answers are those of the two main tables. The wide one added about 3,100 to each run of 240 s. A run had 7 to 14 cores of a machine
+with a load of 50 to 110. No answer was wrong.
+
+| Simulator's seeds | Program | Cuts | Outcome |
+|---|---|---|---|
+| 90,001 to 90,012 | `0cf797f` | Not all kept | The chain passed. The other two workloads' verdicts were not kept. |
+| 91,001 to 91,120 | `28088cb` | 415,338 | Passed |
+| 92,001 to 92,080 | `d53a178` | 277,175 | Failed at seed 92041 of the mirror |
+| 93,001 to 93,350 of the mirror | `d53a178` | 294,971 | Failed at two seeds, the first of them 93116 |
+
+- **91001.** `rows_since` needed a version next to a rollback, and a drop that began during the call had expired it. The manual allows
+  that refusal, but the rule knew it only as `version_expired`. It now takes `rows_mixed` too, if the records have both events.
+- **90007 and 90009.** Only the run's length gave the hang away, since any fault on a host excused a wait of any length. Now a fault
+  excuses only the last 30 s of one. The hung host's peer loop sat in `epoll_wait`, with its timer still on Asio's idle five minutes.
+  libfaketime 0.9.10 shifts an absolute `timerfd` even on the monotonic clock, and Asio sets one for a deadline that has passed. A
+  four-line program showed the same, so the product was not at fault. A preloaded library now passes that call by.
+- **A wrong guess on the way**, which is true all the same: this C++ library times every wait on a condition variable by the wall
+  clock, as `_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT` is not defined. So a real step back should lengthen the waits that are under way by
+  as much. That is from the headers and the program's imports. libfaketime converts such waits, so the checker can't show it.
+- **80102.** The member died of SIGHUP as the shell that had put the run in the background ended. A stopped `sleep` does the same.
+  Later runs stayed in the foreground.
+- **92041.** The product's fault. When the cache unloaded a file whose new column could not be saved, it forgot the column, and the
+  query's flush then found nothing to save and succeeded. It cost a second fetch, or a refusal offline.
