@@ -328,6 +328,12 @@ TEST(PowerCutTest, MirrorKeepsItsPromises) {
             {"committed spread", "replaced spread", "abandoned spread", "rollback"}});
 }
 
+// With this seed, saving a file's new column fails as the file leaves the cache.
+TEST(PowerCutTest, AColumnThatCouldNotBeSavedIsKeptForTheNextFlush) {
+  spdlog::set_level(spdlog::level::off);
+  EXPECT_OK(RunTrial(*MakeMirrorWorkload(), 92041));
+}
+
 TEST(PowerCutTest, OriginKeepsItsPromises) {
   RunSeeds(MakeOriginWorkload, 8,
            {{"open"},

@@ -237,7 +237,8 @@ void FileSet::Unload(std::vector<SparseFilePtr> files) {
     const SparseFilePtr file = std::move(given);
     if (file.use_count() > 2) continue;
     const SparseFile::Chores chores = file->chores();
-    if (chores.hold_footer || chores.punch || chores.leftovers_since) continue;
+    if (chores.hold_footer || chores.save_excerpt || chores.punch || chores.leftovers_since)
+      continue;
     const auto [first, end] = by_id_.equal_range(file->name().id);
     const auto entry =
         std::find_if(first, end, [&](const auto& other) { return *other.second.place == file; });
