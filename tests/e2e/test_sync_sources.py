@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import threading
 
 import pytest
 from delta_log import Log, field
@@ -150,35 +151,39 @@ def test_a_dry_run_says_what_would_change(cluster, table, tmp_path):
     assert "b.parquet" in refusal(cluster, "sync", table, log.root, "--dry-run")
 
 
+def sync_overtaken(cluster, table, source, at_call, overtake):
+    """A request that is repeated while `overtake` runs waits for it too."""
+    waiting, lock = [overtake], threading.Lock()
+
+    def wait_if_held(call, midway):
+        if call == at_call:
+            with lock:
+                if waiting:
+                    waiting[0]()
+                    waiting.clear()
+
+    with contextlib.closing(StepRelay(cluster)) as relay:
+        relay.wait_if_held = wait_if_held
+        cluster.run("sync", table, source, "--origins", relay.address)
+    assert not waiting
+
+
 def test_a_sync_that_a_compaction_overtakes_starts_again(cluster, table, tmp_path):
     folder(tmp_path, 1, 2)
     cluster.run("sync", table, tmp_path)
     folder(tmp_path, 3)
-    compactions = [table]
-
-    def overtake(call, midway):
-        if call == "claim" and compactions:
-            cluster.run("compact", compactions.pop())
-
-    with contextlib.closing(StepRelay(cluster)) as relay:
-        relay.wait_if_held = overtake
-        cluster.run("sync", table, tmp_path, "--origins", relay.address)
-    assert not compactions and values(cluster, table) == [2, 3]
+    sync_overtaken(cluster, table, tmp_path, "claim", lambda: cluster.run("compact", table))
+    assert values(cluster, table) == [2, 3]
 
 
 def test_so_does_one_that_had_found_nothing_to_do(cluster, table, tmp_path):
     folder(tmp_path / "source", 1)
     cluster.run("sync", table, tmp_path / "source")
-    strays = [write(tmp_path / "stray.parquet", x=[9])]
-
-    def overtake(call, midway):
-        if call == "metadata" and strays:
-            cluster.publish(table, strays.pop())
-
-    with contextlib.closing(StepRelay(cluster)) as relay:
-        relay.wait_if_held = overtake
-        cluster.run("sync", table, tmp_path / "source", "--origins", relay.address)
-    assert not strays and values(cluster, table) == [1]
+    stray = write(tmp_path / "stray.parquet", x=[9])
+    sync_overtaken(
+        cluster, table, tmp_path / "source", "metadata", lambda: cluster.publish(table, stray)
+    )
+    assert values(cluster, table) == [1]
 
 
 def test_watch_takes_a_new_stage_after_a_commit_whose_reply_was_lost(cluster, table, tmp_path):
