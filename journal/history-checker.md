@@ -350,6 +350,8 @@ are evicted, and the rule judges only hosts that kept running.
 | 92001 | `d53a178` | 10 hosts, five of them far, 240 s | 292 | 13,486 | Passed |
 | 92002 | `d53a178` | The upgrade from `c472ea5` | 14 restarts | 13,068 | Passed |
 | 92003 | `d53a178` | Scale 8, 8 hosts, five of them far, 120 s | 140 | 6,524 | Passed |
+| 94001 | `e05bc8b` | 10 hosts, five of them far, 240 s | 290 | 13,719 | Failed: a far host aborted |
+| 94002 | `e05bc8b` | The upgrade from `c472ea5` | 14 restarts | 13,795 | Passed |
 
 Answers are those of the two main tables. The wide one added about 3,100 to each run of 240 s. A run had 7 to 14 cores of a machine
 with a load of 50 to 110. No answer was wrong.
@@ -360,6 +362,8 @@ with a load of 50 to 110. No answer was wrong.
 | 91,001 to 91,120 | `28088cb` | 415,338 | Passed |
 | 92,001 to 92,080 | `d53a178` | 277,175 | Failed at seed 92041 of the mirror |
 | 93,001 to 93,350 of the mirror | `d53a178` | 294,971 | Failed at two seeds, the first of them 93116 |
+| The same, and 92041 | `e05bc8b` | 296,872 | Passed |
+| 94,001 to 94,100 | `e05bc8b` | 342,272 | Passed |
 
 - **91001.** `rows_since` needed a version next to a rollback, and a drop that began during the call had expired it. The manual allows
   that refusal, but the rule knew it only as `version_expired`. It now takes `rows_mixed` too, if the records have both events.
@@ -373,4 +377,8 @@ with a load of 50 to 110. No answer was wrong.
 - **80102.** The member died of SIGHUP as the shell that had put the run in the background ended. A stopped `sleep` does the same.
   Later runs stayed in the foreground.
 - **92041.** The product's fault. When the cache unloaded a file whose new column could not be saved, it forgot the column, and the
-  query's flush then found nothing to save and succeeded. It cost a second fetch, or a refusal offline.
+  query's flush then found nothing to save and succeeded. It cost a second fetch, or a refusal offline. `e05bc8b` keeps such a file
+  loaded.
+- **94001.** The product's fault. The host ended on an uncaught `map::at` during a far site's crowd, and left no stack. A unit test gets
+  the same exception from `Copies::Unobtainable`: a new piece whose owners are all silent on other lanes, and not yet due to be dialled
+  again, was taken for one that nobody can give.
