@@ -54,6 +54,11 @@ bool Copies::MayGive(size_t origin, uint32_t piece) const {
   return members_[origin].failures < tuning_.failures_max && !Lacks(origin, piece);
 }
 
+bool Copies::AnyMayGive(uint32_t piece) const {
+  return std::ranges::any_of(layout_.ranks[layout_.blobs[piece]],
+                             [&](size_t origin) { return MayGive(origin, piece); });
+}
+
 void Copies::NoteAbsent(size_t origin, uint32_t piece, bool damaged) {
   Lack& lack = lacks_[piece];
   lack.origins.push_back(origin);

@@ -30,13 +30,15 @@ class Copies {
   std::vector<size_t> Candidates(uint32_t piece, const std::vector<Standing>& standings) const;
   // False if it lacks the piece, or has failed too often since any origin last delivered.
   bool MayGive(size_t origin, uint32_t piece) const;
+  // If so, a piece that has no candidate must wait: an origin is silent, perhaps on another lane.
+  bool AnyMayGive(uint32_t piece) const;
 
   void NoteAbsent(size_t origin, uint32_t piece, bool damaged);
   void NoteDelivery();
   // Of a request that has ended, other than with kFinal.
   void NoteOutcome(size_t origin, Outcome outcome);
 
-  // Why a piece has no candidate left.
+  // Why no origin may give a piece.
   Error Unobtainable(uint32_t piece) const;
   // An origin's word that it is overloaded, if that was its last.
   std::optional<Error> Overload() const;

@@ -131,7 +131,7 @@ void Lanes::Dispatch() {
     dispatch_at_ = carrier_.now() + tuning_.dispatch_period;
     if (!wants_.wanted(piece)) continue;
     std::vector<size_t> origins = copies_->Candidates(piece, standings);
-    if (origins.empty() && !doubted[piece]) {
+    if (origins.empty() && !copies_->AnyMayGive(piece)) {
       Error error = copies_->Unobtainable(piece);
       if (std::exchange(located_again_, true)) return GiveUp(std::move(error));
       while (!lanes_.empty()) Finish(lanes_.begin());

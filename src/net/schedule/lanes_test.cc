@@ -148,6 +148,19 @@ TEST_F(LanesTest, OriginsWhoseManyLanesAllFallSilentAreEachAskedOnceMore) {
   EXPECT_LE(Requests(), 15);
 }
 
+TEST_F(LanesTest, APieceWhoseOwnersAreAllSilentOnOtherLanesWaitsForThem) {
+  for (Origin& origin : origins_) origin.bytes_per_second = 0;
+  for (uint32_t piece = 0; piece < 12; ++piece) lanes_.Take({piece}, {.whole = false});
+  Pass(HedgeDelay() * 3 / 2);  // Silent, and not yet for long enough to be dialled again.
+  lanes_.Take({12}, {.whole = false});
+  EXPECT_FALSE(lanes_.TakeFailure());
+  EXPECT_TRUE(lanes_.due(12));
+  for (Origin& origin : origins_) origin.bytes_per_second = kFast;
+  Pass(30s);
+  EXPECT_FALSE(lanes_.TakeFailure());
+  EXPECT_TRUE(wants_.stored(12));
+}
+
 TEST_F(LanesTest, AStallOfThisNodeIsNotASilence) {
   Start();
   now_ += 5s;
