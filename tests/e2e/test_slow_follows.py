@@ -14,6 +14,13 @@ def running(host):
     return json.loads(host.run("ps", "--json").stdout)["running"]
 
 
+def assert_only_quick_ones_left(host):
+    """A host that has fetched for a followed query may still be computing its partials."""
+    left = running(host)
+    assert all(each["call"] == "precompute" and "hash(i)" not in each["sql"] for each in left), left
+    wait_until(lambda: running(host) == [], "them to end")
+
+
 def fetched_ahead(host):
     return sum(table["bytes_fetched"] for table in host.status()["following"]["tables"])
 
@@ -45,7 +52,7 @@ def test_habits_and_other_statements_go_on_beside_slow_ones(host):
     for number in (2, 3):
         host.run("unfollow", f"slow{number}")
     rest(host)
-    assert running(host) == []
+    assert_only_quick_ones_left(host)
 
 
 def test_replacing_a_slow_statement_ends_it_and_so_does_stopping_the_host(host):
@@ -56,5 +63,5 @@ def test_replacing_a_slow_statement_ends_it_and_so_does_stopping_the_host(host):
     wait_until(lambda: running(host), "it to run again")
     host.run("follow", "SELECT sum(a) FROM slow", "--name", "mine")
     rest(host)
-    assert running(host) == []
+    assert_only_quick_ones_left(host)
     assert fetched_ahead(host) > 0
