@@ -352,6 +352,8 @@ are evicted, and the rule judges only hosts that kept running.
 | 92003 | `d53a178` | Scale 8, 8 hosts, five of them far, 120 s | 140 | 6,524 | Passed |
 | 94001 | `e05bc8b` | 10 hosts, five of them far, 240 s | 290 | 13,719 | Failed: a far host aborted |
 | 94002 | `e05bc8b` | The upgrade from `c472ea5` | 14 restarts | 13,795 | Passed |
+| 94001 | `9a6734b` | 10 hosts, five of them far, 240 s | 280 | 12,906 | Failed: two refusals. No node ended. |
+| 95002 | `9a6734b` | The upgrade from `c472ea5` | 14 restarts | 12,267 | Passed |
 
 Answers are those of the two main tables. The wide one added about 3,100 to each run of 240 s. A run had 7 to 14 cores of a machine
 with a load of 50 to 110. No answer was wrong.
@@ -364,6 +366,7 @@ with a load of 50 to 110. No answer was wrong.
 | 93,001 to 93,350 of the mirror | `d53a178` | 294,971 | Failed at two seeds, the first of them 93116 |
 | The same, and 92041 | `e05bc8b` | 296,872 | Passed |
 | 94,001 to 94,100 | `e05bc8b` | 342,272 | Passed |
+| 95,001 to 95,060 | `9a6734b` | 207,805 | Passed |
 
 - **91001.** `rows_since` needed a version next to a rollback, and a drop that began during the call had expired it. The manual allows
   that refusal, but the rule knew it only as `version_expired`. It now takes `rows_mixed` too, if the records have both events.
@@ -381,4 +384,7 @@ with a load of 50 to 110. No answer was wrong.
   loaded.
 - **94001.** The product's fault. The host ended on an uncaught `map::at` during a far site's crowd, and left no stack. A unit test gets
   the same exception from `Copies::Unobtainable`: a new piece whose owners are all silent on other lanes, and not yet due to be dialled
-  again, was taken for one that nobody can give.
+  again, was taken for one that nobody can give. Since `2c5d855` it waits.
+- **94001, with that fix.** Two latest queries on one host were refused as `latest_unconfirmed` after 5 s. One catalog member had a lossy
+  link for 8.5 s, and latest queries on most hosts took about 3 s until that ended. So it was probably the leader, as when 80102 first
+  failed. That is an inference. It is not fixed, and the rule still allows no such refusal.
