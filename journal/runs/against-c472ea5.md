@@ -23,7 +23,7 @@ None of these was traced.
 - With Zipf columns, p99 was higher in two runs of three. It is the slowest of 12 hosts, over a floor that may be short, and varies widely
   for both programs.
 - Small herds of 4 and 8 took up to 6% longer, in their one run.
-- Small cold queries far away are quicker than the release's, but mostly take two round trips more than [`f2a52a7`'s](#footers-and-round-trips-1).
+- Small cold queries far away are quicker than the release's, but mostly take two round trips more than [`f2a52a7`'s](#footers-and-round-trips-at-f2a52a7).
 
 ### Herds
 
@@ -280,7 +280,7 @@ These are over the same run's quiet waits, unless they are in ms. Our quiet wait
 | Cold p99 | 1.3, 1.2, 7.8 | 1.3, 1.3, 1.4 | 3: met |
 | Beside a scan, with cores to spare, the worst of the four | 1.1, 1.5, 1.2 | 1.1, 1.6, 1.1 | 2: met |
 
-### Footers and round trips
+### Footers and round trips at f2a52a7
 
 | | c472ea5 | f2a52a7 | Target |
 |---|---|---|---|
