@@ -138,7 +138,7 @@ def main() -> None:
     results = []
     with (
         tempfile.TemporaryDirectory(prefix="lacuna-encoding-") as scratch,
-        Cluster(Path(scratch, "cluster"), threads=1, follow=False) as cluster,
+        Cluster(Path(scratch, "cluster"), threads=1, follow=False, reuse=False) as cluster,
     ):
         for name in options.writers:
             files = write_files(Path(scratch, name), name, options)
