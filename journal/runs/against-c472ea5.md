@@ -23,7 +23,7 @@ None of these was traced.
 - With Zipf columns, p99 was higher in two runs of three. It is the slowest of 12 hosts, over a floor that may be short, and varies widely
   for both programs.
 - Small herds of 4 and 8 took up to 6% longer, in their one run.
-- Small cold queries far away are quicker than the release's, but mostly take two round trips more than [`f2a52a7`'s](#footers-and-round-trips-at-f2a52a7).
+- Small cold queries far away are quicker than the release's, but often take two round trips more than [`f2a52a7`'s](#footers-and-round-trips-at-f2a52a7).
 
 ### Herds
 
@@ -162,6 +162,66 @@ These were run once each on a busy machine, which does not affect them. `herd_si
 manual had 1.13 for `c472ea5`, from an earlier model of the links. For 1,000 far hosts it gave 1.448 and 1.495, with 1.18 copies crossing.
 `bench_following` gave 90.4% read and 62.7% waited for. The manual has the table from `bench.order layouts`.
 
+## cea3dcb against the baseline, and alone
+
+`cea3dcb` is `28088cb` with two small mends, and a later one (`2c5d855`) was not timed.
+The machine was of the same kind, and waited for real processors for under 2 s in every part of a run.
+`bench.main_job` ran in turn with `db32b6b`, with the same seed for each pair. Times are in ms.
+
+| | db32b6b | cea3dcb |
+|---|---|---|
+| Cold, p50 | 233, 260, 240 | 119, 147, 127 |
+| Warm, p50 | 19.5, 20.2, 21.0 | **22.5, 22.7, 23.4** |
+| 16 hosts on one disk, p50 | 763, 963, 913 | **887**, 726, **1,024** |
+| The slowest | 822, 977, 994 | **906**, 737, **1,053** |
+| MB of metadata for three cold queries | 8.59, 8.59, 8.59 | 0.32, 0.32, 0.32 |
+| A cold query's bytes over those needed | 0.985, 0.986, 0.984 | 0.931, 0.932, 0.921 |
+
+The rest had time for only one or two runs. Ticks, results, lookups and uploads had the machine to themselves, and the others ran four at a time,
+on 4 to 12 cores each.
+
+| | Runs |
+|---|---|
+| Ticks, geometric mean | 0.42, 0.44 |
+| The worst, minute bars | 0.86, 1.05 |
+| A result of 384 MB, ms | 240, 216 |
+| Over the best rival's | 1.77, 2.41 |
+| A lookup, ms | 2.73, 2.54 |
+| Lookups a second | 2,080, 2,164 |
+| TPC-H over DuckDB 1.5.1, and its worst | 0.80 and 1.05, 0.80 and 1.04 |
+| TPC-DS, from two rounds a query | 0.94, 0.96 |
+| Its queries over 1.3 | q39 1.52, q65 1.36 and q44 1.32; then q39 1.72, q65 1.52, q11 1.40, q51 1.34 and q85 1.31 |
+| 500 MB warm through Python, ms | 172, 165 |
+| DuckDB 1.4.3 on the right files, and on all | 204 and 1,771, 194 and 1,696 |
+| The same cold on loopback | **753, 881** |
+| The best of nginx, of rclone and of fsspec | 658, 1,985 and 2,474; then 723, 2,162 and 2,742 |
+| Cold at 20 ms, and httpfs | 930 and 2,702, 1,110 and 3,543 |
+| Small and cold far away, round trips | 2.2, 2.2 |
+| A join | 5.3, 3.3 |
+| With 120 columns | 4.5, 4.4 |
+| Warm and far, over the longer of the two | 1.06, 1.07 |
+| A paused catalog, ms longer | 94, 94 |
+| One symbol in 900 files, processor s warm and at first | 0.09 and 1.02 |
+| Seven new queries, processor s with reuse and without | 0.988 and 0.976 |
+| Hosts on one core, quiet: warm p50 and p99, cold p50 and p99, ms | 3.7, 5.4, 17 and 25 |
+| Beside a herd, which took 1.036 times as long | 11, 52, 94 and 101 |
+| Beside uploads | 4.8, 13, 20 and 45 |
+| Beside a scan | 6.4, 11, 18 and 27 |
+| Everyday traffic on 8 hosts, p50 and p99, ms | 29 and 156, against 28 and 168 with peers off |
+| Publishing 0.61 GB at 1 Gbit/s, s | 5.39, 5.36, each 1.05 plain copies and 1.05 copies sent |
+| With one slow origin | 5.45, 5.50 |
+| 50 publishers, p50 and the slowest, s | 1.28 and 2.27, 1.18 and 2.10 |
+| Stored bytes over pyarrow's, DuckDB's, Polars' and the generator's | 0.43, 0.55, 1.00 and 1.00, in both |
+| Of pyarrow's: times, sequences, VWAP's columns, and each other kind | 0.34, 0.09, 0.61 and 1.00, in both |
+| The publisher's processor s a GB of pyarrow's, and if kept | 10.4 and 6.9, 11.0 and 6.6 |
+| The slowest warm query over `--keep-encoding`, for those four writers | 1.01, 1.03, 30 and 1.03; then 1.00, 1.01, 28 and 1.09 |
+
+The cold query of 500 MB is slower than DuckDB through nginx, where `9f30f78` took 311 ms against 575. It shared a disk with the other
+benchmarks, and the release was not timed beside it, so we do not know how much of that is the program's.
+
+Polars' 30 and 28 are a fault of the benchmark. Its two tables have the same chunks, so the second query of each pair reuses the first's
+partials. It now turns reuse off, and then gave 1.06 for those identical tables on a busy machine.
+
 ## Targets
 
 A target that these runs did not measure says so. The entries on each subject have the causes of the misses, and the runs on separate machines.
@@ -176,7 +236,7 @@ A target that these runs did not measure says so. The entries on each subject ha
 | That herd at most 3% slower | 3.3 to 4.2%, though quicker than the release's | Missed |
 | The same beside uploads | 1.2 to 1.4, and 1.4 to 2.5 | Met |
 | Beside a long scan, 2 times | At most 1.5 | Met |
-| On one core, 2 times | | Not measured |
+| On one core, 2 times | 3.0 and 5.5 at p50 beside a herd, in one run | Missed |
 | Beside following, or an outside busy process | | Not measured |
 | 10 Gbit/s: p99 1.5 | 1.75 to 2.13 | Missed |
 | And below libtorrent's | 2.34 to 2.68 | Met |
@@ -186,26 +246,26 @@ A target that these runs did not measure says so. The entries on each subject ha
 | Spread arrivals, 1.10 | 1.106, 1.099, 1.093 | Met in two runs |
 | 128 with faults, 1.15 | 1.11 | Met |
 | Small herds within 1.1 of peers off and `9f30f78`, which was not run | In 11 of 12 cases, and 1.24 for 8 hosts with one paused | Missed in one case |
-| Everyday queries likewise | | Not measured |
+| Everyday queries likewise | 1.02 at p50 and 0.93 at p99 of peers off, in one run | Met |
 | Silent connections, and the origins' slack | | Not measured |
 | **Metadata** | | |
 | One symbol in 300 files, 0.1 processor s | 0.02 to 0.03 | Met |
-| In 900, 0.3 | | Not measured |
+| In 900, 0.3 | 0.09, in one run | Met |
 | A fifteenth of the metadata | 1/32 fetched, 1/57 stored | Met |
 | Nothing pruned in 37,500 files, a tenth | 1/60 in 500 files. [On 1 GB, 37,500 miss it](../footers-by-column.md). | Not measured at size |
-| A small cold query in 2 round trips | 4.2, 2.1, 4.2 | Met in one run |
-| A join in 3 | 5.3 to 5.8 | Missed |
-| Warm and far, the longer and 10% | 4 to 6% | Met |
+| A small cold query in 2 round trips | 2.1 to 2.2 in three runs and 4.2 in two; 4.4 to 4.5 with 120 columns | Missed for wide tables, and at times for narrow ones |
+| A join in 3 | 3.3 in one run, and 5.3 to 5.8 in four | Missed |
+| Warm and far, the longer and 10% | 4 to 7% | Met |
 | A proven filter: 39 of 105 MB | 11 against the release's 92, with re-encoding, on other data | Met |
 | A paused catalog, 0.2 s | 0.09 to 0.10 s, for one host and not a herd | Met for one host |
 | 1.2 MB on separate machines, news in 5 s, and `status` | | Not measured |
 | **Publishing** | | |
-| 1.1 copies sent | | Not measured |
-| 1.25 plain copies | | Not measured |
-| A slow origin, 1.5 times | | Not measured |
-| The slowest of 50 in 3 s | | Not measured |
-| 0.55 of pyarrow's bytes | | Not measured |
-| No warm query 5% slower for it | | Not measured |
+| 1.1 copies sent | 1.05 | Met |
+| 1.25 plain copies | 1.05, for 0.61 GB | Met |
+| A slow origin, 1.5 times | 1.01 to 1.03 | Met |
+| The slowest of 50 in 3 s | 2.1 to 2.3 s | Met |
+| 0.55 of pyarrow's bytes | 0.43 for whole files, and 0.61 for VWAP's columns | Met for whole files |
+| No warm query 5% slower for it | At most 1.03 for the files that it changes | Met |
 | A cold herd on ticks, 0.6 | 0.75 to 0.82, with a floor of only 0.51 s | Missed |
 | Followers, a warm query and 0.05 floors | 0.24 to 0.30 floors of 0.51 s, and 0.04 of 4.1 s: about 0.15 s in both | Met only with the long floor |
 | From the start to the answers, 0.4 of the release's | 0.23 to 0.25, for 0.69 GB on one machine | Met here |
@@ -215,11 +275,11 @@ A target that these runs did not measure says so. The entries on each subject ha
 | 10 times over five days | Through Python: top rows 14, bars 12, last prices 9, VWAP 6, top symbols 5 | Met for two of five |
 | Unchanged: the head check and 1 ms | Up to 0.7 ms more, but up to 1.8 for five days on the command line | Met but for that case |
 | Seven panels, 0.03 processor s | 0.010 to 0.014 | Met |
-| Asked once, 3% more | | Not measured |
-| Ticks 0.45, and none over 1.0 | 0.44, and one at 1.11 | Met, and missed |
-| TPC-DS 0.9, and none over 1.3 | | Not measured |
-| 384 MB into Python, 1.2 | 2.6 | Missed |
-| A lookup in 2 ms, and 4,000 a second | 3.0 ms, and 1,897 | Missed |
+| Asked once, 3% more | 1.2% in one run, but [4.5 to 8.1% on a busy machine](../reuse.md) | Met in that run |
+| Ticks 0.45, and none over 1.0 | 0.42 to 0.44, with minute bars at 0.86, 1.05 and 1.11 | The mean is met, and the worst in one run |
+| TPC-DS 0.9, and none over 1.3 | 0.94 to 0.96, with three to five over | Missed |
+| 384 MB into Python, 1.2 | 1.8 to 2.6 | Missed |
+| A lookup in 2 ms, and 4,000 a second | 2.5 to 3.0 ms, and 1,900 to 2,200 | Missed |
 
 ## Earlier: f2a52a7 against c472ea5
 
