@@ -218,6 +218,9 @@ on 4 to 12 cores each.
 
 The cold query of 500 MB is slower than DuckDB through nginx, where `9f30f78` took 311 ms against 575. It shared a disk with the other
 benchmarks, and the release was not timed beside it, so we do not know how much of that is the program's.
+One run of `bench.query_cost --rounds 60 --herd 2`, with smaller queries and at a load of 40, had `28088cb` and `c472ea5` take turns. An
+empty host took 176 ms against 170, and a warm query 30 against 30. But new columns of files already read took **155 against 111**, and an
+Arrow stream of 20 columns **588 against 490**.
 
 Polars' 30 and 28 are a fault of the benchmark. Its two tables have the same chunks, so the second query of each pair reuses the first's
 partials. It now turns reuse off, and then gave 1.06 for those identical tables on a busy machine.
