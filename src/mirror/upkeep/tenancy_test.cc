@@ -59,13 +59,21 @@ TEST_F(TenancyTest, FillsWaitForARunningQueryAndGoInOrderOfAge) {
   Fill leaves(1);
   ASSERT_OK(stays.Begin(*mirror_));
   ASSERT_OK(leaves.Begin(*mirror_));
+  // The head of the queue tries again whenever another fill fails, and keeps what such a try wins.
+  // So a third is the head until both are queued, and `second` has no try under way.
+  Fill head(4);
+  std::stop_source give_up;
+  auto head_began = std::async([&] { return head.Begin(*mirror_, {}, give_up.get_token()); });
+  AwaitWaiting(1);
   const Tenant older;
   Fill first(2);
   Fill second(3);
   auto second_began = std::async([&] { return second.Begin(*mirror_); });
-  AwaitWaiting(1);
-  auto first_began = std::async([&] { return first.Begin(*mirror_, older); });
   AwaitWaiting(2);
+  auto first_began = std::async([&] { return first.Begin(*mirror_, older); });
+  AwaitWaiting(3);
+  give_up.request_stop();
+  EXPECT_FALSE(head_began.get().ok());
 
   leaves.admission.reset();
   ASSERT_OK(first_began.get());
