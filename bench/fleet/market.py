@@ -31,7 +31,7 @@ from harness.program import run, wait_until
 from harness.tokens import number_of
 
 STEPS = ("begin", "save", "restore", "day", "renew", "cold", "verify", "wipe", "payload", "torrent")
-PATIENCE_S = 300
+PATIENCE_S = 180
 REFRESH_S = 5  # Of a dashboard.
 
 
@@ -133,6 +133,11 @@ def _ticks(sources: Path, hours: range) -> list[Path]:
     return sorted((sources / "ticks").glob("*.parquet"))[hours.start : hours.stop]
 
 
+def _await_tier(publisher: Machine) -> None:
+    config = publisher.bundle(publisher.fleet[publisher.address][0]) / "config.toml"
+    wait_until(lambda: run("tables", config=config, check=False).returncode == 0, "the tier")
+
+
 def begin(machine: Machine, market: day.Market, options: argparse.Namespace) -> None:
     machine.start({"disk_budget": options.budget} if machine.role == "host" else {})
     if machine.role == "host":
@@ -140,8 +145,7 @@ def begin(machine: Machine, market: day.Market, options: argparse.Namespace) -> 
     elif machine.role == "publisher":
         for hour, found in enumerate(market.files):
             machine.record("files", table=TICKS, hour=hour, **found)
-        config = machine.bundle(machine.fleet[machine.address][0]) / "config.toml"
-        wait_until(lambda: run("tables", config=config, check=False).returncode == 0, "the tier")
+        _await_tier(machine)
         filler = sorted((options.sources / day.FILLER).glob("*.parquet"))
         Publisher(machine, day.FILLER, 0).publish(day.FILLER_FILES, filler)
         Publisher(machine, TICKS, 0).publish(day.EARLIER, _ticks(options.sources, day.EARLIER))
@@ -178,6 +182,8 @@ def restore(machine: Machine, saved: Path, settings: dict[str, Any]) -> None:
         shutil.copy(records, machine.out)
     if machine.role == "host":
         wait_until(lambda: Desk(machine, "").version(TICKS), "the tier")
+    elif machine.role == "publisher":
+        _await_tier(machine)
 
 
 def play_cold(machine: Machine, options: argparse.Namespace) -> None:
