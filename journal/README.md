@@ -96,6 +96,7 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 - [The power-cut simulator](power-cut-simulator.md)
 - [Testing on separate machines](fleet.md), and [with real chunks and real power loss](fleet-real-chunks.md)
 - [A day in the life of 4,000 hosts, on 1,000 machines](fleet-day.md)
+- [A market's day at three sites, and 4,000 hosts again](market-day.md)
 - [Promises that had no test](untested-promises.md)
 - [ThreadSanitizer beside the engine](sanitizers.md)
 - [The time that CI takes](ci-time.md)

@@ -7,7 +7,7 @@ knew what limits a herd at the real size when each host has its own processors a
 
 ## The method
 
-`bench.fleet.rounds` runs one round on every machine by the wall clock. A round of Lacuna starts an empty tier and empty hosts,
+`bench.fleet.rounds`, which [a market's day](market-day.md) has since replaced, runs one round on every machine by the wall clock. A round of Lacuna starts an empty tier and empty hosts,
 and deletes them afterwards.
 
 | Option | Verdict |
