@@ -105,7 +105,7 @@ describes the code as it was then. [The manual](../README.md#manual) describes i
 
 These files keep earlier measurements in full, with their commits, targets and misses.
 
-- [f2a52a7 against the release c472ea5](runs/against-c472ea5.md)
+- [0.2.0 and f2a52a7 against the release c472ea5, with the targets](runs/against-c472ea5.md)
 - [Herds on one machine](runs/herds.md)
 - [The release 9f30f78 on separate machines](runs/leases-on-a-fleet.md)
 - [One host](runs/one-host.md)
