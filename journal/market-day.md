@@ -96,3 +96,38 @@ What is left, none of it traced:
 - The site at 80 ms has a longer tail than the one at 160 ms.
 - At 160 ms, a few followers had not finished at the commit, and then waited as long as a cold host.
 - Publishing took 32 to 42 s here and 19 to 21 s in the rehearsals.
+
+## 4,000 hosts
+
+This was one run of [day.toml](../bench/fleet/day.toml). Hosts ran `9a6734b`, and the origins lacked only its last fix to reading.
+We took **523 machines of two cores, and not 1,000 of one**, because they start in half the time and little was left. Eight or nine hosts
+shared each machine and its link of 400 Mbit/s. There were 40 origins, 217 GB in two tables, and 50 other queries a second. Mirrors of
+300 MB were 66 to 84% full at the start of each scene, and evicted about as much as they fetched. A herd needed 55 MB for each host.
+
+Links were the main limit. A machine's hosts need 9.4 s of theirs, and their processors were busy for a third of the scene, or about as long as the herd.
+
+| Queries | Count | p50, s | p99, s | Maximum, s |
+|---|---|---|---|---|
+| Cold, three times | 3,996 each | 11.0, 11.8, 11.6 | 13.8, 14.2, 14.0 | 16.5, 16.5, 19.9 |
+| Cold, only 400 hosts, twice | 400 each | 10.5, 10.1 | 13.7, 13.4 | 16.7, 15.2 |
+| Followed, at the commit of a staged and spread publish | 3,996 | 1.5 | 3.1 | 4.3 |
+| Cold over a minute, under the faults, on machines without one | 3,385 | 1.6 | 3.8 | 9.1 |
+| Everyday, peers off | 1,942 | 0.24 | 1.32 | 2.2 |
+| Everyday, peers on | 1,978 | 0.26 | 1.55 | 2.5 |
+| Everyday, in the scenes of the cold herds | 6,789 | 0.35 to 0.39 | 10 to 11 | 14 |
+
+The faults were a compaction, a re-sort, a destroyed origin, a power cut of 306 hosts, a pause of 204 for 35 s, and a partition of about 100 for
+45 s. That herd came over a minute, so only about 100 of its queries were running at any fault, and the power cut stopped 8 queries.
+That is a weaker test of interrupted fills than [the last](fleet-day.md).
+
+| Target | Found | |
+|---|---|---|
+| No wrong answer, lost commit, crash or healthy host refused | None, in 61,293 answers. 3.8 million held chunks read back whole. | Met |
+| Cold p99 over that of 400 hosts, 1.15 | 1.02, and 1.13 on the same 400 | Met |
+| Everyday p99 over peers off, 1.1 | 1.17 | Missed |
+| Warm p99 in a herd on a host with its own machine, 3 times its quiet p99 | 0.56 s against 0.046, and as much on one that stayed out | Missed |
+
+- The warm query is a known answer, so its wait is mostly the head check. That it suffers as much outside the herd points to the origins,
+  which had two cores each. We did not trace it.
+- **Commits queue badly on a large tier.** 200 publishers committed both tables at once, and one landed every 2 to 3 s. We stopped them after
+  113 commits, and committed the other 87's staged lists together, in 1.6 s. Nothing was lost. The queue is fair, but it does not batch.
