@@ -60,4 +60,39 @@ builds, and has not been timed as a whole.
 | Fuzzing | 33 |
 
 The two sanitized runs are two thirds of it. We kept them whole, because TSan alone found a pair of locks taken in both orders, and
-a slow ASan run showed that a scan still evicted the hot set. Running them side by side is untried.
+a slow ASan run showed that a scan still evicted the hot set.
+
+## At 2,280 end-to-end tests
+
+One run took 43 minutes, probably with an empty compiler cache. The aim of 15 is still missed.
+
+| Option | Result |
+|---|---|
+| **UBSan traps, and the ASan build is not position-independent** | 166 MB of UBSan's source locations, with 5.8 million relocations, cost each process 0.6 s to start. Non-PIE alone gave 0.36 s. With traps, objects shrank by 55 to 60%, and compile time by 4 to 14%. |
+| **The builds and the linters run at idle priority beside the release tests** | Hides 5,000 processor-seconds of clang-tidy. The tests no longer run alone, and none has failed a timeout in three runs at a load of up to 90. |
+| **The two sanitized suites run side by side** | They take about 9,000 processor-seconds each, and one alone kept the load near 27. |
+| **The fleet's day is one test** | It was a fixture of nine. Idle processes steal the queued tests of a busy one, so six played the day, for 110 to 120 s each. |
+| Precompiled headers | They saved 17, 18, 29 and 51% on four sample files, for a header of 135 to 400 MB each. Not taken. |
+| Fewer checks in clang-tidy | Nothing to gain. On two files, a single check took 75 to 100% of the time of all, since parsing is most of it. |
+
+These times are from a checkout that was already built, with no stamps of clang-tidy, on 32 cores that other work shared.
+
+| Step | Seconds | Processor-seconds |
+|---|--:|--:|
+| The release tests | 451 | 5,050 |
+| Beside them: the linters | 396 | 4,960 |
+| The ASan tests | 674 | 9,180 |
+| The TSan tests, in an earlier run at a load of 90 | 1,288 | 9,650 |
+| Fuzzing | 34 | 400 |
+
+So 29,000 processor-seconds put the floor at 15 minutes with every core busy. From the steps we expect 20 to 22, and a new clone adds its
+tool environment. The new schedule has not been timed as a whole. An empty cache adds the engine and three builds, of which ASan's took
+6,800 processor-seconds and TSan's 5,400.
+
+No few tests are the cost: those over 30 s are a quarter of the sanitized suites' time. Over a third of those suites' processor time is the
+kernel's. A process takes 0.22 s of processor time to start under TSan, against 0.08 s, and most tests start a cluster. What is left is
+to share more clusters, or to keep clang-tidy's results across clones.
+
+The crowded runs showed four tests that raced, all mended without a looser limit. In two, a slow reply made the program ask again, which
+doubled a count of bytes or let a sync slip past its relay. One saw partials being computed after the follower had come to rest. One hung
+when a younger fill had a try under way before an older one was queued.

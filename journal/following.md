@@ -115,6 +115,8 @@ The publisher tells every origin itself, so an origin that restarts is simply to
 then all are staged in the last moment, so what followers want goes a few files at a time. Spread chunks are marked dead from the start and kept by their
 fill's claims. So a host that crashes, or never hears the end, has nothing to remember: they go first unless a version turns out to have them.
 
+The commit waits for followers only with `--hold`, since that delays the version for every other reader.
+
 A query shares the time column with nearly any fetch ahead. If that promoted the whole fetch, a host that asked for other columns would
 wait for both. A query takes over just its own pieces instead. Before the exchange gave way to queries at all, such hosts took 2.14
 floors, against 1.28 with following off.
