@@ -82,7 +82,7 @@ These times are from a checkout that was already built, with no stamps of clang-
 | The release tests | 451 | 5,050 |
 | Beside them: the linters | 396 | 4,960 |
 | The ASan tests | 674 | 9,180 |
-| The TSan tests, in an earlier run at a load of 90 | 1,288 | 9,650 |
+| The TSan tests, without the 382 s of one that hung and kept the two suites from overlapping much | 640 | 9,260 |
 | Fuzzing | 34 | 400 |
 
 So 29,000 processor-seconds put the floor at 15 minutes with every core busy. From the steps we expect 20 to 22, and a new clone adds its
