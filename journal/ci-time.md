@@ -70,7 +70,7 @@ One run took 43 minutes, probably with an empty compiler cache. The aim of 15 is
 |---|---|
 | **UBSan traps, and the ASan build is not position-independent** | 166 MB of UBSan's source locations, with 5.8 million relocations, cost each process 0.6 s to start. Non-PIE alone gave 0.36 s. With traps, objects shrank by 55 to 60%, and compile time by 4 to 14%. |
 | **The builds and the linters run at idle priority beside the release tests** | Hides 5,000 processor-seconds of clang-tidy. The tests no longer run alone, and none has failed a timeout in three runs at a load of up to 90. |
-| **The two sanitized suites run side by side** | They take about 9,000 processor-seconds each, and one alone kept the load near 27. |
+| The two sanitized suites side by side | They take about 9,000 processor-seconds each, and one alone kept the load near 27. Not taken: it can gain only a few minutes, and crowded runs make tests race. |
 | **The fleet's day is one test** | It was a fixture of nine. Idle processes steal the queued tests of a busy one, so six played the day, for 110 to 120 s each. |
 | Precompiled headers | They saved 17, 18, 29 and 51% on four sample files, for a header of 135 to 400 MB each. Not taken. |
 | Fewer checks in clang-tidy | Nothing to gain. On two files, a single check took 75 to 100% of the time of all, since parsing is most of it. |
@@ -85,7 +85,7 @@ These times are from a checkout that was already built, with no stamps of clang-
 | The TSan tests, without the 382 s of one that hung and kept the two suites from overlapping much | 640 | 9,260 |
 | Fuzzing | 34 | 400 |
 
-So 29,000 processor-seconds put the floor at 15 minutes with every core busy. From the steps we expect 20 to 22, and a new clone adds its
+So 29,000 processor-seconds put the floor at 15 minutes with every core busy. From the steps we expect about 25, and a new clone adds its
 tool environment. The new schedule has not been timed as a whole. An empty cache adds the engine and three builds, of which ASan's took
 6,800 processor-seconds and TSan's 5,400.
 
