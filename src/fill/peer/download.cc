@@ -11,6 +11,8 @@ namespace {
 
 // A request and a slice's framing are worth this much, however small the piece.
 constexpr uint64_t kPieceCostMin = 256;
+// Far longer than any rest between turns.
+constexpr Duration kIdleMax = std::chrono::minutes(2);
 
 std::vector<uint64_t> CostsOf(const Errand& errand) {
   std::vector<uint64_t> costs(errand.listing()->size());
@@ -47,6 +49,7 @@ Download::Download(World& world, Uploader& uploader, uint32_t stream,
       place_(place),
       errand_(std::move(errand)),
       started_at_(world.now()),
+      active_at_(started_at_),
       random_(seed),
       wants_(CostsOf(*errand_), random_),
       exchange_(world, stream, errand_->listing(), wants_, place, random_),
@@ -80,6 +83,7 @@ void Download::Tick(bool yields) {
                .bytes_per_second = exchange_.bytes_per_second()});
   WatchFailure();
   Ask();
+  WatchIdleness();
 }
 
 void Download::End(const Status& status) {
@@ -267,9 +271,18 @@ void Download::OnLanesChanged() {
 
 void Download::Stored(uint32_t piece) {
   if (!wants_.Store(piece)) return;
+  active_at_ = world_.now();
   division_.Arrived(piece);
   uploader_.Arrived(*errand_->listing(), piece);
   if (wants_.missing() == 0) End({});
+}
+
+// A lane has its own timeouts. This bounds the time in which no origin is asked at all.
+void Download::WatchIdleness() {
+  if (yields_ || lanes_.size() > 0) active_at_ = world_.now();
+  if (world_.now() - active_at_ < kIdleMax + errand_->carrier().tuning().overload_patience) return;
+  End(Fail(Code::kUnavailable, Reason::kTimeout,
+           "nothing has arrived for minutes, and no origin could be asked; try again"));
 }
 
 void Download::WatchFailure() {

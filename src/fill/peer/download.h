@@ -84,6 +84,7 @@ class Download : public std::enable_shared_from_this<Download> {
   void OnLanesChanged();
   void Stored(uint32_t piece);
   void WatchFailure();
+  void WatchIdleness();
 
   World& world_;
   const Tuning& tuning_;
@@ -92,6 +93,7 @@ class Download : public std::enable_shared_from_this<Download> {
   const Place place_;
   const std::shared_ptr<Errand> errand_;
   const Deadline started_at_;
+  Deadline active_at_;  // When it last stored a piece, had a lane or yielded.
   std::minstd_rand random_;
   Wants wants_;
   Exchange exchange_;

@@ -76,6 +76,7 @@ struct FakeErrand final : Errand, net::Carrier {
   void Locate(std::optional<Error> failure, std::stop_token /*stop*/,
               std::function<void(Result<net::Layout>)> then) override {
     if (failure) return then(*failure);
+    if (!finds_origins) return;
     then(net::Layout{1, 1, {{0}}, std::vector<uint32_t>(kPieces)});
   }
   void Send(Read read) override { reads.push_back(std::move(read)); }
@@ -107,6 +108,7 @@ struct FakeErrand final : Errand, net::Carrier {
   const World& world;
   ListingPtr list;
   bool is_ahead = false;
+  bool finds_origins = true;
   std::deque<Read> reads;
   std::vector<std::function<void(const Status&)>> checks;
   std::optional<Status> outcome;
@@ -416,6 +418,16 @@ TEST_F(TraderTest, AFillFailsWithTheOriginsErrorOnceNoNeighbourHelps) {
   errand.FailRead(Fail(Code::kUnavailable, Reason::kOriginsUnreachable, "still down"));
   Pass(1500ms);
   EXPECT_EQ(errand.outcome.value().error().message, "still down");
+}
+
+TEST_F(TraderTest, AFillThatCanAskNobodyEndsAfterMinutes) {
+  const auto errand = errands_.emplace_back(std::make_shared<FakeErrand>(world(), "a"));
+  errand->finds_origins = false;
+  trader_.Start(errand);
+  Pass(2min);
+  EXPECT_FALSE(errand->outcome);
+  Pass(2min);
+  EXPECT_EQ(errand->outcome.value().error().reason, Reason::kTimeout);
 }
 
 TEST_F(TraderTest, AFillAheadGivesWayToAQueryUntilThatEndsOrItIsPromoted) {

@@ -113,8 +113,9 @@ std::vector<size_t> Lanes::Preference() {
 
 void Lanes::Dispatch() {
   dispatch_at_ = Deadline::max();
-  if (!copies_) return Locate(std::nullopt);
   blocked_ = false;
+  if (std::ranges::find(due_, true) == due_.end()) return;
+  if (!copies_) return Locate(std::nullopt);
   std::vector<bool> coming(wants_.size());
   std::vector<bool> doubted(wants_.size());
   for (const Lane& lane : lanes_) {
@@ -259,7 +260,7 @@ void Lanes::Tick(const Company& company) {
   for (Lane& lane : lanes_) Measure(lane, step);
   for (auto lane = lanes_.begin(); lane != lanes_.end();) Judge(lane++, company);
   for (auto lane = lanes_.begin(); lane != lanes_.end();) Settle(lane++);
-  if (now >= dispatch_at_ && std::ranges::find(due_, true) != due_.end()) Dispatch();
+  if (now >= dispatch_at_) Dispatch();
   TryAnother(company);
 }
 

@@ -216,6 +216,19 @@ TEST_F(LanesTest, HungryNeighboursGetALatePieceFirstAndTheLaneIsCutWhenTheyHaveM
   EXPECT_TRUE(origins_[0].repute.suspect);
 }
 
+TEST_F(LanesTest, ALaneThatNeighboursOvertakeWhileAllOriginsAreSilentBlocksNoLaterOne) {
+  company_ = {.proven = true, .bytes_per_second = kFast};
+  for (Origin& origin : origins_) origin.bytes_per_second = 0;
+  lanes_.Take(wants_.WantedExcept(wants_.NoPieces()), {.whole = false});
+  Pass(2min);
+  ASSERT_TRUE(lanes_.blocked());
+  for (uint32_t piece = 1; piece < kPieces; ++piece) wants_.Store(piece);
+  Pass(1s);
+  EXPECT_EQ(lanes_.size(), 0);
+  EXPECT_FALSE(lanes_.due(0));
+  EXPECT_FALSE(lanes_.blocked());
+}
+
 TEST_F(LanesTest, NoSilenceExcludesAnOriginForTheRestOfARead) {
   origins_[0].fails = true;
   origins_[1].fails = true;
