@@ -68,7 +68,8 @@ foreach(source IN LISTS benchmarks)
   target_link_libraries(bench_${name} PRIVATE lacuna_cli_testing)
 endforeach()
 
-# Tests only. See harness/faketime.py.
+# Tests only. See harness/faketime.py and harness/sick_machine.py.
 add_library(true_timers MODULE torture/true_timers.cc)
+add_library(sick_machine MODULE torture/sick_machine.cc)
 
 include(cmake/tidy.cmake)

@@ -13,10 +13,13 @@ class Proxy:
     def __init__(self, target: str, delay_s: float = 0) -> None:
         self.delay_s = delay_s  # each way
         self.reply_bytes = 0
+        # The first connection to pass this many bytes one way takes the rest and passes none on.
+        self.swallow_after_bytes: int | None = None
         name, port = target.rsplit(":", 1)
         self._target = (name, int(port))
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets = [self._listener]
+        self._mute: set[socket.socket] = set()  # Nothing is passed to these, not even the end.
         self._closed = False
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept, daemon=True).start()
@@ -44,7 +47,15 @@ class Proxy:
 
         def receive() -> None:
             with contextlib.suppress(OSError):
+                passed_bytes = 0
                 while data := source.recv(65536):
+                    passed_bytes += len(data)
+                    if self.swallow_after_bytes and passed_bytes > self.swallow_after_bytes:
+                        self.swallow_after_bytes = None
+                        self._mute.add(source)
+                        while source.recv(65536):
+                            pass
+                        break
                     in_flight.put((time.monotonic() + self.delay_s, data))
             in_flight.put((0, b""))
 
@@ -55,9 +66,11 @@ class Proxy:
                     time.sleep(max(0, due - time.monotonic()))
                     if is_reply:
                         self.reply_bytes += len(data)
-                    sink.sendall(data)
+                    if sink not in self._mute:
+                        sink.sendall(data)
             with contextlib.suppress(OSError):
-                sink.shutdown(socket.SHUT_RDWR)
+                if sink not in self._mute:
+                    sink.shutdown(socket.SHUT_RDWR)
 
         for work in (receive, send):
             threading.Thread(target=work, daemon=True).start()

@@ -5,6 +5,11 @@
 
 namespace lacuna::net {
 
+bool IsAboutItsDisk(const Error& error) {
+  return error.reason == Reason::kDiskError || error.reason == Reason::kDamagedDatabase ||
+         error.reason == Reason::kNoSuchFile || error.reason == Reason::kPermissionDenied;
+}
+
 Error Exhausted(const std::vector<Error>& failures, size_t answered) {
   if (failures.empty()) {
     return Fail(Code::kInvalid, Reason::kNoOrigins,
@@ -20,7 +25,8 @@ Error Exhausted(const std::vector<Error>& failures, size_t answered) {
   for (const Error& failure : failures) {
     if (failure.code == Code::kOverloaded || failure.code == Code::kNoSpace ||
         failure.code == Code::kIo || failure.reason == Reason::kCatalogUnavailable ||
-        failure.reason == Reason::kTooFewOrigins) {
+        failure.reason == Reason::kTooFewOrigins ||
+        (IsAboutItsDisk(failure) && failure.code != Code::kUnavailable)) {
       return failure;
     }
   }

@@ -22,6 +22,9 @@ struct Outcome {
   bool answered = false;  // The error is the origin's own word.
 };
 
+// Whether an origin's error is about its own files, so that another origin may do better.
+bool IsAboutItsDisk(const Error& error);
+
 // The error of a call that no origin could serve, from the failure of each. `answered` counts
 // further origins that took the call, and had nothing to give.
 Error Exhausted(const std::vector<Error>& failures, size_t answered = 0);

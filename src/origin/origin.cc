@@ -189,6 +189,7 @@ class RunningOrigin final : public Origin {
       steward_.CheckDisk();
       FlushLedger();
     });
+    Repeat(kChoreInterval, [this] { steward_.pulse().Beat(); });
     if (!options.lone()) Repeat(kPingPause, [this] { Ping(); });
     Repeat(kGossipInterval, [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
       gossip.Round();

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/bytes.h"
 #include "net/rendezvous_wire.h"
 #include "net/transport/socket.h"
+#include "net/watch_wire.h"
 
 namespace lacuna::net {
 namespace {
@@ -18,6 +20,8 @@ constexpr unsigned kRetryAfterSecondsMax = 30;
 
 constexpr Duration kPingInterval = 500ms;
 constexpr auto kWatchedSilenceMax = 30min;
+// For so long a silent request may be on its way, or its reply may.
+constexpr Duration kLostAfter = 20s;
 
 // From one to two times what the origin asked for, so that those refused together don't return
 // together.
@@ -33,7 +37,12 @@ Duration RetryWait(const Headers& headers) {
 bool IsAboutOneOrigin(const Error& error) {
   return error.code == Code::kUnavailable || error.code == Code::kIo ||
          error.code == Code::kNoSpace || error.code == Code::kCancelled ||
-         error.reason == Reason::kNotHere;
+         error.reason == Reason::kNotHere || IsAboutItsDisk(error);
+}
+
+// It says that it is as good as dead. See origin/store/pulse.h.
+bool HasSteppedOut(const Error& error) {
+  return error.code == Code::kUnavailable && error.reason == Reason::kDiskError;
 }
 
 }  // namespace
@@ -90,7 +99,7 @@ Outcome Origins::Judge(const Address& origin, const Status& status, const Respon
   }
   if (answered && !IsAboutOneOrigin(error)) return {Outcome::Kind::kFinal, std::move(error), true};
   ++counters_.failed_requests;
-  if (!answered) MarkDown(origin);
+  if (!answered || HasSteppedOut(error)) MarkDown(origin);
   if (!error.message.starts_with(origin.ToString())) error = WithContext(origin.ToString(), error);
   return {Outcome::Kind::kFailed, std::move(error), answered};
 }
@@ -106,7 +115,19 @@ Task<Outcome> Origins::SendWatched(Address origin, Request request, ResponseSink
       return source();
     };
   }
+  if (sink.on_body) {
+    sink.on_body = [&moved, on_body = std::move(sink.on_body)](std::string_view piece) {
+      moved = true;
+      return on_body(piece);
+    };
+  }
+  const std::string name = HexEncode(RandomBytes(16));
+  request.headers.Add(std::string(kRequestNameHeader), name);
   std::optional<Outcome> outcome;  // Of whichever ends first.
+  const auto give_up = [&](Error error) {
+    if (!outcome) outcome = Outcome{Outcome::Kind::kFailed, std::move(error)};
+    ended.request_stop();
+  };
 
   const auto send = [&]() -> Task<> {
     const CallOptions options{
@@ -116,17 +137,31 @@ Task<Outcome> Origins::SendWatched(Address origin, Request request, ResponseSink
     ended.request_stop();
   };
   const auto watch = [&]() -> Task<> {
+    Request ping = RequestFor(Call::kMembership);
+    ping.headers.Add(std::string(kAwaitedHeader), name);
+    bool unknown = false;
+    const ResponseSink note{.on_head = [&unknown](const ResponseHead& head) {
+      unknown = head.headers.Find(kAwaitedHeader).has_value();
+      return Status();
+    }};
+    // Counted by pings, so that a stall of this node is not the connection's.
+    Duration unknown_for{};
     while (co_await SleepUntil(After(kPingInterval), ended.get_token())) {
+      unknown_for = unknown && !moved ? unknown_for + kPingInterval : Duration();
       if (std::exchange(moved, false)) continue;
-      const Request ping = RequestFor(Call::kMembership);
+      if (unknown_for >= kLostAfter) {
+        give_up(Fail(Code::kUnavailable, Reason::kClosed,
+                     "{}: it answers, but the request's connection no longer reaches it",
+                     origin.ToString()));
+        break;
+      }
       const CallOptions options{
           .stall_timeout = (has_stand_in ? options_.ping_timeout : options_.stall_timeout),
           .stop = ended.get_token()};
-      Outcome pinged = co_await Send(origin, ping, {}, options);
-      if (pinged.kind == Outcome::Kind::kFailed && !pinged.answered && !moved && !outcome) {
-        outcome = Outcome{Outcome::Kind::kFailed, WithContext(origin.ToString(), TimedOut())};
-        ended.request_stop();
-      }
+      const Outcome pinged = co_await Send(origin, ping, note, options);
+      if (pinged.kind != Outcome::Kind::kFailed) continue;
+      if (HasSteppedOut(pinged.error)) give_up(pinged.error);
+      if (!pinged.answered && !moved) give_up(WithContext(origin.ToString(), TimedOut()));
     }
   };
   std::vector<Task<>> tasks;

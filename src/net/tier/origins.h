@@ -41,7 +41,8 @@ class Origins {
 
   // For a request that must not run on two origins at once, and may rightly be silent for long,
   // as a commit or a large sync is. While it is silent the origin is pinged, and the request fails
-  // if a ping does. `has_stand_in` shortens the wait for a ping.
+  // if a ping does, or if the origin keeps saying that it is not serving it. `has_stand_in`
+  // shortens the wait for a ping.
   Task<Outcome> SendWatched(Address origin, Request request, ResponseSink sink, Limit limit,
                             bool has_stand_in);
 

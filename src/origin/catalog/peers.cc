@@ -261,8 +261,10 @@ net::Task<Result<std::string>> Peers::Call(const Question& question,
                                  .stop = stop.token()};
   auto response = co_await client_->AsyncCall(address, request, options);
   if (!response) co_return NoAnswer(question.address, response.error());
-  SetUp(question.address, true);
-  if (response->status == 200) co_return std::move(response->body);
+  if (response->status == 200) {  // One whose disk has failed refuses everything, and stays down.
+    SetUp(question.address, true);
+    co_return std::move(response->body);
+  }
   co_return WithContext("origin " + question.address,
                         net::DecodeError(response->status, response->body));
 }

@@ -132,7 +132,10 @@ Status Copies::Ensure(const std::string& table, const std::vector<BlobId>& blobs
     // An origin may be back since the last ping, or have been too busy.
     peers_.Ping();
     tally.Count(stage);
-    LACUNA_TRY(tally.Verdict());
+    const Status verdict = tally.Verdict();
+    if (verdict) continue;
+    return verdict.error().code == Code::kMissing ? fetcher_.UnlessCutOff(verdict.error())
+                                                  : verdict;
   }
   return {};
 }

@@ -42,6 +42,19 @@ std::vector<std::string> Fetcher::Sources(const Digest& blob) const {
   return sources;
 }
 
+Error Fetcher::UnlessCutOff(Error missing) {
+  peers_.Ping();
+  const auto placement = peers_.placement();
+  const auto silent = static_cast<size_t>(std::ranges::count_if(
+      placement->members(),
+      [&](const net::Member& member) { return !peers_.IsUp(member.address); }));
+  if (silent < std::max<size_t>(placement->copies(), 1)) return missing;
+  return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
+              "it can't reach {} of the other origins, so nothing was committed; see `lacuna "
+              "cluster status`",
+              silent);
+}
+
 std::map<Digest, std::string> Fetcher::Metadata(const std::string& table, BlobKind kind,
                                                 std::span<const Digest> ids) {
   std::map<Digest, std::string> pages;

@@ -30,6 +30,10 @@ class Fetcher {
   // own, such as a full disk. `throttle` may be null.
   Result<size_t> Pull(const std::string& table, std::span<const BlobId> blobs, Throttle* throttle);
 
+  // For a blob that was not found. If so many origins are silent that they may have all its copies,
+  // the trouble may be this origin's own link, and another origin must be asked.
+  Error UnlessCutOff(Error missing);
+
  private:
   // The other origins that are up, best first.
   std::vector<std::string> Sources(const Digest& blob) const;

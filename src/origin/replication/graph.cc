@@ -72,7 +72,7 @@ Graph::LinksById Graph::Load(const std::string& table, const std::vector<Digest>
 
 Result<format::Root> Graph::ReadRoot(const format::Token& token) {
   const auto pages = fetcher_.Pages(token.table, {&token.root, 1});
-  if (pages.empty()) return Unreadable(token.table, token.root);
+  if (pages.empty()) return fetcher_.UnlessCutOff(Unreadable(token.table, token.root));
   return format::Root::Parse(pages.begin()->second, token);
 }
 
@@ -135,7 +135,7 @@ Result<std::vector<BlobId>> Graph::Added(const std::string& table, const Digest&
     Expand(table, only_ours, ours);
     Expand(table, only_theirs, theirs);
   }
-  if (ours.unreadable) return Unreadable(table, *ours.unreadable);
+  if (ours.unreadable) return fetcher_.UnlessCutOff(Unreadable(table, *ours.unreadable));
   std::vector<BlobId> added;
   added.reserve(ours.opened.size());
   for (const Digest& page : ours.opened) added.push_back({BlobKind::kPage, page});

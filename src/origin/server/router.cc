@@ -5,6 +5,7 @@
 #include "net/chain_wire.h"
 #include "net/preview.h"
 #include "net/revocation_feed.h"
+#include "net/watch_wire.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/fleet/fleet.h"
@@ -114,10 +115,30 @@ size_t Router::blocking_threads_needed() const {
   return threads;
 }
 
+// With a disk that takes no writes, it is dead to publishers and to the rest of the tier. Hosts may
+// still read, since they go elsewhere by themselves and it may have the last copy.
+Status Router::CheckFitToServe(const net::AsyncExchange& exchange) const {
+  if (core_.peers().lone() || exchange.peer()->role == net::Role::kHost) return {};
+  return steward_.pulse().health();
+}
+
+Task<Status> Router::Membership(net::AsyncExchange& exchange) {
+  LACUNA_CO_TRY((co_await exchange.ReadBody(kQuestionBytesMax)).status());
+  net::Headers headers;
+  const auto awaited = exchange.request().headers.Find(net::kAwaitedHeader);
+  if (awaited && !named_.Has(*awaited)) headers.Add(std::string(net::kAwaitedHeader), "unknown");
+  const net::Silence silence{core_.peers().DownFor(kSilentAfter)};
+  co_return co_await Send(exchange, net::Encode(core_.peers().membership(), silence),
+                          std::move(headers));
+}
+
 Task<> Router::Serve(net::AsyncExchange& exchange) {
   requests_.Add(net::RoleName(exchange.peer()->role));
   exchange.SetStallTimeout(kStallTimeout);
-  const Status served = co_await Dispatch(exchange);
+  const NamedRequests::Entry named(named_,
+                                   exchange.request().headers.Find(net::kRequestNameHeader));
+  Status served = CheckFitToServe(exchange);
+  if (served) served = co_await Dispatch(exchange);
   // A commit reaches each origin as a request: the commit itself, or the call to witness it.
   notices_.LookAtHeads();
   if (served) co_return;
@@ -237,10 +258,7 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
   const CatalogCall call{route, *exchange.peer(), exchange.request()};
   switch (route.call) {
     case Call::kMembership:
-      return AtOnce(exchange, [this](auto) {
-        return net::Encode(core_.peers().membership(),
-                           net::Silence{core_.peers().DownFor(kSilentAfter)});
-      });
+      return Membership(exchange);
     case Call::kClusterStatus:
       return InTurn(exchange, reports_,
                     [this](auto) { return net::Encode(GatherStatus(core_, steward_)); });

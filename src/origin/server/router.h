@@ -12,6 +12,7 @@
 #include "origin/rendezvous/relay.h"
 #include "origin/server/commit_queue.h"
 #include "origin/server/downloads.h"
+#include "origin/server/named_requests.h"
 #include "origin/server/notice_board.h"
 #include "origin/server/previews.h"
 #include "origin/server/turn_queue.h"
@@ -61,6 +62,8 @@ class Router {
   std::optional<uint32_t> CountIn(const net::AsyncExchange& exchange);
   TurnQueue& ReadTurnsFor(const net::AsyncExchange& exchange);
   net::Task<Status> Introduce(net::AsyncExchange& exchange, std::string table);
+  Status CheckFitToServe(const net::AsyncExchange& exchange) const;
+  net::Task<Status> Membership(net::AsyncExchange& exchange);
   net::Task<Status> Heads(net::AsyncExchange& exchange);
   net::Task<Status> Refresh();
 
@@ -72,6 +75,7 @@ class Router {
   Relay relay_;
   NoticeBoard notices_;
   Crowd crowd_;
+  NamedRequests named_;
   CommitQueue commit_queue_{core_.ledger()};
   Previews previews_{core_.fetcher(), downloads_.proofs()};
 

@@ -28,6 +28,12 @@ std::string WhySlow(Core& core) {
   return "a recent publish went round it; check its link and its disk";
 }
 
+std::string WhyNotSurveyed(const std::string& table, const Error& error) {
+  const bool damaged = error.reason == Reason::kDamagedDatabase;
+  return std::format("can't look after table {}: {}{}", table, error.message,
+                     damaged ? "; restart this origin, which then rebuilds that database" : "");
+}
+
 }  // namespace
 
 Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, std::stop_token stop)
@@ -36,7 +42,8 @@ Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, s
       repair_after_(options.repair_after),
       survey_interval_(std::min({kSurveyInterval, options.staging_grace, options.scrub_interval})),
       stop_(std::move(stop)),
-      throttle_(options.repair_bytes_per_s, stop_) {
+      throttle_(options.repair_bytes_per_s, stop_),
+      pulse_(PosixFileSystem(), options.data) {
   CheckDisk();
 }
 
@@ -104,8 +111,14 @@ Result<Chores> Steward::SurveyDisk(Survey& survey) {
   }
   Chores chores;
   for (const std::string& table : tables) {
-    LACUNA_ASSIGN(const Inventory inventory, SweepTable(table, survey));
-    FindChores(core_, table, inventory, staged.held[table], survey.circumstances.ailments, chores);
+    const Result<Inventory> inventory = SweepTable(table, survey);
+    if (!inventory) {
+      if (inventory.error().code == Code::kCancelled) return inventory.error();
+      survey.complete = false;
+      survey.problem = WhyNotSurveyed(table, inventory.error());
+      continue;
+    }
+    FindChores(core_, table, *inventory, staged.held[table], survey.circumstances.ailments, chores);
   }
   std::ranges::sort(chores.missing);
   survey.missing = chores.missing.size();
@@ -181,7 +194,8 @@ net::OriginStatus Steward::status() const {
   const bool full = core_.catalog().full();
   const std::set<std::string> conflicts = core_.ledger().conflicts();
   const Circumstances now = Now();
-  Status trouble = catalog;
+  Status trouble = pulse_.health();
+  if (trouble) trouble = catalog;
   if (trouble && full) trouble = CatalogFull();
   if (trouble && !conflicts.empty()) {
     trouble = CheckOneHistory(core_.ledger().Of(*conflicts.begin()));

@@ -13,6 +13,7 @@
 #include "base/mutex.h"
 #include "net/wire.h"
 #include "origin/core.h"
+#include "origin/store/pulse.h"
 #include "origin/store/throttle.h"
 #include "origin/upkeep/chores.h"
 #include "origin/upkeep/scrubber.h"
@@ -28,6 +29,7 @@ class Steward {
   void Tick();
   // Measures the disk's free space, for status().
   void CheckDisk();
+  Pulse& pulse() { return pulse_; }
 
   // Never waits for the disk or the network.
   net::OriginStatus status() const;
@@ -74,6 +76,7 @@ class Steward {
   const Duration survey_interval_;
   const std::stop_token stop_;
   Throttle throttle_;
+  Pulse pulse_;
   std::atomic<uint64_t> freed_bytes_ = 0;
   Deadline not_before_;
   Deadline due_;

@@ -1,0 +1,48 @@
+#include "origin/store/pulse.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr Duration kStuckAfter = std::chrono::seconds(10);
+constexpr int kFailuresMax = 2;
+
+Error Sick(std::string_view what) {
+  return Fail(Code::kUnavailable, Reason::kDiskError,
+              "its disk takes no writes ({}); mend the disk, or start it on another", what);
+}
+
+}  // namespace
+
+Status Pulse::Write() {
+  LACUNA_ASSIGN(const auto file, file_system_.Open(path_, OpenMode::kCreate));
+  LACUNA_TRY(file->Write(0, "pulse\n"));
+  return file->Sync();
+}
+
+void Pulse::Beat() {
+  MutexLock lock(mutex_);
+  beating_since_ = Clock::now();
+  lock.unlock();
+  Status written = Write();
+  lock.lock();
+  beating_since_.reset();
+  const bool failed = !written && written.error().code != Code::kNoSpace;
+  failures_ = failed ? std::min(failures_ + 1, kFailuresMax) : 0;
+  last_ = std::move(written);
+}
+
+Status Pulse::health() const {
+  const MutexLock lock(mutex_);
+  if (failures_ == kFailuresMax) return Sick(last_.error().message);
+  if (beating_since_ && Clock::now() - *beating_since_ >= kStuckAfter) {
+    return Sick(std::format("one has waited for over {}", FormatDuration(kStuckAfter)));
+  }
+  return {};
+}
+
+}  // namespace lacuna::origin

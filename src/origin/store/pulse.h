@@ -1,0 +1,36 @@
+// Tells whether an origin's disk still takes writes, by making one now and then.
+#pragma once
+
+#include <optional>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/mutex.h"
+#include "base/result.h"
+
+namespace lacuna::origin {
+
+// Beat() is for one thread; health() is thread-safe.
+class Pulse {
+ public:
+  Pulse(FileSystem& file_system, const Path& folder)
+      : file_system_(file_system), path_(folder / "pulse") {}
+
+  // Writes and syncs a few bytes in place. It waits for as long as the disk does.
+  void Beat();
+  // Never waits for the disk. Fails, with kUnavailable and Reason::kDiskError, if the last two
+  // beats failed or the present one is stuck. A full disk is healthy.
+  Status health() const;
+
+ private:
+  Status Write();
+
+  FileSystem& file_system_;
+  const Path path_;
+  mutable Mutex mutex_;
+  std::optional<Deadline> beating_since_ LACUNA_GUARDED_BY(mutex_);
+  int failures_ LACUNA_GUARDED_BY(mutex_) = 0;  // In a row.
+  Status last_ LACUNA_GUARDED_BY(mutex_);
+};
+
+}  // namespace lacuna::origin

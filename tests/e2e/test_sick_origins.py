@@ -1,0 +1,116 @@
+"""One origin's trouble is its own, also while its process goes on answering."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.commits import Committer
+from harness.program import wait_until
+from harness.sick_machine import SickMachine
+from harness.tier import blob_paths, holders, tier_status, wait_settled
+
+
+def publish_to_many_tables(cluster, ticks, count):
+    """Each table's commit goes to an origin of its own choice."""
+    files = [ticks.new_file() for _ in range(count)]
+    with ThreadPoolExecutor(8) as pool:
+        list(
+            pool.map(lambda n: cluster.run("publish", f"t{n}", files[n], timeout=90), range(count))
+        )
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("does", ["hangs", "fails"])
+def test_the_tier_goes_round_an_origin_whose_disk_takes_no_writes(make_tier, does):
+    cluster, ticks = make_tier(repair_after="2s")
+    sick, *well = cluster.origins
+    machine = SickMachine(sick)
+    ticks.append(files=10)
+    wait_settled(cluster)
+    with machine.disk(does):
+        publish_to_many_tables(cluster, ticks, 8)
+        ticks.append()
+        ticks.assert_reads_whole()
+        wait_until(
+            lambda: "its disk takes no writes" in tier_status(cluster)[sick.address]["problem"],
+            "the status to name it",
+        )
+        files = set(holders(cluster.origins, "*.file"))
+        wait_until(
+            lambda: all(len(holders(well, "*.file").get(name, ())) >= 3 for name in files),
+            "its copies to be replaced",
+        )
+    wait_until(lambda: tier_status(cluster)[sick.address]["reachable"], "it to come back")
+    ticks.append()
+    ticks.assert_reads_whole()
+
+
+@pytest.mark.release_only
+def test_a_lone_origin_names_its_failed_disk_and_is_still_read(make_tier):
+    cluster, ticks = make_tier(origins=1)
+    machine = SickMachine(cluster.origin)
+    ticks.append()
+    with machine.disk("fails"):
+        wait_until(
+            lambda: (
+                "its disk takes no writes"
+                in tier_status(cluster)[cluster.origin.address]["problem"]
+            ),
+            "the status to name it",
+        )
+        ticks.assert_reads_whole()
+
+
+@pytest.mark.release_only
+def test_an_origin_that_reaches_no_other_origin_fails_no_publish(make_tier):
+    cluster, ticks = make_tier()
+    SickMachine(cluster.origins[0], cut_from=cluster.origins[1:])
+    publish_to_many_tables(cluster, ticks, 32)
+    assert cluster.host.rows("SELECT count(*) FROM t31") == [[2000]]
+
+
+@pytest.mark.release_only
+def test_a_bad_record_in_one_ledger_fails_no_query_and_no_other_tables_repair(make_tier):
+    cluster, ticks = make_tier(origins=3, scrub_interval="3s")
+    ticks.append()
+
+    def grow(table, versions):
+        committer = Committer(cluster)
+        for _ in range(versions):
+            committer.commit(table)
+
+    grow("long", 40)
+    # Enough further records to push those out of SQLite's cache.
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(grow, [f"more{n}".ljust(120, "_") for n in range(8)], [400] * 8))
+    bad = cluster.origin
+    bad.restart()
+    wait_settled(cluster)
+    with (bad.data / "ledger.db").open("r+b") as ledger:
+        for record in re.finditer(rb'version/long/0+5{"commit_id":"', ledger.read()):
+            ledger.seek(record.end())
+            ledger.write(b"~")
+    wait_until(
+        lambda: "restart this origin" in tier_status(cluster)[bad.address]["problem"],
+        "the status to name it",
+    )
+    copy = blob_paths(bad, "*.file")[0]
+    copy.unlink()
+    for _ in range(12):
+        cluster.host.destroy()
+        cluster.host.start()
+        assert cluster.host.rows("SELECT count(*) FROM long", at="long@5") == [[0]]
+    wait_until(copy.exists, "the other table's copy to be replaced")
+    bad.restart()
+    wait_settled(cluster)
+    assert not tier_status(cluster)[bad.address]["problem"]
+
+
+def test_a_publish_goes_on_when_its_connection_dies_behind_a_proxy(make_tier, make_proxy):
+    cluster, ticks = make_tier(origins=1)
+    proxy = make_proxy(cluster.origin.address)
+    proxy.swallow_after_bytes = 1_000_000
+    ticks.append(rows=400_000, flags=["--origins", proxy.address])
+    assert proxy.swallow_after_bytes is None
+    ticks.assert_reads_whole()

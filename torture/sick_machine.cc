@@ -1,0 +1,42 @@
+// A library to preload into a node, that gives it the faults of a machine that is sick but not
+// dead. See harness/sick_machine.py.
+#include <dlfcn.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <string>
+
+namespace {
+
+// A fault is on while a file of its name is in the folder that LACUNA_FAULTS names.
+bool Has(const std::string& fault) {
+  static const std::string folder = std::getenv("LACUNA_FAULTS");
+  return access((folder + "/" + fault).c_str(), F_OK) == 0;
+}
+
+int Sync(const char* name, int descriptor) {
+  while (Has("disk-hangs")) usleep(10'000);
+  if (!Has("disk-fails")) return reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, name))(descriptor);
+  errno = EIO;
+  return -1;
+}
+
+}  // namespace
+
+extern "C" int fsync(int descriptor) { return Sync("fsync", descriptor); }
+extern "C" int fdatasync(int descriptor) { return Sync("fdatasync", descriptor); }
+
+extern "C" int connect(int descriptor, const sockaddr* address, socklen_t size) {
+  if (address->sa_family == AF_INET) {
+    const int port = ntohs(reinterpret_cast<const sockaddr_in*>(address)->sin_port);
+    if (Has("no-route-" + std::to_string(port))) {
+      errno = EHOSTUNREACH;
+      return -1;
+    }
+  }
+  return reinterpret_cast<decltype(&connect)>(dlsym(RTLD_NEXT, "connect"))(descriptor, address,
+                                                                           size);
+}
