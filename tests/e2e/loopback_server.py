@@ -21,7 +21,7 @@ class LoopbackServer:
                 if self.command != "HEAD":
                     self.wfile.write(body)
 
-            do_GET = do_HEAD = do_POST = serve
+            do_GET = do_HEAD = do_POST = do_PUT = do_DELETE = serve
 
         class Server(http.server.ThreadingHTTPServer):
             request_queue_size = 256

@@ -1,6 +1,7 @@
 """Backups in a bucket, against a real S3 server."""
 
 import contextlib
+import http.client
 import itertools
 import json
 import signal
@@ -9,6 +10,7 @@ import threading
 
 import numpy as np
 import pytest
+from loopback_server import LoopbackServer
 from publishing import heads, listing, values, write
 from pyarrow import fs
 from step_relay import StepRelay
@@ -159,3 +161,46 @@ def test_one_backup_writes_at_a_time_and_one_that_stalls_gives_way(cluster, vaul
     lose_tier(cluster)
     vault.run("restore")
     assert values(cluster, "t") == [2]
+
+
+class Unconfirming(LoopbackServer):
+    """Relays to the server, but answers the requests that `swallows` picks with a bare 200."""
+
+    def __init__(self, target, swallows):
+        super().__init__()
+        self.target, self.swallows = target, swallows
+
+    def answer(self, request):
+        if self.swallows(request):
+            return 200, b'<?xml version="1.0" encoding="UTF-8"?>\n   ', {}
+        headers = {k: v for k, v in request.headers.items() if k.lower() != "expect"}
+        with contextlib.closing(http.client.HTTPConnection(self.target)) as server:
+            server.request(request.command, request.path, request.body, headers)
+            reply = server.getresponse()
+            kept = {k: v for k, v in reply.getheaders() if k.lower() != "transfer-encoding"}
+            return reply.status, reply.read(), kept
+
+
+@pytest.mark.parametrize("rows", [10, 2_400_000], ids=["whole", "in parts"])
+def test_a_file_that_the_server_did_not_confirm_fails_the_backup(
+    cluster, vault, append, tmp_path, rows
+):
+    append("t", 1)
+    vault.run("backup")
+    new = write(tmp_path / "new.parquet", x=np.random.default_rng(1).integers(2**62, size=rows))
+    cluster.publish("t", new)
+
+    def ends_an_upload(request):
+        if request.command == "POST":
+            return "uploadId=" in request.path
+        return (
+            request.command == "PUT"
+            and request.body.startswith(b"PAR1")
+            and "uploadId=" not in request.path
+        )
+
+    with Unconfirming(vault.server.address, ends_an_upload) as proxy:
+        assert "does not confirm" in vault.refusal("backup", AWS_ENDPOINT_URL=proxy.url)
+    lose_tier(cluster)
+    vault.run("restore")
+    assert values(cluster, "t") == [1]

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/parallel.h"
+#include "base/text.h"
 #include "sync/store/s3_link.h"
 
 namespace lacuna::sync {
@@ -45,6 +46,14 @@ void SetBody(std::string bytes, Request& request) {
   request.SetBody(std::make_shared<std::stringstream>(std::move(bytes)));
 }
 
+// The SDK takes any 200 for success, even one that a proxy made up or ended before its result.
+Status CheckConfirmed(std::string_view tag, const std::string& url) {
+  if (!tag.empty()) return {};
+  return Fail(Code::kUnavailable, Reason::kWriteFailed,
+              "the server's reply does not confirm that it stored {}; run the command again",
+              Printable(url));
+}
+
 }  // namespace
 
 S3Writer::S3Writer() : link_(std::make_unique<S3Link>(kConnectionsMax)), turns_(kPartsAtOnce) {}
@@ -58,7 +67,10 @@ Result<std::string> S3Writer::Put(const std::string& url, std::string_view bytes
   if (over && over->empty()) request.SetIfNoneMatch("*");
   if (over && !over->empty()) request.SetIfMatch(*over);
   const model::PutObjectOutcome outcome = link_->PutObject(request);
-  if (outcome.IsSuccess()) return QuotedTag(outcome.GetResult().GetETag());
+  if (outcome.IsSuccess()) {
+    LACUNA_TRY(CheckConfirmed(outcome.GetResult().GetETag(), url));
+    return QuotedTag(outcome.GetResult().GetETag());
+  }
   const bool raced = outcome.GetError().GetResponseCode() == Aws::Http::HttpResponseCode::CONFLICT;
   return over && raced ? Changed(url) : Explain(outcome.GetError(), url, Access::kWrite);
 }
@@ -102,7 +114,8 @@ Status S3Writer::UploadParts(const std::string& url, const std::string& upload_i
       RequestFor<model::CompleteMultipartUploadRequest>(url)
           .WithUploadId(upload_id)
           .WithMultipartUpload(model::CompletedMultipartUpload().WithParts(std::move(parts))));
-  return done.IsSuccess() ? Status() : Explain(done.GetError(), url, Access::kWrite);
+  if (!done.IsSuccess()) return Explain(done.GetError(), url, Access::kWrite);
+  return CheckConfirmed(done.GetResult().GetETag(), url);
 }
 
 Status S3Writer::Remove(const std::string& url) const {
