@@ -11,6 +11,7 @@
 
 #include "base/text.h"
 #include "format/footer.h"
+#include "mend/hadoop_lz4.h"
 
 namespace lacuna::mend {
 namespace {
@@ -177,6 +178,25 @@ class NullCells : public Cells {
   Cell cell_;
 };
 
+class MarkedCells : public Cells {
+ public:
+  MarkedCells(std::unique_ptr<Cells> cells, std::string mark)
+      : cells_(std::move(cells)), mark_(std::move(mark)) {}
+
+  const Cell* Peek() override {
+    const Cell* stored = cells_->Peek();
+    if (stored == nullptr) return nullptr;
+    cell_ = stored->value == mark_ ? Cell() : Cell{1, 0, true, stored->value};
+    return &cell_;
+  }
+  void Pop() override { cells_->Pop(); }
+
+ private:
+  const std::unique_ptr<Cells> cells_;
+  const std::string mark_;
+  Cell cell_;
+};
+
 class SequenceCells : public Cells {
  public:
   SequenceCells(int64_t start, int64_t step) : next_(start), step_(step) {}
@@ -262,6 +282,10 @@ std::unique_ptr<Cells> NullsWithin(std::unique_ptr<Cells> cells, const Cell& gro
   return std::make_unique<NullCells>(std::move(cells), group);
 }
 
+std::unique_ptr<Cells> WithNullsFor(std::unique_ptr<Cells> cells, std::string mark) {
+  return std::make_unique<MarkedCells>(std::move(cells), std::move(mark));
+}
+
 std::unique_ptr<Cells> Sequence(int64_t start, int64_t step) {
   return std::make_unique<SequenceCells>(start, step);
 }
@@ -303,6 +327,26 @@ std::optional<std::string> Input::Find(std::string_view key) const {
   const auto& pairs = metadata_->key_value_metadata();
   const int place = pairs ? pairs->FindKey(key) : -1;
   return place < 0 ? std::nullopt : std::optional(pairs->value(place));
+}
+
+std::unique_ptr<parquet::PageReader> Input::Pages(int row_group, int leaf) const {
+  const auto group = reader_->RowGroup(row_group);
+  const auto chunk = group->metadata()->ColumnChunk(leaf);
+  // Other writers have put several framings under this codec's name, which Arrow tells apart.
+  if (chunk->compression() != arrow::Compression::LZ4_HADOOP ||
+      metadata_->writer_version().application_ != "parquet-mr") {
+    return group->GetColumnPageReader(leaf);
+  }
+  int64_t start = chunk->data_page_offset();
+  if (chunk->has_dictionary_page() && chunk->dictionary_page_offset() > 0) {
+    start = std::min(start, chunk->dictionary_page_offset());
+  }
+  parquet::ReaderProperties properties;
+  properties.enable_buffered_stream();
+  properties.set_buffer_size(kReadBytes);
+  return HadoopLz4Pages(parquet::PageReader::Open(
+      properties.GetStream(ArrowFile(bytes_), start, chunk->total_compressed_size()),
+      chunk->num_values(), arrow::Compression::UNCOMPRESSED, properties, this->leaf(leaf)));
 }
 
 std::unique_ptr<Cells> Input::Read(int row_group, int leaf) const {

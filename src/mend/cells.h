@@ -100,6 +100,8 @@ std::unique_ptr<Cells> Without(std::unique_ptr<Cells> cells, uint64_t first_row,
                                std::span<const uint64_t> deleted);
 // A null for each time that a group above the leaf occurs. `group` has that group's own levels.
 std::unique_ptr<Cells> NullsWithin(std::unique_ptr<Cells> cells, const Cell& group);
+// For a top-level required leaf that becomes optional: its value `mark` stands for null.
+std::unique_ptr<Cells> WithNullsFor(std::unique_ptr<Cells> cells, std::string mark);
 // Endless top-level 64-bit integers that may be null, but are not.
 std::unique_ptr<Cells> Sequence(int64_t start, int64_t step);
 
@@ -127,11 +129,9 @@ class Input {
   uint64_t rows() const { return first_rows_.back(); }
 
   std::shared_ptr<parquet::ColumnReader> Column(int row_group, int leaf) const {
-    return reader_->RowGroup(row_group)->Column(leaf);
+    return parquet::ColumnReader::Make(&this->leaf(leaf), Pages(row_group, leaf));
   }
-  std::unique_ptr<parquet::PageReader> Pages(int row_group, int leaf) const {
-    return reader_->RowGroup(row_group)->GetColumnPageReader(leaf);
-  }
+  std::unique_ptr<parquet::PageReader> Pages(int row_group, int leaf) const;
   std::unique_ptr<Cells> Read(int row_group, int leaf) const;
   void ForEachValue(int leaf, const std::function<void(std::string_view)>& visit) const;
 

@@ -15,9 +15,12 @@ struct Field {
   std::vector<std::string> stored_names;  // any of which finds it in a file
   std::optional<int> id;
   bool is_found_by_id = false;  // in the files that have ids
+  bool is_case_exact = false;   // in its stored names
   // In SQL, of the plain value that it is, or of those that its lists and maps hold, in order.
   std::vector<std::string> leaf_types;
   std::vector<Field> fields;  // of the struct that it is, or that its lists and maps hold
+  // If it is among another's fields: of which of that one's structs, counted in order from 0.
+  int in_struct = 0;
 };
 
 // The field that a file stores under that name and id, or null. The id is negative if it has none.

@@ -61,7 +61,9 @@ Meaning MeaningOfPandasColumn(const Json& column) {
 void AddSparkLeaves(const Json& type, int depth, std::vector<Meaning>& leaves) {
   if (type.is_string() || depth > kDepthMax) {
     const std::string name = type;
-    if (name.starts_with("interval year") || name.starts_with("interval month")) {
+    if (name == "variant") {
+      leaves.insert(leaves.end(), 2, {Kind::kVariant});
+    } else if (name.starts_with("interval year") || name.starts_with("interval month")) {
       leaves.push_back({Kind::kMonths});
     } else {
       leaves.push_back({name.starts_with("interval ") ? Kind::kDuration : Kind::kNone, 1000});
@@ -90,8 +92,10 @@ ColumnMeanings PandasMeanings(std::string_view value) {
 }
 
 ColumnMeanings SparkMeanings(std::string_view value) {
-  // Spark 1.0 wrote Scala's text, and had no intervals.
-  if (value.find("interval ") == std::string_view::npos) return {};
+  // Spark 1.0 wrote Scala's text, and had no intervals or variants.
+  if (value.find("interval ") == std::string_view::npos &&
+      value.find("\"variant\"") == std::string_view::npos)
+    return {};
   return Parse("Spark", value, [](const Json& json) {
     ColumnMeanings columns;
     for (const Json& field : json.at("fields")) {

@@ -19,6 +19,8 @@ using Unit = LogicalType::TimeUnit;
 
 constexpr int kDigitsMax = 38;
 constexpr int64_t kDayNanos = kDayMicros * 1000;
+constexpr int64_t kEndOfTime = std::numeric_limits<int64_t>::max();
+constexpr std::string_view kVersionsKey = "lacuna.versions";  // In a query's result.
 
 struct Int96 {
   int64_t micros = 0;
@@ -183,8 +185,38 @@ class Judge {
         }};
   }
 
+  // Statistics only spare the search here: a file that lies in them gets what it claims.
+  bool MayHaveEndsOfTime() const {
+    for (int i = 0; i < input_.metadata().num_row_groups(); ++i) {
+      const auto known = input_.metadata().RowGroup(i)->ColumnChunk(index_)->statistics();
+      if (!known) return true;
+      if (!known->HasMinMax()) continue;
+      if (Load<int64_t>(known->EncodeMin()) <= -kEndOfTime ||
+          Load<int64_t>(known->EncodeMax()) == kEndOfTime)
+        return true;
+    }
+    return false;
+  }
+
+  // The engine keeps these two values for the infinities, and writes them so itself.
+  void RefuseEndsOfTime() const {
+    const bool by_engine = input_.metadata().created_by().starts_with("DuckDB") ||
+                           input_.metadata().created_by() == kOwnWriter ||
+                           input_.Find(kVersionsKey);
+    if (by_engine || !MayHaveEndsOfTime()) return;
+    input_.ForEachValue(index_, [&](std::string_view bytes) {
+      if (Load<int64_t>(bytes) != kEndOfTime && Load<int64_t>(bytes) != -kEndOfTime) return;
+      Refuse(
+          "the very first or last time of nanoseconds, as pandas' Timestamp.min and Timestamp.max "
+          "are, which would be read as infinite",
+          "write null there, or a time at least a nanosecond further in",
+          Reason::kTimestampOutOfRange);
+    });
+  }
+
   std::optional<LeafChange> OfTimestamp() const {
     const auto& type = As<parquet::TimestampLogicalType>();
+    if (type.time_unit() == Unit::NANOS) RefuseEndsOfTime();
     // The engine takes a timestamp that has only the older annotation for a local one.
     const bool zone_lost = type.is_from_converted_type()
                                ? meaning_.kind == Kind::kInstant || BySpark()
@@ -347,6 +379,19 @@ class Judge {
 };
 
 }  // namespace
+
+bool HasNotATime(const Input& input, int leaf, const Meaning& meaning) {
+  const parquet::ColumnDescriptor& stored = input.leaf(leaf);
+  const bool is_time = stored.logical_type()->is_timestamp() || meaning.kind == Kind::kDuration;
+  if (!is_time || stored.physical_type() != Physical::INT64 || stored.max_definition_level() > 0 ||
+      !input.metadata().created_by().starts_with("fastparquet")) {
+    return false;
+  }
+  bool found = false;
+  input.ForEachValue(leaf,
+                     [&](std::string_view bytes) { found |= Load<int64_t>(bytes) == kNotATime; });
+  return found;
+}
 
 std::optional<LeafChange> ChangeOfLeaf(const Input& input, int leaf, const Meaning& meaning) {
   return Judge(input, leaf, meaning).Run();

@@ -3,6 +3,8 @@
 
 #include <parquet/types.h>
 
+#include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,5 +26,10 @@ struct LeafChange {
 // Empty if the leaf is right as it is, which may take reading it. Throws Failure if no type of ours
 // holds its values.
 std::optional<LeafChange> ChangeOfLeaf(const Input& input, int leaf, const Meaning& meaning);
+
+// How pandas holds NaT.
+inline constexpr int64_t kNotATime = std::numeric_limits<int64_t>::min();
+// Whether it is a required leaf of times or durations in which fastparquet has stored that.
+bool HasNotATime(const Input& input, int leaf, const Meaning& meaning);
 
 }  // namespace lacuna::mend

@@ -22,6 +22,7 @@ struct Meaning {
     kInt128,
     kUnsignedInt128,
     kBoolean,
+    kVariant,  // a part of one
   };
   Kind kind = Kind::kNone;
   int64_t unit_nanos = 1;

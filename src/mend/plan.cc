@@ -31,6 +31,7 @@ using Kind = Finding::Kind;
 constexpr int64_t kChunkBytesMax = int64_t{128} << 20;
 constexpr int64_t kRowGroupBytesMax = int64_t{256} << 20;
 constexpr int64_t kPiecesAtTheLimit = 4;
+constexpr std::string_view kStandInColumn = "lacuna_no_column";
 
 int LeafCount(const Node& node) {
   if (!node.is_group()) return 1;
@@ -107,7 +108,7 @@ class Planner {
   Planner(const Input& input, const Edits& edits)
       : input_(input),
         deleted_(edits.deleted_rows),
-        scope_(edits.columns ? &*edits.columns : nullptr),
+        scope_(edits.columns),
         metadata_(input.metadata()),
         undecodable_(metadata_.num_columns()) {}
 
@@ -133,7 +134,7 @@ class Planner {
       TakeMeanings(meanings, column);
       AddField(column, column.name(), columns);
     }
-    if (const auto pandas = input_.Find(kPandasKey); pandas && scope_ == nullptr) {
+    if (const auto pandas = input_.Find(kPandasKey); pandas && !scope_) {
       for (const RangeIndex& index : PandasRangeIndexes(*pandas)) AddIndex(index, columns);
     }
     if (plan_.is_edited) RequireSome(root, 0, columns);
@@ -188,9 +189,16 @@ class Planner {
       return;
     }
     meanings_.resize(meanings_.size() + count);
-    const auto plain = [](const Meaning& leaf) { return leaf.kind == Meaning::Kind::kNone; };
-    if (found == meanings.end() || std::ranges::all_of(found->second, plain)) return;
-    // Columns of one name, or a variant beside an interval.
+    if (found == meanings.end()) return;
+    const auto count_of = [&](Meaning::Kind kind) {
+      return std::ranges::count(found->second, kind, &Meaning::kind);
+    };
+    // A shredded variant has any number of leaves, so any of them may be one's.
+    const auto variants = count_of(Meaning::Kind::kVariant);
+    if (variants > 0)
+      std::ranges::fill(std::span(meanings_).last(count), Meaning{Meaning::Kind::kVariant});
+    if (variants + count_of(Meaning::Kind::kNone) == std::ssize(found->second)) return;
+    // Columns of one name, or a shredded variant beside an interval.
     throw Failure(
         Fail(Code::kInvalid, Reason::kUnsupportedValue,
              "its metadata gives the column '{}' types that don't match its fields; write "
@@ -209,7 +217,7 @@ class Planner {
   // nulls, which one field of nulls keeps. Without ids or names to go by, nothing can be matched.
   void RequireSome(const GroupNode& group, int first_leaf, NodeVector& fields) {
     if (!fields.empty()) return;
-    if (scope_ == nullptr || scope_->empty() || first_leaf == next_leaf_ ||
+    if (!scope_ || scope_->empty() || first_leaf == next_leaf_ ||
         (scope_->front().stored_names.empty() && group.field(0)->field_id() < 0)) {
       throw Failure(
           Fail(Code::kInvalid, Reason::kUnsupportedSource,
@@ -224,13 +232,18 @@ class Planner {
     plan_.leaves.push_back({[&input = input_, first_leaf, levels](int row_group) {
       return NullsWithin(input.Read(row_group, first_leaf), levels);
     }});
-    fields.push_back(PrimitiveNode::Make(scope_->front().name, Repetition::OPTIONAL,
-                                         LogicalType::Null(), parquet::Type::INT32));
+    // A file's own column would hide the default or the partition value of the table's.
+    std::string name = scope_->front().name;
+    const auto taken = [&](const Field& field) { return ToLower(field.name) == ToLower(name); };
+    if (group.parent() == nullptr) name = kStandInColumn;
+    while (group.parent() == nullptr && std::ranges::any_of(*scope_, taken)) name += '_';
+    fields.push_back(
+        PrimitiveNode::Make(name, Repetition::OPTIONAL, LogicalType::Null(), parquet::Type::INT32));
   }
 
   // Under the name that the edits give it, or not at all if they give none.
   void AddField(const Node& node, const std::string& name, NodeVector& fields) {
-    if (scope_ == nullptr) {
+    if (!scope_) {
       fields.push_back(Rebuild(node, name));
       return;
     }
@@ -247,11 +260,20 @@ class Planner {
                          "mapping, or have the source rewrite the file",
                          Printable(field->name)));
     }
-    const auto* outer_scope = std::exchange(scope_, &field->fields);
+    const auto outer_fields = std::exchange(inner_fields_, field->fields);
     const auto outer_types = std::exchange(leaf_types_, field->leaf_types);
     fields.push_back(Rebuild(node, field->name));
-    scope_ = outer_scope;
+    inner_fields_ = outer_fields;
     leaf_types_ = outer_types;
+  }
+
+  // A map's key and its value may both be structs.
+  std::span<const Field> TakeStruct() {
+    size_t count = 0;
+    while (count < inner_fields_.size() &&
+           inner_fields_[count].in_struct == inner_fields_[0].in_struct)
+      ++count;
+    return std::exchange(inner_fields_, inner_fields_.subspan(count)).first(count);
   }
 
   // Empty if the edits declare none.
@@ -262,9 +284,12 @@ class Planner {
 
   // Writers older than Parquet's variant leave its group without an annotation.
   bool IsVariant(const GroupNode& group) const {
-    return group.logical_type()->is_variant() ||
-           (!leaf_types_.empty() && leaf_types_.front() == "JSON" &&
-            group.FieldIndex("metadata") >= 0);
+    if (group.logical_type()->is_variant()) return true;
+    if (group.FieldIndex("metadata") < 0) return false;
+    if (!leaf_types_.empty()) return leaf_types_.front() == "JSON";
+    const Node& first = *group.field(0);
+    return !first.is_group() && group.FieldIndex("value") >= 0 && !KnownType(first) &&
+           meanings_[next_leaf_].kind == Meaning::Kind::kVariant;
   }
 
   NodePtr Rebuild(const Node& node, const std::string& name) {
@@ -277,6 +302,11 @@ class Planner {
       if (group.logical_type()->is_list()) return RebuildList(group, repeated, name);
       if (group.logical_type()->is_map()) return RebuildMap(group, repeated, name);
     }
+    if (wraps_one && group.logical_type()->is_list()) {  // In two levels, of plain values.
+      return GroupNode::Make(name, group.repetition(),
+                             {RebuildLeaf(*group.field(0), group.field(0)->name())},
+                             LogicalType::List());
+    }
     if (group.is_repeated() && group.field_count() == 1 && !group.logical_type()->is_list()) {
       return ListOfLegacyStructs(name, Repetition::REQUIRED, group);
     }
@@ -287,6 +317,8 @@ class Planner {
     std::set<std::string> names;
     for (int i = 0; i < group.field_count(); ++i) names.insert(ToLower(group.field(i)->name()));
     const int first_leaf = next_leaf_;
+    const auto outer_scope = scope_;
+    if (scope_) scope_ = TakeStruct();
     NodeVector fields;
     for (int i = 0; i < group.field_count(); ++i) {
       std::string name = group.field(i)->name();
@@ -298,6 +330,7 @@ class Planner {
       AddField(*group.field(i), name, fields);
     }
     if (group.field_count() > 0) RequireSome(group, first_leaf, fields);
+    scope_ = outer_scope;
     return fields;
   }
 
@@ -312,7 +345,8 @@ class Planner {
   // These are the rules for older writers in Parquet's LogicalTypes.md.
   NodePtr RebuildList(const GroupNode& list, const GroupNode& repeated, const std::string& name) {
     NodePtr inner;
-    if (repeated.field_count() != 1 || repeated.logical_type()->is_list()) {
+    if (repeated.field_count() != 1 || repeated.logical_type()->is_list() ||
+        repeated.logical_type()->is_map()) {
       inner = Rebuild(repeated, repeated.name());
     } else if (repeated.name() == "array" || repeated.name() == list.name() + "_tuple" ||
                repeated.field(0)->is_repeated()) {
@@ -371,13 +405,17 @@ class Planner {
       change = *std::move(declared);
       plan_.is_edited = true;
     }
-    const bool copied = !change.conversion && undecodable_[leaf].empty();
-    const auto read = [&input = input_, leaf, conversion = change.conversion](int row_group) {
+    const bool marks_nulls = HasNotATime(input_, leaf, meanings_[leaf]);
+    if (marks_nulls) Found(Kind::kMisread, "pandas' NaT stored as a number, now null");
+    const bool copied = !change.conversion && !marks_nulls && undecodable_[leaf].empty();
+    const auto read = [&input = input_, leaf, marks_nulls,
+                       conversion = change.conversion](int row_group) {
       std::unique_ptr<Cells> cells = input.Read(row_group, leaf);
+      if (marks_nulls) cells = WithNullsFor(std::move(cells), BytesOf(kNotATime));
       return conversion ? Converted(std::move(cells), conversion) : std::move(cells);
     };
     plan_.leaves.push_back({read, copied ? std::optional(leaf) : std::nullopt, change.is_duration});
-    return PrimitiveNode::Make(name, node.repetition(),
+    return PrimitiveNode::Make(name, marks_nulls ? Repetition::OPTIONAL : node.repetition(),
                                change.logical ? change.logical : LogicalType::None(),
                                change.physical, change.length);
   }
@@ -405,7 +443,9 @@ class Planner {
 
   const Input& input_;
   const std::span<const uint64_t> deleted_;
-  const std::vector<Field>* scope_;  // what the present node's fields may be; null for anything
+  // What the present struct's fields may be; absent for anything.
+  std::optional<std::span<const Field>> scope_;
+  std::span<const Field> inner_fields_;      // of the present field's structs that are to come
   std::span<const std::string> leaf_types_;  // of the present field's leaves that are to come
   const parquet::FileMetaData& metadata_;
   std::vector<std::string> undecodable_;  // by leaf: why, or empty

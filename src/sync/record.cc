@@ -13,6 +13,7 @@ Json EncodeField(const mend::Field& field) {
   Json json = {{"name", field.name}, {"stored_as", field.stored_names}};
   if (field.id) json["id"] = *field.id;
   if (field.is_found_by_id) json["by_id"] = true;
+  if (field.is_case_exact) json["exact"] = true;
   for (const mend::Field& inner : field.fields) json["fields"].push_back(EncodeField(inner));
   return json;
 }
@@ -20,7 +21,8 @@ Json EncodeField(const mend::Field& field) {
 mend::Field DecodeField(const Json& json) {
   mend::Field field{.name = json.at("name"),
                     .stored_names = json.at("stored_as"),
-                    .is_found_by_id = json.contains("by_id")};
+                    .is_found_by_id = json.contains("by_id"),
+                    .is_case_exact = json.contains("exact")};
   if (json.contains("id")) field.id = json["id"].get<int>();
   for (const Json& inner : json.value("fields", Json())) field.fields.push_back(DecodeField(inner));
   return field;

@@ -40,10 +40,12 @@ class SchemaReader {
       return std::format("MAP({}, {})", key, value);
     }
     std::string fields;
+    const int place = field.fields.empty() ? 0 : field.fields.back().in_struct + 1;
     for (const Json& json : type.at("fields")) {
       LACUNA_ASSIGN(SourceColumn inner, ReadField(json, depth + 1));
       fields += std::format("{}{} {}", fields.empty() ? "" : ", ",
                             duckdb::KeywordHelper::WriteQuoted(inner.field.name, '"'), inner.type);
+      inner.field.in_struct = place;
       field.fields.push_back(std::move(inner.field));
     }
     return std::format("STRUCT({})", fields);

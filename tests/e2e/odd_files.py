@@ -16,6 +16,7 @@ ROW_GROUPS, CHUNKS, CHUNK_METADATA = 4, 1, 3
 COMPRESSED_SIZE, DATA_OFFSET, DICTIONARY_OFFSET, STATISTICS = 7, 9, 11, 12
 COLUMN_INDEX_OFFSET, COLUMN_INDEX_LENGTH, OFFSET_INDEX_OFFSET, OFFSET_INDEX_LENGTH = 6, 7, 4, 5
 MAX_VALUE, MIN_VALUE = 5, 6
+CODEC, HADOOP_LZ4 = 4, 5
 
 
 def _read_varint(stream):
@@ -90,6 +91,26 @@ def edited_schema(path):
     data, footer, _ = _parse(path.read_bytes())
     yield footer[SCHEMA][1][1]
     _join(path, data, footer)
+
+
+def compress_pages(path, codec, compress):
+    """For an uncompressed file of one chunk."""
+    size, version_2, level_sizes, is_compressed = 3, 8, (5, 6), 7  # In a page's header.
+    data, footer, (chunk,) = _parse(path.read_bytes())
+    metadata, stream, pages = chunk[CHUNK_METADATA][1], io.BytesIO(data[4:]), []
+    while stream.tell() < metadata[COMPRESSED_SIZE][1]:
+        header = _read(stream, STRUCT)
+        plain, levels = stream.read(header[size][1]), 0
+        if version_2 in header:
+            levels = sum(header[version_2][1][each][1] for each in level_sizes)
+            header[version_2][1][is_compressed] = [TRUE, b""]
+        stored = plain[:levels] + compress(plain[levels:])
+        header[size][1] = len(stored)
+        pages.append(_encode(STRUCT, header) + stored)
+    if DICTIONARY_OFFSET in metadata:
+        metadata[DATA_OFFSET][1] = 4 + len(pages[0])
+    metadata[CODEC][1], metadata[COMPRESSED_SIZE][1] = codec, sum(map(len, pages))
+    _join(path, b"PAR1" + b"".join(pages), footer)
 
 
 def no_row_groups(path):

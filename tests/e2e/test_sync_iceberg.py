@@ -126,6 +126,33 @@ def test_files_that_were_added_without_ids(lake, step):
 
 
 @on_disk
+def test_a_mapped_name_is_matched_in_its_own_case(lake, step):
+    step("""
+        from pyiceberg.types import DoubleType
+        t = create()
+        pq.write_table(ticks(0), f"{url}-elsewhere.parquet")
+        t.add_files([f"{url}-elsewhere.parquet"])
+        t.update_schema().delete_column("price").commit()
+        t.update_schema().add_column("PRICE", DoubleType()).commit()
+    """)
+    assert set(values(lake.cluster, lake.name, "PRICE")) == {None}
+
+
+@on_disk
+def test_a_default_fills_a_file_that_has_none_of_the_present_columns(lake, step):
+    step("""
+        from pyiceberg.types import LongType
+        t = create()
+        t.append(ticks(0))
+        old = t.schema().column_names
+        t.update_schema().add_column("b", LongType(), default_value=7).commit()
+        for name in [name for name in old if "." not in name]:
+            t.update_schema().delete_column(name).commit()
+    """)
+    assert set(values(lake.cluster, lake.name, "b")) == {7}
+
+
+@on_disk
 def test_delete_files(lake, step, writer):
     step("t = create(); t.append(ticks(0)); t.append(ticks(10))")
     writer.run("path = next(iter(t.scan(row_filter='id = 0').plan_files())).file.file_path")

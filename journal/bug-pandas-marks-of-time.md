@@ -1,0 +1,15 @@
+# pandas' NaT, Timestamp.min and Timestamp.max were misread
+
+**Found.** An independent tester (a model). fastparquet's NaT in a required column became a time in 1677, and the two
+ends became infinite.
+
+**Cause.** All three are integers at the ends of the range, of which the engine reserves two.
+
+**Fix.** NaT from fastparquet becomes null, in times and durations. The two ends are refused, unless the engine or
+Lacuna wrote the file and so meant infinity. Moving them by a nanosecond would have changed values.
+
+**Test.** `test_fastparquets_nat_in_a_column_without_nulls` and
+`test_the_ends_of_pandas_time_are_not_taken_for_infinite` in tests/e2e/test_writers_values.py.
+
+**Cost and limits.** fastparquet's required times, and nanosecond times without statistics, are read once more at a
+publish. A job that marks open ends with `Timestamp.max` must change. `lacuna check` finds stored files of both kinds.

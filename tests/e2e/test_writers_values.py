@@ -1,0 +1,159 @@
+"""A file gives the values that its writer meant, or is refused."""
+
+import json
+import struct
+
+import odd_files
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from delta_log import Log, field
+from publishing import columns, refusal, values, write
+from sql_support import ask
+from test_mending import SPARK_SCHEMA, write_bare
+
+REPETITION, NAME, CHILDREN = 3, 4, 5  # Thrift's ids in a SchemaElement
+REPEATED = 2
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return shared_cluster
+
+
+@pytest.fixture
+def table(request):
+    return "".join(filter(str.isalnum, request.node.name.lower()))[:120]
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "a.parquet"
+
+
+def write_two_level_list(path, rows, element):
+    """As Spark's legacy format has a list whose elements can't be null."""
+    write_bare(
+        path, {"a": pa.array(rows, pa.list_(pa.field("element", element, nullable=False)))}, {}
+    )
+    with odd_files.edited_schema(path) as elements:
+        del elements[2]
+        elements[2][REPETITION][1], elements[2][NAME][1] = REPEATED, b"array"
+    return path
+
+
+def test_a_legacy_list_of_maps_stays_one(cluster, table, path):
+    rows = [[[("a", 1), ("b", None)], []], [], None]
+    cluster.publish(table, write_two_level_list(path, rows, pa.map_(pa.string(), pa.int32())))
+    assert columns(cluster, table) == [("a", "MAP(VARCHAR, INTEGER)[]")]
+    assert ask(cluster.host, f"FROM {table}")["a"].to_pylist() == rows
+
+
+def test_a_source_may_have_a_list_in_two_levels(cluster, table, tmp_path, path):
+    log = Log(
+        tmp_path,
+        field("a", {"type": "array", "elementType": "long", "containsNull": False}, id=1),
+        features=["columnMapping"],
+        **{"delta.columnMapping.mode": "name"},
+    )
+    write_two_level_list(path, [[1, 2], [], None], pa.int32())
+    with odd_files.edited_schema(path) as elements:
+        elements[1][NAME][1] = b"col-1"
+    log.commit(log.add(path.name))
+    cluster.run("sync", table, tmp_path)
+    assert ask(cluster.host, f"FROM {table}")["a"].to_pylist() == [[1, 2], [], None]
+
+
+def test_a_maps_key_and_value_may_share_a_fields_name(cluster, table, tmp_path):
+    def of(*fields):
+        return {"type": "struct", "fields": fields}
+
+    kind = {
+        "type": "map",
+        "keyType": of(field("v", "integer")),
+        "valueType": of(field("w"), field("v")),
+        "valueContainsNull": True,
+    }
+    log = Log(tmp_path, field("m", kind))
+    stored = pa.map_(pa.struct({"v": pa.int32()}), pa.struct({"v": pa.int64(), "gone": pa.int8()}))
+    log.commit(
+        log.add("1.parquet", {"m": pa.array([[({"v": 1}, {"v": 2**40, "gone": 3})]], stored)})
+    )
+    cluster.run("sync", table, tmp_path)
+    assert ask(cluster.host, f"FROM {table}")["m"].to_pylist() == [
+        [({"v": 1}, {"w": None, "v": 2**40})]
+    ]
+
+
+def test_variants_that_only_sparks_own_schema_names(cluster, table, path):
+    variant = {"value": b"\x0c\x07", "metadata": b"\x01\x00\x00"}
+    rows = {"v": [variant, None], "s": [{"n": 1, "v": variant}, None], "blobs": [variant, None]}
+
+    def of(**types):
+        return {
+            "type": "struct",
+            "fields": [{"name": name, "type": kind} for name, kind in types.items()],
+        }
+
+    schema = of(
+        v="variant", s=of(n="long", v="variant"), blobs=of(value="binary", metadata="binary")
+    )
+    cluster.publish(table, write_bare(path, rows, {SPARK_SCHEMA: json.dumps(schema)}))
+    assert ask(cluster.host, f"FROM {table}").to_pylist()[0] == {
+        "v": "7",
+        "s": {"n": 1, "v": "7"},
+        "blobs": variant,
+    }
+
+
+@pytest.mark.parametrize("unit", ["ns", "us"])
+def test_fastparquets_nat_in_a_column_without_nulls(cluster, table, path, unit):
+    schema = pa.schema(
+        [
+            pa.field("t", pa.timestamp(unit), False),
+            pa.field("d", pa.int64(), False),
+            pa.field("n", pa.int64(), False),
+        ]
+    )
+    pandas = {"columns": [{"name": "d", "numpy_type": f"timedelta64[{unit}]"}]}
+    write_bare(path, pa.table([[5, -(2**63)]] * 3, schema=schema), {"pandas": json.dumps(pandas)})
+    cluster.publish(table, odd_files.rename_writer(path, b"fastparquet-python version 2025.12.0"))
+    assert cluster.host.rows(f"SELECT count(t), count(d), count(n), year(min(t)) FROM {table}") == [
+        [1, 1, 2, 1970]
+    ]
+
+
+@pytest.mark.parametrize("statistics", [True, False])
+@pytest.mark.parametrize("end", [pd.Timestamp.min, pd.Timestamp.max])
+def test_the_ends_of_pandas_time_are_not_taken_for_infinite(cluster, table, path, end, statistics):
+    times = pa.array([0, end.value], pa.timestamp("ns"))
+    pq.write_table(pa.table({"t": times}), path, write_statistics=statistics)
+    assert "Timestamp.max" in refusal(cluster, "publish", table, path)
+    cluster.publish(table, write(path, t=pa.array([2**63 - 2], pa.timestamp("ns"))))
+    assert values(cluster, table, "year(t)") == [2262]
+
+
+@pytest.mark.parametrize("dictionary", [True, False])
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_hadoops_lz4_blocks_of_several_pieces(cluster, table, path, version, dictionary):
+    def framed(plain):
+        pieces = [
+            pa.compress(plain[at : at + 1000], "lz4_raw", asbytes=True)
+            for at in range(0, len(plain), 1000)
+        ]
+        return struct.pack(">I", len(plain)) + b"".join(
+            struct.pack(">I", len(each)) + each for each in pieces
+        )
+
+    texts = [f"text {n % 700}" if n % 9 else None for n in range(3000)]
+    pq.write_table(
+        pa.table({"s": texts}),
+        path,
+        compression="none",
+        use_dictionary=dictionary,
+        data_page_version=version,
+    )
+    odd_files.compress_pages(path, odd_files.HADOOP_LZ4, framed)
+    cluster.publish(table, odd_files.rename_writer(path, b"parquet-mr version 1.15.2"))
+    assert ask(cluster.host, f"FROM {table}")["s"].to_pylist() == texts
