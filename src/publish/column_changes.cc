@@ -83,6 +83,7 @@ Result<std::vector<std::string>> JudgeColumnChanges(Table& table, const format::
   std::set<std::string> told;
   bool accepted = false;
   for (const StagedFile* file : files) {
+    if (file->entry.written_at != 0) continue;  // It was judged when it first came.
     const FileEntry entry{.written_at = draft.number, .partition = file->entry.partition};
     Supply supply = SupplyOf(draft.columns, entry, file->schema->columns);
     // A file that has every known column lacks none, so an hourly job reads no footer.

@@ -1,11 +1,17 @@
 #include "publish/problems.h"
 
 #include <algorithm>
+#include <sstream>
 #include <string>
 
 #include "base/text.h"
 
 namespace lacuna::publish {
+namespace {
+
+constexpr std::string_view kLead = "nothing was committed";
+
+}  // namespace
 
 bool Problems::Check(std::string_view subject, const Status& status) {
   if (status.ok()) return true;
@@ -41,9 +47,17 @@ Status Problems::ToStatus() const {
   }
   std::ranges::sort(lines);
   Error all = errors_.front();
-  all.message = "nothing was committed";
+  all.message = kLead;
   for (const std::string& line : lines) all.message += (lines.size() == 1 ? ": " : "\n  ") + line;
   return all;
+}
+
+std::vector<std::string> Problems::In(const Error& error) {
+  if (!error.message.starts_with(kLead)) return {error.message};
+  std::vector<std::string> lines;
+  std::istringstream rest(error.message.substr(kLead.size() + 1));
+  for (std::string line; std::getline(rest >> std::ws, line);) lines.push_back(line);
+  return lines;
 }
 
 }  // namespace lacuna::publish

@@ -19,6 +19,8 @@ class Problems {
   bool empty() const;
   // One error with a line for each problem, or success if there is none.
   Status ToStatus() const;
+  // Those that such an error lists. Any other error is one.
+  static std::vector<std::string> In(const Error& error);
 
  private:
   mutable Mutex mutex_;

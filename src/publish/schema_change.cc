@@ -70,22 +70,36 @@ const Column* SchemaChange::Find(const std::string& name) const {
   return found == places_.end() ? nullptr : &root_.columns[found->second];
 }
 
+const Column* SchemaChange::FindFor(const StagedFile& file, const std::string& name) const {
+  const Column* today = Find(name);
+  const uint64_t written_at = file.entry.written_at;
+  if (written_at == 0 || (today != nullptr && today->IsStoredAs(name, written_at))) return today;
+  const auto then = std::ranges::find_if(
+      root_.columns, [&](const Column& column) { return column.IsStoredAs(name, written_at); });
+  return then == root_.columns.end() ? nullptr : &*then;
+}
+
 void SchemaChange::Add(std::string name, std::string type, bool partition) {
   places_[FoldCase(name)] = root_.columns.size();
   root_.columns.push_back(
       {root_.next_column_id++, std::move(name), std::move(type), root_.number, partition});
   Column& column = root_.columns.back();
-  const auto rename = std::ranges::find_if(renames_to_come_, [&](const auto& names) {
-    return format::SameColumnName(names.first, column.name) ||
-           format::SameColumnName(names.second, column.name);
+  const auto choice = std::ranges::find_if(to_come_, [&](const Choice& made) {
+    return std::ranges::any_of(made.stored_names,
+                               std::bind_front(format::SameColumnName, column.name));
   });
-  if (rename == renames_to_come_.end()) return;
-  for (const std::string& stored : {rename->first, rename->second}) {
-    column.stored_names.push_back({stored, root_.number});
-    places_[FoldCase(stored)] = root_.columns.size() - 1;
+  if (choice == to_come_.end()) return;
+  if (choice->stored_names.size() > 1) {
+    for (const std::string& stored : choice->stored_names) {
+      column.stored_names.push_back({stored, root_.number});
+      places_[FoldCase(stored)] = root_.columns.size() - 1;
+    }
+    column.name = choice->name;
   }
-  column.name = rename->second;
-  renames_to_come_.erase(rename);
+  if (partition && column.type.empty()) {
+    column.type = choice->partition_type;
+  }
+  to_come_.erase(choice);
 }
 
 void SchemaChange::Edit(const ColumnEdits& edits, std::span<const StagedFile> incoming,
@@ -145,7 +159,7 @@ Status SchemaChange::Rename(const std::string& from, const std::string& to,
   if (known == nullptr && Find(to) == nullptr && !dropped_.contains(FoldCase(from)) &&
       SomeFileHas(incoming, from)) {
     Release(to);
-    renames_to_come_.emplace_back(from, to);
+    to_come_.push_back({to, {from, to}});
     return {};
   }
   LACUNA_TRY(RequireColumn(root_.columns, from));
@@ -191,7 +205,13 @@ bool SchemaChange::IsLeftOut(const std::string& name) {
 std::vector<std::string> SchemaChange::Notes() const { return {notes_.begin(), notes_.end()}; }
 
 void SchemaChange::Clear(const ColumnEdits& edits) {
-  renames_to_come_ = edits.rename;
+  for (const Column& column : root_.columns) {
+    if (column.stored_names.empty() && !column.type_chosen) continue;
+    to_come_.push_back({column.name, OpenNames(column), column.type_chosen ? column.type : ""});
+  }
+  for (const auto& [from, to] : edits.rename) {
+    if (format::SameColumnName(from, to)) to_come_.push_back({to, {from, to}});
+  }
   root_.columns.clear();
   Index();
 }
@@ -255,17 +275,20 @@ Status SchemaChange::CheckNames(const StagedFile& file) {
 }
 
 Status SchemaChange::Admit(const StagedFile& file) {
-  LACUNA_TRY(CheckNames(file));
+  const bool is_new = file.entry.written_at == 0;
+  if (is_new) LACUNA_TRY(CheckNames(file));
   const auto& columns = file.schema->columns;
   std::vector<std::optional<Bounds>> bounds(columns.size() * 2);
   for (auto& [index, known] : file.entry.bounds.All()) {
     if (index < bounds.size()) bounds[index] = std::move(known);
   }
   for (size_t i = 0; i < columns.size(); ++i) {
-    if (IsLeftOut(columns[i].name)) continue;
-    LACUNA_TRY(
-        AdmitColumn(columns[i].name, {columns[i].type, std::move(bounds[i]).value_or(Bounds()),
-                                      std::move(bounds[columns.size() + i])}));
+    const Column* known = is_new ? nullptr : FindFor(file, columns[i].name);
+    if (is_new ? IsLeftOut(columns[i].name) : known == nullptr) continue;
+    if (declared_ && Find(columns[i].name) == nullptr) continue;  // It only keeps the file's rows.
+    const std::string name = known != nullptr ? known->name : columns[i].name;
+    LACUNA_TRY(AdmitColumn(name, {columns[i].type, std::move(bounds[i]).value_or(Bounds()),
+                                  std::move(bounds[columns.size() + i])}));
   }
   return {};
 }
@@ -357,9 +380,13 @@ void SchemaChange::FitPartitionColumns(std::span<const StagedFile* const> files,
   std::map<size_t, FolderValues> values;  // by place
   for (const StagedFile* file : files) {
     for (const format::PartitionValue& value : file->entry.partition) {
-      if (IsLeftOut(value.column)) continue;
-      if (Find(value.column) == nullptr) Add(value.column, "", true);
-      values[places_.at(FoldCase(value.column))].texts.push_back(value.text.value_or(""));
+      if (file->entry.written_at == 0 && Find(value.column) == nullptr &&
+          !IsLeftOut(value.column)) {
+        Add(value.column, "", true);
+      }
+      if (const Column* column = FindFor(*file, value.column)) {
+        values[column - root_.columns.data()].texts.push_back(value.text.value_or(""));
+      }
     }
   }
   for (const auto& [name, type] : types) {
@@ -373,8 +400,9 @@ void SchemaChange::FitPartitionColumns(std::span<const StagedFile* const> files,
     Column& column = root_.columns[place];
     if (place >= old_columns) {
       const std::vector<std::string_view> texts(given.texts.begin(), given.texts.end());
-      column.type_chosen = !given.chosen_type.empty();
-      column.type = column.type_chosen ? given.chosen_type : InferPartitionType(texts);
+      if (!given.chosen_type.empty()) column.type = given.chosen_type;
+      column.type_chosen = !column.type.empty();
+      if (!column.type_chosen) column.type = InferPartitionType(texts);
       continue;
     }
     const Result<std::string> note = FitFolderType(root_, column, given, staying);
@@ -396,17 +424,19 @@ Result<format::FileEntry> SchemaChange::Describe(const StagedFile& file) const {
     return bounds[static_cast<size_t>(column - root_.columns.data())].second;
   };
   for (size_t i = 0; i < given.size(); ++i) {
-    if (const Column* column = Find(given[i].name)) {
+    if (const Column* column = FindFor(file, given[i].name)) {
       bounds_of(column) = format::ConvertBounds(std::move(own[i]), given[i].type, column->type);
     }
   }
   format::FileEntry entry = file.entry;
-  entry.written_at = root_.number;
+  const bool is_new = entry.written_at == 0;
+  if (is_new) entry.written_at = root_.number;
   entry.partition.clear();
   for (const format::PartitionValue& value : file.entry.partition) {
-    const Column* column = Find(value.column);
+    const Column* column = FindFor(file, value.column);
     if (column == nullptr) continue;
-    LACUNA_ASSIGN(auto typed, ReadPartitionValue({column->name, value.text}, column->type));
+    const std::string& stored = is_new ? column->name : value.column;
+    LACUNA_ASSIGN(auto typed, ReadPartitionValue({stored, value.text}, column->type));
     bounds_of(column) = std::move(typed.bounds);
     entry.partition.push_back(std::move(typed.value));
   }

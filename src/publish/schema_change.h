@@ -55,7 +55,8 @@ class SchemaChange {
   // Applies all three kinds. Each edit does nothing if it has been applied before. `incoming` are
   // the command's files, whose columns may be named too.
   void Edit(const ColumnEdits& edits, std::span<const StagedFile> incoming, Problems& problems);
-  // Starts afresh, for a version that keeps none of the old files. What was dropped stays so.
+  // Starts afresh, for a version that keeps none of the old files. What was dropped stays so,
+  // and a column that comes back has the names and the type that were chosen for it.
   void Clear(const ColumnEdits& edits);
   // Gives the table just these columns, in this order. One keeps its type unless the declared one
   // holds its values. Files can then change no type.
@@ -83,6 +84,13 @@ class SchemaChange {
     ColumnValues values;  // whose second reading is that of the admitted files alone
   };
 
+  // What was chosen for a column that the files have yet to bring.
+  struct Choice {
+    std::string name;
+    std::vector<std::string> stored_names;
+    std::string partition_type;
+  };
+
   Status Drop(const std::string& name, std::span<const StagedFile> incoming);
   Status Rename(const std::string& from, const std::string& to,
                 std::span<const StagedFile> incoming);
@@ -92,6 +100,8 @@ class SchemaChange {
   bool IsLeftOut(const std::string& name);
   void Index();
   const format::Column* Find(const std::string& name) const;
+  // The column that the file gives under that name.
+  const format::Column* FindFor(const StagedFile& file, const std::string& name) const;
   void Add(std::string name, std::string type, bool partition);
   Tally& TallyOf(size_t place);
   void Retype(size_t place, const std::string& type);
@@ -103,8 +113,7 @@ class SchemaChange {
   std::unordered_map<std::string, size_t> places_;  // by each folded name that new files may use
   std::unordered_set<std::string> dropped_;         // folded
   std::unordered_set<std::string> asked_to_drop_;   // folded
-  // Those of columns that the files have yet to bring.
-  std::vector<std::pair<std::string, std::string>> renames_to_come_;
+  std::vector<Choice> to_come_;
   bool declared_ = false;
   std::set<std::string> notes_;
   std::unordered_map<size_t, Tally> tallies_;  // by place

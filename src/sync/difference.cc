@@ -15,7 +15,6 @@ namespace {
 using Record = format::Page::Name;
 
 constexpr size_t kNoteBytes = 12;
-constexpr int kMergesMax = 1000;
 
 // With the id in it, a note says nothing of a file that was published under the name by hand.
 std::string NoteOn(const publish::FileStamp& stamp, const Digest& id) {
@@ -30,33 +29,41 @@ std::string NoteOn(const publish::FileStamp& stamp, const Digest& id) {
 
 }  // namespace
 
-Result<Difference> Difference::Load(publish::Table& table, const format::Tree& tree) {
+Result<Difference> Difference::Load(format::PageSource& table, const format::Tree& tree) {
   LACUNA_ASSIGN(const std::vector<Record> records, format::RecordsWithPrefix(tree, table, ""));
   std::unordered_map<std::string_view, const Record*> by_name;
   by_name.reserve(records.size());
   for (const Record& record : records) by_name[record.name] = &record;
+  const auto note_on = [&](const Record& record) {
+    const auto note =
+        by_name.find(format::NoteName(std::string(publish::kSyncNotePrefix) + record.name));
+    return note == by_name.end() ? std::string() : note->second->absorber_name;
+  };
+  // A merged file that the source itself has come to hold stands for no parts any more.
   const auto absorber_of = [&](const Record& record) -> const Record* {
     const auto found = by_name.find(record.absorber_name);
-    return found != by_name.end() && found->second->id == record.absorber_id ? found->second
-                                                                             : nullptr;
+    if (found == by_name.end() || found->second->id != record.absorber_id) return nullptr;
+    return note_on(*found->second).empty() ? found->second : nullptr;
   };
   std::unordered_set<const Record*> merged;
   for (const Record& record : records) merged.insert(absorber_of(record));
 
   Difference difference;
   difference.tree_ = tree;
+  std::unordered_map<const Record*, const Record*> holders;  // Of the merged ones passed so far.
   for (const Record& record : records) {
     if (format::IsNoteName(record.name) || merged.contains(&record)) continue;
+    std::vector<const Record*> passed;
     const Record* holder = &record;
-    for (int merges = 0; holder != nullptr && !holder->absorber_name.empty(); ++merges) {
-      if (merges > kMergesMax) return format::BadTree("files have absorbed each other");
-      holder = absorber_of(*holder);
+    while (holder != nullptr && !holder->absorber_name.empty()) {
+      if (passed.size() > records.size()) return format::BadTree("files have absorbed each other");
+      passed.push_back(holder);
+      const auto known = holders.find(holder);
+      holder = known != holders.end() ? known->second : absorber_of(*holder);
     }
-    if (holder == nullptr) continue;
-    const auto note =
-        by_name.find(format::NoteName(std::string(publish::kSyncNotePrefix) + record.name));
-    difference.files_[record.name] = {record.id, holder->name, holder->id,
-                                      note == by_name.end() ? "" : note->second->absorber_name};
+    for (const Record* absorbed : passed) holders[absorbed] = holder;
+    if (holder != nullptr)
+      difference.files_[record.name] = {record.id, holder->name, holder->id, note_on(record)};
   }
   if (difference.has_synced_file()) return difference;
   LACUNA_ASSIGN(const std::vector<format::FileEntry> files, format::ListFiles(tree, table));
@@ -128,22 +135,26 @@ Result<bool> Difference::Complete(publish::Table& table, publish::Change& change
                                   const KeepTest& may_keep) {
   std::unordered_map<std::string, uint64_t> source_rows;
   std::vector<std::string> names;
-  std::vector<const publish::StagedFile*> copies;
-  for (const publish::StagedFile& file : change.files) {
+  std::vector<publish::StagedFile*> copies;
+  for (publish::StagedFile& file : change.files) {
     const std::string& name = file.entry.name;
     const Digest& id = file.published_id();
     change.index_notes[std::string(publish::kSyncNotePrefix) + name] = NoteOn(file.stamp, id);
     const auto known = files_.find(name);
     if (known == files_.end()) continue;
     source_rows[known->second.holder] += file.entry.rows;
-    if (known->second.stays || known->second.id != id) continue;
+    if (!known->second.stays && known->second.id != id) continue;
     names.push_back(name);
     copies.push_back(&file);
   }
   LACUNA_ASSIGN(const auto held, format::FindFiles(tree_, table, names));
   for (size_t i = 0; i < names.size(); ++i) {
     const std::optional<format::NamedFile>& named = held[i];
-    files_.at(names[i]).stays = named && may_keep(*named, *copies[i]);
+    File& file = files_.at(names[i]);
+    file.stays = named && (file.stays || may_keep(*named, *copies[i]));
+    // If it goes in again, its columns must stay whose they are. A schema says that by itself.
+    if (file.stays && !change.declared_columns)
+      copies[i]->entry.written_at = named->entry.written_at;
   }
   for (auto& [name, file] : files_) {
     const auto rows = rows_.find(file.holder);

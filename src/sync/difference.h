@@ -17,7 +17,7 @@ namespace lacuna::sync {
 class Difference {
  public:
   // Reads the tree's name index, and its pages of files only before the first sync.
-  static Result<Difference> Load(publish::Table& table, const format::Tree& tree);
+  static Result<Difference> Load(format::PageSource& table, const format::Tree& tree);
 
   // Names that cut the table's own into runs that each fit one page of an S3 listing.
   std::vector<std::string> Landmarks() const;
@@ -38,7 +38,7 @@ class Difference {
   bool has_synced_file() const;
   // After Compare: those whose names the source has, whichever rows they have lost.
   size_t CountAmongSources() const { return among_sources_; }
-  // After Complete: those that the source has as they are.
+  // Those that the source has as they are: after Compare, as far as their stamps tell.
   size_t CountEqual() const;
   // After Compare: the ids of those whose names the source lacks.
   std::map<std::string, Digest> Unwanted() const;

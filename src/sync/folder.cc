@@ -73,7 +73,8 @@ Status AddFolder(Store& store, const std::string& url, const std::vector<std::st
                  bool plain_files, publish::FoundFiles& found) {
   LACUNA_ASSIGN(const std::vector<Object> listing,
                 store.List({.folder = url, .deep = true, .landmarks = landmarks}));
-  const size_t before = found.files.size();
+  bool has_parquet = false;
+  std::vector<const Object*> bare_objects;
   for (const Object& object : listing) {
     if (!plain_files) LACUNA_TRY(publish::RefuseSignOfTableFormat(object.url));
     if (MarksFolder(object, listing)) continue;
@@ -85,11 +86,17 @@ Status AddFolder(Store& store, const std::string& url, const std::vector<std::st
     } else if (named || bare) {
       found.files.push_back(InputOf(store, object, name, !named));
       found.files.back().from_folder = true;
+      has_parquet = has_parquet || named;
+      if (!named) bare_objects.push_back(&object);
     } else {
       found.ignored.emplace_back(object.url);
     }
   }
-  if (found.files.size() > before) return {};
+  for (size_t i = 0; i < bare_objects.size() && !has_parquet; ++i) {
+    LACUNA_ASSIGN(const std::string magic, store.ReadRange(*bare_objects[i], 0, 4));
+    has_parquet = publish::IsParquetMagic(magic);
+  }
+  if (has_parquet) return {};
   return Fail(Code::kInvalid, Reason::kNoFiles, "there is no Parquet file in {}", Printable(url));
 }
 

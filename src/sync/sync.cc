@@ -23,6 +23,14 @@ std::vector<std::string> PlacesOf(const std::string& url) {
   return real == url || absent ? std::vector{url} : std::vector{url, real};
 }
 
+using Stamps = std::map<std::string, publish::FileStamp>;  // by name
+
+Stamps StampsOf(const std::vector<publish::InputFile>& files) {
+  Stamps stamps;
+  for (const publish::InputFile& file : files) stamps[file.name] = file.stamp;
+  return stamps;
+}
+
 // One comparison of a table's head with one state of its source.
 class Attempt {
  public:
@@ -42,6 +50,7 @@ class Attempt {
     LACUNA_ASSIGN(target_, ReadTarget());
     request.inputs = difference_.Compare(std::move(target_.files),
                                          !target_.lineage || target_.lineage->files_serve);
+    if (!request.inputs.empty() || !difference_.Unwanted().empty()) LACUNA_TRY(CheckListing());
     if (!options_.take_over) takeover_ = JudgeTakeover(root_, difference_, before_, target_.record);
     LACUNA_TRY(takeover_.Check(difference_.CountAmongSources()));
     request.inputs_source = "sync " + url_;
@@ -117,10 +126,28 @@ class Attempt {
     LACUNA_ASSIGN(FolderFiles folder, FindFolderFiles(store_, url_, difference_.Landmarks(),
                                                       options_.settings.plain_files));
     for (const std::string& note : publish::NotesOn(folder.found)) workspace_.note(note);
+    if (!folder.is_spark_sink) listed_ = StampsOf(folder.found.files);
     return Target{
         std::format("{} as listed at {}", url_, FormatWallMicros(listed_at)),
         std::move(folder.found.files),
         {.identity = folder.is_spark_sink ? "spark" : "folder", .places = PlacesOf(url_)}};
+  }
+
+  // A listing takes time, and misses or repeats a file that is moved meanwhile. A second one shows
+  // that. Files that have only come since can wait, unless one of them may be one that seems gone.
+  Status CheckListing() {
+    if (listed_.empty()) return {};
+    LACUNA_ASSIGN(const FolderFiles again, FindFolderFiles(store_, url_, difference_.Landmarks(),
+                                                           options_.settings.plain_files));
+    const Stamps now = StampsOf(again.found.files);
+    const bool still_there = std::ranges::all_of(listed_, [&](const auto& file) {
+      const auto found = now.find(file.first);
+      return found != now.end() && found->second == file.second;
+    });
+    if (still_there && (now.size() == listed_.size() || difference_.Unwanted().empty())) return {};
+    return Fail(Code::kConflict, Reason::kSourceChanged,
+                "{} changed while it was listed; sync it when its files are at rest",
+                Printable(url_));
   }
 
   Status MendEarlierSyncs(const Record& before) {
@@ -164,7 +191,7 @@ class Attempt {
       change.properties[kRecordProperty] = record.Encode();
     }
     // With no file left of the old, neither are a folder's columns and their types.
-    if (!some_stay && !removed_.empty()) {
+    if (!some_stay && !removed_.empty() && (lineage || difference_.CountEqual() == 0)) {
       change.replace_all = true;
       change.removals.clear();
     }
@@ -220,6 +247,7 @@ class Attempt {
   std::optional<Record> before_;
   Difference difference_;
   Target target_;
+  Stamps listed_;  // if the source is a plain folder
   Takeover takeover_;
   std::vector<std::string> removed_;
 };

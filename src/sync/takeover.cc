@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/text.h"
+#include "sync/store/store.h"
 
 namespace lacuna::sync {
 namespace {
@@ -56,7 +57,10 @@ Takeover JudgeTakeover(const format::Root& head, const Difference& files,
   if (HasId(now) || std::ranges::find_first_of(now.places, before->places) != now.places.end()) {
     return {};
   }
-  return {(files.size() + 1) / 2, refusal};
+  // On disk a stamp has the inode, so these are the very files, moved or mounted elsewhere. A copy
+  // must have all of them, or it may be one that is not finished.
+  if (!IsS3(now.places.front()) && 2 * files.CountEqual() >= files.size()) return {};
+  return {files.size(), refusal};
 }
 
 }  // namespace lacuna::sync

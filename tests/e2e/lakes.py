@@ -63,11 +63,15 @@ def writer_fixture(name, prelude):
 
 
 class Spy:
-    """Relays requests to the server. `before(key)` is called ahead of each read of an object."""
+    """Relays requests to the server. `before(key)` is called ahead of each read of an object.
+
+    `after_listing()` is called once, as the next listing of a whole folder is on its way back.
+    """
 
     def __init__(self, target):
         self.reads = []
         self.before = lambda key: None
+        self.after_listing = None
         spy = self
 
         class Handler(http.server.BaseHTTPRequestHandler):
@@ -80,6 +84,9 @@ class Spy:
                     server.request(self.command, self.path, headers=dict(self.headers))
                     reply = server.getresponse()
                     body = reply.read()
+                if b"parquet</Key>" in body and spy.after_listing:
+                    then, spy.after_listing = spy.after_listing, None
+                    then()
                 with contextlib.suppress(OSError):
                     self.send_response_only(reply.status)
                     for name, value in reply.getheaders():

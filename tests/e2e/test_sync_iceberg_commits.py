@@ -78,7 +78,8 @@ def test_a_file_that_was_never_committed_is_taken_only_on_a_guess(lake, writer, 
     first = lake.sync()
     assert synced(lake, catalog.value("t.metadata_location")) == [1] and lake.sync() == first
     writer.run("hint(t.metadata_location.rpartition('/')[2] + '\\r\\n')")
-    assert synced(lake, lake.url) == [1] and lake.sync() == first
+    # The folder looks just the same if the commit was made and the hint is stale.
+    assert "leads to 00001-" in refused(lake, lake.url) and lake.rows()["x"].to_pylist() == [1]
     writer.run("t.io.delete(f'{url}/metadata/version-hint.text')")
     assert synced(lake, lake.url, "--guess-metadata") == [1, 2]
     writer.run("t.append(of(3))")
@@ -156,8 +157,21 @@ def test_a_table_that_commits_by_renaming_may_be_ahead_of_its_hint(lake, writer,
 def test_a_hint_that_its_writers_have_left_behind_is_refused(lake, writer, catalog):
     writer.run("hint('1')")
     assert synced(lake, lake.url) == [1]
-    writer.run("t.append(of(2)); t.append(of(3))")
+    writer.run("t.append(of(2))")
+    assert "written on until 00002-" in refused(lake, lake.url)
+    writer.run("t.append(of(3))")
     assert "written on until 00003-" in refused(lake, lake.url)
+    writer.run("hint(t.metadata_location.rpartition('/')[2] + '\\r\\n')")
+    assert synced(lake, lake.url) == [1, 2, 3]
+
+
+def test_a_commit_that_reaches_the_hint_during_a_sync_is_no_fault(lake, writer, catalog):
+    writer.run("hint('1')")
+    commits = ["t.append(of(2)); hint('2')"]
+    lake.spy.before = lambda key: (
+        commits and key.endswith("hint.text") and writer.run(commits.pop())
+    )
+    assert synced(lake, lake.url) == [1, 2]
 
 
 @on_disk

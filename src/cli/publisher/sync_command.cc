@@ -37,6 +37,17 @@ bool IsWorthWaitingOut(const Error& error, bool first_round) {
   return error.reason != Reason::kOutputFailed && !(first_round && is_lasting);
 }
 
+// Whether they are all new. A sync stops at its first bad file, so which others it names as well
+// changes from round to round.
+bool NoteFaults(const Error& error, std::set<std::string>& known) {
+  if (known.size() > kNotesRememberedMax) known.clear();
+  bool all_new = true;
+  for (std::string& fault : publish::Problems::In(error)) {
+    all_new = known.insert(std::move(fault)).second && all_new;
+  }
+  return all_new;
+}
+
 Status Watch(PublisherSession& session, sync::Store& store, const std::string& url,
              const SyncArguments& arguments) {
   // A sync may be cut off anywhere, and the next one resumes it.
@@ -50,7 +61,7 @@ Status Watch(PublisherSession& session, sync::Store& store, const std::string& u
     if (told.insert(note).second) session.Tell(note);
   };
   std::optional<format::Token> shown;
-  std::string fault;
+  std::set<std::string> faults;  // Since the last sync that worked.
   sync::Options options = arguments.options;
   for (bool first_round = true;; first_round = false) {
     const Deadline next = After(arguments.interval);
@@ -58,12 +69,11 @@ Status Watch(PublisherSession& session, sync::Store& store, const std::string& u
     const Result<Outcome> outcome = sync::Sync(session.table(), store, url, options, workspace);
     if (!outcome.ok()) {
       if (!IsWorthWaitingOut(outcome.error(), first_round)) return outcome.error();
-      if (fault != outcome.error().message)
+      if (NoteFaults(outcome.error(), faults))
         session.Tell(outcome.error().message + "; trying again");
-      fault = outcome.error().message;
     } else {
       options.take_over = false;  // It was given for this source, and not for any that follows it.
-      if (!std::exchange(fault, "").empty()) session.Tell("the table follows its source again");
+      if (!std::exchange(faults, {}).empty()) session.Tell("the table follows its source again");
       if (std::exchange(shown, outcome->version.token) != outcome->version.token) {
         LACUNA_TRY(PrintOutcome(session, *outcome, arguments.json));
       }

@@ -155,7 +155,20 @@ class Finder {
 
 Path AbsolutePath(const Path& path) {
   std::error_code ignored;
-  return std::filesystem::absolute(path, ignored).lexically_normal();
+  Path whole;
+  for (const Path& part : std::filesystem::absolute(path, ignored)) {
+    // After a link, `..` is the folder above its target.
+    if (part == ".." && std::filesystem::is_symlink(whole, ignored)) {
+      const Path target = std::filesystem::canonical(whole, ignored);
+      if (!target.empty()) whole = target;
+    }
+    if (part == "..") {
+      whole = whole.parent_path();
+    } else if (part != ".") {
+      whole /= part;
+    }
+  }
+  return whole;
 }
 
 Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base) {
@@ -194,9 +207,11 @@ bool IsNamedAsParquet(const Path& path) {
   return std::ranges::any_of(kParquetExtensions, ends_name);
 }
 
+bool IsParquetMagic(std::string_view bytes) { return bytes == "PAR1" || bytes == "PARE"; }
+
 Result<bool> StartsAsParquet(const File& file) {
   LACUNA_ASSIGN(const std::string magic, file.ReadString(0, 4));
-  return magic == "PAR1" || magic == "PARE";
+  return IsParquetMagic(magic);
 }
 
 Result<FetchedFile> Fetch(const InputFile& input) {

@@ -52,7 +52,7 @@ struct FoundFiles {
   std::vector<Path> hidden;
 };
 
-// Links are not followed.
+// Names the same file as `path`, without `.` or `..`. Only a link just before `..` is followed.
 Path AbsolutePath(const Path& path);
 
 // A file is taken whatever it is called. A folder is searched in order of name, passing over names
@@ -67,6 +67,7 @@ std::vector<std::string> NotesOn(const FoundFiles& found);
 // The rules for what is taken from a folder, by one part of a path.
 bool IsHidden(std::string_view name, bool is_folder);
 bool IsNamedAsParquet(const Path& path);
+bool IsParquetMagic(std::string_view bytes);
 Result<bool> StartsAsParquet(const File& file);
 
 // Its check fails with kInvalid (file_changed) if a file on disk is no longer as it was found.

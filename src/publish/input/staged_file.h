@@ -38,8 +38,8 @@ class SchemaPool {
 
 // It depends on no version, so it can be committed on top of any, and is far smaller than a footer.
 struct StagedFile {
-  // Bounds are keyed by place in `schema`, with more as columns/second_reading.h says, and
-  // `written_at` is not set.
+  // Bounds are keyed by place in `schema`, with more as columns/second_reading.h says. `written_at`
+  // is set only if the table has had the file since then, and its names still mean what they did.
   format::FileEntry entry;
   std::shared_ptr<const FileSchema> schema;
   Path source;  // absolute

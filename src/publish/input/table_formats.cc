@@ -93,19 +93,39 @@ Status RefuseNamed(std::string_view url, std::span<const Sign> signs) {
   return {};
 }
 
-// One that can't be listed has nothing to show.
-std::vector<std::string> NamesIn(const Path& folder) {
-  Result<std::vector<std::string>> names = PosixFileSystem().List(folder);
-  return names.ok() ? *std::move(names) : std::vector<std::string>();
+Error CannotTell(const Path& path, const std::error_code& error) {
+  return Fail(Code::kIo, Reason::kDiskError,
+              "can't examine {} ({}), which would show whether these files belong to a Delta, "
+              "Iceberg or other table; mend that, or add --plain-files to take them as they are",
+              Printable(path.native()), error.message());
+}
+
+bool MeansAbsent(const std::error_code& error) {
+  return error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory;
+}
+
+Result<std::vector<std::string>> NamesIn(const Path& folder,
+                                         std::filesystem::directory_options options = {}) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, options, error);
+       !error && entry != end(entry); entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error && !MeansAbsent(error)) return CannotTell(folder, error);
+  return names;
 }
 
 Status RefuseLogIn(const Path& folder) {
   for (const Sign& log : kLogs) {
-    std::error_code ignored;
-    if (!std::filesystem::exists(folder / log.pattern, ignored)) continue;
-    return Refusal(folder.native(), log.format, log.pattern);
+    std::error_code error;
+    if (std::filesystem::exists(folder / log.pattern, error)) {
+      return Refusal(folder.native(), log.format, log.pattern);
+    }
+    if (error) return CannotTell(folder / log.pattern, error);
   }
-  for (const std::string& name : NamesIn(folder / "metadata")) {
+  LACUNA_ASSIGN(const std::vector<std::string> names, NamesIn(folder / "metadata"));
+  for (const std::string& name : names) {
     if (IsIcebergSign(name)) return Refusal(folder.native(), kIceberg, "metadata/" + name);
   }
   return {};
@@ -120,7 +140,10 @@ class Guard {
       LACUNA_TRY(RefuseLogIn(folder));
     }
     if (listed_.insert(own).second) {
-      for (const std::string& name : NamesIn(own)) {
+      // A file may be handed over in a folder that its reader may enter and not list.
+      LACUNA_ASSIGN(const std::vector<std::string> names,
+                    NamesIn(own, std::filesystem::directory_options::skip_permission_denied));
+      for (const std::string& name : names) {
         LACUNA_TRY(RefuseNamed((own / name).native(), kMarks));
       }
     }
@@ -163,7 +186,8 @@ Status RefuseTableFormats(const FoundFiles& found) {
     LACUNA_TRY(guard.Check(file.absolute_path));
     std::error_code error;
     const Path target = std::filesystem::canonical(file.absolute_path, error);
-    if (!error) LACUNA_TRY(guard.Check(target));
+    if (error) return SystemError(error.value(), "follow", file.absolute_path);
+    LACUNA_TRY(guard.Check(target));
   }
   for (const Path& other : found.ignored) {
     LACUNA_TRY(RefuseSignOfTableFormat(other.native()));

@@ -8,6 +8,7 @@
 #include "sync/delta/deletion_vector.h"
 #include "sync/delta/log.h"
 #include "sync/delta/partition_times.h"
+#include "sync/metadata_json.h"
 #include "sync/source_schema.h"
 
 namespace lacuna::sync {
@@ -74,8 +75,9 @@ Result<std::vector<SourceColumn>> ColumnsOf(const Json& metadata) {
                               "keyType",
                               "valueType",
                               identify};
-  LACUNA_ASSIGN(std::vector<SourceColumn> columns,
-                ReadColumns(Json::parse(metadata.at("schemaString").get<std::string>()), dialect));
+  LACUNA_ASSIGN(
+      std::vector<SourceColumn> columns,
+      ReadColumns(ParseMetadata(metadata.at("schemaString").get<std::string>()), dialect));
   for (const Json& name : metadata.value("partitionColumns", Json())) {
     const auto column = std::ranges::find_if(columns, [&](const SourceColumn& known) {
       return format::SameColumnName(known.field.name, name.get<std::string>());

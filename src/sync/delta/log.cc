@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "sync/delta/deletion_vector.h"
+#include "sync/metadata_json.h"
 #include "sync/snapshot.h"
 #include "sync/store/parquet_rows.h"
 
@@ -78,7 +79,7 @@ Result<std::optional<Segment>> FindSegment(Store& store, const std::string& log)
   const Result<Object> pointer = store.Stat(log + "/_last_checkpoint");
   if (!pointer.ok() && pointer.error().code == Code::kUnavailable) return pointer.error();
   const Result<std::string> text = pointer.ok() ? store.Read(*pointer) : pointer.error();
-  const Json hint = Json::parse(text.ok() ? *text : "", nullptr, false);
+  const Json hint = ParseMetadataOrNull(text.ok() ? *text : "");
   if (hint.is_object() && hint.value("version", Json()).is_number_unsigned()) {
     LACUNA_ASSIGN(const auto tail,
                   store.List({log, std::format("{:020}", hint["version"].get<uint64_t>())}));
@@ -101,7 +102,7 @@ Result<std::vector<Json>> ReadActions(Store& store, const Object& object) {
     }
     return store.ForEachLine(object, [&](std::string_view line) {
       if (line.find_first_not_of(" \r") == line.npos) return;
-      Json& action = actions.emplace_back(Json::parse(line));
+      Json& action = actions.emplace_back(ParseMetadata(line));
       if (action.contains("add") && action["add"].is_object()) action["add"].erase("stats");
     });
   }));

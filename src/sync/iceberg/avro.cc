@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "sync/metadata_json.h"
 #include "sync/require.h"
 
 namespace lacuna::sync {
@@ -214,7 +215,7 @@ void ForEachAvroRecord(std::string_view file, const std::set<std::string>& unwan
   const std::string_view marker = outer.in().Raw(kSyncBytes);
   RequireWhole(outer.in().ok());
   const Type type =
-      SchemaParser(unwanted).Parse(Json::parse(header.at("avro.schema").get<std::string>()), 0);
+      SchemaParser(unwanted).Parse(ParseMetadata(header.at("avro.schema").get<std::string>()), 0);
   while (!outer.in().done()) {
     const int64_t count = outer.Integer();
     const std::string_view stored = outer.Bytes();

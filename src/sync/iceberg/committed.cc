@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <charconv>
+#include <chrono>
 #include <map>
+#include <thread>
 #include <vector>
 
 #include "base/text.h"
@@ -15,6 +17,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view kHintName = "version-hint.text";
+// How long a commit that is under way gets to reach the hint.
+constexpr auto kHintDelayMax = std::chrono::seconds(1);
 
 bool IsMetadataFile(std::string_view url) {
   return url.ends_with(".metadata.json") || url.ends_with(".metadata.json.gz");
@@ -50,7 +54,7 @@ class Folder {
     }
   }
 
-  Result<IcebergMetadata> FollowHint(const Object& hint) {
+  Result<IcebergMetadata> FollowHint(const std::string& hint) {
     LACUNA_ASSIGN(const Object file, Hinted(hint));
     LACUNA_ASSIGN(IcebergMetadata hinted, ReadMetadataFile(store_, file));
     for (const Object& newest : Newest()) {
@@ -101,24 +105,17 @@ class Folder {
     return one.json.value("table-uuid", "") == other.json.value("table-uuid", "");
   }
 
-  // One later file may be a commit that is under way, or failed. It shows the hint to be stale if
-  // it was built on a later one too, or by another kind of writer.
+  // A later file may be a commit that failed, or one that the hint was never told of.
   static bool Outdates(const IcebergMetadata& other, const IcebergMetadata& hinted) {
     const int64_t hinted_at = hinted.json.at("last-updated-ms");
-    if (other.json.at("last-updated-ms") <= hinted_at) return false;
-    const Json log = other.json.value("metadata-log", Json::array());
-    if (!AreOneTable(other, hinted) || log.empty()) return true;
-    const Naming naming = Name(other.url).naming;
-    return log.back().at("timestamp-ms") > hinted_at || naming != Naming::kCatalog ||
-           Name(log.back().at("metadata-file").get<std::string>()).naming != naming;
+    const int64_t other_at = other.json.at("last-updated-ms");
+    return other_at > hinted_at ||
+           (other_at == hinted_at && Name(other.url).number > Name(hinted.url).number);
   }
 
   // The hint is a number or a file's name, and is written after the commit. So a renamed file that
   // follows the hinted one has been committed too.
-  Result<Object> Hinted(const Object& hint) {
-    LACUNA_ASSIGN(const std::string bytes, store_.Read(hint));
-    std::string text = DecodeTextFile(bytes);
-    text.erase(text.find_last_not_of(" \t\n") + 1).erase(0, text.find_first_not_of(" \t\n"));
+  Result<Object> Hinted(const std::string& text) {
     const bool is_number = !text.empty() && text.find_first_not_of("0123456789") == text.npos;
     const Name name((is_number ? "v" : "") + text + ".");
     if (name.naming == Naming::kRenamed && files_.contains(name.naming)) {
@@ -166,11 +163,33 @@ class Folder {
   std::map<Naming, std::map<uint64_t, std::vector<Object>>> files_;
 };
 
+Result<std::string> ReadHint(Store& store, const std::string& url) {
+  LACUNA_ASSIGN(const Object hint, store.Stat(std::format("{}/{}", url, kHintName)));
+  LACUNA_ASSIGN(const std::string bytes, store.Read(hint));
+  std::string text = DecodeTextFile(bytes);
+  text.erase(text.find_last_not_of(" \t\n") + 1).erase(0, text.find_first_not_of(" \t\n"));
+  return text;
+}
+
+// A hint is written after the file that it names, so only a later listing is sure to have that.
+Result<IcebergMetadata> FollowHint(Store& store, const std::string& url) {
+  LACUNA_ASSIGN(const std::string hint, ReadHint(store, url));
+  LACUNA_ASSIGN(const std::vector<Object> listing, store.List({url}));
+  Result<IcebergMetadata> hinted = Folder(store, url, listing).FollowHint(hint);
+  if (hinted.ok() || hinted.error().reason != Reason::kAmbiguousSource) return hinted;
+  std::this_thread::sleep_for(kHintDelayMax);
+  LACUNA_ASSIGN(const std::string later, ReadHint(store, url));
+  if (later == hint) return hinted;
+  return Fail(Code::kConflict, Reason::kSourceChanged,
+              "{}/{} keeps falling behind the table's commits; give the table's name with "
+              "--iceberg-catalog",
+              Printable(url), kHintName);
+}
+
 Result<IcebergMetadata> Choose(Store& store, const std::string& url,
                                const std::vector<Object>& listing, bool guess) {
+  if (std::ranges::count(listing, kHintName, &Object::base_name) > 0) return FollowHint(store, url);
   Folder folder(store, url, listing);
-  const auto hint = std::ranges::find(listing, kHintName, &Object::base_name);
-  if (hint != listing.end()) return folder.FollowHint(*hint);
   return guess ? folder.Guess() : folder.NoHint();
 }
 

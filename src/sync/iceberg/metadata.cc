@@ -4,6 +4,7 @@
 #include <map>
 
 #include "sync/iceberg/avro.h"
+#include "sync/metadata_json.h"
 #include "sync/source_schema.h"
 
 namespace lacuna::sync {
@@ -60,7 +61,7 @@ Result<IcebergMetadata> ReadMetadataFile(Store& store, const Object& file) {
   IcebergMetadata metadata{file.url};
   LACUNA_ASSIGN(const std::string bytes, store.Read(file));
   LACUNA_TRY(CatchBadMetadata(metadata.url, [&] {
-    metadata.json = Json::parse(bytes.starts_with("\x1f\x8b") ? Gunzip(bytes) : bytes);
+    metadata.json = ParseMetadata(bytes.starts_with("\x1f\x8b") ? Gunzip(bytes) : bytes);
     return Status();
   }));
   return metadata;
@@ -70,13 +71,14 @@ Result<std::vector<SourceColumn>> IcebergColumns(const Json& metadata) {
   // Files that were added to the table as they were have no ids, and go by these names.
   NamesById names;
   const Json properties = metadata.value("properties", Json::object());
-  AddMappedNames(Json::parse(properties.value("schema.name-mapping.default", "[]")), names);
+  AddMappedNames(ParseMetadata(properties.value("schema.name-mapping.default", "[]")), names);
   const bool by_own_names = names.empty() && NamesAreSteady(metadata.value("schemas", Json()));
   const Json& schema = CurrentSchema(metadata);
   const auto identify = [&](const Json& json, mend::Field& field) -> Status {
     const int id = json.at("id");
     field.id = id;
     field.is_found_by_id = true;
+    field.is_case_exact = !by_own_names && !names[id].empty();
     field.stored_names = by_own_names ? std::vector{field.name} : names[id];
     const Json& columns = schema.at("fields");
     const auto is_this = [&](const Json& column) { return &column == &json; };

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "net/percent.h"
 #include "sync/iceberg/metadata.h"
+#include "sync/metadata_json.h"
 #include "sync/store/web.h"
 
 namespace lacuna::sync {
@@ -48,7 +49,7 @@ Result<Json> Ask(const WebRequest& request) {
                 "ICEBERG_CREDENTIAL and ICEBERG_SCOPE",
                 url, reply.status);
   }
-  Json json = Json::parse(reply.body, nullptr, false);
+  Json json = ParseMetadataOrNull(reply.body);
   if (reply.status == 200 && json.is_object()) return json;
   return Fail(reply.status == 400 ? Code::kInvalid : Code::kUnavailable, Reason::kSourceUnreachable,
               "{} does not answer as an Iceberg catalog (HTTP {}); check its address and "

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "net/percent.h"
+#include "sync/metadata_json.h"
 #include "sync/require.h"
 
 namespace lacuna::sync {
@@ -35,7 +36,7 @@ void ApplySparkBatch(std::string_view text, std::string_view root, SparkFiles& f
   for (const auto piece : std::views::split(text.substr(version.size()), '\n')) {
     const std::string_view line(piece.begin(), piece.end());
     if (line.find_first_not_of(" \r") == line.npos) continue;
-    const auto entry = nlohmann::json::parse(line);
+    const auto entry = ParseMetadata(line);
     const std::string name = NameBelow(root, entry.at("path"));
     if (entry.at("action") == "delete") {
       files.erase(name);

@@ -83,8 +83,11 @@ const S3& Store::s3() {
 Result<std::vector<Object>> Store::List(const ListRequest& request) {
   if (IsS3(request.folder)) return s3().List(request);
   std::vector<Object> objects;
-  if (std::error_code absent; !std::filesystem::is_directory(request.folder, absent))
-    return objects;
+  std::error_code error;
+  const auto type = std::filesystem::status(request.folder, error).type();
+  if (type == std::filesystem::file_type::none)
+    return SystemError(error.value(), "examine", request.folder);
+  if (type != std::filesystem::file_type::directory) return objects;
   LACUNA_ASSIGN(std::vector<std::string> names, PosixFileSystem().List(request.folder));
   std::ranges::sort(names);
   for (const std::string& name : names) {

@@ -1,0 +1,195 @@
+"""A sync acts only on what it has seen for sure, and a file that it reads again means what it did."""
+
+import contextlib
+import shutil
+import time
+
+import pytest
+from delta_log import Log, field
+from lakes import both, parquet
+from publishing import columns, refusal, start, values, write
+
+pytest_plugins = ["lakes"]
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return shared_cluster
+
+
+@pytest.fixture
+def table(request):
+    return "".join(filter(str.isalnum, request.node.name.lower()))[:120]
+
+
+@pytest.mark.parametrize("command", [["sync"], ["publish", "--replace-all"]])
+def test_a_bucket_folder_with_only_a_readme_empties_no_table(lake, command):
+    lake.put("1.parquet", parquet(x=[1]))
+    lake.put("README", b"This folder holds the ticks.")
+    lake.sync()
+    lake.delete("1.parquet")
+    done = lake.cluster.run(
+        command[0], lake.name, lake.url, *command[1:], env=lake.env, check=False
+    )
+    assert done.returncode == 1 and "no Parquet file" in done.stderr
+    assert values(lake.cluster, lake.name) == [1]
+    lake.put("part-0", parquet(x=[2]))
+    lake.sync()
+    assert values(lake.cluster, lake.name) == [2]
+
+
+@both
+def test_half_a_copy_is_not_the_source(lake):
+    for x in range(4):
+        lake.put(f"{x}.parquet", parquet(x=[x]))
+    first = lake.sync()
+    lake.url += "-copy"
+    for x in range(3):
+        lake.put(f"{x}.parquet", parquet(x=[x]))
+    assert "--take-over" in lake.refusal()
+    lake.put("3.parquet", parquet(x=[3]))
+    assert lake.sync() == first
+
+
+@pytest.mark.parametrize("order", [["--sort-by=x"], []])
+@pytest.mark.parametrize("edit", ["--rename-column=px=old", "--drop-column=px"])
+def test_files_that_were_merged_with_one_that_leaves_keep_their_columns(
+    cluster, table, tmp_path, edit, order
+):
+    for x in (1, 2, 3):
+        write(tmp_path / f"day=7/{x}.parquet", x=[x], px=[10 * x])
+    cluster.run("sync", table, tmp_path)
+    cluster.run("compact", table, *order)
+    cluster.run("publish", table, edit, "--rename-column=day=session")
+    cluster.run("publish", table, "--add-column=px")
+    write(
+        tmp_path / "session=8/4.parquet",
+        x=[4],
+        px=[4000],
+        **({"old": [40]} if "old" in edit else {}),
+    )
+    cluster.run("sync", table, tmp_path)
+    for gone in (1, 2):
+        expected = cluster.host.rows(f"FROM {table} WHERE x > {gone} ORDER BY x")
+        (tmp_path / f"day=7/{gone}.parquet").unlink()
+        cluster.run("sync", table, tmp_path)
+        assert cluster.host.rows(f"FROM {table} ORDER BY x") == expected
+        cluster.run("compact", table)
+    assert cluster.host.rows(f"SELECT x, px, session FROM {table} ORDER BY x") == [
+        [3, None, 7],
+        [4, 4000, 8],
+    ]
+
+
+@pytest.mark.parametrize("how", ["one merged file leaves", "all are new", "replace-all"])
+def test_chosen_names_and_types_outlast_the_tables_files(cluster, table, tmp_path, how):
+    for x in (1, 2):
+        write(tmp_path / f"code=10/{x}.parquet", x=[x], size=[x])
+    command = "publish" if how == "replace-all" else "sync"
+    cluster.run(command, table, tmp_path, "--rename-column=size=qty")
+    cluster.run("publish", table, "--partition-type=code=VARCHAR")
+    cluster.run("compact", table)
+    expected = columns(cluster, table)
+    (tmp_path / "code=10/1.parquet").unlink()
+    if how != "one merged file leaves":
+        write(tmp_path / "code=10/2.parquet", x=[5], size=[2])
+    cluster.run(command, table, tmp_path, *["--replace-all"] * (how == "replace-all"))
+    assert columns(cluster, table) == expected
+    assert cluster.host.rows(f"SELECT qty, code FROM {table}") == [[2, "10"]]
+
+
+@pytest.mark.parametrize("fault", ["missed", "seen twice"])
+def test_a_listing_during_which_a_file_moved_makes_no_version(lake, fault):
+    lake.put("a/1.parquet", parquet(x=[1]))
+    lake.put("z/late.parquet", parquet(x=[7]))
+    first = lake.sync()
+    if fault == "missed":
+        lake.delete("z/late.parquet")
+        lake.spy.after_listing = lambda: lake.put("a/late.parquet", parquet(x=[7]))
+    else:
+        lake.put("a/late.parquet", parquet(x=[7]))
+        lake.spy.after_listing = lambda: lake.delete("z/late.parquet")
+    assert lake.sync() != first
+    assert values(lake.cluster, lake.name) == [1, 7]
+
+
+def test_a_folder_that_grows_during_every_listing_is_synced(lake):
+    lake.put("0.parquet", parquet(x=[0]))
+
+    def grow(x=1):
+        lake.put(f"{x}.parquet", parquet(x=[x]))
+        lake.spy.after_listing = lambda: grow(x + 1)
+
+    lake.spy.after_listing = grow
+    lake.sync()
+    assert values(lake.cluster, lake.name) == [0]
+
+
+@pytest.mark.parametrize("command", ["sync", "publish"])
+@pytest.mark.parametrize("log", ["_delta_log", "metadata", "_spark_metadata"])
+def test_a_log_that_cannot_be_examined_is_not_an_absent_one(cluster, table, tmp_path, command, log):
+    write(tmp_path / "lake/day=1/1.parquet", x=[1])
+    (tmp_path / "lake" / log).symlink_to(log)  # Any look at it fails, even for root.
+    message = refusal(cluster, command, table, tmp_path / "lake/day=1")
+    assert log in message and "can't examine" in message
+    if log == "_delta_log":
+        assert "can't examine" in refusal(cluster, command, table, tmp_path / "lake")
+    cluster.run(command, table, tmp_path / "lake/day=1", "--plain-files")
+
+
+def test_two_dots_after_a_link_lead_where_linux_leads(cluster, table, tmp_path):
+    write(tmp_path / "app/lake/a.parquet", x=[1])
+    write(tmp_path / "v2/lake/a.parquet", x=[2])
+    (tmp_path / "v2/bin").mkdir()
+    (tmp_path / "app/bin").symlink_to("../v2/bin")
+    (tmp_path / "app/today").write_text("notes")
+    above = f"{tmp_path}/app/./bin/.."
+    cluster.run("sync", table, f"{above}/lake")
+    assert values(cluster, table) == [2]
+    cluster.run(
+        "publish", f"{table}2", f"{above}/lake", f"--base={above}", f"--stage={above}/today"
+    )
+    assert (tmp_path / "app/today").read_text() == "notes"
+    assert (tmp_path / "v2/today").exists()
+
+
+def test_metadata_that_nests_without_end_is_refused(cluster, table, tmp_path):
+    Log(tmp_path, field("x"))
+    deep = "[" * 100_000 + "]" * 100_000
+    (tmp_path / f"_delta_log/{1:020}.json").write_text(
+        '{"protocol":{"minReaderVersion":3,"readerFeatures":' + deep + "}}\n"
+    )
+    assert "over 500 deep" in refusal(cluster, "sync", table, tmp_path)
+
+
+def test_a_folder_that_its_own_export_has_replaced_comes_to_rest(cluster, table, tmp_path):
+    lake = tmp_path / "lake"
+    for x in (1, 2):
+        write(lake / f"{x}.parquet", x=[x])
+    cluster.run("sync", table, lake)
+    cluster.run("compact", table)
+    write(lake / "3.parquet", x=[3])
+    cluster.run("sync", table, lake)
+    shutil.rmtree(lake)
+    cluster.run("export", table, lake)
+    assert len({cluster.run("sync", table, lake).stdout for _ in range(3)}) == 1
+    assert values(cluster, table) == [1, 2, 3]
+
+
+def test_watch_tells_of_several_bad_files_once(cluster, table, tmp_path):
+    write(tmp_path / "lake/good.parquet", x=[1])
+    (tmp_path / "bad").mkdir()
+    for number in range(6):
+        (tmp_path / f"bad/{number}.parquet").write_bytes(b"PAR1 and then nothing sound")
+    with contextlib.ExitStack() as stack:
+        watch = start(
+            cluster, "sync", table, tmp_path / "lake", "--watch", "--interval=10ms", "--jobs=2"
+        )
+        stack.callback(watch.kill)
+        watch.stdout.readline()
+        (tmp_path / "bad").rename(tmp_path / "lake/bad")
+        assert "nothing was committed" in watch.stderr.readline()
+        time.sleep(2)
+        watch.terminate()
+        # Two jobs begin with two files, either of which may be named alone.
+        assert watch.stderr.read().count("nothing was committed") <= 1
