@@ -13,6 +13,9 @@ enable_testing()
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffunction-sections -fdata-sections)
 add_compile_definitions(LACUNA_VERSION="${PROJECT_VERSION}")
+# The compiler's library was configured for a glibc that can time a wait only by the wall clock,
+# which can be set back. Ours has pthread_cond_clockwait.
+add_compile_definitions(_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT=1)
 add_link_options(-Wl,--as-needed -Wl,--gc-sections)
 include_directories(src)
 
