@@ -141,6 +141,7 @@ struct Version {
   bool kept = false;     // Marked to be kept for good.
   bool dropped = false;  // Its table was dropped. It then counts as expired too.
   std::vector<std::string> tags;
+  std::string request;  // See format/request.h. Empty if the commit or its origin recorded none.
 };
 
 struct TableList {
@@ -214,7 +215,7 @@ struct KeepRequest {
 // Starts the id of each commit whose publisher will say when its user has seen the token.
 inline constexpr std::string_view kSeriesIdPrefix = "series-";
 
-// Says that, or only asks whether it has been said. After 30 days every commit counts as seen.
+// Says that, or only asks whether it has been said.
 struct SeenRequest {
   uint64_t number = 0;
   bool mark = false;

@@ -100,7 +100,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HistoryRequest, newest, limit)
 LACUNA_INSTANTIATE(HistoryRequest);
 
 LACUNA_GROWN_JSON(Version, (token, uuid, time_ms, operation, publisher, commit_id, expired, kept),
-                  dropped, tags)
+                  dropped, tags, request)
 LACUNA_INSTANTIATE(Version);
 LACUNA_MESSAGE(TableList, heads);
 LACUNA_MESSAGE(HeadReply, head, descends, membership);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "format/new_table.h"
+#include "format/request.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/recovery.h"
 #include "origin/catalog/versions.h"
@@ -88,7 +89,8 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part,
                 .parent = state.root,
                 .uuid = root.uuid,
                 .operation = root.operation,
-                .stage = part.stage};
+                .stage = part.stage,
+                .request = format::RequestOf(root)};
   if (state.head > 0) {
     LACUNA_ASSIGN(const Record head, history.At(state.head));
     if (head.uuid != root.uuid) {

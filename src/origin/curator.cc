@@ -11,7 +11,6 @@
 namespace lacuna::origin {
 namespace {
 
-constexpr std::chrono::milliseconds kRetryPeriod = std::chrono::days(30);
 constexpr std::chrono::seconds kGraceMax = std::chrono::years(100);
 // A reader's "now" may be a little ahead of the origins'. That much is waited out.
 constexpr int64_t kSettleWaitMaxMs = 250;
@@ -51,20 +50,14 @@ Result<net::ExpireReply> ApplyRule(const net::ExpireRequest& rule, const History
   return reply;
 }
 
-bool AwaitsUser(const Record& record, int64_t now_ms) {
-  return record.commit_id.starts_with(net::kSeriesIdPrefix) &&
-         now_ms - record.time_ms < kRetryPeriod.count();
-}
+bool AwaitsUser(const Record& record) { return record.commit_id.starts_with(net::kSeriesIdPrefix); }
 
-Status MarkSeen(const History& history, uint64_t number, int64_t now_ms, Retention& retention) {
-  std::set<uint64_t> unseen;
+Status MarkSeen(const History& history, uint64_t number, Retention& retention) {
+  std::set<uint64_t> unseen = retention.unseen;
+  unseen.erase(number);
   const auto note = [&](const Record& record) {
-    if (record.number != number && AwaitsUser(record, now_ms)) unseen.insert(record.number);
+    if (record.number != number && AwaitsUser(record)) unseen.insert(record.number);
   };
-  for (const uint64_t each : retention.unseen) {
-    LACUNA_ASSIGN(const Record record, history.At(each));
-    note(record);
-  }
   while (retention.seen_through < number) {
     const uint64_t last = std::min(number, retention.seen_through + Ledger::kPageRecords);
     LACUNA_ASSIGN(const auto records, history.Range(retention.seen_through + 1, last));
@@ -208,10 +201,9 @@ Result<net::SeenReply> Curator::Seen(const std::string& table, const net::SeenRe
   const uint64_t number = request.number;
   LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
     LACUNA_TRY(CheckExists(history, number));
-    const int64_t now_ms = peers_.NowMs();
-    if (request.mark) LACUNA_TRY(MarkSeen(history, number, now_ms, retention));
+    if (request.mark) LACUNA_TRY(MarkSeen(history, number, retention));
     LACUNA_ASSIGN(const Record record, history.At(number));
-    reply.seen = !AwaitsUser(record, now_ms) ||
+    reply.seen = !AwaitsUser(record) ||
                  (number <= retention.seen_through && !retention.unseen.contains(number));
     return {};
   }));

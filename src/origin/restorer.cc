@@ -70,7 +70,8 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
                        .time_ms = version.time_ms,
                        .operation = version.operation,
                        .publisher = version.publisher,
-                       .commit_id = version.commit_id});
+                       .commit_id = version.commit_id,
+                       .request = version.request});
   }
   return core.catalog().Stage(table, records);
 }

@@ -109,7 +109,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::kActive, "active"},
                                         {Standing::kForgotten, "forgotten"}})
 LACUNA_GROWN_JSON(Record,
                   (number, root, parent, uuid, time_ms, operation, publisher, commit_id, stage),
-                  overtaken_ms)
+                  overtaken_ms, request)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, number, root)
 LACUNA_GROWN_JSON(Drop, (through, ends_ms), freed_from)
 

@@ -25,6 +25,7 @@ struct Record {
   std::string stage;  // Whose leases this commit ends.
   // Earlier releases let times go back. Where one did, this is the latest time before it.
   int64_t overtaken_ms = 0;
+  std::string request;  // The root's format::kRequestRemark, which so outlasts the version.
 
   // From when it counts as the latest. It never falls as the number rises.
   int64_t since_ms() const { return std::max(time_ms, overtaken_ms); }

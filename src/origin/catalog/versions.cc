@@ -165,7 +165,8 @@ net::Version Describe(const History& history, const Record& record) {
           .expired = dropped || retention.Expired(record.number),
           .kept = retention.kept.contains(record.number),
           .dropped = dropped,
-          .tags = history.TagsOf(record.number)};
+          .tags = history.TagsOf(record.number),
+          .request = record.request};
 }
 
 Result<net::Version> Describe(const History& history, uint64_t number) {
