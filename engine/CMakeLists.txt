@@ -34,7 +34,13 @@ endif()
 add_custom_command(OUTPUT snappy.o DEPENDS ${snappy}
   COMMAND clang++ -O3 -DNDEBUG -w -fPIC ${snappy_options} -c ${snappy} -o snappy.o)
 
-add_library(duckdb SHARED ${sources} snappy.o jemalloc_options.cc)
+# DuckDB's own rules of time zones are as old as its release.
+set(icu_data ${package}/extension/icu/third_party/icu/stubdata/stubdata.cpp)
+list(FILTER sources EXCLUDE REGEX "/stubdata\\.cpp$")
+add_custom_command(OUTPUT icu_data.cc DEPENDS ${icu_data} zone_rules.py
+  COMMAND python ${CMAKE_SOURCE_DIR}/zone_rules.py ${icu_data} icu_data.cc)
+
+add_library(duckdb SHARED ${sources} icu_data.cc snappy.o jemalloc_options.cc)
 target_include_directories(duckdb PRIVATE ${folders} include)
 target_compile_definitions(duckdb PRIVATE
   DUCKDB_EXTENSION_CORE_FUNCTIONS_LINKED DUCKDB_EXTENSION_ICU_LINKED DUCKDB_EXTENSION_JSON_LINKED

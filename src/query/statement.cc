@@ -216,7 +216,9 @@ Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
   for (const auto& step : statement.preparations) {
     const auto& values =
         step->Cast<duck::CreateStatement>().info->Cast<duck::CreateTypeInfo>().query;
-    if (values) TakeOutAtClauses(context, *values->Cast<duck::SelectStatement>().node);
+    if (!values) continue;
+    TakeOutAtClauses(context, *values->Cast<duck::SelectStatement>().node);
+    KeepDigitsOfLiterals(*values->Cast<duck::SelectStatement>().node);
   }
   TakeOutAtClauses(context, *read->Cast<duck::SelectStatement>().node);
   // That dialect does so later, once it has read the literals in its own way.

@@ -74,3 +74,24 @@ def test_each_kind_of_join_takes_the_nearest_row_within_the_tolerance(host, cond
 def test_a_condition_that_a_farther_row_could_pass_is_refused(host, condition):
     with pytest.raises(QueryFailed, match="LATERAL"):
         ask(host, f"FROM trades t ASOF JOIN quotes q ON t.ts >= q.ts AND {condition}")
+
+
+@pytest.mark.parametrize(
+    ("condition", "bid"),
+    [
+        ("o.k = q.k AND o.ts + 1 <= q.ts AND o.ends >= q.ts", 10),
+        ("o.k = q.k AND q.ts BETWEEN o.ts + 1 AND o.ends", 10),
+        ("o.k = q.k AND q.ts BETWEEN o.ends - 30 AND o.ends", 30),
+        ("o.k = q.k AND o.ends - 30 <= q.ts AND o.ts + 35 >= q.ts", 10),
+        ("next_of(o.k, q.k, o.ts, q.ts) AND o.ts + 35 >= q.ts", 10),
+        ("(o.k = q.k AND q.ts BETWEEN o.ts AND o.ends) AND o.ts + 35 >= q.ts", 10),
+    ],
+)
+def test_the_first_inequality_as_written_chooses(host, tmp_path, condition, bid):
+    (tmp_path / "next.sql").write_text("CREATE MACRO next_of(a, b, s, t) AS a = b AND s <= t;")
+    host.run("define", tmp_path / "next.sql")
+    orders = "(SELECT 1 AS k, 0 AS ts, 35 AS ends) o"
+    quotes = "(SELECT 1 AS k, range AS ts FROM range(10, 60, 10)) q"
+    assert rows_of(ask(host, f"SELECT q.ts FROM {orders} ASOF JOIN {quotes} ON {condition}")) == [
+        [bid]
+    ]

@@ -480,6 +480,18 @@ def test_they_keep_lacunas_meaning_on_postgresqls_port(desk):
         assert pg.execute("FROM v0").fetchone() == (3.5,)
 
 
+def test_bars_open_and_close_in_the_tables_order_when_times_tie(desk):
+    rows = 30_000
+    times = pa.array([row // 10_000 * 60 for row in range(rows)], pa.timestamp("s", "UTC"))
+    prices = [(row * 7919 + 5) % rows for row in range(rows)]
+    desk.publish("sweeps", ts=times, symbol=["A"] * rows, price=prices, size=[1] * rows)
+    desk.host.run("define", EXAMPLES / "bars.sql")
+    bars = "bars('sweeps', INTERVAL 1 MINUTE, '1970-01-01', '1970-01-02')"
+    assert desk.host.rows(f"SELECT open, close FROM {bars} ORDER BY start") == [
+        [prices[first], prices[first + 9999]] for first in range(0, rows, 10_000)
+    ]
+
+
 def test_the_examples(desk):
     times = pa.array([0, 10, 50, 70, 80, 200], pa.timestamp("s", "UTC"))
     prices = [10.0, 12.0, 11.0, 20.0, None, 40.0]

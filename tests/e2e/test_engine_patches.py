@@ -54,6 +54,9 @@ CASES = {
         ("SELECT list_contains(['a'], 'A' COLLATE NOCASE)", Refused("collation")),
     ],
     "comprehension-index-refused": [("SELECT [i FOR x, i IN [4, 5, 6] IF x > 5]", Refused("index and IF"))],
+    "correlated-counts": [
+        (f"SELECT (SELECT [regr_count(k, k), approx_count_distinct(k), entropy(k)] FROM {TIES} WHERE k = n) FROM range(1) r(n)", ["[0.0, 0.0, 0.0]"]),
+    ],
     "correlated-cte": [
         (
             "SELECT (WITH c AS (SELECT length(s) AS n) SELECT (SELECT n FROM (FROM c) WHERE s[n] = 'x')) FROM unnest(['x', 'xy']) t(s) ORDER BY s",
@@ -109,7 +112,7 @@ CASES = {
         ("SELECT round(5000::DECIMAL(4, 0), -4)", Refused("Overflow")),
         ("SELECT round(5000.25, -4)", ["10000"]),
     ],
-    "skewness-of-a-constant": [("SELECT skewness(10) FROM range(5)", [None])],
+    "moments": [("SELECT skewness(10) FROM range(5)", [None])],
     "star-replace": [("SELECT len([*COLUMNS(* REPLACE a + 1 AS a)]) FROM range(1) l(a) JOIN range(1) r(a) USING (a)", ["1"])],
     "try-keeps-its-input": [
         ("SELECT a FROM (VALUES (NULL, 1), (-2000000000, 2000000000)) t(a, b) WHERE TRY(a - b) IS NULL ORDER BY b", [None, "-2000000000"]),
@@ -126,6 +129,9 @@ CASES = {
         (f"SELECT count(*) OVER (ORDER BY k RANGE BETWEEN 0 FOLLOWING AND 0 FOLLOWING) FROM {TIES} ORDER BY id", ["2", "2", "1"]),
         (f"SELECT count(*) OVER (ORDER BY k RANGE BETWEEN 0 PRECEDING AND 0 PRECEDING) FROM {TIES} ORDER BY id", ["2", "2", "1"]),
         (f"SELECT count(*) OVER (ORDER BY k ROWS nullif(id, 2) PRECEDING) FROM {TIES}", Refused("NULL")),
+    ],
+    "window-frame-overflow": [
+        (f"SELECT count(*) OVER (ROWS BETWEEN {2**63 - 1} FOLLOWING AND {2**63 - 1} FOLLOWING) FROM {TIES}", ["0"] * 3),
     ],
     "window-own-order": [
         (f"SELECT rank(ORDER BY k) OVER (ORDER BY k, id) FROM {TIES} ORDER BY id", ["1", "1", "3"]),
@@ -144,6 +150,16 @@ CASES = {
     ],
 }  # fmt: skip
 TESTED_ELSEWHERE = {
+    "asof-order-of-conditions": "test_asof_tolerance.py",
+    "correlated-cte-nested": "test_ctes.py",
+    "count-of-grouping-sets": "test_statistics.py",
+    "cte-row-order": "test_ctes.py",
+    "equal-is-not-same": "test_equal_values.py",
+    "literal-times": "test_time_literals.py",
+    "macro-arguments": "test_macro_arguments.py",
+    "mean-of-intervals": "test_statistics.py",
+    "nanoseconds-meet-zones": "test_time_literals.py",
+    "zone-rules-version": "test_zone_rules.py",
     "arrow-unions": "test_user_inputs.py",
     "arrow-validity-overread": "test_user_inputs.py, under ASan",
     "cast-time-statistics": "test_time_zones.py",

@@ -82,7 +82,9 @@ void PrepareMacro(duck::ClientContext& context, duck::MacroFunction& macro, uint
   for (duck::LogicalType& type : macro.types) {
     if (type.id() == duck::LogicalTypeId::USER)
       type = duck::TransformStringToLogicalType(type.ToString(), context);
+    type = WithOwnNanos(type);
   }
+  for (auto& [name, value] : macro.default_parameters) KeepDigitsOfLiterals(value);
   if (macro.type == duck::MacroType::TABLE_MACRO) {
     auto& body = macro.Cast<duck::TableMacroFunction>().query_node;
     Prepare(context, *body, location);

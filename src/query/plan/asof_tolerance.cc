@@ -160,22 +160,22 @@ class Trends {
   std::unordered_set<duck::idx_t> right_tables_;
 };
 
-bool ComparesColumns(const duck::JoinCondition& condition) {
-  return Bare(*condition.left).GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF &&
-         Bare(*condition.right).GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF;
+// Whether the two say `q.ts BETWEEN t.ts - x AND t.ts`.
+bool SpanLooksBack(const duck::JoinCondition& start, const duck::JoinCondition& end) {
+  const Expression* from = AsDifference(Bare(*start.left)).first;
+  return IsLess(start.comparison) && IsGreater(end.comparison) && from != nullptr &&
+         Bare(*from).Equals(Bare(*end.left)) && Bare(*start.right).Equals(Bare(*end.right));
 }
 
-// The first inequality chooses the row. But `q.ts BETWEEN t.ts - x AND t.ts` looks back from t.ts.
+// The first inequality chooses the row, unless it is the start of a span that looks back.
 const duck::JoinCondition* TimeCondition(const duck::LogicalComparisonJoin& join) {
-  const duck::JoinCondition* time = nullptr;
+  const duck::JoinCondition* first = nullptr;
   for (const duck::JoinCondition& condition : join.conditions) {
     if (IsEquality(condition)) continue;
-    if (time == nullptr || (IsLess(time->comparison) && !ComparesColumns(*time) &&
-                            IsGreater(condition.comparison) && ComparesColumns(condition))) {
-      time = &condition;
-    }
+    if (first == nullptr) first = &condition;
+    if (SpanLooksBack(*first, condition)) return &condition;
   }
-  return time;
+  return first;
 }
 
 // Leaves the join its keys and its time, which comes last, and returns its other conditions.

@@ -149,7 +149,7 @@ void PlanTopN(duck::ClientContext& context, const duck::LogicalTopN& top, const 
 void PlanAggregate(duck::ClientContext& context, duck::LogicalAggregate& op,
                    const Lineage& lineage) {
   ScanPlan& plan = lineage.plan();
-  if (!op.groups.empty() || !lineage.exact) return;
+  if (!op.groups.empty() || op.grouping_sets.size() > 1 || !lineage.exact) return;
   if (std::ranges::all_of(op.expressions, IsCountStar)) {
     plan.counts_only = PlanOf(*op.children[0]) != nullptr;
     return;

@@ -44,23 +44,18 @@ class KnownRows : public duck::LogicalExtensionOperator {
   duck::vector<duck::ColumnBinding> columns_;
 };
 
-// For a scan that joins prune. Null unless their other sides can all be known now. Those below the
-// aggregate leave their conditions in `shape`, since its recipe drops the same rows.
+// For a scan that joins prune. Null unless their other sides can all be known now.
 std::shared_ptr<const Wave> StartJoinedScan(duck::ClientContext& context,
-                                            duck::LogicalOperator& root, duck::LogicalOperator& op,
-                                            const ScanPlan& plan, ScanShape& shape) {
+                                            duck::LogicalOperator& root, const ScanPlan& plan,
+                                            ScanShape shape) {
   QueryState& query = QueryState::Of(context);
   if (query.mode == Mode::kExplain) return nullptr;
   const Foreknowledge values_of = [&](duck::LogicalOperator& input, const auto& expressions) {
     const std::optional<SmallSide> side = SmallSide::Of(context, input);
     return side ? side->Evaluate(expressions) : nullptr;
   };
-  bool all_below = true;
   for (const auto& watcher : plan.watchers) {
-    if (!ShowEarly(op, *watcher, values_of)) {
-      all_below = false;
-      ShowEarly(root, *watcher, values_of);
-    }
+    ShowEarly(root, *watcher, values_of);
     if (!watcher->saw_all()) return nullptr;
   }
   for (const LateCondition& late : plan.late_conditions) {
@@ -69,7 +64,6 @@ std::shared_ptr<const Wave> StartJoinedScan(duck::ClientContext& context,
   auto row_groups = ListRowGroups(context, shape);
   if (!row_groups || row_groups->size() <= 1) return nullptr;
   auto fill = query.StartFillIfItFits(ListNeedsToAwait(query, shape, *row_groups));
-  if (!all_below) shape.conditions.clear();
   return fill ? std::make_shared<Wave>(*std::move(row_groups), *std::move(fill)) : nullptr;
 }
 
@@ -107,10 +101,10 @@ Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root, duck::Lo
   if (!keys) return nullptr;
   ScanPlan& plan = *PlanOf(*recipe->scan);
   if (!plan.wave && !plan.goals.empty() && !StartRankedScan(context, plan, shape)) return nullptr;
-  // They may come from above the aggregate, and are in no key.
-  if (plan.wave) shape.conditions.clear();
-  const auto wave = plan.wave ? plan.wave : StartJoinedScan(context, root, op, plan, shape);
+  const auto wave = plan.wave ? plan.wave : StartJoinedScan(context, root, plan, shape);
   if (!wave || wave->row_groups.empty()) return nullptr;
+  // Conditions are in no key, so they only choose row groups. The recipe drops the rows.
+  shape.conditions.clear();
   MergeRun run(context, *recipe, shape, wave, BuildMergeTree(recipe->key, *keys, wave->row_groups));
   const std::optional<Reused> reused = run.Recall();
   Rows rows;

@@ -31,10 +31,7 @@ std::optional<std::string> TextOf(const duck::ParsedExpression& expression) {
 
 void MendCast(duck::CastExpression& cast) {
   LogicalType& type = cast.cast_type;
-  if (duck::TypeVisitor::Contains(type, IsNanos)) {
-    type = duck::TypeVisitor::VisitReplace(
-        type, [](const LogicalType& part) { return IsNanos(part) ? *NanoType(part) : part; });
-  }
+  type = WithOwnNanos(type);
   // TIMESTAMP_S and TIMESTAMP_MS say that fewer digits are wanted.
   const LogicalType* nanos = NanoType(type);
   if (nanos == nullptr || type != MicroType(*nanos)) return;
@@ -84,6 +81,12 @@ struct OriginalReplace : duck::TableFunctionInfo {
 };
 
 }  // namespace
+
+LogicalType WithOwnNanos(const LogicalType& type) {
+  if (!duck::TypeVisitor::Contains(type, IsNanos)) return type;
+  return duck::TypeVisitor::VisitReplace(
+      type, [](const LogicalType& part) { return IsNanos(part) ? *NanoType(part) : part; });
+}
 
 void KeepDigitsOfLiterals(duck::QueryNode& query) {
   duck::ParsedExpressionIterator::EnumerateQueryNodeChildren(

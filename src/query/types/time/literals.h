@@ -6,6 +6,9 @@
 
 namespace lacuna::query {
 
+// With our TIMESTAMP_NS and TIME_NS in the place of DuckDB's.
+duck::LogicalType WithOwnNanos(const duck::LogicalType& type);
+
 // A typed literal with digits past the microsecond gets the type that holds them, and a cast to
 // TIMESTAMP_NS or TIME_NS gets ours. Call it on each query before it is bound.
 void KeepDigitsOfLiterals(duck::QueryNode& query);

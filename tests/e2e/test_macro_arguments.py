@@ -1,0 +1,64 @@
+"""A macro's arguments mean what they mean where it is called."""
+
+import pyarrow as pa
+import pytest
+from sql_support import QueryFailed, ask, publish_rows
+
+MACROS = """
+CREATE MACRO name_of(wanted) AS (SELECT v.name FROM venues v WHERE v.id = wanted LIMIT 1);
+CREATE MACRO shout(wanted) AS (SELECT upper(name_of(wanted)) FROM venues LIMIT 1);
+CREATE MACRO named(wanted) AS TABLE SELECT name FROM venues v WHERE v.id = wanted;
+CREATE MACRO greatest_of(value) AS (SELECT max(value) FROM venues);
+CREATE MACRO raised(items, amount) AS list_transform(items, id -> id + amount);
+CREATE MACRO gap(ask, id) AS ask - id;
+CREATE MACRO total(x) AS sum(x);
+CREATE MACRO latest(x, t) AS last(x ORDER BY t);
+"""
+NAMES = ["west", "south", "north"]
+
+
+@pytest.fixture(scope="module")
+def host(shared_cluster, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("macros")
+    publish_rows(shared_cluster, folder, "venues", pa.table({"id": [1, 2, 3], "name": NAMES}))
+    publish_rows(shared_cluster, folder, "orders", pa.table({"id": [2, 1, 3], "ask": [7, 8, 9]}))
+    (folder / "macros.sql").write_text(MACROS)
+    shared_cluster.host.run("define", folder / "macros.sql")
+    return shared_cluster.host
+
+
+CASES = {
+    "SELECT id FROM orders WHERE name_of(id) = 'south'": [2],
+    "SELECT id FROM orders WHERE name_of(wanted := id + 1) = 'south'": [1],
+    "SELECT id FROM orders JOIN (SELECT 'north' AS n) ON name_of(id) = n": [3],
+    "SELECT id FROM orders FULL JOIN (SELECT 1 AS id) USING (id) WHERE name_of(id) = 'west'": [1],
+    "SELECT id FROM orders GROUP BY id HAVING name_of(id) = 'north'": [3],
+    "SELECT id FROM orders ORDER BY name_of(id)": [3, 2, 1],
+    "SELECT name_of(id) FROM orders GROUP BY id ORDER BY id": NAMES,
+    "SELECT name_of(max(id)) FROM orders": ["north"],
+    "SELECT name_of(v.id) FROM orders v ORDER BY id": NAMES,
+    "SELECT name_of(#1) FROM orders ORDER BY id": NAMES,
+    "SELECT (SELECT name_of(id)) FROM orders ORDER BY id": NAMES,
+    "SELECT n FROM (SELECT ask - 6 AS id, name_of(id) AS n FROM (SELECT ask FROM orders)) ORDER BY id": NAMES,
+    "SELECT ask - 6 AS id FROM (SELECT ask FROM orders) WHERE name_of(id) = 'south'": [2],
+    "SELECT shout(id) FROM venues ORDER BY id": [name.upper() for name in NAMES],
+    "SELECT name FROM orders v, named(v.id) ORDER BY id": NAMES,
+    "SELECT name FROM orders, named(ask - 6) ORDER BY ask": NAMES,
+    "SELECT id FROM orders WHERE raised([10], id) = [12]": [2],
+    "SELECT list_transform([1], x -> raised([10], x + id))[1][1] FROM orders": [13, 12, 14],
+    "SELECT gap(#1, #2) FROM orders": [-5, -7, -6],
+    "SELECT greatest_of(name) FROM orders LIMIT 1": ["west"],
+    "SELECT total(ask) FILTER (id > 1) OVER () FROM orders": [16] * 3,
+    "SELECT total(DISTINCT ask // 2) OVER () FROM orders": [7] * 3,
+    "SELECT latest(ask, -id) OVER () FROM orders": [8] * 3,
+}
+
+
+@pytest.mark.parametrize("sql", CASES)
+def test_an_argument_is_the_callers(host, sql):
+    assert ask(host, sql)[0].to_pylist() == CASES[sql]
+
+
+def test_a_table_macro_refuses_a_bare_name_that_both_sides_have(host):
+    with pytest.raises(QueryFailed, match="both inside and outside"):
+        ask(host, "FROM orders, named(id)")

@@ -1,0 +1,56 @@
+"""Times keep their zone and their digits wherever they are written, and whatever they meet."""
+
+import pytest
+from sql_support import ask, rows_of
+
+OPEN = 1_799_159_400 * 10**9  # 2027-01-05 09:30 in New York
+TICKS = """(SELECT 'A' AS sym, ts::TIMESTAMPTZ_NS AS ts, price::DOUBLE AS price FROM (VALUES
+    ('2027-01-05 04:30', 1), ('2027-01-05 09:30', 2), ('2027-01-05 09:30:00.000000900', 3)) v(ts, price))"""
+
+
+def rows(cluster, sql):
+    return rows_of(ask(cluster.host, sql, time_zone="America/New_York"))
+
+
+def test_a_macros_default(shared_cluster, tmp_path):
+    (tmp_path / "times.sql").write_text("""
+        CREATE MACRO local_time(t := TIMESTAMPTZ '2027-01-05 09:30') AS epoch_ns(t);
+        CREATE MACRO fine(t := TIMESTAMPTZ '2027-01-05 14:30:00.000000600+00') AS TABLE SELECT epoch_ns(t);
+        CREATE MACRO listed(t := [TIMESTAMP '2027-01-05 14:30:00+00']) AS hour(t[1]);
+        CREATE MACRO brief(d := INTERVAL '1.5 microseconds') AS d = to_nanoseconds(1500);
+    """)
+    shared_cluster.host.run("define", tmp_path / "times.sql")
+    sql = "SELECT local_time(), (FROM fine()), listed(), brief()"
+    assert rows(shared_cluster, sql) == [[OPEN, OPEN + 600, 9, True]]
+
+
+@pytest.mark.parametrize("others", [0, 30])  # The engine plans a long list in another way.
+def test_the_list_of_a_pivot(shared_cluster, others):
+    later = "".join(f", DATE '2028-01-{day + 1}'" for day in range(others))
+    for times, prices in {
+        "TIMESTAMPTZ '2027-01-05 09:30', TIMESTAMPTZ '2027-01-05 09:30:00+00'": [2, 1],
+        "TIMESTAMPTZ '2027-01-05 09:30:00.000000900', TIMESTAMP '2027-01-05 04:30'": [3, 1],
+        "'2027-01-05 09:30:00.000000900', '2027-01-05 09:30'": [3, 2],
+    }.items():
+        sql = f"PIVOT {TICKS} ON ts IN ({times}{later}) USING max(price) GROUP BY sym"
+        assert rows(shared_cluster, sql) == [["A", *prices, *[None] * others]], sql
+
+
+def test_a_pivot_compares_values_and_names_columns_by_them(shared_cluster):
+    sql = f"FROM {TICKS} PIVOT (count(*) FOR (sym, price) IN ((A, 1), ('A', 2.00) AS two, (B, 3)) GROUP BY sym)"
+    assert ask(shared_cluster.host, sql).to_pylist() == [{"sym": "A", "A_1": 1, "two": 1, "B_3": 0}]
+
+
+@pytest.mark.parametrize("zoned", ["TIMESTAMPTZ", "TIMESTAMPTZ_NS"])
+def test_local_nanoseconds_and_instants_compare_as_instants(shared_cluster, zoned):
+    # The clocks go back between the two quotes.
+    tables = f"""WITH t AS (SELECT '2026-11-01 02:05'::TIMESTAMP_NS AS ts),
+        q AS (SELECT ts::{zoned} AS ts, bid FROM (VALUES ('2026-11-01 05:50:00Z', 1), ('2026-11-01 06:10:00Z', 2)) v(ts, bid))"""
+    for sql, right in {
+        "SELECT bid FROM t ASOF JOIN q ON t.ts >= q.ts": [[2]],
+        "SELECT bid FROM t ASOF JOIN q ON q.ts <= t.ts": [[2]],
+        "SELECT count(*) % 2 FROM q WHERE '2026-11-01 01:30'::TIMESTAMP_NS <= ts": [[0]],
+        "SELECT bid FROM (SELECT ts, 3 AS bid FROM t UNION ALL FROM q) ORDER BY ts": [[1], [2], [3]],
+        "SELECT DISTINCT typeof(coalesce(t.ts, q.ts)), typeof([q.ts, t.ts][1]) FROM t, q": [["TIMESTAMPTZ_NS"] * 2],
+    }.items():  # fmt: skip
+        assert rows(shared_cluster, f"{tables} {sql}") == right, sql
