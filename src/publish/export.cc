@@ -1,14 +1,19 @@
 #include "publish/export.h"
 
+#include <arrow/type.h>
+#include <parquet/arrow/schema.h>
+#include <parquet/metadata.h>
+#include <parquet/properties.h>
+
 #include <algorithm>
 #include <atomic>
 #include <fstream>
 #include <set>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/parallel.h"
-#include "base/text.h"
-#include "publish/columns/partition.h"
+#include "publish/export_paths.h"
 #include "publish/head/download.h"
 #include "publish/input/input_files.h"
 
@@ -19,72 +24,107 @@ using format::Column;
 using format::FileEntry;
 
 constexpr std::string_view kUnfinishedFolder = ".lacuna-export";
+constexpr std::string_view kEmptyFile = "empty.parquet";
 
-// Whether readers that understand `column=value` folders would get just the version's values from
-// the files' names. That takes the same folders for every file, and types that they would infer.
-// Readers disagree on how a null or a timestamp is spelt, and on whether 97.5 is a number.
-bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) {
-  if (files.empty()) return false;
-  const std::vector<format::PartitionValue>& first = files.front().partition;
-  for (const FileEntry& file : files) {
-    const auto named = PartitionOf(file.name);
-    const auto column = &format::PartitionValue::column;
-    if (!named.ok() || *named != file.partition ||
-        !std::ranges::equal(file.partition, first, {}, column, column)) {
-      return false;
-    }
+// The columns' types as Arrow's readers see them. They tell apart what Lacuna's types don't, such
+// as units of time, and they take one file's types for all. Empty if they can't read the footer.
+std::string TypesForOthers(std::string_view file_metadata) {
+  try {
+    auto length = static_cast<uint32_t>(file_metadata.size());
+    const auto metadata = parquet::FileMetaData::Make(file_metadata.data(), &length);
+    std::shared_ptr<arrow::Schema> schema;
+    const arrow::Status read =
+        parquet::arrow::FromParquetSchema(metadata->schema(), parquet::ArrowReaderProperties(),
+                                          metadata->key_value_metadata(), &schema);
+    return read.ok() ? schema->ToString() : "";
+  } catch (const std::exception&) {
+    return "";
   }
-  for (size_t i = 0; i < first.size(); ++i) {
-    const Column* column = format::FindColumn(root.columns, first[i].column);
-    std::vector<std::string_view> texts;
-    for (const FileEntry& file : files) {
-      if (column == nullptr || file.PartitionValueOf(*column) != &file.partition[i]) return false;
-      const std::optional<std::string>& text = file.partition[i].text;
-      if (!text || text->empty() || ToLower(*text) == "null") return false;
-      texts.emplace_back(*text);
-    }
-    const bool agreed =
-        column->type == "BIGINT" || column->type == "DATE" || column->type == "VARCHAR";
-    if (!agreed || InferPartitionType(texts) != column->type) return false;
-  }
-  return true;
 }
 
 class Exporter {
  public:
   Exporter(Table& table, const format::Root& root, std::span<const FileEntry> files, Path folder,
-           const Rewriter& rewrite)
+           const Rewriter& rewrite, const Workspace& workspace)
       : table_(table),
         root_(root),
+        files_(files),
         folder_(std::move(folder)),
         rewrite_(rewrite),
+        workspace_(workspace),
         keep_folders_(FoldersSuffice(root, files)) {}
 
-  // Without this a reader would take a folder for a column that the file has, or should not have.
-  Path PathOf(const FileEntry& file) const {
-    std::string folders = file.name.substr(0, file.name.rfind('/') + 1);
-    if (!keep_folders_) std::ranges::replace(folders, '=', '-');
-    return folder_ / folders / Path(file.name).filename();
-  }
-
-  Status Write(const FileEntry& file) const {
-    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers({&file, 1}));
-    const Path path = PathOf(file);
-    LACUNA_ASSIGN(const auto copy, Create(path));
-    LACUNA_TRY(Download(table_, footers.front(), *copy));
-    const std::vector<ExportColumn> columns = ColumnsOf(file, footers.front().get());
-    if (AreTheFilesOwn(columns, *footers.front())) return copy->Sync();
-    LACUNA_TRY(PosixFileSystem().Remove(path));
-    LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
-    return rewrite_(&input, columns, path);
-  }
-
-  // A version with no files still has columns.
-  Status WriteEmpty() const {
-    return rewrite_(nullptr, ColumnsOf({}, nullptr), folder_ / "empty.parquet");
+  Status WriteAll() const {
+    if (files_.empty()) return WriteEmpty();
+    LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
+    const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
+    uint64_t total_bytes = 0;
+    for (const FileEntry& file : files_) total_bytes += file.size;
+    std::atomic<uint64_t> done_bytes = 0;
+    LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
+      if (const Status written = Write(files_[i], folder_ / paths[i], copied[i]); !written.ok())
+        return WithContext(files_[i].name, written.error());
+      workspace_.progress(done_bytes += files_[i].size, total_bytes);
+      return {};
+    }));
+    std::set<Path> folders;
+    for (const Path path : paths) {
+      for (Path folder = path.parent_path(); !folder.empty(); folder = folder.parent_path())
+        folders.insert(folder_ / folder);
+    }
+    for (const Path& folder : folders) LACUNA_TRY(PosixFileSystem().SyncDirectory(folder));
+    return {};
   }
 
  private:
+  // A version with no files still has columns.
+  Status WriteEmpty() const {
+    const FileEntry none;
+    return rewrite_(nullptr, ColumnsOf(files_.empty() ? none : files_.front(), nullptr),
+                    folder_ / kEmptyFile);
+  }
+
+  // Every file must end up with the same types: their own if they all agree, or else the
+  // rewriter's.
+  Result<std::vector<bool>> ChooseCopies() const {
+    std::vector<std::optional<Digest>> types(files_.size());
+    LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
+      LACUNA_ASSIGN(const auto footers, table_.Footers(files_.subspan(i, 1)));
+      const format::Footer& footer = *footers.front();
+      if (AreTheFilesOwn(ColumnsOf(files_[i], &footer), footer))
+        types[i] = Sha256(TypesForOthers(footer.file_metadata_thrift()));
+      return {};
+    }));
+    std::optional<Digest> common = types.front();
+    if (!common || std::ranges::count(types, common) != std::ssize(types)) {
+      LACUNA_ASSIGN(common, RewrittenTypes());
+    }
+    std::vector<bool> copied(files_.size());
+    for (size_t i = 0; i < types.size(); ++i) copied[i] = types[i] == common;
+    return copied;
+  }
+
+  Result<Digest> RewrittenTypes() const {
+    LACUNA_TRY(WriteEmpty());
+    LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(folder_ / kEmptyFile, OpenMode::kRead));
+    LACUNA_ASSIGN(const FileInfo info, file->Stat());
+    LACUNA_ASSIGN(const std::string bytes, file->ReadString(0, info.size));
+    LACUNA_TRY(PosixFileSystem().Remove(folder_ / kEmptyFile));
+    const std::string_view whole = bytes;
+    const uint32_t length = ByteReader(whole.substr(whole.size() - 8)).U32();
+    return Sha256(TypesForOthers(whole.substr(whole.size() - 8 - length, length)));
+  }
+
+  Status Write(const FileEntry& file, const Path& path, bool as_it_is) const {
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers({&file, 1}));
+    LACUNA_ASSIGN(const auto copy, Create(path));
+    LACUNA_TRY(Download(table_, footers.front(), *copy));
+    if (as_it_is) return copy->Sync();
+    LACUNA_TRY(PosixFileSystem().Remove(path));
+    LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
+    return rewrite_(&input, ColumnsOf(file, footers.front().get()), path);
+  }
+
   // These are the user's own files, so their modes follow the umask.
   static Result<std::unique_ptr<File>> Create(const Path& path) {
     std::error_code error;
@@ -103,45 +143,23 @@ class Exporter {
   }
 
   static bool AreTheFilesOwn(std::span<const ExportColumn> columns, const format::Footer& footer) {
-    return std::ranges::equal(
-        columns, footer.columns(), [](const ExportColumn& wanted, const format::FileColumn& own) {
-          return wanted.source && wanted.name == own.name && wanted.type == own.type;
-        });
+    if (columns.size() != footer.columns().size()) return false;
+    for (uint32_t i = 0; i < columns.size(); ++i) {
+      const format::FileColumn& own = footer.columns()[i];
+      if (columns[i].source != i || columns[i].name != own.name || columns[i].type != own.type)
+        return false;
+    }
+    return true;
   }
 
   Table& table_;
   const format::Root& root_;
+  const std::span<const FileEntry> files_;
   const Path folder_;
   const Rewriter& rewrite_;
+  const Workspace& workspace_;
   const bool keep_folders_;
 };
-
-Status WriteAll(const Exporter& exporter, std::span<const FileEntry> files,
-                const Workspace& workspace) {
-  if (files.empty()) return exporter.WriteEmpty();
-  uint64_t total_bytes = 0;
-  std::set<Path> paths;
-  std::set<Path> folders;
-  for (const FileEntry& file : files) {
-    total_bytes += file.size;
-    const Path path = exporter.PathOf(file);
-    folders.insert(path.parent_path());
-    if (!paths.insert(path).second) {
-      return Fail(Code::kConflict, Reason::kNameInUse,
-                  "'{}' would overwrite another file; export them apart with --prefix", file.name);
-    }
-  }
-  std::atomic<uint64_t> done_bytes = 0;
-  LACUNA_TRY(ParallelFor(files.size(), workspace.jobs, [&](size_t i) -> Status {
-    if (const Status written = exporter.Write(files[i]); !written.ok()) {
-      return WithContext(files[i].name, written.error());
-    }
-    workspace.progress(done_bytes += files[i].size, total_bytes);
-    return {};
-  }));
-  for (const Path& folder : folders) LACUNA_TRY(PosixFileSystem().SyncDirectory(folder));
-  return {};
-}
 
 }  // namespace
 
@@ -158,10 +176,31 @@ std::vector<ExportColumn> ColumnsOfFile(std::span<const Column> columns, const F
   return found;
 }
 
+std::string PathInExport(const Path& output) {
+  Path path;
+  for (const Path& part : output) path = part == kUnfinishedFolder ? Path() : path / part;
+  return path.string();
+}
+
 Status Export(Table& table, const format::Root& root, std::span<const FileEntry> files,
               const Path& folder, const Rewriter& rewrite, const Workspace& workspace) {
   FileSystem& disk = PosixFileSystem();
   const Path unfinished = AbsolutePath(folder) / kUnfinishedFolder;
+  std::error_code error;
+  std::vector<Path> new_folders;
+  for (Path one = unfinished.parent_path(); !std::filesystem::exists(one, error) && !error;
+       one = one.parent_path()) {
+    new_folders.push_back(one);
+  }
+  std::filesystem::create_directories(folder, error);
+  if (error) return SystemError(error.value(), "create", folder);
+  LACUNA_ASSIGN(const auto lock, disk.Open(folder, OpenMode::kRead));
+  // Some network file systems can't lock a folder.
+  if (const Status locked = lock->Lock(); !locked.ok() && locked.error().code == Code::kConflict) {
+    return Fail(Code::kConflict, Reason::kFolderNotEmpty,
+                "another export is writing to {}; wait for it, or use another folder",
+                folder.string());
+  }
   if (const auto names = disk.List(folder); names.ok()) {
     if (std::ranges::any_of(*names, [](const auto& name) { return name != kUnfinishedFolder; })) {
       return Fail(Code::kInvalid, Reason::kFolderNotEmpty,
@@ -170,12 +209,11 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
                   folder.string());
     }
   }
-  std::error_code error;
   std::filesystem::remove_all(unfinished, error);  // What a killed export left.
   std::filesystem::create_directories(unfinished, error);
   if (error) return SystemError(error.value(), "create", folder);
 
-  Status written = WriteAll({table, root, files, unfinished, rewrite}, files, workspace);
+  Status written = Exporter(table, root, files, unfinished, rewrite, workspace).WriteAll();
   if (!written.ok()) {
     std::filesystem::remove_all(unfinished, error);
     return written;
@@ -183,7 +221,9 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
   LACUNA_ASSIGN(const std::vector<std::string> names, disk.List(unfinished));
   for (const std::string& name : names) LACUNA_TRY(disk.Rename(unfinished / name, folder / name));
   LACUNA_TRY(disk.Remove(unfinished));
-  return disk.SyncDirectory(folder);
+  LACUNA_TRY(disk.SyncDirectory(folder));
+  for (const Path& made : new_folders) LACUNA_TRY(disk.SyncDirectory(made.parent_path()));
+  return {};
 }
 
 }  // namespace lacuna::publish

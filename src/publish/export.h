@@ -32,12 +32,16 @@ std::vector<ExportColumn> ColumnsOfFile(std::span<const format::Column> columns,
                                         const format::FileEntry& file,
                                         const format::Footer* footer);
 
+// Where the file that a Rewriter is told to write will lie, below the export's folder.
+std::string PathInExport(const Path& output);
+
 // Writes the rows of `input` as these columns: see query/inspect/rewrite.h. No input means no rows.
 using Rewriter = std::function<Status(const format::ByteSource* input,
                                       std::span<const ExportColumn> columns, const Path& output)>;
 
 // Writes `files`, which belong to `root`, into a folder that must be absent or empty. A file is
-// copied as it is if it has just the version's columns, and is otherwise rewritten to have them.
+// copied as it is if it has just the version's columns, in the same Parquet types as the others,
+// and is otherwise rewritten to have them.
 // Nothing but a hidden folder appears until every file is checked and durable.
 Status Export(Table& table, const format::Root& root, std::span<const format::FileEntry> files,
               const Path& folder, const Rewriter& rewrite, const Workspace& workspace);

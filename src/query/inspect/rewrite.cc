@@ -43,6 +43,7 @@ class Rows {
       const LogicalType type = ParseType(column.type);
       types_.push_back(duckdb::TypeVisitor::VisitReplace(type, Writable));
       for (const LogicalType& leaf : LeavesOf(type)) {
+        has_floats_ = has_floats_ || leaf.IsFloating();
         if (leaf == DurationType()) duration_leaves_.push_back(leaves);
         if (Disguised(leaf).id() == LogicalTypeId::TIMESTAMP_NS) nano_types_.push_back(leaf);
         ++leaves;
@@ -84,6 +85,7 @@ class Rows {
   // The true type of each leaf of nanoseconds, in the file's order.
   const std::vector<LogicalType>& nano_types() const { return nano_types_; }
   const std::vector<int>& duration_leaves() const { return duration_leaves_; }
+  bool has_floats() const { return has_floats_; }
 
  private:
   static LogicalType Writable(const LogicalType& type) {
@@ -94,6 +96,7 @@ class Rows {
   duckdb::vector<LogicalType> types_;
   std::vector<LogicalType> nano_types_;
   std::vector<int> duration_leaves_;
+  bool has_floats_ = false;
   std::optional<InputScan> scan_;
 };
 
@@ -125,9 +128,15 @@ void Copy(Rows& rows, const Path& output) {
             duckdb::TableFunction(kRowsFunction, {LogicalType::UBIGINT}, ScanRows, BindRows));
   });
   duckdb::Connection connection(database);
-  const auto result = connection.Query(std::format(
-      "COPY (FROM {}({}::UBIGINT)) TO {} (FORMAT parquet, COMPRESSION zstd)", kRowsFunction,
-      duckdb::cast_pointer_to_uint64(&rows), duckdb::KeywordHelper::WriteQuoted(output.string())));
+  // The writer's dictionaries take 0.0 and -0.0 for one value. And files with equal rows must
+  // differ in their bytes, or a publish would take one for a copy of the other.
+  const auto result = connection.Query(
+      std::format("COPY (FROM {}({}::UBIGINT)) TO {} (FORMAT parquet, COMPRESSION zstd{}, "
+                  "KV_METADATA {{'lacuna.export': '{}'}})",
+                  kRowsFunction, duckdb::cast_pointer_to_uint64(&rows),
+                  duckdb::KeywordHelper::WriteQuoted(output.string()),
+                  rows.has_floats() ? ", DICTIONARY_SIZE_LIMIT 0" : "",
+                  Sha256(publish::PathInExport(output)).Hex()));
   if (result->HasError()) result->ThrowError();
 }
 

@@ -1,0 +1,133 @@
+#include "publish/export_paths.h"
+
+#include <algorithm>
+#include <charconv>
+#include <format>
+#include <ranges>
+#include <set>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/text.h"
+#include "publish/columns/partition.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::FileEntry;
+
+constexpr std::string_view kExtension = ".parquet";
+
+bool IsLetter(char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z'); }
+bool IsDigit(char c) { return c >= '0' && c <= '9'; }
+
+bool IsPlain(char c) { return IsLetter(c) || IsDigit(c) || c == '_' || c == '-' || c == '.'; }
+
+// Readers skip what starts with `_` or `.`.
+bool IsWord(std::string_view text) {
+  return !text.empty() && IsLetter(text.front()) && std::ranges::all_of(text, IsPlain);
+}
+
+// Each reader guesses a folder's type by rules of its own. One such value makes them all text.
+bool IsOnlyText(std::string_view text) {
+  static const std::set<std::string> kOthers = {"epoch", "false", "inf", "infinity", "nan", "true"};
+  return IsLetter(text.front()) && !kOthers.contains(ToLower(text.substr(0, text.find(' '))));
+}
+
+bool IsReadAlike(std::string_view type, std::string_view text) {
+  if (type == "VARCHAR") return !text.empty() && ToLower(text) != "null";
+  if (type == "DATE") return KeepsPartitionText(type, text) && text >= "1000";
+  int32_t number = 0;  // pyarrow takes a larger one for text.
+  std::from_chars(text.begin(), text.end(), number);
+  return type == "BIGINT" && std::to_string(number) == text;
+}
+
+// Readers differ on a second `=`, a `+`, and a `%` that is no escape.
+bool IsSpelledAlike(std::string_view folder) {
+  const size_t equals = folder.find('=');
+  if (equals == std::string_view::npos) return true;
+  for (size_t i = equals + 1; i < folder.size(); ++i) {
+    const bool is_escape =
+        folder[i] == '%' && i + 2 < folder.size() && HexDecode(ToLower(folder.substr(i + 1, 2)));
+    if (!is_escape && !IsPlain(folder[i])) return false;
+  }
+  return IsWord(folder.substr(0, equals));
+}
+
+bool HasOnlyFoldersOf(const FileEntry& file, std::span<const format::PartitionValue> first) {
+  const std::string_view folders = std::string_view(file.name).substr(0, file.name.rfind('/') + 1);
+  for (const auto folder : std::views::split(folders, '/')) {
+    if (!IsSpelledAlike({folder.begin(), folder.end()})) return false;
+  }
+  const auto named = PartitionOf(file.name);
+  const auto column = &format::PartitionValue::column;
+  return named.ok() && *named == file.partition &&
+         std::ranges::equal(file.partition, first, {}, column, column);
+}
+
+// One part of a path. `=` would make a column of it, and the others are a reader's patterns.
+std::string Plain(std::string_view name, bool keeps_value) {
+  std::string part(name);
+  const std::string_view special = keeps_value ? "*?[]\\" : "*?[]\\=";
+  std::ranges::replace_if(
+      part, [&](char c) { return special.find(c) != std::string_view::npos; }, '-');
+  return part.starts_with('_') || part.starts_with('.') ? 'x' + part : part;
+}
+
+}  // namespace
+
+bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) {
+  if (files.empty()) return false;
+  const std::vector<format::PartitionValue>& first = files.front().partition;
+  // A file needs a column of its own, to have a count of rows.
+  if (first.size() >= root.columns.size()) return false;
+  if (!std::ranges::all_of(files, [&](const auto& file) { return HasOnlyFoldersOf(file, first); }))
+    return false;
+  for (size_t i = 0; i < first.size(); ++i) {
+    const format::Column* column = format::FindColumn(root.columns, first[i].column);
+    if (column == nullptr || column->name != first[i].column) return false;
+    bool has_its_type = column->type != "VARCHAR";
+    for (const FileEntry& file : files) {
+      const std::optional<std::string>& text = file.partition[i].text;
+      if (file.PartitionValueOf(*column) != &file.partition[i] || !text ||
+          !IsReadAlike(column->type, *text)) {
+        return false;
+      }
+      has_its_type = has_its_type || IsOnlyText(*text);
+    }
+    if (!has_its_type) return false;
+  }
+  return true;
+}
+
+std::vector<std::string> ExportPaths(std::span<const FileEntry> files, bool keep_folders) {
+  std::vector<std::string> paths;
+  std::set<std::string> taken;
+  for (const FileEntry& file : files) {
+    std::string& path = paths.emplace_back();
+    for (const auto part : std::views::split(file.name, '/')) {
+      const bool is_folder = part.end() != file.name.end();
+      path += Plain({part.begin(), part.end()}, is_folder && keep_folders);
+      if (!is_folder) break;
+      // A pattern such as *.parquet would match the folder.
+      if (path.ends_with(kExtension) && !(keep_folders && path.find('=') != std::string::npos))
+        path += '-';
+      taken.insert(path);
+      path += '/';
+    }
+    if (!path.ends_with(kExtension)) path += kExtension;
+  }
+  // Files that need no other name get theirs first.
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (paths[i] == files[i].name) taken.insert(paths[i]);
+  }
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (paths[i] == files[i].name) continue;
+    const std::string stem = paths[i].substr(0, paths[i].size() - kExtension.size());
+    for (int copy = 2; !taken.insert(paths[i]).second; ++copy)
+      paths[i] = std::format("{}-{}{}", stem, copy, kExtension);
+  }
+  return paths;
+}
+
+}  // namespace lacuna::publish

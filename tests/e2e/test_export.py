@@ -1,0 +1,116 @@
+"""An export reads as its version in other programs, with no options, and in Lacuna itself."""
+
+import datetime as dt
+import fcntl
+import os
+import random
+
+import duckdb
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from publishing import refusal, write
+
+NAMES = ["a.parquet", "a", "a.pq", "A.PARQUET", "_late.parquet", ".b.parquet", "b.parquet.gzip", "k=1.parquet", "c[1].parquet", "c?.parquet", "c-.parquet", "_sub/d.parquet", "e.parquet/f.parquet", "empty.parquet"]  # fmt: skip
+FOLDERS = [
+    ("sym", ["AAPL", "BRK.B"]), ("sym", ["0700", "700"]), ("sym", ["1E5", "2E3"]), ("sym", ["0x1F", "0x20"]), ("sym", ["True", "false"]),
+    ("sym", ["a=b", "c"]), ("sym", ["EUR%2FUSD", "a+b"]), ("sym", ["inf", "epoch"]), ("sym", ["2027-1-5", "2027-1-6"]), ("sym", [" 1", " 2"]),
+    ("sym", ["007", "BRK%2FB"]), ("sym", ["1.50", "x%20%C3%A9"]), ("sym", ["2027-01-05", "t"]), ("sym", ["True", "a%3Db%25"]),
+    ("n", ["-1", "7"]), ("n", ["1", "5000000000"]), ("_n", ["1", "2"]), ("n", ["1", "__HIVE_DEFAULT_PARTITION__"]),
+]  # fmt: skip
+TIMES = [pa.timestamp("ms", "UTC"), pa.timestamp("us", "UTC"), pa.timestamp("us", "Asia/Tokyo")]
+TEXTS = [pa.string(), pa.large_string(), pa.dictionary(pa.int32(), pa.string())]
+
+
+def exactly(rows):
+    def spelled(value):
+        return repr(value.timestamp() if isinstance(value, dt.datetime) else value)
+
+    rows = rows.to_pylist()
+    return sorted(sorted((name, spelled(value)) for name, value in row.items()) for row in rows)
+
+
+def assert_exported(cluster, table, out):
+    cluster.run("export", table, out)
+    cluster.publish(f"{table}_again", out, "--allow-duplicates")
+    expected = exactly(cluster.host.arrow(f"FROM {table}"))
+    assert exactly(pq.read_table(out)) == expected
+    assert exactly(pl.read_parquet(out).to_arrow()) == expected
+    assert exactly(duckdb.sql(f"FROM read_parquet('{out}')").fetch_arrow_table()) == expected
+    assert exactly(cluster.host.arrow(f"FROM {table}_again")) == expected
+
+
+def rows_of_file(draw, number, has_more):
+    zeros = np.array([-0.0, 0.0] * 20 + [1.2345678], draw.choice([np.float16, np.float32]))
+    count = len(zeros)
+    columns = {
+        "bid": range(100 * number, 100 * number + count),
+        "ask": range(-count, 0),
+        "px": zeros,
+        "ts": pa.array([1_767_225_600_123] * count, draw.choice(TIMES)),
+        "note": pa.array(["x"] * count, draw.choice(TEXTS)),
+    } | ({"more": [number] * count} if has_more else {})
+    names = draw.choice([list(columns), ["ask", "bid", *list(columns)[2:]]])
+    return {name: columns[name] for name in names}
+
+
+@pytest.mark.parametrize("seed", range(len(FOLDERS)))
+def test_an_export_reads_as_its_version(shared_cluster, tmp_path, seed):
+    draw, table = random.Random(seed), f"t{seed}"
+    column, texts = FOLDERS[seed]
+    first = NAMES[seed % len(NAMES)]
+    files = [
+        write(tmp_path / f"in/{column}={texts[n % 2]}/{name}", rows_of_file(draw, n, n > 2 + seed % 3))
+        for n, name in enumerate([first, *draw.sample([name for name in NAMES if name != first], 4)])
+    ]  # fmt: skip
+    shared_cluster.publish(table, *files, "--base", tmp_path / "in")
+    for rename in draw.choice([[], ["bid=spare", "ask=bid", "spare=ask"], ["note=remark"]]):
+        shared_cluster.publish(table, "--rename-column", rename)
+    assert_exported(shared_cluster, table, tmp_path / "out")
+
+
+def test_columns_that_traded_names_keep_their_values(shared_cluster, tmp_path):
+    shared_cluster.publish("traded", write(tmp_path / "1.parquet", bid=[11], ask=[10]))
+    shared_cluster.publish("traded", write(tmp_path / "2.parquet", ask=[20], bid=[21]))
+    for rename in ("bid=spare", "ask=bid", "spare=ask"):
+        shared_cluster.publish("traded", "--rename-column", rename)
+    assert_exported(shared_cluster, "traded", tmp_path / "out")
+
+
+def test_odd_names_stay_apart(shared_cluster, tmp_path):
+    files = [write(tmp_path / "in" / name, x=[x]) for x, name in enumerate(NAMES)]
+    shared_cluster.publish("odd", *files, "--base", tmp_path / "in")
+    assert_exported(shared_cluster, "odd", tmp_path / "out")
+    assert pq.read_table(tmp_path / "out/a.parquet")["x"].to_pylist() == [0]
+
+
+def test_ordinary_folders_and_files_stay_as_they_are(shared_cluster, tmp_path):
+    names = [f"day=2027-01-05/sym=BRK.B/hour={hour}/part.parquet" for hour in (9, 10)]
+    for x, name in enumerate(names):
+        write(tmp_path / "in" / name, x=[x], ts=pa.array([x], TIMES[0]))
+    shared_cluster.publish("ordinary", tmp_path / "in")
+    shared_cluster.run("export", "ordinary", tmp_path / "out")
+    for name in names:
+        assert pq.read_schema(tmp_path / "out" / name) == pq.read_schema(tmp_path / "in" / name)
+
+
+def test_equal_files_that_are_written_again_both_count(shared_cluster, tmp_path):
+    for name in "ab":
+        shared_cluster.publish("twins", write(tmp_path / f"{name}.parquet", x=[1]), "--allow-duplicates")  # fmt: skip
+    shared_cluster.publish("twins", write(tmp_path / "c.parquet", x=[2], y=[3]))
+    shared_cluster.run("export", "twins", tmp_path / "out")
+    shared_cluster.publish("twins_again", tmp_path / "out")
+    assert shared_cluster.host.rows("SELECT count(*) FROM twins_again") == [[3]]
+
+
+def test_a_folder_takes_one_export_at_a_time(shared_cluster, tmp_path):
+    shared_cluster.publish("busy", write(tmp_path / "a.parquet", x=[1]))
+    begun = write(tmp_path / "out/.lacuna-export/begun.parquet", x=[2])
+    folder = os.open(tmp_path / "out", os.O_RDONLY)
+    fcntl.flock(folder, fcntl.LOCK_EX)
+    assert "another export" in refusal(shared_cluster, "export", "busy", tmp_path / "out")
+    assert begun.exists()
+    os.close(folder)
+    assert_exported(shared_cluster, "busy", tmp_path / "out")
