@@ -17,13 +17,7 @@ These were reasoned through, and `tests/e2e/test_python_snapshots.py` stages the
 | Each process follows its parent | A loop starts one process in each block and joins them afterwards |
 | One snapshot for the whole process | A server's threads each have their own `Host` and snapshot, and one would resolve "the latest" inside another's |
 
-So a pool's workers follow their owner, as its threads do, and any other process keeps what it started with. Within a
-process, a snapshot reaches only its own `Host`, those made in its block, and DB-API connections.
-
-This leans on two private attributes of `multiprocessing`: `_config`, which is pickled for each child, and `_target`,
-which tells a pool's worker. A pool's owner keeps its open snapshots in a file without a name, which workers find in
-`/proc`, so nothing is left behind and a pool may be older than the first snapshot. `memfd_create` was the first choice,
-but conda-forge's Python lacks it.
-
-Work that a pool does after the block has ended reads the latest, as a thread's does. Schedulers with workers of their
+At first a pool's workers followed whatever their owner had open, which they read from a file of its own. That gave the
+latest version to work that ran after its block, so [each piece of work now carries its snapshots](bug-python-snapshot-scope.md).
+Schedulers with workers of their
 own, such as Dask's and Ray's, must be passed the snapshot.

@@ -19,6 +19,10 @@ class QueryError(Error):
     """The request is wrong: bad SQL, an unknown table, no permission."""
 
 
+class BadInput(QueryError, TypeError, ValueError):
+    """A parameter or a table of the caller's can't be sent as it is."""
+
+
 class Cancelled(Error):
     """The query ran out of time (reason "timed_out"), or somebody cancelled it."""
 

@@ -3,17 +3,18 @@
 import codecs
 import json
 import os
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, timedelta
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from lacuna._errors import QueryError
+from lacuna._held import Scope
 from lacuna._inputs import Params, encode_params, encode_table
 from lacuna._progress import Progress, ProgressCallback, showing
 from lacuna._result import Result
-from lacuna._snapshot import Scope, Snapshot, read_versions
+from lacuna._snapshot import Snapshot, read_versions
 from lacuna._transport import Frame, Json, Reply, call_json
 from lacuna._watch import watch_table
 
@@ -90,7 +91,7 @@ class Host:
         """
         from lacuna._polars_scan import scan  # noqa: PLC0415 (only those who call this need Polars)
 
-        version = self.snapshot(table, at=at)
+        version = self._resolve([table], self._versions(at, [table]))
         columns = self.schema(table, at=version)["columns"]
         types = {column["name"]: column["type"] for column in columns}
         return scan(table, types, partial(self.sql, at=version, fetch_limit=fetch_limit))
@@ -203,9 +204,11 @@ class Host:
         return call_json(self.socket, "files", request)
 
     def snapshot(self, *tables: str, at: At = None) -> Snapshot:
-        """Fixes the versions that a query on these tables (by default, all) would read now."""
-        request = {"tables": tables, "at": self._versions(at)}
-        return Snapshot(call_json(self.socket, "resolve", request)["versions"], self._scope)
+        """Fixes the versions that a query on these tables (by default, all) would read now.
+
+        What other threads have open on this `Host` plays no part.
+        """
+        return self._resolve(tables, self._versions(at, tables, borrows=False))
 
     def load_snapshot(self, path: str | os.PathLike[str]) -> Snapshot:
         """Reads what `Snapshot.save` wrote. Needs no network."""
@@ -226,17 +229,29 @@ class Host:
             **{key: value for key, value in options.items() if value is not None},
         }
 
-    def _versions(self, at: At) -> list[str]:
+    def _resolve(self, tables: Sequence[str], at: list[str]) -> Snapshot:
+        reply = call_json(self.socket, "resolve", {"tables": tables, "at": at})
+        return Snapshot(reply["versions"], self._scope)
+
+    def _versions(self, at: At, tables: Sequence[str] = (), *, borrows: bool = True) -> list[str]:
+        """`tables` are all that will be read, if that is known."""
         named = _version_names(at)
         if not all(map(_table_of, named)):
             return named
-        pinned = self._scope.versions()
+        pinned = self._scope.versions(borrows=borrows)
         for name in named:
             pinned.pop(_table_of(name), None)
-        return [*named, *pinned.values()]
+        for table, token in pinned.items():
+            if token is None and (not tables or table in map(str.lower, tables)):
+                raise QueryError(
+                    f"two snapshots with different versions of '{table}' could apply here; open "
+                    "the one that you mean in this thread, or pass it as `at`",
+                    "bad_version",
+                )
+        return [*named, *filter(None, pinned.values())]
 
     def _version(self, table: str, at: At) -> str:
-        names = {_table_of(name): name for name in self._versions(at)}
+        names = {_table_of(name): name for name in self._versions(at, [table])}
         return names.get(table.lower()) or names.get("", "")
 
     def _start(
@@ -250,7 +265,7 @@ class Host:
         tables = tables or {}
         request = {**request, "tables": list(tables), "progress": progress is not None}
         frames: list[Frame] = [(b"Q", json.dumps(request).encode())]
-        frames += [(b"T", encode_table(table)) for table in tables.values()]
+        frames += [(b"T", encode_table(name, table)) for name, table in tables.items()]
         if params is not None and len(params) > 0:
             frames.append((b"A", encode_params(params)))
         return Reply(self.socket, call, frames, progress)

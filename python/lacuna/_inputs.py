@@ -1,66 +1,183 @@
-"""Parameters and the user's own tables, encoded as Arrow."""
+"""Parameters and the user's own tables, encoded as Arrow. Each arrives unchanged, or not at all."""
 
-from collections.abc import Iterable, Mapping, Sequence
-from datetime import date, datetime
+import itertools
+import sys
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any
 
 import pyarrow as pa
 
+from lacuna._errors import BadInput
+
 Params = Sequence[Any] | Mapping[str, Any]
 
 _PANDAS_NULLS = ("NAType", "NaTType")
+_NANOSECONDS = {
+    "hours": 3600 * 10**9,
+    "minutes": 60 * 10**9,
+    "seconds": 10**9,
+    "milliseconds": 10**6,
+    "microseconds": 10**3,
+    "nanoseconds": 1,
+}
 
 
 def encode_params(params: Params) -> pa.Buffer:
     """One row, with a column for each parameter."""
-    if isinstance(params, str | bytes):
-        raise TypeError(f"params must be a list or a dict, not {params!r}; try [{params!r}]")
-    named = params if isinstance(params, Mapping) else dict(enumerate(params, start=1))
-    return encode_table({str(name): _one_row(value) for name, value in named.items()})
+    with _blaming("the parameters"):
+        if isinstance(params, str | bytes):
+            raise TypeError(f"params must be a list or a dict, not {params!r}; try [{params!r}]")
+        named = params if isinstance(params, Mapping) else dict(enumerate(params, start=1))
+        return _encode(pa.table({str(name): _array([value]) for name, value in named.items()}))
 
 
-def encode_table(data: Any) -> pa.Buffer:
+def encode_table(name: str, data: Any) -> pa.Buffer:
     """Takes an Arrow, pandas or Polars table, a dict of columns, or any Arrow stream."""
-    table = pa.table(data)
+    with _blaming(f"the table {name!r}"):
+        if isinstance(data, Mapping):
+            return _encode(pa.table({key: _column(values) for key, values in data.items()}))
+        pandas = sys.modules.get("pandas")
+        is_frame = pandas is not None and isinstance(data, pandas.DataFrame)
+        return _encode(_from_pandas(data) if is_frame else pa.table(data))
+
+
+@contextmanager
+def _blaming(what: str) -> Iterator[None]:
+    try:
+        yield
+    except (pa.ArrowException, TypeError, ValueError, ArithmeticError) as error:
+        raise BadInput(f"cannot send {what}: {error}", "bad_parameters") from error
+
+
+def _encode(table: pa.Table) -> pa.Buffer:
+    for index, field in enumerate(table.schema):
+        if _is_period(field.type):
+            # As `lacuna publish` stores them. Arrow's own values count periods since 1970.
+            texts = table[index].to_pandas().map(str, na_action="ignore").astype(object)
+            table = table.set_column(index, field.name, pa.array(texts, pa.string()))
+        elif any(map(_is_period, _parts(field.type))):
+            raise TypeError(f"{field.name!r} has pandas periods inside it; make them text")
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
     return sink.getvalue()
 
 
-def _one_row(value: Any) -> pa.Array:
-    if isinstance(value, Mapping) and value:
-        return pa.StructArray.from_arrays([_one_row(one) for one in value.values()], list(value))
-    if not _is_list(value):
-        return _array([value])
-    # Polars would cut nanoseconds off each value that it handed out.
-    items = value.to_arrow() if hasattr(value, "to_arrow") else _array(list(value))
-    return pa.ListArray.from_arrays([0, len(items)], items)
+def _is_period(kind: pa.DataType) -> bool:
+    return getattr(kind, "extension_name", "") == "pandas.period"
 
 
-def _is_list(value: Any) -> bool:
-    return isinstance(value, Iterable) and not isinstance(
-        value, str | bytes | bytearray | Mapping | pa.Scalar
-    )
+def _parts(kind: pa.DataType) -> Iterator[pa.DataType]:
+    yield kind
+    if pa.types.is_dictionary(kind):
+        yield from _parts(kind.value_type)
+    for index in range(kind.num_fields):
+        yield from _parts(kind.field(index).type)
+
+
+def _from_pandas(frame: Any) -> pa.Table:
+    # Left to choose, Arrow would keep an index of evenly spaced integers only as a note.
+    has_key = any(name is not None and name not in frame.columns for name in frame.index.names)
+    table = pa.Table.from_pandas(frame, preserve_index=has_key or None)
+    sources = [frame.iloc[:, index] for index in range(frame.shape[1])]
+    sources += map(frame.index.get_level_values, range(table.num_columns - len(sources)))
+    for index, source in enumerate(sources):
+        table = table.set_column(index, table.field(index).name, _exact(table[index], source))
+    return table
+
+
+def _column(values: Any) -> Any:
+    if isinstance(values, list | tuple):
+        return _array(list(values))
+    return _exact(pa.table({"": values})[0], values)
+
+
+def _exact(column: pa.ChunkedArray, source: Any) -> Any:
+    """`column` is what Arrow made of `source`. Of Python's objects, it cuts and guesses times."""
+    has_times = any(map(pa.types.is_temporal, _parts(column.type)))
+    if not has_times or str(getattr(source, "dtype", "")) != "object":
+        return column
+    valid = column.is_valid().to_pylist()
+    return _array([value if ok else None for value, ok in zip(source, valid, strict=True)])
 
 
 def _array(values: list[Any]) -> pa.Array:
-    values = [None if type(value).__name__ in _PANDAS_NULLS else value for value in values]
-    # Arrow would make them all like the first, and drop times of day or zones.
-    if len({_calendar_kind(value) for value in values if isinstance(value, date)}) > 1:
-        raise TypeError(
-            "a list parameter mixes dates, times with a zone and times without; use one kind"
-        )
-    # Left to infer, Arrow would cut a pandas Timestamp to microseconds.
-    for value in values:
-        if getattr(value, "nanosecond", 0) > 0:
-            return pa.array(values, pa.timestamp("ns", "UTC" if value.tzinfo else None))
+    kinds = set(map(type, values)) - {type(None)}
+    if nulls := {kind for kind in kinds if kind.__name__ in _PANDAS_NULLS}:
+        values, kinds = [None if type(v) in nulls else v for v in values], kinds - nulls
+    if kinds and all(issubclass(kind, Mapping) for kind in kinds) and any(values):
+        keys = list(dict.fromkeys(key for value in values for key in value or ()))
+        fields = [_array([(value or {}).get(key) for value in values]) for key in keys]
+        return pa.StructArray.from_arrays(fields, keys, mask=_nulls(values))
+    if kinds and all(map(_is_list, kinds)):
+        return _lists(values)
+    if any(hasattr(kind, "kwds") and hasattr(kind, "rollforward") for kind in kinds):
+        return pa.array([None if value is None else _interval(value) for value in values])
+    if {kind.__name__ for kind in kinds} == {"Period"}:
+        return pa.array([None if value is None else str(value) for value in values])
+    if any(issubclass(kind, date | time | timedelta) for kind in kinds):
+        return _times(values)
     try:
         return pa.array(values)
     except OverflowError:
         return pa.array([None if value is None else Decimal(value) for value in values])
 
 
-def _calendar_kind(value: date) -> tuple[bool, bool]:
-    return isinstance(value, datetime), getattr(value, "tzinfo", None) is None
+def _interval(offset: Any) -> pa.MonthDayNano:
+    """Of a pandas DateOffset, Arrow would take only the fields that it knows, once each."""
+    counts = dict(offset.kwds) or {"days": 1}
+    months = 12 * counts.pop("years", 0) + counts.pop("months", 0)
+    days = 7 * counts.pop("weeks", 0) + counts.pop("days", 0)
+    nanos = sum(counts.pop(unit, 0) * size for unit, size in _NANOSECONDS.items())
+    if counts or offset.normalize or type(offset).__name__ != "DateOffset":
+        raise TypeError(f"{offset!r} is no interval; send a Timedelta, or add it to a time first")
+    return pa.MonthDayNano([offset.n * part for part in (months, days, nanos)])
+
+
+def _nulls(values: list[Any]) -> pa.Array:
+    return pa.array([value is None for value in values], pa.bool_())
+
+
+def _is_list(kind: type) -> bool:
+    return issubclass(kind, Iterable) and not issubclass(
+        kind, str | bytes | bytearray | memoryview | Mapping | pa.Scalar | pa.MonthDayNano
+    )
+
+
+def _lists(values: list[Any]) -> pa.Array:
+    if any(hasattr(value, "columns") for value in values):
+        raise TypeError("a table is no list; send one of its columns, or give it in `tables`")
+    # Polars would cut nanoseconds off each value that it handed out.
+    lists = [[] if v is None else v.to_arrow() if hasattr(v, "to_arrow") else v for v in values]
+    if all(isinstance(one, pa.Array) for one in lists):
+        items = pa.concat_arrays(lists)
+    else:
+        lists = [list(one) for one in lists]
+        items = _array([item for one in lists for item in one])
+    offsets = pa.array(itertools.accumulate(map(len, lists), initial=0), pa.int32())
+    return pa.ListArray.from_arrays(offsets, items, mask=_nulls(values))
+
+
+def _times(values: list[Any]) -> pa.Array:
+    present = [value for value in values if value is not None]
+    # Arrow would make them all like the first, and drop times of day or zones.
+    if len(set(map(_kind_of_time, present))) > 1:
+        raise TypeError(
+            "a list mixes dates, times with a zone, times without, or other values; use one kind"
+        )
+    if isinstance(present[0], time) and present[0].tzinfo is not None:
+        raise TypeError("a time of day would lose its zone; send a datetime")
+    # Left to infer, Arrow would cut pandas' times to microseconds.
+    if any(getattr(value, "nanosecond", 0) for value in present):
+        return pa.array(values, pa.timestamp("ns", "UTC" if present[0].tzinfo else None))
+    if any(getattr(value, "nanoseconds", 0) for value in present):
+        return pa.array(values, pa.duration("ns"))
+    return pa.array(values)
+
+
+def _kind_of_time(value: Any) -> tuple[type, bool]:
+    kinds = (kind for kind in (datetime, date, time, timedelta) if isinstance(value, kind))
+    return next(kinds, object), getattr(value, "tzinfo", None) is None

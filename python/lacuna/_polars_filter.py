@@ -1,7 +1,9 @@
 """The part of a Polars predicate that SQL can apply with the same meaning."""
 
+import functools
 import json
 from collections.abc import Mapping
+from datetime import date
 from decimal import Decimal
 from typing import Any
 
@@ -20,6 +22,7 @@ _COMPARISONS = {
 }
 _CONNECTIVES = {"And": "AND", "LogicalAnd": "AND", "Or": "OR", "LogicalOr": "OR"}
 _ENDS = {"Both": (">=", "<="), "Left": (">=", "<"), "Right": (">", "<="), "None": (">", "<")}
+_DAY_SECONDS = 86_400
 _UNITS = {"Milliseconds": "ms", "Microseconds": "us", "Nanoseconds": "ns"}
 _FIELDS = {"Date": "CAST({} AS DATE)", "Year": "year({})", "Month": "month({})", "Day": "day({})"}
 _PLAIN_TYPES = {
@@ -48,6 +51,9 @@ class Filter:
         self._sql_types = sql_types
         self._schema = schema
         self.params: list[Any] = []
+        # The zoned columns of which the present test takes a field, and their offset in seconds.
+        self._zoned: set[str] = set()
+        self._offset = 0
         self.sql = self._loosely(json.loads(predicate.meta.serialize(format="json")))
 
     def _loosely(self, node: Any) -> str:
@@ -56,10 +62,34 @@ class Filter:
                 return f"({self._loosely(left)} {_CONNECTIVES[op]} {self._loosely(right)})"
         bound = len(self.params)
         try:
-            return self._test(node)
+            self._zoned, self._offset = set(), 0
+            test = self._test(node)
+            if not self._zoned:
+                return test
+            del self.params[bound:]
+            return self._at_any_offset(node)
         except _Untranslatable:
             del self.params[bound:]
             return "true"
+
+    def _at_any_offset(self, node: Any) -> str:
+        """The host's rules for a zone may differ from Polars', so they are never asked."""
+        if len(self._zoned) > 1:
+            raise _Untranslatable
+        tests = []
+        for offset in _offsets(self._zone_of(*self._zoned)):
+            self._offset = offset
+            tests.append(self._test(node))
+        return f"({' OR '.join(tests)})"
+
+    def _zone_of(self, name: str) -> str:
+        return getattr(self._schema[name], "time_zone", None) or "UTC"
+
+    def _local(self, name: str) -> str:
+        if self._zone_of(name) == "UTC":
+            return quoted(name)
+        self._zoned.add(name)
+        return f"(timezone('UTC', {quoted(name)}) + INTERVAL '{self._offset} seconds')"
 
     def _test(self, node: Any) -> str:
         match node:
@@ -111,7 +141,7 @@ class Filter:
             case {
                 "Function": {"function": {"TemporalExpr": str(field)}, "input": [{"Column": name}]}
             } if field in _FIELDS:
-                return _FIELDS[field].format(quoted(name))
+                return _FIELDS[field].format(self._local(name))
         raise _Untranslatable
 
     def _widened(self, name: str, target: Any) -> str:
@@ -130,6 +160,16 @@ class Filter:
     def _bind(self, value: object) -> str:
         self.params.append(value)
         return f"${len(self.params)}"
+
+
+@functools.cache
+def _offsets(zone: str) -> list[int]:
+    """Whatever offset Polars gives a time in that zone, one of these puts it in the same day."""
+    days = pl.datetime_range(date(1800, 1, 1), date(2101, 1, 1), "1d", time_zone="UTC", eager=True)
+    local = days.dt.convert_time_zone(zone).dt.replace_time_zone(None)
+    seconds = (local - days.dt.replace_time_zone(None)).dt.total_seconds().unique().sort().to_list()
+    least, most = seconds[0], seconds[-1]
+    return sorted({least, most, (least + most) // 2 if most - least >= _DAY_SECONDS else most})
 
 
 def _to_arrow(scalar: Any) -> pa.Scalar:

@@ -2,103 +2,28 @@
 
 import json
 import os
-import threading
 from collections.abc import Mapping
-from dataclasses import dataclass
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any, Self
 
-from lacuna import _children
+from lacuna import _handover, _held
 
 _FORMAT_KEY = "lacuna_snapshot"
 _FORMAT_VERSION = 1
 
 
-@dataclass(frozen=True, eq=False)
-class _Block:
-    """A `with` block that is open."""
-
-    snapshot: "Snapshot"
-    process: int
-    thread: int
-
-
-# Replaced and never changed, so that reading needs no lock.
-_blocks: tuple[_Block, ...] = ()
-_changing = threading.Lock()
-os.register_at_fork(
-    before=_changing.acquire, after_in_parent=_changing.release, after_in_child=_changing.release
-)
-
-
-def _add(versions: dict[str, str], snapshot: "Snapshot") -> None:
-    versions.update((table.lower(), token) for table, token in snapshot.versions.items())
-
-
-def _inherited() -> _children.BySocket:
-    if (of_pool := _children.of_pool()) is not None:
-        return of_pool
-    snapshots = _children.at_start()
-    for block in _blocks:
-        if block.process != os.getpid():  # It was open at a fork.
-            _add(snapshots.setdefault(block.snapshot.scope.socket, {}), block.snapshot)
-    return snapshots
-
-
-def _own_blocks() -> list[_Block]:
-    return [block for block in _blocks if block.process == os.getpid()]
-
-
-def _set_blocks(blocks: tuple[_Block, ...]) -> None:
-    global _blocks  # noqa: PLW0603 (they belong to the process)
-    _blocks = blocks
-    snapshots = _inherited()
-    for block in _own_blocks():
-        _add(snapshots.setdefault(block.snapshot.scope.socket, {}), block.snapshot)
-    _children.offer(snapshots)
-
-
-class Scope:
-    """Says which of the open snapshots hold for one `Host`."""
-
-    def __init__(self, socket: Path) -> None:
-        self.socket = str(socket.resolve())
-        # Whether those of every other `Host` on the socket do too.
-        self.follows_all = False
-        self._made_in = [block for block in _own_blocks() if block.thread == threading.get_ident()]
-        # Only after pickling: those that held where it came from.
-        self._carried: dict[str, str] | None = None
-
-    def versions(self) -> dict[str, str]:
-        versions = _inherited().get(self.socket, {}) | (self._carried or {})
-        blocks = [block for block in _own_blocks() if block.snapshot.scope.socket == self.socket]
-        for block in blocks if self.follows_all else ():
-            _add(versions, block.snapshot)
-        for block in filter(self._is_near, blocks):
-            _add(versions, block.snapshot)
-        return versions
-
-    def _is_near(self, block: _Block) -> bool:
-        scope = block.snapshot.scope
-        # A snapshot that was pickled has left its `Host` behind, so it holds for all.
-        if scope is self or scope._carried is not None or block in self._made_in:
-            return True
-        return self.follows_all and block.thread == threading.get_ident()
-
-    def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_made_in": [], "_carried": self.versions()}
-
-
 class Snapshot:
     """A token for each of some tables. Inside `with`, the host's queries read those versions.
 
-    That holds for every thread that uses the same `Host`, for a `Host` that is made in the block,
-    for DB-API connections, and for child processes. Snapshots nest, and the innermost wins.
+    So does the work that the block hands out: threads, processes and the tasks of pools, however
+    late they run. Snapshots nest, and the innermost wins.
     """
 
-    def __init__(self, versions: Mapping[str, str], scope: Scope) -> None:
+    def __init__(self, versions: Mapping[str, str], scope: _held.Scope | None) -> None:
         self.versions = dict(versions)
-        self.scope = scope
+        self._scope = scope
+        self._uses: dict[_held.Block, AbstractContextManager[_held.Block]] = {}
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes a small JSON file for `Host.load_snapshot`, on this machine or another."""
@@ -106,15 +31,20 @@ class Snapshot:
         Path(path).write_text(json.dumps(document, indent=2) + "\n", encoding="utf-8")
 
     def __enter__(self) -> Self:
-        with _changing:
-            _set_blocks((*_blocks, _Block(self, os.getpid(), threading.get_ident())))
+        _handover.install()
+        use = _held.opened(self.versions, self._scope)
+        self._uses[use.__enter__()] = use
         return self
 
     def __exit__(self, *_: object) -> None:
-        with _changing:
-            mine = [block for block in _blocks if block.snapshot is self]
-            here = [block for block in mine if block.thread == threading.get_ident()]
-            _set_blocks(tuple(block for block in _blocks if block is not (here or mine)[-1]))
+        _handover.install()
+        # Several threads may have it open.
+        here = [block for block in _held.held.get().own if block in self._uses]
+        self._uses.pop((here or list(self._uses))[-1]).__exit__(None, None, None)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # Elsewhere the host's socket may have another path, so a copy holds for every host.
+        return Snapshot, (self.versions, None)
 
     def __repr__(self) -> str:
         return f"<lacuna.Snapshot: {', '.join(self.versions.values())}>"

@@ -34,6 +34,16 @@ void RefuseUnexpanded(const lacuna::Path& path) {
   }
 }
 
+// CLI11 takes a value of the form [[aabb]] for [ab], so that is how one in brackets must reach it.
+std::string WithBracketsEscaped(std::string_view argument) {
+  const size_t start = argument.starts_with("--") ? argument.find('=') + 1 : 0;
+  const std::string_view value = argument.substr(start);
+  if (!value.starts_with("[[") || !value.ends_with("]]")) return std::string(argument);
+  std::string escaped(argument.substr(0, start));
+  for (const char c : value) escaped.append(2, c);
+  return escaped;
+}
+
 }  // namespace
 
 template <>
@@ -223,7 +233,9 @@ int RunProgram(CLI::App& app, int argc, char** argv) {
   app.set_version_flag("--version", "lacuna " LACUNA_VERSION);
   app.get_formatter()->enable_footer_formatting(false);
   try {
-    app.parse(argc, argv);
+    std::vector<std::string> last_first;
+    for (int i = argc - 1; i > 0; --i) last_first.push_back(WithBracketsEscaped(argv[i]));
+    app.parse(std::move(last_first));
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {

@@ -1,7 +1,12 @@
 """Who reads a snapshot: other connections, child processes and pools."""
 
+import asyncio
+import multiprocessing.pool
+import os
+import pickle
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,11 +14,11 @@ from publishing import write
 
 import lacuna
 import lacuna.dbapi
-from harness.program import ROOT
+from harness.program import ROOT, command_line
 
 COUNT = "SELECT count(*) FROM t"
 STUDY = """
-import multiprocessing, sys
+import multiprocessing, subprocess, sys
 from concurrent.futures import ProcessPoolExecutor
 import lacuna
 
@@ -23,6 +28,10 @@ def count(host=None):
 def count_later(go, answers):
     go.wait()
     answers.put(count())
+
+def count_by_program():
+    argv = [*sys.argv[3:], "SELECT count(*) FROM t", "--format=csv", "--config", sys.argv[1]]
+    return int(subprocess.run(argv, capture_output=True, check=True).stdout.split()[-1])
 
 def count_in(snapshot):
     with snapshot:
@@ -41,6 +50,16 @@ if __name__ == "__main__":
         go.set()
         print(*sorted(answers.get() for _ in range(3)))
         print(lazy.submit(count).result(), early.apply(count_in, [host.snapshot("t", at="t@1")]))
+        # Each pool's one worker is busy until both blocks have ended.
+        with context.Manager() as manager:
+            free, late = manager.Event(), []
+            early.apply_async(free.wait), lazy.submit(free.wait)
+            for number in (1, 2):
+                with host.snapshot("t", at=f"t@{number}"):
+                    late += [early.apply_async(count, [host]).get, lazy.submit(count).result]
+                    late += [lazy.submit(count_by_program).result]
+            free.set()
+            print(*(answer() for answer in late), lazy.submit(count_by_program).result())
 """
 
 
@@ -62,10 +81,10 @@ def count(host):
 def test_a_process_keeps_its_snapshot_and_a_pool_follows_each_block(config, tmp_path, method):
     (tmp_path / "study.py").write_text(STUDY)
     done = subprocess.run(
-        [sys.executable, tmp_path / "study.py", config, method],
+        [sys.executable, tmp_path / "study.py", config, method, *command_line("query")],
         env={"PYTHONPATH": str(ROOT / "python")}, stdout=subprocess.PIPE, text=True, check=True,
     )  # fmt: skip
-    assert done.stdout.splitlines() == ["3", "1 1 1", "2 2 2", "1 2 3", "3 1"]
+    assert done.stdout.splitlines() == ["3", "1 1 1", "2 2 2", "1 2 3", "3 1", "1 1 1 2 2 2 3"]
 
 
 def test_programs_that_are_started_inside_read_it(config, shared_cluster, tmp_path, make_cluster):
@@ -100,5 +119,104 @@ def test_connections_read_it_and_other_hosts_keep_to_their_own(config):
         assert (through(early), through(lacuna.dbapi.connect(config)), count(inside)) == (1, 1, 1)
         assert thread.submit(lambda: through(lacuna.dbapi.connect(config))).result() == 1
         assert through(lacuna.dbapi.connect(config, at="t@2")) == 2
-        assert count(other) == thread.submit(lambda: count(lacuna.connect(config))).result() == 3
+        assert (count(other), thread.submit(count, other).result()) == (3, 1)
+        assert thread.submit(lambda: count(lacuna.connect(config))).result() == 1
     assert (through(early), count(inside)) == (3, 3)
+
+
+def test_each_thread_and_its_programs_read_its_own_snapshot(config, shared_cluster, tmp_path):
+    host, together = lacuna.connect(config), threading.Barrier(3, timeout=60)
+    query = " ".join(map(str, command_line("query", f"'{COUNT}'", config=config)))
+
+    def study(number):
+        with host.snapshot("t", at=f"t@{number}"), ThreadPoolExecutor(1) as helper:
+            together.wait()
+            counts = count(host), helper.submit(count, host).result()
+            rows = shared_cluster.host.rows(COUNT)
+            together.wait()
+        return *counts, rows
+
+    with ThreadPoolExecutor(2) as pool:
+        studies = pool.map(study, [1, 2])
+        together.wait()
+        try:
+            with pytest.raises(lacuna.QueryError, match="two snapshots"):
+                count(host)
+            assert os.system(f"{query} 2> {tmp_path}/error") != 0
+            assert "two snapshots" in (tmp_path / "error").read_text()
+            with host.snapshot("t"):
+                assert count(host) == 3
+            assert (count(lacuna.connect(config)), shared_cluster.host.rows(COUNT)) == (3, [[3]])
+        finally:
+            together.wait()
+        assert list(studies) == [(1, 1, [[1]]), (2, 2, [[2]])]
+
+
+def test_work_for_threads_keeps_its_snapshot_after_the_block(config):
+    host, go, late, counts = lacuna.connect(config), threading.Event(), [], {}
+
+    def later(_=None):
+        go.wait()
+        return count(lacuna.connect(config))
+
+    with ThreadPoolExecutor(1) as executor, multiprocessing.pool.ThreadPool(1) as pool:
+        for number in (1, 2):
+            with host.snapshot("t", at=f"t@{number}"):
+                late += [executor.submit(later).result, pool.imap(later, [0]).next]
+                thread = threading.Thread(target=lambda n=number: counts.update({n: later()}))
+                thread.start()
+                late.append(lambda n=number, thread=thread: thread.join() or counts[n])
+        late += [executor.submit(later).result, pool.apply_async(later).get]
+        go.set()
+        assert [answer() for answer in late] == [1, 1, 1, 2, 2, 2, 3, 3]
+
+
+def test_a_thread_that_outlives_its_block_does_not_serve_the_next(config):
+    host, go, outcome = lacuna.connect(config), threading.Event(), []
+
+    def serve():
+        go.wait()
+        with pytest.raises(lacuna.QueryError, match="two snapshots") as error:
+            count(host)
+        outcome.append(error.value.reason)
+
+    with host.snapshot("t", at="t@1"):
+        (thread := threading.Thread(target=serve)).start()
+    with host.snapshot("t", at="t@2"):
+        go.set()
+        thread.join()
+    assert outcome == ["bad_version"]
+
+
+def test_asyncio_tasks_keep_to_their_own(config):
+    host = lacuna.connect(config)
+
+    async def study(number):
+        with host.snapshot("t", at=f"t@{number}"):
+            await asyncio.sleep(0)
+            inside, late = count(host), asyncio.create_task(asyncio.to_thread(count, host))
+        return inside, await late
+
+    async def both():
+        return await asyncio.gather(study(1), study(2))
+
+    assert asyncio.run(both()) == [(1, 1), (2, 2)]
+
+
+def test_a_block_that_another_thread_closes_has_ended(config):
+    host = lacuna.connect(config)
+    snapshot = host.snapshot("t", at="t@1").__enter__()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(snapshot.__exit__).result()
+    assert count(host) == 3
+
+
+def test_a_pickled_snapshot_holds_for_a_host_at_another_path(make_cluster, tmp_path):
+    cluster = make_cluster(hosts=2)
+    cluster.publish("t", write(tmp_path / "1.parquet", x=[1]))
+    here, there = (lacuna.connect(host.config) for host in cluster.hosts)
+    sent = pickle.dumps(here.snapshot("t"))
+    cluster.publish("t", write(tmp_path / "2.parquet", x=[2]))
+    with pickle.loads(sent):
+        assert (count(there), cluster.hosts[1].rows(COUNT)) == (1, [[1]])
+    assert count(there) == 2

@@ -34,17 +34,27 @@ Result<std::vector<std::string>> WithSnapshot(std::vector<std::string> at, const
   }
   const host::Json by_socket = host::Json::parse(text, nullptr, false);
   const auto is_snapshot = [](const host::Json& versions) {
-    return versions.is_object() && std::ranges::all_of(versions, &host::Json::is_string);
+    return versions.is_object() && std::ranges::all_of(versions, [](const host::Json& token) {
+             return token.is_string() || token.is_null();
+           });
   };
   if (!by_socket.is_object() || !std::ranges::all_of(by_socket, is_snapshot)) {
     return Fail(Code::kInvalid, Reason::kBadVersion,
                 "LACUNA_SNAPSHOT_0 is not as Python's `host.snapshot` sets it; unset it");
   }
   std::error_code ignored;
-  const auto versions = by_socket.find(std::filesystem::weakly_canonical(socket, ignored).native());
-  if (versions == by_socket.end()) return at;
-  for (const auto& [table, token] : versions->items()) {
-    if (!named.contains(table)) at.push_back(token);
+  host::Json versions = by_socket.value("*", host::Json::object());  // It holds for every host.
+  versions.update(by_socket.value(std::filesystem::weakly_canonical(socket, ignored).native(),
+                                  host::Json::object()));
+  for (const auto& [table, token] : versions.items()) {
+    if (named.contains(table)) continue;
+    if (token.is_null()) {
+      return Fail(Code::kInvalid, Reason::kBadVersion,
+                  "the program that started this one had two snapshots of '{}' open; start it with "
+                  "Python's `subprocess` inside one of them, or give --at",
+                  table);
+    }
+    at.push_back(token);
   }
   return at;
 }

@@ -68,8 +68,19 @@ arrow::Result<DataPtr> FromViews(const DataPtr& data) {
   return list->data();
 }
 
+// The engine would cut them to microseconds.
+arrow::Status CheckIntervals(const arrow::MonthDayNanoIntervalArray& spans) {
+  for (int64_t row = 0; row < spans.length(); ++row) {
+    if (spans.IsValid(row) && spans.Value(row).nanoseconds % 1000 != 0)
+      return arrow::Status::Invalid("an interval can't have nanoseconds; send a duration");
+  }
+  return arrow::Status::OK();
+}
+
 arrow::Result<DataPtr> Plain(const DataPtr& data) {
   const arrow::Type::type kind = data->type->id();
+  if (kind == arrow::Type::INTERVAL_MONTH_DAY_NANO)
+    ARROW_RETURN_NOT_OK(CheckIntervals(arrow::MonthDayNanoIntervalArray(data)));
   if (kind == arrow::Type::DICTIONARY) return Decode(arrow::DictionaryArray(data));
   if (kind == arrow::Type::RUN_END_ENCODED) return Decode(arrow::RunEndEncodedArray(data));
 

@@ -1,0 +1,13 @@
+# Parameters and users' tables were changed on their way in
+
+Independent testers (models) found that a `Timedelta` and nested `Timestamp`s lost their nanoseconds, a pandas index of
+evenly spaced ids vanished, periods became bare numbers, and `--params '[[2200]]'` sent 20. A list that Arrow could not
+convert raised Arrow's own error.
+
+Arrow was left to infer all but a top-level `Timestamp`. Now one recursive function builds lists and structs for parameters,
+dicts and columns of objects, and refuses what it would have to cut. The host refuses an interval with nanoseconds. CLI11
+takes `[[aabb]]` for an escape and has no switch for that, so such arguments are escaped before it sees them.
+
+The first version took `MonthDayNano` for a list, since it is a tuple. The test caught that.
+
+Tests: `tests/e2e/test_python_inputs.py`.

@@ -1,0 +1,156 @@
+"""Makes work carry the snapshots of the place where it was handed out.
+
+Python has no hook for that, so the first snapshot that is opened wraps the methods that start a
+thread or a program, or give a pool a task.
+"""
+
+import concurrent.futures
+import functools
+import inspect
+import multiprocessing.pool
+import os
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from typing import Any
+
+from lacuna import _environment, _held
+from lacuna._environment import BySocket
+
+Function = Callable[..., Any]
+
+_POOL_METHODS = (
+    "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
+)  # fmt: skip
+_LOKY = ("loky.process_executor", "joblib.externals.loky.process_executor")
+
+_wrapped: set[tuple[type, str]] = set()
+
+
+class _Task:
+    """A function that runs in the blocks where this was made, in whatever thread or process."""
+
+    def __init__(self, function: Function, *, by_thread: bool = False) -> None:
+        self._function = function
+        self._work = _held.Held(_held.held.get().blocks, by_thread=by_thread)
+        # Now, since a pool pickles later, when this process may have gone on to another task.
+        self._inherited = _held.for_process(_held.Held())
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
+        reset = _held.held.set(self._work)
+        try:
+            return self._function(*args, **kwargs)
+        finally:
+            _held.held.reset(reset)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        snapshots = _held.over(self._inherited, self._work.blocks)
+        return functools.partial, (_run_in_worker, snapshots, self._function)
+
+
+def _run_in_worker(snapshots: BySocket, function: Function, /, *args: Any, **kwargs: Any) -> Any:
+    install()
+    with _held.inheriting(snapshots):
+        return function(*args, **kwargs)
+
+
+class _ForNewProcess:
+    """Lies in the settings that `multiprocessing` pickles for each process that it starts.
+
+    A fork server's environment is that of an earlier time.
+    """
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _take_over, (_held.for_process(_held.held.get()),)
+
+
+def _take_over(snapshots: BySocket) -> _ForNewProcess:
+    _held.become(snapshots)
+    return _ForNewProcess()
+
+
+def _submit(method: Function, self: Any, /, *args: Any, **kwargs: Any) -> Any:
+    if not args:
+        return method(self, **kwargs | ({"fn": _Task(kwargs["fn"])} if "fn" in kwargs else {}))
+    return method(self, _Task(args[0]), *args[1:], **kwargs)
+
+
+def _give_to_pool(method: Function, /, *args: Any, **kwargs: Any) -> Any:
+    call = inspect.signature(method).bind(*args, **kwargs)
+    for name in ("func", "callback", "error_callback"):
+        if call.arguments.get(name) is not None:
+            call.arguments[name] = _Task(call.arguments[name])
+    if method.__name__.startswith("imap"):  # A thread of the pool's takes the items.
+        call.arguments["iterable"] = _items(call.arguments["iterable"])
+    return method(*call.args, **call.kwargs)
+
+
+def _items(iterable: Iterable[Any]) -> Iterator[Any]:
+    start, advance = _Task(iter), _Task(next)
+
+    def take() -> Iterator[Any]:
+        iterator = start(iterable)
+        with suppress(StopIteration):
+            while True:
+                yield advance(iterator)
+
+    return take()
+
+
+def _start_thread(method: Function, /, self: threading.Thread) -> None:
+    if _held.held.get().blocks and self.ident is None:
+        task = _Task(self.run, by_thread=True)
+
+        def run() -> None:
+            vars(self).pop("run")
+            task()
+
+        vars(self)["run"] = run
+    method(self)
+
+
+def _start_program(method: Function, /, *args: Any, **kwargs: Any) -> None:
+    work = _held.held.get()
+    wanted = _held.for_process(work)
+    # Another thread must not change the environment while the new program reads it.
+    with _held.changing:
+        given, present = kwargs.get("env"), _environment.read(os.environ)
+        if given is None and wanted != present:
+            given = os.environ
+        # A caller's own variables stay, unless they are a copy of what other threads have open.
+        if given is not None and (work.blocks or _environment.read(given) in ({}, present)):
+            kwargs["env"] = dict(given)
+            _environment.write(kwargs["env"], wanted)
+        method(*args, **kwargs)
+
+
+def _wrap(owner: type, name: str, wrapper: Function) -> None:
+    if (owner, name) in _wrapped:
+        return
+    _wrapped.add((owner, name))
+    method = getattr(owner, name)
+
+    @functools.wraps(method)
+    def wrapped(*args: Any, **kwargs: Any) -> Any:
+        return wrapper(method, *args, **kwargs)
+
+    setattr(owner, name, wrapped)
+
+
+def install() -> None:
+    """It may be called again, and then finds the libraries that have been imported since."""
+    with _held.changing:
+        multiprocessing.current_process()._config["lacuna"] = _ForNewProcess()  # type: ignore[attr-defined]
+        _wrap(threading.Thread, "start", _start_thread)
+        _wrap(subprocess.Popen, "__init__", _start_program)
+        _wrap(concurrent.futures.ThreadPoolExecutor, "submit", _submit)
+        _wrap(concurrent.futures.ProcessPoolExecutor, "submit", _submit)
+        # joblib hands out its later tasks from callbacks.
+        _wrap(concurrent.futures.Future, "add_done_callback", _submit)
+        for name in _POOL_METHODS:
+            _wrap(multiprocessing.pool.Pool, name, _give_to_pool)
+        for module in _LOKY:
+            if executor := getattr(sys.modules.get(module), "ProcessPoolExecutor", None):
+                _wrap(executor, "submit", _submit)

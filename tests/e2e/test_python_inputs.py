@@ -1,0 +1,108 @@
+"""Parameters and the caller's tables arrive unchanged, or are refused."""
+
+import datetime as dt
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+from publishing import write
+
+import lacuna
+import lacuna.dbapi
+
+MOMENT = pd.Timestamp("2027-01-05 09:30:00.000000007", tz="Asia/Tokyo")
+LAG = pd.Timedelta(-1007, "ns")
+
+
+@pytest.fixture(scope="module")
+def host(shared_cluster):
+    return lacuna.connect(shared_cluster.host.config)
+
+
+@pytest.mark.parametrize("value", [MOMENT, MOMENT.tz_localize(None), LAG])
+def test_nanoseconds_arrive_at_any_depth(host, value):
+    whole = value.floor("s")
+    for path, given in [
+        ("", value),
+        ("[3]", [whole, None, value]),
+        ("[2][1]", [None, [value], []]),
+        ("[2].a[1]", [{"b": 1}, {"a": (value,)}]),
+        (".a.b", {"a": {"b": value}}),
+        ("[1]", pd.Series([value])),
+        ("[2][1]", [pl.from_pandas(pd.Series([one])) for one in (whole.as_unit("ns"), value)]),
+    ]:
+        assert host.sql(f"SELECT ($1){path} AS v", [given]).to_pandas()["v"][0] == value, path
+    objects = pd.Series([value, None], dtype=object)
+    for path, mine in [
+        ("", {"v": [value, pd.NaT]}),
+        ("", {"v": objects}),
+        ("", {"v": np.array([value], object)}),
+        ("", pd.DataFrame({"v": objects})),
+        ("", pd.DataFrame({"x": [1]}, pd.Index([value], object, name="v"))),
+        ("[1]", pd.DataFrame({"v": [[value], np.nan]})),
+    ]:
+        found = host.sql(f"SELECT v{path} AS v FROM mine", tables={"mine": mine}).to_pandas()
+        assert found["v"][0] == value, mine
+
+
+def test_an_offset_moves_a_time_as_it_does_in_pandas(host):
+    start = pd.Timestamp("2027-01-05")
+    for offset in (-pd.DateOffset(months=1), 3 * pd.DateOffset(weeks=1, hours=2), pd.DateOffset(3)):
+        assert host.sql("SELECT ? + ?", [start, offset]).to_pandas().iloc[0, 0] == start + offset
+        mine = pd.DataFrame({"ts": [start], "shift": [offset]})
+        moved = host.sql("SELECT ts + shift FROM mine", tables={"mine": mine}).to_pandas()
+        assert moved.iloc[0, 0] == start + offset
+
+
+def test_a_frame_keeps_its_key_and_its_periods(host):
+    def sent(frame):
+        return host.sql("FROM mine", tables={"mine": frame}).to_arrow().to_pydict()
+
+    assert sent(pd.DataFrame({"x": [1, 2]}, pd.RangeIndex(3, 7, 2, name="id"))) == {"x": [1, 2], "id": [3, 5]}  # fmt: skip
+    assert sent(pd.DataFrame({"x": [1, 2]})) == {"x": [1, 2]}
+    quarters = pd.PeriodIndex(["2026Q4", None], freq="Q", name="q")
+    assert sent(pd.DataFrame({"p": quarters}, quarters)) == {"p": ["2026Q4", None], "q": ["2026Q4", None]}  # fmt: skip
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        [2**53 + 1, 0.5],
+        [[dt.date(2027, 1, 5)], [dt.datetime(2027, 1, 5, 9)]],
+        [LAG, 5],
+        dt.time(9, tzinfo=dt.UTC),
+        pa.MonthDayNano([1, 0, 7]),
+        pd.DateOffset(day=15),
+        pd.offsets.BusinessDay(),
+        pd.DataFrame({"sym": ["A"]}),
+        object(),
+    ],
+    ids=type,
+)
+def test_what_would_change_is_refused(host, shared_cluster, value):
+    with pytest.raises(lacuna.QueryError):
+        host.sql("FROM mine", tables={"mine": {"v": [value]}})
+    with pytest.raises(lacuna.dbapi.ProgrammingError):
+        lacuna.dbapi.connect(shared_cluster.host.config).cursor().execute("SELECT ?", [value])
+
+
+def test_the_command_line_keeps_a_lone_list(shared_cluster):
+    for given, found in [("[[2200]]", [2200]), ("[[]]", []), ("[[1,2]]", [1, 2])]:
+        for flags in (["--params", given], [f"--params={given}"]):
+            assert shared_cluster.host.rows("SELECT ?", *flags) == [[found]]
+
+
+@pytest.mark.parametrize("zone", ["America/New_York", "America/Vancouver", "Pacific/Apia"])
+def test_a_filter_on_a_day_follows_polars_rules_for_the_zone(shared_cluster, tmp_path, zone):
+    starts = [dt.datetime(year, month, 30, tzinfo=dt.UTC) for year in (2027, 2100) for month in (6, 12)]  # fmt: skip
+    times = [start + dt.timedelta(minutes=30 * n) for start in starts for n in range(144)]
+    table = zone.partition("/")[2].lower()
+    shared_cluster.publish(table, write(tmp_path / "t.parquet", ts=times))
+    lazy = lacuna.connect(shared_cluster.host.config, time_zone=zone).scan_polars(table)
+    whole, ts = lazy.collect(), pl.col("ts").dt
+    tests = [ts.date() == start.date() + dt.timedelta(days) for start in starts for days in (0, 1)]
+    tests += [ts.day() == 30, ~(ts.month() != 7), ts.year() < 2028, ts.day() > ts.month()]
+    for test in tests:
+        assert lazy.filter(test).collect().equals(whole.filter(test)), test
