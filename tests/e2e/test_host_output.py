@@ -91,6 +91,13 @@ def test_csv_tells_null_from_empty_text(host):
     assert output(host, "SELECT NULL::VARCHAR AS a, '' AS b", "csv").stdout == b'a,b\n,""\n'
 
 
+def test_csv_of_one_column_never_writes_both_alike(host):
+    assert output(host, "SELECT unnest([NULL, '']) AS a", "csv").stdout == b'a\n\n""\n'
+    late = "SELECT CASE WHEN range = 2999999 THEN '' END FROM range(3000000)"
+    done = host.run("query", late, "--format=csv", check=False)
+    assert done.returncode == 1 and "second column" in done.stderr
+
+
 def test_csv_is_exact_and_puts_its_versions_on_standard_error(host, token):
     done = output(host, "FROM v", "csv", "--time-zone=Asia/Kolkata")
     assert done.stderr.decode() == token + "\n"

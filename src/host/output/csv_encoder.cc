@@ -1,5 +1,6 @@
-// RFC 4180 with a header line. Null is an empty field, and the empty string is "". Alone on its
-// line null is "" too, because readers drop a blank line.
+// RFC 4180 with a header line. Null is an empty field, and the empty string is "". Some readers
+// drop a blank line, so alone on its line null is "" too, unless the result also has an empty
+// string.
 
 #include <arrow/array.h>
 #include <arrow/record_batch.h>
@@ -50,6 +51,19 @@ bool HoldsText(const arrow::DataType& type) {
   return !arrow::is_primitive(type.id()) && !arrow::is_decimal(type.id());
 }
 
+Result<bool> HasEmptyText(const arrow::Array& column) {
+  if (!HoldsText(*column.type())) return false;
+  LACUNA_ASSIGN(const CellPrinter print, MakeCellPrinter(column, CellStyle::kBare));
+  std::string text;
+  for (int64_t row = 0; row < column.length(); ++row) {
+    if (column.IsNull(row)) continue;
+    text.clear();
+    print(row, text);
+    if (text.empty()) return true;
+  }
+  return false;
+}
+
 // Quotes the field that runs from `start` to the end of `line`, if it needs that.
 void QuoteField(std::string& line, size_t start, Formulas formulas) {
   const auto special = [](char c) { return c == ',' || c == '"' || c == '\n' || c == '\r'; };
@@ -64,7 +78,8 @@ void QuoteField(std::string& line, size_t start, Formulas formulas) {
   line += '"';
 }
 
-Status PrintRows(const arrow::RecordBatch& batch, Formulas formulas, std::string& out) {
+Status PrintRows(const arrow::RecordBatch& batch, Formulas formulas, bool quotes_nulls,
+                 std::string& out) {
   LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kBare));
   const arrow::ArrayVector& columns = batch.columns();
   std::vector<Formulas> in_column;
@@ -74,7 +89,7 @@ Status PrintRows(const arrow::RecordBatch& batch, Formulas formulas, std::string
   for (int64_t row = 0; row < batch.num_rows(); ++row) {
     for (size_t column = 0; column < columns.size(); ++column) {
       if (column > 0) out += ',';
-      if (columns[column]->IsNull(row) && columns.size() > 1) continue;
+      if (columns[column]->IsNull(row) && !quotes_nulls) continue;
       const size_t start = out.size();
       printers[column](row, out);
       QuoteField(out, start, in_column[column]);
@@ -99,8 +114,10 @@ class CsvEncoder final : public Encoder {
   }
 
   Status Write(const arrow::RecordBatch& batch) override {
-    const auto print = [this](const arrow::RecordBatch& slice, std::string& out) {
-      return PrintRows(slice, formulas_, out);
+    const bool is_alone = batch.num_columns() == 1;
+    if (is_alone && !has_empty_text_) LACUNA_TRY(Survey(*batch.column(0)));
+    const auto print = [&](const arrow::RecordBatch& slice, std::string& out) {
+      return PrintRows(slice, formulas_, is_alone && !has_empty_text_, out);
     };
     return PrintInSlices(batch, threads_, print, buffer_);
   }
@@ -108,6 +125,19 @@ class CsvEncoder final : public Encoder {
   Status Finish(const Json& /*stats*/) override { return buffer_.Send(); }
 
  private:
+  Status Survey(const arrow::Array& column) {
+    LACUNA_ASSIGN(has_empty_text_, HasEmptyText(column));
+    if (has_empty_text_ && has_quoted_null_) {
+      return Fail(Code::kInvalid, Reason::kOutputFailed,
+                  "in CSV of one column, this result's empty text would look like its earlier "
+                  "nulls; select a second column, or use another format");
+    }
+    has_quoted_null_ = has_quoted_null_ || column.null_count() > 0;
+    return {};
+  }
+
+  bool has_empty_text_ = false;
+  bool has_quoted_null_ = false;
   const Formulas formulas_;
   const size_t threads_;
   PieceBuffer buffer_;

@@ -105,9 +105,10 @@ TEST(Cell, IntervalsKeepTheirThreeParts) {
             "14 months -2 days -25:00:00.000000001");
 }
 
-TEST(Csv, WritesNoBlankLineAndQuotesWhatNeedsIt) {
+TEST(Csv, WritesABlankLineOnlyToTellNullFromEmptyText) {
+  EXPECT_EQ(Join(Encode("csv", ArrayOf(arrow::utf8(), R"([null, "a"])"))), "x\n\"\"\na\n");
   EXPECT_EQ(Join(Encode("csv", ArrayOf(arrow::utf8(), R"([null, "", "a,\"b\"\n", "c"])"))),
-            "x\n\"\"\n\"\"\n\"a,\"\"b\"\"\n\"\nc\n");
+            "x\n\n\"\"\n\"a,\"\"b\"\"\n\"\nc\n");
 }
 
 TEST(Arrow, AStreamCutAfterAnyPieceIsAnError) {
