@@ -14,7 +14,6 @@ namespace lacuna::postgres {
 namespace {
 
 constexpr size_t kBatchesAheadMax = 2;
-constexpr std::chrono::milliseconds kPatienceInterval(50);
 
 }  // namespace
 

@@ -3,6 +3,7 @@
 
 #include <arrow/type_fwd.h>
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -30,6 +31,7 @@ using CallHost = std::function<Result<host::Json>(HostRequest)>;
 
 // Asked several times a second during a wait. An error ends the wait.
 using Patience = std::function<Status()>;
+inline constexpr std::chrono::milliseconds kPatienceInterval(50);
 
 // For one thread. Destroying it cancels the query.
 class Answer {

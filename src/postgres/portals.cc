@@ -7,11 +7,15 @@
 
 #include <algorithm>
 #include <charconv>
+#include <future>
 #include <iterator>
 #include <sstream>
+#include <system_error>
+#include <thread>
 #include <utility>
 
 #include "base/parallel.h"
+#include "base/text.h"
 #include "host/output/formats.h"
 #include "postgres/catalog.h"
 #include "postgres/spelling.h"
@@ -24,6 +28,7 @@ using host::Json;
 
 // Each may hold one of the host's queries.
 constexpr size_t kPortalsMax = 16;
+constexpr int kWaitsBeforeTrial = 20;  // of kPatienceInterval
 
 std::shared_ptr<Answer> OneValue(const std::string& name, const std::string& value) {
   const auto column = arrow::MakeArrayFromScalar(arrow::StringScalar(value), 1).ValueOrDie();
@@ -37,10 +42,10 @@ std::shared_ptr<Answer> NoRows() {
   return Answer::Of(arrow::RecordBatch::MakeEmpty(schema).ValueOrDie());
 }
 
-std::vector<uint32_t> TypesOf(const std::vector<Column>& columns) {
-  std::vector<uint32_t> types(columns.size());
-  std::ranges::transform(columns, types.begin(), &Column::oid);
-  return types;
+Heading HeadingOf(const std::vector<Column>& columns) {
+  Heading heading;
+  for (const Column& column : columns) heading.emplace_back(column.name, column.oid());
+  return heading;
 }
 
 Snapshot::Names NamedVersions(const Settings& settings) {
@@ -50,9 +55,19 @@ Snapshot::Names NamedVersions(const Settings& settings) {
   return {std::istream_iterator<std::string>(words), {}};
 }
 
-bool ListsTables(std::string_view sql) {
-  return std::ranges::any_of(CutIntoWords(sql),
-                             [](const Word& word) { return word.Is("information_schema"); });
+// Whether an answer has the version of this table only because it lists it.
+bool OnlyLists(std::string_view sql, std::string_view table) {
+  const std::vector<Word> words = CutIntoWords(sql);
+  const auto is_name = [](const Word& word, std::string_view name) {
+    return word.kind != Word::Kind::kString && ToLower(word.Meaning()) == name;
+  };
+  bool lists = false;
+  for (size_t i = 0; i < words.size(); ++i) {
+    const bool is_schema = i + 1 < words.size() && words[i + 1].Is(".");
+    lists = lists || (is_schema && is_name(words[i], "information_schema"));
+    if (is_name(words[i], table)) return false;
+  }
+  return lists;
 }
 
 // A query of the catalog may have lost some.
@@ -88,7 +103,7 @@ Portals::Portals(Connection& connection, SessionState& state, const CallHost& ca
 Result<Portal*> Portals::Open(const std::string& name, BoundSql bound, Formats formats) {
   if (!name.empty() && portals_.contains(name))
     return SqlError("42P03", "cursor \"{}\" already exists", name);
-  if (!name.empty() && portals_.size() >= kPortalsMax)
+  if (!name.empty() && portals_.size() - portals_.count("") >= kPortalsMax)
     return SqlError("54000", "a session may have {} cursors open; close one", kPortalsMax);
   return &(portals_[name] = {.bound = std::move(bound), .formats = std::move(formats)});
 }
@@ -116,7 +131,7 @@ Status Portals::Wait() const {
   return connection_.HungUp() ? Status(net::Closed()) : Status();
 }
 
-Result<Json> Portals::RequestFor(const std::string& sql, const Snapshot::Names& names) {
+Result<Json> Portals::RequestFor(const std::string& sql) {
   const Settings& settings = state_.settings();
   const auto start = std::chrono::floor<std::chrono::microseconds>(state_.NoteQuery());
   Json request = {{"dialect", "postgres"},
@@ -128,30 +143,72 @@ Result<Json> Portals::RequestFor(const std::string& sql, const Snapshot::Names& 
     request["fetch_limit"] = limit;
   if (const std::string hash = settings.Get("lacuna.at_definitions"); !hash.empty())
     request["definitions"] = hash;
-  if (state_.wants_snapshot() && !state_.snapshot) {
-    const auto call = [this](std::string_view name, Json body) {
-      return call_host_({.call = name, .body = std::move(body)});
-    };
-    LACUNA_ASSIGN(state_.snapshot, Snapshot::Take(call, names));
-  }
-  request["at"] = state_.snapshot ? state_.snapshot->With(names) : names;
   return request;
+}
+
+Status Portals::TakeSnapshot(Json request, const Snapshot::Names& names) {
+  std::promise<Result<Snapshot>> promise;
+  const std::shared_future<Result<Snapshot>> taken = promise.get_future();
+  std::jthread taker;
+  try {
+    taker = std::jthread([&](const std::stop_token& stop) {
+      const auto call = [&](std::string_view name, Json body) {
+        return call_host_({.call = name, .body = std::move(body), .stop = stop});
+      };
+      promise.set_value(Snapshot::Take(call, names));
+    });
+  } catch (const std::system_error& error) {
+    return SqlError("53000", "no thread is left for the query ({}); try again", error.what());
+  }
+  const auto is_taken = [&](Duration wait) {
+    return taken.wait_for(wait) == std::future_status::ready;
+  };
+  const auto is_unconfirmed = [&] { return taken.get().ok() && taken.get()->unconfirmed(); };
+  // Where no origin answers, only the query can tell whether it needs one. That takes as long as
+  // the snapshot does, so the two wait together.
+  std::optional<Status> trial;
+  for (int waits = 1; !is_taken(kPatienceInterval); ++waits) {
+    LACUNA_TRY(Wait());
+    if (waits != kWaitsBeforeTrial) continue;
+    request["describe"] = true;
+    request["at"] = names;
+    const auto while_in_doubt = [&] {
+      return is_taken(Duration::zero()) && !is_unconfirmed() ? Status(net::Closed()) : Wait();
+    };
+    trial = Answer::Start(call_host_, request, while_in_doubt).status();
+  }
+  LACUNA_ASSIGN(state_.snapshot, Result<Snapshot>(taken.get()));
+  const bool needs_origin = trial && !trial->ok() && trial->error().code == Code::kStale;
+  return is_unconfirmed() && needs_origin ? *trial : Status();
 }
 
 Result<std::shared_ptr<Answer>> Portals::Ask(const BoundSql& bound, bool describes) {
   const std::optional<std::string> sql = ForHost(bound.sql, state_.settings());
   if (!sql) return NoRows();
   const Snapshot::Names names = NamedVersions(state_.settings());
-  LACUNA_ASSIGN(Json request, RequestFor(*sql, names));
+  LACUNA_ASSIGN(Json request, RequestFor(*sql));
   request["params"] = UsedIn(*sql, bound.params);
   request["describe"] = describes;
+  if (state_.wants_snapshot() && !state_.snapshot) LACUNA_TRY(TakeSnapshot(request, names));
+  request["at"] = state_.snapshot ? state_.snapshot->With(names) : names;
   LACUNA_ASSIGN(std::shared_ptr<Answer> answer,
                 Answer::Start(call_host_, std::move(request), patience_));
-  // A list of tables may show those that are newer than the snapshot.
-  if (!state_.snapshot || ListsTables(*sql)) return answer;
-  for (const auto& [table, token] : answer->versions().items())
-    LACUNA_TRY(state_.snapshot->Check(table, names));
+  if (!state_.snapshot) return answer;
+  for (const auto& [table, token] : answer->versions().items()) {
+    // A list of tables may show those that are newer than the snapshot.
+    const Status checked = state_.snapshot->Check(table, names);
+    if (!checked.ok() && !OnlyLists(*sql, table)) return checked.error();
+  }
   return answer;
+}
+
+// Only the host knows the zones. If it can't be asked, the next query says what is wrong.
+Status Portals::CheckTimeZone() {
+  Json request = {{"sql", "SELECT 1"}};
+  LACUNA_ASSIGN(request["time_zone"],
+                query::postgres::EngineZone(state_.settings().Get("timezone")));
+  const Status asked = Answer::Start(call_host_, std::move(request), patience_).status();
+  return !asked.ok() && asked.error().reason == Reason::kBadTimeZone ? asked : Wait();
 }
 
 Status Portals::Attach(Portal& portal, std::shared_ptr<Answer> answer) {
@@ -226,7 +283,10 @@ Status Portals::Launch(Portal& portal, Words words) {
     portal.tag = "SHOW";
     return Attach(portal, OneValue(shown->first, shown->second));
   }
+  const std::string zone = state_.settings().Get("timezone");
   LACUNA_ASSIGN(const auto tag, state_.Run(words));
+  // An error undoes the SET, with the rest of its transaction.
+  if (tag == "SET" && state_.settings().Get("timezone") != zone) LACUNA_TRY(CheckTimeZone());
   portal.tag = tag.value_or("SELECT");
   if (tag) return {};
   LACUNA_ASSIGN(const bool done, RunCursorCommand(portal, words));
@@ -244,7 +304,7 @@ Status Portals::Launch(Portal& portal, Words words) {
 
 Status Portals::Describe(Portal& portal) {
   LACUNA_TRY(Start(portal));
-  if (portal.told_types && !portal.copy) *portal.told_types = TypesOf(portal.columns);
+  if (portal.told && !portal.copy) *portal.told = HeadingOf(portal.columns);
   if (portal.answer && !portal.copy) {
     AppendRowDescription(connection_.out(), portal.columns);
   } else {
@@ -313,10 +373,8 @@ Status Portals::Execute(Portal& portal, int64_t rows_max) {
     }
     return {};
   }
-  if (portal.told_types && !portal.told_types->empty() &&
-      *portal.told_types != TypesOf(portal.columns)) {
-    return SqlError("0A000", "cached plan must not change result type");
-  }
+  if (portal.told && !portal.told->empty() && *portal.told != HeadingOf(portal.columns))
+    return ColumnsChanged();
   NameSources(*portal.answer, state_, out);
   if (portal.copy) {
     rows_max = INT64_MAX;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "postgres/answer.h"
@@ -18,11 +19,14 @@
 
 namespace lacuna::postgres {
 
+// The name and the type of each column.
+using Heading = std::vector<std::pair<std::string, uint32_t>>;
+
 struct Portal {
   BoundSql bound;
   Formats formats;
-  // The types that the client was last told of, shared with the statement that it was bound from.
-  std::shared_ptr<std::vector<uint32_t>> told_types;
+  // What the client was last told, shared with the statement that it was bound from.
+  std::shared_ptr<Heading> told;
 
   // Once it has started, it has failed, or has an answer, or is done and has a tag.
   bool started = false;
@@ -61,7 +65,9 @@ class Portals {
 
  private:
   Status Wait() const;
-  Result<host::Json> RequestFor(const std::string& sql, const Snapshot::Names& names);
+  Result<host::Json> RequestFor(const std::string& sql);
+  Status TakeSnapshot(host::Json request, const Snapshot::Names& names);
+  Status CheckTimeZone();
   Result<std::shared_ptr<Answer>> Ask(const BoundSql& bound, bool describes = false);
   Status Launch(Portal& portal, Words words);
   Result<int64_t> SendRows(Portal& portal, int64_t rows_max);

@@ -29,7 +29,7 @@ struct Statement {
   std::vector<uint32_t> parameter_types;
   // The same, but with the types that the unspecified ones get. Empty until that is needed.
   std::vector<uint32_t> found_types;
-  std::shared_ptr<std::vector<uint32_t>> told_types = std::make_shared<std::vector<uint32_t>>();
+  std::shared_ptr<Heading> told = std::make_shared<Heading>();
 };
 
 class Session {
@@ -187,7 +187,7 @@ class Session {
     LACUNA_TRY(CheckLength(bound.sql));
     LACUNA_ASSIGN(Portal * portal, portals_.Open(std::string(request.portal), std::move(bound),
                                                  std::move(request.result_formats)));
-    portal->told_types = statement->told_types;
+    portal->told = statement->told;
     ForgetStatements(*portal);
     AppendEmpty(out_, '2');
     return {};
@@ -208,7 +208,7 @@ class Session {
       description.Int(static_cast<uint16_t>(statement->found_types.size()));
       for (const uint32_t type : statement->found_types) description.Int(type);
     }
-    portal.told_types = statement->told_types;
+    portal.told = statement->told;
     return portals_.Describe(portal);
   }
 

@@ -31,6 +31,10 @@ Result<Snapshot> Snapshot::Take(const Call& call, const Names& names) {
   // All in one call, so that a release of several tables is seen whole or not at all.
   Result<Json> reply = call("resolve", {{"at", names}});
   for (int attempt = 1; !reply.ok() && attempt < kAttemptsMax; ++attempt) {
+    if (reply.error().reason == Reason::kLatestUnconfirmed) {
+      snapshot.unconfirmed_ = reply.error();
+      return snapshot;
+    }
     const Result<Json> listing = call("tables", Json::object());
     if (!listing.ok() && listing.error().reason == Reason::kNoSuchTable) continue;
     LACUNA_TRY(listing);
@@ -69,6 +73,7 @@ Status Snapshot::Check(const std::string& table, const Names& names) const {
   // A name with @ is a version that the SQL itself asked for.
   if (IsNamed(table, names) || table.find('@') != std::string::npos) return {};
   if (const auto found = tokens_.find(table); found != tokens_.end()) return found->second.status();
+  if (unconfirmed_) return *unconfirmed_;
   return SqlError("40001",
                   "table {} is newer than this transaction's snapshot; start another transaction",
                   table);

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,8 +28,11 @@ class Snapshot {
   Names With(Names names) const;
   // Whether an answer may have read this table.
   Status Check(const std::string& table, const Names& names) const;
+  // No origin answered, so it has no table.
+  bool unconfirmed() const { return unconfirmed_.has_value(); }
 
  private:
+  std::optional<Error> unconfirmed_;
   std::map<std::string, Result<std::string>> tokens_;
 };
 

@@ -9,6 +9,33 @@
 namespace lacuna::postgres {
 namespace {
 
+constexpr std::string_view kColumnsChanged = "cached plan must not change result type";
+
+// The engine has one kind of error for many mistakes. Empty if the message names none of these.
+std::string_view StateOfMistake(std::string_view message) {
+  message = message.substr(0, message.find('\n'));
+  for (const auto& [start, state] :
+       {std::pair("Binder Error: Referenced column", "42703"),
+        std::pair("Binder Error: Referenced table", "42P01"),
+        std::pair("Binder Error: Ambiguous reference to column", "42702"),
+        std::pair("Binder Error: No function matches", "42883"),
+        std::pair("Binder Error: Cannot compare values", "42883"),
+        std::pair("Catalog Error: Scalar Function with name", "42883"),
+        std::pair("Catalog Error: Aggregate Function with name", "42883"),
+        std::pair("Catalog Error: Table Function with name", "42883"),
+        std::pair("Catalog Error: Type with name", "42704"),
+        std::pair("Invalid Input Error: More than one row returned", "21000")}) {
+    if (message.starts_with(start)) return state;
+  }
+  if (!message.starts_with("Binder Error")) return {};
+  for (const auto& [part, state] : {std::pair("does not have a column named", "42703"),
+                                    std::pair("must appear in the GROUP BY clause", "42803"),
+                                    std::pair("cannot contain aggregates", "42803")}) {
+    if (message.find(part) != std::string_view::npos) return state;
+  }
+  return {};
+}
+
 std::string_view StateOf(const Error& error) {
   static const std::map<Reason::Known, std::string_view> kStates = {
       {Reason::kBadParameters, "22023"}, {Reason::kBadSql, "42000"},
@@ -27,6 +54,7 @@ std::string_view StateOf(const Error& error) {
         std::pair("Out of Range Error", "22003")}) {
     if (error.message.starts_with(start)) return state;
   }
+  if (const std::string_view state = StateOfMistake(error.message); !state.empty()) return state;
   const auto known = kStates.find(error.reason.known());
   if (known != kStates.end()) return known->second;
   const std::string_view name = error.reason.name();
@@ -49,6 +77,8 @@ Formats ReadFormats(Reader& reader) {
 }  // namespace
 
 Error Malformed(std::string_view what) { return SqlError("08P01", "malformed {}", what); }
+
+Error ColumnsChanged() { return SqlError("0A000", "{}", kColumnsChanged); }
 
 std::string_view Reader::Bytes(size_t count) {
   ok_ = ok_ && count <= rest_.size();
@@ -111,6 +141,8 @@ void AppendError(std::string& out, std::string_view severity, const Error& error
   Message message(out, 'E');
   AppendFields(message, severity, state, error.message);
   if (state != error.reason.name()) message.Int('D').Text(error.reason.name());
+  // Drivers prepare the statement again only if the error names this routine of PostgreSQL's.
+  if (error.message == kColumnsChanged) message.Int('R').Text("RevalidateCachedQuery");
   message.Int('\0');
 }
 

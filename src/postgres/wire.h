@@ -22,6 +22,8 @@ template <typename... Args>
   return {Code::kInvalid, Reason::Named(state), std::format(format, std::forward<Args>(args)...)};
 }
 Error Malformed(std::string_view what);
+// For a prepared statement whose columns are no longer those that the client was told.
+Error ColumnsChanged();
 
 // Reading past the end gives zeros and empty text, and makes ok() false.
 class Reader {

@@ -144,6 +144,8 @@ DOUBTFUL = selects(r"""
 """) + lines("""
     SELECT "A" FROM (SELECT 1 AS "a", 2 AS "A") s
     SELECT sum(size) / count(*) FROM t
+    SELECT count(u.*) FROM t FULL JOIN t u ON t.id = u.id + 3
+    SELECT count(u) FROM t LEFT JOIN LATERAL (SELECT size FROM t v WHERE v.id = t.id + 3) u ON true
     SELECT string_agg(raw, '\\x00') FROM t
     SELECT id FROM t UNION SELECT '10' ORDER BY 1
     SELECT id FROM t WHERE sym IN '{ES_H7x}'
@@ -151,6 +153,57 @@ DOUBTFUL = selects(r"""
     WITH s AS (SELECT stddev(size) AS d FROM t UNION ALL SELECT 1) SELECT max(d)::numeric FROM s
     SELECT d::numeric FROM (SELECT stddev(size) AS d FROM t) s
 """)
+
+# Whole statements, which Lacuna must answer as PostgreSQL does with `integer_division = whole`.
+SIDES = "WITH a AS (SELECT size, id, ok FROM t WHERE id < 6), b AS (SELECT sym, ok, id FROM t WHERE id > 3), c AS (SELECT big, size, id AS n FROM t)"
+WHOLE = [f"{SIDES} {sql}" for sql in lines("""
+    SELECT * FROM a JOIN b USING (id) ORDER BY 1
+    SELECT * FROM a LEFT JOIN b USING (ok, id) ORDER BY 2
+    SELECT * FROM a RIGHT JOIN b USING (id) ORDER BY id
+    SELECT *, 1 FROM a FULL JOIN b USING (id) ORDER BY id
+    SELECT * FROM a NATURAL FULL JOIN b ORDER BY 1
+    SELECT * FROM a FULL JOIN b USING (id) LEFT JOIN c USING (size) ORDER BY 2, n
+    SELECT * FROM a FULL JOIN b USING (id) FULL JOIN (SELECT 9 AS x, 9 AS id) d USING (id) ORDER BY 1
+    SELECT * FROM c, a JOIN b USING (id) ORDER BY n, id
+    SELECT * FROM c JOIN (a JOIN b USING (id)) ON n = id ORDER BY n
+    SELECT b.*, * FROM a JOIN b USING (id) ORDER BY 3
+    SELECT x, y FROM (SELECT * FROM a NATURAL JOIN b) j (x, y) ORDER BY 1
+    SELECT * FROM (SELECT size, id FROM a) JOIN (VALUES ('x', 1)) v (s, id) USING (id)
+    SELECT * FROM a JOIN generate_series(2, 3) id USING (id) ORDER BY 1
+    SELECT * FROM (SELECT size, id FROM a) s JOIN (SELECT id FROM b) u USING (id) UNION SELECT 1, 2 ORDER BY 1
+    SELECT a.id, q.* FROM a, LATERAL (SELECT n AS id, big FROM c WHERE n <= id ORDER BY n DESC LIMIT 1) q ORDER BY 1
+    SELECT a.id, q.* FROM a, LATERAL (SELECT n + 1 AS id, id + 1 AS next FROM c WHERE n = 7) q ORDER BY 1
+    SELECT id, (SELECT max(n) AS id FROM c WHERE n < id) FROM a ORDER BY 1
+    SELECT id FROM a WHERE EXISTS (SELECT n AS id FROM c WHERE EXISTS (SELECT 1 WHERE id = 2)) ORDER BY 1
+    SELECT id, (SELECT n AS id FROM c ORDER BY abs(n - id), id DESC LIMIT 1) FROM a ORDER BY 1
+    SELECT id, (SELECT count(*) FROM c id WHERE n < id) FROM a ORDER BY 1
+    SELECT count(b), count(b.*), count(a.*), count(*) FROM a LEFT JOIN b ON a.id = b.id AND b.sym <> 'q'
+    SELECT count(a.*), count(b.*) FILTER (WHERE b.id > 4) FROM a RIGHT JOIN b USING (id)
+    SELECT a.id, count(b.*) OVER (ORDER BY a.id), row_to_json(b) FROM a LEFT JOIN b USING (id) ORDER BY 1
+    SELECT id, a IS NULL, b IS NULL, b IS NOT NULL FROM a FULL JOIN b USING (id) ORDER BY 1
+    SELECT a.id FROM a LEFT JOIN b ON a.id = b.id WHERE b IS NULL ORDER BY 1
+""")] + lines("""
+    SELECT * FROM (SELECT 5 AS five, 1 AS id) f JOIN t USING (id)
+    WITH t AS (SELECT size, id FROM t) SELECT * FROM t JOIN t u USING (id) ORDER BY 1
+    WITH RECURSIVE r (x, n) AS (SELECT 5, 1 UNION ALL SELECT * FROM r JOIN (VALUES (1)) v (n) USING (n)) SELECT * FROM r ORDER BY 1
+    SELECT count(u), count(u.*) FROM (SELECT size FROM t) u
+    SELECT id / nullif(size, 0.0), id / nullif(size, 0), id / nullif(size, 0::float8), px / nullif(px, 0::float8), nullif(sym, '') FROM t WHERE id < 4 ORDER BY id
+    SELECT sum(id) / nullif(sum(size), 0.0), sum(length(sym)) / 7, sum(strpos(sym, 'H')) / 3, sum(position('H' IN sym)) / 3, sum(day - DATE '2027-01-01') / 11 FROM t
+    SELECT sum(octet_length(raw)) / 7, sum(char_length(sym)) / 7, sum(bit_length(sym)) / 7, sum(gcd(id, 4)) / 3, sum(lcm(big % 9, 4)) / 7 FROM t
+    SELECT sum(n) / 5, sum(g) / 3 FROM (SELECT ntile(3) OVER (ORDER BY id) AS n, grouping(id) AS g FROM t GROUP BY ROLLUP (id)) s
+    SELECT sum(g) / 4, sum(h) / 4 FROM generate_series(1, 3) g, generate_series(1, g::int8) h
+    SELECT sum(g) / 4 FROM (SELECT generate_series(1, 5) AS g) s
+    SELECT * FROM generate_series(3, 4) WITH ORDINALITY
+    SELECT sum(id * INTERVAL '1 month 1 day')::text, avg(id * INTERVAL '1 month')::text, sum(ts - '2027-03-01')::text, sum(NULL::interval) FROM t
+    SELECT (sum(id * INTERVAL '1 month') OVER (ORDER BY id ROWS 1 PRECEDING))::text FROM t ORDER BY id
+    SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY id * INTERVAL '1 month')::text, percentile_cont(0.4) WITHIN GROUP (ORDER BY ts - '2027-03-01' DESC)::text, percentile_cont(0.5) WITHIN GROUP (ORDER BY size) FROM t
+""")  # fmt: skip
+
+# A parameter that is used twice, as text that has no type.
+REPEATED = [
+    ("tz <= $1 AND day = $1::date", "2027-03-15 02:00:00+00"), ("ts >= $1 AND day >= $1", "2027-03-14 05:00"),
+    ("day = $1 AND ts > $1", "2027-03-14 12:00"), ("px < $1 AND size < $1", "7.5"), ("f4 = $1 AND f8 < $1", "0.2"),
+]  # fmt: skip
 
 # PostgreSQL gives NUMERICs for these, and Lacuna the nearest floats.
 ESTIMATED = selects("""

@@ -9,7 +9,16 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from postgres_statements import ANSWERED, COLUMNS, DOUBTFUL, ESTIMATED, ROWS, UNTYPED
+from postgres_statements import (
+    ANSWERED,
+    COLUMNS,
+    DOUBTFUL,
+    ESTIMATED,
+    REPEATED,
+    ROWS,
+    UNTYPED,
+    WHOLE,
+)
 from sql_support import publish_rows
 from test_postgres import JDBC_DRIVER, certificate
 
@@ -81,6 +90,33 @@ def assert_alike(pair, sql, values=None, **options):
 def test_statements_are_answered_alike(pair, zone, binary, part):
     for sql in [f"SET TIME ZONE '{zone}'", *ANSWERED[part::3]]:
         assert_alike(pair, sql, binary=binary)
+
+
+def test_whole_statements_are_answered_alike(pair):
+    pair[0].execute("SET lacuna.integer_division = whole")
+    for sql in WHOLE:
+        assert_alike(pair, sql)
+
+
+def test_a_parameter_has_one_type_in_all_its_uses(pair):
+    for db in pair:
+        db.execute("SET TIME ZONE 'America/New_York'")
+        db.cursor_factory = psycopg.RawCursor
+    for condition, text in REPEATED:
+        assert_alike(pair, f"SELECT id FROM t WHERE {condition} ORDER BY id", [text])
+
+
+def test_mistakes_have_the_same_codes(pair):
+    mistakes = ["SELECT nope", "SELECT t.nope FROM t", "SELECT u.id FROM t", "SELECT nope(1)", "SELECT upper(1, 2)", "SELECT id FROM t, t u"]  # fmt: skip
+    mistakes += ["SELECT (SELECT id FROM t)", "SELECT id, count(*) FROM t", "SELECT 1::nope", "SET TimeZone = 'Nowhere'"]  # fmt: skip
+    for sql in mistakes:
+        codes = []
+        for db in pair:
+            with pytest.raises(psycopg.Error) as error:
+                db.execute(sql)
+            codes.append(error.value.sqlstate)
+        assert codes[0] == codes[1], sql
+    assert_alike(pair, "SELECT current_setting('TimeZone')")
 
 
 def test_doubtful_statements_are_refused_or_answered_alike(pair):
@@ -229,6 +265,8 @@ def test_lacunas_additions_keep_working(pair):
         "FROM t SELECT COLUMNS('^(id|size)$') * 2 QUALIFY row_number() OVER (ORDER BY id) = 1": [(2, 14)],
         "PIVOT (FROM t SELECT ok, size WHERE id < 4) ON ok USING sum(size)": [(100, 108)],
         "SELECT list_transform([1, 2], x -> x * 1.5), {'a': 1}.a, '[1,2]'::INT[]": [([Decimal("1.5"), 3], 1, [1, 2])],
+        "SELECT q.n FROM (SELECT 1 AS n) p, (SELECT id AS n FROM t WHERE n = 2) q": [(2,)],
+        "SELECT * FROM (SELECT size, id FROM t WHERE id = 2) a ASOF JOIN (SELECT 1 AS id) b USING (id)": [(100, 2)],
         "SELECT unnest(generate_series(1, 2)), ('{\"a\": 2}'::JSON -> 'a')::INT": [(1, 2), (2, 2)],
         "SELECT TIMESTAMP '2027-01-05 00:00:00.000000001' + INTERVAL '1 ns'": [("2027-01-05 00:00:00.000000002",)],
     }.items():  # fmt: skip

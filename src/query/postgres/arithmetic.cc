@@ -1,6 +1,5 @@
 #include "query/postgres/arithmetic.h"
 
-#include <cmath>
 #include <utility>
 
 #include "duckdb/common/vector_operations/binary_executor.hpp"
@@ -8,6 +7,7 @@
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "query/postgres/casts.h"
 #include "query/postgres/numeric.h"
+#include "query/postgres/spans.h"
 #include "query/prune/monotone_rules.h"
 #include "query/query_state.h"
 #include "query/types/expressions.h"
@@ -107,30 +107,10 @@ duck::unique_ptr<duck::FunctionData> BindChecked(ClientContext& context,
   return std::move(call.bind_info);
 }
 
-// What is left of a month spills into days, and what is left of a day into time.
-template <bool kDivides>
-duck::interval_t Scaled(duck::interval_t span, double factor) {
-  if (kDivides && factor == 0) throw duck::OutOfRangeException("division by zero");
-  const auto scale = [factor](double count) { return kDivides ? count / factor : count * factor; };
-  const auto to_micro = [](double count) { return std::rint(count * 1e6) / 1e6; };
-  constexpr double kDaySeconds = 86'400;
-  const double months = std::trunc(scale(span.months));
-  double days = std::trunc(scale(span.days));
-  const double spilled_days = to_micro((scale(span.months) - months) * 30);
-  double seconds =
-      to_micro((scale(span.days) - days + spilled_days - std::trunc(spilled_days)) * kDaySeconds);
-  days += std::trunc(seconds / kDaySeconds) + std::trunc(spilled_days);
-  seconds -= std::trunc(seconds / kDaySeconds) * kDaySeconds;
-  const double micros = std::rint(scale(static_cast<double>(span.micros)) + seconds * 1e6);
-  if (!(std::abs(months) < 2e9 && std::abs(days) < 2e9 && std::abs(micros) < 9e18))
-    throw duck::OutOfRangeException("interval out of range");
-  return {static_cast<int32_t>(months), static_cast<int32_t>(days), static_cast<int64_t>(micros)};
-}
-
 template <bool kDivides>
 void RunScaled(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
   duck::BinaryExecutor::Execute<duck::interval_t, double, duck::interval_t>(
-      rows.data[0], rows.data[1], result, rows.size(), Scaled<kDivides>);
+      rows.data[0], rows.data[1], result, rows.size(), kDivides ? Divided : Multiplied);
 }
 
 void RunField(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
@@ -193,6 +173,8 @@ ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, E
     throw duck::NotImplementedException("%s %s %s needs over 38 digits; cast to a narrower type",
                                         a.ToString(), operation, b.ToString());
   }
+  if (a == LogicalType::DATE && b == a)
+    return PlainCast(context, std::move(result), LogicalType::INTEGER);
   if (a == LogicalType::TIME && b == a)
     return PlainCast(context, std::move(result), LogicalType::INTERVAL);
   return result;

@@ -1,5 +1,6 @@
 #include "query/postgres/dialect.h"
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <set>
@@ -22,6 +23,8 @@
 #include "query/postgres/plan.h"
 #include "query/postgres/rewrite.h"
 #include "query/postgres/rules.h"
+#include "query/postgres/scopes.h"
+#include "query/postgres/spans.h"
 #include "query/postgres/syntax.h"
 #include "query/query_state.h"
 #include "query/types/time/literals.h"
@@ -115,11 +118,16 @@ class Translation {
     CastCounts(query());
     Visitor{.before = RespellInterval}.Visit(query());
     KeepDigitsOfLiterals(query());
+    ResolveScopes(context_, query(), sql_);
     Visitor{.before = [this](Parsed& place) { Survey(*place); }}.Visit(query());
   }
 
   void Finish() {
-    if (needs_trial_) GiveTypes(Trial());
+    if (needs_trial_ || RepeatsParameter()) {
+      const TypesByPlace types = Trial();
+      KeepFirstTypes(types);
+      GiveTypes(types);
+    }
     Rewrite(query(), sql_);
   }
 
@@ -231,6 +239,41 @@ class Translation {
     return types;
   }
 
+  // Whether the uses of one parameter could differ in type.
+  bool RepeatsParameter() const {
+    std::map<std::string, LogicalType> seen;
+    return std::ranges::any_of(parameter_at_, [&](const auto& use) {
+      const auto written = written_types_.find(use.first);
+      const LogicalType type = written == written_types_.end() ? LogicalType() : written->second;
+      const auto [first, is_new] = seen.emplace(use.second, type);
+      return !is_new && (first->second != type || written == written_types_.end());
+    });
+  }
+
+  // A parameter has the type of its first use, which is the one that Describe tells. Its other uses
+  // are made of that value, and not of its text.
+  void KeepFirstTypes(TypesByPlace types) {
+    for (const auto& [place, type] : written_types_) types[place] = type;
+    std::map<std::string, LogicalType> first_types;
+    TypesByPlace casts;
+    for (const auto& [place, type] : types) {
+      const auto name = parameter_at_.find(place);
+      if (name == parameter_at_.end() || arrays_.contains(place)) continue;
+      const LogicalType& first = first_types.emplace(name->second, type).first->second;
+      if (first == type || first == LogicalType::VARCHAR || first.IsNested()) continue;
+      if (!IsNumeric(first) || !IsNumeric(type))
+        casts[place] = IsNumeric(first) ? BareNumeric() : first;
+    }
+    const auto cast = [&](Parsed& expression) {
+      const auto place = PlaceOfUntyped(*expression);
+      if (!place || !casts.contains(*place)) return;
+      written_types_[*place] = casts[*place];
+      WrapInCast(expression, casts[*place]);
+    };
+    Visitor{.after = cast}.Visit(query());
+    KeepDigitsOfLiterals(query());
+  }
+
   // A number keeps its own digits, whatever the scale of what it meets.
   void GiveTypes(const TypesByPlace& types) {
     const auto give = [&](Parsed& expression) {
@@ -292,6 +335,7 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   RegisterFences(loader);
   RegisterNumeric(loader);
   RegisterRules(loader);
+  RegisterSpans(loader);
   auto& steps = duck::DBConfig::GetConfig(database).optimizer_extensions;
   steps.insert(steps.begin(), {FenceStep(), PlanStep<MendCasts>(), PlanStep<GuardEstimates>()});
   steps.push_back(PlanStep<MendDifferences>());

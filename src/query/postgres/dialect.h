@@ -2,8 +2,9 @@
 //
 // A statement goes through these steps:
 //   names.h    names its columns,
-//   dialect.cc puts in its parameters, as untyped text, and finds out by a trial what types they
-//   get, rewrite.h  rewrites what differs, with calls that rules.h resolves once types are known,
+//   scopes.h   ties names and stars to columns,
+//   dialect.cc puts in its parameters, as untyped text, and finds their types by a trial,
+//   rewrite.h  rewrites what differs, with calls that rules.h resolves once types are known,
 //   and plan.h     mends the casts that the binder has added.
 #pragma once
 

@@ -4,6 +4,7 @@
 #include <format>
 #include <map>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "duckdb/parser/expression/columnref_expression.hpp"
@@ -31,9 +32,12 @@ const std::map<std::string, std::string>& Formulas() {
       {"btrim/2", "trim(a, b)"},
       {"factorial/1", R"(CASE WHEN a < 0 THEN error('factorial of a negative number is undefined')
           ELSE factorial(a) END)"},
+      {"gcd/2", "__pg_call('as wide as', gcd(a, b), a, b)"},
+      {"lcm/2", "__pg_call('as wide as', lcm(a, b), a, b)"},
       {"json_extract_path/2", "json_extract(a, __pg_call('as json key', b))"},
       {"json_extract_path_text/2", "json_extract_string(a, __pg_call('as json key', b))"},
       {"ltrim/1", "ltrim(a, ' ')"},
+      {"nullif/2", "nullif(__pg_call('as compared', a, b), b)"},
       {"rtrim/1", "rtrim(a, ' ')"},
       {"trim/1", "trim(a, ' ')"},
       {"quote_ident/1", R"(CASE WHEN regexp_full_match(a, '[a-z_][a-z0-9_]*') AND a NOT IN
@@ -70,6 +74,13 @@ const std::map<std::string, std::string>& Refused() {
   return kRefused;
 }
 
+bool GivesInteger(const std::string& name) {
+  static const std::set<std::string> kNames = {
+      "bit_length", "char_length",  "character_length", "json_array_length",
+      "length",     "octet_length", "position",         "strpos"};
+  return kNames.contains(name);
+}
+
 bool IsPositive(const Parsed& number) {
   if (number->GetExpressionClass() != duck::ExpressionClass::CONSTANT) return false;
   const duck::Value& value = number->Cast<duck::ConstantExpression>().value;
@@ -100,6 +111,7 @@ Parsed ByFormula(duck::FunctionExpression& call) {
       std::ranges::all_of(call.children | std::views::drop(1), IsPositive)) {
     return nullptr;
   }
+  if (GivesInteger(name)) return Fill("__pg_call('as count', a)", ListOf(call.Copy()));
   const auto formula = Formulas().find(std::format("{}/{}", name, call.children.size()));
   if (formula != Formulas().end()) return Fill(formula->second, call.children);
   if (name == "json_build_object") {

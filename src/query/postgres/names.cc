@@ -6,7 +6,6 @@
 
 #include "base/text.h"
 #include "duckdb/parser/expression/list.hpp"
-#include "duckdb/parser/parsed_expression_iterator.hpp"
 #include "duckdb/parser/query_node/select_node.hpp"
 #include "duckdb/parser/tableref/list.hpp"
 #include "query/postgres/syntax.h"
@@ -97,13 +96,6 @@ std::string NameOf(duck::ParsedExpression& item, std::string_view sql) {
                           (cast.cast_type != duck::LogicalType::BOOLEAN ||
                            WordAt(sql, item) == ":" || WordAt(sql, item) == "cast");
   return is_written ? NameOfType(cast.cast_type) : kNoName;
-}
-
-bool HasStar(const duck::ParsedExpression& expression) {
-  bool found = false;
-  duck::ParsedExpressionIterator::VisitExpressionClass(
-      expression, ExpressionClass::STAR, [&](const duck::ParsedExpression&) { found = true; });
-  return found;
 }
 
 void NameItems(duck::SelectNode& select, std::string_view sql) {

@@ -12,6 +12,7 @@
 #include "duckdb/common/vector_operations/unary_executor.hpp"
 #include "duckdb/function/function_binder.hpp"
 #include "format/bounds.h"
+#include "query/postgres/spans.h"
 #include "query/types/time/parts.h"
 
 namespace lacuna::query::postgres {
@@ -272,6 +273,8 @@ BindData BindTotal(duck::ClientContext& context, duck::AggregateFunction& functi
   } else if (!is_sum && (IsInteger(input) || IsNumeric(input))) {
     function = Totaller<hugeint_t, hugeint_t>(
         Widest(input), LogicalType::DECIMAL(kDigitsMax, std::max(kFreeScale, ScaleOf(input))));
+  } else if (input == LogicalType::INTERVAL) {
+    function = is_sum ? SumOfSpans() : MeanOfSpans();
   } else {
     return BindEngineAggregate(context, is_sum ? "sum" : "avg", function, arguments);
   }

@@ -5,15 +5,17 @@
 #include <map>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "base/text.h"
 #include "duckdb/parser/expression/list.hpp"
 #include "duckdb/parser/parser.hpp"
 #include "duckdb/parser/query_node/select_node.hpp"
-#include "duckdb/parser/tableref/table_function_ref.hpp"
+#include "duckdb/parser/tableref/list.hpp"
 #include "query/postgres/estimates.h"
 #include "query/postgres/formulas.h"
 #include "query/postgres/numeric.h"
+#include "query/postgres/relations.h"
 #include "query/postgres/rules.h"
 #include "query/postgres/syntax.h"
 
@@ -172,6 +174,45 @@ void CheckCastOfByte(const duck::CastExpression& cast) {
   }
 }
 
+Parsed Percentile(duck::FunctionExpression& call) {
+  Parsed spans = call.Copy();
+  auto& list = spans->Cast<duck::FunctionExpression>();
+  list.function_name = "list";
+  ApplyRule("as only span", list.order_bys->orders[0].expression);
+  list.children = ListOf(list.order_bys->orders[0].expression->Copy());
+  ApplyRule("as continuous", call.order_bys->orders[0].expression);
+  return RuleCall("as percentile", ListOf(call.Copy(), std::move(spans), call.children[0]->Copy()));
+}
+
+Parsed AsWideAsBounds(Parsed value, const duck::FunctionExpression& series) {
+  ParsedList arguments = ListOf(std::move(value));
+  for (const Parsed& bound : series.children) arguments.push_back(bound->Copy());
+  return RuleCall("as wide as", std::move(arguments));
+}
+
+// The engine's series of INTEGERs are BIGINTs, so each goes into a subquery that casts it.
+void CastSeries(duck::unique_ptr<duck::TableRef>& from) {
+  if (from->type == duck::TableReferenceType::JOIN) {
+    CastSeries(from->Cast<duck::JoinRef>().left);
+    CastSeries(from->Cast<duck::JoinRef>().right);
+  }
+  if (from->type != duck::TableReferenceType::TABLE_FUNCTION) return;
+  const auto* series = AsCall(*from->Cast<duck::TableFunctionRef>().function, "generate_series");
+  if (series == nullptr) return;
+  auto all = duck::make_uniq<duck::StarExpression>();
+  all->replace_list["generate_series"] = AsWideAsBounds(
+      duck::make_uniq<duck::ColumnRefExpression>("generate_series", "__series"), *series);
+  auto select = duck::make_uniq<duck::SelectNode>();
+  select->select_list.push_back(std::move(all));
+  auto rows = duck::make_uniq<duck::SubqueryRef>(duck::make_uniq<duck::SelectStatement>(),
+                                                 NameInQuery(*from));
+  rows->column_name_alias = std::exchange(from->column_name_alias, {});
+  from->alias = "__series";
+  select->from_table = std::move(from);
+  rows->subquery->node = std::move(select);
+  from = std::move(rows);
+}
+
 class Rewriter {
  public:
   explicit Rewriter(std::string_view sql) : sql_(sql) {}
@@ -189,6 +230,13 @@ class Rewriter {
                                 Replace(place, std::move(other));
                               }};
     visitor.Visit(query);
+    std::vector<duck::SelectNode*> selects;
+    const auto note = [&](duck::QueryNode& node) {
+      if (node.type == duck::QueryNodeType::SELECT_NODE)
+        selects.push_back(&node.Cast<duck::SelectNode>());
+    };
+    Visitor{.node = note}.Visit(query);
+    for (duck::SelectNode* select : selects) CastSeries(select->from_table);
   }
 
  private:
@@ -299,6 +347,7 @@ class Rewriter {
         auto& window = expression.Cast<duck::WindowExpression>();
         PlaceNulls(window.orders);
         PlaceNulls(window.arg_orders);
+        if (window.function_name == "ntile") return RuleCall("as count", ListOf(window.Copy()));
         return Aggregate(window, window.function_name);
       }
       case ExpressionClass::LAMBDA: {  // as which JSON's -> is parsed
@@ -338,6 +387,8 @@ class Rewriter {
   }
 
   static Parsed Operator(duck::OperatorExpression& operation, bool is_inner) {
+    if (operation.GetExpressionType() == ExpressionType::GROUPING_FUNCTION)
+      return RuleCall("as count", ListOf(operation.Copy()));
     if (IsSubscript(operation)) {
       Parsed& array = operation.children[0];
       if (!is_inner) ApplyRule(IsSubscript(*array) ? "as subscripted" : "as flat", array);
@@ -365,7 +416,7 @@ class Rewriter {
     if (Parsed other = Aggregate(call, call.function_name)) return other;
     if (name == "contains" && word != name && UntypedValue(*call.children[0]) != nullptr)
       throw duck::NotImplementedException("IN needs a list in brackets; for an array, use = ANY");
-    if (word == "percentile_cont") ApplyRule("as continuous", call.order_bys->orders[0].expression);
+    if (word == "percentile_cont" && !call.order_bys->orders.empty()) return Percentile(call);
     if (name == "string_agg" && !call.children.empty()) ApplyRule("joined parts", call.children[0]);
     if (word == "unnest" && call.children.size() == 1) ApplyRule("as flat", call.children[0]);
     if (name == "->>") ApplyRule("as json key", call.children.back());
@@ -375,7 +426,7 @@ class Rewriter {
     if (name == "!~*") return Not(RuleCall("~*", std::move(call.children)));
     if (name == "generate_series" && !in_unnest) {
       for (Parsed& bound : call.children) ApplyRule("as instant", bound);
-      return Fill("unnest(a)", ListOf(call.Copy()));
+      return AsWideAsBounds(Fill("unnest(a)", ListOf(call.Copy())), call);
     }
     if (call.children.empty()) return nullptr;
     if (HasRule(name)) return RuleCall(name, std::move(call.children));

@@ -187,6 +187,43 @@ ExpressionPtr Continuous(Use& use) {
   return use.Take(0);
 }
 
+// Of these, PostgreSQL's result is an INTEGER, which matters to a sum that is divided.
+ExpressionPtr Counting(Use& use) {
+  return PlainCast(use.context, use.Take(0), LogicalType::INTEGER);
+}
+
+// The first argument, in as many bits as the widest of the others if they are all integers.
+ExpressionPtr AsWideAsOthers(Use& use) {
+  for (size_t i = 1; i < use.arguments.size(); ++i) {
+    const LogicalType type = use.Type(i);
+    if (!IsInteger(type) || type == LogicalType::BIGINT || type == LogicalType::UINTEGER)
+      return use.Take(0);
+  }
+  return Counting(use);
+}
+
+// The first argument of nullif, with the type that it has in a comparison with the second.
+ExpressionPtr Compared(Use& use) {
+  if (!IsInteger(use.Type(0)) && !IsNumeric(use.Type(0))) return use.Take(0);
+  if (use.Type(1).IsFloating()) use.Cast(0, LogicalType::DOUBLE);
+  if (IsInteger(use.Type(0)) && IsNumeric(use.Type(1))) return AsNumeric(use.context, use.Take(0));
+  return use.Take(0);
+}
+
+ExpressionPtr OnlySpan(Use& use) {
+  return use.Type(0) == LogicalType::INTERVAL ? use.Take(0) : Constant(Value::BOOLEAN(false));
+}
+
+// Takes the engine's percentile_cont, a list of the sorted values if they are INTERVALs, and the
+// fraction. The optimizer removes the aggregate that goes unused.
+ExpressionPtr Percentile(Use& use) {
+  if (use.Type(1) != LogicalType::LIST(LogicalType::INTERVAL)) return use.Take(0);
+  if (use.Type(2).id() == LogicalTypeId::LIST)
+    throw duck::NotImplementedException("percentile_cont of INTERVALs takes one fraction a call");
+  use.Cast(2, LogicalType::DOUBLE);
+  return Call(use.context, "__pg_percentile", use.Take(1), use.Take(2));
+}
+
 using Rule = ExpressionPtr (*)(Use&);
 
 // A name with a space is not PostgreSQL's, and serves rewrite.cc.
@@ -246,6 +283,11 @@ const std::map<std::string, Rule>& Rules() {
       {"as byte", Byte},
       {"as json key", JsonKey},
       {"as continuous", Continuous},
+      {"as count", Counting},
+      {"as wide as", AsWideAsOthers},
+      {"as compared", Compared},
+      {"as only span", OnlySpan},
+      {"as percentile", Percentile},
       {"joined parts", NotBytes},
       {"json parts", Printable},
       {"text parts", Printable},

@@ -22,12 +22,12 @@ void Visitor::Visit(duck::QueryNode& query) const {
   node(query);
   if (query.type == QueryNodeType::SELECT_NODE) {
     auto& select = query.Cast<duck::SelectNode>();
+    Visit(*select.from_table);
     for (Parsed& item : select.select_list) Visit(item);
-    for (Parsed& key : select.groups.group_expressions) Visit(key);
     for (Parsed* clause : {&select.where_clause, &select.having, &select.qualify}) {
       if (*clause) Visit(*clause);
     }
-    Visit(*select.from_table);
+    for (Parsed& key : select.groups.group_expressions) Visit(key);
   } else if (query.type == QueryNodeType::SET_OPERATION_NODE) {
     Visit(*query.Cast<duck::SetOperationNode>().left);
     Visit(*query.Cast<duck::SetOperationNode>().right);
@@ -96,6 +96,21 @@ duck::Value* UntypedValue(duck::ParsedExpression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::CONSTANT) return nullptr;
   duck::Value& value = expression.Cast<duck::ConstantExpression>().value;
   return value.type() == duck::LogicalType::VARCHAR ? &value : nullptr;
+}
+
+bool HasStar(const duck::ParsedExpression& expression) {
+  bool found = false;
+  duck::ParsedExpressionIterator::VisitExpressionClass(
+      expression, ExpressionClass::STAR, [&](const duck::ParsedExpression&) { found = true; });
+  return found;
+}
+
+const duck::StarExpression* AsPlainStar(const duck::ParsedExpression& expression) {
+  if (!duck::StarExpression::IsStar(expression)) return nullptr;
+  const auto& star = expression.Cast<duck::StarExpression>();
+  const bool is_plain = !star.expr && star.exclude_list.empty() && star.replace_list.empty() &&
+                        star.rename_list.empty();
+  return is_plain ? &star : nullptr;
 }
 
 Parsed Literal(duck::Value value) {

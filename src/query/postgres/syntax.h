@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "duckdb/parser/expression/function_expression.hpp"
+#include "duckdb/parser/expression/star_expression.hpp"
 #include "duckdb/parser/query_node.hpp"
 #include "query/duck.h"
 
@@ -22,7 +23,7 @@ struct Visitor {
   std::function<void(Parsed&)> before = [](Parsed&) {};
   std::function<void(Parsed&)> after = [](Parsed&) {};
 
-  // Reaches every query, table and expression at any depth.
+  // Reaches every query, table and expression at any depth, in the order in which PostgreSQL does.
   void Visit(duck::QueryNode& query) const;
   void Visit(duck::TableRef& from) const;
   void Visit(Parsed& expression) const;
@@ -34,6 +35,9 @@ duck::FunctionExpression* AsCall(duck::ParsedExpression& expression, std::string
 Parsed* ArrayOfAny(duck::ParsedExpression& expression);
 // Null unless it is quoted text, or a parameter's.
 duck::Value* UntypedValue(duck::ParsedExpression& expression);
+bool HasStar(const duck::ParsedExpression& expression);
+// Null unless it is `*` or `t.*`, with none of Lacuna's additions.
+const duck::StarExpression* AsPlainStar(const duck::ParsedExpression& expression);
 
 template <typename... Parts>
 duck::vector<Parsed> ListOf(Parts... parts) {

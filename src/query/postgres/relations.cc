@@ -1,0 +1,216 @@
+#include "query/postgres/relations.h"
+
+#include <algorithm>
+#include <format>
+#include <utility>
+
+#include "duckdb/parser/expression/list.hpp"
+#include "duckdb/parser/query_node/list.hpp"
+#include "duckdb/parser/tableref/list.hpp"
+#include "duckdb/planner/binder.hpp"
+#include "query/postgres/rewrite.h"
+
+namespace lacuna::query::postgres {
+namespace {
+
+using duck::JoinRefType;
+using duck::JoinType;
+using duck::QueryNodeType;
+using duck::StringUtil;
+using duck::TableReferenceType;
+using NameList = duck::vector<std::string>;
+
+std::optional<NameList> Renamed(std::optional<NameList> names, const NameList& aliases) {
+  if (!names) return names;
+  std::ranges::copy_n(aliases.begin(), std::min(std::ssize(aliases), std::ssize(*names)),
+                      names->begin());
+  duck::QueryResult::DeduplicateColumns(*names);
+  return names;
+}
+
+bool KeepsOnlyLeft(const duck::JoinRef& join) {
+  return join.type == JoinType::SEMI || join.type == JoinType::ANTI;
+}
+
+NameList SharedNames(const duck::JoinRef& join, const OfferedColumns& left,
+                     const OfferedColumns& right) {
+  if (join.ref_type != JoinRefType::NATURAL) return join.using_columns;
+  NameList names;
+  for (const OfferedColumn& column : left) {
+    if (FindColumn(right, column.name) != nullptr) names.push_back(column.name);
+  }
+  return names;
+}
+
+// Takes the column out of `side`.
+OfferedColumn TakeShared(OfferedColumns& side, const std::string& name) {
+  const auto is_it = [&](const OfferedColumn& one) { return StringUtil::CIEquals(one.name, name); };
+  const auto count = std::ranges::count_if(side, is_it);
+  if (count == 0) throw duck::BinderException("Column \"%s\" does not exist on both sides", name);
+  if (count > 1) throw duck::BinderException("the join's column \"%s\" is ambiguous", name);
+  OfferedColumn column = *std::ranges::find_if(side, is_it);
+  std::erase_if(side, is_it);
+  return column;
+}
+
+}  // namespace
+
+std::string NameInQuery(duck::TableRef& table) {
+  if (!table.alias.empty()) return table.alias;
+  if (table.type == TableReferenceType::BASE_TABLE)
+    return table.Cast<duck::BaseTableRef>().table_name;
+  if (table.type != TableReferenceType::TABLE_FUNCTION) return "";
+  return table.Cast<duck::TableFunctionRef>()
+      .function->Cast<duck::FunctionExpression>()
+      .function_name;
+}
+
+std::vector<duck::TableRef*> TablesIn(duck::TableRef& from) {
+  if (from.type == TableReferenceType::EMPTY_FROM) return {};
+  if (from.type != TableReferenceType::JOIN) return {&from};
+  auto& join = from.Cast<duck::JoinRef>();
+  std::vector<duck::TableRef*> tables = TablesIn(*join.left);
+  if (!KeepsOnlyLeft(join)) std::ranges::copy(TablesIn(*join.right), std::back_inserter(tables));
+  return tables;
+}
+
+bool Merges(const duck::JoinRef& join) {
+  return !KeepsOnlyLeft(join) &&
+         (join.ref_type == JoinRefType::NATURAL ||
+          (join.ref_type == JoinRefType::REGULAR && !join.using_columns.empty()));
+}
+
+const OfferedColumn* FindColumn(const OfferedColumns& columns, const std::string& name) {
+  const auto found = std::ranges::find_if(
+      columns, [&](const OfferedColumn& one) { return StringUtil::CIEquals(one.name, name); });
+  return found == columns.end() ? nullptr : &*found;
+}
+
+const std::optional<OfferedColumns>& Relations::ColumnsOf(duck::TableRef& from,
+                                                          const WithItem* with) {
+  if (const auto found = known_.find(&from); found != known_.end()) return found->second;
+  if (from.type == TableReferenceType::JOIN)
+    return known_[&from] = Join(from.Cast<duck::JoinRef>(), with);
+  const Names names = NamesOf(from, with);
+  if (!names) return known_[&from];
+  OfferedColumns columns;
+  for (const std::string& name : *names) columns.push_back({name, {&from}});
+  return known_[&from] = std::move(columns);
+}
+
+Parsed Relations::ReferenceTo(const OfferedColumn& column) {
+  duck::vector<Parsed> parts;
+  for (duck::TableRef* table : column.tables) {
+    if (NameInQuery(*table).empty()) table->alias = std::format("__from_{}", ++names_given_);
+    parts.push_back(duck::make_uniq<duck::ColumnRefExpression>(column.name, NameInQuery(*table)));
+  }
+  if (parts.size() == 1) return std::move(parts[0]);
+  return duck::make_uniq<duck::OperatorExpression>(duck::ExpressionType::OPERATOR_COALESCE,
+                                                   std::move(parts));
+}
+
+std::optional<OfferedColumns> Relations::Join(duck::JoinRef& join, const WithItem* with) {
+  std::optional<OfferedColumns> left = ColumnsOf(*join.left, with);
+  if (!left || KeepsOnlyLeft(join)) return left;
+  std::optional<OfferedColumns> right = ColumnsOf(*join.right, with);
+  if (!right) return right;
+  OfferedColumns columns;
+  for (const std::string& name : SharedNames(join, *left, *right)) {
+    const OfferedColumn other = TakeShared(*right, name);
+    // An ASOF join is Lacuna's own, and leaves the left side's column in its place.
+    if (!Merges(join)) continue;
+    OfferedColumn& merged = columns.emplace_back(TakeShared(*left, name));
+    if (join.type == JoinType::RIGHT) merged.tables.clear();
+    if (join.type == JoinType::RIGHT || join.type == JoinType::OUTER)
+      std::ranges::copy(other.tables, std::back_inserter(merged.tables));
+  }
+  std::ranges::copy(*left, std::back_inserter(columns));
+  std::ranges::copy(*right, std::back_inserter(columns));
+  return columns;
+}
+
+Relations::Names Relations::NamesOf(duck::TableRef& table, const WithItem* with) {
+  if (table.type == TableReferenceType::EMPTY_FROM) return NameList();
+  if (table.type == TableReferenceType::EXPRESSION_LIST)
+    return table.Cast<duck::ExpressionListRef>().expected_names;
+  if (table.type == TableReferenceType::SUBQUERY) {
+    Names names = NamesOf(*table.Cast<duck::SubqueryRef>().subquery->node, with);
+    if (names) return Renamed(std::move(names), table.column_name_alias);
+  } else if (table.type == TableReferenceType::BASE_TABLE) {
+    const auto& named = table.Cast<duck::BaseTableRef>();
+    for (const WithItem* one = with; one != nullptr && named.schema_name.empty();
+         one = one->outer) {
+      if (!StringUtil::CIEquals(one->item.ctename, named.table_name)) continue;
+      return Renamed(Renamed(NamesOf(*one->item.query, one->outer), one->item.aliases),
+                     table.column_name_alias);
+    }
+  } else if (table.type == TableReferenceType::TABLE_FUNCTION) {
+    // Their arguments are often columns, so the binder could not take them alone.
+    auto& rows = table.Cast<duck::TableFunctionRef>();
+    for (const char* function : {"unnest", "generate_series"}) {
+      if (AsCall(*rows.function, function) == nullptr) continue;
+      NameList names = {function};
+      if (rows.with_ordinality == duck::OrdinalityType::WITH_ORDINALITY)
+        names.emplace_back("ordinality");
+      return Renamed(names, table.column_name_alias);
+    }
+  }
+  // Alone, a query could take a published table for the WITH item of that name.
+  const bool may_use_with = with != nullptr && (table.type == TableReferenceType::SUBQUERY ||
+                                                table.type == TableReferenceType::PIVOT);
+  return may_use_with ? std::nullopt : AskBinder(table);
+}
+
+Relations::Names Relations::NamesOf(duck::QueryNode& query, const WithItem* with) {
+  if (query.type == QueryNodeType::CTE_NODE) {
+    const WithItem inner{query.Cast<duck::CTENode>(), with};
+    return NamesOf(*inner.item.child, &inner);
+  }
+  if (query.type == QueryNodeType::RECURSIVE_CTE_NODE)
+    return NamesOf(*query.Cast<duck::RecursiveCTENode>().left, with);
+  if (query.type == QueryNodeType::SET_OPERATION_NODE) {
+    auto& both = query.Cast<duck::SetOperationNode>();
+    if (both.setop_type == duck::SetOperationType::UNION_BY_NAME) return std::nullopt;
+    return NamesOf(*both.left, with);
+  }
+  auto& select = query.Cast<duck::SelectNode>();
+  NameList names;
+  for (const Parsed& item : select.select_list) {
+    if (!HasStar(*item)) {
+      names.push_back(item->GetName());
+      continue;
+    }
+    const duck::StarExpression* star = AsPlainStar(*item);
+    duck::TableRef* source = select.from_table.get();
+    if (star != nullptr && !star->relation_name.empty()) {
+      const std::vector<duck::TableRef*> tables = TablesIn(*source);
+      const auto found = std::ranges::find_if(tables, [&](duck::TableRef* table) {
+        return StringUtil::CIEquals(NameInQuery(*table), star->relation_name);
+      });
+      source = found == tables.end() ? nullptr : *found;
+    }
+    if (star == nullptr || source == nullptr) return std::nullopt;
+    const std::optional<OfferedColumns>& columns = ColumnsOf(*source, with);
+    if (!columns) return std::nullopt;
+    for (const OfferedColumn& column : *columns) names.push_back(column.name);
+  }
+  return names;
+}
+
+Relations::Names Relations::AskBinder(duck::TableRef& table) {
+  duck::SelectNode all;
+  all.select_list.push_back(duck::make_uniq<duck::StarExpression>());
+  all.from_table = table.Copy();
+  Rewrite(all, sql_);
+  Names names;
+  context_.RunFunctionInTransaction([&] {
+    try {
+      names = duck::Binder::CreateBinder(context_)->Bind(all).names;
+    } catch (const duck::BinderException&) {
+      if (table.type == TableReferenceType::BASE_TABLE) throw;
+    }
+  });
+  return names;
+}
+
+}  // namespace lacuna::query::postgres

@@ -1,0 +1,63 @@
+// Finds the columns that a FROM clause offers, in the order in which PostgreSQL has them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "duckdb/parser/query_node/cte_node.hpp"
+#include "duckdb/parser/tableref/joinref.hpp"
+#include "query/postgres/syntax.h"
+
+namespace lacuna::query::postgres {
+
+// The WITH items that are in sight, innermost first.
+struct WithItem {
+  duck::CTENode& item;
+  const WithItem* outer = nullptr;
+};
+
+struct OfferedColumn {
+  std::string name;
+  // Several if a FULL JOIN has merged them, and then the first that is not null counts.
+  std::vector<duck::TableRef*> tables;
+};
+using OfferedColumns = std::vector<OfferedColumn>;
+
+// The name by which a query knows a table that is no join. It may be empty.
+std::string NameInQuery(duck::TableRef& table);
+// The tables that `from` joins, from left to right.
+std::vector<duck::TableRef*> TablesIn(duck::TableRef& from);
+// Whether it merges columns, as PostgreSQL's joins with USING or NATURAL do.
+bool Merges(const duck::JoinRef& join);
+const OfferedColumn* FindColumn(const OfferedColumns& columns, const std::string& name);
+
+// It remembers its answers, so the statement's tables must outlive it.
+class Relations {
+ public:
+  Relations(duck::ClientContext& context, std::string_view sql) : context_(context), sql_(sql) {}
+
+  // Empty if they depend on the query around it, as those of a PIVOT of a WITH item do.
+  const std::optional<OfferedColumns>& ColumnsOf(duck::TableRef& from, const WithItem* with);
+
+  // An expression that means this column whatever aliases the query has. It gives a table without a
+  // name one.
+  Parsed ReferenceTo(const OfferedColumn& column);
+
+ private:
+  using Names = std::optional<duck::vector<std::string>>;
+
+  std::optional<OfferedColumns> Join(duck::JoinRef& join, const WithItem* with);
+  Names NamesOf(duck::TableRef& table, const WithItem* with);
+  Names NamesOf(duck::QueryNode& query, const WithItem* with);
+  Names AskBinder(duck::TableRef& table);
+
+  duck::ClientContext& context_;
+  const std::string_view sql_;
+  std::map<const duck::TableRef*, std::optional<OfferedColumns>> known_;
+  int names_given_ = 0;
+};
+
+}  // namespace lacuna::query::postgres

@@ -1,0 +1,51 @@
+#include "query/postgres/tokens.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "duckdb/parser/expression/star_expression.hpp"
+#include "duckdb/parser/parser.hpp"
+
+namespace lacuna::query::postgres {
+
+size_t Tokens::IndexAt(duck::optional_idx location) {
+  if (tokens_.empty()) {
+    std::vector<bool> brackets = {false};
+    bool follows_lateral = false;
+    for (const duck::SimplifiedToken& token : duck::Parser::Tokenize(sql_)) {
+      const std::string_view text = std::string_view(sql_).substr(token.start);
+      if (text.starts_with('(')) brackets.push_back(brackets.back() || follows_lateral);
+      if (text.starts_with(')') && brackets.size() > 1) brackets.pop_back();
+      follows_lateral = token.type == duck::SimplifiedTokenType::SIMPLIFIED_TOKEN_KEYWORD &&
+                        ToLower(text.substr(0, 7)) == "lateral";
+      tokens_.push_back({token.start, brackets.back()});
+    }
+  }
+  if (!location.IsValid()) return tokens_.size();
+  return std::ranges::lower_bound(tokens_, location.GetIndex(), {}, &Token::start) -
+         tokens_.begin();
+}
+
+std::string_view Tokens::From(size_t index) const {
+  return index < tokens_.size() ? std::string_view(sql_).substr(tokens_[index].start) : "";
+}
+
+bool Tokens::IsInLateral(duck::optional_idx location) {
+  const size_t index = IndexAt(location);
+  return index < tokens_.size() && tokens_[index].in_lateral;
+}
+
+std::string Tokens::TableOfStarArgument(duck::optional_idx location) {
+  size_t open = IndexAt(location) + 1;
+  while (From(open).starts_with('.')) open += 2;  // The function has a schema.
+  if (!From(open).starts_with('(')) return "";
+  size_t first = open + 1;
+  if (ToLower(From(first).substr(0, 3)) == "all" && !From(first + 1).starts_with('.')) ++first;
+  if (!From(first + 1).starts_with('.') || !From(first + 2).starts_with('*')) return "";
+  const size_t start = tokens_[first].start;
+  const auto star =
+      duck::Parser::ParseExpressionList(sql_.substr(start, tokens_[first + 2].start + 1 - start));
+  return star.at(0)->Cast<duck::StarExpression>().relation_name;
+}
+
+}  // namespace lacuna::query::postgres
