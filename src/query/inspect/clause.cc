@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "duckdb/parser/parser.hpp"
+#include "duckdb/parser/query_node/select_node.hpp"
+#include "duckdb/parser/statement/select_statement.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression_binder/where_binder.hpp"
@@ -10,6 +12,7 @@
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
 #include "query/types/stored_values.h"
+#include "query/types/time/bound_casts.h"
 #include "query/types/time/literals.h"
 
 namespace lacuna::query {
@@ -34,6 +37,21 @@ size_t EndOfPart(duck::DataChunk& columns, size_t first) {
   return end;
 }
 
+// As what follows WHERE in a query that has nothing else. In a select list, its last word could
+// pass for an alias.
+duck::unique_ptr<duck::ParsedExpression> ParseCondition(const std::string& text) {
+  duck::Parser bare;
+  bare.ParseQuery("SELECT 1");
+  duck::Parser parser;
+  parser.ParseQuery("SELECT 1 WHERE " + text);
+  duck::QueryNode& query = *parser.statements.at(0)->Cast<duck::SelectStatement>().node;
+  if (parser.statements.size() == 1 && query.type == duck::QueryNodeType::SELECT_NODE) {
+    auto condition = std::move(query.Cast<duck::SelectNode>().where_clause);
+    if (query.ToString() == bare.statements.at(0)->ToString()) return condition;
+  }
+  throw duck::ParserException("give one condition, with no other clause after it");
+}
+
 }  // namespace
 
 BoundClause::BoundClause(const publish::Clause& clause)
@@ -49,8 +67,7 @@ BoundClause::BoundClause(const publish::Clause& clause)
                       key.null_order == duck::OrderByNullType::NULLS_FIRST ? "FIRST" : "LAST"));
     }
   } else {
-    parsed = duck::Parser::ParseExpressionList(clause.text);
-    if (parsed.size() != 1) throw duck::ParserException("give one condition");
+    parsed.push_back(ParseCondition(clause.text));
   }
   duck::vector<std::string> names;
   duck::vector<duck::LogicalType> types;
@@ -72,6 +89,7 @@ BoundClause::BoundClause(const publish::Clause& clause)
       throw duck::BinderException(
           "the key %s must depend on the row's columns, and on nothing else", bound->ToString());
     }
+    MendTimeCasts(context(), bound);
     ReferToUsed(bound);
     expressions_.push_back(std::move(bound));
   }

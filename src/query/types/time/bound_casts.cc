@@ -135,4 +135,8 @@ void MendTimeCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
   Mender(context).VisitOperator(plan);
 }
 
+void MendTimeCasts(duck::ClientContext& context, ExpressionPtr& expression) {
+  Mender(context).VisitExpression(&expression);
+}
+
 }  // namespace lacuna::query

@@ -8,5 +8,6 @@ namespace lacuna::query {
 // Call it on each plan before it is optimized. Afterwards no comparison rounds a constant, and the
 // casts in IN, ANY and lag know the query's zone and our types.
 void MendTimeCasts(duck::ClientContext& context, duck::LogicalOperator& plan);
+void MendTimeCasts(duck::ClientContext& context, duck::unique_ptr<duck::Expression>& expression);
 
 }  // namespace lacuna::query
