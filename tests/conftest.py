@@ -1,5 +1,7 @@
 import contextlib
 import itertools
+import os
+import re
 import signal
 
 import pytest
@@ -12,6 +14,23 @@ from harness.proxy import Proxy
 
 # A shell starts a background job with SIGINT ignored, and the tests of Ctrl-C would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+# What `.ci/run` does not install, and what a sanitizer or an absent ../shared rules out.
+SKIPS_THAT_CI_ALLOWS = re.compile(
+    r"\.\./shared|Spark|NEWER_ETCD|sanitizer|any one build|socket buffers"
+)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """In CI, a missing tool or right fails a test and does not skip it."""
+    report = yield
+    if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
+        reason = report.longrepr[2]
+        if not SKIPS_THAT_CI_ALLOWS.search(reason):
+            report.outcome, report.longrepr = "failed", f"CI may not skip this test. {reason}"
+    return report
 
 
 @contextlib.contextmanager
