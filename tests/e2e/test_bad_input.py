@@ -39,6 +39,10 @@ def plan(folder, lines):
         ("a data=$HOME/lacuna", "'$HOME' does not exist"),
         ("a data=s3://bucket/mirror", "s3://"),
         ("a host 127.0.0.1 metrics_listen=0.0.0.0:7700", "already used on line 1"),
+        (
+            "a host 10.0.0.2 metrics_listen=0.0.0.0:9700\nb host 10.0.0.2:7801 metrics_listen=127.0.0.1:9700",
+            "already used on line 2",
+        ),
         ("* origin repair_rate=0", "o would not start"),
         ("* origin scrub_interval=weekly", "scrub-interval"),
         ("p origin 0.0.0.0\nc catalog 127.0.0.1", "others can't reach this origin"),

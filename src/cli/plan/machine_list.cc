@@ -172,24 +172,35 @@ class Planner {
     const Role role = machine.identity.role;
     const int ports = role == Role::kPublisher ? 0 : role == Role::kCatalog ? 2 : 1;
     for (int i = 0; i < ports; ++i) {
-      const net::Address address{machine.address.host,
-                                 static_cast<uint16_t>(machine.address.port + i)};
-      LACUNA_TRY(Claim(address.ToString(), machine.line));
+      LACUNA_TRY(ClaimPort(
+          machine, {machine.address.host, static_cast<uint16_t>(machine.address.port + i)}));
     }
     if (!machine.settings.contains("metrics_listen")) return {};
     // One that is no address is refused with the node's other settings.
     const auto metrics = net::Address::Parse(machine.settings.at("metrics_listen"));
     if (!metrics.ok() || metrics->port == 0) return {};
-    const std::string& own = machine.address.host;
-    const bool is_own = metrics->host == own || metrics->host == "0.0.0.0" || metrics->host == "::";
-    return Claim(is_own ? net::Address{own, metrics->port}.ToString()
-                        : std::format("{} on {}", metrics->ToString(), own),
-                 machine.line);
+    return ClaimPort(machine, *metrics);
+  }
+
+  // A wildcard takes the port on every address of the machine.
+  Status ClaimPort(const Machine& machine, const net::Address& address) {
+    const auto is_any = [](const std::string& host) { return host == "0.0.0.0" || host == "::"; };
+    const std::string host = ToLower(address.host);
+    auto& users = ports_[{ToLower(machine.address.host), address.port}];
+    for (const auto& [other, line] : users) {
+      if (other != host && !is_any(other) && !is_any(host)) continue;
+      return Bad("port {} on {} is already used on line {}", address.port, machine.address.host,
+                 line);
+    }
+    users[host] = machine.line;
+    return {};
   }
 
   std::map<Role, size_t> last_lines_;
   std::map<Role, Settings> defaults_;
   std::map<std::string, size_t> claimed_;
+  // By machine and port: the line that listens on each address.
+  std::map<std::pair<std::string, uint16_t>, std::map<std::string, size_t>> ports_;
 };
 
 Status CheckShape(const std::vector<Machine>& machines) {

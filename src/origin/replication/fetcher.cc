@@ -5,9 +5,12 @@
 #include <algorithm>
 
 #include "format/tree/page.h"
+#include "origin/replication/vote.h"
 
 namespace lacuna::origin {
 namespace {
+
+constexpr size_t kVoters = 3;
 
 // The origins still to ask for each page, best first.
 using Leads = std::map<Digest, std::vector<std::string>>;
@@ -106,7 +109,7 @@ Result<size_t> Fetcher::PullPages(const std::string& table, std::span<const Dige
 
 // Returns false if the trouble is the other origin's.
 Result<bool> Fetcher::PullFile(const std::string& address, const std::string& table,
-                               const Digest& id, Throttle* throttle) {
+                               const Digest& id, Throttle* throttle, Damaged& damaged) {
   std::unique_ptr<BlobStore::Upload> upload;
   Status stored;  // How this origin's own last step went.
   const auto begin = [&](const net::ResponseHead& head) -> Status {
@@ -132,8 +135,24 @@ Result<bool> Fetcher::PullFile(const std::string& address, const std::string& ta
   if (code == Code::kCorrupt) {
     const std::string suspect = net::EncodeBlobs({{BlobKind::kFile, id}});
     peers_.Ask({{address, net::PathOf(net::Call::kSuspect, table), suspect}}, {});
+    if (upload && upload->written_bytes() == upload->size() && damaged.size() < kVoters)
+      damaged.push_back(std::move(upload));
   }
   return false;
+}
+
+// Returns false unless three copies, counting this origin's own, add up to the file.
+Result<bool> Fetcher::Rebuild(const std::string& table, const Digest& id, const Damaged& damaged) {
+  if (damaged.size() + 1 < kVoters) return false;
+  const auto own = store_.OpenBlob(table, {BlobKind::kFile, id});
+  if (damaged.size() < kVoters && !own) return false;
+  const File* third = damaged.size() < kVoters ? (*own)->file.get() : damaged[2]->file().get();
+  LACUNA_ASSIGN(const auto upload, store_.BeginUpload(damaged[0]->size()));
+  Status rebuilt = Vote({damaged[0]->file().get(), damaged[1]->file().get(), third}, *upload);
+  if (rebuilt) rebuilt = store_.Install(*upload, table, id);
+  if (!rebuilt && rebuilt.error().code == Code::kNoSpace) return rebuilt.error();
+  if (rebuilt) spdlog::info("made file {} of table {} from three damaged copies", id.Hex(), table);
+  return rebuilt.ok();
 }
 
 Result<size_t> Fetcher::Pull(const std::string& table, std::span<const BlobId> blobs,
@@ -145,12 +164,16 @@ Result<size_t> Fetcher::Pull(const std::string& table, std::span<const BlobId> b
       pages.push_back(blob.digest);
       continue;
     }
+    Damaged damaged;
+    bool pulled = false;
     for (const std::string& address : Sources(blob.digest)) {
-      LACUNA_ASSIGN(const bool pulled, PullFile(address, table, blob.digest, throttle));
-      if (!pulled) continue;
-      ++copied;
-      break;
+      LACUNA_ASSIGN(pulled, PullFile(address, table, blob.digest, throttle, damaged));
+      if (pulled) break;
     }
+    if (!pulled) {
+      LACUNA_ASSIGN(pulled, Rebuild(table, blob.digest, damaged));
+    }
+    copied += pulled ? 1 : 0;
   }
   for (const std::span<const Digest> batch : Batches(pages, kPagesAtOnce)) {
     LACUNA_ASSIGN(const size_t pulled, PullPages(table, batch, throttle));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,6 +36,8 @@ class Fetcher {
   Error UnlessCutOff(Error missing);
 
  private:
+  using Damaged = std::vector<std::unique_ptr<BlobStore::Upload>>;  // Whole copies of one file.
+
   // The other origins that are up, best first.
   std::vector<std::string> Sources(const Digest& blob) const;
   std::map<Digest, std::string> RemoteMetadata(const std::string& table, BlobKind kind,
@@ -42,7 +45,8 @@ class Fetcher {
   Result<size_t> PullPages(const std::string& table, std::span<const Digest> ids,
                            Throttle* throttle);
   Result<bool> PullFile(const std::string& address, const std::string& table, const Digest& id,
-                        Throttle* throttle);
+                        Throttle* throttle, Damaged& damaged);
+  Result<bool> Rebuild(const std::string& table, const Digest& id, const Damaged& damaged);
 
   BlobStore& store_;
   Peers& peers_;

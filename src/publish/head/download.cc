@@ -1,6 +1,8 @@
 #include "publish/head/download.h"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "format/file_check.h"
@@ -28,6 +30,17 @@ std::vector<net::FileRange> GapsOf(const format::Footer& footer) {
   return gaps;
 }
 
+// A gap has no hash of its own. Refusing its first copy brings another, and has that origin check
+// its file.
+Status WriteWhatCopiesAgreeOn(Table& table, const std::vector<net::FileRange>& gaps, File& out) {
+  std::set<std::pair<size_t, Digest>> seen;
+  return table.tier().ReadChunks(
+      table.name(), gaps, [&](size_t i, const std::string& bytes) -> Status {
+        if (!seen.emplace(i, Sha256(bytes)).second) return out.Write(gaps[i].offset, bytes);
+        return Fail(Code::kCorrupt, Reason::kHashMismatch, "no other copy has these bytes so far");
+      });
+}
+
 }  // namespace
 
 Status Download(Table& table, const format::FooterPtr& footer, File& out) {
@@ -40,6 +53,9 @@ Status Download(Table& table, const format::FooterPtr& footer, File& out) {
   }));
   LACUNA_TRY(out.Write(footer->footer_offset(), footer->bytes()));
   LACUNA_ASSIGN(const format::ByteSource written, format::ByteSource::Of(out));
+  Status checked = format::CheckFile(written, footer->id()).status();
+  if (checked.ok() || checked.error().code != Code::kCorrupt) return checked;
+  LACUNA_TRY(WriteWhatCopiesAgreeOn(table, gaps, out));
   return format::CheckFile(written, footer->id()).status();
 }
 
