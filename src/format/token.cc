@@ -94,6 +94,10 @@ Result<VersionName> VersionName::Parse(std::string_view text) {
   LACUNA_TRY(CheckTableName(table));
 
   const std::string_view rest = text.substr(at + 1);
+  // On a shared host, a pin's name starts with its user's login and a slash.
+  if (rest.find('/') != std::string_view::npos) {
+    return VersionName{.table = std::move(table), .tag = FoldCase(rest)};
+  }
   if (LooksLikeInstant(rest)) {
     LACUNA_ASSIGN(const int64_t time_ms, ParseInstant(rest));
     return VersionName{.table = std::move(table), .time_ms = time_ms};

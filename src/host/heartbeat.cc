@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "net/preview.h"
+#include "net/revocation_feed.h"
 
 namespace lacuna::host {
 namespace {
@@ -23,6 +24,8 @@ constexpr auto kSilenceMax = 2500ms;  // Two pulses missed.
 // When several origins in a row seem silent, it is more likely the host's own link that is slow.
 constexpr auto kSilenceOfSlowLinkMax = 15s;
 constexpr size_t kSilencesOfSlowLink = 3;
+
+constexpr Duration kCompareInterval = 4s;
 
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kConnectInterval = 10s;
@@ -44,6 +47,14 @@ Heartbeat::Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& noti
       summarize_(std::move(summarize)),
       link_(tier, /*idle_connections_max=*/1),
       origins_(tier.options().seeds),
+      comparing_(net::FollowRevocations({.tls = tier.options().tls,
+                                         .origins =
+                                             [this] {
+                                               const MutexLock lock(mutex_);
+                                               return others_;
+                                             },
+                                         .interval = kCompareInterval,
+                                         .idle_connections_max = 1})),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 void Heartbeat::Run(const std::stop_token& stop) {
@@ -79,6 +90,11 @@ Status Heartbeat::StayAt(const net::Address& origin, const std::stop_token& stop
   const Deadline came = Clock::now();
   summary_due_ = came;
   while (!stop.stop_requested() && std::ranges::count(origins_, origin) > 0) {
+    {
+      const MutexLock lock(mutex_);
+      others_ = origins_;
+      std::erase(others_, origin);
+    }
     LACUNA_ASSIGN(const bool idle, Beat(origin, stop));
     failures_ = 0;
     if (Clock::now() - came >= (idle ? kStay : 2 * kStay)) break;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/executor.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "host/follow/notices.h"
 #include "host/freshness/drop_watch.h"
@@ -22,8 +23,9 @@ namespace lacuna::host {
 
 // A thread that keeps one request waiting at one member of the tier. It goes on to the next when
 // that one fails or falls silent, and each minute, so that none can keep news from it for long.
-// A host that is far from the origins also keeps a connection to each of them ready.
-// The arguments must outlive it.
+// The origin that it listens to may be the one that is revoked, so every few seconds it also
+// compares revocations with another. A host that is far from the origins also keeps a connection to
+// each of them ready. The arguments must outlive it.
 class Heartbeat {
  public:
   Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& notices, DropWatch& drops,
@@ -54,7 +56,10 @@ class Heartbeat {
   net::TierMarks heard_;
   size_t failures_ = 0;  // Since the last beat that went well.
   size_t silences_ = 0;  // Origins that were given up as silent since the last pulse.
+  Mutex mutex_;
+  std::vector<net::Address> others_ LACUNA_GUARDED_BY(mutex_);  // than the one that it listens to
   std::optional<BackgroundJob> connecting_;
+  std::jthread comparing_;
   std::jthread thread_;
 };
 

@@ -20,6 +20,7 @@
 #include "host/heartbeat.h"
 #include "host/memory_trimmer.h"
 #include "host/metrics.h"
+#include "host/pin_keeper.h"
 #include "host/pool/pool.h"
 #include "host/reuse/shelf.h"
 #include "host/reuse/shelf_saver.h"
@@ -93,6 +94,7 @@ class RunningHost final : public Host {
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
     later_fills_.emplace(file_system, options.data / "backlog", *mirror_, *filler_);
     heads_.emplace(*mirror_, *tier_, *filler_);
+    pin_keeper_.emplace(*mirror_, *filler_, *heads_);
     LACUNA_TRY(OpenFollower(file_system, options));
     LACUNA_TRY(StartWorkers(options, memory));
     spill_.emplace(*mirror_, *workers_);
@@ -101,8 +103,8 @@ class RunningHost final : public Host {
     OpenDefinitions(file_system, options);
     parts_.emplace(Parts{*mirror_, *filler_, *later_fills_, *workers_, board_, *heads_, notices_,
                          *follower_, helpers_, metrics_, *spill_, *request_memory_, *trimmer_,
-                         *shelf_, precomputer_, *definitions_, options.fetch_limit_bytes,
-                         options.query_timeout});
+                         *shelf_, precomputer_, *definitions_, *pin_keeper_,
+                         options.fetch_limit_bytes, options.query_timeout});
     LACUNA_TRY(StartReuse(options));
     heads_->OnAccepted([this](const std::string& table) { follower_->Forget(table); });
     follower_->Start();
@@ -220,6 +222,7 @@ class RunningHost final : public Host {
   std::unique_ptr<fill::Filler> filler_;
   std::optional<fill::LaterFills> later_fills_;
   std::optional<Heads> heads_;
+  std::optional<PinKeeper> pin_keeper_;
   std::unique_ptr<follow::Follower> follower_;
   ThreadPool helpers_{kQueriesMax * kHelpersPerQuery};
   QueryBoard board_;

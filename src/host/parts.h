@@ -23,6 +23,7 @@ class Notices;
 class DefinitionStore;
 class HostMetrics;
 class MemoryTrimmer;
+class PinKeeper;
 class Precomputer;
 class QueryBoard;
 class RequestMemory;
@@ -47,6 +48,7 @@ struct Parts {
   Shelf& shelf;
   Precomputer& precomputer;
   DefinitionStore& definitions;
+  const PinKeeper& pin_keeper;
   uint64_t fetch_limit_bytes = 0;
   Duration query_timeout{};  // Zero means none.
 };

@@ -1,6 +1,7 @@
 // Where a query sends its progress and its answer.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string_view>
 
@@ -8,6 +9,9 @@
 #include "host/json.h"
 
 namespace lacuna::host {
+
+// An observer may keep this much of an answer to itself until the end.
+inline constexpr size_t kUnsentBytesMax = size_t{64} << 10;
 
 // Hears from a query while it runs, perhaps on other threads. This one ignores it all.
 class QueryObserver {

@@ -8,8 +8,11 @@
 namespace lacuna::host {
 namespace {
 
-constexpr Duration kInterval = std::chrono::milliseconds(50);
 constexpr uint64_t kStepBytesMax = uint64_t{64} << 20;
+constexpr Duration kRetryPause = std::chrono::milliseconds(100);
+// Even with no other query, one that has just ended may not have freed its spill yet.
+constexpr Duration kRoomWaitMin = std::chrono::seconds(1);
+constexpr Duration kRoomWaitMax = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -17,42 +20,36 @@ SpillAccount::SpillAccount(mirror::Mirror& mirror, const WorkerPool& workers)
     : mirror_(mirror),
       workers_(workers),
       step_bytes_(std::clamp<uint64_t>(mirror.usage().budget_bytes / 32, 1, kStepBytesMax)),
-      spool_bytes_max_(mirror.usage().budget_bytes / 4),
-      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+      spool_bytes_max_(mirror.usage().budget_bytes / 4) {}
 
-std::shared_ptr<void> SpillAccount::Watch() {
-  const MutexLock lock(mutex_);
-  if (queries_++ == 0) query_began_.notify_one();
-  return {nullptr, [this](void*) {
-            const MutexLock ending(mutex_);
-            --queries_;
-          }};
+Result<std::shared_ptr<void>> SpillAccount::ReserveStep(const mirror::Tenant& tenant,
+                                                        const std::stop_token& stop) {
+  for (const Clock::time_point start = Clock::now();;) {
+    Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_, tenant.number);
+    const Duration patience = workers_.busy() > 1 ? kRoomWaitMax : kRoomWaitMin;
+    if (step.ok() || Clock::now() - start > patience || !SleepFor(kRetryPause, stop)) return step;
+  }
 }
 
 bool SpillAccount::TrySpool(uint64_t bytes) {
-  const uint64_t spooled = spooled_bytes_ += bytes;
-  if (spooled <= spool_bytes_max_) return true;
-  Unspool(bytes);
-  return false;
+  const MutexLock lock(mutex_);
+  if (spooled_bytes_ + bytes > spool_bytes_max_) return false;
+  while (spool_steps_.size() < StepsFor(spooled_bytes_ + bytes)) {
+    Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_);
+    if (!step.ok()) {
+      spool_steps_.resize(StepsFor(spooled_bytes_));
+      return false;
+    }
+    spool_steps_.push_back(*std::move(step));
+  }
+  spooled_bytes_ += bytes;
+  return true;
 }
 
-void SpillAccount::Run(const std::stop_token& stop) {
-  while (SleepFor(kInterval, stop)) {
-    Settle(bytes());
-    MutexLock lock(mutex_);
-    query_began_.wait(lock, stop,
-                      [this]() LACUNA_REQUIRES(mutex_) { return queries_ > 0 || !steps_.empty(); });
-  }
-}
-
-void SpillAccount::Settle(uint64_t spilled_bytes) {
-  const size_t steps = spilled_bytes == 0 ? 0 : (spilled_bytes / step_bytes_) + 2;
-  if (steps_.size() > steps) steps_.resize(steps);
-  while (steps_.size() < steps) {
-    auto reservation = mirror_.Reserve(step_bytes_);
-    if (!reservation.ok()) return;  // All is pinned or being read. Try again at the next look.
-    steps_.push_back(std::move(*reservation));
-  }
+void SpillAccount::Unspool(uint64_t bytes) {
+  if (bytes == 0) return;
+  const MutexLock lock(mutex_);
+  spool_steps_.resize(StepsFor(spooled_bytes_ -= bytes));
 }
 
 }  // namespace lacuna::host

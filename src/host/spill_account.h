@@ -1,12 +1,12 @@
 // Counts what queries put on the disk against its budget, evicting chunks to make room: what the
-// engine spills, and the answers that are spooled for clients that have stopped reading.
+// engine spills, and the answers that are spooled for clients that have stopped reading. Room is
+// reserved in steps, before any of it is written.
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <cstdint>
 #include <memory>
-#include <thread>
+#include <stop_token>
 #include <vector>
 
 #include "base/mutex.h"
@@ -15,37 +15,35 @@
 
 namespace lacuna::host {
 
-// The engine gives no notice before it spills, so this looks every few milliseconds while a query
-// runs, and reserves a little ahead. The engine's own limit bounds the error. Thread-safe.
+// Thread-safe.
 class SpillAccount {
  public:
   SpillAccount(mirror::Mirror& mirror, const WorkerPool& workers);
 
-  // Keep the result for as long as a query runs.
-  std::shared_ptr<void> Watch();
+  // Room for step_bytes() of a query's spill, until the result is destroyed. It waits some seconds
+  // for other queries to leave it, and then fails with kNoSpace.
+  Result<std::shared_ptr<void>> ReserveStep(const mirror::Tenant& tenant,
+                                            const std::stop_token& stop);
+  uint64_t step_bytes() const { return step_bytes_; }
 
-  // False if all spools together would pass spool_bytes_max().
+  // False if all spools together would pass spool_bytes_max(), or the budget has no room.
   bool TrySpool(uint64_t bytes);
-  void Unspool(uint64_t bytes) { spooled_bytes_ -= bytes; }
+  void Unspool(uint64_t bytes);
   uint64_t spool_bytes_max() const { return spool_bytes_max_; }
 
   // Spilled and spooled.
   uint64_t bytes() const { return workers_.spill_bytes() + spooled_bytes_; }
 
  private:
-  void Run(const std::stop_token& stop);
-  void Settle(uint64_t spilled_bytes);
+  size_t StepsFor(uint64_t bytes) const { return (bytes + step_bytes_ - 1) / step_bytes_; }
 
   mirror::Mirror& mirror_;
   const WorkerPool& workers_;
   const uint64_t step_bytes_;
   const uint64_t spool_bytes_max_;
-  std::atomic<uint64_t> spooled_bytes_ = 0;
-  std::vector<std::shared_ptr<void>> steps_;  // Reservations. Only the thread touches them.
+  std::atomic<uint64_t> spooled_bytes_ = 0;  // It changes under the mutex.
   Mutex mutex_;
-  std::condition_variable_any query_began_;
-  uint64_t queries_ LACUNA_GUARDED_BY(mutex_) = 0;
-  std::jthread thread_;
+  std::vector<std::shared_ptr<void>> spool_steps_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

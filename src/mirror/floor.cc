@@ -50,6 +50,8 @@ Status CheckAgainst(const Head& floor, const Head& head) {
   return {};
 }
 
+std::string KeyOfLeast(std::string_view table) { return std::string(table) + '+'; }
+
 void WriteToken(const format::Token& token, ByteWriter& out) {
   out.String(token.table);
   out.U64(token.number);
@@ -116,6 +118,12 @@ std::optional<Floor::State> Floor::Decode(const TwinFile::Contents& contents) {
     state.heeded[table] = static_cast<int64_t>(body.U64());
   }
   if (!body.done()) return std::nullopt;
+  // Release 0.2.0 did not date its bounds, so each may be newer than any call that it has heeded.
+  int64_t last_heeded_ms = 0;
+  for (const auto& [table, at_ms] : state.heeded) last_heeded_ms = std::max(last_heeded_ms, at_ms);
+  for (const auto& [table, token] : state.least) {
+    state.heeded.try_emplace(KeyOfLeast(table), last_heeded_ms);
+  }
   return state;
 }
 
@@ -168,13 +176,15 @@ std::optional<format::Token> Floor::Least(std::string_view table) const {
   return found->second;
 }
 
+int64_t Floor::LeastSince(std::string_view table) const { return Heeded(KeyOfLeast(table)); }
+
 bool Floor::damaged() const {
   const MutexLock lock(mutex_);
   return damaged_;
 }
 
 Result<uint64_t> Floor::Release(std::span<const Head> heads,
-                                std::span<const format::Token> partners) {
+                                std::span<const format::Token> partners, int64_t accepted_ms) {
   const MutexLock lock(mutex_);
   if (damaged_) return DamagedError(folder_);
   bool must_save = next_sequence_ >= state_.sequence_end;
@@ -200,10 +210,12 @@ Result<uint64_t> Floor::Release(std::span<const Head> heads,
   const auto raise = [&, now = WallMicros()](State& state) {
     for (const Head& head : heads) {
       state.heads.insert_or_assign(head.token.table, head).first->second.released_unix_us = now;
-      state.least.erase(head.token.table);
+      if (state.least.erase(head.token.table) > 0) state.heeded.erase(KeyOfLeast(head.token.table));
     }
     for (const format::Token& partner : partners) {
-      if (state.AllowsOlderThan(partner)) state.least.insert_or_assign(partner.table, partner);
+      if (!state.AllowsOlderThan(partner)) continue;
+      state.least.insert_or_assign(partner.table, partner);
+      state.heeded[KeyOfLeast(partner.table)] = accepted_ms;
     }
   };
   if (must_save) {
@@ -216,12 +228,17 @@ Result<uint64_t> Floor::Release(std::span<const Head> heads,
   return next_sequence_++;
 }
 
-Status Floor::Forget(std::string_view table) {
+Status Floor::Forget(std::string_view table, int64_t accepted_ms) {
   const MutexLock lock(mutex_);
   if (damaged_) return DamagedError(folder_);
   State lowered = state_;
   lowered.heads.erase(std::string(table));
   lowered.least.erase(std::string(table));
+  lowered.heeded.erase(KeyOfLeast(table));
+  if (accepted_ms > 0) {
+    int64_t& heeded_ms = lowered.heeded[std::string(table)];
+    heeded_ms = std::max(heeded_ms, accepted_ms);
+  }
   return SaveLocked(std::move(lowered));
 }
 

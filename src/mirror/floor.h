@@ -43,6 +43,8 @@ class Floor {
   // A version above the table's floor that was committed together with one that has been released.
   // No older one may be released any more.
   std::optional<format::Token> Least(std::string_view table) const;
+  // The `accepted_ms` with which that version was learnt. That call does not cover its loss.
+  int64_t LeastSince(std::string_view table) const;
   bool damaged() const;
 
   // Compares each head with its table's floor and raises them all, or none, durably. Returns the
@@ -51,12 +53,14 @@ class Floor {
   // the floor. Refuses with kStale: `overtaken` if a head is below its floor, `history_diverged`
   // if it has the floor's number and another root, `table_replaced` if it has another UUID.
   // `partners` are versions of other tables that were committed together with these: see Least.
+  // `accepted_ms` is the origins' last call to accept their history, as they vouched for the heads.
   Result<uint64_t> Release(std::span<const Head> heads,
-                           std::span<const format::Token> partners = {});
+                           std::span<const format::Token> partners = {}, int64_t accepted_ms = 0);
 
   // These lower the floor, so only a user's or an operator's command may lead to them.
-  // Drops one table's floor, so that its next release may be of any history.
-  Status Forget(std::string_view table);
+  // Drops one table's floor, so that its next release may be of any history. That uses up
+  // the origins' call of `accepted_ms`.
+  Status Forget(std::string_view table, int64_t accepted_ms = 0);
   // The origins' last call to accept their history that has been heeded for the table, or 0.
   int64_t Heeded(std::string_view table) const;
   Status NoteHeeded(std::span<const std::string> tables, int64_t accepted_ms);
@@ -71,6 +75,7 @@ class Floor {
     uint64_t sequence_end = 1;  // No number from here on has been given out.
     std::map<std::string, Head, std::less<>> heads;
     std::map<std::string, format::Token, std::less<>> least;
+    // Also each LeastSince, under the table's name and a '+'.
     std::map<std::string, int64_t, std::less<>> heeded;
 
     // Whether it lets a version of the token's table that is older than the token be released.

@@ -161,8 +161,8 @@ Result<std::optional<std::string>> ReadPlace(Parts& parts, const Place& place,
 
 class Reservation {
  public:
-  Reservation(Parts& parts, uint64_t bytes)
-      : counted_(parts.tenancy.CountReservation()),
+  Reservation(Parts& parts, uint64_t bytes, uint64_t tenant)
+      : counted_(parts.tenancy.CountReservation(tenant)),
         total_(parts.disk.reserved_bytes),
         bytes_(static_cast<int64_t>(bytes)) {
     total_ += bytes_;
@@ -373,10 +373,11 @@ void Mirror::Revive(const std::string& table, const Digest& id) {
   parts_->recorder.TrimCache();
 }
 
-Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes) {
+Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes, uint64_t tenant) {
   return parts_->recorder.Healing([&]() -> Result<std::shared_ptr<void>> {
     const Budget::Turn turn = parts_->budget.TakeTurn(bytes, Budget::Dead::kFindBriefly);
-    auto reservation = std::make_shared<Reservation>(*parts_, std::min(bytes, kBudgetBytesMax));
+    auto reservation =
+        std::make_shared<Reservation>(*parts_, std::min(bytes, kBudgetBytesMax), tenant);
     LACUNA_TRY(parts_->budget.MakeRoom(turn, FormatSize(bytes) + " of a query's working space"));
     return reservation;
   });
@@ -417,6 +418,10 @@ Status Mirror::Unpin(const std::string& name) {
 }
 
 std::vector<PinInfo> Mirror::Pins() const { return parts_->pins.List(); }
+
+bool Mirror::PinKeeps(const std::string& name, const Digest& hash) const {
+  return parts_->pins.Keeps(name, hash);
+}
 
 Result<EvictReport> Mirror::Evict(const EvictRequest& request) {
   parts_->errands.Finish();

@@ -99,8 +99,9 @@ class Mirror {
   void Revive(const std::string& table, const Digest& id);
 
   // Counts `bytes` against the budget, evicting if it must, until the result is destroyed. For
-  // query spill. It never waits, and fails with kNoSpace.
-  Result<std::shared_ptr<void>> Reserve(uint64_t bytes);
+  // the spill of the query with that Tenant::number, or else 0. It never waits, and fails with
+  // kNoSpace.
+  Result<std::shared_ptr<void>> Reserve(uint64_t bytes, uint64_t tenant = 0);
 
   // It counts against the budget. It is removed if a fill can't fit beside it, and erased when a
   // table or some files are evicted outright.
@@ -118,6 +119,8 @@ class Mirror {
   // Fails with kNotFound.
   Status Unpin(const std::string& name);
   std::vector<PinInfo> Pins() const;
+  // Whether the pin has this chunk, root, page or footer. That may not be held.
+  bool PinKeeps(const std::string& name, const Digest& hash) const;
 
   // Frees what is neither pinned nor in use by a query.
   Result<EvictReport> Evict(const EvictRequest& request);

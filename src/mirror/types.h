@@ -71,6 +71,8 @@ struct Tenant {
   // For a scan that is larger than the budget. It counts no use, so what it fetches is the first to
   // be evicted, by its own next fill.
   bool passing = false;
+  // It has no smaller fill to try, so it waits for as long as another query's spill is in its way.
+  bool waits_for_spill = false;
 
   static uint64_t NextNumber() {
     static std::atomic<uint64_t> last = 0;

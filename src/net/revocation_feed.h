@@ -34,9 +34,10 @@ struct RevocationFeedOptions {
   std::shared_ptr<TlsContext> tls;
   std::function<std::vector<Address>()> origins;
   Duration interval{};
+  size_t idle_connections_max = ClientOptions().idle_connections_max;
 };
 
-// For an origin. Asks each of the others in turn, for as long as the thread is not stopped.
+// Asks each of the origins in turn, for as long as the thread is not stopped.
 std::jthread FollowRevocations(RevocationFeedOptions options);
 
 }  // namespace lacuna::net

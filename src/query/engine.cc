@@ -20,6 +20,7 @@
 #include "query/scan/chunk_decoders.h"
 #include "query/scan/table_scan.h"
 #include "query/schedulers.h"
+#include "query/spill_files.h"
 #include "query/types/nanoseconds.h"
 
 namespace lacuna::query {
@@ -109,6 +110,7 @@ Error Describe(const std::exception& exception, const EngineOptions& options) {
     case duck::ExceptionType::PERMISSION:
       return {Code::kInvalid, Reason::kForbidden, message};
     case duck::ExceptionType::IO:
+      if (message.starts_with(kSpillDamaged)) return {Code::kIo, Reason::kSpoolDamaged, message};
       return {Code::kIo, Reason::kEngineIo, message};
     case duck::ExceptionType::INTERNAL:
       return Fail(Code::kInvalid, Reason::kEngineBug,
@@ -143,6 +145,11 @@ class Engine::Impl {
     std::call_once(started_, [&] {
       duck::BufferManager::GetBufferManager(*database->instance)
           .SetTemporaryDirectory(spill_folder);
+      RegisterSpillFiles(
+          *database->instance, spill_folder, [spill_folder]() -> Result<std::unique_ptr<File>> {
+            LACUNA_TRY(PosixFileSystem().MakeDirectory(spill_folder));
+            return PosixFileSystem().Open(spill_folder / "blocks.tmp", OpenMode::kReplace);
+          });
       if (options_.heeds_allowance) HeedAllowance();
       StartThreads(*database->instance, options_);
     });

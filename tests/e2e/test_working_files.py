@@ -27,3 +27,14 @@ def test_a_host_starts_though_a_format_byte_of_its_database_is_damaged(cluster, 
     (host.data / "presence.db").write_bytes(stored)
     host.start()
     assert host.rows(SUM) == sum_of(data)
+
+
+@pytest.mark.parametrize("bit", [1, 3])
+def test_a_flipped_bit_in_the_format_of_follows_stops_no_host(cluster, bit):
+    host = cluster.host
+    host.stop()
+    stored = bytearray(b'lacuna follows 1\n{"follows": []}\n')
+    stored[15] ^= 1 << bit
+    (host.data / "follows").write_bytes(stored)
+    host.start()
+    assert host.rows("SELECT 1") == [[1]]

@@ -38,6 +38,9 @@ std::string DescribeStatus(const Json& status) {
   for (const Json& pin : status.at("pins")) {
     text += std::format("Pin      {}: {} in {} chunks, since {}\n", TextAt(pin, "name"),
                         SizeAt(pin, "bytes"), CountAt(pin, "chunks"), TextAt(pin, "made"));
+    if (pin.value("incomplete", false)) {
+      text += "         incomplete after damage, until the origins have supplied it again\n";
+    }
     for (const Json& token : pin.value("versions", Json::array())) {
       text += std::format("         {}\n", Printable(token.get<std::string>()));
     }

@@ -9,6 +9,7 @@
 #include "cli/node/fleet_report.h"
 #include "cli/tier_options.h"
 #include "net/notice_link.h"
+#include "net/revocation_watch.h"
 #include "net/transport/race.h"
 
 namespace lacuna::cli {
@@ -123,6 +124,7 @@ void AddFleetCommands(CLI::App& app) {
     CLI::App& command = AddCommand(cluster, name, summary, examples, [arguments, run]() -> Status {
       LACUNA_ASSIGN(const net::TierOptions options, LoadTierOptions(arguments->connection));
       net::Tier tier(options);
+      const std::jthread revocations = net::WatchRevocations(tier);
       LACUNA_ASSIGN(auto origins, net::NoticeLink(tier).Origins({}));
       Informant informant(options);
       LACUNA_TRY(net::RunHere(informant.Choose(std::move(origins), options.hedge_delay)));

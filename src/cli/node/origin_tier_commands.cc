@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/tier_options.h"
 #include "net/placement.h"
+#include "net/revocation_watch.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::cli {
@@ -197,6 +198,7 @@ void AddTierCommands(CLI::App& app) {
     CLI::App& command = AddCommand(cluster, name, summary, examples, [arguments, run]() -> Status {
       LACUNA_ASSIGN(net::TierOptions options, LoadTierOptions(arguments->connection));
       net::Tier tier(std::move(options));
+      const std::jthread revocations = net::WatchRevocations(tier);
       return run(tier, *arguments);
     });
     AddConnectionSettings(command, arguments->connection);

@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "cli/tier_options.h"
+#include "net/revocation_watch.h"
 #include "net/tls/authority.h"
 #include "publish/listing.h"
 
@@ -51,6 +52,7 @@ Result<Json> ListingSource::Ask(const FromHost& from_host,
   }
   LACUNA_ASSIGN(const net::TierOptions options, LoadTierOptions(connection_));
   net::Tier tier(options);
+  const std::jthread revocations = net::WatchRevocations(tier);
   return from_origins(tier);
 }
 

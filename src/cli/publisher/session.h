@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "cli/connection.h"
 #include "cli/progress.h"
+#include "net/revocation_watch.h"
 #include "publish/head/table.h"
 #include "publish/rows/sort_order.h"
 #include "publish/workspace.h"
@@ -57,6 +58,7 @@ class PublisherSession {
 
  private:
   net::Tier tier_;
+  const std::jthread revocations_ = net::WatchRevocations(tier_);
   publish::Table table_;
   ProgressBar bar_;
   publish::Workspace workspace_;

@@ -107,7 +107,8 @@ Result<Opened> Open(const Call& call, const std::string& table, std::string at) 
     return heads.error();
   }
   if (at.find_first_not_of("0123456789") == std::string::npos) at = table + '@' + at;
-  LACUNA_ASSIGN(const NamedVersions named, ParseNamedVersions({&at, 1}));
+  LACUNA_ASSIGN(const NamedVersions named,
+                ParseNamedVersions({&at, 1}, call.parts.mirror.Pins(), call.user));
   if (!named.For(table)) {
     return Fail(Code::kInvalid, Reason::kOtherTable, "{} is not a version of '{}'", Printable(at),
                 table);

@@ -60,6 +60,11 @@ Result<query::Dialect> ReadDialect(Request& request) {
                         .now_micros = request.Count("now_micros")};
 }
 
+Result<NamedVersions> ParseNamed(const Call& call, const std::vector<std::string>& at) {
+  return ParseNamedVersions(
+      at, at.empty() ? std::vector<mirror::PinInfo>() : call.parts.mirror.Pins(), call.user);
+}
+
 // The keys that query, explain and fetch share. It checks the whole request, so take the call's own
 // keys first.
 Result<QuerySpec> ReadQuerySpec(const Call& call) {
@@ -77,7 +82,7 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
   LACUNA_TRY(request.Check());
   if (spec.sql.empty()) return BadRequest("there is no SQL; give one statement");
   LACUNA_ASSIGN(spec.timeout, ReadTimeout(timeout));
-  LACUNA_ASSIGN(spec.named, ParseNamedVersions(at));
+  LACUNA_ASSIGN(spec.named, ParseNamed(call, at));
   LACUNA_TRY(TakeUserData(request, table_names, std::move(params), spec));
   return spec;
 }
@@ -110,6 +115,9 @@ Status Fetch(const Call& call) {
   if (pin.size() > kPinNameBytesMax) {
     return BadRequest("a pin's name may have {} bytes, not {}", kPinNameBytesMax, pin.size());
   }
+  // The user may give the name as the host shows it, with the login.
+  const std::string own = call.user.PinName(pin).substr(call.user.PinName("").size());
+  if (!pin.empty()) LACUNA_TRY(CheckNewPinName(own));
   return EndWith(call, FetchQuery(call.parts, std::move(spec), pin, AskerOf(call)));
 }
 
@@ -117,7 +125,7 @@ Status Resolve(const Call& call) {
   std::vector<std::string> tables = call.request.Texts("tables");
   const std::vector<std::string> at = call.request.Texts("at");
   LACUNA_TRY(call.request.Check());
-  LACUNA_ASSIGN(const NamedVersions named, ParseNamedVersions(at));
+  LACUNA_ASSIGN(const NamedVersions named, ParseNamed(call, at));
   return EndWith(call, ResolveVersions(call.parts, std::move(tables), named, AskerOf(call)));
 }
 

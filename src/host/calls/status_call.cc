@@ -2,6 +2,7 @@
 
 #include "fill/later_fills.h"
 #include "host/calls.h"
+#include "host/pin_keeper.h"
 #include "host/pool/pool.h"
 #include "host/spill_account.h"
 
@@ -34,8 +35,8 @@ Result<Json> DescribeTables(const Parts& parts) {
   return described;
 }
 
-Json DescribePins(mirror::Mirror& mirror) {
-  const std::vector<mirror::PinInfo> pins = mirror.Pins();
+Json DescribePins(const Parts& parts) {
+  const std::vector<mirror::PinInfo> pins = parts.mirror.Pins();
   Json described = Json::array();
   for (const mirror::PinInfo& pin : pins) {
     Json versions = Json::array();
@@ -44,6 +45,7 @@ Json DescribePins(mirror::Mirror& mirror) {
                          {"versions", versions},
                          {"chunks", pin.pinned.chunks},
                          {"bytes", pin.pinned.bytes},
+                         {"incomplete", parts.pin_keeper.IsIncomplete(pin.name)},
                          {"made", FormatWallMicros(pin.made_unix_us)}});
   }
   return described;
@@ -99,7 +101,7 @@ Status ReportStatus(const Call& call) {
   for (const Figure& figure : Figures(call.parts)) status[figure.name] = figure.value;
   status["queries"] = call.parts.metrics.QueryCounts();
   LACUNA_ASSIGN(status["tables"], DescribeTables(call.parts));
-  status["pins"] = DescribePins(call.parts.mirror);
+  status["pins"] = DescribePins(call.parts);
   status["following"] = DescribeFollowing(call.parts, call.user);
   return call.reply.EndWith(status);
 }

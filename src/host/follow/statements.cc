@@ -1,5 +1,7 @@
 #include "host/follow/statements.h"
 
+#include <bit>
+
 #include "base/format_tag.h"
 #include "net/wire_json.h"
 
@@ -21,9 +23,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Saved, follows)
 Result<std::vector<Statement>> LoadStatements(FileSystem& file_system, const Path& path) {
   const Result<std::string> text = file_system.ReadFile(path);
   if (!text.ok() && text.error().code == Code::kNotFound) return std::vector<Statement>();
-  LACUNA_TRY(text);
-  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, path.string(), *text, kTag));
-  if (text->starts_with(kTag)) {
+  if (!text.ok() && text.error().code == Code::kDenied) return text.error();
+  // The file has no checksum, so a digit that is one bit off is taken for ours.
+  const size_t digit = kTag.size() - 1;
+  const bool ours = text.ok() && text->size() > digit && text->starts_with(kTag.substr(0, digit)) &&
+                    std::popcount(static_cast<uint8_t>((*text)[digit] ^ kTag[digit])) <= 1;
+  if (text.ok() && !ours) LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, path.string(), *text, kTag));
+  if (ours) {
     Result<Saved> saved = net::FromJson<Saved>(std::string_view(*text).substr(kTag.size()));
     if (saved.ok()) return std::move(saved->follows);
   }

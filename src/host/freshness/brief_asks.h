@@ -1,39 +1,62 @@
-// Questions to the origins that the host can do without, such as whether a name that it knows still
-// means the same. A host that is offline must not wait long for each.
+// Questions to the origins that a host has to do without when it is offline, such as whether a name
+// that it knows still means the same. Such a host must not wait long for each.
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <stop_token>
 
 #include "base/clock.h"
+#include "base/executor.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "net/tier.h"
 
 namespace lacuna::host {
 
-// Thread-safe.
+// How long one query may wait for origins to name its versions, for all its tables together.
+inline constexpr Duration kConfirmTimeout = std::chrono::seconds(5);
+
+// Thread-safe. `tier` must outlive it.
 class BriefAsks {
  public:
-  // Calls `ask` with a limit under which each origin is tried once, for a second at most, and for
-  // less if they have just been silent. Silence is kUnavailable.
+  enum class Stake : uint8_t {
+    // The answer can't change which version is read. It waits a second at most, and less if the
+    // origins have just been silent.
+    kDetail,
+    // It can, so it waits as long as a head check. After that much silence it is hasty, but only
+    // until a question that it keeps asking in the background has been answered.
+    kVersion,
+  };
+
+  explicit BriefAsks(net::Tier& tier) : tier_(tier) {}
+
+  // Calls `ask` with a limit under which each origin is tried once. Silence is kUnavailable.
   template <typename Question>
-  auto Ask(const std::stop_token& stop, const Question& ask) {
+  auto Ask(const std::stop_token& stop, const Question& ask, Stake stake = Stake::kDetail) {
     std::optional<decltype(ask(net::Limit()))> reply;
-    const Status status =
-        Run(stop, [&](const net::Limit& limit) { return reply.emplace(ask(limit)).status(); });
+    const Status status = Run(
+        stop, [&](const net::Limit& limit) { return reply.emplace(ask(limit)).status(); }, stake);
     if (!status.ok()) reply.emplace(status.error());
     return *std::move(reply);
   }
 
   // An origin has answered some other question.
-  void NoteAnswer() { hasty_until_ = Deadline::min(); }
+  void NoteAnswer();
 
  private:
-  Status Run(const std::stop_token& stop, const std::function<Status(const net::Limit&)>& ask);
+  Status Run(const std::stop_token& stop, const std::function<Status(const net::Limit&)>& ask,
+             Stake stake);
+  void ListenForOrigins();
 
+  net::Tier& tier_;
   std::atomic<Deadline> hasty_until_ = Deadline::min();
+  std::atomic<bool> offline_ = false;
+  Mutex mutex_;
+  std::unique_ptr<BackgroundJob> listening_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

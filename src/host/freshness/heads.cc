@@ -154,7 +154,7 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
   }
   LACUNA_ASSIGN(const net::HeadsReply reply, AskHeads(request, limit));
   const Duration confirmed_at = SinceBoot();
-  LACUNA_ASSIGN(const bool lowered, HeedOperator(reply, heeded, limit.stop));
+  LACUNA_ASSIGN(const bool lowered, HeedOperator(reply, tables.size(), heeded, limit.stop));
   if (lowered) return PinLatest(tables, limit, preview);
   for (size_t i = 0; i < request.tables.size(); ++i) {
     const std::optional<format::Token>& floor = request.tables[i].floor;
@@ -171,10 +171,15 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
   for (size_t i = 0; i < tables.size(); ++i) {
     const format::Token& token = reply.tables[i].version->token;
     heads[i] = {token, mirror_.GetRoot(token.table, token.root), true, request.tables[i].floor};
+    heads[i].accepted_ms = reply.accepted_ms;
     for (const net::Version& partner : reply.tables[i].partners) {
       heads[i].partners.push_back(partner.token);
     }
-    if (!heads[i].root) rootless.push_back(&heads[i]);
+    if (heads[i].root) {
+      LACUNA_TRY(RememberNumber(heads[i]));
+    } else {
+      rootless.push_back(&heads[i]);
+    }
   }
   LACUNA_TRY(ParallelFor(rootless.size(), kRootsLoadedAtOnceMax, [&](size_t i) -> Status {
     LACUNA_ASSIGN(rootless[i]->root, LoadRoot(rootless[i]->token, limit.stop));
@@ -189,6 +194,17 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
     heard.confirmed_at = confirmed_at;
   }
   return heads;
+}
+
+// Where there were two histories, a root can be held without its number.
+Status Heads::RememberNumber(const Pinned& head) {
+  const format::Token& token = head.token;
+  {
+    const MutexLock lock(heard_mutex_);
+    if (std::exchange(heard_[token.table].numbered, token) == token) return {};
+  }
+  return mirror_.Recall(token.table, token.number) == token ? Status()
+                                                            : mirror_.PutRoot(*head.root);
 }
 
 uint64_t Heads::NewestNumber(const std::string& table) const {
@@ -260,15 +276,20 @@ Result<net::HeadsReply> Heads::AskHeads(const net::HeadsRequest& request, const 
 }
 
 // Each call to accept the origins' history counts once for each table, so that a loss which comes
-// after it is refused again. `heeded` is from before the floors were read. Returns whether those
-// floors are out of date.
-Result<bool> Heads::HeedOperator(const net::HeadsReply& reply,
+// after it is refused again. `heeded` is from before the floors were read. The reply has that
+// many floors, and then the bounds that partners set. Returns whether they are out of date.
+Result<bool> Heads::HeedOperator(const net::HeadsReply& reply, size_t floors,
                                  const std::map<std::string, int64_t>& heeded,
                                  const std::stop_token& stop) {
   std::vector<std::string> due;
   bool lowered = false;
   for (const auto& [table, last_ms] : heeded) {
     if (last_ms >= reply.accepted_ms) continue;
+    const auto bounds = std::span(reply.tables).subspan(floors);
+    const auto bound = std::ranges::find(bounds, table, &net::HeadsReply::Found::table);
+    const bool lost_since = bound != bounds.end() && !bound->descends &&
+                            mirror_.floor().LeastSince(table) >= reply.accepted_ms;
+    if (lost_since) continue;
     const auto is = [&](const auto& test) {
       return std::ranges::any_of(reply.tables, [&](const net::HeadsReply::Found& found) {
         return found.table == table && test(found);
@@ -298,7 +319,7 @@ Status Heads::CheckHead(const net::HeadsReply::Found& found,
   }
   Status status = CheckAgainstFloor(found, *floor);
   // What this host has read may be of a history that was discarded.
-  if (!status.ok()) static_cast<void>(ForgetNumbers(found.table));
+  if (!status.ok()) LACUNA_TRY(ForgetNumbers(found.table));
   return status;
 }
 
@@ -345,7 +366,8 @@ Result<Pinned> Heads::PinNamed(const format::VersionName& name, const net::Limit
   if (token) {
     // Origins also store the roots of commits that never happened.
     if (mirror_.GetRoot(name.table, token->root) == nullptr) {
-      const Result<net::Version> version = AskBriefly(*token, limit.stop);
+      const Result<net::Version> version =
+          AskBriefly(*token, limit.stop, BriefAsks::Stake::kVersion);
       LACUNA_TRY(CheckServedIfKnown(*token, version));
       disputed = !version.ok() && version.error().reason == Reason::kTableConflict;
     }
@@ -374,7 +396,7 @@ Result<Pinned> Heads::PinNamed(const format::VersionName& name, const net::Limit
 
 // A number comes to mean another version when one of two histories is discarded.
 Result<format::Token> Heads::CheckNumber(const format::Token& known, const net::Limit& limit) {
-  const Result<net::Version> version = AskBriefly(known, limit.stop);
+  const Result<net::Version> version = AskBriefly(known, limit.stop, BriefAsks::Stake::kVersion);
   const bool in_doubt = version.ok() ? version->token != known
                                      : version.error().reason == Reason::kTableConflict ||
                                            version.error().reason == Reason::kNoSuchVersion;
@@ -388,13 +410,16 @@ Status Heads::ForgetNumbers(const std::string& table) {
   const MutexLock lock(heard_mutex_);
   std::erase_if(resolved_, [&](const auto& entry) { return entry.second.table == table; });
   heard_[table].named.reset();
+  heard_[table].numbered.reset();
   return {};
 }
 
-Result<net::Version> Heads::AskBriefly(const format::Token& token, const std::stop_token& stop) {
-  return brief_asks_.Ask(stop, [&](const net::Limit& limit) {
+Result<net::Version> Heads::AskBriefly(const format::Token& token, const std::stop_token& stop,
+                                       BriefAsks::Stake stake) {
+  const auto ask = [&](const net::Limit& limit) {
     return tier_.Resolve(token.table, token.number, limit);
-  });
+  };
+  return brief_asks_.Ask(stop, ask, stake);
 }
 
 Result<format::Token> Heads::AskNumber(const format::VersionName& name, const net::Limit& limit) {
@@ -459,6 +484,17 @@ Status Heads::CheckStillServed(const format::Token& token, const std::stop_token
   return CheckServedIfKnown(token, AskBriefly(token, stop));
 }
 
+Status Heads::CheckOnline(const std::stop_token& stop) {
+  const Result<net::Membership> reply = tier_.GetMembership({.stop = stop});
+  if (reply.ok() || reply.error().code == Code::kOverloaded) return {};
+  if (IsAnswer(reply.error())) return reply.error();
+  return Fail(
+      Code::kMissing, Reason::kOriginsUnreachable,
+      "this host does not hold all that the query needs, and no origin can be reached ({}); "
+      "try again when one can",
+      reply.error().message);
+}
+
 Error Heads::Diagnose(const format::Token& token, Error error, const std::stop_token& stop) {
   const bool all_answered = error.reason == Reason::kNotHere;
   if (!all_answered && error.reason != Reason::kOriginsUnreachable &&
@@ -486,12 +522,14 @@ Result<uint64_t> Heads::Release(std::vector<Pinned> heads, const std::stop_token
   LACUNA_TRY(CatchUpLocked(heads, true, lock, stop));
   std::vector<mirror::Head> floors;
   std::vector<format::Token> partners;
+  int64_t accepted_ms = 0;
   for (const Pinned& head : heads) {
+    accepted_ms = std::max(accepted_ms, head.accepted_ms);
     const bool below_floor = head.floor && head.floor->number > head.token.number;
     if (!below_floor) floors.push_back({head.token, head.root->uuid, WallMicros()});
     partners.insert(partners.end(), head.partners.begin(), head.partners.end());
   }
-  LACUNA_ASSIGN(const uint64_t sequence, mirror_.floor().Release(floors, partners));
+  LACUNA_ASSIGN(const uint64_t sequence, mirror_.floor().Release(floors, partners, accepted_ms));
   for (const Pinned& head : heads) partners.push_back(head.token);
   for (const format::Token& token : partners) {
     const auto answered = answered_.find(token.table);
@@ -582,7 +620,7 @@ Result<std::optional<format::Token>> Heads::AcceptHistory(const std::string& tab
   // Numbers go first: a crash after that leaves the old floor, and the command can be repeated.
   LACUNA_TRY(mirror_.ForgetNumbers(table));
   LACUNA_TRY(mirror_.floor().AcceptLoss());
-  LACUNA_TRY(mirror_.floor().Forget(table));
+  LACUNA_TRY(mirror_.floor().Forget(table, reply.accepted_ms));
   heard_.erase(table);
   answered_.erase(table);
   if (!head) return std::nullopt;
@@ -591,7 +629,7 @@ Result<std::optional<format::Token>> Heads::AcceptHistory(const std::string& tab
   for (const net::Version& partner : reply.tables.front().partners) {
     partners.push_back(partner.token);
   }
-  LACUNA_TRY(mirror_.floor().Release({&floor, 1}, partners));
+  LACUNA_TRY(mirror_.floor().Release({&floor, 1}, partners, reply.accepted_ms));
   return head->token;
 }
 

@@ -27,9 +27,6 @@
 
 namespace lacuna::host {
 
-// How long one query may wait for origins to name its versions, for all its tables together.
-inline constexpr Duration kConfirmTimeout = std::chrono::seconds(5);
-
 // A version that a query reads.
 struct Pinned {
   format::Token token;
@@ -39,6 +36,8 @@ struct Pinned {
   std::optional<format::Token> floor;
   // If `latest`: the newest versions of other tables that were committed together with this one's.
   std::vector<format::Token> partners;
+  // If `latest`: when the origins' operator had last called on hosts to accept their history.
+  int64_t accepted_ms = 0;
 };
 
 // Thread-safe. It is also the mirror's source of current versions.
@@ -77,11 +76,15 @@ class Heads final : public mirror::VersionSource {
   Result<std::vector<std::string>> ListTables(const net::Limit& limit,
                                               const std::optional<format::VersionName>& at = {});
   // The catalog's version with the token's number, which may be another.
-  Result<net::Version> AskBriefly(const format::Token& token, const std::stop_token& stop);
+  Result<net::Version> AskBriefly(const format::Token& token, const std::stop_token& stop,
+                                  BriefAsks::Stake stake = BriefAsks::Stake::kDetail);
 
   // Fails if the catalog says that the version has expired or never existed. Named versions must
   // work without a catalog, so after a short silence it succeeds.
   Status CheckStillServed(const format::Token& token, const std::stop_token& stop);
+
+  // Fails as a fetch would if no origin can be reached.
+  Status CheckOnline(const std::stop_token& stop);
 
   // To a fetch, an expired version looks like a lost blob, or like a blob on the one origin that is
   // down. Given a fetch's error, returns the true cause as far as the catalog tells it.
@@ -126,15 +129,17 @@ class Heads final : public mirror::VersionSource {
  private:
   struct Heard {
     std::optional<format::Token> latest;
-    Duration confirmed_at{};             // Since the machine started.
-    std::optional<format::Token> named;  // The one with the highest number.
+    Duration confirmed_at{};                // Since the machine started.
+    std::optional<format::Token> named;     // The one with the highest number.
+    std::optional<format::Token> numbered;  // The last head whose number is known to be stored.
   };
 
   Result<net::HeadsReply> AskHeads(const net::HeadsRequest& request, const net::Limit& limit);
+  Status RememberNumber(const Pinned& head);
   uint64_t NewestNumber(const std::string& table) const;
   Result<std::shared_ptr<const format::Root>> PeekAtRoot(const format::Token& token,
                                                          const net::Limit& limit);
-  Result<bool> HeedOperator(const net::HeadsReply& reply,
+  Result<bool> HeedOperator(const net::HeadsReply& reply, size_t floors,
                             const std::map<std::string, int64_t>& heeded,
                             const std::stop_token& stop);
   Status CheckHead(const net::HeadsReply::Found& found, const std::optional<format::Token>& floor,
@@ -156,7 +161,7 @@ class Heads final : public mirror::VersionSource {
   mirror::Mirror& mirror_;
   net::Tier& tier_;
   fill::Filler& filler_;
-  BriefAsks brief_asks_;
+  BriefAsks brief_asks_{tier_};
   std::function<void(const std::string&)> tell_ = [](const std::string&) {};
   std::stop_source stopping_;
   std::atomic<Duration> usual_check_time_{};

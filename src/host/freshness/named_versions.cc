@@ -1,5 +1,7 @@
 #include "host/freshness/named_versions.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "format/instant.h"
 #include "host/wire/request.h"
@@ -19,7 +21,35 @@ Result<format::VersionName> ParseName(std::string_view text) {
   return format::VersionName{.tag = format::FoldCase(text)};
 }
 
+Result<format::VersionName> ParseNameOrPin(const std::string& text,
+                                           std::span<const mirror::PinInfo> pins) {
+  const format::VersionName as_pin{.tag = format::FoldCase(text)};
+  const auto has_it = [&](auto& pin) { return format::FoldCase(pin.name) == as_pin.tag; };
+  Result<format::VersionName> name = ParseName(text);
+  if (std::ranges::none_of(pins, has_it)) return name;
+  // A login may have an '@', and no version has a '/'.
+  if (!name.ok() || *name == as_pin || text.find('/') != std::string::npos) return as_pin;
+  return Fail(Code::kInvalid, Reason::kNameConflict,
+              "'{0}' names a version, and also a pin on this host; give the token that you mean, "
+              "which `lacuna status` shows for the pin. To end the clash, fetch at that token into "
+              "a pin with another name, and run `lacuna unpin {0}`",
+              Printable(text));
+}
+
 }  // namespace
+
+Status CheckNewPinName(const std::string& name) {
+  const Result<format::VersionName> of_table = format::VersionName::Parse("t@" + name);
+  // A date such as 20270105 is a likelier name than a number.
+  constexpr uint64_t kLeastDate = 10'000'000;
+  const bool is_version =
+      of_table.ok() && of_table->tag.empty() && (of_table->root || of_table->number < kLeastDate);
+  if (name.find('@') == std::string::npos && !is_version) return {};
+  return Fail(Code::kInvalid, Reason::kNameConflict,
+              "'{}' can't name a pin, since --at would read it as a version's number, time or "
+              "token; start the name with a letter, and leave out '@'",
+              Printable(name));
+}
 
 std::optional<format::VersionName> NamedVersions::For(const std::string& table) const {
   if (const auto own = by_table.find(table); own != by_table.end()) return own->second;
@@ -28,10 +58,11 @@ std::optional<format::VersionName> NamedVersions::For(const std::string& table) 
   return name;
 }
 
-Result<NamedVersions> ParseNamedVersions(std::span<const std::string> names) {
-  NamedVersions named;
+Result<NamedVersions> ParseNamedVersions(std::span<const std::string> names,
+                                         std::span<const mirror::PinInfo> pins, const User& user) {
+  NamedVersions named{.user = user};
   for (const std::string& text : names) {
-    LACUNA_ASSIGN(const format::VersionName name, ParseName(text));
+    LACUNA_ASSIGN(const format::VersionName name, ParseNameOrPin(text, pins));
     if (name.table.empty() && !named.for_others) named.for_others = name;
     const format::VersionName& first = name.table.empty()
                                            ? *named.for_others

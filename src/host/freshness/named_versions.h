@@ -8,6 +8,8 @@
 
 #include "base/result.h"
 #include "format/token.h"
+#include "host/user.h"
+#include "mirror/types.h"
 
 namespace lacuna::host {
 
@@ -16,12 +18,18 @@ struct NamedVersions {
   std::map<std::string, format::VersionName> by_table;
   // A tag or a time, with no table: it holds for every table that is not named above.
   std::optional<format::VersionName> for_others;
+  User user;  // who named them
 
   // Empty if the table is read at its latest.
   std::optional<format::VersionName> For(const std::string& table) const;
 };
 
-// Fails if a name is malformed, or a table is given two versions.
-Result<NamedVersions> ParseNamedVersions(std::span<const std::string> names);
+// Fails if a name is malformed or can be read two ways, or a table is given two versions. `pins`
+// are the host's.
+Result<NamedVersions> ParseNamedVersions(std::span<const std::string> names,
+                                         std::span<const mirror::PinInfo> pins, const User& user);
+
+// Fails if a query would read this name, or TABLE@ and this name, as another version.
+Status CheckNewPinName(const std::string& name);
 
 }  // namespace lacuna::host

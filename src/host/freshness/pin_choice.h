@@ -20,6 +20,7 @@ struct PinAndTag {
   std::string name;
   std::vector<mirror::PinRecord> fetches;  // The last first.
   TokensByTable tagged;
+  bool tag_known = false;  // An origin has just said what the tag is, or that there is none.
 
   void AddTag(const mirror::PinRecord& tag);
   // The tables that either has.

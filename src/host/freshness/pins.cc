@@ -1,5 +1,7 @@
 #include "host/freshness/pins.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -21,6 +23,17 @@ PinAndTag Gather(std::span<const mirror::PinInfo> pins, const std::string& name)
   return found;
 }
 
+Result<mirror::PinRecord> RecordOfTag(const std::string& tag,
+                                      const Result<net::HeadsReply>& reply) {
+  mirror::PinRecord record{.tag = tag};
+  if (!reply.ok() && reply.error().reason == Reason::kNoSuchTag) return record;
+  LACUNA_TRY(reply);
+  for (const net::HeadsReply::Found& found : reply->tables) {
+    if (found.version) record.versions.push_back({found.version->token});
+  }
+  return record;
+}
+
 }  // namespace
 
 PinAndTag Pins::Recall(const std::string& name) const {
@@ -28,15 +41,32 @@ PinAndTag Pins::Recall(const std::string& name) const {
 }
 
 PinAndTag Pins::Find(const std::string& name) const {
+  const Result<mirror::PinRecord> tag = AskTag(name);
+  return tag.ok() ? Remember(*tag) : Recall(name);
+}
+
+Result<PinAndTag> Pins::Confirm(const std::string& name) const {
+  const Result<mirror::PinRecord> tag = RecordOfTag(
+      name, heads_.tier().Heads({.all = true, .tag = name}, {After(kConfirmTimeout), stop_}));
+  if (tag.ok()) return Remember(*tag);
+  return Fail(Code::kStale, Reason::kLatestUnconfirmed,
+              "no origin said whether '{}' is a tag ({}); try again, or name a version", name,
+              tag.error().message);
+}
+
+PinAndTag Pins::Remember(const mirror::PinRecord& tag) const {
+  const std::string& name = tag.tag;
   const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
   PinAndTag found = Gather(pins, name);
-  const mirror::PinRecord tag = AskTag(name);
+  found.tag_known = true;
   if (tag.versions.empty()) return found;
   found.AddTag(tag);
   for (const mirror::PinInfo& pin : pins) {
     if (format::FoldCase(pin.name) != name || std::ranges::count(pin.records, tag) > 0) continue;
-    // If it fails, the next query tries again.
-    static_cast<void>(heads_.mirror().AddToPin(pin.name, tag));
+    // On a full disk the pin can still be read, and the next query tries again.
+    if (const Status noted = heads_.mirror().AddToPin(pin.name, tag); !noted.ok()) {
+      spdlog::warn("the pin '{}' can't remember its tag: {}", name, noted.error().message);
+    }
   }
   return found;
 }
@@ -60,20 +90,17 @@ std::vector<mirror::PinRecord> Pins::RecordsOf(std::span<const std::vector<Pinne
     }
   }
   for (const std::string& name : tags) {
-    if (mirror::PinRecord tag = AskTag(name); !tag.versions.empty()) records.push_back(tag);
+    if (const auto tag = AskTag(name); tag.ok() && !tag->versions.empty()) records.push_back(*tag);
   }
   return records;
 }
 
-mirror::PinRecord Pins::AskTag(const std::string& tag) const {
-  mirror::PinRecord record{.tag = tag};
-  if (!format::CheckTagName(tag).ok()) return record;
-  const Result<net::HeadsReply> reply = AskHeads({.all = true, .tag = tag});
-  if (!reply.ok()) return record;
-  for (const net::HeadsReply::Found& found : reply->tables) {
-    if (found.version) record.versions.push_back({found.version->token});
-  }
-  return record;
+Result<mirror::PinRecord> Pins::AskTag(const std::string& tag) const {
+  if (!format::CheckTagName(tag).ok()) return mirror::PinRecord{.tag = tag};
+  const auto ask = [&](const net::Limit& limit) {
+    return heads_.tier().Heads({.all = true, .tag = tag}, limit);
+  };
+  return RecordOfTag(tag, heads_.brief_asks().Ask(stop_, ask, BriefAsks::Stake::kVersion));
 }
 
 // The catalog has the partners only of a table's head.

@@ -25,6 +25,8 @@ class Pins {
   // Also asks the origins for a tag of that name, which the pin then remembers for when they are
   // silent.
   PinAndTag Find(const std::string& name) const;
+  // The same, but it waits for origins as a head check does, and is refused as one is.
+  Result<PinAndTag> Confirm(const std::string& name) const;
 
   // The records for a fetch into the pin: one for each group of versions that were read together,
   // and one for each tag that any of them has.
@@ -34,8 +36,9 @@ class Pins {
   std::map<std::string, format::Token> Of(const std::string& table) const;
 
  private:
-  // Empty if there is no such tag, or no origin answers.
-  mirror::PinRecord AskTag(const std::string& tag) const;
+  // Empty if there is no such tag. Fails if no origin says.
+  Result<mirror::PinRecord> AskTag(const std::string& tag) const;
+  PinAndTag Remember(const mirror::PinRecord& tag) const;
   Result<std::map<std::string, uint64_t>> AskPartners(const net::Version& version) const;
   Result<uint64_t> AskLastShared(const net::Version& version, const std::string& table) const;
   Result<std::vector<net::Version>> AskHistory(const format::Token& newest) const;

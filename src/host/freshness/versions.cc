@@ -210,6 +210,14 @@ Status Versions::CheckNameLocked(Wanted& wanted) {
   const format::VersionName& name = wanted.name;
   if (name.tag.empty()) return {};
   if (const Hindsight::UsedPin* used = FindPinLocked(name.tag)) {
+    const std::string own = format::FoldCase(named_.user.PinName(name.tag));
+    const bool has_login = name.tag.find('/') != std::string::npos;
+    if (!has_login && own != name.tag && !pins_.Recall(own).fetches.empty()) {
+      return Fail(Code::kInvalid, Reason::kNameConflict,
+                  "you and the host's owner each have a pin named '{}'; give '{}' for yours, or a "
+                  "token from `lacuna status` for the owner's",
+                  Printable(name.tag), Printable(own));
+    }
     if (used->pin.Tables().contains(name.table)) return {};
     return Fail(
         Code::kNotFound, Reason::kNoSuchVersion,
@@ -280,10 +288,7 @@ Error Versions::Diagnose(Error error) {
 Result<Json> Versions::Release() {
   const MutexLock lock(mutex_);
   LACUNA_TRY(AwaitLocked(Standing::kVouched));
-  std::vector<Pinned> latest;
-  for (const auto& [table, pinned] : pinned_) {
-    if (pinned.latest) latest.push_back(pinned);
-  }
+  const std::vector<Pinned> latest = LatestLocked();
   Json releases = Json::object();
   if (!latest.empty()) {
     LACUNA_TRY(CheckUnusedNamesLocked());
@@ -293,9 +298,26 @@ Result<Json> Versions::Release() {
   return releases;
 }
 
-void Versions::BeginAnswer() {
+std::vector<Pinned> Versions::LatestLocked() const {
+  std::vector<Pinned> latest;
+  for (const auto& [table, pinned] : pinned_) {
+    if (pinned.latest) latest.push_back(pinned);
+  }
+  return latest;
+}
+
+bool Versions::ReadsLatest() const {
   const MutexLock lock(mutex_);
+  return !LatestLocked().empty();
+}
+
+Status Versions::BeginAnswer() {
+  const MutexLock lock(mutex_);
+  if (std::vector<Pinned> latest = LatestLocked(); !latest.empty()) {
+    LACUNA_TRY(heads_.Release(std::move(latest), stop_));
+  }
   answering_ = true;
+  return {};
 }
 
 // A version may be named for a table that the query does not read. But with a mistyped table, as

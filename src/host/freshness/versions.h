@@ -66,11 +66,13 @@ class Versions {
   // The error, or the expiry of a version if that is what lies behind it.
   Error Diagnose(Error error);
 
-  // The last step before an answer leaves. Returns the sequence number of each table that is read
+  // For an answer that has its first rows. Returns the sequence number of each table that is read
   // at its latest. A run that is repeated calls it again.
   Result<Json> Release();
-  // The answer's first byte is leaving, so nothing can be pinned or repeated any more.
-  void BeginAnswer();
+  // The answer's first byte is about to leave, so nothing can be pinned or repeated any more. But
+  // it refuses with Reason::kOvertaken if a newer version has been released since this one was.
+  Status BeginAnswer();
+  bool ReadsLatest() const;
 
   // What decides whether a run that failed is repeated. host/run/reruns.h explains each.
   struct Findings {
@@ -109,6 +111,7 @@ class Versions {
   Hindsight::UsedPin* FindPinLocked(const std::string& name) LACUNA_REQUIRES(mutex_);
   Status CheckNameLocked(Wanted& wanted) LACUNA_REQUIRES(mutex_);
   Status ChooseFromPinsLocked(std::span<Wanted> named) LACUNA_REQUIRES(mutex_);
+  std::vector<Pinned> LatestLocked() const LACUNA_REQUIRES(mutex_);
   Status CheckUnusedNamesLocked() LACUNA_REQUIRES(mutex_);
 
   Heads& heads_;

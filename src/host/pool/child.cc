@@ -99,6 +99,11 @@ void Child::Hold(bool held) const { ::kill(pid_, held ? SIGSTOP : SIGCONT); }
 
 bool Child::HasEnded() const { return IsReadable(*link_, 0); }
 
+bool Child::IsGone() const {
+  siginfo_t end{};
+  return ::waitid(P_PID, pid_, &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_pid != 0;
+}
+
 int Child::AwaitEnd() const {
   Kill();
   const siginfo_t end = Await(pid_, WNOWAIT);

@@ -33,6 +33,8 @@ class Child {
   void Hold(bool held) const;
   // For one that has nothing to say.
   bool HasEnded() const;
+  // Whether it has ended, and its memory is free.
+  bool IsGone() const;
   // Kills it if need be. Returns the signal that ended it, or 0 if it exited.
   int AwaitEnd() const;
 

@@ -12,6 +12,8 @@ constexpr uint64_t kOccupantBytesMin = 48'000'000;
 constexpr size_t kOccupantsAlwaysAdmitted = 3;
 // About what the kernel can fault in for one thread.
 constexpr uint64_t kGrowthBytesPerMicrosecond = 3000;
+// What a worker takes in one of the kernel's ticks, before it sees that it has passed its grant.
+constexpr uint64_t kStepBytes = 8'000'000;
 constexpr std::chrono::microseconds kLookIntervalMin(1000);
 constexpr std::chrono::microseconds kLookIntervalMax(50'000);
 
@@ -48,6 +50,25 @@ uint64_t MemoryPlan::Allowance(uint64_t fixed_bytes, std::span<const Occupant> o
     left = Less(left, occupants[i].bytes);
   }
   return std::max({left, room / occupants.size(), kOccupantBytesMin});
+}
+
+std::vector<uint64_t> MemoryPlan::Grants(uint64_t fixed_bytes, uint64_t passing_bytes,
+                                         std::span<const Occupant> occupants) const {
+  uint64_t free = Less(kill_bytes(), fixed_bytes + passing_bytes);
+  for (const Occupant& occupant : occupants) free = Less(free, occupant.bytes);
+  const uint64_t share = free / std::max<size_t>(occupants.size(), 1);
+  // If not all can have a step, those that are growing take theirs one at a time. With nothing
+  // free, that goes on until someone is killed, unless memory is about to come back.
+  size_t steps = free >= kStepBytes || (passing_bytes == 0 && !Victim(fixed_bytes, occupants))
+                     ? std::max<size_t>(free / kStepBytes, 1)
+                     : 0;
+  std::vector<uint64_t> grants;
+  for (const Occupant& occupant : occupants) {
+    const bool waits = occupant.standing && share < kStepBytes && steps == 0;
+    if (occupant.standing && steps > 0) --steps;
+    grants.push_back(waits ? 0 : occupant.bytes + Less(share, kStepBytes));
+  }
+  return grants;
 }
 
 std::optional<size_t> MemoryPlan::Victim(uint64_t fixed_bytes,

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/clock.h"
 
@@ -17,6 +18,7 @@ struct Occupant {
   bool stalled = false;    // Its client has stopped reading.
   bool alone = false;      // It is being run again already.
   bool settled = false;    // It has run for long enough to have taken what it needs at first.
+  bool standing = false;   // It has used up its grant.
 };
 
 // `fixed_bytes` is all that is not an occupant's. Idle workers are left out, since they go first.
@@ -33,13 +35,17 @@ class MemoryPlan {
   bool IsCrowd(uint64_t others_bytes) const { return others_bytes > limit_bytes_ / 8; }
   // What an occupant should keep within, by spilling or by failing.
   uint64_t Allowance(uint64_t fixed_bytes, std::span<const Occupant> occupants, size_t index) const;
+  // What each occupant may hold until the next look, past which it stands still. Together they
+  // fit the limit. `passing_bytes` are those of idle workers, and of killed ones that are not gone.
+  std::vector<uint64_t> Grants(uint64_t fixed_bytes, uint64_t passing_bytes,
+                               std::span<const Occupant> occupants) const;
   // Who must be killed now, if anyone.
   std::optional<size_t> Victim(uint64_t fixed_bytes, std::span<const Occupant> occupants) const;
   // How long it is safe not to look, while this many threads may be filling memory.
   Duration LookInterval(uint64_t total_bytes, size_t threads) const;
 
  private:
-  // Memory grows between two looks, and until a kill has taken effect.
+  // The rest is for what the daemon takes between two looks, and for the last step past a grant.
   uint64_t kill_bytes() const { return limit_bytes_ - (limit_bytes_ / 12); }
 
   uint64_t limit_bytes_;

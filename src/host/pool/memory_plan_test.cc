@@ -34,6 +34,22 @@ TEST(MemoryPlan, AGreedyQueryCannotSqueezeOutAModestOrAnAnsweringOne) {
   EXPECT_EQ(plan.Allowance(kFixed, Occupants{{900 * kMb}, {50 * kMb, true}}, 1), 1000 * kMb);
 }
 
+TEST(MemoryPlan, GrantsTogetherFitBesideWhatIsNotYetFree) {
+  const MemoryPlan plan(kLimit);
+  const Occupants occupants{{300 * kMb}, {50 * kMb}, {50 * kMb}};
+  EXPECT_THAT(plan.Grants(kFixed, 0, occupants),
+              ::testing::ElementsAre(492 * kMb, 242 * kMb, 242 * kMb));
+  EXPECT_THAT(plan.Grants(kFixed, 570 * kMb, occupants),
+              ::testing::ElementsAre(302 * kMb, 52 * kMb, 52 * kMb));
+}
+
+TEST(MemoryPlan, WithNothingFreeOneGoesOnUnlessMemoryIsComingBack) {
+  const MemoryPlan plan(kLimit);
+  const Occupants full(2, {.bytes = 499 * kMb, .standing = true});
+  EXPECT_THAT(plan.Grants(kFixed, 0, full), ::testing::ElementsAre(499 * kMb, 0));
+  EXPECT_THAT(plan.Grants(kFixed, 50 * kMb, full), ::testing::ElementsAre(0, 0));
+}
+
 TEST(MemoryPlan, ThreeAlwaysRunAndMoreIfEachHasItsMinimum) {
   const MemoryPlan plan(kLimit);
   EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Occupants(2, {500 * kMb})));

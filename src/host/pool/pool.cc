@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "host/worker/grant.h"
 #include "net/transport/link_queue.h"
 
 namespace lacuna::host {
@@ -65,9 +66,7 @@ WorkerPool::WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, Threa
 bool WorkerPool::AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& stop) {
   if (turn == Turn::kAlone) {
     turn_changed_.wait_for(lock, stop, kAloneWaitMax, [this]() LACUNA_REQUIRES(mutex_) {
-      uint64_t bytes = 0;
-      for (const Occupant& occupant : OccupantsLocked()) bytes += occupant.bytes;
-      return alone_ == 0 && !plan_.IsCrowd(bytes);
+      return alone_ == 0 && (busy_.empty() || !IsCrowdLocked(nullptr));
     });
     ++alone_;
   }
@@ -136,10 +135,13 @@ WorkerPool::Loan WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
   worker->answering = false;
   worker->stalled = false;
   worker->crowded = false;
+  worker->spill_refusal = {};
   worker->busy_since = Clock::now();
   busy_.push_back(worker);
   GiveWayLocked();
+  MeasureLocked();
   AllowLocked(OccupantsLocked(), busy_.size() - 1);
+  GrantLocked();
   if (!std::exchange(watching_, true)) work_began_.notify_one();
   Worker* const lent = worker.get();
   return {lent, [this, kept = std::move(worker)](Worker*) mutable { GiveBack(std::move(kept)); }};
@@ -148,6 +150,7 @@ WorkerPool::Loan WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
 void WorkerPool::GiveBack(WorkerPtr worker) {
   // The engine keeps its spill folder, and much memory, until it ends.
   const bool keep = worker->reusable && worker->roots_sent <= kRootsMax &&
+                    worker->spill_room.empty() &&
                     !PosixFileSystem().Stat(settings_.SpillFolderOf(worker->process->pid())).ok();
   const MutexLock lock(mutex_);
   std::erase(busy_, worker);
@@ -159,6 +162,9 @@ void WorkerPool::GiveBack(WorkerPtr worker) {
     net::LinkQueue::OfProcess().KeepShortUntil(After(kSmallQueriesExpectedFor));
   }
   if (keep && !worker->condemned.stop_requested()) {
+    // It may still be freeing its query's memory.
+    worker->grant_bytes = UINT64_MAX;
+    SetGrant(worker->process->pid(), worker->grant_bytes);
     idle_.push_back(std::move(worker));
   } else {
     RetireLocked(std::move(worker));
@@ -180,14 +186,22 @@ void WorkerPool::GiveWayLocked() {
   for (const WorkerPtr& worker : busy_) Hold(*worker, still && is_old(worker));
 }
 
-void WorkerPool::RetireLocked(WorkerPtr worker) {
+void WorkerPool::KillLocked(const WorkerPtr& worker) {
   worker->process->Kill();
+  if (worker->ending_bytes > 0) return;
+  worker->ending_bytes = worker->memory_bytes.exchange(0);
+  ending_.push_back(worker);
+}
+
+void WorkerPool::RetireLocked(WorkerPtr worker) {
+  KillLocked(worker);
   // Freeing gigabytes takes a while.
   const Path spill = settings_.FolderOf(worker->process->pid());
   helpers_.Run([ending = std::move(worker), spill] {
     ending->process->AwaitEnd();
     std::error_code ignored;  // The next start empties the folder too.
     std::filesystem::remove_all(spill, ignored);
+    ending->spill_room.clear();
   });
 }
 
@@ -246,7 +260,10 @@ void WorkerPool::MeasureLocked() {
     const Residence held = worker->process->residence();
     file_bytes = std::max(file_bytes, held.file_bytes);
     const uint64_t own = held.private_bytes - std::min(held.private_bytes, shared.private_bytes);
-    worker->memory_bytes = worker->condemned.stop_requested() ? 0 : own + kUnseenWorkerBytes;
+    // A process that is ending shows no memory, long before it has freed it.
+    if (held.private_bytes > 0 || worker->memory_bytes == 0) {
+      worker->memory_bytes = worker->condemned.stop_requested() ? 0 : own + kUnseenWorkerBytes;
+    }
     usage_.worker_bytes += worker->memory_bytes;
   };
   std::ranges::for_each(busy_, measure);
@@ -254,6 +271,7 @@ void WorkerPool::MeasureLocked() {
   const Residence daemon = OwnResidence();
   fixed_bytes_ =
       daemon.private_bytes + shared.private_bytes + std::max(file_bytes, daemon.file_bytes);
+  if (busy_.empty()) resting_bytes_ = fixed_bytes_;
   usage_.total_bytes = fixed_bytes_ + usage_.worker_bytes;
   usage_.peak_bytes = std::max(usage_.peak_bytes, usage_.total_bytes);
   usage_.workers = busy_.size() + idle_.size();
@@ -264,21 +282,48 @@ std::vector<Occupant> WorkerPool::OccupantsLocked() const {
   occupants.reserve(busy_.size());
   const Clock::time_point settled_before = Clock::now() - kSettlingTime;
   for (const WorkerPtr& worker : busy_) {
-    occupants.push_back({worker->memory_bytes, worker->answering, worker->stalled, worker->alone,
-                         worker->busy_since < settled_before});
+    occupants.push_back(
+        {worker->memory_bytes, worker->answering, worker->stalled, worker->alone,
+         worker->busy_since<settled_before, worker->memory_bytes> worker->grant_bytes});
   }
   return occupants;
 }
 
+// What other queries fetch and send is in the daemon's memory, so even small workers may be a
+// crowd.
+bool WorkerPool::IsCrowdLocked(const Worker* beside) const {
+  uint64_t bytes = fixed_bytes_ - std::min(fixed_bytes_, resting_bytes_);
+  for (const WorkerPtr& worker : busy_) {
+    if (worker.get() != beside) bytes += worker->memory_bytes;
+  }
+  return plan_.IsCrowd(bytes);
+}
+
 void WorkerPool::AllowLocked(std::span<const Occupant> occupants, size_t index) {
   Worker& worker = *busy_[index];
-  uint64_t busy_bytes = 0;
-  for (const Occupant& occupant : occupants) busy_bytes += occupant.bytes;
-  if (plan_.IsCrowd(busy_bytes - occupants[index].bytes)) worker.crowded = true;
+  if (occupants.size() > 1 && (!worker.alone || IsCrowdLocked(&worker))) worker.crowded = true;
   const uint64_t allowance = plan_.Allowance(fixed_bytes_, occupants, index) - kUnseenWorkerBytes +
                              spawner_.template_residence().private_bytes;
   if (std::exchange(worker.allowance_bytes, allowance) != allowance) {
     SetAllowance(worker.process->pid(), allowance);
+  }
+}
+
+void WorkerPool::GrantLocked() {
+  uint64_t passing_bytes = 0;
+  for (const WorkerPtr& worker : idle_) passing_bytes += worker->memory_bytes;
+  std::erase_if(ending_, [&](const std::weak_ptr<Worker>& ending) {
+    const WorkerPtr worker = ending.lock();
+    if (!worker || worker->process->IsGone()) return true;
+    passing_bytes += worker->ending_bytes;
+    return false;
+  });
+  const std::vector<uint64_t> grants = plan_.Grants(fixed_bytes_, passing_bytes, OccupantsLocked());
+  const uint64_t shared_bytes = spawner_.template_residence().private_bytes;
+  for (size_t i = 0; i < busy_.size(); ++i) {
+    if (std::exchange(busy_[i]->grant_bytes, grants[i]) == grants[i]) continue;
+    SetGrant(busy_[i]->process->pid(),
+             std::max(grants[i], kUnseenWorkerBytes) - kUnseenWorkerBytes + shared_bytes);
   }
 }
 
@@ -300,7 +345,8 @@ void WorkerPool::EnforceMemoryLocked() {
 
   const std::vector<Occupant> occupants = OccupantsLocked();
   for (size_t i = 0; i < busy_.size(); ++i) AllowLocked(occupants, i);
-  if (const auto victim = plan_.Victim(fixed_bytes_, occupants)) CondemnLocked(*busy_[*victim]);
+  if (const auto victim = plan_.Victim(fixed_bytes_, occupants)) CondemnLocked(busy_[*victim]);
+  GrantLocked();
 }
 
 // Each engine keeps to the limit by itself, but several together could pass it.
@@ -315,17 +361,17 @@ void WorkerPool::EnforceSpillLocked() {
   }
   spill_bytes_ = total_bytes;
   if (spilling < 2 || total_bytes <= settings_.engine.spill_bytes_max) return;
-  Worker& victim = **std::ranges::max_element(busy_, {}, [](const WorkerPtr& worker) {
+  const WorkerPtr& victim = *std::ranges::max_element(busy_, {}, [](const WorkerPtr& worker) {
     return std::pair(worker->spill_bytes > 0 && !worker->answering, worker->spill_bytes);
   });
-  victim.crowded = true;
+  victim->crowded = true;
   CondemnLocked(victim);
 }
 
-void WorkerPool::CondemnLocked(Worker& worker) {
+void WorkerPool::CondemnLocked(const WorkerPtr& worker) {
   ++usage_.workers_condemned;
-  worker.condemned.request_stop();
-  worker.process->Kill();
+  worker->condemned.request_stop();
+  KillLocked(worker);
 }
 
 }  // namespace lacuna::host

@@ -35,6 +35,9 @@ struct Worker {
   bool reusable = false;      // It is between jobs.
   // As in the worker's ParsedMetadata.
   std::map<std::string, std::shared_ptr<const format::Root>> roots;
+  // Reservations in the disk budget, which end once the worker's folder is removed.
+  std::vector<std::shared_ptr<void>> spill_room;
+  Status spill_refusal;  // Why it got no more.
 
   // The holder tells the pool.
   std::atomic<bool> answering = false;
@@ -42,13 +45,15 @@ struct Worker {
 
   // The pool tells the holder.
   std::stop_source condemned;  // It took too much memory or spill space, and has been killed.
-  std::atomic<bool> crowded = false;  // Other queries held much memory during this loan.
+  std::atomic<bool> crowded = false;  // It might have fitted without the queries beside it.
   std::atomic<uint64_t> memory_bytes = 0;
 
   // The pool's own, under its mutex.
   bool alone = false;
   bool held = false;  // It stands still for a newer query.
   uint64_t allowance_bytes = 0;
+  uint64_t grant_bytes = UINT64_MAX;
+  uint64_t ending_bytes = 0;  // What it had when it was killed.
   uint64_t spill_bytes = 0;
   Clock::time_point busy_since;
   Clock::time_point idle_since;
@@ -100,14 +105,17 @@ class WorkerPool {
   Loan LendLocked(WorkerPtr worker, Turn turn) LACUNA_REQUIRES(mutex_);
   void GiveBack(WorkerPtr worker);
   void GiveWayLocked() LACUNA_REQUIRES(mutex_);
+  void KillLocked(const WorkerPtr& worker) LACUNA_REQUIRES(mutex_);
   void RetireLocked(WorkerPtr worker) LACUNA_REQUIRES(mutex_);
   void Supervise(const std::stop_token& stop);
   void MeasureLocked() LACUNA_REQUIRES(mutex_);
   std::vector<Occupant> OccupantsLocked() const LACUNA_REQUIRES(mutex_);
+  bool IsCrowdLocked(const Worker* beside) const LACUNA_REQUIRES(mutex_);
   void AllowLocked(std::span<const Occupant> occupants, size_t index) LACUNA_REQUIRES(mutex_);
+  void GrantLocked() LACUNA_REQUIRES(mutex_);
   void EnforceMemoryLocked() LACUNA_REQUIRES(mutex_);
   void EnforceSpillLocked() LACUNA_REQUIRES(mutex_);
-  void CondemnLocked(Worker& worker) LACUNA_REQUIRES(mutex_);
+  void CondemnLocked(const WorkerPtr& worker) LACUNA_REQUIRES(mutex_);
 
   const WorkerSettings settings_;
   const MemoryPlan plan_;
@@ -126,8 +134,11 @@ class WorkerPool {
   size_t alone_ LACUNA_GUARDED_BY(mutex_) = 0;     // turns of that kind
   std::vector<WorkerPtr> busy_ LACUNA_GUARDED_BY(mutex_);
   std::deque<WorkerPtr> idle_ LACUNA_GUARDED_BY(mutex_);  // the last to be used is last
+  // Killed, with memory that may not be free yet.
+  std::vector<std::weak_ptr<Worker>> ending_ LACUNA_GUARDED_BY(mutex_);
   // Of the daemon, the template and the program's code.
   uint64_t fixed_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  uint64_t resting_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;  // That, when last no query ran.
   bool watching_ LACUNA_GUARDED_BY(mutex_) = false;
   RightOfWay right_of_way_ LACUNA_GUARDED_BY(mutex_);
   PoolUsage usage_ LACUNA_GUARDED_BY(mutex_);

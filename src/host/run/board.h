@@ -1,6 +1,7 @@
 // The queries that are running on this host, and those that ended last.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -41,7 +42,11 @@ class QueryBoard {
   // The longest that a query has now been waiting for a worker, or for room on the disk.
   Duration longest_wait() const;
 
+  // The memory of all the answers that wait for their clients. Each Outbox adds its own.
+  std::atomic<uint64_t>& unsent_bytes() { return unsent_bytes_; }
+
  private:
+  std::atomic<uint64_t> unsent_bytes_ = 0;
   mutable Mutex mutex_;
   uint64_t last_id_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::map<uint64_t, Activity*> running_ LACUNA_GUARDED_BY(mutex_);

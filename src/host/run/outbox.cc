@@ -19,6 +19,7 @@ constexpr uint64_t kDirectBytesMax = uint64_t{48} << 10;
 constexpr uint64_t kMemoryBytesMax = uint64_t{8} << 20;
 // One piece may take this share of the host's memory, since it leaves only when it is whole.
 constexpr uint64_t kPiecePartsOfMemory = 32;
+constexpr uint64_t kSharePartsOfMemory = 8;
 constexpr uint64_t kSpoolAheadBytesMax = 256'000'000;
 constexpr uint64_t kSpoolBytesMax = 4'000'000'000;
 constexpr Duration kLookInterval = milliseconds(50);
@@ -42,6 +43,16 @@ Outbox::~Outbox() {
   changed_.notify_all();
   changed_.wait(lock, [this]() LACUNA_REQUIRES(mutex_) { return !sending_; });
   parts_.spill.Unspool(spooled_bytes_);
+  parts_.board.unsent_bytes() -= counted_bytes_;
+}
+
+void Outbox::RecountLocked() {
+  const uint64_t bytes = memory_bytes_ + leaving_bytes_;
+  parts_.board.unsent_bytes() += bytes - std::exchange(counted_bytes_, bytes);
+}
+
+uint64_t Outbox::SharesTaken() const {
+  return parts_.board.unsent_bytes() / (parts_.workers.memory_bytes_max() / kSharePartsOfMemory);
 }
 
 Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter) {
@@ -59,8 +70,16 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   bytes_added_ += kDirectBytesMax;
 
   MutexLock lock(mutex_);
+  // A piece that has begun to leave can't be taken back, however long its client stalls.
+  if (status_.ok() && !sending_ && piece_bytes > 0 && SharesTaken() >= 2) {
+    status_ = Fail(Code::kMissing, Reason::kHostBusy,
+                   "answers that their clients are not reading fill a quarter of this host's "
+                   "memory; `lacuna ps` lists them");
+    return status_;
+  }
   blocks_.push_back(std::move(added));
   memory_bytes_ += size;
+  RecountLocked();
   if (piece_bytes_left_ == 0) {
     ready_ = blocks_.size();
     changed_.notify_all();
@@ -69,7 +88,7 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   const uint64_t piece_bytes_max =
       std::max(kMemoryBytesMax, parts_.workers.memory_bytes_max() / kPiecePartsOfMemory);
   return Await(lock, waiter, [&]() LACUNA_REQUIRES(mutex_) {
-    if (memory_bytes_ <= kMemoryBytesMax) return true;
+    if (memory_bytes_ <= (SharesTaken() == 0 ? kMemoryBytesMax : 0)) return true;
     if (ready_ > 0 || writing_since_) return false;
     if (memory_bytes_ <= piece_bytes_max || SpoolLocked(kSpoolBytesMax)) return true;
     status_ = Fail(Code::kMissing, Reason::kOutOfMemory,
@@ -113,7 +132,7 @@ Status Outbox::Await(MutexLock& lock, const Waiter& waiter, const std::function<
 Status Outbox::RelieveLocked(Duration stalled_for) {
   if (memory_bytes_ == 0 || stalled_for < kSpoolForOthersAfter) return {};
   const Duration others_wait = parts_.board.longest_wait();
-  if (others_wait < kSpoolForOthersAfter && !parts_.workers.tight()) {
+  if (others_wait < kSpoolForOthersAfter && !parts_.workers.tight() && SharesTaken() == 0) {
     const uint64_t ahead = std::min(kSpoolAheadBytesMax, parts_.spill.spool_bytes_max() / 4);
     if (stalled_for >= kStalledAfter) SpoolLocked(std::max(ahead, spooled_bytes_));
     return {};
@@ -150,6 +169,7 @@ bool Outbox::SpoolLocked(uint64_t own_bytes_max) {
     spool_end_ += InWholeFileBlocks(block->size);
     spooled_bytes_ += block->size;
     memory_bytes_ -= block->size;
+    RecountLocked();
   }
   return true;
 }
@@ -166,6 +186,7 @@ void Outbox::DropUnbegunLocked() {
   parts_.spill.Unspool(unspooled);
   blocks_.erase(unbegun, blocks_.end());
   ready_ = std::min(ready_, blocks_.size());
+  RecountLocked();
 }
 
 void Outbox::Send() {
@@ -178,6 +199,8 @@ void Outbox::Send() {
     --ready_;
     const bool spooled = block.bytes.empty();
     memory_bytes_ -= block.bytes.size();
+    leaving_bytes_ = block.size;
+    RecountLocked();
     writing_since_ = Clock::now();
     changed_.notify_all();
     lock.unlock();
@@ -185,6 +208,8 @@ void Outbox::Send() {
     const bool freed = spooled && Free(block).ok();
     lock.lock();
     writing_since_.reset();
+    leaving_bytes_ = 0;
+    RecountLocked();
     if (freed) {
       spooled_bytes_ -= block.size;
       parts_.spill.Unspool(block.size);

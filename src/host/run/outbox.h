@@ -3,6 +3,7 @@
 // A little waits in memory, and then the worker waits. But a worker is too large to keep for a
 // client that has stopped reading, so the rest of that answer is *spooled* to a file: some of it in
 // any case, and as much as there is room for once another query needs what this one holds.
+// All outboxes together have a share of the host's memory, past which none keeps what it can spool.
 #pragma once
 
 #include <condition_variable>
@@ -24,7 +25,7 @@
 namespace lacuna::host {
 
 // For one thread. Another gives the observer whole pieces, in order. After a failure every call
-// fails: with kCancelled, or with kMissing (reader_stalled, out_of_memory).
+// fails: with kCancelled, or with kMissing (reader_stalled, host_busy, out_of_memory).
 class Outbox {
  public:
   // Who waits, and until when. `on_stall` hears whether the client has stopped reading.
@@ -56,6 +57,9 @@ class Outbox {
 
   Status Await(MutexLock& lock, const Waiter& waiter, const std::function<bool()>& done)
       LACUNA_REQUIRES(mutex_);
+  void RecountLocked() LACUNA_REQUIRES(mutex_);
+  // How many times over all outboxes have their share of the memory.
+  uint64_t SharesTaken() const;
   Status RelieveLocked(Duration stalled_for) LACUNA_REQUIRES(mutex_);
   bool SpoolLocked(uint64_t own_bytes_max) LACUNA_REQUIRES(mutex_);
   bool OpenSpoolLocked() LACUNA_REQUIRES(mutex_);
@@ -75,6 +79,8 @@ class Outbox {
   std::deque<Block> blocks_ LACUNA_GUARDED_BY(mutex_);
   size_t ready_ LACUNA_GUARDED_BY(mutex_) = 0;  // The first blocks, whose pieces are whole.
   uint64_t memory_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  uint64_t leaving_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;  // of the block that is being written
+  uint64_t counted_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;  // in the board's sum
   std::optional<Clock::time_point> writing_since_ LACUNA_GUARDED_BY(mutex_);
   // The other thread has started, and has not ended.
   bool sending_ LACUNA_GUARDED_BY(mutex_) = false;

@@ -83,9 +83,10 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
   return RunAttempts({"query", parts, spec, asker}, [&](Attempt& attempt) -> Result<Json> {
     Json stats;
     const auto release = [&] { return Release(attempt); };
-    const auto begin = [&](const Json& head) {
-      attempt.versions().BeginAnswer();
+    const auto begin = [&](const Json& head) -> Status {
+      LACUNA_TRY(attempt.versions().BeginAnswer());
       asker.observer.BeginAnswer(found->content_type, head);
+      return {};
     };
     const auto count = [&](uint64_t rows) -> Result<Json> {
       // A query with several fills goes on loading footers after its release.
@@ -126,11 +127,17 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
                         const Asker& asker) {
   const std::string name = asker.user.PinName(pin);
   const Pins pins(parts.heads, asker.stop);
-  const PinAndTag target = pin.empty() ? PinAndTag() : pins.Find(format::FoldCase(name));
-  ReadAtTag(target, spec.named);
+  PinAndTag target = pin.empty() ? PinAndTag() : pins.Find(format::FoldCase(name));
   const Run run{"fetch", parts, spec, asker, !pin.empty()};
-  return RunAttempts(run, [&](Attempt& attempt) -> Result<Json> {
+  bool tag_came_late = false;
+  const auto fetch = [&](Attempt& attempt) -> Result<Json> {
     LACUNA_TRY(attempt.Execute(query::Mode::kFetch));
+    // The origins were silent about the tag, but have since confirmed a latest version.
+    if (run.will_pin && !target.tag_known && attempt.versions().ReadsLatest()) {
+      LACUNA_ASSIGN(target, pins.Confirm(target.name));
+      tag_came_late = !target.tagged.empty();
+      if (tag_came_late) return Json();
+    }
     LACUNA_ASSIGN(Json reply, Release(attempt));
     if (run.will_pin) {
       LACUNA_ASSIGN(const auto groups, GroupsToRecord(target, attempt.versions()));
@@ -139,7 +146,12 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
     reply["pin"] = run.will_pin ? Json(name) : Json();
     reply["stats"] = attempt.Stats(0);
     return reply;
-  });
+  };
+  ReadAtTag(target, spec.named);
+  LACUNA_ASSIGN(Json reply, RunAttempts(run, fetch));
+  if (!tag_came_late) return reply;
+  ReadAtTag(target, spec.named);
+  return RunAttempts(run, fetch);
 }
 
 Result<std::vector<std::string>> FetchAhead(const Parts& parts, QuerySpec spec,

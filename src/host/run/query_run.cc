@@ -11,7 +11,6 @@
 #include "host/memory_trimmer.h"
 #include "host/metrics.h"
 #include "host/run/board.h"
-#include "host/spill_account.h"
 
 namespace lacuna::host {
 namespace {
@@ -77,7 +76,7 @@ std::vector<std::string_view> InputsOf(const QuerySpec& spec) {
 }  // namespace
 
 Attempt::Attempt(const Run& run, Activity& activity, Hindsight& hindsight,
-                 DefinitionChoice& definitions, int number, WorkerPool::Turn turn)
+                 DefinitionChoice& definitions, int number, WorkerPool::Turn turn, bool series)
     : run_(run),
       activity_(activity),
       hindsight_(hindsight),
@@ -86,10 +85,10 @@ Attempt::Attempt(const Run& run, Activity& activity, Hindsight& hindsight,
       turn_(turn),
       fills_before_(activity.fills.size()),
       versions_(run.parts.heads, run.spec.named, hindsight, run.asker.stop),
-      source_(
-          run.parts, versions_, activity,
-          {run.spec.fetch_limit_bytes.value_or(run.parts.fetch_limit_bytes), run.will_pin,
-           run.asker.stop, run.spec.ahead ? mirror::Purpose::kAhead : mirror::Purpose::kQuery}) {}
+      source_(run.parts, versions_, activity,
+              {run.spec.fetch_limit_bytes.value_or(run.parts.fetch_limit_bytes), run.will_pin,
+               run.asker.stop, run.spec.ahead ? mirror::Purpose::kAhead : mirror::Purpose::kQuery,
+               series}) {}
 
 Result<WorkerPool::Loan> Attempt::AwaitWorker() {
   run_.parts.trimmer.TrimIfNearLimit();  // What the daemon keeps, no worker can have.
@@ -101,6 +100,8 @@ Result<query::Outcome> Attempt::Execute(query::Mode mode, const AnswerFormat& fo
                                         const AnswerPath* answer) {
   // The other modes have little to do but fetch, and keep what they find.
   if (mode == query::Mode::kRun) versions_.AllowGuess();
+  may_use_series_ = mode == query::Mode::kRun;
+  if (!may_use_series_) source_.NeedWholeFills();
   Job job = JobOf(run_.spec, mode, format);
   job.definitions = definitions_.offered();
   return RunJob(std::move(job), answer);
@@ -128,6 +129,7 @@ Result<query::Outcome> Attempt::RunJob(Job job, const AnswerPath* answer) {
   Result<query::Outcome> outcome = RunSession(session, *worker, job, InputsOf(run_.spec));
   activity_.worker = 0;
   worker_crowded_ = worker->crowded;
+  spill_refused_ = !worker->spill_refusal.ok();
   return outcome;
 }
 
@@ -151,6 +153,8 @@ Failure Attempt::Diagnose(Error error) {
           .pin_has_more = found.pin_has_more,
           .worker_was_used = worker_was_used_,
           .worker_crowded = worker_crowded_,
+          .spill_refused = spill_refused_,
+          .series_would_be_smaller = may_use_series_ && source_.had_large_fill(),
           .other_definitions = other_definitions};
 }
 
@@ -181,11 +185,16 @@ struct Course {
   Hindsight hindsight;
   int number = 1;
   WorkerPool::Turn turn = WorkerPool::Turn::kShared;
+  bool series = false;
 
   void Take(Step step, HostMetrics& metrics) {
     switch (step) {
       case Step::kFirst:
       case Step::kCorrectGuess:
+        return;
+      case Step::kSeries:
+        series = true;
+        metrics.QueryRestarted();
         return;
       case Step::kAlone:
         turn = WorkerPool::Turn::kAlone;
@@ -227,7 +236,6 @@ void NoteForOperators(RecentQueries& recent, const Activity& activity, const Sta
 }
 
 Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTask& task) {
-  const std::shared_ptr<void> watch = run.parts.spill.Watch();
   std::optional<BackgroundJob> reporter;
   if (run.spec.progress) {
     reporter.emplace([&](const std::stop_token& stop) {
@@ -245,7 +253,7 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
     attempt.reset();
     course.Take(step, run.parts.metrics);
     attempt = std::make_unique<Attempt>(run, activity, course.hindsight, definitions, course.number,
-                                        course.turn);
+                                        course.turn, course.series);
     reply = task(*attempt);
     if (reply.ok()) return std::nullopt;
     return attempt->Diagnose(reply.error());

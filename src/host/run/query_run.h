@@ -33,7 +33,7 @@ struct Run {
 class Attempt {
  public:
   Attempt(const Run& run, Activity& activity, Hindsight& hindsight, DefinitionChoice& definitions,
-          int number, WorkerPool::Turn turn);
+          int number, WorkerPool::Turn turn, bool series);
 
   // The last two are needed only for Mode::kRun.
   Result<query::Outcome> Execute(query::Mode mode, const AnswerFormat& format = {},
@@ -69,6 +69,8 @@ class Attempt {
   QuerySource source_;
   bool worker_was_used_ = false;
   bool worker_crowded_ = false;
+  bool spill_refused_ = false;
+  bool may_use_series_ = false;
 };
 
 using AttemptTask = std::function<Result<Json>(Attempt&)>;

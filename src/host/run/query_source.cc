@@ -17,6 +17,8 @@ namespace {
 constexpr uint64_t kSeriesFillsPerBudget = 12;
 // Larger fills would be no faster, and would evict more.
 constexpr uint64_t kSeriesFillBytesMax = 256'000'000;
+// The disk's blocks at each end of a chunk, and its file's mark and row.
+constexpr uint64_t kChunkOverheadBytesMax = 16 << 10;
 
 uint64_t BytesOf(const format::FileChunks& file) {
   uint64_t bytes = 0;
@@ -88,6 +90,7 @@ Result<std::vector<std::shared_ptr<const format::Root>>> QuerySource::Resolve(
   for (const Pinned& version : pinned) {
     NoteMetadata({&version.token.root, 1});
     NoteRoot(version.root);
+    if (options_.will_pin) metadata_to_pin_.Note(version.root);
     roots.push_back(version.root);
   }
   return roots;
@@ -101,6 +104,11 @@ Result<std::shared_ptr<const format::Root>> QuerySource::RowsAddedSince(
   LACUNA_ASSIGN(auto root, added_rows_.Between(ends[0], ends[1], LoaderOf(table), roots));
   NoteMetadata(roots);
   NoteRoot(ends[1].root);
+  if (!options_.will_pin) return root;
+  for (const Pinned& end : ends) metadata_to_pin_.Note(end.root);
+  for (const Digest& id : roots) {
+    if (auto between = parts_.mirror.GetRoot(table, id)) metadata_to_pin_.Note(std::move(between));
+  }
   return root;
 }
 
@@ -110,6 +118,7 @@ AddedRows::PageLoader QuerySource::LoaderOf(const std::string& table) {
     LACUNA_TRY(AwaitLeaveToFetch([&] { return std::ranges::any_of(ids, lacking); }));
     LACUNA_ASSIGN(auto pages, filler_.Pages(table, ids, options_.stop));
     NoteMetadata(ids);
+    if (options_.will_pin) metadata_to_pin_.Note(table, ids);
     return pages;
   };
 }
@@ -126,6 +135,7 @@ Result<query::LoadedFooters> QuerySource::Footers(const query::FooterRequest& re
   };
   LACUNA_TRY(AwaitLeaveToFetch([&] { return std::ranges::any_of(request.files, lacking); }));
   LACUNA_ASSIGN(auto loaded, footers_.Load(request));
+  if (options_.will_pin) metadata_to_pin_.Note(request);
   for (const format::FooterPtr& footer : loaded.footers) {
     if (footer) NoteMetadata({&footer->id(), 1});
   }
@@ -137,7 +147,18 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   parts_.trimmer.TrimIfNearLimit();
   const auto lacks = [&] { return parts_.mirror.Examine(needs).lacking.chunks > 0; };
   LACUNA_ASSIGN(const Standing standing, AwaitLeaveToFetch(lacks));
+  uint64_t bytes_needed = 0;
+  for (const format::FileChunks& file : needs) bytes_needed += BytesOf(file);
+  const uint64_t budget = parts_.mirror.usage().budget_bytes;
+  const bool large = !in_series_ && bytes_needed > budget / kSeriesFillsPerBudget;
+  if (large && options_.series) {
+    return Fail(Code::kMissing, Reason::kOverBudget,
+                "the disk budget has no room for {} beside the rest of the query; narrow it, or "
+                "raise disk_budget",
+                FormatSize(bytes_needed));
+  }
   LACUNA_TRY(CheckFill(needs));
+  LACUNA_TRY(CheckMayEvictFor(needs));
   const std::set<std::string> tables = TablesOf(needs);
   {
     const MutexLock lock(mutex_);
@@ -146,13 +167,18 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   }
   mirror::Tenant tenant = tenant_;
   tenant.passing = in_series_;
+  tenant.waits_for_spill = tenant.waits_for_spill || in_series_;
   LACUNA_ASSIGN(std::shared_ptr<fill::Fill> fill,
                 filler_.Start(std::move(needs), std::move(stop), tenant));
+  if (large) had_large_fill_ = true;
   // The mirror may find damage as it opens the files, and whenever it reads them.
   const auto may_fetch = [this, names = Listed(tables)](uint64_t bytes) {
     return CheckSize({.table = names, .bytes_missing = bytes});
   };
+  MutexLock counting(counting_mutex_);
   LACUNA_TRY(may_fetch(fill->Progress().bytes_missing));
+  std::unique_ptr<fill::Fill> counted = fills_.Add(fill);
+  counting.unlock();
   fill->CheckRefetchesWith(may_fetch);
   if (fill->Progress().chunks_missing > 0) {
     for (const std::string& table : tables) {
@@ -163,7 +189,24 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
     const MutexLock lock(mutex_);
     fills_to_pin_.push_back(fill);
   }
-  return fills_.Add(std::move(fill));
+  return counted;
+}
+
+// A fill evicts before it asks for a byte, and a host that is offline could not get those back.
+Status QuerySource::CheckMayEvictFor(std::span<const format::FileChunks> needs) {
+  const mirror::Usage usage = parts_.mirror.usage();
+  const auto fits = [&](const mirror::ChunkCount& more) {
+    return usage.used_bytes + more.bytes + (more.chunks * kChunkOverheadBytesMax) <=
+           usage.budget_bytes;
+  };
+  mirror::ChunkCount needed;
+  for (const format::FileChunks& file : needs) needed += {file.chunks.size(), BytesOf(file)};
+  if (fits(needed)) return {};
+  const mirror::ChunkCount lacking = parts_.mirror.Examine(needs).lacking;
+  if (lacking.chunks == 0 || fits(lacking)) return {};
+  LACUNA_TRY(parts_.heads.CheckOnline(options_.stop));
+  for (const std::string& table : TablesOf(needs)) LACUNA_TRY(versions_.CheckMayFetch(table));
+  return {};
 }
 
 void QuerySource::Observe(std::vector<format::FileChunks> needs, Standing standing) {
@@ -232,11 +275,11 @@ Status QuerySource::CheckSize(const query::ScanSize& size) {
 
 Result<uint64_t> QuerySource::BeginSeries() {
   if (options_.will_pin) return 0;
+  in_series_ = true;
   uint64_t room = parts_.mirror.usage().budget_bytes;
   const std::vector<mirror::PinInfo> pins = parts_.mirror.Pins();
   // Pins may overlap, so this can only be too little.
   for (const mirror::PinInfo& pin : pins) room -= std::min(room / 4 * 3, pin.pinned.bytes);
-  in_series_ = true;
   return std::clamp<uint64_t>(room / kSeriesFillsPerBudget, 1, kSeriesFillBytesMax);
 }
 
@@ -350,7 +393,8 @@ Status QuerySource::Pin(const std::string& name, std::span<const mirror::PinReco
   LACUNA_TRY(parts_.mirror.Pin(name, chunks_to_pin_, metadata_, records));
   // Before the pin, another query may have taken over the room of an early fill.
   for (const auto& fill : fills_to_pin_) LACUNA_TRY(fill->Finish());
-  return {};
+  LACUNA_TRY(metadata_to_pin_.Restore(parts_.mirror, filler_, options_.stop));
+  return parts_.mirror.Flush(metadata_);
 }
 
 }  // namespace lacuna::host

@@ -18,6 +18,7 @@
 #include "host/run/added_rows.h"
 #include "host/run/fill_log.h"
 #include "host/run/footer_loader.h"
+#include "host/run/pinned_metadata.h"
 #include "query/source.h"
 
 namespace lacuna::host {
@@ -28,6 +29,8 @@ struct SourceOptions {
   bool will_pin = false;
   std::stop_token stop;
   mirror::Purpose purpose = mirror::Purpose::kQuery;
+  // Has the engine scan in a series of small fills, even if one fill would fit the budget.
+  bool series = false;
 };
 
 // While the versions are only assumed, it gives what is held, and waits before it fetches.
@@ -58,10 +61,15 @@ class QuerySource final : public query::Source {
   // Call it once the answer is released. It has the deferred chunks fetched, if the fetch limit
   // leaves room for them.
   void StartLaterFill();
-  // Keeps all that the run used from eviction.
+  // Keeps all that the run used from eviction, and sees that it is held.
   Status Pin(const std::string& name, std::span<const mirror::PinRecord> records);
   // By table, what Explain() was told, and an estimate for the files that its sample left out.
   Json Explanation() const;
+  const mirror::Tenant& tenant() const { return tenant_; }
+  // Whether it has started a fill that a series would have split.
+  bool had_large_fill() const { return had_large_fill_; }
+  // Call it first, if the run can't fall back on a series of small fills.
+  void NeedWholeFills() { tenant_.waits_for_spill = true; }
   // Its fills are to say nothing of what should be fetched ahead. Call it first.
   void HideFromFollower() { hidden_from_follower_ = true; }
 
@@ -84,6 +92,7 @@ class QuerySource final : public query::Source {
   void Observe(std::vector<format::FileChunks> needs, Standing standing) LACUNA_REQUIRES(mutex_);
   uint64_t BytesLater(const std::string& table) const LACUNA_REQUIRES(mutex_);
   Status CheckFill(std::span<const format::FileChunks> needs);
+  Status CheckMayEvictFor(std::span<const format::FileChunks> needs);
 
   const Parts& parts_;
   Versions& versions_;
@@ -91,12 +100,16 @@ class QuerySource final : public query::Source {
   Timeline& timeline_;
   const SourceOptions options_;
   AddedRows added_rows_{parts_.heads, options_.stop};
-  const mirror::Tenant tenant_{options_.purpose};
+  mirror::Tenant tenant_{options_.purpose};
   fill::Filler& filler_ =
       options_.purpose == mirror::Purpose::kQuery ? parts_.filler : parts_.filler.Ahead();
   FooterLoader footers_{parts_.mirror, filler_, options_.fetch_limit_bytes, options_.stop};
 
   std::atomic<bool> in_series_ = false;
+  std::atomic<bool> had_large_fill_ = false;
+  PinnedMetadata metadata_to_pin_;
+  // Held from the check of a fill's size until it is counted. Taken before mutex_.
+  Mutex counting_mutex_;
 
   bool hidden_from_follower_ = false;
   mutable Mutex mutex_;

@@ -25,6 +25,15 @@ bool CrashedUsedWorker(const Failure& failure) {
   return failure.error.reason == Reason::kEngineCrashed && failure.worker_was_used;
 }
 
+bool SpillDamaged(const Failure& failure) { return failure.error.reason == Reason::kSpoolDamaged; }
+
+// Its own fills may have had the room that it lacked.
+bool LackedRoom(const Failure& failure) {
+  const bool lacked = failure.error.reason == Reason::kOverBudget ||
+                      (failure.error.reason == Reason::kOutOfMemory && failure.spill_refused);
+  return lacked && failure.series_would_be_smaller;
+}
+
 bool CrowdedOut(const Failure& failure) {
   return failure.error.reason == Reason::kOutOfMemory && failure.worker_crowded;
 }
@@ -64,6 +73,8 @@ constexpr std::array kRules = {
     Rule{GuessedWrong, Step::kCorrectGuess, kEndsByItself},
     Rule{LostWorker, Step::kNewWorker, 3},
     Rule{CrashedUsedWorker, Step::kNewWorker, 1},
+    Rule{SpillDamaged, Step::kNewWorker, 2},
+    Rule{LackedRoom, Step::kSeries, 1},
     Rule{CrowdedOut, Step::kAlone, 3},
     Rule{OvertakenWithMoreTables, Step::kAskAgain, kEndsByItself},
     Rule{Overtaken, Step::kAskAgain, 4},

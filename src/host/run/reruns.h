@@ -14,14 +14,16 @@ namespace lacuna::host {
 struct Failure {
   Error error;
   Duration query_age{};
-  bool answering = false;          // The answer has begun to leave.
-  bool guess_wrong = false;        // It ran ahead of its head check, on other versions.
-  bool latest_expired = false;     // A version that it read as the latest has expired.
-  bool met_more_tables = false;    // Than the run before, which had been overtaken.
-  bool pin_has_more = false;       // A pin that it read has an older choice of versions.
-  bool worker_was_used = false;    // By an earlier query.
-  bool worker_crowded = false;     // Other queries had some of the memory.
-  bool other_definitions = false;  // It would now be offered other views or macros.
+  bool answering = false;                // The answer has begun to leave.
+  bool guess_wrong = false;              // It ran ahead of its head check, on other versions.
+  bool latest_expired = false;           // A version that it read as the latest has expired.
+  bool met_more_tables = false;          // Than the run before, which had been overtaken.
+  bool pin_has_more = false;             // A pin that it read has an older choice of versions.
+  bool worker_was_used = false;          // By an earlier query.
+  bool worker_crowded = false;           // Other queries had some of the memory.
+  bool spill_refused = false;            // The disk budget had no room for its spill.
+  bool series_would_be_smaller = false;  // Than one of its fills.
+  bool other_definitions = false;        // It would now be offered other views or macros.
 };
 
 // How a run differs from the one before.
@@ -30,6 +32,7 @@ enum class Step : uint8_t {
   kCorrectGuess,  // It takes the versions that the same head check has found.
   kNewWorker,     // It needs no new head check either.
   kAlone,         // Likewise, and from now on no other query runs beside it.
+  kSeries,        // Likewise, and from now on it scans in a series of small fills.
   kAskAgain,      // It has a new head check.
   kOlderPin,      // It takes the pin's next choice.
   kRedefined,     // It has other definitions, and so perhaps other tables.

@@ -43,6 +43,13 @@ size_t RunsUntilRefused(const Failure& failure) {
   return worker.steps.size();
 }
 
+TEST(Reruns, AQueryWhoseOwnFillsHadTheRoomRunsOnceAsASeries) {
+  EXPECT_EQ(RunsUntilRefused({.error = Missing(Reason::kOverBudget)}), 1U);
+  EXPECT_EQ(
+      RunsUntilRefused({.error = Missing(Reason::kOverBudget), .series_would_be_smaller = true}),
+      2U);
+}
+
 TEST(Reruns, EachFailureHasItsStep) {
   FakeWorker worker{{
       {.error = Overtaken(), .guess_wrong = true},

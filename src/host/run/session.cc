@@ -12,6 +12,7 @@
 #include "host/freshness/heads.h"
 #include "host/output/encoder.h"
 #include "host/run/worker_calls.h"
+#include "host/spill_account.h"
 
 namespace lacuna::host {
 namespace {
@@ -94,8 +95,11 @@ class WorkerSession {
   Status Take(Message message) {
     if (message.kind == Kind::kData) {
       LACUNA_TRY(noted_);
-      LACUNA_TRY(BeginAnswer());
-      return Send(std::move(message.body), message.tag);
+      if (!released_ || message.body.empty()) return Garbled();
+      if (worker_.answering) return Send(std::move(message.body), message.tag);
+      held_bytes_ += message.body.size();
+      held_.push_back(std::move(message));
+      return held_bytes_ > kUnsentBytesMax ? BeginAnswer() : Status();
     }
     if (message.kind == Kind::kResolve && released_) return Garbled();
     if (message.kind == Kind::kAbandon) {
@@ -107,7 +111,7 @@ class WorkerSession {
       }
     } else if (!noted_.ok()) {
       Reply(message.tag, noted_, {});
-    } else if (calls_.MayWait(message.kind)) {
+    } else if (message.kind == Kind::kSpillRoom || calls_.MayWait(message.kind)) {
       AnswerAside(std::move(message));
     } else {
       Answer(message);
@@ -127,9 +131,26 @@ class WorkerSession {
     if (call.kind == Kind::kRelease || call.kind == Kind::kStats) {
       return AboutAnswer(call, reply.head);
     }
+    if (call.kind == Kind::kSpillRoom)
+      return MakeSpillRoom(ByteReader(call.body).U64(), reply.head);
     if (call.kind != Kind::kIsVouched) return calls_.Answer(call.kind, call.body, reply);
     LACUNA_ASSIGN(const Standing standing, parts_.source.Await(Standing::kAssumed));
     reply.head.U8(standing == Standing::kVouched ? 1 : 0);
+    return {};
+  }
+
+  Status MakeSpillRoom(uint64_t bytes, ByteWriter& out) {
+    SpillAccount& account = parts_.parts.spill;
+    const Timeline::Wait wait(parts_.activity.timeline, Phase::kRoom);
+    const MutexLock lock(spill_mutex_);
+    while (worker_.spill_room.size() * account.step_bytes() < bytes) {
+      // Each of the engine's threads would wait in turn.
+      LACUNA_TRY(worker_.spill_refusal);
+      auto step = account.ReserveStep(parts_.source.tenant(), stop_.get_token());
+      LACUNA_TRY(worker_.spill_refusal = step.status());
+      worker_.spill_room.push_back(*std::move(step));
+    }
+    out.U64(worker_.spill_room.size() * account.step_bytes());
     return {};
   }
 
@@ -186,16 +207,21 @@ class WorkerSession {
   }
 
   Status BeginAnswer() {
-    if (!released_) return Garbled();
-    if (!worker_.answering.exchange(true)) parts_.answer->begin(*released_);
+    if (worker_.answering) return {};
+    LACUNA_TRY(parts_.answer->begin(*released_));
+    worker_.answering = true;
+    for (Message& block : std::exchange(held_, {})) {
+      LACUNA_TRY(Send(std::move(block.body), block.tag));
+    }
     return {};
   }
 
   Status EndAnswer(std::string_view format_name, uint64_t rows) {
-    LACUNA_TRY(BeginAnswer());
+    if (!released_) return Garbled();
     LACUNA_ASSIGN(const Format* format, FindFormat(format_name));
-    if (format->needs_stats) return {};
+    if (format->needs_stats) return BeginAnswer();
     LACUNA_ASSIGN(const Json stats, parts_.answer->stats(rows));
+    LACUNA_TRY(BeginAnswer());
     if (format->stats_ending == nullptr) return {};
     std::string ending = format->stats_ending(stats);
     const size_t piece_bytes = ending.size();
@@ -239,7 +265,12 @@ class WorkerSession {
   WorkerCalls calls_;
   Status noted_;  // The first failure of a call that has no reply.
   std::optional<Json> released_;
+  // The answer's first blocks. A reply would not send so little before its end, by when the answer
+  // might have been overtaken.
+  std::vector<Message> held_;
+  uint64_t held_bytes_ = 0;
 
+  Mutex spill_mutex_;  // for the worker's spill_room and spill_refusal
   Mutex mutex_;
   std::condition_variable call_ended_;
   size_t calls_aside_ LACUNA_GUARDED_BY(mutex_) = 0;

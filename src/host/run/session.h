@@ -23,8 +23,8 @@ namespace lacuna::host {
 struct AnswerPath {
   // Returns the answer's head, as QueryObserver::BeginAnswer takes it.
   std::function<Result<Json>()> release;
-  // Once, before the first block or the end. Until then a lost worker can be replaced quietly.
-  std::function<void(const Json& head)> begin;
+  // Once, just before the first byte leaves. Until it has succeeded, the query can run again.
+  std::function<Status(const Json& head)> begin;
   std::function<Result<Json>(uint64_t rows)> stats;
   Outbox& outbox;
 };

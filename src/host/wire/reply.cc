@@ -6,7 +6,6 @@
 namespace lacuna::host {
 namespace {
 
-constexpr size_t kUnsentBytesMax = size_t{64} << 10;
 constexpr const char* kJsonType = "application/json";
 
 struct Description {

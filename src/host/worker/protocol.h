@@ -49,6 +49,7 @@ enum class Kind : uint8_t {
   kDropFill,
   kAbandon,    // ends every wait for a chunk, since the query has failed
   kIsVouched,  // fails if the query runs on a guess that was wrong
+  kSpillRoom,  // as query::SpillGate
   kRelease,
   kStats,
   kRecall,  // These three stand for query::ReuseStore.

@@ -16,8 +16,10 @@
 #include "host/memory_trimmer.h"
 #include "host/worker/confinement.h"
 #include "host/worker/fork_worker.h"
+#include "host/worker/grant.h"
 #include "host/worker/job.h"
 #include "host/worker/remote_source.h"
+#include "query/spill_gate.h"
 
 namespace lacuna::host {
 namespace {
@@ -34,6 +36,7 @@ void ExitOnError(const Status& status) {
 // SQL can loop without ever calling the daemon.
 void EndWithDaemon(int link_fd) {
   std::thread([link_fd] {
+    ExemptThreadFromGrant();
     pollfd link{.fd = link_fd, .events = POLLRDHUP};
     while (::poll(&link, 1, -1) < 1) {
     }
@@ -47,12 +50,19 @@ void EndWithDaemon(int link_fd) {
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   OwnResidence();     // It opens its file now.
   if (!kSanitized) {  // A sanitizer's report needs the program's files.
+    KeepWithinGrant();
     ExitOnError(Confine(settings.mirror_folder, settings.FolderOf(::getpid())));
   }
   EndWithDaemon(link.fd());
   ExitOnError(engine.Start(settings.SpillFolderOf(::getpid())));
 
   Daemon daemon(link);
+  query::SetSpillGate([&daemon](uint64_t bytes) -> Result<uint64_t> {
+    ByteWriter wanted;
+    wanted.U64(bytes);
+    LACUNA_ASSIGN(const std::string room, daemon.Call(Kind::kSpillRoom, wanted.view()));
+    return ByteReader(room).U64();
+  });
   ParsedMetadata parsed(settings.cache_bytes);
   while (true) {
     const Job job = daemon.BeginJob();

@@ -147,7 +147,9 @@ Status CachedFile::Remove() {
 
 Status CachedFile::Read(uint64_t offset, std::span<char> buffer) {
   LACUNA_ASSIGN(const auto file, cache_.Borrow(entry_, OpenMode::kWrite));
-  return file->Read(offset, buffer);
+  const Status read = file->Read(offset, buffer);
+  if (read.ok()) return {};
+  return Error{Code::kCorrupt, read.error().reason, read.error().message};
 }
 
 Status CachedFile::Write(uint64_t offset, std::string_view bytes) {

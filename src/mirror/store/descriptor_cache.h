@@ -58,6 +58,7 @@ class CachedFile {
   // No write may be running.
   Status Remove();
 
+  // Once the file is open, any failure is damage, and is kCorrupt.
   Status Read(uint64_t offset, std::span<char> buffer);
   // Also starts write-back, if the piece is large enough for that to pay.
   Status Write(uint64_t offset, std::string_view bytes);

@@ -145,6 +145,12 @@ std::vector<PinInfo> PinStore::List() const {
   return list;
 }
 
+bool PinStore::Keeps(const std::string& name, const Digest& hash) const {
+  const std::shared_ptr<const PinSet> pins = Current();
+  const auto pin = pins->find(name);
+  return pin != pins->end() && pin->second.Keeps(hash);
+}
+
 bool PinStore::Keeps(const Digest& hash) const {
   const std::shared_ptr<const PinSet> pins = Current();
   return std::ranges::any_of(*pins, [&](const auto& pin) { return pin.second.Keeps(hash); });

@@ -41,6 +41,7 @@ class PinStore {
 
   std::vector<PinInfo> List() const;
   bool Keeps(const Digest& hash) const;
+  bool Keeps(const std::string& name, const Digest& hash) const;
   uint64_t disk_bytes() const { return disk_bytes_; }
 
  private:

@@ -15,10 +15,23 @@ namespace lacuna::mirror {
 namespace {
 
 constexpr int kFooterRewritesMax = 4;
+// Many threads may each be checking a chunk of any size.
+constexpr uint64_t kCheckPieceBytes = uint64_t{1} << 20U;
 
 bool ReadsBack(SparseFile& file, uint32_t index, std::span<char> buffer) {
   return file.Read(index, buffer).ok() &&
          FastHash({buffer.data(), buffer.size()}) == file.footer()->chunk(index).xxh3;
+}
+
+bool ReadsBackInPieces(SparseFile& file, uint32_t index, std::string& buffer) {
+  const format::Chunk chunk = file.footer()->chunk(index);
+  FastHashStream hash;
+  for (uint64_t done = 0; done < chunk.length; done += buffer.size()) {
+    buffer.resize(std::min(chunk.length - done, kCheckPieceBytes));
+    if (!file.Read(index, buffer, done).ok()) return false;
+    hash.Update(buffer);
+  }
+  return hash.Finish() == chunk.xxh3;
 }
 
 }  // namespace
@@ -151,19 +164,24 @@ Status Recorder::Recheck(const SparseFilePtr& file, std::span<const uint32_t> in
   std::string buffer;
   for (const uint32_t index : indexes) {
     if (!file->Readable(index)) continue;
-    buffer.resize(file->footer()->chunk_range(index).length);
-    if (!ReadsBack(*file, index, buffer)) suspects.push_back(index);
+    if (!ReadsBackInPieces(*file, index, buffer)) suspects.push_back(index);
   }
   return suspects.empty() ? Status() : Repair(file, suspects);
 }
 
 Result<bool> ChunkIntact(SparseFile& file, uint32_t index, std::string& buffer) {
   const format::Chunk chunk = file.footer()->chunk(index);
-  buffer.resize(chunk.length);
-  if (file.Read(index, buffer).ok()) return Sha256(buffer) == chunk.sha256;
-  // A bad sector is damage, and a lack of descriptors is not: it fails this read too.
-  LACUNA_TRY(file.FooterIntact());
-  return false;
+  Sha256Stream hash;
+  for (uint64_t done = 0; done < chunk.length; done += buffer.size()) {
+    buffer.resize(std::min(chunk.length - done, kCheckPieceBytes));
+    if (!file.Read(index, buffer, done).ok()) {
+      // A bad sector is damage, and a lack of descriptors is not: it fails this read too.
+      LACUNA_TRY(file.FooterIntact());
+      return false;
+    }
+    hash.Update(buffer);
+  }
+  return hash.Finish() == chunk.sha256;
 }
 
 Status Recorder::Repair(const SparseFilePtr& file, std::span<const uint32_t> suspects) {

@@ -210,12 +210,12 @@ Status SparseFile::Write(const format::VerifiedChunk& chunk) {
   return {};
 }
 
-Status SparseFile::Read(uint32_t index, std::span<char> buffer) {
+Status SparseFile::Read(uint32_t index, std::span<char> buffer, uint64_t skipped_bytes) {
   if (buffer.empty()) return {};
   MutexLock lock(mutex_);
   const uint64_t offset = RangeLocked(index).offset;
   lock.unlock();
-  return file_.Read(offset, buffer);
+  return file_.Read(offset + skipped_bytes, buffer);
 }
 
 Status SparseFile::Sync() {
@@ -314,8 +314,8 @@ Result<bool> SparseFile::FooterIntact() {
   lock.unlock();
   std::string bytes(range.length, '\0');
   const Status read = file_.Read(range.offset, bytes);
-  // It may have been deleted or cut short just now.
-  if (!read.ok() && !SizeIntact()) return false;
+  // It may have a bad sector there, or have been deleted just now.
+  if (!read.ok() && (read.error().code == Code::kCorrupt || !SizeIntact())) return false;
   LACUNA_TRY(read);
   return marked ? bytes == Mark() : Sha256(bytes) == name_.id;
 }

@@ -107,7 +107,7 @@ class SparseFile {
   // Does nothing if the chunk is readable or nobody claims it.
   Status Write(const format::VerifiedChunk& chunk);
   // Unchecked. The caller must claim the slot.
-  Status Read(uint32_t index, std::span<char> buffer);
+  Status Read(uint32_t index, std::span<char> buffer, uint64_t skipped_bytes = 0);
   // Makes all that is written durable. A failure turns what was not yet durable into holes.
   Status Sync();
 

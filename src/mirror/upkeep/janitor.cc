@@ -162,7 +162,7 @@ Result<ChunkCount> Janitor::VerifyFile(const FileName& name, const std::stop_tok
       if (!file->Readable(index)) continue;
       LACUNA_ASSIGN(const bool intact, ChunkIntact(*file, index, buffer));
       if (!intact) suspects.push_back(index);
-      checked.Add(buffer.size());
+      checked.Add(file->footer()->chunk_range(index).length);
     }
     if (!suspects.empty()) {
       LACUNA_TRY(recorder_.Repair(file, suspects));

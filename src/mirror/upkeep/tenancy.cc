@@ -50,10 +50,24 @@ std::shared_ptr<Admission> Tenancy::Seat::Exchange(std::shared_ptr<Admission> fi
   return std::exchange(fill_, std::move(fill));
 }
 
-std::shared_ptr<void> Tenancy::CountReservation() {
+std::shared_ptr<void> Tenancy::CountReservation(uint64_t tenant) {
   const MutexLock lock(mutex_);
   ++reservations_;
-  return {nullptr, [this](void*) { Ended(&Tenancy::reservations_); }};
+  if (tenant != 0) spillers_.insert(tenant);
+  return {nullptr, [this, tenant](void*) {
+            const MutexLock ending(mutex_);
+            spillers_.extract(tenant);
+            --reservations_;
+            ++departures_;
+            changed_.notify_all();
+          }};
+}
+
+bool Tenancy::SpillWillEndLocked() const {
+  return std::ranges::any_of(spillers_, [&](uint64_t tenant) LACUNA_REQUIRES(mutex_) {
+    const auto queued = queue_.lower_bound({tenant, nullptr});
+    return queued == queue_.end() || queued->first != tenant;
+  });
 }
 
 uint64_t Tenancy::waiting() const {
@@ -61,9 +75,9 @@ uint64_t Tenancy::waiting() const {
   return queue_.size();
 }
 
-void Tenancy::Ended(uint64_t Tenancy::* count) {
+void Tenancy::FillEnded() {
   const MutexLock lock(mutex_);
-  --(this->*count);
+  --fills_;
   ++departures_;
   changed_.notify_all();
 }
@@ -108,7 +122,8 @@ Tenancy::Outcome Tenancy::AwaitRoom(Seat& seat, Error refusal) {
                           : Attempt(seat);
     if (!LacksRoom(outcome)) return outcome;
     refusal = outcome.error();
-    const bool hopeless = !others.own_in_use && (reservations_ == 0 || overdue);
+    const bool hopeless = !others.own_in_use && (reservations_ == 0 || overdue) &&
+                          !(seat.tenant_.waits_for_spill && SpillWillEndLocked());
     if (take_all && others.staying == 0 && alone && hopeless) return refusal;
 
     if (overdue) due = After(patience_);
@@ -125,13 +140,13 @@ Tenancy::Outcome Tenancy::Attempt(Seat& seat) {
   mutex_.unlock();
   Result<std::unique_ptr<Admission>> opened = seat.open_();
   if (!opened.ok()) {
-    Ended(&Tenancy::fills_);
+    FillEnded();
     mutex_.lock();
     return opened.error();
   }
   std::shared_ptr<Admission> fill(opened->release(), [this](Admission* ending) {
     std::default_delete<Admission>()(ending);
-    Ended(&Tenancy::fills_);
+    FillEnded();
   });
   mutex_.lock();
   seat.Exchange(fill);

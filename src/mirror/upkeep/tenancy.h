@@ -64,7 +64,7 @@ class Tenancy {
   Tenancy(const Budget& budget, Duration patience) : budget_(budget), patience_(patience) {}
 
   // Counts room that is reserved for no fill, and that can't be taken over, until the result ends.
-  std::shared_ptr<void> CountReservation();
+  std::shared_ptr<void> CountReservation(uint64_t tenant);
   uint64_t waiting() const;
   uint64_t takeovers() const { return takeovers_; }
 
@@ -88,7 +88,9 @@ class Tenancy {
   // Sets `alone` if no claim but those of the seats that stay can have been in its way.
   Outcome TakeOver(Seat& seat, const std::vector<Seat*>& from, bool& alone) LACUNA_REQUIRES(mutex_);
   Neighbours SurveyLocked(const Seat& seat, bool overdue) const LACUNA_REQUIRES(mutex_);
-  void Ended(uint64_t Tenancy::* count);
+  // Whether a query that is not waiting has a reservation, which will therefore end.
+  bool SpillWillEndLocked() const LACUNA_REQUIRES(mutex_);
+  void FillEnded();
 
   const Budget& budget_;
   const Duration patience_;
@@ -101,6 +103,7 @@ class Tenancy {
   // That have claims: those seated, and any that are opening or ending.
   uint64_t fills_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t reservations_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::multiset<uint64_t> spillers_ LACUNA_GUARDED_BY(mutex_);  // the tenant of each, if it has one
   uint64_t departures_ LACUNA_GUARDED_BY(mutex_) = 0;
   bool taking_over_ LACUNA_GUARDED_BY(mutex_) = false;  // nobody else may open a fill
 };

@@ -138,6 +138,18 @@ TEST_F(TenancyTest, WaitCanBeCancelledAndFootersNeverWait) {
   EXPECT_EQ(began.get().error().code, Code::kCancelled);
 }
 
+TEST_F(TenancyTest, FetchWaitsForAnotherQuerysSpillButNotForItsOwn) {
+  options_.room_wait = {};
+  Restart();
+  const Tenant spiller{.waits_for_spill = true};
+  auto spill = mirror_->Reserve(kBudget - mirror_->usage().used_bytes, spiller.number).value();
+  EXPECT_EQ(Fill(0).Begin(*mirror_, spiller).error().reason, Reason::kOverBudget);
+  auto began = std::async([&] { return Fill(0).Begin(*mirror_, {.waits_for_spill = true}); });
+  EXPECT_EQ(began.wait_for(milliseconds(300)), std::future_status::timeout);
+  spill.reset();
+  EXPECT_OK(began.get());
+}
+
 TEST_F(TenancyTest, FetchingAheadYieldsAtOnceAndEvictsNothingWarmer) {
   Fill running(0);
   Fill ahead(1);

@@ -88,7 +88,8 @@ class HttpClient::Impl {
 
   Task<Status> Call(const Address& address, const Request& request, const ResponseSink& sink,
                     const CallOptions& options) {
-    std::unique_ptr<Stream> stream = TakeIdle(address, options.worked_since);
+    const Credentials own = OwnCredentials();
+    std::unique_ptr<Stream> stream = TakeIdle(address, options.worked_since, own);
     const bool may_repeat = stream && !request.source && !options_.single_connection;
     if (stream) stream->Attach(co_await boost::asio::this_coro::executor);
     for (bool repeating = false;; repeating = true) {
@@ -102,7 +103,7 @@ class HttpClient::Impl {
       }
       RoundTrip trip(*stream, request, options);
       const Status status = co_await RunWatched(trip, *stream, address, sink, options);
-      if (status.ok() && trip.reusable()) KeepIdle(address, std::move(stream));
+      if (status.ok() && trip.reusable()) KeepIdle(address, std::move(stream), own);
       const bool found_dead =
           !status.ok() && status.error().reason == Reason::kClosed && !trip.heard();
       if (!found_dead || !may_repeat || repeating) co_return status;
@@ -111,12 +112,13 @@ class HttpClient::Impl {
   }
 
   Task<Status> ConnectAhead(const Address& address, const CallOptions& options) {
+    const Credentials own = OwnCredentials();
     LACUNA_CO_ASSIGN(std::unique_ptr<Stream> stream, co_await Connect(address, options));
     {
       const MutexLock lock(mutex_);
       connected_ahead_.insert(address);
     }
-    KeepIdle(address, std::move(stream));
+    KeepIdle(address, std::move(stream), own);
     co_return Status();
   }
 
@@ -141,9 +143,18 @@ class HttpClient::Impl {
   static constexpr Duration kRoundTripLife = std::chrono::minutes(2);
   static constexpr Duration kLookInterval = std::chrono::milliseconds(500);
 
+  // A server goes by the grants of the certificate that opened the connection, so one that was
+  // opened before a renewal is not used again. Nor is one from before news of a revocation.
+  using Credentials = std::pair<std::shared_ptr<const void>, std::string>;
+  Credentials OwnCredentials() const {
+    if (!options_.tls || options_.single_connection) return {};
+    return {options_.tls->native(), options_.tls->revocations_digest()};
+  }
+
   struct Idle {
     Address address;
     std::unique_ptr<Stream> stream;
+    Credentials opened_with;
     Deadline expires;
     Deadline since = Clock::now();
   };
@@ -174,13 +185,14 @@ class HttpClient::Impl {
   Task<> CloseIfCut(Stream& stream, const Address& address, std::stop_token ended) {
     if (!co_await SleepUntil(After(kLookInterval), ended)) co_return;
     const Liveness liveness(stream.socket());
+    const Credentials own = OwnCredentials();
     std::unique_ptr<Stream> fresh;
     while (co_await SleepUntil(After(kLookInterval), ended)) {
       if (!liveness.InDoubt()) {
         fresh.reset();
       } else if (fresh) {
         CloseIdleSince(Clock::now());
-        KeepIdle(address, std::move(fresh));
+        KeepIdle(address, std::move(fresh), own);
         stream.Shutdown();
         co_return;
       } else {
@@ -200,18 +212,19 @@ class HttpClient::Impl {
                                        options.stop);
   }
 
-  std::unique_ptr<Stream> TakeIdle(const Address& address, Deadline worked_since) {
+  std::unique_ptr<Stream> TakeIdle(const Address& address, Deadline worked_since,
+                                   const Credentials& own) {
     const MutexLock lock(mutex_);
     while (true) {
       const auto found = std::ranges::find(idle_, address, &Idle::address);
       if (found == idle_.end() || found->since < worked_since) return nullptr;
       Idle idle = std::move(*found);
       idle_.erase(found);
-      if (!IsSpent(idle)) return std::move(idle.stream);
+      if (!IsSpent(idle) && idle.opened_with == own) return std::move(idle.stream);
     }
   }
 
-  void KeepIdle(const Address& address, std::unique_ptr<Stream> stream) {
+  void KeepIdle(const Address& address, std::unique_ptr<Stream> stream, Credentials opened_with) {
     stream->Detach();
     const Duration round_trip = net::LeastRoundTrip(stream->socket());
     const MutexLock lock(mutex_);
@@ -219,7 +232,8 @@ class HttpClient::Impl {
       round_trip_ = round_trip;
       round_trip_expires_ = After(kRoundTripLife);
     }
-    idle_.push_front({address, std::move(stream), Sooner(Deadline::max(), options_.idle_timeout)});
+    idle_.push_front({address, std::move(stream), std::move(opened_with),
+                      Sooner(Deadline::max(), options_.idle_timeout)});
     while (!idle_.empty() &&
            (idle_.size() > options_.idle_connections_max + connected_ahead_.size() ||
             Clock::now() >= idle_.back().expires)) {

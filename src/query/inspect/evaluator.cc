@@ -3,14 +3,15 @@
 #include <atomic>
 #include <cmath>
 
-#include "base/bytes.h"
 #include "base/parallel.h"
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
+#include "publish/temporary.h"
 #include "query/inspect/clause.h"
 #include "query/inspect/compare.h"
 #include "query/inspect/counting_order.h"
 #include "query/inspect/filter.h"
+#include "query/spill_files.h"
 
 namespace lacuna::query {
 namespace {
@@ -46,6 +47,10 @@ Status CatchBadSql(const Clause& clause, const std::function<Status()>& work) {
                   "the sort ran out of memory or temporary space ({}); raise --sort-memory, or "
                   "choose another --temp-dir",
                   EngineMessage(exception));
+    }
+    if (error.RawMessage().starts_with(kSpillDamaged)) {
+      return Fail(Code::kIo, Reason::kSpoolDamaged,
+                  "{}; run it again, or choose another --temp-dir", error.RawMessage());
     }
     return Fail(Code::kInvalid, Reason::kBadSql, "{} {}: {}",
                 clause.kind == Clause::Kind::kOrder ? "sorting by" : "the condition", clause.text,
@@ -258,10 +263,12 @@ class EngineEvaluator : public publish::Evaluator {
     duck::DBConfig config;
     config.options.maximum_threads = threads;
     config.options.maximum_memory = memory_bytes_max_;
-    config.options.temporary_directory = temp_dir_ / ("lacuna-sort-" + HexEncode(RandomBytes(8)));
+    config.options.temporary_directory = temp_dir_;
     config.options.autoload_known_extensions = false;
     config.options.autoinstall_known_extensions = false;
     duck::DuckDB database(nullptr, &config);
+    RegisterSpillFiles(*database.instance, temp_dir_,
+                       [folder = temp_dir_] { return publish::OpenTemporary(folder); });
     duck::ExtensionLoader(*database.instance, "lacuna")
         .RegisterFunction(duck::TableFunction(kKeysFunction, {duck::LogicalType::UBIGINT},
                                               Keys::Scan, Keys::Bind, Keys::Start,

@@ -9,7 +9,7 @@
 
 namespace lacuna::query {
 
-// What does not fit in a sort's memory spills to a folder in `temp_dir`.
+// What does not fit in a sort's memory spills to a nameless file in `temp_dir`.
 std::shared_ptr<publish::Evaluator> MakeEvaluator(uint64_t memory_bytes_max, const Path& temp_dir);
 
 }  // namespace lacuna::query

@@ -64,7 +64,10 @@ format::VersionName NameOf(duck::ClientContext& context, const duck::TableFuncti
         "\"%s\" is a view, which has no versions; name those of its tables with --at", table);
   }
   const std::string version = Spell(context, call.inputs[1]);
-  const bool whole = version.find('@') != std::string::npos;
+  // The login in a pin's name, as in carol@corp.example/week, is no table.
+  const bool whole = version.find('/') == std::string::npos
+                         ? version.find('@') != std::string::npos
+                         : format::FoldCase(version).starts_with(table + '@');
   format::VersionName name =
       query.Take(format::VersionName::Parse(whole ? version : table + '@' + version));
   if (name.table != table) {

@@ -1,0 +1,15 @@
+# A pin outlasted its chunks
+
+**Found.** We knew of it. An independent tester (a model) overwrote `presence.db`, and the pin was still listed with its
+size, but was refused offline.
+
+**Cause.** Nothing fetched a pin's chunks again.
+
+**Fix.** At its start, and after any damage, the host looks for each pin's hashes in the trees of the pin's versions, and
+fetches what it lacks. `status` says that the pin is incomplete meanwhile. This also mends
+[the pins that lost metadata](bug-pin-loses-metadata.md).
+
+**Test.** `test_a_pin_is_fetched_again_after_its_database_is_lost` in tests/e2e/test_names_and_pins.py.
+
+**Cost and limits.** It fetches the pinned files' footers for every column. It does not find what `rows_since` read of
+the versions in between. Damage that nothing has read yet needs `lacuna verify`.

@@ -1,0 +1,172 @@
+#include "host/pin_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <unordered_set>
+#include <utility>
+#include <vector>
+
+#include "format/excerpt.h"
+
+namespace lacuna::host {
+namespace {
+
+constexpr Duration kLookInterval = std::chrono::seconds(1);
+constexpr Duration kRetryPauseMax = std::chrono::seconds(16);
+
+Error Lacking() { return Fail(Code::kMissing, Reason::kChunkAbsent, "the pin is incomplete"); }
+
+// A pin is only a set of hashes, and its versions. This finds those hashes in the versions' trees.
+// With a filler it fetches what is lacking, and without one it fails.
+class PinWalk {
+ public:
+  PinWalk(mirror::Mirror& mirror, const std::string& pin, fill::Filler* filler,
+          std::stop_token stop)
+      : mirror_(mirror), pin_(pin), filler_(filler), stop_(std::move(stop)) {}
+
+  Status Visit(const format::Token& version) {
+    if (filler_ != nullptr) LACUNA_TRY(filler_->Root(version, stop_));
+    const auto root = mirror_.GetRoot(version.table, version.root);
+    if (!root) return Lacking();
+    table_ = version.table;
+    // Which columns the pin's queries read is not known, so it takes the footers of all.
+    columns_.clear();
+    if (filler_ != nullptr) {
+      for (const format::Column& column : root->columns) format::AddStoredNames(column, columns_);
+    }
+    metadata_.push_back(version.root);
+    if (root->tree.files && IsNew(*root->tree.files)) LACUNA_TRY(VisitPage(*root->tree.files));
+    return filler_ != nullptr ? mirror_.Flush(std::exchange(metadata_, {})) : Status();
+  }
+
+  uint64_t chunks_found() const { return chunks_.size(); }
+
+ private:
+  bool IsNew(const Digest& id) {
+    return mirror_.PinKeeps(pin_, id) && visited_.emplace(table_, id).second;
+  }
+
+  Status VisitPage(const Digest& id) {
+    if (stop_.stop_requested()) return Fail(Code::kCancelled, Reason::kCancelled, "it was stopped");
+    if (filler_ != nullptr) LACUNA_TRY(filler_->Pages(table_, {&id, 1}, stop_));
+    const format::PagePtr page = mirror_.GetPage(table_, id);
+    if (!page) return Lacking();
+    metadata_.push_back(id);
+    for (const format::Page::Child& child : page->children()) {
+      if (IsNew(child.page)) LACUNA_TRY(VisitPage(child.page));
+    }
+    std::vector<format::FileEntry> files;
+    for (const format::Page::File& file : page->files()) {
+      if (IsNew(file.entry.id)) files.push_back(file.entry);
+    }
+    return files.empty() ? Status() : VisitFiles(files);
+  }
+
+  Status VisitFiles(std::span<const format::FileEntry> files) {
+    if (filler_ != nullptr) LACUNA_TRY(filler_->Footers(table_, files, columns_, stop_));
+    std::vector<format::FileChunks> needs;
+    for (const format::FileEntry& file : files) {
+      format::FileChunks kept{table_, mirror_.GetExcerpt(table_, file.id, columns_), {}};
+      if (!kept.footer) return Lacking();
+      metadata_.push_back(file.id);
+      for (uint32_t index = 0; index < kept.footer->chunk_count(); ++index) {
+        if (!kept.footer->ColumnOf(index)) continue;
+        const format::Chunk chunk = kept.footer->chunk(index);
+        if (chunk.length == 0 || !mirror_.PinKeeps(pin_, chunk.sha256)) continue;
+        kept.chunks.push_back(index);
+        chunks_.insert(chunk.sha256.Prefix());
+      }
+      if (!kept.chunks.empty()) needs.push_back(std::move(kept));
+    }
+    if (mirror_.Examine(needs).lacking.chunks == 0) return {};
+    if (filler_ == nullptr) return Lacking();
+    LACUNA_ASSIGN(const auto fill, filler_->Start(std::move(needs), stop_));
+    return fill->Finish();
+  }
+
+  mirror::Mirror& mirror_;
+  const std::string& pin_;
+  fill::Filler* const filler_;
+  const std::stop_token stop_;
+  std::string table_;
+  std::vector<std::string> columns_;
+  std::vector<Digest> metadata_;
+  std::set<std::pair<std::string, Digest>> visited_;
+  std::unordered_set<uint64_t> chunks_;  // by prefix, as the pin counts them
+};
+
+uint64_t DamageSeen(const mirror::Usage& usage) {
+  return usage.database_rebuilds + usage.damaged_files + usage.damaged_chunks;
+}
+
+}  // namespace
+
+PinKeeper::PinKeeper(mirror::Mirror& mirror, fill::Filler& filler, Heads& heads)
+    : mirror_(mirror),
+      filler_(filler),
+      heads_(heads),
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+bool PinKeeper::IsIncomplete(const std::string& pin) const {
+  const MutexLock lock(mutex_);
+  return incomplete_.contains(pin);
+}
+
+void PinKeeper::SetIncomplete(const std::string& pin, bool incomplete) {
+  const MutexLock lock(mutex_);
+  if (!incomplete) {
+    incomplete_.erase(pin);
+  } else if (incomplete_.insert(pin).second) {
+    spdlog::warn("the pin '{}' has lost some of what it kept, which will be fetched again", pin);
+  }
+}
+
+void PinKeeper::Run(const std::stop_token& stop) {
+  std::optional<uint64_t> mended_at;
+  Duration pause = kLookInterval;
+  do {
+    const uint64_t damage = DamageSeen(mirror_.usage());
+    if (mended_at == damage) continue;
+    const std::vector<mirror::PinInfo> pins = mirror_.Pins();
+    {
+      const MutexLock lock(mutex_);
+      std::erase_if(incomplete_, [&](const std::string& name) {
+        return std::ranges::count(pins, name, &mirror::PinInfo::name) == 0;
+      });
+    }
+    bool all_mended = true;
+    for (const mirror::PinInfo& pin : pins) {
+      const Status mended = Mend(pin, stop);
+      if (!mended.ok()) spdlog::debug("can't mend '{}': {}", pin.name, mended.error().message);
+      all_mended = all_mended && mended.ok();
+    }
+    if (all_mended) mended_at = damage;
+    pause = all_mended ? kLookInterval : std::min(2 * pause, kRetryPauseMax);
+  } while (SleepFor(pause, stop));
+}
+
+Status PinKeeper::Mend(const mirror::PinInfo& pin, const std::stop_token& stop) {
+  PinWalk held(mirror_, pin.name, nullptr, stop);
+  const bool lacks = std::ranges::any_of(
+      pin.versions, [&](const format::Token& version) { return !held.Visit(version).ok(); });
+  if (stop.stop_requested()) return {};
+  // An excerpt that was fetched since the damage may not show all of the pin's chunks.
+  if (!lacks && held.chunks_found() >= pin.pinned.chunks) {
+    SetIncomplete(pin.name, false);
+    return {};
+  }
+  if (lacks) SetIncomplete(pin.name, true);
+  // A fill evicts before it fetches.
+  LACUNA_TRY(heads_.CheckOnline(stop));
+  Status outcome;
+  for (const format::Token& version : pin.versions) {
+    Status mended = heads_.CheckStillServed(version, stop);
+    if (mended.ok()) mended = PinWalk(mirror_, pin.name, &filler_, stop).Visit(version);
+    if (!mended.ok()) outcome = std::move(mended);
+  }
+  if (outcome.ok()) SetIncomplete(pin.name, false);
+  return outcome;
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,69 @@
+#include "net/revocation_watch.h"
+
+#include <algorithm>
+#include <atomic>
+#include <random>
+#include <set>
+#include <vector>
+
+#include "base/parallel.h"
+#include "net/revocation_feed.h"
+
+namespace lacuna::net {
+namespace {
+
+constexpr Duration kMembershipTimeout = std::chrono::seconds(5);
+constexpr Duration kInterval = std::chrono::seconds(4);
+constexpr Duration kRetryPause = std::chrono::milliseconds(250);
+constexpr size_t kAskedMax = 7;
+
+// The seeds too, since a revoked origin could leave the others out of its list.
+std::vector<Address> Candidates(const Tier& tier, const Membership& membership) {
+  std::set<Address> known(tier.options().seeds.begin(), tier.options().seeds.end());
+  for (const Member& member : membership.members) {
+    const Result<Address> address = Address::Parse(member.address);
+    if (address.ok() && !membership.lone) known.insert(*address);
+  }
+  std::vector<Address> some;
+  std::ranges::sample(known, std::back_inserter(some), kAskedMax,
+                      std::minstd_rand(std::random_device()()));
+  return some;
+}
+
+// Returns whether any origin could be reached.
+bool CompareWithMost(Tier& tier, HttpClient& client, const std::stop_token& stop) {
+  const std::string known = tier.options().tls->revocations_digest();
+  const Result<Membership> membership = tier.GetMembership({After(kMembershipTimeout), stop});
+  if (!membership.ok()) return false;
+  const std::vector<Address> origins = Candidates(tier, *membership);
+  if (origins.size() < 2) return true;
+  const size_t enough = std::max<size_t>(2, (origins.size() + 1) / 2);
+  std::stop_source done;
+  const std::stop_callback cancel(stop, [&done] { done.request_stop(); });
+  std::atomic<size_t> answered = 0;
+  const auto compare = [&](size_t i) {
+    const Status compared =
+        ExchangeRevocations(client, *tier.options().tls, origins[i], done.get_token());
+    if (compared.ok() && ++answered == enough) done.request_stop();
+    return Status();
+  };
+  LACUNA_CHECK(ParallelFor(origins.size(), origins.size(), compare).ok());
+  // The list of members may have been the word of one that is revoked.
+  return tier.options().tls->revocations_digest() == known ||
+         tier.GetMembership({After(kMembershipTimeout), stop}).ok();
+}
+
+}  // namespace
+
+std::jthread WatchRevocations(Tier& tier) {
+  auto client = std::make_shared<HttpClient>(
+      ClientOptions{.tls = tier.options().tls, .idle_connections_max = kAskedMax});
+  const bool reached = CompareWithMost(tier, *client, {});
+  return std::jthread([&tier, client, reached](const std::stop_token& stop) {
+    for (Duration pause = reached ? kInterval : kRetryPause; SleepFor(Jitter(pause), stop);) {
+      pause = CompareWithMost(tier, *client, stop) ? kInterval : kRetryPause;
+    }
+  });
+}
+
+}  // namespace lacuna::net

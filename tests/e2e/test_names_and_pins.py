@@ -1,0 +1,196 @@
+"""A name gives one version however slow the origins are, and a pin works offline."""
+
+import contextlib
+import json
+import shutil
+import threading
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from host_support import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish, refusal, sum_of
+from publishing import write
+
+from harness.host_client import HostConnection
+from harness.program import wait_until
+
+
+@contextlib.contextmanager
+def later(seconds, action):
+    timer = threading.Timer(seconds, action)
+    timer.start()
+    yield
+    timer.join()
+
+
+def copy_of(origin, path):
+    origin.stop()
+    shutil.copytree(origin.data, path)
+    origin.start()
+    return path
+
+
+def put_back(origin, copy):
+    origin.destroy()
+    shutil.copytree(copy, origin.data)
+    origin.start()
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+def test_a_pin_named_like_a_tag_gets_its_version_through_a_short_silence(cluster, fault):
+    host, origin = cluster.host, cluster.origin
+    tagged = publish(cluster, numbers(1))
+    cluster.run("tag", "eod", "t")
+    publish(cluster, numbers(1, start=GROUP_ROWS))
+    origin.pause() if fault == "pause" else origin.stop()
+    with later(1.5, origin.resume if fault == "pause" else origin.start):
+        host.run("fetch", SUM, "--pin=eod")
+    origin.stop()
+    assert host.query(SUM, at="eod")["versions"] == {"t": tagged}
+
+
+@pytest.mark.release_only
+def test_a_number_means_what_a_slow_origin_says(cluster, tmp_path):
+    host, origin = cluster.host, cluster.origin
+    publish(cluster, numbers(1))
+    copy = copy_of(origin, tmp_path / "copy")
+    lost = publish(cluster, numbers(1, seed=1))
+    assert host.query(SUM, at="t@2")["versions"] == {"t": lost}
+    put_back(origin, copy)
+    second = publish(cluster, numbers(1, seed=2))
+    origin.pause()
+    with later(1.5, origin.resume):
+        assert host.query(SUM, at="t@2")["versions"] == {"t": second}
+
+
+def test_a_pin_gets_no_name_that_reads_as_a_version(cluster):
+    host = cluster.host
+    token = publish(cluster, numbers(1))
+    for name in ("t@1", "1", "2027-01-05T17:00:00+01:00", token, token.split("@")[1], "@a"):
+        done = host.run("fetch", SUM, f"--pin={name}", check=False)
+        assert done.returncode == 1 and "can't name a pin" in done.stderr, name
+    assert host.status()["pins"] == []
+    for name in ("2027-01-05", "20270105", "my trip", "desk/week"):
+        host.run("fetch", SUM, f"--pin={name}")
+        assert host.query(SUM, at=name)["versions"] == {"t": token}
+    publish(cluster, numbers(1, seed=1))
+    assert host.query(SUM, at="t@desk/week")["versions"] == {"t": token}
+    assert host.query(f"{SUM} AT (VERSION => 'desk/week')")["versions"] == {"t": token}
+
+
+def test_a_number_that_is_read_again_as_the_latest_is_known_offline_again(cluster, tmp_path):
+    host, origin = cluster.host, cluster.origin
+    publish(cluster, numbers(1))
+    before = copy_of(origin, tmp_path / "before")
+    token = publish(cluster, numbers(1, seed=1))
+    after = copy_of(origin, tmp_path / "after")
+    host.rows(SUM)
+    put_back(origin, before)
+    assert refusal(host.query(SUM)) == ("stale", "head_behind")
+    put_back(origin, after)
+    host.rows(SUM)
+    origin.stop()
+    assert host.query(SUM, at="t@2")["versions"] == {"t": token}
+
+
+@pytest.mark.parametrize("by_hand", [False, True])
+def test_an_acceptance_covers_no_loss_of_a_later_commit(cluster, tmp_path, by_hand):
+    host, origin = cluster.host, cluster.origin
+
+    def commit(value):
+        lists = [tmp_path / f"{table}{value}.list" for table in "ab"]
+        for table, staged in zip("ab", lists, strict=True):
+            file = write(staged.with_suffix(".parquet"), x=[value])
+            cluster.run("publish", table, file, "--stage", staged)
+        return cluster.run("commit", *lists).stdout.split()
+
+    first = commit(1)
+    cluster.run("cluster", "accept-history")
+    copy = copy_of(origin, tmp_path / "copy")
+    commit(2)
+    host.run("accept-history", "a") if by_hand else host.rows("FROM a")
+    host.restart()
+    put_back(origin, copy)
+    for table in "ba":
+        assert refusal(host.query(f"FROM {table}")) == ("stale", "head_behind")
+    cluster.run("cluster", "accept-history")
+    assert host.query("FROM a, b")["versions"] == dict(zip("ab", first, strict=True))
+
+
+@pytest.mark.parametrize("form", ["json", "csv", "arrow"])
+def test_an_answer_that_is_overtaken_before_its_first_byte_runs_again(make_cluster, form):
+    cluster = make_cluster(threads=1, follow=False, reuse=False)
+    host = cluster.host
+    first = publish(cluster, numbers(40))
+    # A few rows come at once, and the last takes a while.
+    last = "SELECT min(hash(i)) % 2 FROM range(400_000_000) r(i)"
+    sql = f"SELECT id FROM t WHERE id < 3000 UNION ALL {last}"
+    with contextlib.closing(HostConnection(host.socket)) as slow:
+        slow.request("POST", "/v1/query", json.dumps({"sql": sql, "format": form}).encode())
+        wait_until(lambda: [t["floor"] for t in host.status()["tables"]] == [first], "its release")
+        second = publish(cluster, numbers(1, start=10**6))
+        assert host.query(SUM)["versions"] == {"t": second}
+        assert json.loads(slow.getresponse().headers["Lacuna-Versions"]) == {"t": second}
+
+
+def test_a_pin_on_a_full_host_keeps_the_footers_that_ruled_files_out(make_cluster):
+    cluster = make_cluster(disk_budget=70 * CHUNK_BYTES, follow=False, reuse=False)
+    host = cluster.host
+    publish(cluster, numbers(48), table="hot")
+    for seed in range(3):
+        around = pa.array(np.repeat([1, 9], GROUP_ROWS))
+        publish(cluster, numbers(2, seed=seed).set_column(0, "id", around))
+    wanted = numbers(20).set_column(0, "id", pa.array(np.full(20 * GROUP_ROWS, 5)))
+    publish(cluster, wanted)
+    for _ in range(5):
+        host.rows("SELECT sum(a) FROM hot")
+    host.run("fetch", f"{SUM} WHERE id = 5", "--pin=trip")
+    cluster.origin.stop()
+    host.restart()
+    assert host.rows(f"{SUM} WHERE id = 5", at="trip") == sum_of(wanted)
+
+
+def test_a_pin_keeps_the_root_that_was_evicted_during_its_fetch(make_cluster):
+    cluster = make_cluster(origin_settings={"send_rate": "1M"}, follow=False)
+    host, data = cluster.host, numbers(30)
+    publish(cluster, data)
+    with later(0, lambda: host.run("fetch", SUM, "--pin=trip")):
+        wait_until(lambda: host.chunk_bytes_fetched() > 0, "its first chunk")
+        host.run("evict", "--all")
+    cluster.origin.stop()
+    host.restart()
+    assert host.rows(SUM, at="trip") == sum_of(data)
+
+
+def test_a_query_that_is_refused_offline_evicts_nothing(make_cluster):
+    cluster = make_cluster(disk_budget=70 * CHUNK_BYTES, follow=False, reuse=False)
+    host, data = cluster.host, numbers(45)
+    token = publish(cluster, data)
+    assert host.rows(SUM, at=token) == sum_of(data)
+    cluster.origin.stop()
+    reply = host.query("SELECT sum(b) FROM t", at=token)
+    assert refusal(reply) == ("missing", "origins_unreachable")
+    assert host.status()["chunk_bytes_evicted"] == 0
+    assert host.rows(SUM, at=token) == sum_of(data)
+
+
+def test_a_pin_is_fetched_again_after_its_database_is_lost(make_cluster):
+    cluster = make_cluster(follow=False)
+    host, data = cluster.host, numbers()
+    publish(cluster, data)
+    host.run("fetch", SUM, "--pin=trip")
+    held = host.status()["held_chunks"]
+    cluster.origin.stop()
+    host.stop()
+    for path in host.data.glob("presence.db*"):
+        path.unlink()
+    host.start()
+    wait_until(lambda: "incomplete" in host.run("status").stdout, "the loss to show")
+    cluster.origin.start()
+    wait_until(lambda: not host.status()["pins"][0]["incomplete"], "the pin to be whole")
+    cluster.origin.stop()
+    host.kill()
+    host.start()
+    assert host.rows(SUM, at="trip") == sum_of(data)
+    assert host.status()["held_chunks"] == held

@@ -1,0 +1,100 @@
+"""What does not fit in memory is checked, private, and within the disk budget."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from host_support import started
+
+from harness.program import command_line, wait_until
+
+pytestmark = pytest.mark.release_only
+
+ROWS = 12_000_000
+GROUPS = f"""SELECT count(*), sum(s)::TEXT
+    FROM (SELECT hash(i), sum(i) AS s FROM range({ROWS}) t(i) GROUP BY ALL)"""
+
+
+def used_bytes(paths):
+    total = 0
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):
+            total += path.stat().st_blocks * 512
+    return total
+
+
+def test_a_query_whose_spilled_rows_are_damaged_runs_again(make_cluster):
+    host = make_cluster(memory_limit="400M", threads=2, reuse=False).host
+    with started(host, "query", GROUPS, "--format=json") as query:
+        spilled = lambda: list((host.data / "spill").glob("*/*/*"))  # noqa: E731
+        wait_until(lambda: used_bytes(spilled()) > 4_000_000, "the spill")
+        for path in spilled():
+            with path.open("r+b", buffering=0) as file:
+                for offset in range(1000, min(path.stat().st_size, 4_000_000), 4096):
+                    os.pwrite(file.fileno(), b"\x55" * 8, offset)
+        reply = json.load(query.stdout)
+    assert reply["rows"] == [[ROWS, str(ROWS * (ROWS - 1) // 2)]]
+    assert host.status()["queries"]["restarted"] == 1
+
+
+def test_a_sort_spills_to_no_file_that_has_a_name(cluster, tmp_path):
+    keys = np.random.default_rng(0).integers(0, 1 << 62, 3_000_000)
+    pq.write_table(pa.table({"key": pa.array(keys).cast(pa.string())}), tmp_path / "t.parquet")
+    folder = tmp_path / "shared"
+    folder.mkdir()
+    flags = ("--sort-by=key", "--sort-memory=128M", "--temp-dir", folder)
+    command = command_line(
+        "publish", "t", tmp_path / "t.parquet", *flags, config=cluster.publisher_config
+    )
+    with subprocess.Popen(command, umask=0o022) as publish:
+        modes = set()
+
+        def has_spilled():
+            assert publish.poll() is None
+            with contextlib.suppress(FileNotFoundError):
+                opened = Path(f"/proc/{publish.pid}/fd").iterdir()
+                ours = [each for each in opened if folder in each.readlink().parents]
+                modes.update(each.stat().st_mode & 0o777 for each in ours)
+                return used_bytes(ours) > 8_000_000
+            return False
+
+        wait_until(has_spilled, "the spill")
+        publish.send_signal(signal.SIGKILL)
+    assert modes == {0o600}
+    assert [path for path in folder.rglob("*") if used_bytes([path])] == []
+
+
+def noise_table(cluster, tmp_path, rows):
+    values = np.random.default_rng(0).integers(0, 1 << 62, rows)
+    path = tmp_path / "t.parquet"
+    pq.write_table(pa.table({"v": values}), path, row_group_size=100_000, use_dictionary=False)
+    cluster.publish("t", path, "--keep-encoding")
+
+
+def test_a_spill_takes_no_room_that_a_pin_has(make_cluster, tmp_path):
+    budget = 200_000_000
+    cluster = make_cluster(memory_limit="400M", threads=2, reuse=False, disk_budget=budget)
+    host = cluster.host
+    noise_table(cluster, tmp_path, 22_000_000)
+    host.run("fetch", "FROM t", "--pin=all")
+    most = 0
+    with started(host, "query", GROUPS, "--format=json") as query:
+        while query.poll() is None:
+            most = max(most, used_bytes(host.data.rglob("*")))
+        assert json.load(query.stdout)["reason"] == "out_of_memory"
+    assert most <= budget * 1.02
+
+
+def test_a_query_whose_chunks_leave_no_room_to_spill_reads_them_in_parts(make_cluster, tmp_path):
+    cluster = make_cluster(memory_limit="400M", threads=2, reuse=False, disk_budget="500M")
+    noise_table(cluster, tmp_path, 56_000_000)
+    sql = "SELECT count(*) FROM (SELECT v, count(*) FROM t WHERE v % 8 = 0 GROUP BY v)"
+    values = pq.read_table(tmp_path / "t.parquet")["v"].to_numpy()
+    assert cluster.host.rows(sql) == [[len(np.unique(values[values % 8 == 0]))]]
