@@ -111,6 +111,8 @@ TEST(Text, ReadsSizesAndTimesAsPeopleTypeThem) {
   EXPECT_EQ(*ParseDuration("1h30m"), 90min);
   EXPECT_EQ(*ParseDuration("7 Days"), 168h);
   EXPECT_EQ(*ParseDuration("250ms"), 250ms);
+  EXPECT_EQ(*ParseDuration("1H30M"), 90min);
+  for (const char* months : {"1M", "6 M", "1M15d"}) EXPECT_FALSE(ParseDuration(months).ok());
   for (const char* bad : {"", "-1G", "1,5G", "1.2.3", "5 parsecs", "99999999P"}) {
     EXPECT_FALSE(ParseSize(bad).ok()) << bad;
     EXPECT_FALSE(ParseDuration(bad).ok()) << bad;

@@ -132,6 +132,7 @@ Result<Duration> ParseDuration(std::string_view text) {
   const std::string lower = ToLower(text);
   std::string_view rest = lower;
   double seconds = 0;
+  bool after_hours = false;
   do {
     const auto quantity = TakeQuantity(rest);
     const auto scale = quantity ? SecondsPer(quantity->unit) : std::nullopt;
@@ -139,6 +140,14 @@ Result<Duration> ParseDuration(std::string_view text) {
       return Fail(Code::kInvalid, Reason::kBadDuration,
                   "'{}' is not a length of time; write one like 90s, 12h or 7d", text);
     }
+    // After hours, as in 1H30M, it can only be minutes.
+    if (quantity->unit == "m" && text[quantity->unit.data() - lower.data()] == 'M' &&
+        !after_hours) {
+      return Fail(Code::kInvalid, Reason::kBadDuration,
+                  "the M in '{}' could mean months or minutes; write days, as in 30d, or min",
+                  text);
+    }
+    after_hours = quantity->unit.starts_with('h');
     seconds += quantity->number * *scale;
   } while (!rest.empty());
   return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));

@@ -43,6 +43,7 @@ void RecordFacts(const FileFacts& facts, const Layout& layout, SealRecord& recor
 Result<std::vector<uint64_t>> CheckSealable(const ByteSource& file) {
   LACUNA_ASSIGN(const std::string tail, ReadTail(file));
   LACUNA_ASSIGN(const Layout layout, ParseLayout(tail));
+  LACUNA_TRY(CheckNesting(layout));
   LACUNA_TRY(ReadStatedChunks(layout, file.size - tail.size()));
   std::vector<uint64_t> rows(layout.row_groups.size());
   std::ranges::transform(layout.row_groups, rows.begin(), &Layout::RowGroup::rows);

@@ -7,6 +7,7 @@
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
 #include "format/tree/tree_edit.h"
+#include "publish/already_done.h"
 #include "publish/arrangement.h"
 #include "publish/column_changes.h"
 #include "publish/input/second_reading.h"
@@ -131,7 +132,9 @@ Status CheckColumns(const format::Root& root, const std::optional<Snapshot>& hea
 Status CheckBasedOn(Table& table, const format::Root& draft, const Change& change) {
   if (!change.based_on) return {};
   LACUNA_TRY(CheckBasis(*change.based_on, draft, change.replace_all));
-  return CheckNoRowsDeleted(table, *change.based_on, draft, change.removals);
+  std::vector<Removal> removals = change.removals;
+  std::erase_if(removals, std::mem_fn(&Removal::apart_from_rewrite));
+  return CheckNoRowsDeleted(table, *change.based_on, draft, removals);
 }
 
 // The notes and ids of the edit.
@@ -158,18 +161,6 @@ Result<bool> IsSynced(Table& table, const format::Tree& tree) {
   return !notes.empty();
 }
 
-Result<bool> Reflects(Table& table, const format::Root& root, const Change& change) {
-  const auto has = [&](const std::string& name) {
-    return format::FindColumn(root.columns, name) != nullptr;
-  };
-  const ColumnEdits& edits = change.columns;
-  if (edits.rename.empty() ? std::ranges::any_of(edits.drop, has)
-                           : !has(edits.rename.back().second)) {
-    return false;
-  }
-  return HasFiles(table, root, change);
-}
-
 Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
                                          const Change& change, const Workspace& workspace,
                                          Problems& problems) {
@@ -178,8 +169,8 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   const format::Root before = head ? head->root : format::Root();
   LACUNA_TRY(CheckListsAgree(table, before.tree, change.lists));
   const bool deletes = !change.delete_where.empty();
-  LACUNA_ASSIGN(const bool applied,
-                (deletes ? DeletionWasApplied : WasApplied)(table, root, change));
+  LACUNA_ASSIGN(const bool applied, deletes ? DeletionWasApplied(table, root, change, workspace)
+                                            : WasApplied(table, root, change));
   std::vector<Removal> removals = applied ? std::vector<Removal>() : change.removals;
   const Status basis = applied ? Status() : CheckBasedOn(table, root, change);
   if (basis.ok()) LACUNA_TRY(CheckNotPublishedAgain(table, before, removals, problems));
@@ -188,7 +179,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
                                      ? DeleteRows(table, root, change, removals)
                                      : FindRemoved(table, root.tree, change, removals, problems));
   root.files_removed = change.replace_all ? before.tree.summary.files : removals.size();
-  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table, root.tree, change, removals));
+  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table, root, change, removals));
   for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
   const bool same_files =
       arrivals.files.empty() && removals.empty() && removed.rows == 0 && !change.replace_all;

@@ -29,8 +29,9 @@ struct Removal {
   std::string name;
   // Of the file that the publisher saw under that name, if it saw one. No other is removed.
   std::optional<Digest> id;
-  bool emptied = false;  // by --delete-where
-  uint64_t seen_in = 0;  // the number of the version in which it saw that file, if known
+  bool emptied = false;             // by --delete-where
+  uint64_t seen_in = 0;             // the number of the version in which it saw that file, if known
+  bool apart_from_rewrite = false;  // see StagedFile
 };
 
 // Gives the footer of a copy of a merged file that lacks some of its parts, or null if no row group
@@ -39,9 +40,10 @@ using Splitter =
     std::function<Result<format::FooterPtr>(const format::FileEntry&, std::span<const Part>)>;
 
 struct Change {
-  std::vector<StagedFile> files;  // with distinct names
-  std::vector<Removal> removals;  // likewise
-  Splitter split;                 // if empty, a file that was merged can't be removed
+  std::vector<StagedFile> files;             // with distinct names
+  std::vector<Removal> removals;             // likewise
+  std::vector<std::string> removed_folders;  // that `removals` stand for; each ends in '/'
+  Splitter split;                            // if empty, a file that was merged can't be removed
   // Rows to delete before the files are added. It goes with no removal, and needs `remover`.
   std::string delete_where;
   RowRemover* remover = nullptr;
@@ -59,6 +61,14 @@ struct Change {
   std::optional<std::vector<DeclaredColumn>> declared_columns;
   std::map<std::string, std::string> index_notes;  // written only if a version is made
   std::string operation;                           // in place of the usual name
+
+  // The change with only this file, for asking SiftFiles about it. It removes nothing.
+  Change Only(StagedFile file) const {
+    return {.files = {std::move(file)},
+            .removed_folders = removed_folders,
+            .allow_duplicates = allow_duplicates,
+            .columns = columns};
+  }
 };
 
 // A Drafter for `change`. Whatever stands in its way is added to `problems`, which then make up
@@ -73,8 +83,5 @@ inline constexpr const char* kSyncOperation = "sync";
 // prefix.
 inline constexpr std::string_view kSyncNotePrefix = "sync/";
 Result<bool> IsSynced(Table& table, const format::Tree& tree);
-
-// Whether a version has all that the change adds, and nothing that it takes away.
-Result<bool> Reflects(Table& table, const format::Root& root, const Change& change);
 
 }  // namespace lacuna::publish

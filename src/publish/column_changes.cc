@@ -52,6 +52,51 @@ Result<Supply> SupplyOfPublished(Table& table, const format::Root& draft, const 
   return SupplyOf(draft.columns, file, *footers.front());
 }
 
+// What the files that stay have had since a new column last came. The first of them speaks for
+// fields, and bounds tell of the other files' columns.
+Result<Supply> RecentSupply(Table& table, const format::Root& head, const format::Root& draft,
+                            const Removed& removed) {
+  uint64_t since = 0;
+  for (const format::Column& column : head.columns) since = std::max(since, column.added_at);
+  since = std::max(since, LastAccepted(head, head.number) + 1);
+  const std::set<std::string> gone(removed.whole.begin(), removed.whole.end());
+  LACUNA_ASSIGN(std::vector<FileEntry> files, format::ListFiles(head.tree, table));
+  std::erase_if(files, [&](const FileEntry& file) {
+    return file.written_at < since || file.rows == 0 || gone.contains(file.name);
+  });
+  if (files.empty()) return Supply();
+  LACUNA_ASSIGN(Supply recent, SupplyOfPublished(table, draft, files.front()));
+  for (const format::Column& column : draft.columns) {
+    const format::Column* old = format::FindSameColumn(head.columns, column);
+    const auto has_values = [&](const FileEntry& file) {
+      return file.BoundsOf(*old).may_have_value;
+    };
+    if (old != nullptr && std::ranges::any_of(files, has_values))
+      recent[format::FoldCase(column.name)] = column.name;
+  }
+  return recent;
+}
+
+// A name that has passed to another column since the file was staged may mean either.
+Status CheckNamesKept(const format::Root& head, const StagedFile& file) {
+  for (const format::Column& column : head.columns) {
+    for (const format::StoredColumnName& stored : column.stored_names) {
+      if (stored.until > head.number || stored.until <= file.seen_in.value_or(head.number))
+        continue;
+      const auto same = std::bind_front(format::SameColumnName, stored.name);
+      if (std::ranges::none_of(file.schema->columns, same, &format::FileFacts::Column::name) &&
+          std::ranges::none_of(file.entry.partition, same, &format::PartitionValue::column)) {
+        continue;
+      }
+      return Fail(Code::kConflict, Reason::kTableChanged,
+                  "since it was staged, version {} has taken the name '{}' from the column that is "
+                  "now '{}'; check which one the file means, and publish or stage it again",
+                  stored.until, stored.name, column.name);
+    }
+  }
+  return {};
+}
+
 Error MayBeRenamed(const format::Root& draft, const Drift& drift) {
   const std::string remedy =
       format::FindColumn(draft.columns, drift.added.front()) == nullptr
@@ -80,10 +125,13 @@ Result<std::vector<std::string>> JudgeColumnChanges(Table& table, const format::
   LACUNA_ASSIGN(const std::optional<FileEntry> last,
                 LastStaying(table, change.replace_all ? format::Tree() : head.tree, removed));
   std::optional<Supply> before;
+  Supply recent;
+  bool looked_back = !last;
   std::set<std::string> told;
   bool accepted = false;
   for (const StagedFile* file : files) {
     if (file->entry.written_at != 0) continue;  // It was judged when it first came.
+    problems.Check(file->source.native(), CheckNamesKept(head, *file));
     const FileEntry entry{.written_at = draft.number, .partition = file->entry.partition};
     Supply supply = SupplyOf(draft.columns, entry, file->schema->columns);
     // A file that has every known column lacks none, so an hourly job reads no footer.
@@ -91,8 +139,16 @@ Result<std::vector<std::string>> JudgeColumnChanges(Table& table, const format::
     if (!before && last) {
       LACUNA_ASSIGN(before, SupplyOfPublished(table, draft, *last));
     }
-    const Drift drift = FindDrift(before.value_or(Supply()), supply, known);
-    if (before && drift.ambiguous() && !change.columns.allow_changes) {
+    if (!looked_back && !std::ranges::includes(known, supply)) {
+      looked_back = true;
+      if (!std::ranges::includes(supply, known)) {
+        LACUNA_ASSIGN(Supply published, RecentSupply(table, head, draft, removed));
+        recent.merge(published);
+      }
+    }
+    const Drift drift = FindDrift(before.value_or(Supply()), supply, known, recent);
+    if (before && drift.ambiguous() && !change.columns.allow_changes &&
+        !file->allow_column_changes) {
       problems.Check(file->source.native(), MayBeRenamed(draft, drift));
     } else if (before && !(drift.absent.empty() && drift.added.empty())) {
       accepted =

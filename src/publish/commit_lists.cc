@@ -63,27 +63,22 @@ Status CommitLists(net::Tier& tier, const CommitListsRequest& request, const Wor
     changes.push_back(*std::move(change));
   }
 
-  PendingCommit pending;
-  std::string id = request.commit_id;
-  if (id.empty()) {
-    // A retry may give the lists in another order, or under other names.
-    ByteWriter contents;
-    std::vector<Table*> all;
-    for (const auto& [name, index] : by_name) {
-      all.push_back(&tables[index]);
-      contents.String(name);
-      contents.Hash(changes[index].digest);
-    }
-    const Digest digest = Sha256(contents.view());
-    LACUNA_ASSIGN(pending, PendingCommit::Load(workspace, digest));
-    LACUNA_ASSIGN(id, pending.IdFor(all, workspace, digest));
+  // A retry may give the lists in another order, or under other names.
+  ByteWriter contents;
+  std::vector<Table*> all;
+  for (const auto& [name, index] : by_name) {
+    all.push_back(&tables[index]);
+    contents.String(name);
+    contents.Hash(changes[index].digest);
   }
+  const Digest digest = Sha256(contents.view());
+  LACUNA_ASSIGN(PendingCommit pending, PendingCommit::Load(workspace, digest));
+  LACUNA_ASSIGN(const std::string id, pending.IdFor(all, workspace, digest, request.commit_id));
   LACUNA_ASSIGN(const std::vector<Outcome> outcomes, CommitJointly(parts, id));
+  const IdFrom id_from = request.commit_id.empty() ? IdFrom::kSeries : IdFrom::kUser;
   for (size_t i = 0; i < outcomes.size(); ++i) {
-    if (outcomes[i].kind != Outcome::Kind::kRepeated) continue;
-    const auto& check =
-        request.commit_id.empty() ? changes[i].check_still_applied : changes[i].check_same;
-    LACUNA_TRY(check(outcomes[i].version));
+    if (outcomes[i].kind == Outcome::Kind::kRepeated)
+      LACUNA_TRY(changes[i].check_retry(outcomes[i].version, id_from));
   }
   LACUNA_TRY(deliver(outcomes));
   for (size_t i = 0; i < outcomes.size(); ++i) pending.Settle(tables[i], workspace, outcomes[i]);

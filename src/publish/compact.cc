@@ -10,6 +10,7 @@
 #include "format/tree/tree_edit.h"
 #include "publish/merge/merge_files.h"
 #include "publish/merge/sort_files.h"
+#include "publish/removals.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -61,6 +62,30 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
   return found;
 }
 
+// The versions that wrote these files in the place of others. Only files that can't all be merged
+// together can pass each other.
+Result<std::set<uint64_t>> FindCorrections(Table& table, const format::Root& root,
+                                           std::span<const FileEntry> files,
+                                           const Candidates& found) {
+  std::set<Digest> keys;
+  uint64_t first = root.number;
+  for (size_t i = 0; i < files.size(); ++i) {
+    const std::optional<Digest>& key = found.keys[i];
+    if (!key) continue;
+    keys.insert(*key);
+    first = std::min(first, std::max<uint64_t>(files[i].written_at, 1));
+  }
+  std::set<uint64_t> corrections;
+  if (keys.size() < 2) return corrections;
+  LACUNA_ASSIGN(const auto versions,
+                table.tier().History(table.name(), {root.number, root.number - first + 1}));
+  for (const net::Version& version : versions) {
+    if (version.operation == "replace" || version.operation == kDeleteOperation)
+      corrections.insert(version.token.number);
+  }
+  return corrections;
+}
+
 Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
                                       std::span<const FileEntry> files,
                                       const CompactOptions& options, size_t jobs) {
@@ -68,8 +93,9 @@ Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
   LACUNA_ASSIGN(const Candidates found, FindCandidates(table, root, files, options, jobs));
   CompactionLimits limits = options.limits;
   if (sorting) limits.row_groups_max = kSortedInputRowGroupsMax;
+  LACUNA_ASSIGN(const auto corrections, FindCorrections(table, root, files, found));
   std::vector<Merge> merges;
-  for (const std::vector<size_t>& group : PlanCompaction(files, found.keys, limits)) {
+  for (const std::vector<size_t>& group : PlanCompaction(files, found.keys, limits, corrections)) {
     Merge merge;
     for (const size_t place : group) {
       merge.inputs.push_back(files[place]);

@@ -1,13 +1,13 @@
 #include "publish/contents.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "format/token.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
 #include "publish/change.h"
-#include "publish/columns/partition.h"
 
 namespace lacuna::publish {
 namespace {
@@ -26,50 +26,15 @@ std::string SuccessorsKey(const Published& file) {
   return "s" + std::string(Sha256(std::string(file.id.view()) + file.name).view());
 }
 
-// Whether each value that `narrow` gives is in `wide`.
-bool IsWithin(const Place& narrow, const Place& wide) {
-  return std::ranges::all_of(narrow.folders, [&](const Place::Folder& ours) {
-    return !ours.gives_value || std::ranges::any_of(wide.folders, [&](const Place::Folder& theirs) {
-      return ours.column == theirs.column && ours.value == theirs.value;
-    });
-  });
-}
-
-bool Contradicts(const Place& a, const Place& b) {
-  return std::ranges::any_of(a.folders, [&](const Place::Folder& ours) {
-    return std::ranges::any_of(b.folders, [&](const Place::Folder& theirs) {
-      return ours.column == theirs.column && ours.value != theirs.value &&
-             (ours.gives_value || theirs.gives_value);
-    });
-  });
-}
+std::string FormerKey(const std::string& name) { return "n" + name; }
 
 }  // namespace
 
-Place Place::Of(std::span<const format::PartitionValue> values, const Path& source) {
-  Place place;
-  const auto add = [&](const format::PartitionValue& value, bool gives_value) {
-    const uint64_t column = HashOf(value.column);
-    if (std::ranges::find(place.folders, column, &Folder::column) != place.folders.end()) return;
-    place.folders.push_back({column, FastHash(value.text.value_or("")), gives_value});
-  };
-  for (const format::PartitionValue& value : values) add(value, true);
-  for (Path folder = source.parent_path(); folder.has_filename(); folder = folder.parent_path()) {
-    if (const auto value = ParsePartitionFolder(folder.filename().native())) add(*value, false);
-  }
-  return place;
-}
-
-uint64_t Place::HashOf(std::string_view column) { return FastHash(format::FoldCase(column)); }
-
-bool Place::Overlaps(const Place& other) const {
-  return !Contradicts(*this, other) && (IsWithin(*this, other) || IsWithin(other, *this));
-}
-
-Result<Contents> Contents::Open(const format::Tree& tree, format::PageSource& pages,
-                                std::set<std::string> leaving) {
-  Contents contents(tree, pages, std::move(leaving));
-  LACUNA_ASSIGN(const bool indexed, HasContentNotes(tree, pages));
+Result<Contents> Contents::Open(const format::Root& root, format::PageSource& pages,
+                                std::set<std::string> leaving,
+                                std::span<const PlaceComparer::Rename> renames) {
+  Contents contents(root, pages, std::move(leaving), renames);
+  LACUNA_ASSIGN(const bool indexed, HasContentNotes(root.tree, pages));
   if (!indexed) LACUNA_TRY(contents.IndexAll());
   return contents;
 }
@@ -166,12 +131,12 @@ Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& p
   bool some_leave = false;
   // A file from no partition stands for its equal in one partition, and not in all of them.
   const auto narrow = [&](Copy& copy) {
-    if (IsWithin(place, copy.place)) return;
+    if (places_.IsWithin(place, copy.place)) return;
     copy.place = place;
     changed_.insert(file.id);
   };
   for (Copy& copy : copies) {
-    if (!copy.place.Overlaps(place)) continue;
+    if (!places_.Overlap(place, copy.place)) continue;
     LACUNA_ASSIGN(Trail trail, Follow({copy.name, file.id}, nullptr));
     some_leave = some_leave || trail.some_leave;
     if (!trail.twin) {
@@ -187,6 +152,43 @@ Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& p
   return Twin{.name = removed->name, .removed = true};
 }
 
+Result<Heirs> Contents::HeirsOf(const Published& file) {
+  Heirs heirs;
+  std::set<Published> seen = {file};
+  for (std::vector<Published> ahead = {file}; !ahead.empty();) {
+    const std::vector<Published> files = std::exchange(ahead, {});
+    std::vector<std::string> names(files.size());
+    std::ranges::transform(files, names.begin(), &Published::name);
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree_, pages_, names));
+    LACUNA_ASSIGN(const auto records, search_.Find<format::Page::Name>(tree_.names, names));
+    for (size_t i = 0; i < files.size(); ++i) {
+      const bool listed = records[i] != nullptr && records[i]->id == files[i].id;
+      if (const auto& named = found[i]; listed && named) {
+        const bool leaves = leaving_.contains(names[i]) || leaving_.contains(named->entry.name);
+        if (!leaves) heirs.files.push_back(files[i]);
+        heirs.all = heirs.all && !leaves;
+        continue;
+      }
+      LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(files[i])));
+      LACUNA_ASSIGN(std::vector<Published> next, SuccessorsIn(fate));
+      if (listed) next.push_back({records[i]->absorber_name, records[i]->absorber_id});
+      std::erase(next, files[i]);
+      heirs.all = heirs.all && (!next.empty() || fate == kEmptied);
+      std::ranges::copy_if(next, std::back_inserter(ahead),
+                           [&](const Published& heir) { return seen.insert(heir).second; });
+    }
+  }
+  return heirs;
+}
+
+Result<std::optional<Published>> Contents::FormerFile(const std::string& name) {
+  LACUNA_ASSIGN(const auto records, search_.Find<format::Page::Name>(tree_.names, {&name, 1}));
+  if (records.front() != nullptr) return Published{name, records.front()->id};
+  LACUNA_ASSIGN(const std::string note, Note(FormerKey(name)));
+  const std::optional<Digest> id = Digest::FromHex(note);
+  return id ? std::optional(Published{name, *id}) : std::nullopt;
+}
+
 Place Contents::PlaceOf(const Published& file) const {
   const std::vector<Copy>& copies = copies_.at(file.id);
   const auto own = std::ranges::find(copies, file.name, &Copy::name);
@@ -195,7 +197,7 @@ Place Contents::PlaceOf(const Published& file) const {
 
 Result<bool> Contents::IsLeaving(const Published& file, const Place& place) {
   for (const Copy& copy : copies_.at(file.id)) {
-    if (!copy.place.Overlaps(place)) continue;
+    if (!places_.Overlap(place, copy.place)) continue;
     LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, nullptr));
     if (trail.some_leave) return true;
   }
@@ -211,7 +213,7 @@ Result<std::optional<Twin>> Contents::FindOther(const Published& file) {
                      std::string_view(copy.name));
   };
   for (const Copy& copy : copies) {
-    if (copy.intent == Intent::kDuplicate || !copy.place.Overlaps(own->place)) continue;
+    if (copy.intent == Intent::kDuplicate || !places_.Overlap(own->place, copy.place)) continue;
     LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, &file));
     const std::optional<Twin>& twin = trail.twin;
     // Of two equal files only one is too many: the one with fewer values from its folders.
@@ -239,7 +241,7 @@ Status Contents::Reclaim(const Published& file, const Place& place, bool carried
   for (const Copy& copy : copies_.at(file.id)) {
     const Published earlier{copy.name, file.id};
     LACUNA_ASSIGN(const std::string successors, Note(SuccessorsKey(earlier)));
-    if (successors.empty() || !copy.place.Overlaps(place)) continue;
+    if (successors.empty() || !places_.Overlap(place, copy.place)) continue;
     if (earlier == file || !carried) {
       notes_[SuccessorsKey(earlier)] = kNoSuccessors;
     } else {
@@ -253,7 +255,13 @@ void Contents::MarkEmptied(const Published& file) { notes_[SuccessorsKey(file)] 
 
 void Contents::Recall(const Published& file, Place place) {
   std::vector<Copy>& copies = copies_[file.id];
-  if (std::ranges::find(copies, file.name, &Copy::name) != copies.end()) return;
+  if (const auto known = std::ranges::find(copies, file.name, &Copy::name); known != copies.end()) {
+    for (Place::Folder& folder : known->place.folders) {
+      const auto spelt = std::ranges::find(place.folders, folder.value, &Place::Folder::value);
+      if (spelt != place.folders.end()) folder.text = spelt->text;
+    }
+    return;
+  }
   copies.push_back({file.name, std::move(place)});
   changed_.insert(file.id);
 }
@@ -280,12 +288,13 @@ void Contents::Replace(std::span<const Published> inputs, std::span<const Publis
   for (const Published& input : inputs) {
     const auto unchanged = by_id.find(input.id);
     notes_[SuccessorsKey(input)] = unchanged == by_id.end() ? all : NoteList(unchanged->second);
+    notes_[FormerKey(input.name)] = input.id.Hex();
   }
 }
 
-Result<std::vector<Published>> Contents::Inherit(const format::Tree& old) {
+Result<std::vector<Published>> Contents::Inherit(const format::Root& old) {
   LACUNA_ASSIGN(const Contents before, Open(old, pages_));
-  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(old, pages_, ""));
+  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(old.tree, pages_, ""));
   std::vector<Published> files;
   notes_ = before.Notes();
   for (const format::Page::Name& record : records) {
@@ -312,6 +321,7 @@ Status Contents::KeepLink(const format::Page::Name& record) {
   LACUNA_ASSIGN(std::vector<Published> outputs, SuccessorsIn(fate));
   outputs.push_back({record.absorber_name, record.absorber_id});
   notes_[SuccessorsKey(input)] = NoteList(outputs);
+  notes_[FormerKey(input.name)] = input.id.Hex();
   return {};
 }
 

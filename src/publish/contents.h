@@ -14,8 +14,10 @@
 
 #include "base/file.h"
 #include "base/result.h"
+#include "format/root.h"
 #include "format/tree/page_search.h"
 #include "format/tree/tree.h"
+#include "publish/places.h"
 
 namespace lacuna::publish {
 
@@ -25,23 +27,6 @@ struct Published {
   Digest id;
 
   auto operator<=>(const Published&) const = default;
-};
-
-// The `column=value` folders that a file came from. Equal bytes from different ones are different
-// data.
-struct Place {
-  struct Folder {
-    uint64_t column = 0;  // both are hashes
-    uint64_t value = 0;
-    bool gives_value = false;  // or else it only lay above the file's name
-  };
-  std::vector<Folder> folders;
-
-  // `source` is the file's path, if that is known.
-  static Place Of(std::span<const format::PartitionValue> values, const Path& source = {});
-  static uint64_t HashOf(std::string_view column);
-  // Whether one place is the other, or the other less some of its values.
-  bool Overlaps(const Place& other) const;
 };
 
 // Where a version has the rows of some bytes.
@@ -56,18 +41,28 @@ struct Twin {
   bool removed = false;  // No file has the rows, because they were taken out with their file.
 };
 
+// The files that have what is left of a file's rows.
+struct Heirs {
+  std::vector<Published> files;
+  bool all = true;  // No file that took some of the rows has been removed, or is leaving.
+};
+
 // Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
 class Contents {
  public:
   // Files named in `leaving` count as gone. A tree that an earlier release wrote has no notes, and
-  // is indexed here. `pages` must outlive the result.
-  static Result<Contents> Open(const format::Tree& tree, format::PageSource& pages,
-                               std::set<std::string> leaving = {});
+  // is indexed here. `root`, `pages` and `renames` must outlive the result.
+  static Result<Contents> Open(const format::Root& root, format::PageSource& pages,
+                               std::set<std::string> leaving = {},
+                               std::span<const PlaceComparer::Rename> renames = {});
 
   // Reads what is known of these ids in one go. Each must be loaded before it is used.
   Status Load(std::span<const Digest> ids);
   // The file that has the same rows as `file` would bring, or else one that had them, if any.
   Result<std::optional<Twin>> Find(const Published& file, const Place& place);
+  Result<Heirs> HeirsOf(const Published& file);
+  // The last file of this name that was merged or rewritten, if the name is no longer in use.
+  Result<std::optional<Published>> FormerFile(const std::string& name);
   // Whether a file that is leaving may have the rows of those bytes.
   Result<bool> IsLeaving(const Published& file, const Place& place);
   // Like Find(), for a file that the version has: another that doubles it, unless that was asked
@@ -93,7 +88,7 @@ class Contents {
                const std::set<Published>& returning = {});
   // For a tree that is to take the place of `old` and of all its files, but keep their rows. Call
   // it before Load(). Gives the files to Replace().
-  Result<std::vector<Published>> Inherit(const format::Tree& old);
+  Result<std::vector<Published>> Inherit(const format::Root& old);
 
   std::map<std::string, std::string> Notes() const;
 
@@ -110,8 +105,13 @@ class Contents {
     bool some_leave = false;
   };
 
-  Contents(const format::Tree& tree, format::PageSource& pages, std::set<std::string> leaving)
-      : tree_(tree), pages_(pages), search_(pages), leaving_(std::move(leaving)) {}
+  Contents(const format::Root& root, format::PageSource& pages, std::set<std::string> leaving,
+           std::span<const PlaceComparer::Rename> renames)
+      : tree_(root.tree),
+        pages_(pages),
+        search_(pages),
+        places_(root.columns, renames),
+        leaving_(std::move(leaving)) {}
 
   Status IndexAll();
   // Gives the key of the list.
@@ -124,6 +124,7 @@ class Contents {
   format::Tree tree_;
   format::PageSource& pages_;
   format::PageSearch search_;
+  PlaceComparer places_;
   std::set<std::string> leaving_;
   std::set<Published> arriving_;
   std::set<Published> inherited_;  // These are leaving too, though the tree lacks them.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "publish/columns/bounds_index.h"
 #include "publish/columns/widening.h"
@@ -12,9 +13,6 @@ namespace {
 
 using format::FileEntry;
 using format::Int128;
-
-// Past this, files are matched by name and id alone.
-constexpr size_t kComparisonsMax = size_t{1} << 24;
 
 struct Span {
   Int128 min = 0;
@@ -27,7 +25,7 @@ std::optional<Span> SpanOf(const format::Bounds& bounds) {
   return min != nullptr && max != nullptr ? std::optional(Span{*min, *max}) : std::nullopt;
 }
 
-// Tells from bounds whether a file is of the same time as another, and not of the table's latest.
+// Tells from bounds whether a file is of the same time as another, and not a new day.
 class Clocks {
  public:
   // The first timestamp tells the time. Without one, any date, time or integer may.
@@ -53,24 +51,50 @@ class Clocks {
   // The head, with only the columns that are compared.
   const format::Root& basis() const { return basis_; }
 
+  // A file's spans in those columns.
+  using Spans = std::vector<std::optional<Span>>;
+  static Spans SpansOf(const Extent& extent) {
+    Spans spans(extent.columns.size());
+    std::ranges::transform(extent.columns, spans.begin(), SpanOf);
+    return spans;
+  }
+
   // 0 if `fresh` is not of the time of `old`, 2 if it starts within that, and otherwise 1.
-  int Fit(const Extent& fresh, const Extent& old) const {
+  int Fit(const Spans& fresh, const Spans& old) const {
     int fit = 0;
     for (size_t i = 0; i < table_.size(); ++i) {
-      const std::optional<Span> ours = SpanOf(fresh.columns[i]);
-      const std::optional<Span> theirs = SpanOf(old.columns[i]);
+      const std::optional<Span>& ours = fresh[i];
+      const std::optional<Span>& theirs = old[i];
       if (!ours || !theirs) continue;
       const bool overlaps = ours->min <= theirs->max && theirs->min <= ours->max;
       const bool latest = ours->max >= table_[i].max;
       if (latest && !overlaps) return 0;
       // A column that is no clock has much the same range in every file.
       const bool narrow = certain_ || 2 * (ours->max - ours->min) <= table_[i].max - table_[i].min;
-      if (latest || !overlaps || !narrow) continue;
+      if (!overlaps || !narrow) continue;
       const bool within =
           ours->min == theirs->min || (ours->min > theirs->min && ours->min < theirs->max);
+      // A new day may have a late row of an old one, but then that one ended long before it.
+      if (latest && !(certain_ && theirs->max >= table_[i].max && ours->min < theirs->max) &&
+          !(certain_ && within && ours->max <= theirs->max)) {
+        continue;
+      }
       fit = std::max(fit, within ? 2 : 1);
     }
     return fit;
+  }
+
+  // Whether `fresh` is the table's latest, and later than all of `old`.
+  bool Follows(const Spans& fresh, std::span<const Spans> old) const {
+    for (size_t i = 0; i < table_.size(); ++i) {
+      const std::optional<Span>& ours = fresh[i];
+      const auto precedes = [&](const Spans& spans) {
+        const std::optional<Span>& theirs = spans[i];
+        return ours && theirs && theirs->max < ours->min;
+      };
+      if (ours && ours->max > table_[i].max && std::ranges::all_of(old, precedes)) return true;
+    }
+    return false;
   }
 
  private:
@@ -79,22 +103,35 @@ class Clocks {
   bool certain_ = false;
 };
 
-Status MatchByTime(Table& table, const format::Root& head, std::span<const Published> leaving,
-                   std::span<const FileEntry> entries, std::span<std::optional<size_t>> corrected) {
-  const Clocks clocks(head);
-  const auto open = static_cast<size_t>(std::ranges::count(corrected, std::optional<size_t>()));
-  const size_t comparisons = open * leaving.size() * clocks.basis().columns.size();
-  if (comparisons == 0 || comparisons > kComparisonsMax) return {};
-  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, clocks.basis(), leaving));
+// The times of the files that leave and of those that come.
+struct Times {
+  Clocks clocks;
+  std::vector<Clocks::Spans> leaving;
+  std::vector<Clocks::Spans> entries;
+
+  static Result<Times> Of(Table& table, const format::Root& head,
+                          std::span<const Published> leaving, std::span<const FileEntry> entries) {
+    Times times{Clocks(head)};
+    const format::Root& basis = times.clocks.basis();
+    LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, basis, leaving));
+    std::ranges::transform(extents, std::back_inserter(times.leaving), Clocks::SpansOf);
+    for (const FileEntry& entry : entries)
+      times.entries.push_back(Clocks::SpansOf(ExtentOf(entry, basis)));
+    return times;
+  }
+};
+
+Status MatchByTime(Table& table, const format::Root& head, const Times& times,
+                   std::span<const Published> leaving, std::span<const FileEntry> entries,
+                   std::span<std::optional<size_t>> corrected) {
   std::vector<std::string> names(leaving.size());
   std::ranges::transform(leaving, names.begin(), &Published::name);
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, names));
   for (size_t i = 0; i < entries.size(); ++i) {
     if (corrected[i]) continue;
-    const Extent fresh = ExtentOf(entries[i], clocks.basis());
     std::pair<bool, int> best;
     for (size_t old = 0; old < leaving.size(); ++old) {
-      const int fit = clocks.Fit(fresh, extents[old]);
+      const int fit = times.clocks.Fit(times.entries[i], times.leaving[old]);
       if (fit == 0 || !found[old]) continue;
       const std::pair rank(found[old]->entry.partition == entries[i].partition, fit);
       if (rank <= best) continue;
@@ -121,26 +158,34 @@ Result<std::vector<std::optional<size_t>>> FindCorrected(Table& table, const for
   }
   std::vector<std::string> names(entries.size());
   std::ranges::transform(entries, names.begin(), &FileEntry::name);
-  // Another tool's outputs are in its order, unless each is one input written again.
-  const auto is_reused = [&](const std::string& name) { return by_name.contains(name); };
-  if (change.based_on && !std::ranges::all_of(names, is_reused)) {
-    for (size_t i = 0; i < entries.size(); ++i) corrected[i] = std::min(i, leaving.size() - 1);
-    return corrected;
-  }
-  std::map<std::string, Digest> ids;
-  for (const StagedFile& file : change.files) ids[file.entry.name] = file.published_id();
+  std::map<std::string, const StagedFile*> staged;
+  for (const StagedFile& file : change.files) staged[file.entry.name] = &file;
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, names));
+  const auto is_reused = [&](size_t i) { return by_name.contains(names[i]); };
   for (size_t i = 0; i < entries.size(); ++i) {
     const std::optional<format::NamedFile>& named = found[i];
-    if (is_reused(names[i])) {
+    const auto same = by_id.find(staged.at(names[i])->published_id());
+    if (is_reused(i)) {
       corrected[i] = by_name.at(names[i]);
-    } else if (named && is_reused(named->entry.name)) {
+    } else if (named && by_name.contains(named->entry.name)) {
       corrected[i] = by_name.at(named->entry.name);
-    } else if (const auto same = by_id.find(ids.at(names[i])); same != by_id.end()) {
+    } else if (same != by_id.end()) {
       corrected[i] = same->second;
     }
   }
-  LACUNA_TRY(MatchByTime(table, head, leaving, entries, corrected));
+  if (std::ranges::all_of(std::views::iota(size_t{0}, entries.size()), is_reused)) return corrected;
+  LACUNA_ASSIGN(const Times times, Times::Of(table, head, leaving, entries));
+  // Another tool's outputs are in its order, unless each is one input written again.
+  std::vector<size_t> outputs;
+  for (size_t i = 0; i < entries.size() && change.based_on; ++i) {
+    const bool is_new = !corrected[i] && times.clocks.Follows(times.entries[i], times.leaving);
+    if (!is_new && !staged.at(names[i])->apart_from_rewrite) outputs.push_back(i);
+  }
+  if (!std::ranges::all_of(outputs, is_reused)) {
+    for (size_t n = 0; n < outputs.size(); ++n)
+      corrected[outputs[n]] = std::min(n, leaving.size() - 1);
+  }
+  LACUNA_TRY(MatchByTime(table, head, times, leaving, entries, corrected));
   return corrected;
 }
 

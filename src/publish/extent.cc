@@ -1,8 +1,11 @@
 #include "publish/extent.h"
 
+#include <algorithm>
 #include <map>
 
+#include "format/token.h"
 #include "publish/columns/bounds_index.h"
+#include "publish/columns/partition.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -38,11 +41,74 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
   return extents;
 }
 
+// Other kinds of bounds may have been rounded.
+bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b) {
+  const auto* low = a ? std::get_if<format::Int128>(&*a) : nullptr;
+  const auto* high = b ? std::get_if<format::Int128>(&*b) : nullptr;
+  return low != nullptr && high != nullptr && *low < *high;
+}
+
 }  // namespace
 
 bool MayShareValue(const Bounds& a, const Bounds& b) {
   return (a.may_have_null && b.may_have_null) || (a.may_have_nan && b.may_have_nan) ||
          (a.may_have_value && b.may_have_value && format::MayOverlap(a, b));
+}
+
+bool MayShareRow(const Extent& a, const Extent& b) {
+  return std::ranges::equal(a.columns, b.columns, MayShareValue);
+}
+
+bool AreApart(const Extent& a, const Extent& b, const format::Root& basis) {
+  auto clock = std::ranges::find_if(
+      basis.columns, [](const auto& column) { return column.type.starts_with("TIMESTAMP"); });
+  if (clock == basis.columns.end())
+    clock = std::ranges::find(basis.columns, "DATE", &format::Column::type);
+  for (size_t i = 0; i < basis.columns.size(); ++i) {
+    const bool tells =
+        basis.columns[i].partition || std::cmp_equal(i, clock - basis.columns.begin());
+    if (tells && a.columns[i].may_have_value && b.columns[i].may_have_value &&
+        !MayShareValue(a.columns[i], b.columns[i])) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool MayHoldAll(std::span<const Extent> holders, const Extent& file) {
+  uint64_t rows = 0;
+  for (const Extent& holder : holders) rows += holder.rows;
+  for (size_t i = 0; i < file.columns.size(); ++i) {
+    Bounds all = Bounds::NoRows();
+    for (const Extent& holder : holders) all = format::Union(all, holder.columns[i]);
+    const Bounds& own = file.columns[i];
+    if (!MayShareValue(own, all) || IsBelow(own.min, all.min) || IsBelow(all.max, own.max))
+      return false;
+  }
+  return rows >= file.rows;
+}
+
+Extent ExtentOf(const StagedFile& file, const format::Root& basis) {
+  Extent extent{file.entry.rows, std::vector<Bounds>(basis.columns.size())};
+  const auto find = [&](const std::string& name) {
+    return std::ranges::find_if(basis.columns, [&](const format::Column& column) {
+      return column.IsStoredAs(name, format::kVersionNumberMax);
+    });
+  };
+  const auto& given = file.schema->columns;
+  for (auto& [index, bounds] : file.entry.bounds.All()) {
+    if (index >= given.size()) continue;
+    const auto column = find(given[index].name);
+    if (column != basis.columns.end() && format::HoldBoundsAlike(column->type, given[index].type))
+      extent.columns[column - basis.columns.begin()] = std::move(bounds);
+  }
+  for (const format::PartitionValue& value : file.entry.partition) {
+    const auto column = find(value.column);
+    if (column == basis.columns.end()) continue;
+    if (const auto typed = ReadPartitionValue(value, column->type); typed.ok())
+      extent.columns[column - basis.columns.begin()] = typed->bounds;
+  }
+  return extent;
 }
 
 Extent ExtentOf(const format::FileEntry& file, const format::Root& basis) {

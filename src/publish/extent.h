@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "publish/contents.h"
 #include "publish/head/table.h"
+#include "publish/input/staged_file.h"
 
 namespace lacuna::publish {
 
@@ -18,7 +19,14 @@ struct Extent {
 
 bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
 
+bool MayShareRow(const Extent& a, const Extent& b);
+// Whether they are of different partitions, or of different times by the first column that has any.
+bool AreApart(const Extent& a, const Extent& b, const format::Root& basis);
+// Whether `holders` together have enough rows, and the values, to have all those of `file`.
+bool MayHoldAll(std::span<const Extent> holders, const Extent& file);
+
 Extent ExtentOf(const format::FileEntry& file, const format::Root& basis);
+Extent ExtentOf(const StagedFile& file, const format::Root& basis);
 // Of files of `basis`. Those whose rows were sorted together each get the bounds of them all.
 Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
                                       std::span<const Published> inputs);

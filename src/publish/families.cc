@@ -9,24 +9,9 @@
 namespace lacuna::publish {
 namespace {
 
-using format::Bounds;
-
-// Past either, the files are not compared.
+// Past either, the files are not compared, and each input has all the outputs for its heirs.
 constexpr size_t kPairsMax = size_t{1} << 24;
 constexpr size_t kBoundsMax = size_t{1} << 20;
-
-Extent ExtentOf(const StagedFile& file, const format::Root& basis) {
-  Extent extent{file.entry.rows, std::vector<Bounds>(basis.columns.size())};
-  const auto& given = file.schema->columns;
-  for (auto& [index, bounds] : file.entry.bounds.All()) {
-    if (index >= given.size()) continue;
-    const format::Column* column = format::FindColumn(basis.columns, given[index].name);
-    if (column != nullptr && format::HoldBoundsAlike(column->type, given[index].type)) {
-      extent.columns[column - basis.columns.data()] = std::move(bounds);
-    }
-  }
-  return extent;
-}
 
 }  // namespace
 
@@ -49,8 +34,7 @@ Result<std::vector<Family>> FindFamilies(Table& table, const format::Root& basis
   boost::disjoint_sets_with_storage<> kin(files);
   for (size_t in = 0; in < inputs.size(); ++in) {
     for (size_t out = inputs.size(); out < files; ++out) {
-      if (kin.find_set(in) != kin.find_set(out) &&
-          std::ranges::equal(extents[in].columns, extents[out].columns, MayShareValue)) {
+      if (kin.find_set(in) != kin.find_set(out) && MayShareRow(extents[in], extents[out])) {
         kin.union_set(in, out);
       }
     }

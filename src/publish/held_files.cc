@@ -29,16 +29,16 @@ Result<std::vector<bool>> AreLost(Table& table, const format::Tree& tree,
 
 }  // namespace
 
-Result<StagedByName> FindHeldFiles(Table& table, const format::Tree& tree, const Change& change,
+Result<StagedByName> FindHeldFiles(Table& table, const format::Root& root, const Change& change,
                                    std::span<const InputFile> inputs, const FolderMemory& memory) {
   std::vector<StagedFile> known = memory.Recall(inputs);
-  LACUNA_ASSIGN(const std::vector<bool> lost, AreLost(table, tree, known));
+  LACUNA_ASSIGN(const std::vector<bool> lost, AreLost(table, root.tree, known));
   StagedByName held;
   for (size_t i = 0; i < known.size(); ++i) {
     if (lost[i]) continue;
     // One at a time, since a file that is left out for another's sake needs that one's upload.
-    const Change alone{.files = {known[i]}, .allow_duplicates = change.allow_duplicates};
-    LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, tree, alone, change.removals));
+    const Change alone = change.Only(known[i]);
+    LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, root, alone, change.removals));
     if (!arrivals.files.empty() || !arrivals.refused.empty()) continue;
     held.emplace(alone.files.front().entry.name, std::move(known[i]));
   }

@@ -12,9 +12,9 @@
 namespace lacuna::publish {
 
 // By name, those of `inputs` that are as `memory` knows them, and that `change` would leave out of
-// `tree`. `change` must be one that only adds and removes files. A file whose copies are lost is
+// `root`. `change` must be one that only adds and removes files. A file whose copies are lost is
 // not among them, so that publishing it again mends the table.
-Result<StagedByName> FindHeldFiles(Table& table, const format::Tree& tree, const Change& change,
+Result<StagedByName> FindHeldFiles(Table& table, const format::Root& root, const Change& change,
                                    std::span<const InputFile> inputs, const FolderMemory& memory);
 
 }  // namespace lacuna::publish

@@ -1,6 +1,7 @@
 #include "publish/listing.h"
 
 #include "base/clock.h"
+#include "format/request.h"
 #include "format/rollback.h"
 
 namespace lacuna::publish {
@@ -32,6 +33,7 @@ Json SnapshotJson(const net::Version& version, const format::Root& root) {
   const format::Summary& total = root.tree.summary;
   std::map<std::string, std::string> remarks = root.remarks;
   remarks.erase(format::kNoRollbackRemark);
+  remarks.erase(format::kRequestRemark);
   Json json = VersionJson(version);
   json.update({{"files", total.files},
                {"row_groups", total.row_groups},

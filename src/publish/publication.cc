@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "format/request.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/tree.h"
 #include "publish/held_files.h"
@@ -44,8 +45,13 @@ Result<StagedList> ReadStagedList(const Path& path) {
 Publication::Publication(Table& table, PublishRequest request, const Workspace& workspace)
     : table_(table), request_(std::move(request)), workspace_(WithoutRepeatedNotes(workspace)) {}
 
+Publication::Scoped Publication::Scoped::Of(const PublishRequest& request) {
+  return {request.allow_duplicates, request.columns.allow_changes, !request.based_on.empty()};
+}
+
 Status Publication::Prepare() {
   LACUNA_TRY(FindInputs());
+  asked_removals_.insert(request_.remove.begin(), request_.remove.end());
   for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
   LACUNA_ASSIGN(head_, table_.Head());
   if (!head_ && inputs_.empty() && change_.files.empty() && !request_.amend)
@@ -56,8 +62,10 @@ Status Publication::Prepare() {
   if (request_.split_compacted || !request_.delete_where.empty())
     change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
-  change_.allow_duplicates = request_.allow_duplicates;
+  change_.allow_duplicates = own_.allow_duplicates;
   change_.columns = request_.columns;
+  if (!inputs_.empty() || !change_.files.empty())
+    change_.columns.allow_changes = own_.allow_column_changes;
   if (request_.spread) request_.properties[kSpreadProperty] = *request_.spread ? "" : "off";
   change_.properties = request_.properties;
   change_.remarks = request_.remarks;
@@ -74,7 +82,7 @@ Status Publication::Prepare() {
     LACUNA_ASSIGN(Snapshot basis, table_.Open(request_.based_on));
     change_.based_on = std::move(basis.root);
   }
-  return ResolveRemovals(change_.based_on ? change_.based_on->tree : start_.tree);
+  return ResolveRemovals();
 }
 
 Status Publication::CheckEarly() {
@@ -131,15 +139,16 @@ Result<bool> Publication::IsToBeSpread(const StagedFile& file) const {
 }
 
 Result<bool> Publication::Arrives(const StagedFile& file) const {
-  const Change alone{.files = {file}, .allow_duplicates = change_.allow_duplicates};
-  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table_, start_.tree, alone, change_.removals));
+  const Change alone = change_.Only(file);
+  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table_, start_, alone, change_.removals));
   if (!arrivals.refused.empty()) return arrivals.refused.front().second;
   return !arrivals.files.empty();
 }
 
 Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
-  const format::Tree tree = change_.replace_all ? format::Tree() : start_.tree;
-  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table_, tree, change_, change_.removals));
+  format::Root root = start_;
+  if (change_.replace_all) root.tree = {};
+  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table_, root, change_, change_.removals));
   std::erase_if(arrivals.files, [&](const StagedFile* file) { return !CheckEarly(*file).ok(); });
   return std::move(arrivals.files);
 }
@@ -147,7 +156,7 @@ Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
 Status Publication::Recall(const FolderMemory& memory) {
   // Other commands take the place of rows, and may need any file.
   if (!head_ || change_.replace_all || change_.based_on || !change_.delete_where.empty()) return {};
-  LACUNA_ASSIGN(held_, FindHeldFiles(table_, start_.tree, change_, inputs_, memory));
+  LACUNA_ASSIGN(held_, FindHeldFiles(table_, start_, change_, inputs_, memory));
   return {};
 }
 
@@ -191,6 +200,8 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   format::Root renamed = start_;
   Problems judged_later;
   SchemaChange(renamed, {}).Edit({.rename = change_.columns.rename}, {}, judged_later);
+  for (const std::string& name : change_.columns.add) AwaitColumn(renamed, name);
+  for (const auto& [name, type] : change_.partition_types) AwaitColumn(renamed, name);
   options.root = &renamed;
   options.order = order_;
   options.held = &held_;
@@ -202,7 +213,8 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
       return Result<bool>(is_new.ok() && *is_new && order_.keys.empty());
     };
   }
-  options.first_files = !head_ && request_.base.empty() && !request_.amend;
+  options.has_base = !request_.base.empty() || request_.amend;
+  options.first_files = (!head_ || change_.replace_all) && !options.has_base;
   options.spreader = spreader_ ? &*spreader_ : nullptr;
   // Other commands take the place of rows, or ask for them twice.
   if (!change_.replace_all && !change_.allow_duplicates && !change_.based_on &&
@@ -213,7 +225,8 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   LACUNA_ASSIGN(auto files, StageFiles(table_, inputs_, options, workspace_, problems));
   for (StagedFile& file : files) {
     const std::string source = file.source;
-    problems.Check(source, Include(std::move(file)));
+    file.seen_in = start_.number - 1;
+    problems.Check(source, Include(std::move(file), own_));
   }
   return request_.amend && problems.empty() ? request_.amend(change_) : Status();
 }
@@ -228,20 +241,22 @@ Result<std::optional<Draft>> Publication::DraftOn(const std::optional<Snapshot>&
   return draft;
 }
 
-Status Publication::CheckSameCommit(const net::Version& earlier) const {
-  if (earlier.expired) return {};
-  LACUNA_ASSIGN(const Snapshot snapshot, table_.Open(earlier));
-  LACUNA_ASSIGN(const bool same, Reflects(table_, snapshot.root, change_));
-  const auto where = snapshot.root.remarks.find(kWhereRemark);
-  const bool same_rows =
-      (where == snapshot.root.remarks.end() ? "" : where->second) == change_.delete_where;
-  return same && same_rows ? Status() : CommitIdInUse(earlier);
+Status Publication::CheckRetry(const net::Version& earlier, IdFrom id_from) const {
+  return publish::CheckRetry(table_, change_, change_.remarks.at(format::kRequestRemark), earlier,
+                             id_from, workspace_);
 }
 
-Status Publication::CheckStillApplied(const net::Version& earlier) const {
-  LACUNA_ASSIGN(const Snapshot latest, table_.Open(""));
-  LACUNA_ASSIGN(const bool applied, Reflects(table_, latest.root, change_));
-  return applied ? Status() : RetryUndone(earlier);
+Status Publication::CheckFitsOneList() const {
+  const Scoped all = Scoped::Of(request_);
+  const auto has_all = [&](const StagedFile& file) {
+    return file.allow_duplicates == all.allow_duplicates &&
+           file.allow_column_changes == all.allow_column_changes &&
+           !(all.based_on && file.apart_from_rewrite);
+  };
+  if (std::ranges::all_of(change_.files, has_all)) return {};
+  return Fail(Code::kInvalid, Reason::kBadStagedList,
+              "only some of the files were given --allow-duplicates, --allow-column-changes or "
+              "--based-on, which one list can't say; give `lacuna commit` the lists as they are");
 }
 
 Digest Publication::CommandDigest() const {
@@ -283,6 +298,44 @@ Digest Publication::ContentsDigest() const {
   return Sha256(out.view());
 }
 
+StagedOptions Publication::AskedOptions() const {
+  StagedOptions options = Options();
+  const auto is_removal = [](const StagedOption& option) { return option.name == "remove"; };
+  std::erase_if(options, is_removal);
+  for (const std::string& name : asked_removals_) options.push_back({"remove", name});
+  return options;
+}
+
+Digest Publication::ListsDigest() const {
+  std::string summary = ContentsDigest().Hex();
+  for (const StagedOption& option : AskedOptions()) {
+    // A job that is run again may look the latest version up again.
+    if (option.name != "based-on" && option.name != "if-latest")
+      summary += StagedListEncoder::Add(option);
+  }
+  return Sha256(summary);
+}
+
+std::string Publication::RequestDigest() const {
+  // A retry may give the lists in another order.
+  std::set<std::string> items;
+  for (const StagedOption& option : AskedOptions()) items.insert(StagedListEncoder::Add(option));
+  if (request_.spread.value_or(false)) items.insert("--spread");
+  for (const StagedFile& file : change_.files) {
+    ByteWriter out;
+    out.String(file.entry.name);
+    out.Hash(file.published_id());
+    for (const auto& value : file.entry.partition) out.String(value.text ? "=" + *value.text : "");
+    for (const bool given :
+         {file.allow_duplicates, file.allow_column_changes, file.apart_from_rewrite})
+      out.U8(given ? 1 : 0);
+    items.insert(out.Take());
+  }
+  ByteWriter all;
+  for (const std::string& item : items) all.String(item);
+  return Sha256(all.view()).Hex().substr(0, format::kRequestDigits);
+}
+
 Digest Publication::PathsDigest() const {
   ByteWriter out;
   out.String(table_.name());
@@ -294,6 +347,7 @@ Digest Publication::PathsDigest() const {
 }
 
 void Publication::StartWriting() {
+  change_.remarks[format::kRequestRemark] = RequestDigest();
   splitter_.StartWriting();
   remover_.StartWriting();
 }
@@ -309,11 +363,7 @@ StagedOptions Publication::Options() const {
 
 Status Publication::ChooseOrder() {
   const SortOrder known = SortOrder::Of(start_.properties);
-  order_ = known;
-  // A list that was staged with --sort-by speaks for the command that staged it.
-  for (const StagedFile& file : change_.files) {
-    if (!file.order.keys.empty()) order_ = file.order;
-  }
+  order_ = implied_order_.value_or(known);
   order_.keys = request_.sort_by.value_or(order_.keys);
   if (order_.keys.empty() && request_.row_group_rows != 0) {
     return Fail(Code::kInvalid, Reason::kNoOrder,
@@ -339,26 +389,57 @@ Result<bool> Publication::IsOnOrigins(const Digest& id) const {
 // all of it again.
 Result<bool> Publication::ShouldReencode(const StagedFile& file) const {
   if (!head_ || change_.replace_all) return true;
+  if (IsKnownLost(file.entry.id) && !removed_.contains(file.entry.name)) return false;
   LACUNA_ASSIGN(const bool stored, IsOnOrigins(file.entry.id));
   return !stored;
 }
 
 // It may be removed and freed before the commit. That is too rare to pay for sorting or re-encoding
 // a whole lake again, and an origin then refuses the commit.
-Result<bool> Publication::UploadsAgain(const StagedFile& file) const {
-  if (!order_.keys.empty()) return false;
+Result<bool> Publication::UploadsAgain(const StagedFile& file) {
   LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
   const std::optional<format::NamedFile>& named = found.front();
-  if (!named || named->entry.id == file.entry.id) return true;
-  LACUNA_ASSIGN(const bool stored, IsOnOrigins(named->entry.id));
-  return !stored;
+  if (!named) return false;
+  const Digest& holder = named->entry.id;
+  MutexLock lock(stored_mutex_);
+  if (!stored_.contains(holder)) {
+    lock.unlock();
+    LACUNA_ASSIGN(const bool stored, IsOnOrigins(holder));
+    lock.lock();
+    stored_[holder] = {named->entry.name, stored};
+  }
+  return !stored_.at(holder).present;
+}
+
+bool Publication::IsKnownLost(const Digest& id) const {
+  const MutexLock lock(stored_mutex_);
+  const auto found = stored_.find(id);
+  return found != stored_.end() && !found->second.present;
+}
+
+// In a tier, a copy that is missing is no sign that the file is lost.
+Status Publication::CheckMended() const {
+  const MutexLock lock(stored_mutex_);
+  for (const auto& [id, file] : stored_) {
+    if (file.present) continue;
+    LACUNA_ASSIGN(const net::Membership tier, table_.tier().GetMembership());
+    LACUNA_ASSIGN(const bool mended, tier.lone ? IsOnOrigins(id) : true);
+    if (mended) continue;
+    return Fail(Code::kConflict, Reason::kAlreadyPublished,
+                "the table has these files, but the origin's copy of '{0}' is lost or damaged, and "
+                "its bytes differ from theirs. Add `--remove {0}`, and give every file whose rows "
+                "it has. Rows that were deleted from those come back",
+                file.name);
+  }
+  return {};
 }
 
 Result<bool> Publication::HasRowsOf(const StagedFile& file) {
   if (file.entry.rows == 0 || removed_.contains(file.entry.name)) return false;
   const MutexLock lock(contents_mutex_);
   if (!contents_) {
-    LACUNA_ASSIGN(Contents contents, Contents::Open(start_.tree, table_, removed_));
+    LACUNA_ASSIGN(Contents contents,
+                  Contents::Open(start_, table_, removed_, change_.columns.rename));
     contents_.emplace(std::move(contents));
   }
   LACUNA_TRY(contents_->Load({&file.entry.id, 1}));
@@ -384,28 +465,50 @@ Status Publication::ReadList(const Path& path) {
                 "{} was staged for the table '{}', not '{}'", path.string(), list.table,
                 table_.name());
   }
-  if (const Status added = AddOptions(list.options, request_); !added.ok()) {
-    return WithContext(path.native(), added.error());
+  PublishRequest alone;
+  for (PublishRequest* request : {&alone, &request_}) {
+    if (const Status added = AddOptions(list.options, *request); !added.ok())
+      return WithContext(path.native(), added.error());
   }
+  const Scoped given = Scoped::Of(alone);
   change_.lists.push_back({path, list.id});
-  for (const auto& [name, id] : request_.resolved_removals)
+  for (const auto& [name, id] : alone.resolved_removals) {
     staged_at_.emplace(name, list.staged_at);
+    if (given.based_on) rewritten_.insert(name);
+    if (!list.asked_removals) asked_removals_.insert(name);
+  }
+  if (list.asked_removals) asked_removals_.merge(*list.asked_removals);
   for (StagedFile& file : list.files) {
-    if (const Status added = Include(std::move(file)); !added.ok()) {
+    if (!list.asked_removals && !file.order.keys.empty()) implied_order_ = file.order;
+    if (list.asked_removals || list.staged_at != 0) file.seen_in = list.staged_at;
+    if (const Status added = Include(std::move(file), given); !added.ok()) {
       return WithContext(path.native(), added.error());
     }
   }
   return {};
 }
 
-Status Publication::Include(StagedFile file) {
-  const auto [earlier, first] = included_.emplace(file.entry.name, file.published_id());
-  if (earlier->second != file.published_id()) {
+Status Publication::Include(StagedFile file, const Scoped& given) {
+  file.allow_duplicates = own_.allow_duplicates || given.allow_duplicates;
+  file.allow_column_changes = own_.allow_column_changes || given.allow_column_changes;
+  file.apart_from_rewrite = !own_.based_on && !given.based_on;
+  const auto [place, first] = included_.emplace(file.entry.name, change_.files.size());
+  if (first) {
+    change_.files.push_back(std::move(file));
+    return {};
+  }
+  StagedFile& earlier = change_.files[place->second];
+  const auto texts = [](const StagedFile& each) { return Place::Of(each.entry.partition); };
+  if (earlier.published_id() != file.published_id() ||
+      PlaceComparer({}).Contradicts(texts(earlier), texts(file))) {
     return Fail(Code::kInvalid, Reason::kDuplicateName,
                 "two different files are staged under the name '{}'; stage them with --base",
                 file.entry.name);
   }
-  if (first) change_.files.push_back(std::move(file));
+  earlier.from_folder = earlier.from_folder && file.from_folder;
+  earlier.allow_duplicates = earlier.allow_duplicates || file.allow_duplicates;
+  earlier.allow_column_changes = earlier.allow_column_changes || file.allow_column_changes;
+  earlier.apart_from_rewrite = earlier.apart_from_rewrite && file.apart_from_rewrite;
   return {};
 }
 
@@ -423,24 +526,32 @@ Result<std::vector<std::string>> Publication::Expand(const format::Tree& tree,
   return below;
 }
 
-Status Publication::ResolveRemovals(const format::Tree& tree) {
+Status Publication::ResolveRemovals() {
+  const uint64_t basis = change_.based_on ? change_.based_on->number : 0;
+  const format::Tree& tree =
+      own_.based_on && change_.based_on ? change_.based_on->tree : start_.tree;
   for (const std::string& name : request_.remove) {
     LACUNA_ASSIGN(const std::vector<std::string> names, Expand(tree, name));
     removed_.insert(names.begin(), names.end());
   }
-  const uint64_t basis = change_.based_on ? change_.based_on->number : 0;
+  std::ranges::copy_if(asked_removals_, std::back_inserter(change_.removed_folders),
+                       [](const std::string& name) { return name.ends_with('/'); });
   const std::vector<std::string> names(removed_.begin(), removed_.end());
   LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, names));
   for (size_t i = 0; i < names.size(); ++i) {
     const auto& named = found[i];
     change_.removals.push_back({.name = names[i],
                                 .id = named ? std::optional(named->id) : std::nullopt,
-                                .seen_in = basis != 0 ? basis : start_.number - 1});
+                                .seen_in = own_.based_on ? basis : start_.number - 1,
+                                .apart_from_rewrite = !own_.based_on});
   }
   for (const auto& [name, id] : request_.resolved_removals) {
     if (!removed_.insert(name).second) continue;
-    change_.removals.push_back(
-        {.name = name, .id = id, .seen_in = basis != 0 ? basis : staged_at_[name]});
+    const bool rewritten = own_.based_on || rewritten_.contains(name);
+    change_.removals.push_back({.name = name,
+                                .id = id,
+                                .seen_in = rewritten ? basis : staged_at_[name],
+                                .apart_from_rewrite = !rewritten});
   }
   return {};
 }

@@ -52,47 +52,67 @@ class Publication {
   Result<std::optional<Draft>> DraftOn(const std::optional<Snapshot>& head,
                                        Problems& problems) const;
 
-  // An id that was used for something else must not pass for a success.
-  Status CheckSameCommit(const net::Version& earlier) const;
-  Status CheckStillApplied(const net::Version& earlier) const;
+  // See retries.h. Call it after StartWriting.
+  Status CheckRetry(const net::Version& earlier, IdFrom id_from) const;
+  // Fails if its files came with different options, which one list can't say.
+  Status CheckFitsOneList() const;
 
   // Equal for two runs of the same command on files of the same names.
   Digest CommandDigest() const;
   Digest ContentsDigest() const;
+  // Equal for two runs of a job that stages the same change, whatever the table had each time.
+  Digest ListsDigest() const;
 
   // Equal for two runs on the same paths, even if a bad file was taken out between them.
   Digest PathsDigest() const;
 
-  // Until this is called, drafts name split files that nobody has written.
+  // Once the files are staged. Until then, drafts name split files that nobody has written.
   void StartWriting();
 
   // All of the change but its files, as it would be read at any later time.
   StagedOptions Options() const;
   // For a file that the table has: whether to make sure that the origins do.
-  Result<bool> UploadsAgain(const StagedFile& file) const;
+  Result<bool> UploadsAgain(const StagedFile& file);
+  // Fails if they did not, and the upload has not put that right.
+  Status CheckMended() const;
   const std::optional<Snapshot>& head() const { return head_; }
   const std::vector<StagedFile>& files() const { return change_.files; }
+  const std::set<std::string>& asked_removals() const { return asked_removals_; }
 
  private:
+  // The options that speak only of the files and removals that they were given with.
+  struct Scoped {
+    bool allow_duplicates = false;
+    bool allow_column_changes = false;
+    bool based_on = false;
+
+    static Scoped Of(const PublishRequest& request);
+  };
+
+  // The options as they were typed, where Options() has what they stood for.
+  StagedOptions AskedOptions() const;
+  std::string RequestDigest() const;
   Status ChooseOrder();
   Status CheckSchema(const StagedFile& file) const;
   Result<bool> IsToBeSpread(const StagedFile& file) const;
   bool KeepsEncoding() const;
   Result<bool> IsOnOrigins(const Digest& id) const;
+  bool IsKnownLost(const Digest& id) const;
   Result<bool> ShouldReencode(const StagedFile& file) const;
   Result<bool> Arrives(const StagedFile& file) const;
   Result<bool> HasRowsOf(const StagedFile& file);
   Status FindInputs();
   Status ReadList(const Path& path);
-  Status Include(StagedFile file);
+  Status Include(StagedFile file, const Scoped& given);
 
   // A folder stands for every file published below it, even one that is now merged elsewhere.
   Result<std::vector<std::string>> Expand(const format::Tree& tree, const std::string& name) const;
-  Status ResolveRemovals(const format::Tree& tree);
+  Status ResolveRemovals();
   Status CheckHead(const std::optional<Snapshot>& head) const;
 
   Table& table_;
-  PublishRequest request_;  // with the options of its lists
+  PublishRequest request_;                   // with the options of its lists
+  const Scoped own_ = Scoped::Of(request_);  // before those are added
   const Workspace workspace_;
   std::vector<InputFile> inputs_;
   StagedByName held_;             // those that the table has already
@@ -100,11 +120,21 @@ class Publication {
   format::Root start_;            // a draft on top of that
   std::optional<net::Version> required_head_;
   std::set<std::string> removed_;
+  std::set<std::string> asked_removals_;
   std::unordered_map<std::string, uint64_t> staged_at_;  // by the names that lists remove
-  std::unordered_map<std::string, Digest> included_;
+  std::set<std::string> rewritten_;                   // those that a list with --based-on removes
+  std::optional<SortOrder> implied_order_;            // by a list of an earlier release
+  std::unordered_map<std::string, size_t> included_;  // places in the change's files
   Mutex contents_mutex_;
   // Of start_, once it is needed.
   std::optional<Contents> contents_ LACUNA_GUARDED_BY(contents_mutex_);
+  struct Stored {
+    std::string name;
+    bool present = false;  // on the origins
+  };
+  mutable Mutex stored_mutex_;
+  // By id, the table's files that have the rows of the command's.
+  std::map<Digest, Stored> stored_ LACUNA_GUARDED_BY(stored_mutex_);
   RowRemover remover_{table_, workspace_};
   FileSplitter splitter_{table_, workspace_, remover_};
   SortOrder order_;

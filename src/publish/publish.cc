@@ -15,20 +15,21 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
   LACUNA_TRY(publication.Prepare());
   Receipt receipt;
   std::optional<net::Version> earlier;
-  if (request.commit_id.empty()) {
-    LACUNA_ASSIGN(receipt.pending, PendingCommit::Load(workspace, publication.CommandDigest()));
-  } else {
+  const bool named = !request.commit_id.empty();
+  LACUNA_ASSIGN(receipt.pending, PendingCommit::Load(workspace, publication.CommandDigest()));
+  if (named) {
     LACUNA_ASSIGN(earlier, FindCommit(table, request.commit_id));
   }
   // What stands in the way of a retry may be its own first attempt, or a later correction of it.
-  const bool retry = earlier || receipt.pending.exists();
+  const bool retry = named ? earlier.has_value() : receipt.pending.exists();
   if (!retry) {
     LACUNA_TRY(publication.CheckEarly());
   }
 
   ResumeLog log(workspace, table.name(), publication.PathsDigest());
   const auto should_upload = [&](const StagedFile& file) -> Result<bool> {
-    if (retry) return !earlier;
+    if (earlier) return publication.UploadsAgain(file);
+    if (retry) return true;
     LACUNA_ASSIGN(const bool is_new, publication.CheckEarly(file));
     return is_new ? Result<bool>(true) : publication.UploadsAgain(file);
   };
@@ -42,21 +43,20 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
 
   publication.StartWriting();
   std::string id = request.commit_id;
-  if (id.empty()) {
-    LACUNA_ASSIGN(
-        id, receipt.pending.IdFor(std::array{&table}, workspace, publication.ContentsDigest()));
+  if (!named || !request.amend) {
+    LACUNA_ASSIGN(id, receipt.pending.IdFor(std::array{&table}, workspace,
+                                            publication.ContentsDigest(), request.commit_id));
   }
   LACUNA_ASSIGN(receipt.outcome, Commit(table, id, [&](const std::optional<Snapshot>& head) {
                   Problems problems;
                   return publication.DraftOn(head, problems);
                 }));
   publication.EndSpread(receipt.outcome.version.token.number);
-  if (receipt.outcome.kind == Outcome::Kind::kRepeated && !request.commit_id.empty()) {
-    LACUNA_TRY(publication.CheckSameCommit(receipt.outcome.version));
+  if (receipt.outcome.kind == Outcome::Kind::kRepeated) {
+    LACUNA_TRY(
+        publication.CheckRetry(receipt.outcome.version, named ? IdFrom::kUser : IdFrom::kSeries));
   }
-  if (receipt.pending.MadeEarlier(receipt.outcome)) {
-    LACUNA_TRY(publication.CheckStillApplied(receipt.outcome.version));
-  }
+  if (receipt.outcome.kind != Outcome::Kind::kCommitted) LACUNA_TRY(publication.CheckMended());
   // A sync has no other record of the files that it found to be unchanged.
   if (!request.amend || receipt.outcome.kind != Outcome::Kind::kUnchanged) log.Discard();
   if (!request.amend) memory.Keep(publication.files());
@@ -109,12 +109,14 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   Problems problems;
   LACUNA_TRY(publication.StageInputs({.should_upload = always, .log = &log}, problems));
   LACUNA_TRY(problems.ToStatus());
+  LACUNA_TRY(publication.CheckFitsOneList());
   StagedListEncoder encoder;
   std::string bytes = StagedListEncoder::Begin(table.name());
   for (const StagedFile& file : publication.files()) bytes += encoder.Add(file);
   for (const StagedOption& option : publication.Options()) bytes += StagedListEncoder::Add(option);
   const uint64_t seen = publication.head() ? publication.head()->root.number : 0;
-  bytes += StagedListEncoder::End(NewListId(), seen, publication.files());
+  bytes +=
+      StagedListEncoder::End(NewListId(), seen, publication.files(), publication.asked_removals());
   LACUNA_TRY(PosixFileSystem().WriteFile(AbsolutePath(list), bytes));
   publication.HoldForFollowers();
   publication.LeaveSpreadOpen();
@@ -128,18 +130,13 @@ Result<StagedChange> LoadStagedChange(Table& table, const std::vector<Path>& lis
   const auto publication = std::make_shared<Publication>(table, request, workspace);
   LACUNA_TRY(publication->Prepare());
   publication->StartWriting();
-  std::string summary = publication->ContentsDigest().Hex();
-  for (const StagedOption& option : publication->Options())
-    summary += StagedListEncoder::Add(option);
-  return StagedChange{
-      .drafter =
-          [publication](const std::optional<Snapshot>& head) {
-            Problems problems;
-            return publication->DraftOn(head, problems);
-          },
-      .digest = Sha256(summary),
-      .check_same = std::bind_front(&Publication::CheckSameCommit, publication),
-      .check_still_applied = std::bind_front(&Publication::CheckStillApplied, publication)};
+  return StagedChange{.drafter =
+                          [publication](const std::optional<Snapshot>& head) {
+                            Problems problems;
+                            return publication->DraftOn(head, problems);
+                          },
+                      .digest = publication->ListsDigest(),
+                      .check_retry = std::bind_front(&Publication::CheckRetry, publication)};
 }
 
 }  // namespace lacuna::publish

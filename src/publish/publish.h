@@ -15,6 +15,7 @@
 #include "publish/head/commit.h"
 #include "publish/head/table.h"
 #include "publish/input/local_state.h"
+#include "publish/retries.h"
 #include "publish/schema_change.h"
 #include "publish/workspace.h"
 
@@ -95,10 +96,8 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
 // must outlive it.
 struct StagedChange {
   Drafter drafter;
-  Digest digest;  // equal for equal changes
-  // For a version that an earlier attempt made: whether it is this change, and still in force.
-  std::function<Status(const net::Version&)> check_same;
-  std::function<Status(const net::Version&)> check_still_applied;
+  Digest digest;                                                   // equal for equal changes
+  std::function<Status(const net::Version&, IdFrom)> check_retry;  // see retries.h
 };
 Result<StagedChange> LoadStagedChange(Table& table, const std::vector<Path>& lists,
                                       std::vector<GivenList> others, const Workspace& workspace);

@@ -6,20 +6,12 @@
 #include "format/rollback.h"
 #include "format/tree/added_files.h"
 #include "publish/merge/deletion.h"
-#include "publish/sift.h"
 
 namespace lacuna::publish {
 namespace {
 
 using format::NamedFile;
 using Lookups = std::vector<std::optional<NamedFile>>;
-
-std::vector<std::string> NamesOf(std::span<const Removal> removals) {
-  std::vector<std::string> names;
-  names.reserve(removals.size());
-  for (const Removal& removal : removals) names.push_back(removal.name);
-  return names;
-}
 
 Error Changed(std::string_view how) {
   return Fail(Code::kConflict, Reason::kFileReplaced,
@@ -35,34 +27,22 @@ Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& na
   return Changed(named ? "replaced" : "removed");
 }
 
-// Whether publishing the file again would give the table values that its entry does not.
-bool GivesMore(const format::Root& head, const ColumnEdits& edits, const StagedFile& file,
-               const format::FileEntry& entry) {
-  const auto is_new = [&](const auto& rename) {
-    return format::FindColumn(head.columns, rename.second) == nullptr;
-  };
-  const auto is_dropped = [&](const std::string& name) {
-    return std::ranges::any_of(head.dropped_columns, std::bind_front(format::SameColumnName, name));
-  };
-  const auto is_lost = [&](const format::PartitionValue& value) {
-    return !is_dropped(value.column) && std::ranges::none_of(head.columns, [&](const auto& column) {
-      return column.IsStoredAs(value.column, head.number) &&
-             entry.PartitionValueOf(column) != nullptr;
-    });
-  };
-  const auto is_unread = [&](const format::FileFacts::Column& own) {
-    return !is_dropped(own.name) && std::ranges::none_of(head.columns, [&](const auto& column) {
-      return column.IsStoredAs(own.name, head.number) &&
-             column.IsStoredAs(own.name, entry.written_at);
-    });
-  };
-  return (!edits.rename.empty() && is_new(edits.rename.back())) ||
-         std::ranges::any_of(edits.add, is_dropped) ||
-         std::ranges::any_of(file.entry.partition, is_lost) ||
-         std::ranges::any_of(file.schema->columns, is_unread);
+}  // namespace
+
+std::vector<std::string> NamesOf(std::span<const Removal> removals) {
+  std::vector<std::string> names;
+  names.reserve(removals.size());
+  for (const Removal& removal : removals) names.push_back(removal.name);
+  return names;
 }
 
-}  // namespace
+Result<bool> MayHaveLostRows(Table& table, uint64_t after, uint64_t last) {
+  if (last <= after) return false;
+  LACUNA_ASSIGN(const auto since, table.tier().History(table.name(), {last, last - after}));
+  return std::ranges::any_of(since, [](const net::Version& version) {
+    return version.operation == kDeleteOperation || format::RollbackTarget(version.operation);
+  });
+}
 
 Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change& change,
                             std::span<const Removal> removals, Problems& problems) {
@@ -159,14 +139,9 @@ Status CheckBasis(const format::Root& basis, const format::Root& head, bool repl
 // A file keeps its name and id when it loses rows, so only the history tells that it has.
 Status CheckNoRowsDeleted(Table& table, const format::Root& basis, const format::Root& head,
                           std::span<const Removal> removals) {
-  const uint64_t last = head.number - 1;
-  if (last <= basis.number || removals.empty()) return {};
-  LACUNA_ASSIGN(const auto since, table.tier().History(table.name(), {last, last - basis.number}));
-  if (std::ranges::none_of(since, [](const net::Version& version) {
-        return version.operation == kDeleteOperation || format::RollbackTarget(version.operation);
-      })) {
-    return {};
-  }
+  if (removals.empty()) return {};
+  LACUNA_ASSIGN(const bool may_have, MayHaveLostRows(table, basis.number, head.number - 1));
+  if (!may_have) return {};
   const std::vector<std::string> names = NamesOf(removals);
   LACUNA_ASSIGN(const Lookups then, format::FindFiles(basis.tree, table, names));
   LACUNA_ASSIGN(const Lookups now, format::FindFiles(head.tree, table, names));
@@ -181,71 +156,6 @@ Status CheckNoRowsDeleted(Table& table, const format::Root& basis, const format:
                 names[i]);
   }
   return {};
-}
-
-Result<bool> HasFiles(Table& table, const format::Root& root, const Change& change) {
-  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, root.tree, change, {}));
-  if (!arrivals.files.empty() || !arrivals.refused.empty()) return false;
-  const std::vector<std::string> names = NamesOf(change.removals);
-  LACUNA_ASSIGN(const Lookups removed, format::FindFiles(root.tree, table, names));
-  for (size_t i = 0; i < removed.size(); ++i) {
-    if (removed[i] && !arrivals.present.contains(names[i])) return false;
-  }
-  return !change.replace_all || root.tree.summary.files == arrivals.present.size();
-}
-
-// The head has the change's files, and what it removes was there just before they came. Without the
-// second test a mistyped name would pass.
-Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change) {
-  if (change.files.empty() || change.removals.empty()) return false;
-  LACUNA_ASSIGN(const bool has_files, HasFiles(table, head, change));
-  if (!has_files) return false;
-  std::vector<std::string> names;
-  names.reserve(change.files.size());
-  for (const StagedFile& file : change.files) names.push_back(file.entry.name);
-  LACUNA_ASSIGN(const Lookups ours, format::FindFiles(head.tree, table, names));
-  const std::vector<std::string> removed = NamesOf(change.removals);
-  std::set<std::string> others(removed.begin(), removed.end());
-  for (size_t i = 0; i < names.size(); ++i) {
-    const auto& named = ours[i];
-    // Replacing a file with itself is no retry if that sorts it, or brings rows or values back.
-    // Of a merged file the entry can't tell, so a command that may split it does.
-    if (others.erase(names[i]) == 0 || !named) continue;
-    if (named->absorbed ? change.split != nullptr
-                        : named->entry.id != change.files[i].entry.id ||
-                              GivesMore(head, change.columns, change.files[i], named->entry)) {
-      return false;
-    }
-  }
-  if (others.empty()) return true;
-  const std::vector<std::string> gone(others.begin(), others.end());
-  uint64_t came_at = 0;
-  for (const auto& named : ours) came_at = std::max(came_at, named ? named->entry.written_at : 0);
-  if (came_at <= 1) return false;
-  const Result<Snapshot> before = table.Open(std::to_string(came_at - 1));
-  if (!before.ok())
-    return before.error().code == Code::kStale ? Result<bool>(false) : before.error();
-  LACUNA_ASSIGN(const Lookups theirs, format::FindFiles(before->root.tree, table, gone));
-  return std::ranges::all_of(theirs, &Lookups::value_type::has_value);
-}
-
-// A deletion that is repeated beside its files would take their rows out, and then skip them.
-Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Change& change) {
-  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, head.tree, change, {}));
-  if (arrivals.files.size() + arrivals.refused.size() == change.files.size()) return false;
-  if (arrivals.present.size() == change.files.size()) {
-    LACUNA_ASSIGN(const Lookups found,
-                  format::FindFiles(head.tree, table, {&*arrivals.present.begin(), 1}));
-    const Result<Snapshot> came =
-        table.Open(std::to_string(found.front().value_or(NamedFile()).entry.written_at));
-    if (came.ok() && came->root.remarks.contains(kWhereRemark) &&
-        came->root.remarks.at(kWhereRemark) == change.delete_where) {
-      return true;
-    }
-  }
-  return Fail(Code::kConflict, Reason::kAlreadyPublished,
-              "some of these files would be left out as published already, and --delete-where "
-              "might take their rows away; give only new files, or none");
 }
 
 }  // namespace lacuna::publish

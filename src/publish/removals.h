@@ -1,4 +1,4 @@
-// What a change takes out of a version, whether it may, and whether it already has.
+// What a change takes out of a version, and whether it may.
 #pragma once
 
 #include <cstdint>
@@ -8,12 +8,12 @@
 #include <vector>
 
 #include "base/result.h"
+#include "format/tree/added_files.h"
 #include "publish/change.h"
 
 namespace lacuna::publish {
 
-// The operation of a version that deleted rows.
-inline constexpr const char* kDeleteOperation = "delete";
+using format::kDeleteOperation;
 
 // How a change's removals fall in one version.
 struct Removed {
@@ -28,6 +28,10 @@ struct Removed {
   std::vector<std::string> emptied_parts;
   uint64_t rows = 0;
 };
+
+std::vector<std::string> NamesOf(std::span<const Removal> removals);
+// Whether a version after `after`, up to `last`, may have taken rows out of a file that it kept.
+Result<bool> MayHaveLostRows(Table& table, uint64_t after, uint64_t last);
 
 // What can't be removed goes into `problems`.
 Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change& change,
@@ -45,11 +49,5 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
 Status CheckBasis(const format::Root& basis, const format::Root& head, bool replace_all);
 Status CheckNoRowsDeleted(Table& table, const format::Root& basis, const format::Root& head,
                           std::span<const Removal> removals);
-
-// Whether a version has the rows of all the change's files, and none of the files that it removes.
-Result<bool> HasFiles(Table& table, const format::Root& root, const Change& change);
-// Whether the change is a retry with no id to go by, for one that removes files or deletes rows.
-Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change);
-Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Change& change);
 
 }  // namespace lacuna::publish

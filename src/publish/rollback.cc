@@ -4,6 +4,7 @@
 
 #include "format/rollback.h"
 #include "format/tree/tree_edit.h"
+#include "publish/retries.h"
 #include "publish/used_lists.h"
 
 namespace lacuna::publish {
@@ -31,17 +32,16 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
   };
 
   Receipt receipt;
-  std::string id = commit_id;
-  if (id.empty()) {
-    LACUNA_ASSIGN(receipt.pending,
-                  PendingCommit::Load(workspace, Sha256("rollback " + target.token.ToString())));
-    LACUNA_ASSIGN(id, receipt.pending.IdFor(std::array{&table}, workspace, target.token.root));
-  }
+  LACUNA_ASSIGN(receipt.pending,
+                PendingCommit::Load(workspace, Sha256("rollback " + target.token.ToString())));
+  LACUNA_ASSIGN(const std::string id,
+                receipt.pending.IdFor(std::array{&table}, workspace, target.token.root, commit_id));
   LACUNA_ASSIGN(receipt.outcome, Commit(table, id, drafter));
-  if (receipt.outcome.version.operation != operation) return CommitIdInUse(receipt.outcome.version);
-  if (receipt.pending.MadeEarlier(receipt.outcome) &&
-      receipt.outcome.version.token.number < seen.token.number) {
-    return RetryUndone(receipt.outcome.version);
+  const net::Version& made = receipt.outcome.version;
+  if (made.operation != operation) return CommitIdInUse(made);
+  if (receipt.outcome.kind == Outcome::Kind::kRepeated && made.token.number < seen.token.number) {
+    LACUNA_ASSIGN(const bool holds, OnlyUpkeepSince(table, made));
+    if (!holds) return RetryUndone(made);
   }
   return receipt;
 }

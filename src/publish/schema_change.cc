@@ -37,7 +37,17 @@ bool SomeFileHas(std::span<const StagedFile> files, const std::string& name) {
   });
 }
 
+std::string AwaitedKey(const std::string& name) { return "awaited_column/" + FoldCase(name); }
+
 }  // namespace
+
+void AwaitColumn(format::Root& root, const std::string& name) {
+  root.properties[AwaitedKey(name)] = "true";
+}
+
+bool AwaitsColumn(const format::Root& root, const std::string& name) {
+  return root.properties.contains(AwaitedKey(name));
+}
 
 Result<Column> RequireColumn(std::span<const Column> columns, const std::string& name) {
   if (const Column* column = format::FindColumn(columns, name)) return *column;
@@ -81,6 +91,7 @@ const Column* SchemaChange::FindFor(const StagedFile& file, const std::string& n
 
 void SchemaChange::Add(std::string name, std::string type, bool partition) {
   places_[FoldCase(name)] = root_.columns.size();
+  root_.properties.erase(AwaitedKey(name));
   root_.columns.push_back(
       {root_.next_column_id++, std::move(name), std::move(type), root_.number, partition});
   Column& column = root_.columns.back();
@@ -188,6 +199,7 @@ Status SchemaChange::Revive(const std::string& name, std::span<const StagedFile>
   const bool released = Release(name);
   if (SomeFileHas(incoming, name)) return {};
   if (!released) return RequireColumn(root_.columns, name).status();
+  AwaitColumn(root_, name);
   notes_.insert(std::format("the next file that has a column '{}' will add it", name));
   return {};
 }

@@ -120,6 +120,10 @@ class SchemaChange {
   std::optional<BoundsIndex> published_;       // the tree's, as the first tally found it
 };
 
+// A column that the user has asked for and no file has brought yet. Any folder above a file may.
+void AwaitColumn(format::Root& root, const std::string& name);
+bool AwaitsColumn(const format::Root& root, const std::string& name);
+
 // Fails with kNotFound (no_such_column), suggesting a near name.
 Result<format::Column> RequireColumn(std::span<const format::Column> columns,
                                      const std::string& name);

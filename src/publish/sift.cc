@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "publish/contents.h"
+#include "publish/extent.h"
 #include "publish/families.h"
 
 namespace lacuna::publish {
@@ -18,16 +19,15 @@ constexpr size_t kDoublesNamedMax = 5;
 
 Published PublishedAs(const StagedFile& file) { return {file.entry.name, file.published_id()}; }
 
-bool SameFile(const StagedFile& file, const NamedFile& named) {
-  const auto contradicted = [&](const format::PartitionValue& ours) {
-    return std::ranges::any_of(named.entry.partition, [&](const format::PartitionValue& theirs) {
-      return format::SameColumnName(ours.column, theirs.column) &&
-             ours.text.value_or("") != theirs.text.value_or("");
-    });
-  };
+bool SameFile(const StagedFile& file, const NamedFile& named, PlaceComparer& places) {
   // An earlier release knows an export of a re-encoded file by its own id.
   return (named.id == PublishedAs(file).id || named.id == file.entry.id) &&
-         std::ranges::none_of(file.entry.partition, contradicted);
+         !places.Contradicts(Place::Of(file.entry.partition), Place::Of(named.entry.partition));
+}
+
+bool IsOneFile(const StagedFile& a, const StagedFile& b) {
+  std::error_code ignored;
+  return a.source == b.source || std::filesystem::equivalent(a.source, b.source, ignored);
 }
 
 Error NameInUse(const StagedFile& file, const NamedFile& named) {
@@ -42,6 +42,37 @@ Error RowsInDoubt(const Twin& twin) {
               "it has the same bytes as '{}'{}, so nothing tells whether it doubles rows or takes "
               "the place of what this command removes; leave it out, or add --allow-duplicates",
               twin.name, twin.successor.empty() ? "" : ", which a re-sort replaced");
+}
+
+Error MayBeWantedBack(const Twin& twin) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "it has the same bytes as '{}', whose rows were taken out of the table, and nothing "
+              "tells whether they are meant to come back; leave it out, or name the file itself{}",
+              twin.name,
+              twin.emptied || !twin.successor.empty() ? " and add --allow-duplicates" : "");
+}
+
+Error MayBePartlyThere(const Twin& twin) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "it has the same bytes as '{}', which a commit with --based-on replaced. The table "
+              "may have some of its rows, as in '{}', and lack others; leave it out, remove the "
+              "files that have them, or add --allow-duplicates to add all its rows",
+              twin.name, twin.successor);
+}
+
+Error MayCorrect(const Published& former, const Published& heir) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "the table had another file named '{}', whose rows a commit with --based-on put into "
+              "files such as '{}'. If this one corrects it, take those rows out with "
+              "--delete-where in the same command; otherwise add --allow-duplicates",
+              former.name, heir.name);
+}
+
+Error ExportedTwice(const Twin& twin) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "it has the same bytes as '{}', and both come from a table, which may have had those "
+              "rows twice; add --allow-duplicates to take both, or leave one out",
+              twin.name);
 }
 
 // Of equal files, the one to take comes first: that with most values from its folders, and then
@@ -65,121 +96,266 @@ std::vector<size_t> ByPreference(std::span<const StagedFile> files) {
 class Sifter {
  public:
   // `replaced` has the files whose rows the change's files take over, if it is a re-sort.
-  Sifter(const Change& change, const std::set<std::string>& leaving,
-         std::vector<Published> replaced, Contents& contents)
-      : change_(change), leaving_(leaving), replaced_(std::move(replaced)), contents_(contents) {}
+  Sifter(Table& table, const format::Root& root, const Change& change,
+         const std::set<std::string>& leaving, std::vector<Published> replaced, Contents& contents)
+      : table_(table),
+        root_(root),
+        change_(change),
+        leaving_(leaving),
+        replaced_(std::move(replaced)),
+        contents_(contents) {
+    std::set<std::string> unmatched = leaving;
+    for (const StagedFile& file : change.files) {
+      unmatched.erase(file.entry.name);
+      base_names_.emplace(file.published_id(), Path(file.entry.name).filename());
+    }
+    leaves_a_gap_ = !unmatched.empty();
+  }
 
   // `named` is what the file's name stands for, once the removals are applied.
   Status Sift(const StagedFile& file, const NamedFile* named) {
     const Place place = Place::Of(file.entry.partition, file.source);
     LACUNA_ASSIGN(std::optional<Twin> twin, contents_.Find(PublishedAs(file), place));
-    if (twin && twin->removed && StaysOut(file, *twin)) {
-      taken_out_.push_back(&file);
-      return {};
+    if (twin && twin->removed && !ComesBack(file, *twin)) {
+      if (!IsInRemovedFolder(file) && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
+      if (named == nullptr) return Refuse(file, MayBeWantedBack(*twin));
     }
     // Two hours with no rows have the same bytes, and double nothing.
     if (twin && (twin->removed || file.entry.rows == 0)) twin.reset();
-    // Deleted rows come back only by a command that asks for duplicates or replaces files.
-    if (twin && twin->emptied &&
-        (change_.allow_duplicates || leaving_.contains(file.entry.name) || !replaced_.empty())) {
-      twin.reset();
-    }
+    // Deleted rows come back only by a command that asks for duplicates or replaces that file.
+    if (twin && twin->emptied && (MayDouble(file) || IsReplaced(file))) twin.reset();
     if (named != nullptr) {
       const bool replayed = twin && twin->name == file.entry.name && !twin->successor.empty();
-      if (replayed && !change_.allow_duplicates) return LeaveOut(file, *twin);
-      arrivals_.refused.emplace_back(&file, NameInUse(file, *named));
-      return {};
+      if (!replayed || MayDouble(file)) return Refuse(file, NameInUse(file, *named));
+      return SiftRewritten(file, place, *twin, named);
     }
-    const bool asked = twin && change_.allow_duplicates;
-    if (twin && !asked && !TakesPlace(file, *twin)) {
-      const bool in_doubt = twin->in_doubt || (!replaced_.empty() && !twin->arriving);
-      if (!in_doubt) return LeaveOut(file, *twin);
-      arrivals_.refused.emplace_back(&file, RowsInDoubt(*twin));
-      return {};
+    if (!twin) return SiftNew(file, place);
+    if (MayDouble(file) || TakesPlace(file, *twin)) return Take(file, place, true);
+    if (twin->in_doubt) return Refuse(file, RowsInDoubt(*twin));
+    if (!twin->successor.empty()) return SiftRewritten(file, place, *twin, nullptr);
+    if (twin->emptied) {
+      if (!IsInRemovedFolder(file) && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
+      return leaves_a_gap_ ? Refuse(file, MayBeWantedBack(*twin)) : LeaveOut(file, *twin);
     }
-    if (!replaced_.empty()) {
-      LACUNA_ASSIGN(const bool returns, contents_.IsLeaving(PublishedAs(file), place));
-      if (returns) returning_.insert(PublishedAs(file));
-    }
-    arrivals_.files.push_back(&file);
-    LACUNA_TRY(contents_.Add(PublishedAs(file), place,
-                             asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce));
-    const bool resort = !replaced_.empty();
-    // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
-    const bool doubled = twin && !resort && change_.operation != kSyncOperation;
-    return doubled ? Status() : contents_.Reclaim(PublishedAs(file), place, resort);
+    if (Rewrites(file) && !twin->arriving) return Refuse(file, RowsInDoubt(*twin));
+    if (twin->arriving && file.came_sealed && !IsGivenTwice(file))
+      return Refuse(file, ExportedTwice(*twin));
+    return LeaveOut(file, *twin);
   }
 
-  Result<Arrivals> Finish(Table& table) && {
+  Result<Arrivals> Finish() && {
     std::ranges::sort(arrivals_.files);
+    if (change_.based_on) LACUNA_TRY(FinishRewrite(*change_.based_on));
+    std::vector<const StagedFile*> taken_out;
+    for (const auto& [file, twin] : kept_out_) {
+      if (twin.removed) {
+        taken_out.push_back(file);
+      } else {
+        LACUNA_TRY(LeaveOut(*file, twin, "which a commit with --based-on replaced with"));
+      }
+    }
     if (doubles_ > kDoublesNamedMax) {
       arrivals_.notes.push_back(
           std::format("leaving out {} more such files", doubles_ - kDoublesNamedMax));
     }
     if (doubles_ > 0) arrivals_.notes.emplace_back("--allow-duplicates would add those rows again");
-    if (!taken_out_.empty()) {
-      const size_t more = taken_out_.size() - 1;
+    if (!taken_out.empty()) {
+      const size_t more = taken_out.size() - 1;
       arrivals_.notes.push_back(
           std::format("leaving out {}{}, which --remove took out of the table; name a file itself "
                       "to publish it again",
-                      taken_out_.front()->source.string(),
+                      taken_out.front()->source.string(),
                       more == 0 ? "" : " and " + Count(more, "other file")));
-    }
-    if (const std::optional<format::Root>& basis = change_.based_on) {
-      LACUNA_ASSIGN(const auto families, FindFamilies(table, *basis, replaced_, arrivals_.files));
-      for (const Family& family : families)
-        contents_.Replace(family.inputs, family.outputs, returning_);
     }
     arrivals_.index_notes = contents_.Notes();
     return std::move(arrivals_);
   }
 
  private:
-  // A job publishes its whole folder every hour, and must not undo a removal.
-  bool StaysOut(const StagedFile& file, const Twin& removed) const {
-    if (!file.from_folder || change_.operation == kSyncOperation) return false;
-    if (leaving_.contains(file.entry.name) || !replaced_.empty()) return false;
-    return removed.name == file.entry.name || (file.entry.rows > 0 && !change_.allow_duplicates);
+  bool MayDouble(const StagedFile& file) const {
+    return change_.allow_duplicates || file.allow_duplicates;
+  }
+  bool Rewrites(const StagedFile& file) const {
+    return !replaced_.empty() && !file.apart_from_rewrite;
+  }
+  bool IsReplaced(const StagedFile& file) const {
+    return change_.replace_all || leaving_.contains(file.entry.name);
+  }
+  bool IsInRemovedFolder(const StagedFile& file) const {
+    return std::ranges::any_of(change_.removed_folders, [&](const std::string& folder) {
+      return file.entry.name.starts_with(folder);
+    });
+  }
+  bool IsGivenTwice(const StagedFile& file) const {
+    return std::ranges::any_of(arrivals_.files, [&](const StagedFile* other) {
+      return other->published_id() == file.published_id() && IsOneFile(*other, file);
+    });
+  }
+
+  // A job publishes its whole folder every hour, and must not undo what was done to a file in it.
+  // It may name the file from another base, and the folder may have links to it, or copies.
+  bool IsTheVeryFile(const StagedFile& file, const Twin& twin) const {
+    return file.from_folder &&
+           base_names_.contains({file.published_id(), Path(twin.name).filename()});
+  }
+
+  // Whether the command asks for the bytes of a file that was removed.
+  bool ComesBack(const StagedFile& file, const Twin& removed) const {
+    if (!file.from_folder || change_.operation == kSyncOperation || IsReplaced(file)) return true;
+    if (removed.name == file.entry.name) return file.entry.rows == 0 && IsInRemovedFolder(file);
+    return file.entry.rows == 0 || MayDouble(file) || IsInRemovedFolder(file);
   }
 
   // Leaving out a correction, or what a re-sort wrote, would leave only its removals.
   bool TakesPlace(const StagedFile& file, const Twin& twin) const {
     const bool given_twice = twin.arriving && twin.successor.empty();
     if (!given_twice && leaving_.contains(file.entry.name)) return true;
-    if (replaced_.empty()) return false;
-    if (!given_twice) return twin.in_doubt || twin.arriving;
-    return std::ranges::none_of(arrivals_.files, [&](const StagedFile* other) {
-      std::error_code ignored;
-      return other->published_id() == file.published_id() &&
-             std::filesystem::equivalent(other->source, file.source, ignored);
-    });
+    if (!Rewrites(file)) return false;
+    return given_twice ? !IsGivenTwice(file) : twin.in_doubt || twin.arriving;
   }
 
-  Status LeaveOut(const StagedFile& file, const Twin& twin) {
+  // Whether no file that stays is of this one's partition and time.
+  bool IsApartFrom(const Extent& own, std::span<const Extent> others) const {
+    return std::ranges::all_of(others,
+                               [&](const Extent& other) { return AreApart(own, other, root_); });
+  }
+
+  // --based-on says what replaced these bytes, but not that the same rows did, nor that they
+  // stayed.
+  Status SiftRewritten(const StagedFile& file, const Place& place, const Twin& twin,
+                       const NamedFile* named) {
+    if (!twin.arriving && !IsInRemovedFolder(file) && IsTheVeryFile(file, twin))
+      return KeepOut(file, twin);
+    LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf({twin.name, file.published_id()}));
+    LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, root_, heirs.files));
+    const Extent own = ExtentOf(file, root_);
+    if (heirs.all && MayHoldAll(extents, own)) {
+      if (Rewrites(file) && named == nullptr) return Refuse(file, RowsInDoubt(twin));
+      return LeaveOut(file, twin);
+    }
+    if (named != nullptr) return Refuse(file, NameInUse(file, *named));
+    if (twin.arriving || !IsApartFrom(own, extents)) return Refuse(file, MayBePartlyThere(twin));
+    if (ComesBack(file, twin)) return Take(file, place, false);
+    return Refuse(file, MayBeWantedBack({.name = twin.name}));
+  }
+
+  // A name that a re-sort has freed no longer stops a correction from going in beside the old rows.
+  Status SiftNew(const StagedFile& file, const Place& place) {
+    if (MayDouble(file) || Rewrites(file) || IsReplaced(file) || file.entry.rows == 0 ||
+        !change_.delete_where.empty()) {
+      return Take(file, place, false);
+    }
+    LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(file.entry.name));
+    if (!former || former->id == file.published_id()) return Take(file, place, false);
+    LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(*former));
+    LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, root_, heirs.files));
+    if (IsApartFrom(ExtentOf(file, root_), extents)) return Take(file, place, false);
+    return Refuse(file, MayCorrect(*former, heirs.files.front()));
+  }
+
+  Status Take(const StagedFile& file, const Place& place, bool has_twin) {
+    const bool resort = Rewrites(file);
+    if (resort) {
+      LACUNA_ASSIGN(const bool returns, contents_.IsLeaving(PublishedAs(file), place));
+      if (returns) returning_.insert(PublishedAs(file));
+    }
+    arrivals_.files.push_back(&file);
+    const bool asked = has_twin && MayDouble(file);
+    LACUNA_TRY(contents_.Add(PublishedAs(file), place,
+                             asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce));
+    if (!resort && change_.operation != kSyncOperation) LACUNA_TRY(LinkParts(file, place));
+    // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
+    const bool doubled = has_twin && !resort && change_.operation != kSyncOperation;
+    return doubled ? Status() : contents_.Reclaim(PublishedAs(file), place, resort);
+  }
+
+  // A table that is made again from its export has the rows of the files that were merged.
+  Status LinkParts(const StagedFile& file, const Place& place) {
+    std::vector<Published> parts;
+    for (const auto& [name, id] : file.parts) {
+      LACUNA_TRY(contents_.Load({&id, 1}));
+      parts.push_back({name, id});
+      contents_.Recall(parts.back(), place);
+    }
+    const Published whole = PublishedAs(file);
+    contents_.Replace(parts, {&whole, 1});
+    return {};
+  }
+
+  Status Refuse(const StagedFile& file, Error error) {
+    arrivals_.refused.emplace_back(&file, std::move(error));
+    return {};
+  }
+
+  Status KeepOut(const StagedFile& file, const Twin& twin) {
+    kept_out_.emplace_back(&file, twin);
+    return {};
+  }
+
+  Status LeaveOut(const StagedFile& file, const Twin& twin,
+                  std::string_view fate = "whose rows are now in") {
     if (++doubles_ > kDoublesNamedMax) return {};
     std::string note = std::format("leaving out {}, which has the same bytes as '{}'",
                                    file.source.string(), twin.name);
     if (twin.emptied) note += ", whose rows --delete-where has deleted";
-    if (!twin.successor.empty())
-      note += std::format(", whose rows are now in '{}'", twin.successor);
+    if (!twin.successor.empty()) note += std::format(", {} '{}'", fate, twin.successor);
     arrivals_.notes.push_back(std::move(note));
     return {};
   }
 
+  // Links the inputs to the outputs. A tool may write again a file that was once taken out, so one
+  // that is kept out is in doubt if the rows don't add up without it.
+  Status FinishRewrite(const format::Root& basis) {
+    if (replaced_.empty()) return {};
+    std::vector<Extent> inputs;
+    if (!kept_out_.empty() ||
+        std::ranges::any_of(arrivals_.files, &StagedFile::apart_from_rewrite)) {
+      LACUNA_ASSIGN(inputs, ExtentsOf(table_, basis, replaced_));
+    }
+    const auto may_be_output = [&](const StagedFile* file) {
+      const Extent own = ExtentOf(*file, basis);
+      return std::ranges::any_of(inputs,
+                                 [&](const Extent& input) { return MayShareRow(own, input); });
+    };
+    std::vector<const StagedFile*> outputs = arrivals_.files;
+    std::erase_if(outputs,
+                  [&](const StagedFile* file) { return !Rewrites(*file) && !may_be_output(file); });
+    uint64_t rows_in = 0;
+    uint64_t rows_out = 0;
+    for (const Extent& input : inputs) rows_in += input.rows;
+    for (const StagedFile* file : outputs) rows_out += file->entry.rows;
+    for (const auto& [file, twin] : kept_out_) {
+      if (Rewrites(*file) && file->entry.rows > 0 && rows_in != rows_out &&
+          (outputs.empty() || may_be_output(file))) {
+        LACUNA_TRY(Refuse(*file, MayBeWantedBack(twin)));
+      }
+    }
+    LACUNA_ASSIGN(const auto families, FindFamilies(table_, basis, replaced_, outputs));
+    for (const Family& family : families)
+      contents_.Replace(family.inputs, family.outputs, returning_);
+    return {};
+  }
+
+  Table& table_;
+  const format::Root& root_;
   const Change& change_;
   const std::set<std::string>& leaving_;
   const std::vector<Published> replaced_;
+  std::set<std::pair<Digest, Path>> base_names_;  // of the change's files, with their ids
+  bool leaves_a_gap_ = false;                     // It removes a name that none of its files has.
   std::set<Published> returning_;
   Contents& contents_;
   Arrivals arrivals_;
   size_t doubles_ = 0;
-  std::vector<const StagedFile*> taken_out_;
+  std::vector<std::pair<const StagedFile*, Twin>> kept_out_;  // those that the user took out
 };
 
 }  // namespace
 
-Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change& change,
+Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change& change,
                            std::span<const Removal> removals) {
+  const format::Tree& tree = root.tree;
+  PlaceComparer places(root.columns, change.columns.rename);
   std::set<std::string> leaving;
   for (const Removal& removal : removals) leaving.insert(removal.name);
   std::vector<std::string> names;
@@ -192,7 +368,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change&
   for (size_t i = 0; i < names.size(); ++i) {
     std::optional<NamedFile>& named = found[i];
     if (named && (leaving.contains(names[i]) || leaving.contains(named->entry.name))) named.reset();
-    if (named && SameFile(change.files[i], *named)) {
+    if (named && SameFile(change.files[i], *named, places)) {
       arrivals.present.insert(names[i]);
     } else {
       ids.push_back(PublishedAs(change.files[i]).id);
@@ -200,27 +376,27 @@ Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change&
   }
   if (ids.empty() && removals.empty()) return arrivals;
 
-  LACUNA_ASSIGN(Contents contents, Contents::Open(tree, table, leaving));
+  LACUNA_ASSIGN(Contents contents, Contents::Open(root, table, leaving, change.columns.rename));
   std::vector<Published> replaced;
   if (change.based_on && change.replace_all && tree.summary.files == 0) {
-    LACUNA_ASSIGN(replaced, contents.Inherit(change.based_on->tree));
+    LACUNA_ASSIGN(replaced, contents.Inherit(*change.based_on));
   }
   for (const Removal& removal : removals) {
     if (!removal.id) continue;
     if (removal.emptied) {
       contents.MarkEmptied({removal.name, *removal.id});
-    } else if (change.based_on) {
+    } else if (change.based_on && !removal.apart_from_rewrite) {
       replaced.push_back({removal.name, *removal.id});
     }
   }
   LACUNA_TRY(contents.Load(ids));
-  Sifter sifter(change, leaving, std::move(replaced), contents);
+  Sifter sifter(table, root, change, leaving, std::move(replaced), contents);
   for (const size_t i : ByPreference(change.files)) {
     const std::optional<NamedFile>& named = found[i];
     if (arrivals.present.contains(names[i])) continue;
     LACUNA_TRY(sifter.Sift(change.files[i], named ? &*named : nullptr));
   }
-  LACUNA_ASSIGN(Arrivals sifted, std::move(sifter).Finish(table));
+  LACUNA_ASSIGN(Arrivals sifted, std::move(sifter).Finish());
   sifted.present = std::move(arrivals.present);
   return sifted;
 }

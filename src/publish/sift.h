@@ -16,15 +16,15 @@ namespace lacuna::publish {
 struct Arrivals {
   std::vector<const StagedFile*> files;  // the new ones, in the change's order
   std::set<std::string> present;         // names under which the version has those very files
-  std::vector<std::pair<const StagedFile*, Error>> refused;  // name_in_use
+  std::vector<std::pair<const StagedFile*, Error>> refused;
   std::vector<std::string> notes;                  // for the user, on files that are doubles
   std::map<std::string, std::string> index_notes;  // for TreeEdit::notes
 };
 
-// Judges the files as if `removals` had been applied. A file is left out if the tree has it under
-// its own name, or has its rows under any other, as contents.h tells. Fails only if pages can't be
-// read.
-Result<Arrivals> SiftFiles(Table& table, const format::Tree& tree, const Change& change,
+// Judges the files as if `removals` had been applied. A file is left out if the version has it
+// under its own name or has its rows under any other, as contents.h tells, or if the user took that
+// very file out. Where that is in doubt, it is refused. Fails only if metadata can't be read.
+Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change& change,
                            std::span<const Removal> removals);
 
 }  // namespace lacuna::publish

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
 #include "base/text.h"
 
@@ -26,12 +27,27 @@ constexpr const char* kAllowColumnChanges = "allow-column-changes";
 constexpr const char* kNoSpread = "no-spread";
 constexpr const char* kKeepEncoding = "keep-encoding";
 constexpr const char* kReencode = "re-encode";
+constexpr const char* kSortBy = "sort-by";
+constexpr const char* kRowGroupRows = "row-group-rows";
 
 Status Agree(const StagedOption& option, const std::string& given, std::string& value) {
   if (value.empty()) value = given;
   if (value == given) return {};
   return Fail(Code::kInvalid, Reason::kBadStagedList, "it has --{} {}, and another has {}",
               option.name, Printable(given), Printable(value));
+}
+
+Status AddOrder(const StagedOption& option, PublishRequest& request) {
+  if (option.name == kSortBy) {
+    if (!request.sort_by) request.sort_by = option.value;
+    if (request.sort_by == option.value) return {};
+    return Fail(Code::kInvalid, Reason::kBadStagedList,
+                "it and another give different orders, with --sort-by or --no-sort");
+  }
+  std::string rows = request.row_group_rows == 0 ? "" : std::to_string(request.row_group_rows);
+  LACUNA_TRY(Agree(option, option.value, rows));
+  std::from_chars(rows.data(), rows.data() + rows.size(), request.row_group_rows);
+  return {};
 }
 
 template <typename Item>
@@ -48,6 +64,7 @@ Status AddOption(const StagedOption& option, PublishRequest& request) {
   for (const auto& [name, field] : kTexts) {
     if (option.name == name) return Agree(option, option.value, request.*field);
   }
+  if (option.name == kSortBy || option.name == kRowGroupRows) return AddOrder(option, request);
   if (option.name == "remove") {
     request.resolved_removals.emplace(option.value, Digest::FromHex(option.detail));
   } else if (option.name == "drop-column") {
@@ -92,6 +109,9 @@ StagedOptions OptionsOf(const PublishRequest& request) {
   if (request.spread == false) options.push_back({kNoSpread});
   if (request.keep_encoding)
     options.push_back({*request.keep_encoding ? kKeepEncoding : kReencode});
+  if (request.sort_by) options.push_back({kSortBy, *request.sort_by});
+  if (request.row_group_rows != 0)
+    options.push_back({kRowGroupRows, std::to_string(request.row_group_rows)});
   for (const auto& [name, type] : request.partition_types) {
     options.push_back({"partition-type", name, type});
   }

@@ -213,3 +213,75 @@ def test_a_rollback_that_restores_nothing_leaves_rows_since_alone(cluster, table
     cluster.publish(table, write(tmp_path / "4.parquet", x=[4]))
     cluster.run("compact", table)
     assert since(cluster, table, 3) == [4]
+
+
+@pytest.mark.parametrize("deleted_first", [True, False])
+def test_a_rollback_across_a_merge_hides_no_row(cluster, table, tmp_path, deleted_first):
+    cluster.publish(table, write(tmp_path / "f.parquet", x=[1, 2]))
+    other = write(tmp_path / "g.parquet", x=[3, 4, 5])
+    if deleted_first:
+        cluster.publish(table, "--delete-where=x = 1")
+    cluster.publish(table, other)
+    cluster.run("compact", table)
+    if not deleted_first:
+        cluster.publish(table, "--delete-where=x = 1")
+    cluster.run("rollback", table, 1)
+    if deleted_first:
+        assert since(cluster, table, 4) == [1, 2]
+    else:
+        with pytest.raises(RuntimeError, match="can no longer be told"):
+            since(cluster, table, 4)
+
+
+def test_a_rollback_to_a_merged_file_hides_no_row(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "f.parquet", x=[1, 2]))
+    cluster.publish(table, write(tmp_path / "g.parquet", x=[3, 4]))
+    cluster.run("compact", table)
+    cluster.publish(table, "--remove=f.parquet", "--split-compacted")
+    cluster.publish(table, "--delete-where=x = 3")
+    cluster.run("rollback", table, 3)
+    assert since(cluster, table, 4) == [1, 2]
+    with pytest.raises(RuntimeError, match="can no longer be told"):
+        since(cluster, table, 5)
+
+
+def test_a_rollback_to_other_deletions_hides_no_row(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "f.parquet", x=[1, 2, 3, 4]))
+    cluster.publish(table, "--delete-where=x > 2")
+    cluster.run("rollback", table, 1)
+    cluster.publish(table, "--delete-where=x = 1")
+    cluster.run("rollback", table, 2)
+    with pytest.raises(RuntimeError, match="can no longer be told"):
+        since(cluster, table, 4)
+
+
+def minutes(*numbers):
+    return [datetime(2027, 1, 5, 9, number) for number in numbers]
+
+
+def test_a_correction_that_reaches_the_latest_time_stays_in_place(cluster, table, tmp_path):
+    old = write(tmp_path / "a.parquet", ts=minutes(0, 10), x=[1, 2])
+    cluster.publish(table, old, write(tmp_path / "b.parquet", ts=minutes(10), x=[3]))
+    new = write(tmp_path / "fixed.parquet", ts=minutes(0, 10), x=[11, 12])
+    cluster.publish(table, new, "--remove=a.parquet")
+    assert in_order(cluster, table, "x") == [(11,), (12,), (3,)]
+
+
+def test_a_later_correction_is_not_merged_past_an_earlier_one(cluster, table, tmp_path):
+    cluster.publish(table, *(hour_file(tmp_path, h) for h in (10, 11, 12)))
+    cluster.publish(table, hour_file(tmp_path, 11, 2), "--remove=11.parquet")
+    cluster.publish(table, hour_file(tmp_path, 12, 2.0), "--remove=12.parquet")
+    cluster.run("compact", table)
+    assert in_order(cluster, table, "hour") == [(10,), (11,), (12,)]
+
+
+@pytest.mark.release_only
+def test_hundreds_of_corrections_of_a_wide_table_stay_in_place(cluster, table, tmp_path):
+    days, more = range(190), {f"c{number}": [0] for number in range(500)}
+    for folder in ("old", "new"):
+        for day in days:
+            write(tmp_path / f"{folder}/{folder}{day:03}.parquet", day=[day], of=[folder], **more)
+    last = write(tmp_path / "last.parquet", day=[1000], of=["last"], **more)
+    cluster.publish(table, tmp_path / "old", last)
+    cluster.publish(table, tmp_path / "new", *(f"--remove=old{day:03}.parquet" for day in days))
+    assert in_order(cluster, table, "day") == [(day,) for day in (*days, 1000)]

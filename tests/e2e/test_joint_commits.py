@@ -94,11 +94,12 @@ def test_an_id_names_one_commit(shared_cluster, tmp_path):
     cluster = shared_cluster
     lists = [stage(cluster, tmp_path, table, 1) for table in ("id_a", "id_b", "id_c")]
     tokens = commit(cluster, *lists[:2], "--id=hour")
-    cluster.publish("id_a", "--remove=1.parquet")
     assert commit(cluster, *lists[:2], "--id=hour") == tokens
     assert "choose another --id" in refusal(cluster, "commit", *lists, "--id=hour")
     other = stage(cluster, tmp_path, "id_b", 2)
     assert "choose another --id" in refusal(cluster, "commit", lists[0], other, "--id=hour")
+    cluster.publish("id_a", "--remove=1.parquet")
+    assert "[retry_undone]" in refusal(cluster, "commit", *lists[:2], "--id=hour")
 
 
 def test_it_needs_the_right_to_publish_each_table(shared_cluster, tmp_path):

@@ -7,7 +7,7 @@ import re
 
 import pytest
 from host_support import numbers, publish
-from publishing import listing, names, values, write
+from publishing import listing, names, refusal, values, write
 from step_relay import StepRelay, held_at_step
 
 from harness.relay import Reply
@@ -218,3 +218,23 @@ def test_an_export_that_meets_damage_leaves_no_file(cluster, tmp_path):
         cluster.origin.restart()
     cluster.run("export", "t", tmp_path / "sound")
     assert len(list(tmp_path.glob("sound/*.parquet"))) == 6
+
+
+@pytest.mark.parametrize("how", ["sorted", "named", "re-encoding since", "merged"])
+def test_publishing_a_damaged_file_again_mends_it_or_says_how(cluster, tmp_path, how):
+    files = [write(tmp_path / f"{k}.parquet", x=range(k, k + 9000)) for k in (0, 9000)]
+    flags = {"sorted": ["--sort-by=x DESC"], "named": ["--id=day"]}.get(how, [])
+    cluster.publish("t", *files, *flags, *["--keep-encoding"] * (how == "re-encoding since"))
+    if how == "re-encoding since":
+        cluster.publish("t", "--re-encode")
+    if how == "merged":
+        cluster.run("compact", "t")
+    for blob in blob_paths(cluster.origin, "*.file"):
+        data = bytearray(blob.read_bytes())
+        data[40] ^= 1
+        blob.write_bytes(data)
+    if how == "merged":
+        flags = ["--remove", *names(cluster, "t")]
+        assert " ".join(flags) in refusal(cluster, "publish", "t", *files)
+    cluster.publish("t", *files, *flags)
+    assert cluster.host.rows("SELECT sum(x % 2) FROM t") == [[9000]]

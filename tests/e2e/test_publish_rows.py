@@ -170,10 +170,9 @@ def test_an_hourly_job_replayed_after_resorts(cluster, table, tmp_path):
     resort(**{"1": [12, 11], "rest": [2, 1]})
     replay()
     cluster.publish(table, "--remove=1.parquet")
-    cluster.publish(table, *hours)
-    assert values(cluster, table) == [1, 2]
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, *hours)
     cluster.publish(table, "--remove=rest.parquet")
-    assert replay() == ""
+    assert "leaving out" not in replay()
 
 
 def test_a_rollback_forgets_what_came_after(cluster, table, tmp_path):
@@ -285,7 +284,14 @@ def test_an_hour_returns_once_the_outputs_with_its_rows_are_removed(
         cluster, table, tmp_path, outputs, *(["--replace-all"] if how == "all" else by_name)
     )
     cluster.publish(table, "--remove=p.parquet")
-    cluster.publish(table, *hours)
+    if returns:
+        cluster.publish(table, hours[0])
+    else:
+        assert "rows_in_doubt" in refusal(cluster, "publish", table, hours[0])
+    if outputs["q"] == [11, 12, 21, 22]:
+        cluster.publish(table, *hours)
+    else:
+        assert "rows_in_doubt" in refusal(cluster, "publish", table, *hours)
     assert values(cluster, table) == [1, 2] * returns + outputs["q"]
 
 

@@ -39,6 +39,9 @@ class Walk:
         self.synced = False
         self.emptied = frozenset()  # the hours of files that lost their last rows to a deletion
         self.deleted = frozenset()  # those of them that no re-sort had mixed with others
+        self.thinned = frozenset()  # the hours that a deletion has ever taken a row from
+        self.unsure = frozenset()  # those that a re-sort has ever had, with rows since taken out
+        self.resorted = frozenset()
         self.history = []
         self.change(*self.hours_as_files(self.some(HOURS)))
 
@@ -81,20 +84,23 @@ class Walk:
             self.change(*(self.file(name, rows_of(h)) for h, name in named.items()))
         except RuntimeError as error:
             taken = [(h, self.files[name]) for h, name in named.items() if name in self.files]
-            assert "name_in_use" in str(error) and any(
-                f.rows != tuple(rows_of(h)) for h, f in taken
-            )
+            if "name_in_use" in str(error):
+                assert any(f.rows != tuple(rows_of(h)) for h, f in taken)
+            else:
+                assert "rows_in_doubt" in str(error) and self.unsure & set(hours)
             return
         found = {row // 10 for (row,) in self.cluster.host.rows(f"SELECT id FROM {self.table}")}
         for hour in set(hours) - held:
             assert not (hour in found and hour in self.deleted), f"hour {hour} came back"
-            known = self.emptied.union(*(file.hours for file in self.files.values()))
-            if hour in found or hour not in known:
+            if hour in found or hour not in self.emptied:
                 self.arrive(named[hour], hour)
+        for hour in set(hours) - self.thinned:
+            assert set(rows_of(hour)) <= set(self.rows()), f"hour {hour} is not whole"
 
     def remove(self):
         gone = self.some(self.files)[:2]
         self.change(*(f"--remove={name}" for name in gone), "--split-compacted")
+        self.unsure |= self.resorted
         self.files = {name: file for name, file in self.files.items() if name not in gone}
 
     def replace_all(self):
@@ -111,6 +117,8 @@ class Walk:
             flags = [*(f"--remove={name}" for name in gone), "--split-compacted"]
         taken = [self.files.pop(name) for name in inputs]
         hours = frozenset().union(*(file.hours for file in taken))
+        self.resorted |= hours
+        self.unsure |= hours if self.thinned or self.unsure else set()
         rows = [row for file in taken for row in file.rows]
         prefix = self.random.choice("hs")
         order = self.random.choice(["as published", "as published", "ascending", "across hours"])
@@ -147,6 +155,8 @@ class Walk:
         low = self.random.choice(self.rows())
         high = low + self.random.choice([0, 1, 12])
         self.change(f"--delete-where=id BETWEEN {low} AND {high}")
+        self.thinned |= {row // 10 for row in self.rows() if low <= row <= high}
+        self.unsure |= self.resorted
         left = {n: tuple(r for r in f.rows if not low <= r <= high) for n, f in self.files.items()}
         self.emptied = self.emptied.union(*(self.files[n].hours for n in left if not left[n]))
         own = (self.files[n] for n in left if not left[n] and not self.files[n].resorted)

@@ -103,10 +103,12 @@ def test_a_removed_file_can_be_published_again(cluster, table, file):
 def test_an_id_commits_once_whatever_came_between(cluster, table, file):
     a = file("a", 1)
     first = cluster.publish(table, a, "--id", "hour 9")
-    cluster.publish(table, file("a", 5), "--remove", "a.parquet")
+    cluster.publish(table, file("c", 3))
     again = listing(cluster, "publish", table, a, "--id", "hour 9")
     assert (again["token"], again["outcome"]) == (first, "repeated")
-    assert values(cluster, table) == [5]
+    cluster.publish(table, file("a", 5), "--remove", "a.parquet")
+    assert "[retry_undone]" in refusal(cluster, "publish", table, a, "--id", "hour 9")
+    assert values(cluster, table) == [3, 5]
     assert "hour 9" in refusal(cluster, "publish", table, file("b", 2), "--id", "hour 9")
     assert "hour 9" in refusal(cluster, "rollback", table, 1, "--id", "hour 9")
 

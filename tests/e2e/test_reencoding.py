@@ -116,7 +116,11 @@ def test_the_same_data_goes_in_once_however_it_is_stored(cluster, tmp_path, befo
 def test_a_retry_is_recognised_whichever_way_it_encodes(cluster, table, tmp_path):
     path = save(tmp_path, 0)
     token = cluster.publish(table, path, "--id=first", "--keep-encoding")
-    assert cluster.publish(table, path, "--id=first", "--re-encode") == token
+    assert "choose another --id" in refusal(
+        cluster, "publish", table, path, "--id=first", "--re-encode"
+    )
+    assert cluster.publish(table, path, "--id=first", "--keep-encoding") == token
+    assert cluster.publish(table, path, "--re-encode") != token and len(names(cluster, table)) == 1
 
 
 def test_a_sync_knows_files_that_were_stored_either_way(cluster, table, tmp_path):

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/publisher/listing_source.h"
 #include "cli/publisher/output.h"
+#include "format/instant.h"
 
 namespace lacuna::cli {
 namespace {
@@ -46,6 +47,11 @@ void TellIfOffline(const Json& reply) {
        (reply.contains("confirmed_age_seconds") ? "; last confirmed: " + AgeOf(reply) : ""));
 }
 
+// It names that very version when it is given to --at.
+std::string ExactTimeOf(const Json& version) {
+  return format::FormatInstant(version.at("time_ms"));
+}
+
 Status RunTables(const Arguments& arguments) {
   LACUNA_ASSIGN(const Json reply, arguments.source.Tables());
   TellIfOffline(reply);
@@ -61,7 +67,7 @@ Status RunTables(const Arguments& arguments) {
   for (const Json& head : tables) {
     rows.push_back({head.at("table"), head.at("number").dump(), Commas(head, "files"),
                     Commas(head, "rows"), FormatSize(head.at("bytes")), head.at("columns").dump(),
-                    head.at("time"), offline ? AgeOf(head) : ""});
+                    ExactTimeOf(head), offline ? AgeOf(head) : ""});
   }
   return Print(LayOut(rows, "lrrrrrll"));
 }
@@ -86,7 +92,7 @@ Status RunLog(const Arguments& arguments) {
     for (const auto& [key, value] : remarks.items()) {
       operation += std::format(", {} {}", key, value.get<std::string>());
     }
-    rows.push_back({version.at("time"), operation, Commas(version, "files"),
+    rows.push_back({ExactTimeOf(version), operation, Commas(version, "files"),
                     Commas(version, "rows"), version.at("publisher"), StateOf(version),
                     version.at("token")});
   }

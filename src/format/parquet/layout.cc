@@ -1,7 +1,9 @@
 #include "format/parquet/layout.h"
 
+#include <algorithm>
 #include <bitset>
 #include <limits>
+#include <span>
 
 #include "base/bytes.h"
 #include "base/text.h"
@@ -21,10 +23,16 @@ constexpr uint64_t kRowsMax = std::numeric_limits<int64_t>::max();
 constexpr size_t kSchemaElementsMax = 1'000'000;
 constexpr size_t kStructBytesMin = 3;
 
+constexpr int64_t kRepeated = 2;
+// The engine's time doubles with each list in a list, and Arrow's readers stop at 64 levels.
+constexpr size_t kListsDeepMax = 20;
+constexpr size_t kGroupsDeepMax = 62;
+
 struct SchemaNode {
   std::string_view name;
   int64_t children = 0;
   bool has_type = false;
+  bool repeated = false;
 };
 
 SchemaNode ReadSchemaNode(std::string_view encoded) {
@@ -34,6 +42,8 @@ SchemaNode ReadSchemaNode(std::string_view encoded) {
     if (field.id == schema_element::kType) node.has_type = true;
     if (field.id == schema_element::kName) node.name = thrift::Binary(field);
     if (field.id == schema_element::kNumChildren) node.children = thrift::Integer(field);
+    if (field.id == schema_element::kRepetition)
+      node.repeated = thrift::Integer(field) == kRepeated;
   }
   return node;
 }
@@ -221,6 +231,22 @@ Result<std::string> ReadTail(const ByteSource& file) {
   }
   if (size > kFooterBytesMax) return FooterTooLarge(size);
   return file.ReadString(file.size - size, size);
+}
+
+Status CheckNesting(const Layout& layout) {
+  std::vector<SchemaNode> open;  // each with the number of its children that are still to come
+  for (const std::string_view element : std::span(layout.schema).subspan(1)) {
+    while (!open.empty() && open.back().children == 0) open.pop_back();
+    if (!open.empty()) --open.back().children;
+    open.push_back(ReadSchemaNode(element));
+    const auto lists = static_cast<size_t>(std::ranges::count_if(open, &SchemaNode::repeated));
+    if (lists <= kListsDeepMax && open.size() <= kGroupsDeepMax + 1) continue;
+    return Fail(Code::kInvalid, Reason::kUnreadableColumn,
+                "its column '{}' nests more than {} lists or maps, or {} levels in all; write it "
+                "flatter, or as JSON text",
+                Printable(open.front().name), kListsDeepMax, kGroupsDeepMax);
+  }
+  return {};
 }
 
 Error BadFooter(std::string_view cause) {

@@ -39,6 +39,9 @@ struct Layout {
 // `tail` is the whole footer, magic included. Fails with kInvalid: bad_footer or encrypted.
 Result<Layout> ParseLayout(std::string_view tail);
 
+// Fails with kInvalid (unreadable_column) if a column is nested too deeply to be queried.
+Status CheckNesting(const Layout& layout);
+
 // Reads the whole footer. Fails with kInvalid: not_parquet, truncated, encrypted or
 // footer_too_large.
 Result<std::string> ReadTail(const ByteSource& file);

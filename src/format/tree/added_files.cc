@@ -176,20 +176,22 @@ Result<Comparison> Compare(const Root& earlier, const Root& later, PageSource& p
   return result;
 }
 
+Result<Root> ParentToTell(const Root& earlier, const Root& version, const ParentSource& parent_of) {
+  Result<Root> parent = parent_of(version);
+  if (parent.ok() || parent.error().reason != Reason::kVersionExpired) return parent;
+  return Fail(Code::kInvalid, Reason::kRowsMixed,
+              "a rollback may have brought rows back since {0}@{1}, and {0}@{2}, which is "
+              "needed to tell, has expired; compare the two versions with EXCEPT ALL",
+              earlier.table, earlier.number, version.number - 1);
+}
+
 // The rollback by which the contents of `version` come from before `earlier`. Versions that say
 // nothing of rollbacks, as those of 0.1.2 don't, are read one by one.
 Result<std::optional<Root>> RollbackPast(const Root& earlier, Root version,
                                          const ParentSource& parent_of) {
   for (uint64_t next = version.number; next > earlier.number;) {
     while (version.number > next) {
-      Result<Root> parent = parent_of(version);
-      if (!parent.ok() && parent.error().reason == Reason::kVersionExpired) {
-        return Fail(Code::kInvalid, Reason::kRowsMixed,
-                    "a rollback may have brought rows back since {0}@{1}, and {0}@{2}, which is "
-                    "needed to tell, has expired; compare the two versions with EXCEPT ALL",
-                    earlier.table, earlier.number, version.number - 1);
-      }
-      LACUNA_ASSIGN(version, std::move(parent));
+      LACUNA_ASSIGN(version, ParentToTell(earlier, version, parent_of));
     }
     const std::optional<uint64_t> target = RollbackTarget(version.operation);
     if (target && *target < earlier.number) return std::optional(std::move(version));
@@ -198,10 +200,39 @@ Result<std::optional<Root>> RollbackPast(const Root& earlier, Root version,
   return std::optional<Root>();
 }
 
-// Counts tell which files got rows back only at the rollback itself. Deletions since can hide the
-// gain, and merges can spread it over old files.
-Status CheckRestored(const Root& earlier, const Root& later, const Comparison& names,
-                     PageSource& pages, const ParentSource& parent_of) {
+// Those of `names` that a deletion may have taken rows from, on the way from what `earlier` and
+// version `target` have in common to `earlier`. Each has its file as it was before the first.
+Result<std::map<std::string, NamedFile>> FindThinned(const Root& earlier, uint64_t target,
+                                                     const std::vector<std::string>& names,
+                                                     PageSource& pages,
+                                                     const ParentSource& parent_of) {
+  std::map<std::string, NamedFile> thinned;
+  Root version = earlier;
+  for (uint64_t ours = earlier.number; ours != target;) {
+    while (version.number > std::max(ours, target)) {
+      LACUNA_ASSIGN(version, ParentToTell(earlier, version, parent_of));
+    }
+    const bool deletes = ours > target && version.operation == kDeleteOperation;
+    const uint64_t parent = version.number - 1;
+    (ours > target ? ours : target) =
+        std::min(RollbackTarget(version.operation).value_or(parent), parent);
+    if (!deletes) continue;
+    LACUNA_ASSIGN(const Found after, FindFiles(version.tree, pages, names));
+    LACUNA_ASSIGN(version, ParentToTell(earlier, version, parent_of));
+    LACUNA_ASSIGN(const Found before, FindFiles(version.tree, pages, names));
+    for (size_t i = 0; i < names.size(); ++i) {
+      if (before[i] && after[i] && before[i]->entry.id != after[i]->entry.id)
+        thinned[names[i]] = *before[i];
+    }
+  }
+  return thinned;
+}
+
+// Counts tell which files got rows back only at the rollback itself, and only if no other rows
+// came or went with them. Deletions since can hide the gain, and merges can spread it over old
+// files. For the other files that the rollback changed, the deletions that it undid tell.
+Status CheckRestored(const Root& earlier, const Root& later, Comparison& names, PageSource& pages,
+                     const ParentSource& parent_of) {
   std::map<std::string, size_t> unsure;
   const std::set<size_t> gained(names.restored.begin(), names.restored.end());
   for (size_t i = 0; i < names.records.size(); ++i) {
@@ -213,15 +244,36 @@ Status CheckRestored(const Root& earlier, const Root& later, const Comparison& n
   if (unsure.empty()) return {};
   LACUNA_ASSIGN(const auto rollback, RollbackPast(earlier, later, parent_of));
   if (!rollback) return {};
-  LACUNA_ASSIGN(const Comparison then, Compare(earlier, *rollback, pages, parent_of));
-  for (const size_t i : then.restored) {
-    const auto found = unsure.find(then.records[i].name);
-    if (found == unsure.end() || names.now[found->second]->entry.id == then.now[i]->entry.id)
-      continue;
+  const auto mixed = [&](const std::string& name) {
     return Fail(Code::kInvalid, Reason::kRowsMixed,
                 "the rows that {0}@{1} brought back to '{2}' can no longer be told from those of "
                 "{0}@{3}, since the file was changed; compare the two versions with EXCEPT ALL",
-                earlier.table, rollback->number, found->first, earlier.number);
+                earlier.table, rollback->number, name, earlier.number);
+  };
+  LACUNA_ASSIGN(const Comparison then, Compare(earlier, *rollback, pages, parent_of));
+  for (const size_t i : then.restored) {
+    const auto found = unsure.find(then.records[i].name);
+    if (found != unsure.end() && names.now[found->second]->entry.id != then.now[i]->entry.id)
+      return mixed(found->first);
+  }
+  std::vector<std::string> open;
+  for (const auto& [name, i] : unsure) {
+    if (names.old[i]) open.push_back(name);
+  }
+  LACUNA_ASSIGN(const Found returned, FindFiles(rollback->tree, pages, open));
+  std::vector<std::string> changed;
+  for (size_t i = 0; i < open.size(); ++i) {
+    if (returned[i] && returned[i]->entry.id != names.before[unsure.at(open[i])]->entry.id)
+      changed.push_back(open[i]);
+  }
+  if (changed.empty()) return {};
+  const uint64_t target = RollbackTarget(rollback->operation).value_or(0);
+  LACUNA_ASSIGN(const auto thinned, FindThinned(earlier, target, changed, pages, parent_of));
+  for (const auto& [name, whole] : thinned) {
+    const size_t i = unsure.at(name);
+    if (whole.absorbed || !names.published[i] || names.now[i]->entry.id != whole.entry.id)
+      return mixed(name);
+    names.old[i] = false;
   }
   return {};
 }
@@ -315,7 +367,7 @@ Result<std::set<std::string>> PublishedAfter(uint64_t number, Root version,
 
 Result<std::vector<FileEntry>> FindAddedFiles(const Root& earlier, const Root& later,
                                               PageSource& pages, const ParentSource& parent_of) {
-  LACUNA_ASSIGN(const Comparison names, Compare(earlier, later, pages, parent_of));
+  LACUNA_ASSIGN(Comparison names, Compare(earlier, later, pages, parent_of));
   LACUNA_TRY(CheckRestored(earlier, later, names, pages, parent_of));
   std::map<std::string, Digest> added;
   for (size_t i = 0; i < names.records.size(); ++i) {

@@ -14,6 +14,9 @@
 
 namespace lacuna::format {
 
+// The operation of a version that deleted rows.
+inline constexpr const char* kDeleteOperation = "delete";
+
 using ParentSource = std::function<Result<Root>(const Root& child)>;
 
 // Those of `names` whose files in `version` were published after the version with that number.
@@ -28,7 +31,8 @@ Result<std::set<std::string>> PublishedAfter(uint64_t number, Root version,
 // nothing, and nor does a Rewrite. Where it has merged such a file with older ones, the file is
 // taken from the last version that had it on its own, which `parent_of` leads to. Fails with
 // kInvalid (rows_mixed) if there is none, or rows have left the merged file since. So it does if a
-// file that got rows back was then merged, or lost more rows than it got.
+// file that got rows back was then merged or lost rows again, or if a rollback undid a deletion
+// from a merged file and nothing tells whose rows those were.
 //
 // It reads only pages that the two versions don't share, and the paths to the names in them.
 Result<std::vector<FileEntry>> FindAddedFiles(const Root& earlier, const Root& later,

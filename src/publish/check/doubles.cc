@@ -64,7 +64,7 @@ Result<bool> HasRows(Table& table, const std::string& name, const format::NamedF
 
 Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot) {
   LACUNA_ASSIGN(const auto all, ListPublished(snapshot.root.tree, table));
-  LACUNA_ASSIGN(Contents contents, Contents::Open(snapshot.root.tree, table));
+  LACUNA_ASSIGN(Contents contents, Contents::Open(snapshot.root, table));
   std::vector<Digest> ids;
   ids.reserve(all.size());
   for (const auto& [name, named] : all) ids.push_back(named.id);

@@ -76,7 +76,7 @@ Status FindLostFolders(Table& table, const format::Root& root,
   std::map<std::string_view, const format::FileEntry*> chosen;
   for (const format::FileEntry& file : files) chosen[file.name] = &file;
   LACUNA_ASSIGN(const auto all, ListPublished(root.tree, table));
-  LACUNA_ASSIGN(Contents contents, Contents::Open(root.tree, table));
+  LACUNA_ASSIGN(Contents contents, Contents::Open(root, table));
   std::vector<Digest> ids;
   ids.reserve(all.size());
   for (const auto& [name, named] : all) ids.push_back(named.id);

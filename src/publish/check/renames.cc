@@ -33,12 +33,18 @@ std::vector<Finding> RenameFinder::Findings(const Table& table) const {
   if (files_.empty() || files_.size() != root_.tree.summary.files) return findings;
   const Supply* before = supplies_.front();
   Supply known = *before;
+  Supply recent;
   for (size_t i = 1; i < files_.size(); ++i) {
+    const uint64_t previous = files_[i - 1].written_at;
+    if (WasAccepted(root_, previous)) recent.clear();
     if (supplies_[i] == before) continue;
-    Drift drift = FindDrift(*before, *supplies_[i], known);
+    Drift drift = FindDrift(*before, *supplies_[i], known, recent);
     std::erase_if(drift.added, [&](const std::string& name) {
       const format::Column* column = format::FindColumn(root_.columns, name);
-      return WasAccepted(root_, column != nullptr ? column->added_at : files_[i].written_at);
+      if (column != nullptr) return WasAccepted(root_, column->added_at);
+      // A field has no date of its own, and a merged file has that of its newest input.
+      const uint64_t written_at = files_[i].written_at;
+      return LastAccepted(root_, written_at) >= std::min(previous + 1, written_at);
     });
     if (drift.ambiguous()) findings.push_back({files_[i].name, Suspect(table, drift)});
     if (files_[i].rows > 0) before = supplies_[i];

@@ -61,7 +61,7 @@ Supply SupplyOf(std::span<const format::Column> columns, const format::FileEntry
 }
 
 std::string Drift::Text() const {
-  const std::string lacks = std::format("lacks {}, which the file before it has", Listed(absent));
+  const std::string lacks = std::format("lacks {}, which an earlier file has", Listed(absent));
   const std::string brings = "brings the new " + Listed(added);
   if (ambiguous()) return std::format("it {}, and {}", lacks, brings);
   return "it " + (added.empty() ? lacks : brings);
@@ -72,21 +72,30 @@ std::string Drift::RenameFlag() const {
   return std::format("--rename-column {}={}", absent.front(), added.front());
 }
 
-Drift FindDrift(const Supply& before, const Supply& file, Supply& known) {
-  Drift drift{Lacking(before, file), Lacking(file, known)};
+Drift FindDrift(const Supply& before, const Supply& file, Supply& known, Supply& recent) {
+  Drift drift{.added = Lacking(file, known)};
+  recent.insert(before.begin(), before.end());
+  drift.absent = Lacking(drift.added.empty() ? before : recent, file);
+  if (!drift.added.empty()) recent.clear();
+  recent.insert(file.begin(), file.end());
   known.insert(file.begin(), file.end());
   return drift;
 }
 
-bool WasAccepted(const format::Root& root, uint64_t written_at) {
+uint64_t LastAccepted(const format::Root& root, uint64_t up_to) {
   const auto property = root.properties.find(kAcceptedProperty);
   std::istringstream ranges(property == root.properties.end() ? "" : property->second);
   uint64_t first = 0;
   uint64_t last = 0;
+  uint64_t found = 0;
   for (char dash = 0; ranges >> first >> dash >> last;) {
-    if (written_at >= first && written_at <= last) return true;
+    if (first <= up_to) found = std::max(found, std::min(last, up_to));
   }
-  return false;
+  return found;
+}
+
+bool WasAccepted(const format::Root& root, uint64_t written_at) {
+  return written_at != 0 && LastAccepted(root, written_at) == written_at;
 }
 
 void Accept(format::Root& draft, Accepted what) {

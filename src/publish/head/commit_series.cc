@@ -58,8 +58,10 @@ Result<SeriesId> NextInSeries(std::span<Table* const> tables, const Digest& chan
     LACUNA_ASSIGN(const auto reply, table->tier().Seen(table->name(), {version.token.number}));
     seen = reply.seen;
   }
-  if (!seen) return SeriesId{IdOf(change, series.length), true};
-  return SeriesId{IdOf(change, series.length + 1)};
+  if (seen) return SeriesId{IdOf(change, series.length + 1)};
+  SeriesId last{IdOf(change, series.length)};
+  for (const auto& [table, version] : series.last) last.unseen.push_back(version.token);
+  return last;
 }
 
 }  // namespace lacuna::publish

@@ -7,6 +7,7 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/hash.h"
 #include "base/result.h"
@@ -16,7 +17,8 @@ namespace lacuna::publish {
 
 struct SeriesId {
   std::string id;
-  bool committed = false;  // by a run whose outcome may never have reached its user
+  // What it has made, if it is the id of a run whose outcome may never have reached its user.
+  std::vector<format::Token> unseen;
 };
 
 // The id under which to commit `change` to these tables.

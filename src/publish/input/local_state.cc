@@ -1,5 +1,6 @@
 #include "publish/input/local_state.h"
 
+#include <algorithm>
 #include <chrono>
 #include <sstream>
 #include <tuple>
@@ -64,13 +65,17 @@ Result<PendingCommit> PendingCommit::Load(const Workspace& workspace, const Dige
 }
 
 Result<std::string> PendingCommit::IdFor(std::span<Table* const> tables, const Workspace& workspace,
-                                         const Digest& contents) {
-  inherited_ = exists() && contents_ == contents.Hex();
-  if (inherited_) return id_;
+                                         const Digest& contents, const std::string& given) {
+  named_ = !given.empty();
+  if (!named_ && exists() && contents_ == contents.Hex()) return id_;
+  LACUNA_ASSIGN(SeriesId next, NextInSeries(tables, Sha256(command_.Hex() + contents.Hex())));
+  if (named_) {
+    superseded_ = std::move(next.unseen);
+    if (contents_ != contents.Hex()) id_.clear();
+    return given;
+  }
   contents_ = contents.Hex();
-  LACUNA_ASSIGN(SeriesId next, NextInSeries(tables, Sha256(command_.Hex() + contents_)));
   id_ = std::move(next.id);
-  inherited_ = next.committed;
   Status stored = PosixFileSystem().MakeDirectories(workspace.state_dir);
   if (stored.ok()) {
     stored = PosixFileSystem().WriteFile(path_,
@@ -86,24 +91,25 @@ Result<std::string> PendingCommit::IdFor(std::span<Table* const> tables, const W
 }
 
 void PendingCommit::Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const {
-  if (!exists()) return;
-  if (PosixFileSystem().Remove(path_).ok()) {
+  if (exists() && PosixFileSystem().Remove(path_).ok()) {
     std::ignore = PosixFileSystem().SyncDirectory(path_.parent_path());
   }
-  if (outcome.kind == Outcome::Kind::kUnchanged) return;
-  const net::SeenRequest seen = {.number = outcome.version.token.number, .mark = true};
+  const auto superseded = std::ranges::find(superseded_, table.name(), &format::Token::table);
+  const bool own = !named_ && exists() && outcome.kind != Outcome::Kind::kUnchanged;
+  if (!own && superseded == superseded_.end()) return;
+  const net::SeenRequest seen = {.number = (own ? outcome.version.token : *superseded).number,
+                                 .mark = true};
   if (const auto marked = table.tier().Seen(table.name(), seen, {After(kMarkPatience)}); !marked) {
     workspace.note(
         std::format("the commit is made, but the origins were not told that you saw it ({}); to "
-                    "make this very change again "
-                    "within 30 days, add --id",
+                    "make this very change again, add --id",
                     marked.error().message));
   }
 }
 
 Error RetryUndone(const net::Version& earlier) {
   return Fail(Code::kConflict, Reason::kRetryUndone,
-              "nothing was committed: an interrupted run of this command made version {} at {}, "
+              "nothing was committed: an earlier run of this command made version {} at {}, "
               "and a later commit has changed what it did. If this was a retry, there is nothing "
               "left to do. To make the change again, add `--id {}` [retry_undone]",
               earlier.token.number, FormatWallMicros(earlier.time_ms * 1000), NewCommitId());

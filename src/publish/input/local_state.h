@@ -28,13 +28,10 @@ class PendingCommit {
   // Whether an earlier run of this command was left unconfirmed.
   bool exists() const { return !id_.empty(); }
   // That run's id if it had the same `contents`. Otherwise the one that commit_series.h gives,
-  // which may be that of a run on another machine, and is stored durably.
+  // which may be that of a run on another machine, and is stored durably. If the user has `given`
+  // an id it is that, and settling it settles such a run too, so that a job can go on without one.
   Result<std::string> IdFor(std::span<Table* const> tables, const Workspace& workspace,
-                            const Digest& contents);
-  // Whether `outcome` is that of an earlier run, whose id IdFor returned.
-  bool MadeEarlier(const Outcome& outcome) const {
-    return inherited_ && outcome.kind == Outcome::Kind::kRepeated;
-  }
+                            const Digest& contents, const std::string& given);
   // Call once the outcome has reached the user. The same command is then a new commit.
   void Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const;
 
@@ -43,7 +40,8 @@ class PendingCommit {
   Path path_;
   std::string contents_;
   std::string id_;
-  bool inherited_ = false;
+  bool named_ = false;
+  std::vector<format::Token> superseded_;
 };
 
 // For a command whose earlier run was committed and has since been undone. Nothing can tell whether

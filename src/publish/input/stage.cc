@@ -15,6 +15,7 @@
 #include "mend/reencode.h"
 #include "publish/columns/case_twins.h"
 #include "publish/columns/partition.h"
+#include "publish/input/folder_values.h"
 #include "publish/input/reencoding.h"
 #include "publish/input/second_reading.h"
 #include "publish/input/thread_budget.h"
@@ -31,47 +32,6 @@ constexpr size_t kNotesMax = 20;
 constexpr uint64_t kBytesPerThread = 8 << 20;
 // With this much each, threads seldom wait for each other, so one file may have them all.
 constexpr uint64_t kBytesPerBusyThread = 32 << 20;
-
-bool IsDate(const format::PartitionValue& value) {
-  return value.text && !value.text->empty() && KeepsPartitionText("DATE", *value.text);
-}
-
-// An hourly job names `lake/date=2027-01-05/9.parquet`, and its rows must not get a null date.
-// Other folders above the name are not the table's business.
-Result<std::vector<format::PartitionValue>> PartitionOfInput(const InputFile& input,
-                                                             const FileSchema& schema,
-                                                             const StageOptions& options) {
-  LACUNA_ASSIGN(std::vector<format::PartitionValue> values,
-                input.partition ? *input.partition : PartitionOf(input.name));
-  const std::vector<format::Column>& columns = options.root->columns;
-  Path top = input.absolute_path;
-  for ([[maybe_unused]] const Path& part : Path(input.name)) top = top.parent_path();
-  bool adjacent = options.first_files;
-  for (Path folder = top; !input.partition && folder.has_filename();
-       folder = folder.parent_path()) {
-    const auto value = ParsePartitionFolder(folder.filename().native());
-    adjacent = adjacent && value;
-    if (!value) continue;
-    const bool starts = adjacent || (options.first_files && IsDate(*value));
-    const auto column = std::ranges::find_if(columns, [&](const format::Column& known) {
-      return known.partition && known.IsStoredAs(value->column, format::kVersionNumberMax);
-    });
-    const auto same = [&](const format::PartitionValue& other) {
-      return starts ? format::SameColumnName(other.column, value->column)
-                    : column->IsStoredAs(other.column, format::kVersionNumberMax);
-    };
-    if ((!starts && column == columns.end()) || std::ranges::any_of(values, same)) continue;
-    LACUNA_ASSIGN(const auto checked, PartitionOf(folder.filename().native() + "/"));
-    // Outermost first, as if the folder above them all had been given.
-    values.insert(values.begin(), checked.front());
-  }
-  std::erase_if(values, [&](const format::PartitionValue& value) {
-    return std::ranges::any_of(schema.columns, [&](const auto& own) {
-      return format::SameColumnName(own.name, value.column);
-    });
-  });
-  return values;
-}
 
 format::FileEntry DescribeByPlace(const format::Footer& footer, const format::FileFacts& facts) {
   std::vector<format::Column> own;
@@ -157,8 +117,8 @@ class Stager {
   std::optional<StagedFile> AsHeld(const InputFile& input) const {
     if (options_.held == nullptr || !options_.held->contains(input.name)) return std::nullopt;
     const StagedFile& held = options_.held->at(input.name);
-    const auto partition = PartitionOfInput(input, *held.schema, options_);
-    if (!partition.ok() || *partition != held.entry.partition) return std::nullopt;
+    const auto folders = FolderValuesOf(input, *held.schema, *options_.root, options_.first_files);
+    if (!folders.ok() || folders->values != held.entry.partition) return std::nullopt;
     return held;
   }
 
@@ -207,6 +167,10 @@ class Stager {
     StagedFile staged;
     const Result<Inspected> inspected = SealAndDescribe(input, data, {}, staged);
     if (!accepted(inspected.status())) return {};
+    staged.came_sealed = !mended->file && staged.entry.size == data.size;
+    if (staged.came_sealed) {
+      for (const Part& part : PartsOf(*inspected->footer)) staged.parts[part.name] = part.id;
+    }
     const Result<bool> upload = options_.should_upload(staged);
     if (!upload.ok() && upload.error().reason == Reason::kNameInUse && mended->file &&
         IsPublishedUnmended(input, original, staged)) {
@@ -358,11 +322,21 @@ class Stager {
     return schemas_.Intern(std::move(columns));
   }
 
-  Status Name(const InputFile& input, StagedFile& file) const {
+  Status Name(const InputFile& input, StagedFile& file) {
     LACUNA_TRY(format::CheckFileName(input.name));
     file.entry.name = input.name;
     file.from_folder = input.from_folder;
-    LACUNA_ASSIGN(file.entry.partition, PartitionOfInput(input, *file.schema, options_));
+    LACUNA_ASSIGN(InputFolders folders,
+                  FolderValuesOf(input, *file.schema, *options_.root, options_.first_files));
+    file.entry.partition = std::move(folders.values);
+    if (options_.has_base || folders.unused.empty()) return {};
+    const MutexLock lock(notes_mutex_);
+    if (noted_.insert("unused folder").second) {
+      workspace_.note(
+          std::format("{}: the folder {} above it gives no column; --base DIR takes those below "
+                      "DIR, and no others",
+                      input.path.string(), folders.unused.filename().string()));
+    }
     return {};
   }
 

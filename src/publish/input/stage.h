@@ -25,10 +25,11 @@ using StagedByName = std::unordered_map<std::string, StagedFile>;
 struct StageOptions {
   // The table, whose `column=value` folders count even above a file's name.
   const format::Root* root = nullptr;
-  // They make the table, so the folders just above their names give it columns, as do dates further
-  // up.
+  // They make the table's columns, so the folders just above their names give it some, as do dates
+  // further up.
   bool first_files = false;
-  SortOrder order;  // for the files that are uploaded
+  bool has_base = false;  // The user has said where the table's folders start.
+  SortOrder order;        // for the files that are uploaded
   // If set, says whether to re-encode a file that is not sorted, and is uploaded or looked at
   // with `keep_going`. Called from several threads.
   std::function<Result<bool>(const StagedFile&)> should_reencode;

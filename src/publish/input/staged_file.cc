@@ -11,6 +11,8 @@ namespace lacuna::publish {
 namespace {
 
 constexpr std::string_view kMagic = "LCNSTG01";
+// An option that speaks of the file before it. Its value lists that one's parts.
+constexpr const char* kCameSealed = "came-sealed";
 
 enum class Record : uint8_t {
   kTable = 1,
@@ -103,6 +105,9 @@ class Decoder {
     list_.id = in.String();
     list_.staged_at = in.Varint();
     for (StagedFile& file : list_.files) file.from_folder = in.U8() != 0;
+    if (in.rest().empty()) return in.ok();
+    std::set<std::string>& asked = list_.asked_removals.emplace();
+    for (size_t left = in.Count(1); left > 0; --left) asked.emplace(in.String());
     return in.ok();
   }
 
@@ -110,6 +115,15 @@ class Decoder {
     ByteReader in(payload);
     StagedOption& option = list_.options.emplace_back();
     for (std::string* text : {&option.name, &option.value, &option.detail}) *text = in.String();
+    if (option.name == kCameSealed && !list_.files.empty()) {
+      StagedFile& file = list_.files.back();
+      file.came_sealed = true;
+      for (ByteReader parts(option.value); parts.ok() && !parts.rest().empty();) {
+        const std::string name(parts.String());
+        file.parts[name] = parts.Hash();
+      }
+      list_.options.pop_back();
+    }
     return in.done();
   }
 
@@ -160,9 +174,15 @@ std::string StagedListEncoder::Begin(std::string_view table) {
 }
 
 std::string StagedListEncoder::Add(const StagedFile& file) {
+  ByteWriter parts;
+  for (const auto& [name, id] : file.parts) {
+    parts.String(name);
+    parts.Hash(id);
+  }
   const bool first = schemas_written_.insert(file.schema->digest).second;
   return (first ? Frame(Record::kSchema, EncodeColumns(file.schema->columns)) : "") +
-         Frame(KindOf(file), EncodeFile(file));
+         Frame(KindOf(file), EncodeFile(file)) +
+         (file.came_sealed ? Add(StagedOption{kCameSealed, parts.Take()}) : "");
 }
 
 std::string StagedListEncoder::Add(const StagedOption& option) {
@@ -173,12 +193,15 @@ std::string StagedListEncoder::Add(const StagedOption& option) {
 
 // Earlier releases refuse a record that they don't know, but pass over this one's payload.
 std::string StagedListEncoder::End(std::string_view id, uint64_t staged_at,
-                                   std::span<const StagedFile> files) {
+                                   std::span<const StagedFile> files,
+                                   const std::set<std::string>& asked_removals) {
   if (id.empty()) return Frame(Record::kEnd, "");
   ByteWriter out;
   out.String(id);
   out.Varint(staged_at);
   for (const StagedFile& file : files) out.U8(file.from_folder ? 1 : 0);
+  out.Varint(asked_removals.size());
+  for (const std::string& name : asked_removals) out.String(name);
   return Frame(Record::kEnd, out.view());
 }
 

@@ -2,8 +2,10 @@
 // docs/node-formats.md has the list's layout.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -47,7 +49,15 @@ struct StagedFile {
   SortOrder order;  // if its rows were sorted
   // If it was sorted or re-encoded: the id that the user's file would have had as it was.
   std::optional<Digest> source_id;
-  bool from_folder = false;  // see InputFile
+  bool from_folder = false;             // see InputFile
+  bool came_sealed = false;             // as the files of an export do
+  std::map<std::string, Digest> parts;  // if so: the files that a compaction merged into it
+
+  // The rest is not stored with the file. A commit takes it from the list that the file is in.
+  bool allow_duplicates = false;
+  bool allow_column_changes = false;
+  bool apart_from_rewrite = false;  // The commit has --based-on, but from another list.
+  std::optional<uint64_t> seen_in;  // the version whose column names it goes by
 
   // Names, retries and duplicates go by this.
   const Digest& published_id() const { return source_id ? *source_id : entry.id; }
@@ -69,7 +79,8 @@ class StagedListEncoder {
   static std::string Add(const StagedOption& option);
   // `files` are those that were added. See StagedList for the rest.
   static std::string End(std::string_view id = {}, uint64_t staged_at = 0,
-                         std::span<const StagedFile> files = {});
+                         std::span<const StagedFile> files = {},
+                         const std::set<std::string>& asked_removals = {});
 
  private:
   std::unordered_set<Digest> schemas_written_;
@@ -81,7 +92,9 @@ struct StagedList {
   StagedOptions options;
   std::string id;          // see publish/used_lists.h; empty if an earlier release wrote the list
   uint64_t staged_at = 0;  // the number of the version that its removals refer to, if known
-  size_t good_bytes = 0;   // up to the first record that is cut short or damaged
+  // What --remove was given, with folders as they were typed. Earlier releases did not say.
+  std::optional<std::set<std::string>> asked_removals;
+  size_t good_bytes = 0;  // up to the first record that is cut short or damaged
   bool complete = false;
 };
 

@@ -52,7 +52,8 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
 
 std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntry> files,
                                                 std::span<const std::optional<Digest>> keys,
-                                                const CompactionLimits& limits) {
+                                                const CompactionLimits& limits,
+                                                const std::set<uint64_t>& corrections) {
   std::vector<std::vector<size_t>> groups;
   std::map<std::string, std::map<Digest, OpenGroup>> open_by_partition;
   for (size_t place = 0; place < files.size(); ++place) {
@@ -63,6 +64,8 @@ std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntr
       open.clear();
       continue;
     }
+    if (corrections.contains(file.written_at))
+      std::erase_if(open, [&](const auto& group) { return group.first != *key; });
     for (auto& [other, passed] : open) {
       if (other != *key)
         passed.passed_written_at = std::max(passed.passed_written_at, file.written_at);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -30,10 +31,11 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
 
 // Groups of candidates with equal keys, as ascending places in `files`. A file with no key is no
 // candidate, and no group spans one of its own partition, so that each covers a narrow range of
-// time. Nor does a file jump over one that was written after it, which is a correction in its
-// place.
+// time. Nor does a file jump over a correction: one that was written after it, or by one of the
+// versions in `corrections`.
 std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntry> files,
                                                 std::span<const std::optional<Digest>> keys,
-                                                const CompactionLimits& limits);
+                                                const CompactionLimits& limits,
+                                                const std::set<uint64_t>& corrections = {});
 
 }  // namespace lacuna::publish

@@ -153,6 +153,7 @@ Result<Deletion> RowRemover::DeleteWhere(const format::Root& root, const std::st
   Deletion all;
   for (size_t i = 0; i < files.size(); ++i) {
     all.rows += each[i].rows;
+    if (each[i].rows > 0) all.matching_files.insert(files[i].name);
     std::ranges::copy(each[i].updated, std::back_inserter(all.updated));
     std::ranges::copy(each[i].emptied, std::back_inserter(all.emptied));
     std::ranges::copy(each[i].emptied_parts, std::back_inserter(all.emptied_parts));

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,6 +20,7 @@ namespace lacuna::publish {
 // What a condition does to one version.
 struct Deletion {
   uint64_t rows = 0;
+  std::set<std::string> matching_files;
   std::vector<format::FileEntry> updated;  // under their old names
   std::vector<std::string> emptied;        // files that have no row left
   std::vector<std::string> emptied_parts;  // likewise, of files that were merged into the updated

@@ -1,0 +1,218 @@
+#include "publish/already_done.h"
+
+#include <algorithm>
+#include <set>
+
+#include "format/token.h"
+#include "publish/merge/deletion.h"
+#include "publish/places.h"
+#include "publish/removals.h"
+#include "publish/sift.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::NamedFile;
+using Lookups = std::vector<std::optional<NamedFile>>;
+
+// Whether publishing the file again would give the table values that its entry does not.
+bool GivesMore(const format::Root& head, const ColumnEdits& edits, const StagedFile& file,
+               const format::FileEntry& entry) {
+  const auto is_new = [&](const auto& rename) {
+    return format::FindColumn(head.columns, rename.second) == nullptr;
+  };
+  const auto is_dropped = [&](const std::string& name) {
+    return std::ranges::any_of(head.dropped_columns, std::bind_front(format::SameColumnName, name));
+  };
+  const auto is_lost = [&](const format::PartitionValue& value) {
+    return !is_dropped(value.column) && std::ranges::none_of(head.columns, [&](const auto& column) {
+      return column.IsStoredAs(value.column, head.number) &&
+             entry.PartitionValueOf(column) != nullptr;
+    });
+  };
+  const auto is_unread = [&](const format::FileFacts::Column& own) {
+    return !is_dropped(own.name) && std::ranges::none_of(head.columns, [&](const auto& column) {
+      return column.IsStoredAs(own.name, head.number) &&
+             column.IsStoredAs(own.name, entry.written_at);
+    });
+  };
+  return (!edits.rename.empty() && is_new(edits.rename.back())) ||
+         std::ranges::any_of(edits.add, is_dropped) ||
+         std::ranges::any_of(file.entry.partition, is_lost) ||
+         std::ranges::any_of(file.schema->columns, is_unread);
+}
+
+// Whether a version has the rows of all the change's files, and none of the files that it removes.
+Result<bool> HasFiles(Table& table, const format::Root& root, const Change& change) {
+  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, root, change, {}));
+  if (!arrivals.files.empty() || !arrivals.refused.empty()) return false;
+  const std::vector<std::string> names = NamesOf(change.removals);
+  LACUNA_ASSIGN(const Lookups removed, format::FindFiles(root.tree, table, names));
+  for (size_t i = 0; i < removed.size(); ++i) {
+    if (removed[i] && !arrivals.present.contains(names[i])) return false;
+  }
+  uint64_t rows = 0;
+  for (const StagedFile& file : change.files)
+    rows += arrivals.present.contains(file.entry.name) ? file.entry.rows : 0;
+  if (!change.replace_all) return true;
+  // A deletion could hide an append from the count of rows.
+  LACUNA_ASSIGN(const Lookups own,
+                format::FindFiles(root.tree, table,
+                                  std::vector(arrivals.present.begin(), arrivals.present.end())));
+  std::set<std::string> holders;
+  for (const auto& named : own) holders.insert(named.value_or(NamedFile()).entry.name);
+  return root.tree.summary.rows == rows && root.tree.summary.files == holders.size();
+}
+
+bool HasColumnEdits(const format::Root& root, const Change& change) {
+  const ColumnEdits& edits = change.columns;
+  const auto is = [](const std::string& name) {
+    return std::bind_front(format::SameColumnName, name);
+  };
+  for (const std::string& name : edits.drop) {
+    const bool reused = std::ranges::any_of(edits.rename, is(name), &PlaceComparer::Rename::second);
+    if (!reused && format::FindColumn(root.columns, name) != nullptr) return false;
+  }
+  for (auto rename = edits.rename.begin(); rename != edits.rename.end(); ++rename) {
+    const auto& [from, to] = *rename;
+    if (std::ranges::any_of(rename + 1, edits.rename.end(), is(to), &PlaceComparer::Rename::first))
+      continue;
+    const format::Column* column = format::FindColumn(root.columns, to);
+    if (column == nullptr || column->name != to) return false;
+    if (!is(from)(to) &&
+        std::ranges::none_of(column->stored_names, is(from), &format::StoredColumnName::name))
+      return false;
+  }
+  for (const std::string& name : edits.add) {
+    const auto has_it = [&](const format::Column& column) {
+      return !is(name)(column.name) && column.IsStoredAs(name, format::kVersionNumberMax);
+    };
+    if (std::ranges::any_of(root.dropped_columns, is(name)) ||
+        std::ranges::any_of(root.columns, has_it))
+      return false;
+  }
+  return std::ranges::all_of(change.partition_types, [&](const auto& chosen) {
+    const format::Column* column = format::FindColumn(root.columns, chosen.first);
+    return column == nullptr || column->type == chosen.second;
+  });
+}
+
+bool HasProperties(const format::Root& root, const Change& change) {
+  return std::ranges::all_of(change.properties, [&](const auto& wanted) {
+    const auto found = root.properties.find(wanted.first);
+    return (found == root.properties.end() ? "" : found->second) == wanted.second;
+  });
+}
+
+// Whether the rows that match the change's condition are just those of its own files.
+Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Change& change,
+                                uint64_t made_at, uint64_t last, const Workspace& workspace) {
+  std::vector<std::string> names;
+  names.reserve(change.files.size());
+  for (const StagedFile& file : change.files) names.push_back(file.entry.name);
+  LACUNA_ASSIGN(const Lookups own, format::FindFiles(root.tree, table, names));
+  RowRemover counter(table, workspace);
+  LACUNA_ASSIGN(Deletion now, counter.DeleteWhere(root, change.delete_where));
+  bool merged = false;
+  for (size_t i = 0; i < names.size(); ++i) {
+    const std::optional<NamedFile>& named = own[i];
+    if (!named) continue;
+    if (!named->absorbed && named->entry.rows != change.files[i].entry.rows) return false;
+    merged = merged || named->absorbed;
+    now.matching_files.erase(named->entry.name);
+  }
+  if (!merged || !now.matching_files.empty()) return now.matching_files.empty();
+  // Rows that came since may be in the same merged file.
+  const Result<Snapshot> made = table.Open(std::to_string(made_at));
+  if (!made.ok()) return made.error().code == Code::kStale ? Result<bool>(false) : made.error();
+  LACUNA_ASSIGN(const bool thinned, MayHaveLostRows(table, made_at, last));
+  LACUNA_ASSIGN(const Deletion then, counter.DeleteWhere(made->root, change.delete_where));
+  return !thinned && then.rows == now.rows;
+}
+
+// A file that replaces itself brings deleted rows back, and its name and id don't show that.
+Result<bool> HasRowsBack(Table& table, const format::Root& root, const Change& change,
+                         uint64_t made_at) {
+  const std::vector<std::string> names = NamesOf(change.removals);
+  LACUNA_ASSIGN(const Lookups found, format::FindFiles(root.tree, table, names));
+  bool merged = false;
+  for (const std::optional<NamedFile>& named : found) {
+    if (!named) continue;
+    if (named->entry.written_at < made_at && !named->absorbed) return false;
+    merged = merged || named->absorbed;
+  }
+  if (!merged) return true;
+  LACUNA_ASSIGN(const bool thinned, MayHaveLostRows(table, made_at, root.number));
+  return !thinned;
+}
+
+}  // namespace
+
+Result<bool> Reflects(Table& table, const format::Root& root, const Change& change,
+                      uint64_t made_at, const Workspace& workspace) {
+  if (!HasColumnEdits(root, change) || !HasProperties(root, change)) return false;
+  LACUNA_ASSIGN(const bool has_files, HasFiles(table, root, change));
+  if (!has_files) return false;
+  if (change.delete_where.empty()) return HasRowsBack(table, root, change, made_at);
+  return MatchesOnlyOwnRows(table, root, change, made_at, root.number, workspace);
+}
+
+// The head has the change's files, and what it removes was there just before they came. Without the
+// second test a mistyped name would pass.
+Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change) {
+  if (change.files.empty() || change.removals.empty()) return false;
+  LACUNA_ASSIGN(const bool has_files, HasFiles(table, head, change));
+  if (!has_files) return false;
+  std::vector<std::string> names;
+  names.reserve(change.files.size());
+  for (const StagedFile& file : change.files) names.push_back(file.entry.name);
+  LACUNA_ASSIGN(const Lookups ours, format::FindFiles(head.tree, table, names));
+  const std::vector<std::string> removed = NamesOf(change.removals);
+  std::set<std::string> others(removed.begin(), removed.end());
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto& named = ours[i];
+    // Replacing a file with itself is no retry if that sorts it, or brings rows or values back.
+    // Of a merged file the entry can't tell.
+    if (others.erase(names[i]) == 0 || !named) continue;
+    if (named->absorbed || named->entry.id != change.files[i].entry.id ||
+        GivesMore(head, change.columns, change.files[i], named->entry)) {
+      return false;
+    }
+  }
+  if (others.empty()) return true;
+  const std::vector<std::string> gone(others.begin(), others.end());
+  uint64_t came_at = 0;
+  for (const auto& named : ours) came_at = std::max(came_at, named ? named->entry.written_at : 0);
+  if (came_at <= 1) return false;
+  const Result<Snapshot> before = table.Open(std::to_string(came_at - 1));
+  if (!before.ok())
+    return before.error().code == Code::kStale ? Result<bool>(false) : before.error();
+  LACUNA_ASSIGN(const Lookups theirs, format::FindFiles(before->root.tree, table, gone));
+  return std::ranges::all_of(theirs, &Lookups::value_type::has_value);
+}
+
+// A deletion that is repeated beside its files would take their rows out, and then skip them.
+Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Change& change,
+                                const Workspace& workspace) {
+  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, head, change, {}));
+  if (arrivals.files.size() + arrivals.refused.size() == change.files.size()) return false;
+  if (arrivals.present.size() == change.files.size()) {
+    LACUNA_ASSIGN(const Lookups found,
+                  format::FindFiles(head.tree, table, {&*arrivals.present.begin(), 1}));
+    const uint64_t came_at = found.front().value_or(NamedFile()).entry.written_at;
+    const Result<Snapshot> came = table.Open(std::to_string(came_at));
+    if (!came.ok() && came.error().code != Code::kStale) return came.error();
+    if (came.ok() && came->root.remarks.contains(kWhereRemark) &&
+        came->root.remarks.at(kWhereRemark) == change.delete_where) {
+      LACUNA_ASSIGN(const bool applied,
+                    MatchesOnlyOwnRows(table, head, change, came_at, head.number - 1, workspace));
+      if (applied) return true;
+    }
+  }
+  return Fail(Code::kConflict, Reason::kAlreadyPublished,
+              "some of these files would be left out as published already, and --delete-where "
+              "might take their rows away; give only new files, or delete first and then publish "
+              "them with --allow-duplicates [already_published]");
+}
+
+}  // namespace lacuna::publish

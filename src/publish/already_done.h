@@ -1,0 +1,23 @@
+// Whether a version is as a change would leave it. Where that can't be told, it is not.
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+#include "publish/change.h"
+
+namespace lacuna::publish {
+
+// Whether `root` has all that the change adds or sets, and nothing that it takes away. `made_at` is
+// the number of the version that is said to have made the change.
+Result<bool> Reflects(Table& table, const format::Root& root, const Change& change,
+                      uint64_t made_at, const Workspace& workspace);
+
+// Whether a change that adds files, and removes others or deletes rows, only repeats an earlier
+// commit. `head` is a draft of the next version.
+Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change);
+// Fails with kConflict (already_published) if it does not, and yet the table has some of the files.
+Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Change& change,
+                                const Workspace& workspace);
+
+}  // namespace lacuna::publish

@@ -1,0 +1,133 @@
+#include "publish/places.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/hash.h"
+#include "format/token.h"
+#include "publish/columns/partition.h"
+#include "publish/columns/widening.h"
+
+namespace lacuna::publish {
+namespace {
+
+// As many as the widest number has digits.
+constexpr size_t kZerosMax = 38;
+constexpr size_t kDateLength = 10;
+
+// `whole`, with its fraction and any zeros after that.
+void AddFractions(const std::string& whole, std::string fraction, size_t digits_max,
+                  std::set<uint64_t>& hashes) {
+  fraction.erase(fraction.find_last_not_of('0') + 1);
+  if (fraction.empty()) hashes.insert(FastHash(whole));
+  for (; fraction.size() <= digits_max; fraction += '0')
+    hashes.insert(FastHash(whole + '.' += fraction));
+}
+
+// The hashes of other texts that have this one's value. Only hashes are kept of earlier files'.
+std::set<uint64_t> SpellingsOf(const std::string& text, std::string_view type) {
+  std::set<uint64_t> hashes;
+  if (text.empty() || !ReadPartitionValue({"", text}, type).ok()) return hashes;
+  const size_t point = std::min(text.find('.'), text.size());
+  std::string whole = text.substr(0, point);
+  const std::string fraction = text.substr(std::min(point + 1, text.size()));
+  const bool fractions = type == "DOUBLE" || type.starts_with("DECIMAL");
+  if (type == "TIMESTAMP") {
+    const std::string date = whole.substr(0, kDateLength);
+    const std::string time = whole == date ? "00:00:00" : whole.substr(kDateLength + 1);
+    for (const char between : {' ', 'T'}) AddFractions(date + between += time, fraction, 6, hashes);
+    if (hashes.contains(FastHash(date + " 00:00:00"))) hashes.insert(FastHash(date));
+  } else if ((fractions || RangeOf(type)) &&
+             text.find_first_not_of("-.0123456789") == std::string::npos) {
+    const std::string sign = whole.starts_with('-') ? "-" : "";
+    whole.erase(0, whole.find_first_not_of("-0"));
+    for (; whole.size() <= kZerosMax; whole.insert(0, "0")) {
+      if (!whole.empty()) AddFractions(sign + whole, fraction, fractions ? kZerosMax : 0, hashes);
+    }
+  }
+  return hashes;
+}
+
+}  // namespace
+
+Place Place::Of(std::span<const format::PartitionValue> values, const Path& source) {
+  Place place;
+  const auto add = [&](const format::PartitionValue& value, bool gives_value) {
+    const uint64_t column = HashOf(value.column);
+    if (std::ranges::find(place.folders, column, &Folder::column) != place.folders.end()) return;
+    const std::string text = value.text.value_or("");
+    place.folders.push_back({column, FastHash(text), gives_value, text});
+  };
+  for (const format::PartitionValue& value : values) add(value, true);
+  for (Path folder = source.parent_path(); folder.has_filename(); folder = folder.parent_path()) {
+    if (const auto value = ParsePartitionFolder(folder.filename().native())) add(*value, false);
+  }
+  return place;
+}
+
+uint64_t Place::HashOf(std::string_view column) { return FastHash(format::FoldCase(column)); }
+
+const PlaceComparer::Meaning& PlaceComparer::MeaningOf(uint64_t name) {
+  const auto [known, first] = meanings_.try_emplace(name);
+  Meaning& meaning = known->second;
+  if (!first) return meaning;
+  meaning.names = {name};
+  const auto join = [&](const std::set<uint64_t>& names) {
+    const bool kin =
+        std::ranges::any_of(names, [&](uint64_t each) { return meaning.names.contains(each); });
+    if (kin) meaning.names.insert(names.begin(), names.end());
+    return kin;
+  };
+  const auto join_renames = [&] {
+    for (const auto& [from, to] : renames_) join({Place::HashOf(from), Place::HashOf(to)});
+  };
+  join_renames();
+  for (const format::Column& column : columns_) {
+    std::set<uint64_t> names = {Place::HashOf(column.name)};
+    for (const auto& stored : column.stored_names) names.insert(Place::HashOf(stored.name));
+    if (join(names) && (meaning.type.empty() || Place::HashOf(column.name) == name))
+      meaning.type = column.type;
+  }
+  join_renames();
+  return meaning;
+}
+
+bool PlaceComparer::SameColumn(const Place::Folder& a, const Place::Folder& b) {
+  return a.column == b.column || MeaningOf(a.column).names.contains(b.column);
+}
+
+bool PlaceComparer::SameValue(const Place::Folder& a, const Place::Folder& b) {
+  if (a.value == b.value) return true;
+  const auto& [spelt, other] = a.text ? std::tie(a, b) : std::tie(b, a);
+  if (!spelt.text) return false;
+  const auto [known, first] = spellings_.try_emplace({spelt.column, spelt.value});
+  if (first) known->second = SpellingsOf(*spelt.text, MeaningOf(spelt.column).type);
+  return known->second.contains(other.value);
+}
+
+bool PlaceComparer::IsWithin(const Place& narrow, const Place& wide) {
+  return std::ranges::all_of(narrow.folders, [&](const Place::Folder& ours) {
+    return !ours.gives_value || std::ranges::any_of(wide.folders, [&](const Place::Folder& theirs) {
+      return SameColumn(ours, theirs) && SameValue(ours, theirs);
+    });
+  });
+}
+
+// A name that has passed from one column to another may be that of two folders.
+bool PlaceComparer::Contradicts(const Place& a, const Place& b) {
+  return std::ranges::any_of(a.folders, [&](const Place::Folder& ours) {
+    bool differs = false;
+    for (const Place::Folder& theirs : b.folders) {
+      if ((!ours.gives_value && !theirs.gives_value) || !SameColumn(ours, theirs)) continue;
+      if (SameValue(ours, theirs)) return false;
+      differs = true;
+    }
+    return differs;
+  });
+}
+
+bool PlaceComparer::Overlap(const Place& a, const Place& b) {
+  return !Contradicts(a, b) && (IsWithin(a, b) || IsWithin(b, a));
+}
+
+}  // namespace lacuna::publish

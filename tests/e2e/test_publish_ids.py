@@ -1,0 +1,164 @@
+"""A retry is known by a record of its request, and succeeds only while its change holds."""
+
+import re
+import subprocess
+
+import pytest
+from publishing import listing, refusal, values, write
+
+from harness.program import command_line
+from harness.tokens import number_of
+
+EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
+
+
+@pytest.fixture
+def table(request):
+    return "ids_" + "".join(filter(str.isalnum, request.node.name.lower()))[-50:]
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return shared_cluster
+
+
+@pytest.fixture
+def file(tmp_path):
+    """file("a", 1, 2) makes a.parquet, in a folder of its own."""
+    return lambda name, *xs: write(tmp_path / f"{name}{xs}/{name}.parquet", x=list(xs), y=list(xs))
+
+
+def lose_token(cluster, *arguments):
+    """The command commits, and then can't print."""
+    with open("/dev/full", "w") as full:
+        line = command_line(*arguments, config=cluster.publisher_config)
+        assert subprocess.run(line, stdout=full, stderr=subprocess.DEVNULL).returncode != 0
+
+
+@pytest.mark.parametrize("expired", [False, True])
+def test_a_used_id_is_refused_for_any_other_request(cluster, table, file, tmp_path, expired):
+    a = file("a", 1)
+    token = cluster.publish(table, a, "--id=load")
+    cluster.publish(table, file("b", 2))
+    if expired:
+        cluster.run("expire", table, *EXPIRE_ALL)
+    others = [
+        [file("c", 3)],
+        [file("a", 9)],
+        ["--remove=b.parquet"],
+        ["--delete-where=x = 2"],
+        ["--drop-column=x", "--rename-column=y=Y"],
+        ["--sort-by=x"],
+        ["--no-spread"],
+        [a, "--allow-duplicates"],
+        [a, "--replace-all"],
+    ]
+    for other in others:
+        assert "choose another --id" in refusal(cluster, "publish", table, *other, "--id=load")
+    cluster.run("publish", table, file("c", 3), "--stage", tmp_path / "list")
+    assert "choose another --id" in refusal(cluster, "commit", tmp_path / "list", "--id=load")
+    assert cluster.publish(table, a, "--id=load") == token
+    cluster.run("publish", table, a, "--stage", tmp_path / "list")
+    assert cluster.run("commit", tmp_path / "list", "--id=load").stdout.strip() == token
+    assert "request" not in listing(cluster, "log", table)[0].get("remarks", {})
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        ["--remove=a.parquet"],
+        ["--delete-where=x = 1"],
+        ["--rename-column=x=t", "--rename-column=y=x", "--rename-column=t=y"],
+        ["--sort-by=x"],
+    ],
+    ids=lambda change: change[0],
+)
+def test_a_named_retry_succeeds_until_its_change_is_undone(cluster, table, file, change):
+    cluster.publish(table, file("a", 1), file("b", 2))
+    token = cluster.publish(table, *change, "--id=job")
+    cluster.publish(table, file("c", 3))
+    assert cluster.publish(table, *change, "--id=job") == token
+    cluster.run("rollback", table, 1)
+    assert "[retry_undone]" in refusal(cluster, "publish", table, *change, "--id=job")
+
+
+@pytest.mark.parametrize("command", ["rollback", "replace-all"])
+def test_a_compaction_undoes_nothing_and_hides_no_append(cluster, table, file, command):
+    files = file("a", 1), file("b", 2)
+    cluster.publish(table, *files)
+    cluster.publish(table, file("c", 3))
+    job = ["rollback", table, 1] if command == "rollback" else ["publish", table, *files]
+    job += ["--id=job"] + ["--replace-all"] * (command != "rollback")
+    token = cluster.run(*job).stdout
+    cluster.run("compact", table)
+    assert cluster.run(*job).stdout == token
+    cluster.publish(table, file("d", 4))
+    assert "[retry_undone]" in refusal(cluster, *job)
+
+
+def test_a_nightly_deletion_that_lost_its_token_skips_no_rows(cluster, table, file):
+    job = ("publish", table, "--delete-where=x < 0")
+    cluster.publish(table, file("a", 1, -1))
+    lose_token(cluster, *job)
+    cluster.publish(table, file("b", 2, -2))
+    message = refusal(cluster, *job)
+    assert "[retry_undone]" in message
+    cluster.run(*job, "--id", re.search(r"`--id (\w+)`", message)[1])
+    cluster.publish(table, file("c", 3, -3))
+    cluster.run(*job)
+    assert values(cluster, table) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("merged", [False, True])
+def test_a_span_that_is_replaced_again_keeps_no_stray_row(cluster, table, file, merged):
+    cluster.publish(table, file("a", 1, 50))
+    job = ("publish", table, file("span", 51), "--delete-where=x >= 50")
+    cluster.run(*job)
+    if merged:
+        cluster.run("compact", table)
+    latest = cluster.publish(table, file("b", 2))
+    assert cluster.run(*job).stdout.strip() == latest
+    cluster.publish(table, file("stray", 99))
+    if merged:
+        cluster.run("compact", table)
+    assert "already_published" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("loss", ["--delete-where=x = 2", "--drop-column=y"])
+def test_a_merged_file_that_replaces_itself_is_no_retry(cluster, table, file, loss):
+    a = file("a", 1, 2)
+    cluster.publish(table, a, file("b", 3))
+    cluster.run("compact", table)
+    cluster.publish(table, loss)
+    job = ("publish", table, a, "--remove=a.parquet", "--add-column=y")
+    assert "file_compacted" in refusal(cluster, *job)
+    cluster.run(*job, "--split-compacted")
+    assert cluster.host.rows(f"SELECT y FROM {table} WHERE x < 3") == [[1], [2]]
+
+
+@pytest.mark.parametrize("removal", ["day=5/a.parquet", "day=5/"])
+def test_a_job_that_stages_again_undoes_no_correction(cluster, table, tmp_path, removal):
+    def edition(x, name="a"):
+        name = name if removal.endswith("/") else "a"
+        return write(tmp_path / f"{x}/day=5/{name}.parquet", x=[x]).parent.parent
+
+    cluster.publish(table, edition(1))
+    stage = ("publish", table, edition(2, "b"), f"--remove={removal}", "--stage", tmp_path / "list")
+    cluster.run(*stage)
+    lose_token(cluster, "commit", tmp_path / "list")
+    assert number_of(cluster.publish(table, edition(3, "c"), f"--remove={removal}")) == 3
+    cluster.run(*stage)
+    assert "[retry_undone]" in refusal(cluster, "commit", tmp_path / "list")
+
+
+def test_a_time_from_the_log_names_the_version_beside_it(cluster, table, file):
+    for x in (1, 2, 3):
+        cluster.publish(table, file(str(x), x))
+    for line in cluster.run("log", table).stdout.splitlines()[1:]:
+        time, *_, token = line.split()
+        assert listing(cluster, "files", table, "--at", time)["token"] == token
+
+
+def test_a_capital_m_expires_nothing(cluster, table, file):
+    cluster.publish(table, file("a", 1))
+    assert "30d" in refusal(cluster, "expire", table, "--older-than=1M", code=2)
