@@ -234,7 +234,18 @@ int RunProgram(CLI::App& app, int argc, char** argv) {
   app.get_formatter()->enable_footer_formatting(false);
   try {
     std::vector<std::string> last_first;
-    for (int i = argc - 1; i > 0; --i) last_first.push_back(WithBracketsEscaped(argv[i]));
+    bool in_options = true;
+    for (const std::string_view word : std::span(argv, argc).subspan(1)) {
+      in_options = in_options && word != "--";
+      // CLI11 takes `--flag=` for `--flag`, and so the next word for its value.
+      if (in_options && word.starts_with("--") && word.find('=') == word.size() - 1) {
+        last_first.emplace_back(word.substr(0, word.size() - 1));
+        last_first.emplace_back();
+      } else {
+        last_first.push_back(WithBracketsEscaped(word));
+      }
+    }
+    std::ranges::reverse(last_first);
     app.parse(std::move(last_first));
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

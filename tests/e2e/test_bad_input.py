@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from psycopg.adapt import Dumper
 from psycopg.pq import Format
+from publishing import write
 
 from harness.postgres import postgres_for
 from harness.program import command_line, run
@@ -191,3 +192,14 @@ def test_small_batches_sort_delete_and_bound_rightly(shared_cluster, tmp_path):
     shared_cluster.publish("batches", "--delete-where=n % 2 = 1 AND s <> ''")
     sql = "SELECT n, s[-4:]::INT FROM batches WHERE n > 890"
     assert shared_cluster.host.rows(sql) == [[n, n] for n in (892, 894, 896, 898)]
+
+
+@pytest.mark.parametrize(
+    "words", [["--replace-all", "--id=", "--dry-run"], ["--remove=", "a.parquet"]]
+)
+def test_an_empty_value_does_not_take_the_next_word(shared_cluster, tmp_path, words):
+    table = f"empty_value_{len(words)}"
+    first = shared_cluster.publish(table, write(tmp_path / "a.parquet", x=[1]))
+    other = write(tmp_path / "b.parquet", x=[2])
+    assert shared_cluster.run("publish", table, other, *words, check=False).returncode == 2
+    assert shared_cluster.host.query(f"FROM {table}")["versions"] == {table: first}
