@@ -1,5 +1,7 @@
 """Three copies of staged files, and beside origins that are full or were emptied."""
 
+import time
+
 from tier_support import add_origin
 
 from harness.program import wait_until
@@ -129,3 +131,22 @@ def test_a_slow_newcomer_does_not_set_the_others_copying(make_tier):
     wait_settled(cluster)
     taken = sum(path.stat().st_size for path in blob_paths(joined))
     assert sum(metric(origin, "repaired_bytes_total") for origin in founders) < taken / 4
+
+
+def test_one_of_three_origins_keeps_its_copies_until_a_successor_has_them(make_tier):
+    cluster, ticks = make_tier(3)
+    ticks.append(files=3)
+    leaving = cluster.origin
+    had = blob_paths(leaving)
+    cluster.run("cluster", "retire", leaving.address)
+
+    def has_surveyed():
+        status = tier_status(cluster)[leaving.address]
+        return status["retiring"] and status["surveyed"]
+
+    wait_until(has_surveyed, "its survey")
+    time.sleep(2)
+    assert blob_paths(leaving) == had
+    add_origin(cluster)
+    wait_until(lambda: not blob_paths(leaving), "the handover")
+    assert {len(names) for names in holders(cluster.origins).values()} == {3}

@@ -145,9 +145,11 @@ std::vector<BlobId> Copies::HeldAbove(const std::string& table, const std::vecto
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
     // If the count gets as far as this origin, it holds its own copy, which spares it.
     Tally tally(*this, table, batch);
+    // Origins that retire keep their copies until enough others are active to take them.
+    const net::Placement& placement = tally.placement();
+    if (placement.active() < std::min(net::kCopies, placement.members().size())) break;
     tally.Count("");
-    if (tally.placement().copies() > 0)
-      std::ranges::copy(tally.Complete(), std::back_inserter(held));
+    std::ranges::copy(tally.Complete(), std::back_inserter(held));
   }
   return held;
 }
