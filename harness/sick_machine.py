@@ -9,18 +9,21 @@ from harness.program import LACUNA
 
 
 class SickMachine:
-    """Restarts the node under torture/sick_machine.cc. It can't reach those in `cut_from`."""
+    """Restarts the node under torture/sick_machine.cc."""
 
-    def __init__(self, node: Node, cut_from: list[Node] | None = None) -> None:
+    def __init__(self, node: Node) -> None:
         self._faults = node.config.parent / "faults"
         self._faults.mkdir()
-        for other in cut_from or []:
-            (self._faults / f"no-route-{other.address.rsplit(':', 1)[1]}").touch()
         library = LACUNA.parent.parent / "libsick_machine.so"
         node.stop()
         node.start(
             env=os.environ | {"LD_PRELOAD": str(library), "LACUNA_FAULTS": str(self._faults)}
         )
+
+    def lose_route_to(self, other: Node) -> None:
+        """Restarts the other node, to end the connections that are open."""
+        (self._faults / f"no-route-{other.address.rsplit(':', 1)[1]}").touch()
+        other.restart()
 
     @contextlib.contextmanager
     def disk(self, does: str) -> Iterator[None]:

@@ -152,13 +152,15 @@ Result<bool> Difference::Complete(publish::Table& table, publish::Change& change
     const std::optional<format::NamedFile>& named = held[i];
     File& file = files_.at(names[i]);
     file.stays = named && (file.stays || may_keep(*named, *copies[i]));
-    // If it goes in again, its columns must stay whose they are. A schema says that by itself.
-    if (file.stays && !change.declared_columns)
-      copies[i]->entry.written_at = named->entry.written_at;
   }
   for (auto& [name, file] : files_) {
     const auto rows = rows_.find(file.holder);
     if (rows != rows_.end() && rows->second != source_rows[file.holder]) file.stays = false;
+  }
+  // If one goes in again, its columns must stay whose they are. A schema says that by itself.
+  for (size_t i = 0; i < names.size() && !change.declared_columns; ++i) {
+    const std::optional<format::NamedFile>& named = held[i];
+    if (named && files_.at(names[i]).stays) copies[i]->entry.written_at = named->entry.written_at;
   }
   const std::map<std::string, Digest> leaving = Leaving();
   const auto is_kept = [&](const File& file) { return !leaving.contains(file.holder); };

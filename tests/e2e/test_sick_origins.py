@@ -8,7 +8,7 @@ import pytest
 from harness.commits import Committer
 from harness.program import wait_until
 from harness.sick_machine import SickMachine
-from harness.tier import blob_paths, holders, tier_status, wait_settled
+from harness.tier import blob_paths, holders, metric, tier_status, wait_settled
 
 
 def publish_to_many_tables(cluster, ticks, count):
@@ -65,8 +65,12 @@ def test_a_lone_origin_names_its_failed_disk_and_is_still_read(make_tier):
 @pytest.mark.release_only
 def test_an_origin_that_reaches_no_other_origin_fails_no_publish(make_tier):
     cluster, ticks = make_tier()
-    SickMachine(cluster.origins[0], cut_from=cluster.origins[1:])
-    publish_to_many_tables(cluster, ticks, 32)
+    machine = SickMachine(cluster.origin)
+    wait_settled(cluster)
+    for other in cluster.origins[1:]:
+        machine.lose_route_to(other)
+        wait_until(lambda at=other: metric(at, "catalog_up"), "its catalog")
+    publish_to_many_tables(cluster, ticks, 48)
     assert cluster.host.rows("SELECT count(*) FROM t31") == [[2000]]
 
 

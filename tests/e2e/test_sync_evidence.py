@@ -5,7 +5,7 @@ import shutil
 import time
 
 import pytest
-from delta_log import Log, field
+from delta_log import Log, field, roaring, z85
 from lakes import both, parquet
 from publishing import columns, refusal, start, values, write
 
@@ -193,3 +193,30 @@ def test_watch_tells_of_several_bad_files_once(cluster, table, tmp_path):
         watch.terminate()
         # Two jobs begin with two files, either of which may be named alone.
         assert watch.stderr.read().count("nothing was committed") <= 1
+
+
+def vector(*rows):
+    data, count = roaring(list(rows))
+    return {
+        "storageType": "i",
+        "pathOrInlineDv": z85(data),
+        "sizeInBytes": len(data),
+        "cardinality": count,
+    }
+
+
+@pytest.mark.parametrize("restored", [(2,), (2, 3, 4)], ids=["smaller", "larger"])
+def test_a_row_that_a_restore_brings_back_is_new_even_after_an_optimize(
+    cluster, table, tmp_path, restored
+):
+    log = Log(tmp_path, field("x"), features=["deletionVectors"])
+    log.commit(log.add("a.parquet", {"x": range(6)}, deletionVector=vector(1, 2)))
+    seen = cluster.run("sync", table, tmp_path).stdout.strip()
+    info = [{"commitInfo": {"operation": "RESTORE"}}] * (len(restored) > 2)
+    gone = {"path": "a.parquet", "dataChange": True, "deletionVector": vector(1, 2)}
+    log.commit(*info, {"remove": gone}, log.add("a.parquet", deletionVector=vector(*restored)))
+    gone |= {"dataChange": False, "deletionVector": vector(*restored)}
+    left = [x for x in range(6) if x not in restored]
+    log.commit({"remove": gone}, log.add("b.parquet", {"x": left}, dataChange=False))
+    cluster.run("sync", table, tmp_path)
+    assert [1] in cluster.host.rows(f"FROM rows_since('{table}', '{seen}')")

@@ -166,11 +166,14 @@ def test_a_hint_that_its_writers_have_left_behind_is_refused(lake, writer, catal
 
 
 def test_a_commit_that_reaches_the_hint_during_a_sync_is_no_fault(lake, writer, catalog):
-    writer.run("hint('1')")
-    commits = ["t.append(of(2)); hint('2')"]
-    lake.spy.before = lambda key: (
-        commits and key.endswith("hint.text") and writer.run(commits.pop())
-    )
+    writer.run("hint('1'); t.append(of(2))")
+    late = ["hint('2')"]
+
+    def once_the_new_file_is_seen(key):
+        if late and "/00002-" in key:
+            writer.run(late.pop())
+
+    lake.spy.before = once_the_new_file_is_seen
     assert synced(lake, lake.url) == [1, 2]
 
 

@@ -179,18 +179,48 @@ class Replay {
   std::vector<Object> sidecars_;
 };
 
+// The files that one commit removes, and adds again with more of their rows deleted.
+class Thinning {
+ public:
+  explicit Thinning(std::span<const Json> actions) {
+    for (const Json& action : actions) {
+      const Json info = action.value("commitInfo", Json());
+      // It may go to a vector that is larger, and yet lacks a row of the present one.
+      is_restore_ =
+          is_restore_ || (info.is_object() && info.value("operation", Json()) == "RESTORE");
+      const Json file = action.value("remove", Json());
+      if (file.is_object()) deleted_before_[file.at("path")] = DeletedRows(file);
+    }
+  }
+
+  // If so, the added file has no row that it lacked.
+  bool Covers(const Json& added) const {
+    const auto before = deleted_before_.find(added.at("path"));
+    return !is_restore_ && before != deleted_before_.end() && DeletedRows(added) > before->second;
+  }
+
+ private:
+  static uint64_t DeletedRows(const Json& file) {
+    const Json vector = file.value("deletionVector", Json());
+    return vector.is_object() ? vector.at("cardinality").get<uint64_t>() : 0;
+  }
+
+  bool is_restore_ = false;
+  std::unordered_map<std::string, uint64_t> deleted_before_;  // by path
+};
+
 // Its actions that change no data count as a commit of their own, before the others.
 Status AddCommit(const std::string& root, std::span<const Json> actions,
                  std::vector<SourceCommit>& commits) {
   SourceCommit rewrite{SourceCommit::Kind::kRewrite};
   SourceCommit change{SourceCommit::Kind::kAppend};
+  const Thinning thinning(actions);
   for (const Json& action : actions) {
     for (const bool adds : {false, true}) {
       const Json file = action.value(adds ? "add" : "remove", Json());
       if (file.is_null()) continue;
       SourceCommit& commit = file.value("dataChange", Json()) == false ? rewrite : change;
-      // A file that comes back with a deletion vector has no row that it lacked.
-      const bool thinned = &commit == &change && adds && !DeletionVectorId(file).empty();
+      const bool thinned = &commit == &change && adds && thinning.Covers(file);
       if (&commit == &change && (thinned || !adds)) change.kind = SourceCommit::Kind::kOther;
       LACUNA_ASSIGN(const std::string url, DeltaUrl(root, file.at("path")));
       if (!thinned) (adds ? commit.added : commit.removed).push_back(NameOf(root, url, ""));
