@@ -8,6 +8,9 @@ Arrow was left to infer all but a top-level `Timestamp`. Now one recursive funct
 dicts and columns of objects, and refuses what it would have to cut. The host refuses an interval with nanoseconds. CLI11
 takes `[[aabb]]` for an escape and has no switch for that, so such arguments are escaped before it sees them.
 
+A later tester found that Arrow ignores the sign and count of a `DateOffset`, and that a frame in `IN ?` was its column
+names. The first is now computed here, and the second refused.
+
 The first version took `MonthDayNano` for a list, since it is a tuple. The test caught that.
 
 Tests: `tests/e2e/test_python_inputs.py`.

@@ -6,7 +6,7 @@ no match.
 
 The dialect rewrote single expressions, and left names to the engine. `query/postgres/scopes.cc` now resolves them as
 PostgreSQL does, and looks up a table's columns only where one of the three could apply. The parser drops `LATERAL` and the
-`t` of `count(t.*)`, so both are read from the SQL's tokens. A row is known to be absent by a column that its join compares.
-Where there is none, as in a `FULL JOIN`, the whole row is refused.
+`t` of `count(t.*)`, so both are read from the SQL's tokens. A table whose row may be absent gets a further column that is
+always true. The first version used a column of the join's condition for that, and had to refuse too many ordinary joins.
 
 Test: `test_whole_statements_are_answered_alike` in `tests/e2e/test_postgres_dialect.py`, against a real PostgreSQL.

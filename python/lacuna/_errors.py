@@ -19,8 +19,8 @@ class QueryError(Error):
     """The request is wrong: bad SQL, an unknown table, no permission."""
 
 
-class BadInput(QueryError, TypeError, ValueError):
-    """A parameter or a table of the caller's can't be sent as it is."""
+class BadValue(QueryError, TypeError, ValueError):
+    """A value can't pass between Python and the host unchanged."""
 
 
 class Cancelled(Error):

@@ -1,13 +1,17 @@
 """Arrow as pandas and Polars like it."""
 
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from lacuna._errors import BadValue
+
 if TYPE_CHECKING:
     import pandas
+    import polars
 
 _DAY_MICROS = 86_400 * 10**6
 # How the engine's 128-bit integers, such as `sum(size)`, arrive.
@@ -19,22 +23,76 @@ def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
     import pandas  # noqa: PLC0415 (only those who call this need it)
 
     table = with_durations(table)
+    check_times_of_day(table)
     holed = {}
     for index, field in enumerate(table.schema):
         if field.type == _HUGE_INTEGER:
             with suppress(pa.ArrowInvalid):
                 table = table.set_column(index, field.name, table[index].cast(pa.int64()))
         column = table[index]
+        if field.type == pa.time64("ns") and _has_nanoseconds(column):
+            table = table.set_column(index, field.name, column.cast(pa.string()))
         if pa.types.is_integer(column.type) and column.null_count and "types_mapper" not in options:
             missing = column.is_null().to_numpy()
             holed[index] = pandas.arrays.IntegerArray(
                 column.fill_null(0).to_numpy().copy(), missing
             )
             table = table.set_column(index, field.name, column.fill_null(0))
-    frame: pandas.DataFrame = table.to_pandas(**{"integer_object_nulls": True, **options})
+    with converting("pandas"):
+        frame: pandas.DataFrame = table.to_pandas(**{"integer_object_nulls": True, **options})
     for index, values in holed.items():
         frame.isetitem(index, values)
     return frame
+
+
+def to_polars(table: pa.Table) -> "polars.DataFrame":
+    import polars  # noqa: PLC0415 (only those who call this need it)
+
+    table = with_durations(table)
+    check_times_of_day(table)
+    with converting("Polars"):
+        for name, column in zip(table.column_names, table.columns, strict=True):
+            # Polars would panic.
+            if any(pa.types.is_interval(leaf.type) for leaf in leaves(column)):
+                raise ValueError(f"{name!r} has intervals with months, or inside other values")
+        return polars.DataFrame(table)
+
+
+@contextmanager
+def converting(target: str) -> Iterator[None]:
+    try:
+        yield
+    except (pa.ArrowException, ValueError, OverflowError) as error:
+        message = f"{target} can't hold this result ({error}); cast that column, or use to_arrow()"
+        raise BadValue(message, "bad_sql") from error
+
+
+def leaves(values: pa.Array | pa.ChunkedArray) -> Iterator[pa.Array | pa.ChunkedArray]:
+    """The values inside lists, maps and structs, at any depth."""
+    kind = values.type
+    if pa.types.is_struct(kind):
+        for field in values.flatten():
+            yield from leaves(field)
+    elif pa.types.is_map(kind):
+        yield from leaves(values.cast(pa.list_(kind.field(0))))
+    elif hasattr(kind, "value_field"):
+        yield from leaves(pc.list_flatten(values))
+    else:
+        yield values
+
+
+def check_times_of_day(table: pa.Table) -> None:
+    """SQL has 24:00, of which Python would make midnight, and Polars a null."""
+    for column in table.columns:
+        for leaf in leaves(column) if "time64" in str(column.type) else ():
+            if pa.types.is_time64(leaf.type):
+                day = _DAY_MICROS * (1000 if leaf.type.unit == "ns" else 1)
+                if (pc.max(leaf.cast(pa.int64())).as_py() or 0) >= day:
+                    raise BadValue("Python has no time 24:00; cast it to text", "bad_sql")
+
+
+def _has_nanoseconds(times: pa.ChunkedArray) -> bool:
+    return bool(pc.any(pc.not_equal(pc.nanosecond(times), 0)).as_py())
 
 
 def with_durations(table: pa.Table) -> pa.Table:

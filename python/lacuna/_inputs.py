@@ -10,7 +10,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from lacuna._errors import BadInput
+from lacuna._errors import BadValue
 
 Params = Sequence[Any] | Mapping[str, Any]
 
@@ -49,7 +49,7 @@ def _blaming(what: str) -> Iterator[None]:
     try:
         yield
     except (pa.ArrowException, TypeError, ValueError, ArithmeticError) as error:
-        raise BadInput(f"cannot send {what}: {error}", "bad_parameters") from error
+        raise BadValue(f"cannot send {what}: {error}", "bad_parameters") from error
 
 
 def _encode(table: pa.Table) -> pa.Buffer:

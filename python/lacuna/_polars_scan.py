@@ -8,7 +8,7 @@ import polars as pl
 import pyarrow as pa
 from polars.io.plugins import register_io_source
 
-from lacuna._frames import with_durations
+from lacuna._frames import to_polars
 from lacuna._polars_filter import Filter, quoted
 from lacuna._result import Result
 
@@ -43,7 +43,7 @@ def scan(
             pushed = Filter(predicate, schema, sql_types)
             sql, params = f"{sql} WHERE {pushed.sql}", pushed.params
         for batch in ask(sql, params).batches():
-            frame = pl.DataFrame(with_durations(pa.Table.from_batches([batch])))
+            frame = to_polars(pa.Table.from_batches([batch]))
             yield (frame if predicate is None else frame.filter(predicate)).select(wanted)
 
     return register_io_source(read, schema=schema, is_pure=True)

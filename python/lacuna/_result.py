@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Self
 import pyarrow as pa
 
 from lacuna._errors import Error
-from lacuna._frames import to_pandas, with_durations
+from lacuna._frames import to_pandas, to_polars
 from lacuna._transport import Json, Reply
 
 if TYPE_CHECKING:
@@ -87,9 +87,7 @@ class Result:
         return frame
 
     def to_polars(self) -> "polars.DataFrame":
-        import polars  # noqa: PLC0415 (only those who call this need it)
-
-        return polars.DataFrame(with_durations(self.to_arrow()))
+        return to_polars(self.to_arrow())
 
     def close(self) -> None:
         """Cancels the query if it is still running."""

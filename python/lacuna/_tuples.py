@@ -13,6 +13,8 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from lacuna._frames import check_times_of_day
+
 Row = tuple[Any, ...]
 
 _SHORTCUT_ROWS_MIN = 100
@@ -32,6 +34,7 @@ _OFTEN_REPEATED = (pa.string(), pa.large_string(), pa.date32(), pa.bool_())
 
 
 def tuples_of(table: pa.Table) -> list[Row]:
+    check_times_of_day(table)
     rows: list[Row] = []
     for batch in table.to_batches():
         rows += zip(*map(_values, batch.columns), strict=True)
@@ -39,8 +42,8 @@ def tuples_of(table: pa.Table) -> list[Row]:
 
 
 def _values(array: pa.Array) -> Iterable[Any]:
-    if array.type == pa.time64("ns"):
-        array = array.cast(pa.string())  # Python has no time of day in nanoseconds.
+    if "time64[ns]" in str(array.type):
+        array = array.cast(_with_times_as_text(array.type))
     values: Iterable[Any]
     if len(array) < _SHORTCUT_ROWS_MIN or not _has_shortcut(array.type):
         values = array.to_pylist()
@@ -58,6 +61,19 @@ def _values(array: pa.Array) -> Iterable[Any]:
     else:
         values = _datetimes(array)
     return values
+
+
+def _with_times_as_text(kind: pa.DataType) -> pa.DataType:
+    """Python has no time of day in nanoseconds."""
+    fields = [kind.field(index) for index in range(kind.num_fields)]
+    fields = [field.with_type(_with_times_as_text(field.type)) for field in fields]
+    if pa.types.is_struct(kind):
+        return pa.struct(fields)
+    if pa.types.is_map(kind):
+        return pa.map_(*fields[0].type)
+    if hasattr(kind, "value_field"):
+        return pa.list_(fields[0])
+    return pa.string() if kind == pa.time64("ns") else kind
 
 
 def _has_shortcut(kind: pa.DataType) -> bool:

@@ -45,7 +45,7 @@ Result<Spelling> TakeType(WordReader& reader) {
   if (name == "bit" || name == "varbit") return Unsupported(name, "BYTEA or an integer");
   if (name == "varchar") return size.empty() ? "text" : std::format("pg_varchar({})", size);
   if (name == "char" || name == "character" || name == "nchar" || name == "bpchar") {
-    if (name == "bpchar" && size.empty()) return Spelling("text");
+    if (name == "bpchar" && size.empty()) return Spelling(has_brackets ? "text" : "pg_bpchar");
     if (size.empty() || size == "1" || is_quoted) return Spelling("pg_varchar(1)");
     return Unsupported("CHAR(n)", "VARCHAR(n) or rpad");
   }

@@ -144,8 +144,18 @@ DOUBTFUL = selects(r"""
 """) + lines("""
     SELECT "A" FROM (SELECT 1 AS "a", 2 AS "A") s
     SELECT sum(size) / count(*) FROM t
-    SELECT count(u.*) FROM t FULL JOIN t u ON t.id = u.id + 3
-    SELECT count(u) FROM t LEFT JOIN LATERAL (SELECT size FROM t v WHERE v.id = t.id + 3) u ON true
+    SELECT 1e-300::float8 * (1e-300::float8 + 0 * f8) FROM t
+    SELECT sum(1e308::float8 + f8) FROM t
+    SELECT power(3.0, 40)
+    SELECT date_part('epoch', 'infinity'::timestamp + id * INTERVAL '1 day') FROM t
+    SELECT extract(year FROM 'infinity'::date)
+    SELECT json_value('{"a": "x"}', '$.a')::text
+    SELECT json_array(1, NULL)
+    SELECT row_to_json(ROW(1, 2))
+    SELECT 'a '::bpchar = 'a'
+    SELECT DISTINCT ON (id) id, unnest(nums) FROM t ORDER BY id
+    SELECT lag(day, 1, ts) OVER (ORDER BY id) FROM t ORDER BY id
+    WITH RECURSIVE r (n, x) AS (SELECT 1, sum(big) FROM t UNION ALL SELECT n + 1, x * 1.5 FROM r WHERE n < 3) SELECT x FROM r
     SELECT string_agg(raw, '\\x00') FROM t
     SELECT id FROM t UNION SELECT '10' ORDER BY 1
     SELECT id FROM t WHERE sym IN '{ES_H7x}'
@@ -186,6 +196,10 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT * FROM (SELECT 5 AS five, 1 AS id) f JOIN t USING (id)
     WITH t AS (SELECT size, id FROM t) SELECT * FROM t JOIN t u USING (id) ORDER BY 1
     WITH RECURSIVE r (x, n) AS (SELECT 5, 1 UNION ALL SELECT * FROM r JOIN (VALUES (1)) v (n) USING (n)) SELECT * FROM r ORDER BY 1
+    SELECT count(u.*) FROM t FULL JOIN t u ON t.id = u.id + 3
+    SELECT count(u) FROM t LEFT JOIN LATERAL (SELECT size FROM t v WHERE v.id = t.id + 3) u ON true
+    SELECT *, u.*, count(u) OVER (), u.* IS NULL, ROW(u.*) IS NULL, (SELECT to_json(u)) FROM (SELECT id FROM t) s LEFT JOIN generate_series(5, 6) u (k) ON id + 3 = k ORDER BY 1
+    SELECT *, u.*, count(u) OVER () FROM (SELECT id FROM t) s LEFT JOIN (SELECT size, id AS k FROM t) u ON id + 3 = k ORDER BY 1
     SELECT count(u), count(u.*) FROM (SELECT size FROM t) u
     SELECT id / nullif(size, 0.0), id / nullif(size, 0), id / nullif(size, 0::float8), px / nullif(px, 0::float8), nullif(sym, '') FROM t WHERE id < 4 ORDER BY id
     SELECT sum(id) / nullif(sum(size), 0.0), sum(length(sym)) / 7, sum(strpos(sym, 'H')) / 3, sum(position('H' IN sym)) / 3, sum(day - DATE '2027-01-01') / 11 FROM t
@@ -194,6 +208,13 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT sum(g) / 4, sum(h) / 4 FROM generate_series(1, 3) g, generate_series(1, g::int8) h
     SELECT sum(g) / 4 FROM (SELECT generate_series(1, 5) AS g) s
     SELECT * FROM generate_series(3, 4) WITH ORDINALITY
+    SELECT date(ts), trim(LEADING 'E' FROM sym), trim(TRAILING FROM sym), ARRAY(SELECT 1), grouping(id) FROM t GROUP BY id, ts, sym ORDER BY id
+    SELECT string_agg(sym, NULL ORDER BY id), sum(f8), avg(f8), sum(f8 * 'Infinity'::float8) FILTER (WHERE f8 > 0) FROM t
+    SELECT lower(sym) AS sym FROM t ORDER BY sym COLLATE "C"
+    SELECT percentile_disc(0.07) WITHIN GROUP (ORDER BY g), percentile_disc(0.3) WITHIN GROUP (ORDER BY nullif(g, 2) DESC), percentile_disc(0.3) WITHIN GROUP (ORDER BY g) FILTER (WHERE false) FROM generate_series(1, 100) g
+    SELECT (NULL::int, 5) BETWEEN (7, 1) AND (100, 2), (id, size) NOT BETWEEN (2, 200) AND (8, 0), to_json(0.1::real), json_build_array(id, NULL), 'a'::bpchar FROM t ORDER BY id
+    SELECT j ->> 'a', (j -> 'b')::text, j -> 'b' ->> -1, j -> 'b' ->> '0', j ->> 0, j ->> 'n', (j -> 'n')::text, j ->> 'q,"', json_extract_path_text(j -> 'b', '1') FROM (SELECT ' {"a": 1, "b": [1.50, {"c": "]"}, "\\u00e9\\\\"], "a" : 1.50e0, "n": null, "q,\\"": [] } '::json AS j) s
+    SELECT date_part('month', 'infinity'::timestamp), extract(year FROM NULL::date), 0::float8 * 1e-300::float8, power(10.0, 20)::float8
     SELECT sum(id * INTERVAL '1 month 1 day')::text, avg(id * INTERVAL '1 month')::text, sum(ts - '2027-03-01')::text, sum(NULL::interval) FROM t
     SELECT (sum(id * INTERVAL '1 month') OVER (ORDER BY id ROWS 1 PRECEDING))::text FROM t ORDER BY id
     SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY id * INTERVAL '1 month')::text, percentile_cont(0.4) WITHIN GROUP (ORDER BY ts - '2027-03-01' DESC)::text, percentile_cont(0.5) WITHIN GROUP (ORDER BY size) FROM t

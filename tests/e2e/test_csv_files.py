@@ -9,6 +9,7 @@ import socket
 import subprocess
 import termios
 
+import pandas
 import pytest
 from host_support import started
 
@@ -79,3 +80,16 @@ def test_a_file_that_cannot_grow_gets_the_mark(shared_cluster, tmp_path):
     ):
         assert query.wait() == 1
     assert_whole_rows_and_a_mark((tmp_path / "out.csv").read_bytes())
+
+
+def test_the_cut_is_marked_after_kill_9(shared_cluster):
+    arguments = ("query", ENDLESS, "--format=csv")
+    with started(shared_cluster.host, *arguments, stdout=subprocess.PIPE) as query:
+        wait_until(lambda: waits_to_write(query, query.stdout), "a full pipe")
+        query.kill()
+        output = query.stdout.read()
+    assert output.endswith(MARK)
+    with pytest.raises(pandas.errors.ParserError):
+        pandas.read_csv(io.BytesIO(output))
+    with pytest.raises(csv.Error):
+        list(csv.reader(io.StringIO(output.decode())))

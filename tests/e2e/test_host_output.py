@@ -98,6 +98,10 @@ def test_csv_of_one_column_never_writes_both_alike(host):
     assert done.returncode == 1 and "second column" in done.stderr
 
 
+def test_the_fields_of_a_row_get_names(host):
+    assert host.rows("SELECT [(1, (2, 3))]") == [[[{"v1": 1, "v2": {"v1": 2, "v2": 3}}]]]
+
+
 def test_csv_is_exact_and_puts_its_versions_on_standard_error(host, token):
     done = output(host, "FROM v", "csv", "--time-zone=Asia/Kolkata")
     assert done.stderr.decode() == token + "\n"

@@ -98,6 +98,27 @@ def test_whole_statements_are_answered_alike(pair):
         assert_alike(pair, sql)
 
 
+def test_days_are_added_alike_where_clocks_change(pair):
+    times = "(SELECT start + n * INTERVAL '30 minutes' AS tz, n FROM generate_series(0, 150) n, (VALUES (TIMESTAMPTZ '2027-03-13'), ('2027-11-06'), ('2027-10-06')) v (start)) s"
+    shifts = ["+ INTERVAL '1 day'", "- INTERVAL '1 day'", "+ INTERVAL '1 month'", "+ INTERVAL '1 day 12 hours'", "+ n % 2 * INTERVAL '1 day'", "+ INTERVAL '0 days'"]  # fmt: skip
+    assert_alike(pair, "SET TIME ZONE 'America/New_York'")
+    for shift in shifts:
+        assert_alike(pair, f"SELECT (tz {shift})::text FROM {times} ORDER BY tz")
+    for zone in ("Pacific/Pago_Pago", "Pacific/Kiritimati"):
+        assert_alike(pair, f"SET TIME ZONE '{zone}'")
+        assert_alike(pair, "SELECT age(current_date), age(current_date - INTERVAL '3 hours')")
+
+
+def test_nanoseconds_and_unsigned_integers_mean_what_their_likes_do(pair):
+    rows = "FROM (SELECT ts::{0} AS a, TIMESTAMP '2027-03-14 01:00'::{0} AS b, id::{1} AS u, id FROM t) s ORDER BY id"
+    fields = [f"extract({field} FROM a - b)" for field in ("year", "day", "hour", "second")]
+    for item in [*fields, "~u", "-u"]:
+        ours = answer(pair[0], f"SELECT {item} {rows.format('TIMESTAMP_NS', 'UINTEGER')}")
+        assert ours == answer(pair[1], f"SELECT {item} {rows.format('timestamp', 'int8')}"), item
+    for item in ("a + (INTERVAL '1 month' + (a - b))", "to_json(a)"):
+        assert answer(pair[0], f"SELECT {item} {rows.format('TIMESTAMP_NS', 'int8')}") == REFUSED
+
+
 def test_a_parameter_has_one_type_in_all_its_uses(pair):
     for db in pair:
         db.execute("SET TIME ZONE 'America/New_York'")

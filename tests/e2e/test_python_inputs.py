@@ -1,4 +1,4 @@
-"""Parameters and the caller's tables arrive unchanged, or are refused."""
+"""Parameters, the caller's tables and results arrive unchanged, or are refused."""
 
 import datetime as dt
 
@@ -86,6 +86,24 @@ def test_what_would_change_is_refused(host, shared_cluster, value):
         host.sql("FROM mine", tables={"mine": {"v": [value]}})
     with pytest.raises(lacuna.dbapi.ProgrammingError):
         lacuna.dbapi.connect(shared_cluster.host.config).cursor().execute("SELECT ?", [value])
+
+
+def test_a_result_that_python_cannot_hold_is_not_changed(host, shared_cluster):
+    clock = "'10:00:00.000000001'::TIME_NS"
+    cursor = lacuna.dbapi.connect(shared_cluster.host.config).cursor()
+    assert host.sql(f"SELECT {clock} AS t").to_pandas()["t"][0] == "10:00:00.000000001"
+    row = cursor.execute(f"SELECT [{{'a': {clock}}}], MAP {{1: {clock}}}").fetchone()
+    assert row == ([{"a": "10:00:00.000000001"}], [(1, "10:00:00.000000001")])
+    assert host.sql("SELECT MAP {1: [TIME '10:00']}").to_polars().height == 1
+    for convert in (
+        host.sql("SELECT [INTERVAL 1 DAY]").to_polars,
+        host.sql("SELECT INTERVAL 1 MONTH").to_polars,
+        host.sql("SELECT TIME '24:00'").to_polars,
+        host.sql("SELECT [TIME '24:00']").to_pandas,
+        cursor.execute("SELECT TIME '24:00'").fetchone,
+    ):
+        with pytest.raises(lacuna.Error):
+            convert()
 
 
 def test_the_command_line_keeps_a_lone_list(shared_cluster):

@@ -10,10 +10,12 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <format>
 #include <utility>
 
 #include "base/file.h"
 #include "base/text.h"
+#include "cli/client/last_word.h"
 
 namespace lacuna::cli {
 namespace {
@@ -22,6 +24,8 @@ constexpr uint64_t kWidthIfUnknown = 100;
 constexpr int kPipeBytes = 1 << 20;
 // CSV is the one format that has no end of its own to miss. A quote that never closes gives it one.
 constexpr std::string_view kCsvCutMark = "\"lacuna: this result was cut short\n";
+constexpr size_t kCsvFieldsMax = 32 << 10;
+constexpr size_t kCsvFieldBytesMax = 129 << 10;
 // Well within the room that a signal adds to the output's buffer.
 constexpr size_t kCsvWriteBytesMax = 64 << 10;
 // An output that takes nothing must not keep an interrupted command alive.
@@ -33,8 +37,7 @@ std::atomic<bool> writing_csv = false;
 std::atomic<int> cut_by_signal = 0;
 
 void WriteCsvCutMark() {
-  [[maybe_unused]] const ssize_t written =
-      ::write(STDOUT_FILENO, kCsvCutMark.data(), kCsvCutMark.size());
+  if (::write(STDOUT_FILENO, kCsvCutMark.data(), kCsvCutMark.size()) > 0) DismissLastWord();
 }
 
 void DieBy(int signal) {
@@ -151,10 +154,18 @@ bool HasMarkedText(std::string_view rows) {
 ResultOutput::ResultOutput(const std::string& format)
     : is_csv_(format == "csv"), needs_escaping_(format != "table" && TerminalWidth() > 0) {}
 
+ResultOutput::~ResultOutput() { DismissLastWord(); }
+
 Status ResultOutput::Write(std::string_view piece) {
   if (!std::exchange(begun_, true)) {
     // Only for speed, and only if it is a pipe. CSV leaves some room for a cut.
     ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, is_csv_ ? kPipeBytes / 2 : kPipeBytes);
+    if (is_csv_ && TerminalWidth() == 0) {
+      // A killed command may have stopped inside a quoted field, which the mark would close. So a
+      // line comes first that has too many fields for some readers, and too long a one for others.
+      LACUNA_TRY(LeaveLastWord(std::format("\n{0:,>{1}}{0:{2}}\n{3}", "", kCsvFieldsMax,
+                                           kCsvFieldBytesMax, kCsvCutMark)));
+    }
     if (is_csv_) CatchSignalsForCsv();
   }
   const auto write = is_csv_ ? WriteCsv : WriteAll;

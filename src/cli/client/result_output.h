@@ -21,6 +21,9 @@ bool HasMarkedText(std::string_view rows);
 class ResultOutput {
  public:
   explicit ResultOutput(const std::string& format);
+  ResultOutput(const ResultOutput&) = delete;
+  ResultOutput& operator=(const ResultOutput&) = delete;
+  ~ResultOutput();
 
   Status Write(std::string_view piece);
   bool begun() const { return begun_; }

@@ -1,5 +1,6 @@
 #include "query/io/arrow_output.h"
 
+#include <format>
 #include <limits>
 #include <string_view>
 #include <utility>
@@ -9,6 +10,7 @@
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "duckdb/function/table/arrow/arrow_duck_schema.hpp"
+#include "query/query_state.h"
 #include "query/types/file_types.h"
 
 namespace lacuna::query {
@@ -53,6 +55,14 @@ LogicalType Readable(const LogicalType& type) {
   const bool opaque = type.id() == LogicalTypeId::UHUGEINT || type.id() == LogicalTypeId::BIGNUM ||
                       type.id() == LogicalTypeId::BIT || type.id() == LogicalTypeId::VARIANT;
   return opaque ? LogicalType::VARCHAR : type;
+}
+
+// Clients keep a struct's fields by name, and would keep only one of those that have none.
+LogicalType Named(const LogicalType& type) {
+  if (type.id() != LogicalTypeId::STRUCT || !duck::StructType::IsUnnamed(type)) return type;
+  duck::child_list_t<LogicalType> fields = duck::StructType::GetChildTypes(type);
+  for (size_t i = 0; i < fields.size(); ++i) fields[i].first = std::format("v{}", i + 1);
+  return LogicalType::STRUCT(std::move(fields));
 }
 
 template <typename Replace>
@@ -123,10 +133,13 @@ size_t VectorBytes(duck::Vector& values, idx_t count) {
 
 void ExportSchema(duck::ClientContext& context, const duck::vector<LogicalType>& types,
                   const duck::vector<std::string>& names, ArrowSchema& schema) {
+  // PostgreSQL's port knows a row by its empty names, and refuses it.
+  const auto query = QueryState::Find(context);
+  const bool names_fields = !query || !query->dialect.postgres;
   std::vector<LogicalType> true_types;
   const auto exported = Replaced(Replaced(types, Readable), [&](const LogicalType& type) {
     if (IsZonedOrTime(Disguised(type))) true_types.push_back(type);
-    return Disguised(type);
+    return names_fields ? Named(Disguised(type)) : Disguised(type);
   });
   auto properties = context.GetClientProperties();
   duck::ArrowConverter::ToArrowSchema(&schema, exported, names, properties);

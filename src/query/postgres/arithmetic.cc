@@ -4,6 +4,8 @@
 
 #include "duckdb/common/vector_operations/binary_executor.hpp"
 #include "duckdb/common/vector_operations/vector_operations.hpp"
+#include "duckdb/planner/expression/bound_case_expression.hpp"
+#include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "query/postgres/casts.h"
 #include "query/postgres/numeric.h"
@@ -121,20 +123,46 @@ void RunField(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& resul
       });
 }
 
-// Months first, then days, then time. For an instant the engine's order depends on their signs.
+// Where the clocks show a time twice PostgreSQL takes the later, as `timezone` does. The engine's +
+// takes the one with the offset that the instant had before.
+ExpressionPtr ShiftOnCalendar(ClientContext& context, const std::string& operation,
+                              ExpressionPtr instant, ExpressionPtr span) {
+  const std::string zone = context.GetClientProperties().time_zone;
+  ExpressionPtr local = Call(context, "timezone", Constant(duck::Value(zone)), std::move(instant));
+  return Call(context, "timezone", Constant(duck::Value(zone)),
+              Call(context, operation, std::move(local), std::move(span)));
+}
+
+// Months first, then days, then time.
 ExpressionPtr Shift(ClientContext& context, const std::string& operation, ExpressionPtr instant,
                     ExpressionPtr span) {
-  if (const auto value = ConstantValue(context, *span); value && !value->IsNull()) {
-    const duck::interval_t known = duck::IntervalValue::Get(*value);
-    if (int{known.months != 0} + int{known.days != 0} + int{known.micros != 0} <= 1)
-      return Call(context, operation, std::move(instant), std::move(span));
+  if (context.GetClientProperties().time_zone == "UTC")
+    return Call(context, operation, std::move(instant), std::move(span));
+  const auto field = [&](int32_t which) {
+    ExpressionPtr part =
+        Call(context, "__pg_field", CopyOf(*span), Constant(duck::Value::INTEGER(which)));
+    const auto value = ConstantValue(context, *part);
+    return value ? Constant(*value) : std::move(part);
+  };
+  const duck::Value none = duck::Value::INTERVAL(0, 0, 0);
+  const auto is_none = [&](const duck::Expression& part) {
+    const auto value = ConstantValue(context, part);
+    return value && duck::Value::NotDistinctFrom(*value, none);
+  };
+  for (const int32_t which : {0, 1}) {
+    ExpressionPtr part = field(which);
+    if (is_none(*part)) continue;
+    ExpressionPtr moved = ShiftOnCalendar(context, operation, CopyOf(*instant), CopyOf(*part));
+    if (!part->IsFoldable()) {
+      auto stays = duck::make_uniq<duck::BoundComparisonExpression>(
+          duck::ExpressionType::COMPARE_EQUAL, std::move(part), Constant(none));
+      moved = duck::make_uniq<duck::BoundCaseExpression>(std::move(stays), std::move(instant),
+                                                         std::move(moved));
+    }
+    instant = std::move(moved);
   }
-  for (const int32_t field : {0, 1, 2}) {
-    instant =
-        Call(context, operation, std::move(instant),
-             Call(context, "__pg_field", CopyOf(*span), Constant(duck::Value::INTEGER(field))));
-  }
-  return instant;
+  if (is_none(*field(2))) return instant;
+  return Call(context, operation, std::move(instant), field(2));
 }
 
 }  // namespace
@@ -147,6 +175,10 @@ ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, E
   const LogicalType b = right->return_type;
   Widen(context, left, b);
   Widen(context, right, a);
+  if (a == LogicalType::INTERVAL && b == DurationType())
+    left = Call(context, "__pg_without_months", std::move(left));
+  if (b == LogicalType::INTERVAL && a == DurationType())
+    right = Call(context, "__pg_without_months", std::move(right));
   const bool scales = operation == "*" || operation == "/";
   if (operation == "*" && a.IsNumeric() && b == LogicalType::INTERVAL)
     return Call(context, "__pg_scaled*", std::move(right), std::move(left));

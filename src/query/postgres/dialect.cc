@@ -15,9 +15,11 @@
 #include "duckdb/planner/planner.hpp"
 #include "query/postgres/arithmetic.h"
 #include "query/postgres/casts.h"
+#include "query/postgres/checks.h"
 #include "query/postgres/estimates.h"
 #include "query/postgres/fences.h"
 #include "query/postgres/input.h"
+#include "query/postgres/json_fields.h"
 #include "query/postgres/names.h"
 #include "query/postgres/numeric.h"
 #include "query/postgres/plan.h"
@@ -333,6 +335,7 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   RegisterCasts(loader);
   RegisterEstimates(loader);
   RegisterFences(loader);
+  RegisterJsonFields(loader);
   RegisterNumeric(loader);
   RegisterRules(loader);
   RegisterSpans(loader);
@@ -340,7 +343,7 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   steps.insert(steps.begin(), {FenceStep(), PlanStep<MendCasts>(), PlanStep<GuardEstimates>()});
   steps.push_back(PlanStep<MendDifferences>());
   // The optimizer works out constants, and finds the functions of what it copies again by name.
-  steps.push_back(PlanStep<CheckFloats>());
+  steps.push_back(PlanStep<CheckResults>());
   steps.back().optimize_function = steps.back().pre_optimize_function;
 }
 

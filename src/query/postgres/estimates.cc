@@ -57,6 +57,11 @@ Real Power(Fraction x, Fraction y) {
   const Fraction size{x.units < 0 ? -x.units : x.units, x.one};
   const Real power = std::abs(size.value() - 1) < 0.5 ? std::exp(y.value() * Logarithm(size))
                                                       : std::pow(size.value(), y.value());
+  if (power >= 0x1p53 && static_cast<double>(power) != power) {
+    throw duck::NotImplementedException(
+        "this power of a NUMERIC has more whole digits than are sure here; cast to DOUBLE "
+        "PRECISION");
+  }
   return NotZero(x.units < 0 && y.units / y.one % 2 != 0 ? -power : power);
 }
 

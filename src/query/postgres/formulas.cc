@@ -10,6 +10,7 @@
 #include "duckdb/parser/expression/columnref_expression.hpp"
 #include "duckdb/parser/expression/constant_expression.hpp"
 #include "duckdb/parser/parser.hpp"
+#include "query/postgres/rules.h"
 
 namespace lacuna::query::postgres {
 namespace {
@@ -22,6 +23,7 @@ const std::map<std::string, std::string>& Formulas() {
       WHEN b < 1 THEN substring(a, 1, CASE WHEN b + c < 1 THEN 0 ELSE b + c - 1 END)
       ELSE substring(a, b, c) END)";
   static const std::map<std::string, std::string> kFormulas = {
+      {"age/1", "age(current_date::TIMESTAMP, a::TIMESTAMP)"},
       {"array_length/2", "nullif(array_length(a, b), 0)::INTEGER"},
       {"array_lower/2", "CASE WHEN array_length(a, b) > 0 THEN 1 END"},
       {"array_upper/2", "nullif(array_length(a, b), 0)::INTEGER"},
@@ -34,8 +36,8 @@ const std::map<std::string, std::string>& Formulas() {
           ELSE factorial(a) END)"},
       {"gcd/2", "__pg_call('as wide as', gcd(a, b), a, b)"},
       {"lcm/2", "__pg_call('as wide as', lcm(a, b), a, b)"},
-      {"json_extract_path/2", "json_extract(a, __pg_call('as json key', b))"},
-      {"json_extract_path_text/2", "json_extract_string(a, __pg_call('as json key', b))"},
+      {"json_extract_path/2", "__pg_call('json #>', a, b)"},
+      {"json_extract_path_text/2", "__pg_call('json #>>', a, b)"},
       {"ltrim/1", "ltrim(a, ' ')"},
       {"nullif/2", "nullif(__pg_call('as compared', a, b), b)"},
       {"rtrim/1", "rtrim(a, ' ')"},
@@ -68,7 +70,9 @@ const std::map<std::string, std::string>& Formulas() {
 const std::map<std::string, std::string>& Refused() {
   static const std::map<std::string, std::string> kRefused = {
       {"format", "printf or concat"},
+      {"json_array", "json_build_array"},
       {"json_object", "json_build_object"},
+      {"json_value", "->>"},
       {"pg_typeof", "typeof"},
       {"regexp_split_to_array", "no flags"}};
   return kRefused;
@@ -103,6 +107,18 @@ Parsed Fill(const std::string& formula, const duck::vector<Parsed>& arguments) {
   return filled;
 }
 
+Parsed RuleCall(const std::string& name, duck::vector<Parsed> arguments) {
+  arguments.insert(arguments.begin(), Literal(duck::Value(name)));
+  return duck::make_uniq<duck::FunctionExpression>(kRuleFunction, std::move(arguments));
+}
+
+void ApplyRule(const std::string& name, Parsed& place) {
+  const std::string alias = place->GetAlias();
+  place->ClearAlias();
+  place = RuleCall(name, ListOf(std::move(place)));
+  place->SetAlias(alias);
+}
+
 Parsed ByFormula(duck::FunctionExpression& call) {
   const std::string& name = call.function_name;
   if (name == "substring" && call.children.size() > 1 && UntypedValue(*call.children[1]) != nullptr)
@@ -114,11 +130,12 @@ Parsed ByFormula(duck::FunctionExpression& call) {
   if (GivesInteger(name)) return Fill("__pg_call('as count', a)", ListOf(call.Copy()));
   const auto formula = Formulas().find(std::format("{}/{}", name, call.children.size()));
   if (formula != Formulas().end()) return Fill(formula->second, call.children);
-  if (name == "json_build_object") {
+  if (name == "json_build_object" || name == "json_build_array") {
     duck::vector<Parsed> parts;
     for (const Parsed& part : call.children)
       parts.push_back(Fill("__pg_call('json parts', a)", ListOf(part->Copy())));
-    return duck::make_uniq<duck::FunctionExpression>("json_object", std::move(parts));
+    return duck::make_uniq<duck::FunctionExpression>(
+        name == "json_build_array" ? "json_array" : "json_object", std::move(parts));
   }
   const auto refused = Refused().find(name);
   if (refused == Refused().end()) return nullptr;

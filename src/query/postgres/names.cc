@@ -43,7 +43,8 @@ std::string OwnName(duck::ParsedExpression& item, std::string_view sql) {
     case ExpressionClass::COLUMN_REF:
       return item.Cast<duck::ColumnRefExpression>().GetColumnName();
     case ExpressionClass::CAST:
-      if (WordAt(sql, item) == "date") break;
+      // The parser makes a cast of date(x), which stands nowhere.
+      if (WordAt(sql, item) == "date" || !item.GetQueryLocation().IsValid()) break;
       return OwnName(*item.Cast<duck::CastExpression>().child, sql);
     case ExpressionClass::COLLATE:
       return OwnName(*item.Cast<duck::CollateExpression>().child, sql);
@@ -56,11 +57,15 @@ std::string OwnName(duck::ParsedExpression& item, std::string_view sql) {
       if (subquery.subquery_type == duck::SubqueryType::EXISTS) return "exists";
       if (subquery.child || subquery.subquery->node->type != duck::QueryNodeType::SELECT_NODE)
         break;
-      if (WordAt(sql, item) == "array") return "array";
-      return OwnName(*subquery.subquery->node->Cast<duck::SelectNode>().select_list[0], sql);
+      auto& first = *subquery.subquery->node->Cast<duck::SelectNode>().select_list[0];
+      // The parser makes a CASE of ARRAY(SELECT ...), which stands nowhere.
+      const bool is_array = first.GetExpressionClass() == ExpressionClass::CASE &&
+                            !first.GetQueryLocation().IsValid();
+      return is_array ? "array" : OwnName(first, sql);
     }
     case ExpressionClass::OPERATOR:
       if (item.GetExpressionType() == duck::ExpressionType::OPERATOR_COALESCE) return "coalesce";
+      if (item.GetExpressionType() == duck::ExpressionType::GROUPING_FUNCTION) return "grouping";
       if (item.GetExpressionType() == duck::ExpressionType::ARRAY_CONSTRUCTOR) return "array";
       if (item.GetExpressionType() != duck::ExpressionType::ARRAY_EXTRACT &&
           item.GetExpressionType() != duck::ExpressionType::ARRAY_SLICE) {
@@ -75,6 +80,7 @@ std::string OwnName(duck::ParsedExpression& item, std::string_view sql) {
         break;
       }
       if (call.function_name == "trim") return "btrim";
+      if (word == "trim") return call.function_name;
       // The parser makes to_days(1) of INTERVAL '1' DAY.
       if (call.function_name.starts_with("to_") && word != call.function_name) return "interval";
       const bool is_name = !word.empty() && std::isalpha(static_cast<uint8_t>(word[0])) != 0;

@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <charconv>
+#include <cmath>
 #include <format>
 #include <utility>
 
@@ -262,6 +263,54 @@ duck::AggregateFunction Totaller(const LogicalType& input, const LogicalType& ou
   return duck::AggregateFunction::UnaryAggregate<Total, Input, Output, Totalling>(input, output);
 }
 
+struct FloatTotal {
+  double sum;
+  int64_t count;
+  bool has_infinite_part;
+};
+
+// A total of finite floats must be finite.
+template <bool kIsMean>
+struct FloatTotalling {
+  template <typename State>
+  static void Initialize(State& total) {
+    total = {0, 0, false};
+  }
+  static void Add(const FloatTotal& more, FloatTotal& total) {
+    total = {total.sum + more.sum, total.count + more.count,
+             total.has_infinite_part || more.has_infinite_part};
+  }
+  template <typename Input, typename State, typename>
+  static void Operation(State& total, const Input& input, duck::AggregateUnaryInput&) {
+    Add({input, 1, !std::isfinite(input)}, total);
+  }
+  template <typename Input, typename State, typename>
+  static void ConstantOperation(State& total, const Input& input, duck::AggregateUnaryInput&,
+                                duck::idx_t count) {
+    Add({input * static_cast<double>(count), static_cast<int64_t>(count), !std::isfinite(input)},
+        total);
+  }
+  template <typename State, typename>
+  static void Combine(const State& source, State& total, duck::AggregateInputData&) {
+    Add(source, total);
+  }
+  template <typename Output, typename State>
+  static void Finalize(State& total, Output& output, duck::AggregateFinalizeData& data) {
+    if (total.count == 0) return data.ReturnNull();
+    if (!std::isfinite(total.sum) && !total.has_infinite_part)
+      throw duck::OutOfRangeException("value out of range: overflow");
+    output = kIsMean ? total.sum / static_cast<double>(total.count) : total.sum;
+  }
+  static bool IgnoreNull() { return true; }
+};
+
+template <bool kIsMean>
+duck::AggregateFunction FloatTotaller() {
+  return duck::AggregateFunction::UnaryAggregate<FloatTotal, double, double,
+                                                 FloatTotalling<kIsMean>>(LogicalType::DOUBLE,
+                                                                          LogicalType::DOUBLE);
+}
+
 BindData BindTotal(duck::ClientContext& context, duck::AggregateFunction& function,
                    Arguments& arguments) {
   const LogicalType input = arguments[0]->return_type;
@@ -275,11 +324,14 @@ BindData BindTotal(duck::ClientContext& context, duck::AggregateFunction& functi
         Widest(input), LogicalType::DECIMAL(kDigitsMax, std::max(kFreeScale, ScaleOf(input))));
   } else if (input == LogicalType::INTERVAL) {
     function = is_sum ? SumOfSpans() : MeanOfSpans();
+  } else if (input == LogicalType::DOUBLE) {
+    function = is_sum ? FloatTotaller<false>() : FloatTotaller<true>();
   } else {
     return BindEngineAggregate(context, is_sum ? "sum" : "avg", function, arguments);
   }
   function.name = name;
-  function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
+  if (!input.IsFloating())
+    function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
   return duck::make_uniq<InputScale>(ScaleOf(input));
 }
 

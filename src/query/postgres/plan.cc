@@ -1,9 +1,7 @@
 #include "query/postgres/plan.h"
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -14,9 +12,11 @@
 #include "duckdb/planner/logical_operator_visitor.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_set_operation.hpp"
+#include "query/postgres/arithmetic.h"
 #include "query/postgres/casts.h"
 #include "query/postgres/fences.h"
 #include "query/postgres/numeric.h"
+#include "query/prune/monotone_rules.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query::postgres {
@@ -40,14 +40,6 @@ void VisitOperators(duck::LogicalOperator& plan,
   visit(plan);
 }
 
-// Each of the statement's own expressions, after its parts.
-void VisitExpressions(duck::LogicalOperator& plan, const Visit& visit) {
-  VisitOperators(plan, [&](duck::LogicalOperator& step) {
-    duck::LogicalOperatorVisitor::EnumerateExpressions(
-        step, [&](ExpressionPtr* expression) { VisitParts(*expression, visit); });
-  });
-}
-
 BoundCastExpression* AsCast(duck::Expression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return nullptr;
   auto& cast = expression.Cast<BoundCastExpression>();
@@ -68,13 +60,50 @@ void CompareAsDoubles(duck::ClientContext& context, const std::vector<Expression
   }
 }
 
+// Whether PostgreSQL would widen `target` where the engine cuts `source` down to it.
+bool Loses(const LogicalType& source, const LogicalType& target) {
+  if (source.id() == LogicalTypeId::LIST && target.id() == LogicalTypeId::LIST)
+    return Loses(duck::ListType::GetChildType(source), duck::ListType::GetChildType(target));
+  if (target == LogicalType::DATE) return source != target && source.IsTemporal();
+  if (target == LogicalType::TIMESTAMP) return source == LogicalType::TIMESTAMP_TZ;
+  if (target == LogicalType::FLOAT) return source == LogicalType::DOUBLE;
+  return target.IsNumeric() && !target.IsFloating() &&
+         (source.IsFloating() || ScaleOf(source) > ScaleOf(target));
+}
+
 // lag(x, 1, 0.5) has the type of both in PostgreSQL, and that of x in the engine.
 void CheckDefault(duck::BoundWindowExpression& window) {
   const BoundCastExpression* cast = window.default_expr ? AsCast(*window.default_expr) : nullptr;
-  if (cast == nullptr || !cast->return_type.IsNumeric() || cast->return_type.IsFloating()) return;
-  const LogicalType& source = cast->child->return_type;
-  if (source.IsFloating() || ScaleOf(source) > ScaleOf(cast->return_type))
+  if (cast != nullptr && Loses(cast->child->return_type, cast->return_type))
     throw duck::NotImplementedException("give lag or lead a default of its column's type");
+}
+
+// The binder has made the ends of a RANGE with the engine's own + and -.
+void MendFrame(duck::ClientContext& context, duck::BoundWindowExpression& window) {
+  for (ExpressionPtr* end : {&window.start_expr, &window.end_expr}) {
+    if (!*end || (*end)->GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) continue;
+    auto& call = (*end)->Cast<duck::BoundFunctionExpression>();
+    if (!IsInstant(call.return_type) || call.children.size() != 2) continue;
+    *end = Arithmetic(context, call.function.name, std::move(call.children[0]),
+                      std::move(call.children[1]));
+  }
+}
+
+// The engine gives each step of a recursion the types of its start. MendCast sees to a DECIMAL.
+void CheckRecursion(duck::LogicalOperator& step) {
+  if (step.type != duck::LogicalOperatorType::LOGICAL_RECURSIVE_CTE) return;
+  for (const ExpressionPtr& column : step.children[1]->expressions) {
+    const BoundCastExpression* cast = AsCast(*column);
+    if (cast == nullptr || IsOfDefinition(*cast) ||
+        cast->return_type.id() == LogicalTypeId::DECIMAL ||
+        !(cast->GetQueryLocation() == cast->child->GetQueryLocation()) ||
+        !Loses(cast->child->return_type, cast->return_type)) {
+      continue;
+    }
+    throw duck::NotImplementedException(
+        "this recursion would cut each %s to the %s that it starts with; cast its start",
+        cast->child->return_type.ToString(), cast->return_type.ToString());
+  }
 }
 
 // The engine makes text of a column that meets untyped text in a UNION. A cast that it adds stands
@@ -113,36 +142,14 @@ void MendCast(duck::ClientContext& context, BoundCastExpression& cast, Expressio
   }
 }
 
-bool IsFinite(const duck::Value& number) {
-  return number.IsNull() || std::isfinite(number.GetValue<double>());
-}
-
-// Stands in for the callback of a function of floats.
-struct Checked {
-  duck::scalar_function_t run;
-
-  template <typename Float>
-  static void Check(duck::DataChunk& rows, duck::Vector& result) {
-    duck::UnifiedVectorFormat values;
-    result.ToUnifiedFormat(rows.size(), values);
-    for (duck::idx_t row = 0; row < rows.size(); ++row) {
-      const duck::idx_t index = values.sel->get_index(row);
-      if (values.validity.RowIsValid(index) &&
-          !std::isfinite(duck::UnifiedVectorFormat::GetData<Float>(values)[index]) &&
-          std::ranges::all_of(ValuesAt(rows, row), IsFinite)) {
-        throw duck::OutOfRangeException("value out of range: the result would be %s",
-                                        result.GetValue(row).ToString());
-      }
-    }
-  }
-
-  void operator()(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result) const {
-    run(rows, state, result);
-    (result.GetType() == LogicalType::FLOAT ? Check<float> : Check<double>)(rows, result);
-  }
-};
-
 }  // namespace
+
+void VisitExpressions(duck::LogicalOperator& plan, const Visit& visit) {
+  VisitOperators(plan, [&](duck::LogicalOperator& step) {
+    duck::LogicalOperatorVisitor::EnumerateExpressions(
+        step, [&](ExpressionPtr* expression) { VisitParts(*expression, visit); });
+  });
+}
 
 std::map<duck::idx_t, LogicalType> TypesOfUntyped(duck::LogicalOperator& plan) {
   std::map<duck::idx_t, LogicalType> types;
@@ -157,6 +164,7 @@ std::map<duck::idx_t, LogicalType> TypesOfUntyped(duck::LogicalOperator& plan) {
 void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
   VisitOperators(plan, [&](duck::LogicalOperator& step) {
     CheckBranches(step);
+    CheckRecursion(step);
     auto* join = dynamic_cast<duck::LogicalComparisonJoin*>(&step);
     if (join == nullptr) return;
     for (duck::JoinCondition& condition : join->conditions) {
@@ -183,22 +191,9 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
       CompareAsDoubles(context, parts);
     } else if (kind == ExpressionClass::BOUND_WINDOW) {
       CheckDefault(expression->Cast<duck::BoundWindowExpression>());
+      MendFrame(context, expression->Cast<duck::BoundWindowExpression>());
     } else if (BoundCastExpression* cast = AsCast(*expression)) {
       MendCast(context, *cast, expression);
-    }
-  });
-}
-
-void CheckFloats(duck::ClientContext&, duck::LogicalOperator& plan) {
-  static const std::set<std::string> kMayFail = {
-      "+",     "-",   "*",     "/",       "__pg_checked/", "^",     "pow",
-      "power", "exp", "acosh", "degrees", "gamma",         "lgamma"};
-  VisitExpressions(plan, [](ExpressionPtr& expression) {
-    if (expression->GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return;
-    duck::ScalarFunction& function = expression->Cast<duck::BoundFunctionExpression>().function;
-    if (expression->return_type.IsFloating() && kMayFail.contains(function.name) &&
-        function.function.target<Checked>() == nullptr) {
-      function.function = Checked{std::move(function.function)};
     }
   });
 }

@@ -1,6 +1,7 @@
 // The casts that the engine's binder adds by itself, and what else shows only in a plan.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "query/duck.h"
@@ -16,8 +17,8 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan);
 // tolerance afterwards.
 void MendDifferences(duck::ClientContext& context, duck::LogicalOperator& plan);
 
-// Makes a function fail where it would give NaN or infinity for finite floats. It keeps its name,
-// so that it still prunes.
-void CheckFloats(duck::ClientContext& context, duck::LogicalOperator& plan);
+// Each of the statement's own expressions, after its parts.
+void VisitExpressions(duck::LogicalOperator& plan,
+                      const std::function<void(ExpressionPtr&)>& visit);
 
 }  // namespace lacuna::query::postgres

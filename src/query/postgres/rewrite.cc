@@ -11,12 +11,13 @@
 #include "duckdb/parser/expression/list.hpp"
 #include "duckdb/parser/parser.hpp"
 #include "duckdb/parser/query_node/select_node.hpp"
-#include "duckdb/parser/tableref/list.hpp"
+#include "duckdb/parser/tableref/table_function_ref.hpp"
 #include "query/postgres/estimates.h"
 #include "query/postgres/formulas.h"
 #include "query/postgres/numeric.h"
-#include "query/postgres/relations.h"
+#include "query/postgres/percentiles.h"
 #include "query/postgres/rules.h"
+#include "query/postgres/series.h"
 #include "query/postgres/syntax.h"
 
 namespace lacuna::query::postgres {
@@ -28,18 +29,6 @@ using duck::LogicalType;
 using duck::LogicalTypeId;
 using duck::Value;
 using ParsedList = duck::vector<Parsed>;
-
-Parsed RuleCall(const std::string& name, ParsedList arguments) {
-  arguments.insert(arguments.begin(), Literal(Value(name)));
-  return duck::make_uniq<duck::FunctionExpression>(kRuleFunction, std::move(arguments));
-}
-
-void ApplyRule(const std::string& name, Parsed& place) {
-  const std::string alias = place->GetAlias();
-  place->ClearAlias();
-  place = RuleCall(name, ListOf(std::move(place)));
-  place->SetAlias(alias);
-}
 
 Parsed Not(Parsed condition) {
   return duck::make_uniq<duck::OperatorExpression>(ExpressionType::OPERATOR_NOT,
@@ -75,6 +64,11 @@ Parsed CastToSpelled(const LogicalType& type, Parsed value) {
   if (name == "pg_oid") return RuleCall("as oid", ListOf(std::move(value)));
   if (name == "pg_char") return RuleCall("as byte", ListOf(std::move(value)));
   if (name == "pg_bytea") return CastTo(LogicalType::BLOB, std::move(value));
+  if (name == "pg_bpchar") {
+    return Fill(R"(CASE WHEN suffix(a, ' ') THEN error('a BPCHAR would ignore the blanks at its '
+        || 'end; use TEXT and rtrim') ELSE a END)",
+                ListOf(CastTo(LogicalType::VARCHAR, std::move(value))));
+  }
   if (name != "pg_varchar") return CastByRule(type, std::move(value));
   return duck::make_uniq<duck::FunctionExpression>(
       "left", ListOf(CastTo(LogicalType::VARCHAR, std::move(value)),
@@ -129,6 +123,17 @@ ParsedList* FieldsOfRow(duck::ParsedExpression& expression) {
   return row != nullptr && !row->children.empty() ? &row->children : nullptr;
 }
 
+// Null unless all three are rows.
+Parsed RowBetween(duck::BetweenExpression& between) {
+  const ParsedList* fields = FieldsOfRow(*between.input);
+  const ParsedList* lower = FieldsOfRow(*between.lower);
+  const ParsedList* upper = FieldsOfRow(*between.upper);
+  if (fields == nullptr || lower == nullptr || upper == nullptr) return nullptr;
+  return Joined(ExpressionType::CONJUNCTION_AND,
+                ListOf(CompareRows(ExpressionType::COMPARE_GREATERTHANOREQUALTO, *fields, *lower),
+                       CompareRows(ExpressionType::COMPARE_LESSTHANOREQUALTO, *fields, *upper)));
+}
+
 // IN and IS NULL. Null for any other operator.
 Parsed TestRow(duck::OperatorExpression& test, const ParsedList& fields) {
   const ExpressionType type = test.GetExpressionType();
@@ -174,45 +179,6 @@ void CheckCastOfByte(const duck::CastExpression& cast) {
   }
 }
 
-Parsed Percentile(duck::FunctionExpression& call) {
-  Parsed spans = call.Copy();
-  auto& list = spans->Cast<duck::FunctionExpression>();
-  list.function_name = "list";
-  ApplyRule("as only span", list.order_bys->orders[0].expression);
-  list.children = ListOf(list.order_bys->orders[0].expression->Copy());
-  ApplyRule("as continuous", call.order_bys->orders[0].expression);
-  return RuleCall("as percentile", ListOf(call.Copy(), std::move(spans), call.children[0]->Copy()));
-}
-
-Parsed AsWideAsBounds(Parsed value, const duck::FunctionExpression& series) {
-  ParsedList arguments = ListOf(std::move(value));
-  for (const Parsed& bound : series.children) arguments.push_back(bound->Copy());
-  return RuleCall("as wide as", std::move(arguments));
-}
-
-// The engine's series of INTEGERs are BIGINTs, so each goes into a subquery that casts it.
-void CastSeries(duck::unique_ptr<duck::TableRef>& from) {
-  if (from->type == duck::TableReferenceType::JOIN) {
-    CastSeries(from->Cast<duck::JoinRef>().left);
-    CastSeries(from->Cast<duck::JoinRef>().right);
-  }
-  if (from->type != duck::TableReferenceType::TABLE_FUNCTION) return;
-  const auto* series = AsCall(*from->Cast<duck::TableFunctionRef>().function, "generate_series");
-  if (series == nullptr) return;
-  auto all = duck::make_uniq<duck::StarExpression>();
-  all->replace_list["generate_series"] = AsWideAsBounds(
-      duck::make_uniq<duck::ColumnRefExpression>("generate_series", "__series"), *series);
-  auto select = duck::make_uniq<duck::SelectNode>();
-  select->select_list.push_back(std::move(all));
-  auto rows = duck::make_uniq<duck::SubqueryRef>(duck::make_uniq<duck::SelectStatement>(),
-                                                 NameInQuery(*from));
-  rows->column_name_alias = std::exchange(from->column_name_alias, {});
-  from->alias = "__series";
-  select->from_table = std::move(from);
-  rows->subquery->node = std::move(select);
-  from = std::move(rows);
-}
-
 class Rewriter {
  public:
   explicit Rewriter(std::string_view sql) : sql_(sql) {}
@@ -246,6 +212,7 @@ class Rewriter {
         PlaceNulls(modifier->Cast<duck::OrderModifier>().orders);
     }
     if (node.type != duck::QueryNodeType::SELECT_NODE) return;
+    RefuseRowsUnderDistinctOn(node.Cast<duck::SelectNode>());
     for (Parsed& item : node.Cast<duck::SelectNode>().select_list) {
       if (AsCall(*item, "regexp_matches") == nullptr) continue;
       throw duck::NotImplementedException(
@@ -335,6 +302,15 @@ class Rewriter {
         if (left == nullptr || right == nullptr) return nullptr;
         return CompareRows(comparison.GetExpressionType(), *left, *right);
       }
+      case ExpressionClass::COLLATE: {
+        // Or else the engine would sort by an alias of that name.
+        Parsed& text = expression.Cast<duck::CollateExpression>().child;
+        if (text->GetExpressionClass() == ExpressionClass::COLUMN_REF)
+          text = CastTo(LogicalType::VARCHAR, std::move(text));
+        return nullptr;
+      }
+      case ExpressionClass::BETWEEN:
+        return RowBetween(expression.Cast<duck::BetweenExpression>());
       case ExpressionClass::OPERATOR:
         return Operator(expression.Cast<duck::OperatorExpression>(), is_inner);
       case ExpressionClass::SUBQUERY: {
@@ -352,9 +328,8 @@ class Rewriter {
       }
       case ExpressionClass::LAMBDA: {  // as which JSON's -> is parsed
         auto& arrow = expression.Cast<duck::LambdaExpression>();
-        if (!is_inner && arrow.syntax_type != duck::LambdaSyntaxType::LAMBDA_KEYWORD)
-          ApplyRule("as json key", arrow.expr);
-        return nullptr;
+        if (is_inner || arrow.syntax_type == duck::LambdaSyntaxType::LAMBDA_KEYWORD) return nullptr;
+        return RuleCall("json ->", ListOf(std::move(arrow.lhs), std::move(arrow.expr)));
       }
       case ExpressionClass::FUNCTION:
         return Function(expression.Cast<duck::FunctionExpression>(), in_unnest);
@@ -418,8 +393,10 @@ class Rewriter {
       throw duck::NotImplementedException("IN needs a list in brackets; for an array, use = ANY");
     if (word == "percentile_cont" && !call.order_bys->orders.empty()) return Percentile(call);
     if (name == "string_agg" && !call.children.empty()) ApplyRule("joined parts", call.children[0]);
+    if (name == "string_agg" && call.children.size() == 2) ApplyRule("as joiner", call.children[1]);
+    if (word == "percentile_disc" && NeedsFloatRank(call)) return DiscretePercentile(call);
     if (word == "unnest" && call.children.size() == 1) ApplyRule("as flat", call.children[0]);
-    if (name == "->>") ApplyRule("as json key", call.children.back());
+    if (name == "->>") name = "json ->>";
     if (word == "extract") name = word;
     if (name == "regexp_full_match" && word != name)
       name = word == "~" || word == "!" ? "regex match" : "similar to";

@@ -12,6 +12,7 @@
 #include "query/postgres/arithmetic.h"
 #include "query/postgres/casts.h"
 #include "query/postgres/estimates.h"
+#include "query/postgres/json_fields.h"
 #include "query/postgres/numeric.h"
 #include "query/postgres/use.h"
 #include "query/query_state.h"
@@ -24,8 +25,18 @@ using duck::LogicalType;
 using duck::LogicalTypeId;
 using duck::Value;
 
+// Clients see an unsigned integer as the next wider type, in which - and ~ don't wrap around.
+ExpressionPtr Signed(Use& use) {
+  if (use.arguments.size() == 1 && use.Type(0).IsUnsigned()) {
+    use.Cast(0, use.Type(0) == LogicalType::UINTEGER ? LogicalType::BIGINT
+                : IsInteger(use.Type(0))             ? LogicalType::INTEGER
+                                                     : LogicalType::HUGEINT);
+  }
+  return use.Plain();
+}
+
 ExpressionPtr Operator(Use& use) {
-  if (use.arguments.size() != 2) return use.Plain();
+  if (use.arguments.size() != 2) return Signed(use);
   return Arithmetic(use.context,
                     use.name == "mod"        ? "%"
                     : use.name == "date_add" ? "+"
@@ -109,10 +120,16 @@ ExpressionPtr Concatenation(Use& use) {
 // For array_to_string and to_json, which print the parts of their argument.
 ExpressionPtr Printable(Use& use) {
   const bool as_json = use.name == "json parts";
+  if (as_json && use.Type(0) == LogicalType::FLOAT) {  // JSON gets a REAL's own digits.
+    use.Cast(0, LogicalType::VARCHAR);
+    use.Cast(0, LogicalType::DOUBLE);
+  }
   const auto differs = [&](const LogicalType& part) {
+    if (part.id() == LogicalTypeId::STRUCT) return as_json && duck::StructType::IsUnnamed(part);
     if (part.IsNested()) return false;
     if (!as_json) return !PrintsAlike(part) || part == LogicalType::BOOLEAN;
-    return part.id() == LogicalTypeId::TIMESTAMP || part.id() == LogicalTypeId::TIMESTAMP_TZ ||
+    return part == LogicalType::FLOAT || part.id() == LogicalTypeId::TIMESTAMP_NS ||
+           part.id() == LogicalTypeId::TIMESTAMP || part.id() == LogicalTypeId::TIMESTAMP_TZ ||
            (part.id() == LogicalTypeId::DECIMAL && duck::DecimalType::GetWidth(part) > 15) ||
            (!PrintsAlike(part) && !part.IsFloating());
   };
@@ -171,10 +188,10 @@ ExpressionPtr Byte(Use& use) {
   return Call(use.context, "__pg_byte", use.Take(0));
 }
 
-ExpressionPtr JsonKey(Use& use) {
-  if (use.Type(0).id() != LogicalTypeId::VARCHAR && !IsUntyped(*use.arguments[0]))
-    return use.Take(0);
-  return Call(use.context, "__pg_key", use.Take(0));
+// To PostgreSQL a NULL between the parts of string_agg is nothing.
+ExpressionPtr Joiner(Use& use) {
+  const auto value = ConstantValue(use.context, *use.arguments[0]);
+  return value && value->IsNull() ? Constant(Value("")) : use.Take(0);
 }
 
 ExpressionPtr NotBytes(Use& use) {
@@ -234,6 +251,7 @@ const std::map<std::string, Rule>& Rules() {
       {"*", Operator},
       {"/", Operator},
       {"%", Operator},
+      {"~", Signed},
       {"mod", Operator},
       {"date_add", Operator},
       {"ceil", Rounding},
@@ -281,7 +299,11 @@ const std::map<std::string, Rule>& Rules() {
       {"as flat", Flat},
       {"as oid", Oid},
       {"as byte", Byte},
-      {"as json key", JsonKey},
+      {"json ->", JsonField},
+      {"json ->>", JsonField},
+      {"json #>", JsonField},
+      {"json #>>", JsonField},
+      {"as joiner", Joiner},
       {"as continuous", Continuous},
       {"as count", Counting},
       {"as wide as", AsWideAsOthers},

@@ -1,6 +1,8 @@
 #include "query/postgres/scopes.h"
 
 #include <algorithm>
+#include <format>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -59,27 +61,16 @@ bool HasMergingJoin(const duck::TableRef& from) {
   return Merges(join) || HasMergingJoin(*join.left) || HasMergingJoin(*join.right);
 }
 
-// A column of `table` that can't be null if the condition holds, or else nothing.
-std::string ComparedColumn(const duck::ParsedExpression& condition, duck::TableRef& table) {
-  const ExpressionType type = condition.GetExpressionType();
-  const bool is_strict = condition.GetExpressionClass() == ExpressionClass::COMPARISON &&
-                         type != ExpressionType::COMPARE_DISTINCT_FROM &&
-                         type != ExpressionType::COMPARE_NOT_DISTINCT_FROM;
-  std::string found;
-  Walk::EnumerateChildren(condition, [&](const duck::ParsedExpression& part) {
-    if (found.empty() && type == ExpressionType::CONJUNCTION_AND)
-      found = ComparedColumn(part, table);
-    if (!is_strict || part.GetExpressionClass() != ExpressionClass::COLUMN_REF) return;
-    const auto& names = part.Cast<duck::ColumnRefExpression>().column_names;
-    if (names.size() == 2 && StringUtil::CIEquals(names[0], NameInQuery(table))) found = names[1];
-  });
-  return found;
+// Whether a join can give rows in which `table` has no part.
+bool MayBeAbsent(duck::TableRef& from, const duck::TableRef& table) {
+  if (from.type != TableReferenceType::JOIN) return false;
+  auto& join = from.Cast<duck::JoinRef>();
+  const std::vector<duck::TableRef*> left = TablesIn(*join.left);
+  const bool is_left = std::ranges::find(left, &table) != left.end();
+  return join.type == JoinType::OUTER || join.ref_type == duck::JoinRefType::POSITIONAL ||
+         join.type == (is_left ? JoinType::RIGHT : JoinType::LEFT) ||
+         MayBeAbsent(is_left ? *join.left : *join.right, table);
 }
-
-struct Presence {
-  bool may_be_absent = false;
-  std::string witness;  // a column that is null just where the row is absent
-};
 
 class Resolver {
  public:
@@ -110,9 +101,10 @@ class Resolver {
     const Scope scope{outer, with, *select.from_table, &select};
     for (Parsed& item : select.select_list) {
       const std::string name = AsBareName(*item) != nullptr ? item->GetName() : "";
+      const bool had_star = HasStar(*item);
       Expression(item, scope);
-      if (!name.empty() && item->GetExpressionClass() != ExpressionClass::COLUMN_REF)
-        item->SetAlias(name);
+      if (!name.empty() && item->GetName() != name) item->SetAlias(name);
+      if (had_star && !HasStar(*item) && !item->HasAlias()) item->SetAlias("?column?");
     }
     for (Parsed* clause : {&select.where_clause, &select.having, &select.qualify}) {
       if (*clause) Expression(*clause, scope);
@@ -124,7 +116,11 @@ class Resolver {
     };
     std::ranges::for_each(select.groups.group_expressions, key);
     Walk::EnumerateQueryNodeModifiers(select, key);
-    if (HasMergingJoin(*select.from_table)) SpellOutStars(select, with);
+    const bool has_marks =
+        std::ranges::any_of(TablesIn(*select.from_table),
+                            [&](duck::TableRef* table) { return marks_.contains(table); });
+    if (has_marks || HasMergingJoin(*select.from_table)) SpellOutStars(select, scope, has_marks);
+    if (has_marks) AddMarks(select.from_table);
   }
 
   void From(duck::TableRef& from, const Scope* outer, const WithItem* with) {
@@ -148,15 +144,21 @@ class Resolver {
     }
   }
 
-  void SpellOutStars(duck::SelectNode& select, const WithItem* with) {
+  void SpellOutStars(duck::SelectNode& select, const Scope& scope, bool has_marks) {
     duck::vector<Parsed> items;
     for (Parsed& item : select.select_list) {
       const duck::StarExpression* star = AsPlainStar(*item);
-      if (star == nullptr || !star->relation_name.empty()) {
+      if (star == nullptr && has_marks && HasStar(*item))
+        throw duck::NotImplementedException("beside an outer join's whole row, write a plain *");
+      duck::TableRef* source = star == nullptr               ? nullptr
+                               : star->relation_name.empty() ? &scope.from
+                               : has_marks ? FindTable(scope.from, star->relation_name)
+                                           : nullptr;
+      if (source == nullptr) {
         items.push_back(std::move(item));
         continue;
       }
-      for (const OfferedColumn& column : MustKnow(*select.from_table, with)) {
+      for (const OfferedColumn& column : MustKnow(*source, scope.with)) {
         items.push_back(relations_.ReferenceTo(column));
         if (column.tables.size() > 1) items.back()->SetAlias(column.name);
       }
@@ -180,8 +182,7 @@ class Resolver {
     if (type == ExpressionType::OPERATOR_IS_NULL || type == ExpressionType::OPERATOR_IS_NOT_NULL) {
       // It asks about each field, whether or not the row is absent.
       Parsed& tested = place->Cast<duck::OperatorExpression>().children[0];
-      const duck::ColumnRefExpression* name = AsBareName(*tested);
-      if (const Row row = name != nullptr ? RowNamed(*name, scope) : Row(); row.table != nullptr) {
+      if (const Row row = RowMeant(*tested, scope); row.table != nullptr) {
         tested = Fields("row", row);
         return;
       }
@@ -204,6 +205,11 @@ class Resolver {
     const Row row = FindRow(name, call.GetQueryLocation(), scope);
     if (row.table == nullptr)
       throw duck::BinderException("Referenced table \"%s\" not found", name);
+    if (call.function_name == "row") {
+      call.children =
+          std::move(Fields("row", row)->template Cast<duck::FunctionExpression>().children);
+      return;
+    }
     call.children.push_back(WholeRow(row));
     if (call.function_name == "count_star") call.function_name = "count";
   }
@@ -262,6 +268,15 @@ class Resolver {
     return row;
   }
 
+  Row RowMeant(const duck::ParsedExpression& expression, const Scope& scope) {
+    if (const duck::StarExpression* star = AsPlainStar(expression))
+      return star->relation_name.empty()
+                 ? Row()
+                 : FindRow(star->relation_name, star->GetQueryLocation(), scope);
+    const duck::ColumnRefExpression* name = AsBareName(expression);
+    return name != nullptr ? RowNamed(*name, scope) : Row();
+  }
+
   Parsed Fields(const std::string& function, const Row& row) {
     duck::vector<Parsed> fields;
     for (const OfferedColumn& column : MustKnow(*row.table, row.scope->with))
@@ -270,38 +285,35 @@ class Resolver {
   }
 
   Parsed WholeRow(const Row& row) {
+    // The row of a function that gives plain values is that value.
+    const OfferedColumns& columns = MustKnow(*row.table, row.scope->with);
+    if (row.table->type == TableReferenceType::TABLE_FUNCTION && columns.size() == 1)
+      return relations_.ReferenceTo(columns[0]);
     Parsed fields = Fields("struct_pack", row);
-    const Presence presence = PresenceIn(row.scope->from, row);
-    if (!presence.may_be_absent) return fields;
-    if (presence.witness.empty()) {
-      throw duck::NotImplementedException(
-          "the whole row of \"%s\" would not be null where this outer join finds no match; use one "
-          "of its columns that is never null",
-          NameInQuery(*row.table));
+    if (!MayBeAbsent(row.scope->from, *row.table)) return fields;
+    const std::string& mark =
+        marks_.emplace(row.table, std::format("__present_{}", marks_.size())).first->second;
+    return Fill("CASE WHEN a THEN b END",
+                ListOf(relations_.ReferenceTo({mark, {row.table}}), std::move(fields)));
+  }
+
+  // Puts each table that has a mark into a subquery that adds it.
+  void AddMarks(duck::unique_ptr<duck::TableRef>& from) {
+    if (from->type == TableReferenceType::JOIN) {
+      AddMarks(from->Cast<duck::JoinRef>().left);
+      AddMarks(from->Cast<duck::JoinRef>().right);
     }
-    return Fill("CASE WHEN a IS NOT NULL THEN b END",
-                ListOf(relations_.ReferenceTo({presence.witness, {row.table}}), std::move(fields)));
+    const auto mark = marks_.find(from.get());
+    if (mark == marks_.end()) return;
+    Parsed present = Literal(duck::Value::BOOLEAN(true));
+    present->SetAlias(mark->second);
+    const std::string name = NameInQuery(*from);
+    from = Selected(ListOf(Parsed(duck::make_uniq<duck::StarExpression>()), std::move(present)),
+                    std::move(from), name);
   }
 
-  // A row gets past a join that does not preserve its side only if the condition holds.
-  Presence PresenceIn(duck::TableRef& from, const Row& row) {
-    if (from.type != TableReferenceType::JOIN) return {};
-    auto& join = from.Cast<duck::JoinRef>();
-    const std::vector<duck::TableRef*> left = TablesIn(*join.left);
-    const bool is_left = std::ranges::find(left, row.table) != left.end();
-    duck::TableRef& side = is_left ? *join.left : *join.right;
-    Presence presence = PresenceIn(side, row);
-    const bool is_full =
-        join.type == JoinType::OUTER || join.ref_type == duck::JoinRefType::POSITIONAL;
-    const bool is_filled = join.type == (is_left ? JoinType::RIGHT : JoinType::LEFT);
-    presence.may_be_absent = presence.may_be_absent || is_full || is_filled;
-    if (is_full || !presence.witness.empty() || (!is_filled && join.type != JoinType::INNER))
-      return presence;
-    if (join.condition) presence.witness = ComparedColumn(*join.condition, *row.table);
-    if (&side == row.table && !join.using_columns.empty()) presence.witness = join.using_columns[0];
-    return presence;
-  }
-
+  // For a table, the name of a further column that is true wherever it has a row.
+  std::map<const duck::TableRef*, std::string> marks_;
   Relations relations_;
   Tokens tokens_;
   duck::EmptyTableRef nothing_;

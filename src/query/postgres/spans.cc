@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "duckdb/common/vector_operations/unary_executor.hpp"
+
 namespace lacuna::query::postgres {
 namespace {
 
@@ -103,6 +105,24 @@ void RunPercentile(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& 
   if (rows.AllConstant()) result.SetVectorType(duck::VectorType::CONSTANT_VECTOR);
 }
 
+void RunInDays(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
+  duck::UnaryExecutor::Execute<interval_t, interval_t>(
+      rows.data[0], result, rows.size(), [](interval_t span) {
+        constexpr int64_t kDay = duck::Interval::MICROS_PER_DAY;
+        return interval_t{span.months, span.days + static_cast<int32_t>(span.micros / kDay),
+                          span.micros % kDay};
+      });
+}
+
+void RunWithoutMonths(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
+  duck::UnaryExecutor::Execute<interval_t, interval_t>(
+      rows.data[0], result, rows.size(), [](interval_t span) {
+        if (span.months == 0) return span;
+        throw duck::NotImplementedException(
+            "beside nanoseconds a month would be 30 days; cast the other side to INTERVAL");
+      });
+}
+
 }  // namespace
 
 interval_t Multiplied(interval_t span, double factor) { return Scaled<false>(span, factor); }
@@ -112,11 +132,14 @@ duck::AggregateFunction SumOfSpans() { return Totaller<false>(); }
 duck::AggregateFunction MeanOfSpans() { return Totaller<true>(); }
 
 void RegisterSpans(duck::ExtensionLoader& loader) {
-  duck::ScalarFunction percentile("__pg_percentile",
-                                  {LogicalType::LIST(LogicalType::INTERVAL), LogicalType::DOUBLE},
-                                  LogicalType::INTERVAL, RunPercentile);
-  percentile.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
-  loader.RegisterFunction(std::move(percentile));
+  const auto add = [&](duck::ScalarFunction function) {
+    function.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+    loader.RegisterFunction(std::move(function));
+  };
+  const LogicalType span = LogicalType::INTERVAL;
+  add({"__pg_percentile", {LogicalType::LIST(span), LogicalType::DOUBLE}, span, RunPercentile});
+  add({"__pg_in_days", {span}, span, RunInDays});
+  add({"__pg_without_months", {span}, span, RunWithoutMonths});
 }
 
 }  // namespace lacuna::query::postgres

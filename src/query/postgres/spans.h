@@ -14,6 +14,7 @@ duck::AggregateFunction SumOfSpans();
 duck::AggregateFunction MeanOfSpans();
 
 // __pg_percentile(sorted, fraction) is percentile_cont of a list of INTERVALs.
+// __pg_in_days(span) makes days of each 24 hours, and __pg_without_months(span) refuses months.
 void RegisterSpans(duck::ExtensionLoader& loader);
 
 }  // namespace lacuna::query::postgres

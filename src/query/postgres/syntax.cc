@@ -117,6 +117,17 @@ Parsed Literal(duck::Value value) {
   return duck::make_uniq<duck::ConstantExpression>(std::move(value));
 }
 
+duck::unique_ptr<duck::TableRef> Selected(duck::vector<Parsed> items,
+                                          duck::unique_ptr<duck::TableRef> from,
+                                          const std::string& alias) {
+  auto select = duck::make_uniq<duck::SelectNode>();
+  select->select_list = std::move(items);
+  select->from_table = std::move(from);
+  auto statement = duck::make_uniq<duck::SelectStatement>();
+  statement->node = std::move(select);
+  return duck::make_uniq<duck::SubqueryRef>(std::move(statement), alias);
+}
+
 void Replace(Parsed& place, Parsed replacement) {
   replacement->SetAlias(place->GetAlias());
   place = std::move(replacement);

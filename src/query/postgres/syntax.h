@@ -10,6 +10,7 @@
 #include "duckdb/parser/expression/function_expression.hpp"
 #include "duckdb/parser/expression/star_expression.hpp"
 #include "duckdb/parser/query_node.hpp"
+#include "duckdb/parser/tableref.hpp"
 #include "query/duck.h"
 
 namespace lacuna::query::postgres {
@@ -47,6 +48,10 @@ duck::vector<Parsed> ListOf(Parts... parts) {
 }
 
 Parsed Literal(duck::Value value);
+// (SELECT items FROM from) AS alias
+duck::unique_ptr<duck::TableRef> Selected(duck::vector<Parsed> items,
+                                          duck::unique_ptr<duck::TableRef> from,
+                                          const std::string& alias);
 // Keeps the alias of what it replaces.
 void Replace(Parsed& place, Parsed replacement);
 // The keyword, name or number in `sql` at which `expression` starts, in lower case, or else the

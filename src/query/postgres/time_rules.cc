@@ -4,9 +4,11 @@
 #include "duckdb/common/enums/date_part_specifier.hpp"
 #include "duckdb/common/vector_operations/unary_executor.hpp"
 #include "duckdb/planner/expression/bound_case_expression.hpp"
+#include "query/postgres/checks.h"
 #include "query/postgres/input.h"
 #include "query/postgres/use.h"
 #include "query/postgres/zone_names.h"
+#include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 
 namespace lacuna::query::postgres {
@@ -47,6 +49,13 @@ ExpressionPtr Part(Use& use) {
   const auto field = use.arguments.size() == 2 ? FieldOf(use) : std::nullopt;
   if (!field) return use.As("date_part");
   duck::ClientContext& context = use.context;
+  if (const auto time = ConstantValue(context, *use.arguments[1]))
+    CheckField(use.Text(0).value_or(""), *time);
+  // A difference of nanoseconds has the fields that one of microseconds has.
+  if (use.Type(1) == DurationType() && field != DatePartSpecifier::EPOCH) {
+    use.Cast(1, LogicalType::INTERVAL);
+    use.arguments[1] = Call(context, "__pg_in_days", use.Take(1));
+  }
   const auto scaled = [&](ExpressionPtr count, uint8_t width, uint8_t scale) {
     return Call(context, "*", PlainCast(context, std::move(count), LogicalType::DECIMAL(width, 0)),
                 Constant(Value::DECIMAL(int64_t{1}, scale, scale)));

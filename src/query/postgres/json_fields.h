@@ -1,0 +1,15 @@
+// JSON's -> and ->>, which give a value as it was written, and of two equal keys the last.
+#pragma once
+
+#include "duckdb/main/extension/extension_loader.hpp"
+#include "query/postgres/use.h"
+
+namespace lacuna::query::postgres {
+
+// The rule for "json ->" and "json ->>", and for "json #>" and "json #>>", whose text may also be
+// an array's index.
+ExpressionPtr JsonField(Use& use);
+
+void RegisterJsonFields(duck::ExtensionLoader& loader);
+
+}  // namespace lacuna::query::postgres
