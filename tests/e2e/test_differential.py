@@ -15,7 +15,7 @@ import pytest
 from sql_generator import ZONES, Queries, write_table
 from sql_plans import Plans, small_rows
 from sql_shapes import Shapes, for_plain_duckdb, write_odd_table
-from sql_support import QueryFailed, ask, plain_duckdb, publish_rows, rows_of
+from sql_support import ask, plain_duckdb, publish_rows, rows_of
 
 from harness.host_client import HostConnection
 
@@ -141,10 +141,6 @@ def test_trees_of_operators_equal_plain_duckdb(shared_cluster, tmp_path, seed):
             with_rows += bool(expected)
         except duckdb.NotImplementedException:
             continue
-        except QueryFailed:
-            # A host may fail where DuckDB's own optimizer does, which is about one query in 20,000.
-            with pytest.raises(duckdb.InternalException):
-                load(rows, table, "UTC").execute(f"PRAGMA enable_optimizer; {sql}")
     assert with_rows > 0.3 * PLANS_PER_SEED
 
 

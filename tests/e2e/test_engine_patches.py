@@ -9,6 +9,7 @@ NAN = "(VALUES (1.0), ('nan'::DOUBLE), ('nan'::DOUBLE), (1.0), ('nan'::DOUBLE)) 
 TIES = "(VALUES (1, 5), (2, 5), (3, 7)) t(id, k)"
 HUGE = f"(SELECT {10**38}::HUGEINT AS x UNION ALL SELECT {10**38}::HUGEINT)"
 PAIRS = "(SELECT * FROM (VALUES (2, 6), (3, NULL)))"
+SPANS = "(VALUES (1, INTERVAL '1 day 2 hours'), (2, INTERVAL 36 HOUR), (3, INTERVAL 40 DAY), (4, -INTERVAL 1 MONTH)) t(k, v)"
 
 
 class Refused(str):
@@ -66,11 +67,78 @@ CASES = {
     "correlated-not-equal": [
         ("SELECT count(*) FROM (VALUES (1), (NULL)) a(x) WHERE EXISTS (FROM (VALUES (1), (1)) b(y) WHERE x IS DISTINCT FROM y)", ["1"]),
     ],
+    "cut-fractions": [
+        ("SELECT v::BIGNUM FROM unnest(['1.9', '-99.5', '0.4', '.5', '7']) t(v)", ["2", "-100", "0", "1", "7"]),
+        ("SELECT v::INTERVAL FROM unnest(['0.0005 century', '-1.55 years']) t(v)", ["1 month", "-1 year -7 months"]),
+    ],
+    "decimal-common-scale": [
+        ("SELECT sum(1.2345) UNION ALL SELECT sum(2.5)", ["1.2345", "2.5000"]),
+        ("SELECT coalesce(sum(1.2345), sum(2.5))", ["1.2345"]),
+        ("SELECT 1.2345::DECIMAL(38, 4) IN (SELECT 1.23::DECIMAL(38, 2))", ["false"]),
+        (f"SELECT coalesce({10**37}::DECIMAL(38, 0), 0.25)", Refused("out of range")),
+    ],
+    "decimal-quantiles": [
+        (f"SELECT {call} FROM (SELECT (1 + range / 100)::DECIMAL({width}, 2) AS x FROM range(50)) LIMIT 1", [right])
+        for width in (4, 38)
+        for call, right in {
+            "median(x)": "1.245",
+            "median(x) OVER ()": "1.245",
+            "quantile_cont(x, [0.33])": "[1.16170000]",
+            "mad(x)": "0.1250",
+            "approx_quantile(x, 0.5) BETWEEN 1.23 AND 1.26": "true",
+            "reservoir_quantile(x, 0.5)": "1.24",
+            "reservoir_quantile(x, [0.1, 0.9])": "[1.04, 1.44]",
+        }.items()
+    ],
     "equal-or-both-null": [("SELECT a = b OR (a IS NULL AND b IS NULL) FROM (VALUES (1, NULL), (1, 1)) t(a, b)", [None, "true"])],
     "histogram-repeated-bins": [("SELECT map_values(histogram(range, [2, 2])) FROM range(10)", ["[3, 7]"])],
     "interval-mixed-signs": [
         ("SELECT INTERVAL 1 DAY - INTERVAL 1 HOUR = INTERVAL 23 HOUR", ["true"]),
         ("SELECT v FROM unnest([INTERVAL '1 day -2 hours', INTERVAL 23 HOUR, INTERVAL '-1 hour']) t(v) ORDER BY t.v", ["-01:00:00", "1 day -02:00:00", "23:00:00"]),
+    ],
+    "interval-sort-keys": [
+        (f"SELECT {call} FROM {SPANS}", [right])
+        for call, right in {
+            "list(least(v, INTERVAL 30 HOUR) ORDER BY k)": "['1 day 02:00:00', '30:00:00', '30:00:00', -1 month]",
+            "min(v, 3)": "[-1 month, '1 day 02:00:00', '36:00:00']",
+            "arg_max(k, (v, k))": "3",
+            "list(k ORDER BY [v] DESC)": "[3, 2, 1, 4]",
+            "max([v])": "[40 days]",
+        }.items()
+    ] + [(f"SELECT k FROM {SPANS} ORDER BY (v, k)", ["4", "1", "2", "3"])],
+    "join-alias-with-using": [("SELECT y FROM ((SELECT 1 AS id) a JOIN (SELECT 1 AS id, 2 AS v) b USING (id)) j(x, y)", ["2"])],
+    "json-keys-and-depth": [
+        ("SELECT json_object(NULL::VARCHAR, 1)", Refused("coalesce")),
+        (r"""SELECT to_json(json_transform('{"a\u0000b":7}', '{"a\u0000b":"INT"}')) LIKE '%7%'""", ["true"]),
+        ("SELECT json_structure(repeat('[', 1000000) || repeat(']', 1000000))", Refused("1000 deep")),
+        ("SELECT json_valid(repeat('[', 1000) || repeat('1,', 5000) || '1' || repeat(']', 1000))", ["true"]),
+    ],
+    "long-in-lists": [
+        ("SELECT count(*) FROM (SELECT a, EXISTS (FROM range(3)) FROM (SELECT DISTINCT * FROM (SELECT range AS a, range % 2 AS b FROM range(9)) WHERE NOT (a IN (1, 0, 2, 7, 8) OR a + b IN (2, 1, 3, 4, 9))) ) t(a, e) WHERE e", ["2"]),
+        ("WITH s AS (SELECT range % 2 AS a, range % 3 AS b, count(*) AS c FROM range(6) GROUP BY GROUPING SETS ((a, b), (a))) FROM (FROM s WHERE b = a OR c IN (3, 1, 3, 7, 9) EXCEPT SELECT c, c, a - 3 FROM s) WHERE c IN (3, NULL) ORDER BY a LIMIT 1", ["0"]),
+    ],
+    "pivot-keys": [
+        ("SELECT concat(*COLUMNS(*)) FROM (PIVOT (SELECT 'x_y' AS a, 'z' AS b, 7 AS v UNION ALL SELECT 'x', 'y_z', 9 UNION ALL SELECT range::TEXT, 'z', NULL FROM range(20)) ON a, b USING max(v))", ["97"]),
+    ],
+    "samples": [
+        ("SELECT count(*) FROM (FROM range(105000) USING SAMPLE reservoir(10%))", ["10500"]),
+        ("SELECT max(range) > 1000000 FROM (FROM range(3000000) USING SAMPLE reservoir(25 ROWS) REPEATABLE (1))", ["true"]),
+        ("SELECT reservoir_quantile(range, 0.5) BETWEEN 400000 AND 600000 FROM range(1000000)", ["true"]),
+        ("SELECT reservoir_quantile(x, 0.5) FROM (SELECT 1 AS x FROM range(900000) UNION ALL SELECT 0 FROM range(9000) UNION ALL SELECT 0 FROM range(9000))", ["1"]),
+    ],
+    "volatile-filters-stay": [
+        ("SELECT max(move) FROM (SELECT range - lag(range) OVER (PARTITION BY range % 2 ORDER BY range) AS move FROM range(9000)) WHERE random() < 0.1", ["2"]),
+        ("SELECT min(n) FROM (SELECT range % 2 AS k, count(*) AS n FROM range(9000) GROUP BY k HAVING k = 0 OR random() < 0.5)", ["4500"]),
+        ("SELECT count(*) < 150 FROM (SELECT DISTINCT range % 300 AS k FROM range(90000)) WHERE k >= 0 AND random() < 0.1", ["true"]),
+        ("SELECT count(DISTINCT a) FROM range(50) l(a), range(2000) r(b) WHERE random() < 0.1 + 0 * a", ["50"]),
+        ("SELECT count(*) % 2000 FROM (FROM range(50) l(a) WHERE random() < 0.5) JOIN (SELECT range % 50 AS a FROM range(100000)) USING (a)", ["0"]),
+        ("WITH c AS MATERIALIZED (FROM range(9000)) SELECT count(*) > 3500 FROM c WHERE random() < 0.5", ["true"]),
+    ],
+    "zoned-arithmetic": [
+        ("SELECT TIMESTAMPTZ '2027-03-15 12:00' - TIMESTAMPTZ '2027-03-13 12:00'", ["1 day 23:00:00"]),
+        ("SELECT TIMESTAMPTZ '2027-03-01 06:00' - INTERVAL '1 month 12 hours'", ["2027-01-31 18:00:00-05"]),
+        ("SELECT TIMESTAMPTZ '2026-10-31 01:00' + INTERVAL '1 day 12 hours'", ["2026-11-01 13:00:00-05"]),
+        ("SELECT date_sub('hour', (y || '-01-01 00:00:00.0005')::TIMESTAMPTZ, (y || '-01-01 01:00:00.0001')::TIMESTAMPTZ) FROM unnest(['1960', '2027']) t(y)", ["0", "0"]),
     ],
     "json-paths": [("""SELECT '{"a.b": 1}' -> fullkey FROM json_each('{"a.b": 1}')""", ["1"])],
     "like-with-nul": [("SELECT v ILIKE v FROM unnest(['é' || chr(0) || 'b']) t(v)", ["true"])],

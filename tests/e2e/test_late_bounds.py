@@ -27,7 +27,6 @@ def agree(host, oracle, sql, zone="UTC"):
     ],
 )
 def test_distances_across_a_change_of_offset(shared_cluster, tmp_path, zone, change):
-    """DuckDB counts whole days on the calendar, so a distance can step back as a time moves on."""
     middle = datetime.datetime.fromisoformat(change)
     steps = [
         datetime.timedelta(days=d, minutes=m) for d in (-10, -1, 0, 1) for m in range(-90, 90, 20)
@@ -37,11 +36,15 @@ def test_distances_across_a_change_of_offset(shared_cluster, tmp_path, zone, cha
     publish_rows(shared_cluster, tmp_path, table, rows, row_group_size=3)
     oracle = plain_duckdb(zone)
     oracle.from_arrow(rows).create(table)
-    for hours, form in itertools.product([-23.5, 0.2, 23.5, 480], ["ts - {}", "{} - ts"]):
-        distance = form.format(f"TIMESTAMPTZ '{middle + datetime.timedelta(hours=hours)}+00'")
-        values = oracle.execute(f"SELECT DISTINCT ({distance})::VARCHAR FROM {table}").fetchall()
-        counts = (f"(SELECT count(*) FROM {table} WHERE {distance} = '{v}')" for (v,) in values)
-        agree(shared_cluster.host, oracle, f"SELECT {', '.join(counts)}", zone)
+    for hours, step in itertools.product([-23.5, 0.2, 23.5, 480], [1, -1]):
+        sides = ["ts", f"TIMESTAMPTZ '{middle + datetime.timedelta(hours=hours)}+00'"][::step]
+        passed = f"SELECT subtract({', '.join(sides)})::VARCHAR, count(*) FROM {table} GROUP BY 1"
+        values = dict(oracle.execute(passed).fetchall())
+        counts = (
+            f"(SELECT count(*) FROM {table} WHERE {' - '.join(sides)} = '{v}')" for v in values
+        )
+        found = ask(shared_cluster.host, f"SELECT {', '.join(counts)}", time_zone=zone)
+        assert rows_of(found) == [list(values.values())]
 
 
 def test_distances_and_abs_at_their_limits(shared_cluster, tmp_path):

@@ -1,7 +1,7 @@
 """Times keep their zone and their digits wherever they are written, and whatever they meet."""
 
 import pytest
-from sql_support import ask, rows_of
+from sql_support import QueryFailed, ask, rows_of
 
 OPEN = 1_799_159_400 * 10**9  # 2027-01-05 09:30 in New York
 TICKS = """(SELECT 'A' AS sym, ts::TIMESTAMPTZ_NS AS ts, price::DOUBLE AS price FROM (VALUES
@@ -54,3 +54,28 @@ def test_local_nanoseconds_and_instants_compare_as_instants(shared_cluster, zone
         "SELECT DISTINCT typeof(coalesce(t.ts, q.ts)), typeof([q.ts, t.ts][1]) FROM t, q": [["TIMESTAMPTZ_NS"] * 2],
     }.items():  # fmt: skip
         assert rows(shared_cluster, f"{tables} {sql}") == right, sql
+
+
+DAYS = "(VALUES (DATE '2027-01-05', '2027-01-05 10:00:00.0000019'), ('2027-01-06', '2027-01-06')) t(day, text)"
+
+
+def test_quoted_text_beside_a_date_keeps_its_time_of_day(shared_cluster):
+    for test, right in {
+        "day >= '2027-01-05 12:00'": [False, True],
+        "day IN ('2027-01-05 00:00', '2027-01-06 01:00')": [True, False],
+        "day BETWEEN '2027-01-05 00:00:00.000000001' AND '2027-02-01'": [False, True],
+        "day::TIMESTAMP_S < '2027-01-05 00:00:00.25'": [True, False],
+        "day >= '2027-01-05 12:00'::DATE AND day >= DATE '2027-01-05 12:00'": [True, True],
+    }.items():
+        assert rows(shared_cluster, f"SELECT {test} FROM {DAYS}") == [[each] for each in right], (
+            test
+        )
+
+
+@pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP", "TIMESTAMPTZ"])
+def test_a_column_of_text_is_cut_only_by_a_cast_that_is_written(shared_cluster, kind):
+    join = f"SELECT count(*) FROM (SELECT text::{kind} AS time FROM {DAYS}) JOIN {DAYS} ON time = "
+    assert rows(shared_cluster, f"{join} text::{kind}") == [[2]]
+    assert rows(shared_cluster, f"{join} text[:10]") == [[2 if kind == "DATE" else 1]]
+    with pytest.raises(QueryFailed, match="is finer than"):
+        rows(shared_cluster, f"{join} text")

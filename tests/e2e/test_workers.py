@@ -21,7 +21,6 @@ from harness.program import wait_until
 from torture import fuzz_host
 
 LIMIT_BYTES = 400 * 10**6
-CRASH = "SELECT json_structure(repeat('[', 1000000) || repeat(']', 1000000))"
 # It never looks at its interrupt flag.
 SPIN = "SELECT levenshtein(repeat('a', 3000000), repeat('b', 3000000))"
 HOG = "SELECT cardinality(histogram(i)) FROM range(20000000) t(i)"
@@ -79,7 +78,18 @@ def test_a_crash_costs_only_its_own_query(cluster):
     sql, digest = stream_of(1_000_000)
     beside = start(host, sql, format="csv")
     wait_until(lambda: any(each["bytes_sent"] for each in running(host)), "its first bytes")
-    done = host.run("query", CRASH, check=False)
+    (streaming,) = (each["worker"] for each in running(host))
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        query = pool.submit(host.run, "query", SPIN, check=False)
+        workers = set()
+
+        def has_started():
+            workers.update(each["worker"] for each in running(host))
+            return workers - {streaming, None}
+
+        wait_until(has_started, "the query to have a worker")
+        os.kill(has_started().pop(), signal.SIGSEGV)
+        done = query.result()
     assert done.returncode == 1 and "crashed on this query (Segmentation fault)" in done.stderr
     assert digest_of(beside) == digest
     assert host.rows("SELECT 1") == [[1]]

@@ -35,7 +35,7 @@ bool Mark(duck::Expression& expression) {
   bool written = IsOfDefinition(expression);
   duck::ExpressionIterator::EnumerateChildren(
       expression, [&](duck::Expression& part) { written = Mark(part) || written; });
-  if (written || !expression.GetQueryLocation().IsValid())
+  if ((written || !expression.GetQueryLocation().IsValid()) && !IsOfDefinition(expression))
     expression.SetQueryLocation(kDefinitionLocations);
   return written;
 }

@@ -4,6 +4,7 @@
 #include "duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "query/types/file_types.h"
+#include "query/types/time/bound_casts.h"
 #include "query/types/time/literals.h"
 #include "query/types/time/parts.h"
 
@@ -36,6 +37,7 @@ void RegisterNanoseconds(duck::DatabaseInstance& database) {
   RegisterTimeSeries(loader);
   RegisterTimeAggregates(loader);
   RegisterTimeQuantiles(loader);
+  RegisterUncutText(loader);
   KeepDigitsInQueryFunction(loader);
 }
 

@@ -4,14 +4,20 @@
 #include <utility>
 #include <vector>
 
+#include "duckdb/common/exception/conversion_exception.hpp"
 #include "duckdb/common/type_visitor.hpp"
+#include "duckdb/common/vector_operations/binary_executor.hpp"
 #include "duckdb/planner/expression/bound_cast_expression.hpp"
+#include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/logical_operator_visitor.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
+#include "query/definition.h"
+#include "query/query_state.h"
 #include "query/types/expressions.h"
+#include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 #include "query/types/time/parts.h"
 #include "query/types/time/text.h"
@@ -23,6 +29,8 @@ using duck::BoundCastExpression;
 using duck::ExpressionClass;
 using duck::LogicalType;
 using duck::LogicalTypeId;
+
+constexpr const char* kUncutText = "__uncut_text";
 
 BoundCastExpression* AsCast(duck::Expression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return nullptr;
@@ -42,6 +50,35 @@ bool IsRoundedConstant(duck::Expression& expression) {
   if (IsNanos(value.type())) return LastDigits(value.GetValueUnsafe<int64_t>()) != 0;
   return value.type() == LogicalType::VARCHAR &&
          IsFinerThan(duck::StringValue::Get(value), cast->return_type);
+}
+
+bool IsCoarse(const LogicalType& type) {
+  return type.id() == LogicalTypeId::DATE || type.id() == LogicalTypeId::TIMESTAMP_SEC ||
+         type.id() == LogicalTypeId::TIMESTAMP_MS;
+}
+
+// The cast of text to a time that the binder has added for a comparison, if `side` is one. Such a
+// cast has the location of its text, and one that is written in the SQL has its own.
+BoundCastExpression* AsAddedCastOfText(duck::Expression& side) {
+  BoundCastExpression* cast = AsCast(side);
+  if (cast == nullptr || cast->try_cast || cast->child->return_type != LogicalType::VARCHAR ||
+      !(cast->GetQueryLocation() == cast->child->GetQueryLocation())) {
+    return nullptr;
+  }
+  const LogicalType& type = cast->return_type;
+  return IsCoarse(type) || (NanoType(type) != nullptr && !IsNanos(type)) ? cast : nullptr;
+}
+
+void PassUncutText(duck::DataChunk& in, duck::ExpressionState&, duck::Vector& out) {
+  duck::BinaryExecutor::Execute<duck::string_t, bool, duck::string_t>(
+      in.data[0], in.data[1], out, in.size(), [](const duck::string_t& text, bool is_cut) {
+        if (!is_cut) return text;
+        throw duck::ConversionException(
+            "the text '%s' is finer than the time that it is compared with. Cast it: to that "
+            "type to cut it, or to TIMESTAMP_NS to keep it whole",
+            text.GetString());
+      });
+  duck::StringVector::AddHeapReference(out, in.data[0]);
 }
 
 bool Compares(const duck::Expression& expression) {
@@ -91,8 +128,49 @@ class Mender : public duck::LogicalOperatorVisitor {
         !duck::TypeVisitor::Contains(cast->child->return_type, is_time)) {
       return;
     }
+    const duck::optional_idx location = cast->GetQueryLocation();
     expression =
         BoundCastExpression::AddCastToType(context_, std::move(cast->child), type, cast->try_cast);
+    expression->SetQueryLocation(location);
+  }
+
+  ExpressionPtr CastTo(ExpressionPtr value, const LogicalType& type) {
+    return BoundCastExpression::AddCastToType(context_, std::move(value), type);
+  }
+
+  // Whether the cast drops a part of its text.
+  ExpressionPtr Cuts(const BoundCastExpression& cast) {
+    const LogicalType& type = cast.return_type;
+    const LogicalType& nanos = IsCoarse(type) ? LocalNanosType() : *NanoType(type);
+    return duck::make_uniq<duck::BoundComparisonExpression>(duck::ExpressionType::COMPARE_NOTEQUAL,
+                                                            CastTo(cast.Copy(), nanos),
+                                                            CastTo(cast.child->Copy(), nanos));
+  }
+
+  bool HasPostgresMeaning(const duck::Expression& expression) const {
+    const duck::optional_idx location = expression.GetQueryLocation();
+    return QueryState::Of(context_).dialect.postgres &&
+           (!location.IsValid() || location.GetIndex() < kDefinitionLocations);
+  }
+
+  // Quoted text keeps its time of day beside a date. A column of text fails where it would be cut.
+  void KeepTextWhole(const std::vector<ExpressionPtr*>& sides) {
+    bool needs_micros = false;
+    for (ExpressionPtr* side : sides) {
+      BoundCastExpression* cast = AsAddedCastOfText(**side);
+      if (cast == nullptr || HasPostgresMeaning(*cast)) continue;
+      if (cast->child->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
+        cast->child = Call(context_, kUncutText, cast->child->Copy(), Cuts(*cast));
+      } else if (IsCoarse(cast->return_type)) {
+        const auto cuts = ConstantValue(context_, *Cuts(*cast));
+        needs_micros |= cuts && !cuts->IsNull() && duck::BooleanValue::Get(*cuts);
+      }
+    }
+    if (!needs_micros) return;
+    for (ExpressionPtr* side : sides) {
+      BoundCastExpression* cast = AsAddedCastOfText(**side);
+      *side = CastTo(std::move(cast != nullptr ? cast->child : *side), LogicalType::TIMESTAMP);
+    }
   }
 
   void CastUp(ExpressionPtr& time, const LogicalType& type) {
@@ -104,6 +182,7 @@ class Mender : public duck::LogicalOperatorVisitor {
   }
 
   void CompareExactly(const std::vector<ExpressionPtr*>& sides) {
+    KeepTextWhole(sides);
     if (std::ranges::none_of(sides, [](ExpressionPtr* side) { return IsRoundedConstant(**side); }))
       return;
     const LogicalType& nanos = *NanoType((*sides[0])->return_type);
@@ -130,6 +209,13 @@ class Mender : public duck::LogicalOperatorVisitor {
 };
 
 }  // namespace
+
+void RegisterUncutText(duck::ExtensionLoader& loader) {
+  duck::ScalarFunction function(kUncutText, {LogicalType::VARCHAR, LogicalType::BOOLEAN},
+                                LogicalType::VARCHAR, PassUncutText);
+  function.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+  loader.RegisterFunction(std::move(function));
+}
 
 void MendTimeCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
   Mender(context).VisitOperator(plan);
