@@ -8,11 +8,13 @@
 #include <vector>
 
 #include "format/excerpt.h"
+#include "host/freshness/pins.h"
 
 namespace lacuna::host {
 namespace {
 
 constexpr Duration kLookInterval = std::chrono::seconds(1);
+constexpr Duration kAskInterval = std::chrono::minutes(5);
 constexpr Duration kRetryPauseMax = std::chrono::seconds(16);
 
 Error Lacking() { return Fail(Code::kMissing, Reason::kChunkAbsent, "the pin is incomplete"); }
@@ -125,7 +127,14 @@ void PinKeeper::SetIncomplete(const std::string& pin, bool incomplete) {
 void PinKeeper::Run(const std::stop_token& stop) {
   std::optional<uint64_t> mended_at;
   Duration pause = kLookInterval;
+  Deadline ask_at;
   do {
+    if (Clock::now() >= ask_at) {
+      // The host may be offline by the time that a pin is first read.
+      const Pins names(heads_, stop);
+      for (const mirror::PinInfo& pin : mirror_.Pins()) names.Find(format::FoldCase(pin.name));
+      ask_at = After(Jitter(kAskInterval));
+    }
     const uint64_t damage = DamageSeen(mirror_.usage());
     if (mended_at == damage) continue;
     const std::vector<mirror::PinInfo> pins = mirror_.Pins();
@@ -163,7 +172,8 @@ Status PinKeeper::Mend(const mirror::PinInfo& pin, const std::stop_token& stop) 
   for (const format::Token& version : pin.versions) {
     Status mended = heads_.CheckStillServed(version, stop);
     if (mended.ok()) mended = PinWalk(mirror_, pin.name, &filler_, stop).Visit(version);
-    if (!mended.ok()) outcome = std::move(mended);
+    // With nothing known to be lacking, an expired version is no reason to try again.
+    if (!mended.ok() && (lacks || mended.error().code != Code::kStale)) outcome = std::move(mended);
   }
   if (outcome.ok()) SetIncomplete(pin.name, false);
   return outcome;

@@ -13,8 +13,8 @@
 
 namespace lacuna::host {
 
-// It looks at the pins when it starts, and whenever the mirror has found damage. Thread-safe. Its
-// arguments must outlive it.
+// It looks at the pins when it starts, and whenever the mirror has found damage. Every few minutes
+// it also learns whether a tag has taken a pin's name. Thread-safe. Its arguments must outlive it.
 class PinKeeper {
  public:
   PinKeeper(mirror::Mirror& mirror, fill::Filler& filler, Heads& heads);

@@ -13,6 +13,7 @@ from publishing import write
 
 from harness.host_client import HostConnection
 from harness.program import wait_until
+from harness.tier import blob_paths
 
 
 @contextlib.contextmanager
@@ -28,6 +29,15 @@ def copy_of(origin, path):
     shutil.copytree(origin.data, path)
     origin.start()
     return path
+
+
+def commit(cluster, folder, value):
+    """Adds a row to the tables a and b together, and returns their tokens."""
+    lists = [folder / f"{table}{value}.list" for table in "ab"]
+    for table, staged in zip("ab", lists, strict=True):
+        file = write(staged.with_suffix(".parquet"), x=[value])
+        cluster.run("publish", table, file, "--stage", staged)
+    return cluster.run("commit", *lists).stdout.split()
 
 
 def put_back(origin, copy):
@@ -97,18 +107,10 @@ def test_a_number_that_is_read_again_as_the_latest_is_known_offline_again(cluste
 @pytest.mark.parametrize("by_hand", [False, True])
 def test_an_acceptance_covers_no_loss_of_a_later_commit(cluster, tmp_path, by_hand):
     host, origin = cluster.host, cluster.origin
-
-    def commit(value):
-        lists = [tmp_path / f"{table}{value}.list" for table in "ab"]
-        for table, staged in zip("ab", lists, strict=True):
-            file = write(staged.with_suffix(".parquet"), x=[value])
-            cluster.run("publish", table, file, "--stage", staged)
-        return cluster.run("commit", *lists).stdout.split()
-
-    first = commit(1)
+    first = commit(cluster, tmp_path, 1)
     cluster.run("cluster", "accept-history")
     copy = copy_of(origin, tmp_path / "copy")
-    commit(2)
+    commit(cluster, tmp_path, 2)
     host.run("accept-history", "a") if by_hand else host.rows("FROM a")
     host.restart()
     put_back(origin, copy)
@@ -194,3 +196,59 @@ def test_a_pin_is_fetched_again_after_its_database_is_lost(make_cluster):
     host.start()
     assert host.rows(SUM, at="trip") == sum_of(data)
     assert host.status()["held_chunks"] == held
+
+
+def test_a_pin_that_knew_no_partners_learns_that_it_has_half_a_commit(cluster, tmp_path):
+    """A fetch with no origin leaves such a pin, as every fetch of 0.1.2 did."""
+    host = cluster.host
+    (old_a, _), (_, new_b) = commit(cluster, tmp_path, 1), commit(cluster, tmp_path, 2)
+    host.rows("FROM a, b", at=[old_a, new_b])
+    cluster.origin.stop()
+    host.run("fetch", "FROM a, b", "--pin=trip", "--at", old_a, "--at", new_b)
+    cluster.origin.start()
+    assert refusal(host.query("FROM a, b", at="trip")) == ("stale", "pin_torn")
+    cluster.origin.stop()
+    host.restart()
+    assert refusal(host.query("FROM a, b", at="trip")) == ("stale", "pin_torn")
+    assert host.rows("FROM a", at="trip") == [[1]]
+
+
+def test_rows_since_names_an_expired_version_in_between(make_cluster, append):
+    cluster = make_cluster(follow=False)
+    host = cluster.host
+    append(cluster, "t", 1)
+    cluster.run("tag", "first", "t")
+    append(cluster, "t", 2)
+    host.rows("SELECT count(*) FROM t", at="t@2")
+    cluster.run("compact", "t")
+    append(cluster, "t", 4)
+    files = len(blob_paths(cluster.origin, "*.file"))
+    cluster.run("expire", "t", "--keep-last=2", "--older-than=0s")
+    wait_until(lambda: len(blob_paths(cluster.origin, "*.file")) < files, "the collection")
+    assert refusal(host.query("FROM rows_since('t', 1)")) == ("stale", "version_expired")
+
+
+@pytest.mark.xfail(strict=True, reason="an offline host can't know of a later tag")
+def test_a_pin_does_not_stand_for_a_tag_that_was_made_while_its_host_was_off(cluster):
+    host = cluster.host
+    pinned = publish(cluster, numbers(1))
+    host.run("fetch", SUM, "--pin=eod")
+    host.stop()
+    publish(cluster, numbers(1, seed=1))
+    cluster.run("tag", "eod", "t")
+    cluster.origin.stop()
+    host.start()
+    assert host.query(SUM, at="eod").get("versions") != {"t": pinned}
+
+
+@pytest.mark.xfail(strict=True, reason="no disk is left that knew of the version")
+def test_a_host_that_lost_its_folder_refuses_origins_that_went_back(cluster, tmp_path):
+    host = cluster.host
+    publish(cluster, numbers(1))
+    copy = copy_of(cluster.origin, tmp_path / "copy")
+    publish(cluster, numbers(1, seed=1))
+    host.rows(SUM)
+    host.destroy()
+    put_back(cluster.origin, copy)
+    host.start()
+    assert "refused" in host.query(SUM)

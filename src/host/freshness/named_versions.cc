@@ -23,7 +23,7 @@ Result<format::VersionName> ParseName(std::string_view text) {
 
 Result<format::VersionName> ParseNameOrPin(const std::string& text,
                                            std::span<const mirror::PinInfo> pins) {
-  const format::VersionName as_pin{.tag = format::FoldCase(text)};
+  format::VersionName as_pin{.tag = format::FoldCase(text)};
   const auto has_it = [&](auto& pin) { return format::FoldCase(pin.name) == as_pin.tag; };
   Result<format::VersionName> name = ParseName(text);
   if (std::ranges::none_of(pins, has_it)) return name;

@@ -13,6 +13,8 @@ namespace {
 struct Candidate {
   format::Token token;
   std::set<size_t> records;
+  // Those of them that are a tag, or a fetch that knew the partners and so chose to do without.
+  std::set<size_t> deliberate;
   std::optional<std::map<std::string, uint64_t>> partners;
 
   // Whether `other` is known to have its table's part of every commit that this has a part of.
@@ -21,7 +23,8 @@ struct Candidate {
       const auto least = partners->find(other.token.table);
       if (least == partners->end() || other.token.number >= least->second) return true;
     }
-    return std::ranges::any_of(records, [&](size_t one) { return other.records.contains(one); });
+    return std::ranges::any_of(partners ? deliberate : records,
+                               [&](size_t one) { return other.records.contains(one); });
   }
 };
 
@@ -39,6 +42,7 @@ std::vector<Candidate> CandidatesOf(const std::vector<mirror::PinRecord>& record
       if (is_new) found.push_back({version.token});
       Candidate& candidate = found[place->second];
       candidate.records.insert(record);
+      if (version.partners || !records[record].tag.empty()) candidate.deliberate.insert(record);
       if (!candidate.partners) candidate.partners = version.partners;
     }
   }
@@ -116,7 +120,7 @@ Status PinAndTag::CheckAgree(const std::string& table) const {
 Result<std::vector<TokensByTable>> PinAndTag::Choices(const std::set<std::string>& tables,
                                                       size_t count_max) const {
   std::vector<mirror::PinRecord> all = fetches;
-  mirror::PinRecord& tag = all.emplace_back();
+  mirror::PinRecord& tag = all.emplace_back(name);
   for (const auto& [table, token] : tagged) tag.versions.push_back({token});
   Candidates candidates;
   std::string listed;

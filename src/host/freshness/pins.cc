@@ -59,16 +59,44 @@ PinAndTag Pins::Remember(const mirror::PinRecord& tag) const {
   const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
   PinAndTag found = Gather(pins, name);
   found.tag_known = true;
-  if (tag.versions.empty()) return found;
+  std::vector<mirror::PinRecord> learnt = AskLackingPartners(found);
+  found.fetches.insert(found.fetches.end(), learnt.begin(), learnt.end());
   found.AddTag(tag);
+  if (!tag.versions.empty()) learnt.push_back(tag);
   for (const mirror::PinInfo& pin : pins) {
-    if (format::FoldCase(pin.name) != name || std::ranges::count(pin.records, tag) > 0) continue;
-    // On a full disk the pin can still be read, and the next query tries again.
-    if (const Status noted = heads_.mirror().AddToPin(pin.name, tag); !noted.ok()) {
-      spdlog::warn("the pin '{}' can't remember its tag: {}", name, noted.error().message);
+    if (format::FoldCase(pin.name) != name) continue;
+    for (const mirror::PinRecord& record : learnt) {
+      if (std::ranges::count(pin.records, record) > 0) continue;
+      // On a full disk the pin can still be read, and the next query tries again.
+      if (const Status noted = heads_.mirror().AddToPin(pin.name, record); !noted.ok()) {
+        spdlog::warn("can't add to the pin '{}': {}", name, noted.error().message);
+      }
     }
   }
   return found;
+}
+
+// Release 0.1.2 kept none, nor even which of a pin's tables were fetched together.
+std::vector<mirror::PinRecord> Pins::AskLackingPartners(const PinAndTag& pin) const {
+  std::set<Digest> known;
+  for (const mirror::PinRecord& record : pin.fetches) {
+    for (const mirror::PinnedVersion& version : record.versions) {
+      if (version.partners) known.insert(version.token.root);
+    }
+  }
+  std::vector<mirror::PinRecord> learnt;
+  for (const mirror::PinRecord& record : pin.fetches) {
+    for (const mirror::PinnedVersion& lacking : record.versions) {
+      if (record.versions.size() < 2 || !known.insert(lacking.token.root).second) continue;
+      const Result<net::Version> version = heads_.AskBriefly(lacking.token, stop_);
+      if (!version.ok() && version.error().code == Code::kUnavailable) return learnt;
+      if (!version.ok() || version->token != lacking.token) continue;
+      if (auto partners = AskPartners(*version); partners.ok()) {
+        learnt.push_back({.versions = {{lacking.token, *std::move(partners)}}});
+      }
+    }
+  }
+  return learnt;
 }
 
 std::vector<mirror::PinRecord> Pins::RecordsOf(std::span<const std::vector<Pinned>> groups) const {

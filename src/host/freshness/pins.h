@@ -22,8 +22,8 @@ class Pins {
 
   // Asks no origin. `tagged` is what any pin remembers of the tag.
   PinAndTag Recall(const std::string& name) const;
-  // Also asks the origins for a tag of that name, which the pin then remembers for when they are
-  // silent.
+  // Also asks the origins for a tag of that name, and for the partners of versions that the pin has
+  // none for. The pin remembers both for when they are silent.
   PinAndTag Find(const std::string& name) const;
   // The same, but it waits for origins as a head check does, and is refused as one is.
   Result<PinAndTag> Confirm(const std::string& name) const;
@@ -39,6 +39,7 @@ class Pins {
   // Empty if there is no such tag. Fails if no origin says.
   Result<mirror::PinRecord> AskTag(const std::string& tag) const;
   PinAndTag Remember(const mirror::PinRecord& tag) const;
+  std::vector<mirror::PinRecord> AskLackingPartners(const PinAndTag& pin) const;
   Result<std::map<std::string, uint64_t>> AskPartners(const net::Version& version) const;
   Result<uint64_t> AskLastShared(const net::Version& version, const std::string& table) const;
   Result<std::vector<net::Version>> AskHistory(const format::Token& newest) const;

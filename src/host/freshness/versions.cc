@@ -272,6 +272,11 @@ Status Versions::CheckMayFetch(const std::string& table) {
   return {};
 }
 
+void Versions::NoteBetween(format::Token token) {
+  const MutexLock lock(mutex_);
+  between_.push_back(std::move(token));
+}
+
 Error Versions::Diagnose(Error error) {
   const MutexLock lock(mutex_);
   for (const auto& [table, pinned] : pinned_) {
@@ -281,6 +286,12 @@ Error Versions::Diagnose(Error error) {
       return cause;
     }
     if (cause.code == Code::kMissing) error = std::move(cause);
+  }
+  // Versions expire oldest first, but for those that are kept.
+  std::ranges::sort(between_, {}, &format::Token::number);
+  for (const format::Token& token : between_) {
+    if (error.reason != Reason::kNotHere) break;
+    error = heads_.Diagnose(token, error, stop_);
   }
   return error;
 }

@@ -63,6 +63,8 @@ class Versions {
 
   // Call when a fill has to fetch for this table. Fails if a named version of it has expired.
   Status CheckMayFetch(const std::string& table);
+  // For a version that `rows_since` has read on its way from one pinned version to another.
+  void NoteBetween(format::Token token);
   // The error, or the expiry of a version if that is what lies behind it.
   Error Diagnose(Error error);
 
@@ -127,6 +129,7 @@ class Versions {
   // By the name of each pin, the versions that have been taken from it.
   std::map<std::string, TokensByTable> from_pins_ LACUNA_GUARDED_BY(mutex_);
   bool pin_has_more_ LACUNA_GUARDED_BY(mutex_) = false;
+  std::vector<format::Token> between_ LACUNA_GUARDED_BY(mutex_);
   std::set<std::string> checked_for_expiry_ LACUNA_GUARDED_BY(mutex_);
   Duration waited_ LACUNA_GUARDED_BY(mutex_){};
   bool latest_expired_ LACUNA_GUARDED_BY(mutex_) = false;

@@ -70,8 +70,7 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   bytes_added_ += kDirectBytesMax;
 
   MutexLock lock(mutex_);
-  // A piece that has begun to leave can't be taken back, however long its client stalls.
-  if (status_.ok() && !sending_ && piece_bytes > 0 && SharesTaken() >= 2) {
+  if (status_.ok() && !sending_ && piece_bytes > 0 && !AwaitShare(lock, waiter)) {
     status_ = Fail(Code::kMissing, Reason::kHostBusy,
                    "answers that their clients are not reading fill a quarter of this host's "
                    "memory; `lacuna ps` lists them");
@@ -96,6 +95,16 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
                    "values, or raise memory_limit or disk_budget");
     return true;
   });
+}
+
+// A piece that has begun to leave can't be taken back, however long its client stalls. So no new
+// answer begins while such pieces have twice the share.
+bool Outbox::AwaitShare(MutexLock& lock, const Waiter& waiter) {
+  for (const Deadline end = After(kGiveUpAfter); SharesTaken() >= 2;) {
+    if (Clock::now() >= end || waiter.stop.stop_requested()) return false;
+    changed_.wait_for(lock, waiter.stop, kLookInterval, [] { return false; });
+  }
+  return true;
 }
 
 Status Outbox::Drain(const Waiter& waiter) {

@@ -57,6 +57,7 @@ class Outbox {
 
   Status Await(MutexLock& lock, const Waiter& waiter, const std::function<bool()>& done)
       LACUNA_REQUIRES(mutex_);
+  bool AwaitShare(MutexLock& lock, const Waiter& waiter) LACUNA_REQUIRES(mutex_);
   void RecountLocked() LACUNA_REQUIRES(mutex_);
   // How many times over all outboxes have their share of the memory.
   uint64_t SharesTaken() const;

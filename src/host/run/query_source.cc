@@ -101,13 +101,18 @@ Result<std::shared_ptr<const format::Root>> QuerySource::RowsAddedSince(
   const std::string table = version.substr(0, version.find('@'));
   LACUNA_ASSIGN(const std::vector<Pinned> ends, versions_.Pin(std::vector{version, table}));
   std::vector<Digest> roots = {ends[0].token.root, ends[1].token.root};
-  LACUNA_ASSIGN(auto root, added_rows_.Between(ends[0], ends[1], LoaderOf(table), roots));
+  auto root = added_rows_.Between(ends[0], ends[1], LoaderOf(table), roots);
+  for (const Digest& id : std::span(roots).subspan(ends.size())) {
+    auto between = parts_.mirror.GetRoot(table, id);
+    if (!between) continue;
+    versions_.NoteBetween({table, between->number, id});
+    if (options_.will_pin) metadata_to_pin_.Note(std::move(between));
+  }
+  LACUNA_TRY(root);
   NoteMetadata(roots);
   NoteRoot(ends[1].root);
-  if (!options_.will_pin) return root;
-  for (const Pinned& end : ends) metadata_to_pin_.Note(end.root);
-  for (const Digest& id : roots) {
-    if (auto between = parts_.mirror.GetRoot(table, id)) metadata_to_pin_.Note(std::move(between));
+  if (options_.will_pin) {
+    for (const Pinned& end : ends) metadata_to_pin_.Note(end.root);
   }
   return root;
 }

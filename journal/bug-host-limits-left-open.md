@@ -1,0 +1,19 @@
+# What a host still gets wrong
+
+The first two have tests that are expected to fail, at the end of tests/e2e/test_names_and_pins.py.
+
+- **A host that loses its data folder, while the origins go back,** gives the older version as the latest. The only two
+  records of the newer one are then gone, so the host is in the state of a new host of an honest tier, which must answer.
+  A third copy of the floor outside the folder would narrow this, but a host has no other place that it may write to.
+- **An offline host answers from a pin whose name a tag has since taken.** It can't know of the tag, and refusing every
+  such name offline would make pins useless. Separate names for pins and tags would end it, and break every `--at NAME`.
+  A host now asks for such tags as it starts and every five minutes, and not only when the pin is read.
+- **etcd keeps a revoked origin's open connections** until its members [are restarted](bug-revoked-origin-trusted.md).
+- **A host that reaches its peers and no origin** does not hear of revocations.
+
+These cost a second fetch or a refusal, never an answer, and we had no time for them: a damaged excerpt drops its file's
+chunks; a proven filter's column is not fetched past the fetch limit; an abandoned spread's chunks stay until they are
+evicted if the host restarted meanwhile; and a younger fill can take room before an older one that is queued.
+
+Encryption on disk, a new authority, a newer etcd, confinement without Landlock, a bound on the host's threads and the
+speed of peers are features or matters of speed.
