@@ -36,8 +36,14 @@ class Arranger {
     LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty()));
     const std::vector<Published> leaving = ListLeaving(holders);
     LACUNA_ASSIGN(const auto corrected, FindCorrected(table_, head_, change_, leaving, entries));
+    std::map<std::string_view, size_t> places;
+    for (size_t i = 0; i < leaving.size(); ++i) places[leaving[i].name] = i;
     for (size_t i = 0; i < entries.size(); ++i) {
-      const std::optional<size_t> old = corrected[i];
+      std::optional<size_t> old = corrected[i];
+      const auto known = change_.predecessors.find(entries[i].name);
+      if (known != change_.predecessors.end() && places.contains(known->second)) {
+        old = places.at(known->second);
+      }
       (old ? arrivals_[leaving[*old].name] : edit_.append).push_back(std::move(entries[i]));
     }
     edit_.forget = removed_.emptied_parts;

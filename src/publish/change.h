@@ -60,7 +60,9 @@ struct Change {
   // For a sync.
   std::optional<std::vector<DeclaredColumn>> declared_columns;
   std::map<std::string, std::string> index_notes;  // written only if a version is made
-  std::string operation;                           // in place of the usual name
+  // By the name of a new file: the leaving one that it is known to be another state of.
+  std::map<std::string, std::string> predecessors;
+  std::string operation;  // in place of the usual name
 
   // The change with only this file, for asking SiftFiles about it. It removes nothing.
   Change Only(StagedFile file) const {

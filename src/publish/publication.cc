@@ -64,6 +64,7 @@ Status Publication::Prepare() {
   change_.replace_all = request_.replace_all;
   change_.allow_duplicates = own_.allow_duplicates;
   change_.columns = request_.columns;
+  change_.declared_columns = request_.declared_columns;
   if (!inputs_.empty() || !change_.files.empty())
     change_.columns.allow_changes = own_.allow_column_changes;
   if (request_.spread) request_.properties[kSpreadProperty] = *request_.spread ? "" : "off";
@@ -200,6 +201,7 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   format::Root renamed = start_;
   Problems judged_later;
   SchemaChange(renamed, {}).Edit({.rename = change_.columns.rename}, {}, judged_later);
+  if (change_.declared_columns) SchemaChange(renamed, {}).Declare(*change_.declared_columns);
   for (const std::string& name : change_.columns.add) AwaitColumn(renamed, name);
   for (const auto& [name, type] : change_.partition_types) AwaitColumn(renamed, name);
   options.root = &renamed;
@@ -214,7 +216,8 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
     };
   }
   options.has_base = !request_.base.empty() || request_.amend;
-  options.first_files = (!head_ || change_.replace_all) && !options.has_base;
+  // A sync reads each file as it would for a new table.
+  options.first_files = request_.amend || ((!head_ || change_.replace_all) && !options.has_base);
   options.spreader = spreader_ ? &*spreader_ : nullptr;
   // Other commands take the place of rows, or ask for them twice.
   if (!change_.replace_all && !change_.allow_duplicates && !change_.based_on &&

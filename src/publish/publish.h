@@ -58,7 +58,8 @@ struct PublishRequest {
   std::string if_latest;                          // a version that must still be the head
   std::map<std::string, std::string> properties;  // see Change
   std::map<std::string, std::string> remarks;
-  bool if_absent = false;  // the table must still not exist
+  std::optional<std::vector<DeclaredColumn>> declared_columns;  // see Change
+  bool if_absent = false;                                       // the table must still not exist
   // Completes or refuses the change once the files are staged. No file is judged before that.
   std::function<Status(Change&)> amend;
 };

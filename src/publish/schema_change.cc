@@ -253,6 +253,11 @@ void SchemaChange::Declare(std::span<const DeclaredColumn> columns) {
     }
     root_.columns.back().partition = root_.columns.back().type_chosen = declared.partition;
   }
+  std::unordered_set<uint32_t> staying;
+  for (const Column& column : root_.columns) staying.insert(column.id);
+  for (const Column& column : before) {
+    if (!staying.contains(column.id)) KeepAsNullKey(column, root_);
+  }
   Index();
   for (size_t place = 0; place < types.size(); ++place) {
     const ColumnValues& values = TallyOf(place).values;

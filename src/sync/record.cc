@@ -42,6 +42,7 @@ Record DecodeFirstFormat(const Json& json, uint64_t version) {
 Record Decode(const Json& json) {
   Record record{.identity = json.at("identity"),
                 .places = json.at("places"),
+                .folders = json.value("folders", ""),
                 .position = json.at("position"),
                 .partition_zone = json.at("partition_zone"),
                 .columns_at = json.at("columns_at"),
@@ -74,6 +75,7 @@ std::string Record::Encode() const {
                {"columns", Json::array()},
                {"columns_at", columns_at},
                {"stored", stored}};
+  if (!folders.empty()) json["folders"] = folders;
   for (const Column& column : columns) {
     json["columns"].push_back(EncodeField(column.field));
     json["columns"].back()["copied"] = column.copied;

@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "base/text.h"
+#include "publish/input/folder_values.h"
 #include "sync/delta/delta.h"
 #include "sync/difference.h"
 #include "sync/folder.h"
+#include "sync/iceberg/committed.h"
 #include "sync/iceberg/iceberg.h"
 #include "sync/rewrites.h"
 #include "sync/takeover.h"
@@ -31,6 +33,19 @@ Stamps StampsOf(const std::vector<publish::InputFile>& files) {
   return stamps;
 }
 
+// The column=value folders above the name of one of a folder's files that give all of them values.
+Result<std::string> FoldersAbove(const publish::InputFile& file) {
+  Path top = file.absolute_path;
+  for ([[maybe_unused]] const Path& part : Path(file.name)) top = top.parent_path();
+  const publish::InputFile any{.absolute_path = top / "any", .name = "any", .from_folder = true};
+  LACUNA_ASSIGN(const publish::InputFolders found, publish::FolderValuesOf(any, {}, {}, true));
+  std::string text;
+  for (const format::PartitionValue& value : found.values) {
+    text += value.column + (value.text ? "=" + *value.text : "") + "/";
+  }
+  return text;
+}
+
 // One comparison of a table's head with one state of its source.
 class Attempt {
  public:
@@ -48,8 +63,10 @@ class Attempt {
     LACUNA_ASSIGN(difference_, Difference::Load(table_, root_.tree));
     publish::PublishRequest request = options_.settings;
     LACUNA_ASSIGN(target_, ReadTarget());
+    const std::optional<Lineage>& lineage = target_.lineage;
+    if (lineage) request.declared_columns = lineage->columns;
     request.inputs = difference_.Compare(std::move(target_.files),
-                                         !target_.lineage || target_.lineage->files_serve);
+                                         lineage ? lineage->files_serve : HasSameFolders());
     if (!request.inputs.empty() || !difference_.Unwanted().empty()) LACUNA_TRY(CheckListing());
     if (!options_.take_over) takeover_ = JudgeTakeover(root_, difference_, before_, target_.record);
     LACUNA_TRY(takeover_.Check(difference_.CountAmongSources()));
@@ -98,12 +115,21 @@ class Attempt {
     return before_ && before_->identity == identity;
   }
 
+  bool HasSameFolders() const {
+    return (before_ ? before_->folders : "") == target_.record.folders;
+  }
+
   Result<std::optional<SourceSnapshot>> ReadSnapshot(const std::string& zone) {
     if (options_.settings.plain_files) return std::nullopt;
-    // A Delta table may keep Iceberg's metadata too, but that follows its own with a delay.
+    constexpr std::string_view kLog = "/_delta_log";
+    if (url_.ends_with(kLog))
+      return ReadDelta(store_, url_.substr(0, url_.size() - kLog.size()), zone);
     if (!options_.iceberg.catalog) {
       LACUNA_ASSIGN(std::optional<SourceSnapshot> source, ReadDelta(store_, url_, zone));
-      if (source) return source;
+      if (source) {
+        LACUNA_TRY(RefuseIcebergBesideDelta(store_, url_));
+        return source;
+      }
     }
     return ReadIceberg(store_, url_, options_.iceberg);
   }
@@ -126,11 +152,14 @@ class Attempt {
     LACUNA_ASSIGN(FolderFiles folder, FindFolderFiles(store_, url_, difference_.Landmarks(),
                                                       options_.settings.plain_files));
     for (const std::string& note : publish::NotesOn(folder.found)) workspace_.note(note);
+    for (publish::InputFile& file : folder.found.files) file.from_folder = true;
+    LACUNA_ASSIGN(std::string above, FoldersAbove(folder.found.files.front()));
     if (!folder.is_spark_sink) listed_ = StampsOf(folder.found.files);
-    return Target{
-        std::format("{} as listed at {}", url_, FormatWallMicros(listed_at)),
-        std::move(folder.found.files),
-        {.identity = folder.is_spark_sink ? "spark" : "folder", .places = PlacesOf(url_)}};
+    return Target{std::format("{} as listed at {}", url_, FormatWallMicros(listed_at)),
+                  std::move(folder.found.files),
+                  {.identity = folder.is_spark_sink ? "spark" : "folder",
+                   .places = PlacesOf(url_),
+                   .folders = std::move(above)}};
   }
 
   // A listing takes time, and misses or repeats a file that is moved meanwhile. A second one shows
@@ -172,12 +201,12 @@ class Attempt {
     const bool has_read = !change.files.empty();
     Record& record = target_.record;
     if (lineage) {
-      change.declared_columns = lineage->columns;
       LACUNA_ASSIGN(record.stored, target_.survey->Finish(store_, change.files));
     }
     const bool had_schema = before_ && before_->places.empty();
     const auto may_keep = [&](const format::NamedFile& held, const publish::StagedFile& copy) {
-      return lineage ? GivesTheSame(held, copy, root_, lineage->columns) : !had_schema;
+      return lineage ? GivesTheSame(held, copy, root_, lineage->columns)
+                     : !had_schema && HasSameFolders();
     };
     LACUNA_ASSIGN(const bool some_stay, difference_.Complete(table_, change, may_keep));
     LACUNA_TRY(takeover_.Check(difference_.CountEqual()));
@@ -195,6 +224,7 @@ class Attempt {
       change.replace_all = true;
       change.removals.clear();
     }
+    if (lineage) NotePredecessors(change);
     return NoteRewrites(change);
   }
 
@@ -208,6 +238,16 @@ class Attempt {
     record.columns_at = before_->columns_at;
     record.stored = before_->stored;
     return record.Encode() != before_->Encode();
+  }
+
+  // A file that has lost or regained rows has another name, and must keep its place.
+  void NotePredecessors(publish::Change& change) const {
+    std::map<std::string, std::string, std::less<>> leaving;  // by stem
+    for (const auto& [name, id] : difference_.Unwanted()) leaving.emplace(StemOf(name), name);
+    for (const publish::StagedFile& file : change.files) {
+      const auto old = leaving.find(StemOf(file.entry.name));
+      if (old != leaving.end()) change.predecessors[file.entry.name] = old->second;
+    }
   }
 
   Status NoteRewrites(publish::Change& change) const {

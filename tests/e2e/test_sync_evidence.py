@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import time
 
+import pyarrow as pa
 import pytest
 from delta_log import Log, field, roaring, z85
 from lakes import both, parquet
@@ -220,3 +221,77 @@ def test_a_row_that_a_restore_brings_back_is_new_even_after_an_optimize(
     log.commit({"remove": gone}, log.add("b.parquet", {"x": left}, dataChange=False))
     cluster.run("sync", table, tmp_path)
     assert [1] in cluster.host.rows(f"FROM rows_since('{table}', '{seen}')")
+
+
+@both
+def test_folders_above_the_source_give_values_as_they_do_to_a_publish(lake):
+    lake.url += "/date=2027-01-05/raw/sym=A"
+    lake.put("1.parquet", parquet(x=[1]))
+    lake.sync()
+    lake.put("hour=9/2.parquet", parquet(x=[2]))
+    second = lake.sync("--allow-column-changes")
+    sql = f"SELECT x, date::VARCHAR, sym FROM {lake.name} ORDER BY x"
+    assert lake.cluster.host.rows(sql) == [[1, "2027-01-05", "A"], [2, "2027-01-05", "A"]]
+    assert lake.sync() == second
+
+    lake.url = lake.url.replace("sym=A", "sym=B")
+    lake.put("1.parquet", parquet(x=[1]))
+    lake.put("hour=9/2.parquet", parquet(x=[2]))
+    assert "--take-over" in lake.refusal()
+    lake.sync("--take-over")
+    assert values(lake.cluster, lake.name, "sym") == ["B", "B"]
+
+
+def test_a_file_that_loses_a_row_keeps_its_place(cluster, table, tmp_path):
+    def rows(*pairs):
+        return {
+            "ts": pa.array([ts for ts, _ in pairs], pa.timestamp("us", "UTC")),
+            "x": [x for _, x in pairs],
+        }
+
+    log = Log(tmp_path, field("ts", "timestamp"), field("x"), features=["deletionVectors"])
+    log.commit(log.add("a.parquet", rows((1, 1), (2, 2), (5, 3)), modificationTime=1))
+    log.commit(log.add("b.parquet", rows((3, 4), (5, 5)), modificationTime=2))
+    cluster.run("sync", table, tmp_path)
+    log.commit(
+        {"remove": {"path": "a.parquet"}},
+        log.add("a.parquet", deletionVector=vector(0), modificationTime=1),
+    )
+    cluster.run("sync", table, tmp_path)
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [[2], [3], [4], [5]]
+
+
+def test_a_sort_key_may_be_renamed_and_dropped_at_the_source(cluster, table, tmp_path):
+    k, n = field("k", id=1), field("n", id=3)
+    log = Log(
+        tmp_path,
+        k,
+        field("s", id=2),
+        n,
+        features=["columnMapping"],
+        **{"delta.columnMapping.mode": "name"},
+    )
+    log.commit(log.add("1.parquet", {"col-1": [0], "col-2": [0], "col-3": [0]}))
+    cluster.run("sync", table, tmp_path, "--sort-by=s,n")
+    rows = {"col-1": [3, 2, 1], "col-2": [9, 8, 7], "col-3": [1, 2, 3]}
+    log.commit(log.schema(k, field("sym", id=2), n), log.add("2.parquet", rows, modificationTime=1))
+    cluster.run("sync", table, tmp_path)
+    log.commit(log.schema(k, n))
+    cluster.run("sync", table, tmp_path)
+    log.commit(log.add("3.parquet", {"col-1": [5, 4], "col-3": [2, 1]}, modificationTime=2))
+    cluster.run("sync", table, tmp_path)
+    assert cluster.host.rows(f"SELECT k FROM {table}") == [[k] for k in range(6)]
+    cluster.run("compact", table)
+
+
+def test_a_delta_log_beside_icebergs_metadata_may_be_left_over(cluster, table, tmp_path):
+    log = Log(tmp_path, field("x"))
+    log.commit(log.add("a.parquet", {"x": [1]}))
+    (tmp_path / "metadata").mkdir()
+    iceberg = tmp_path / "metadata/v3.metadata.json"
+    iceberg.write_text('{"properties": {}}')
+    assert "both a Delta log and Iceberg" in refusal(cluster, "sync", table, tmp_path)
+    first = cluster.run("sync", table, tmp_path / "_delta_log").stdout
+    assert values(cluster, table) == [1]
+    iceberg.write_text('{"properties": {"delta-version": "1"}}')
+    assert cluster.run("sync", table, tmp_path).stdout == first

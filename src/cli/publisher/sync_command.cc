@@ -1,7 +1,7 @@
 // `sync`.
+#include <csignal>
 #include <cstdlib>
 #include <set>
-#include <stop_token>
 
 #include "base/mutex.h"
 #include "base/text.h"
@@ -51,7 +51,8 @@ bool NoteFaults(const Error& error, std::set<std::string>& known) {
 Status Watch(PublisherSession& session, sync::Store& store, const std::string& url,
              const SyncArguments& arguments) {
   // A sync may be cut off anywhere, and the next one resumes it.
-  const std::stop_callback on_stop(StopOnSignal(), [] { std::_Exit(0); });
+  // A handler, since the session has threads already, and any of them may be given the signal.
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { std::_Exit(0); });
   Mutex mutex;
   std::set<std::string> told;
   publish::Workspace workspace = session.workspace();

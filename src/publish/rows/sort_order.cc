@@ -13,6 +13,7 @@ namespace {
 
 const char* const kKeysProperty = "sort_by";
 const char* const kRowsProperty = "row_group_rows";
+const char* const kNullKeyPrefix = "null_key/";
 constexpr uint64_t kRowGroupRowsMin = 2048;
 constexpr uint64_t kRowGroupRowsMax = uint64_t{1} << 18;
 // Compaction merges files of up to this many row groups, unless it is told otherwise.
@@ -40,6 +41,16 @@ std::string SortOrder::Text() const {
   return row_group_rows == 0 ? keys : std::format("{}; {} rows a group", keys, row_group_rows);
 }
 
+void KeepAsNullKey(const format::Column& column, format::Root& root) {
+  const std::string keys = format::FoldCase(SortOrder::Of(root.properties).keys);
+  std::vector<std::string> names = {column.name};
+  for (const format::StoredColumnName& stored : column.stored_names) names.push_back(stored.name);
+  for (const std::string& name : names) {
+    const std::string folded = format::FoldCase(name);
+    if (keys.find(folded) != std::string::npos) root.properties[kNullKeyPrefix + folded] = name;
+  }
+}
+
 std::vector<ExportColumn> KeyColumns(const format::Root& root,
                                      std::span<const format::FileColumn> own,
                                      std::span<const format::PartitionValue> folders) {
@@ -62,6 +73,9 @@ std::vector<ExportColumn> KeyColumns(const format::Root& root,
   const ExportColumn null{.type = "\"NULL\""};
   for (const format::PartitionValue& value : folders) add(value.column, null);
   for (const std::string& name : root.dropped_columns) add(name, null);
+  for (const auto& [key, name] : root.properties) {
+    if (key.starts_with(kNullKeyPrefix)) add(name, null);
+  }
   return columns;
 }
 

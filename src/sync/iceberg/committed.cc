@@ -17,6 +17,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view kHintName = "version-hint.text";
+constexpr std::string_view kXTableKey = "XTABLE_METADATA";
 // How long a commit that is under way gets to reach the hint.
 constexpr auto kHintDelayMax = std::chrono::seconds(1);
 
@@ -88,6 +89,20 @@ class Folder {
       }
     }
     return guessed;
+  }
+
+  // Whether its newest files were made from a Delta log, by UniForm or XTable.
+  Result<bool> FollowsDelta() const {
+    for (const Object& file : Newest()) {
+      LACUNA_ASSIGN(const IcebergMetadata metadata, ReadMetadataFile(store_, file));
+      const Json properties = metadata.json.value("properties", Json::object());
+      const Json snapshots = metadata.json.value("snapshots", Json::array());
+      const Json summary = snapshots.empty() ? Json() : snapshots.back().value("summary", Json());
+      if (!properties.contains("delta-version") && !properties.contains(kXTableKey) &&
+          !summary.contains(kXTableKey))
+        return false;
+    }
+    return true;
   }
 
   Error NoHint() const {
@@ -194,6 +209,22 @@ Result<IcebergMetadata> Choose(Store& store, const std::string& url,
 }
 
 }  // namespace
+
+Status RefuseIcebergBesideDelta(Store& store, const std::string& source) {
+  const std::string url = source + "/metadata";
+  LACUNA_ASSIGN(const std::vector<Object> listing, store.List({url}));
+  if (std::ranges::none_of(listing, publish::IsIcebergSign, &Object::base_name)) return {};
+  return CatchBadMetadata(url, [&]() -> Status {
+    LACUNA_ASSIGN(const bool follows, Folder(store, url, listing).FollowsDelta());
+    if (follows) return {};
+    return Fail(
+        Code::kInvalid, Reason::kAmbiguousSource,
+        "{0} has both a Delta log and Iceberg's metadata, and one of them may be left over. "
+        "For Delta, give {0}/_delta_log. For Iceberg, give the table's name with "
+        "--iceberg-catalog, or a .metadata.json file",
+        Printable(source));
+  });
+}
 
 Result<std::optional<IcebergMetadata>> FindCommitted(Store& store, const std::string& source,
                                                      const IcebergOptions& options) {

@@ -17,4 +17,8 @@ namespace lacuna::sync {
 Result<std::optional<IcebergMetadata>> FindCommitted(Store& store, const std::string& source,
                                                      const IcebergOptions& options);
 
+// For a Delta table's folder. Fails with kInvalid (ambiguous_source) if it is an Iceberg table's
+// too, unless that only follows the Delta log.
+Status RefuseIcebergBesideDelta(Store& store, const std::string& source);
+
 }  // namespace lacuna::sync

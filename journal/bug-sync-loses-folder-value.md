@@ -1,0 +1,13 @@
+# A sync lost the values of folders at or above its source
+
+**Found.** An independent tester (a model). `sync t lake/date=2027-01-05` made a table without `date`, which `publish`
+gives.
+
+**Cause.** The rule for a new table's folders was turned off for a sync.
+
+**Fix.** A sync applies it to every file. The table's record has those folders, and when they differ every file is
+replaced. That also mends a table that 0.2.0 synced, and keeps `--take-over` from leaving an equal file its old value.
+
+**Test.** `test_folders_above_the_source_give_values_as_they_do_to_a_publish` in tests/e2e/test_sync_evidence.py.
+
+**Cost and limits.** Such a table is read once more after the upgrade, and gains the column.
