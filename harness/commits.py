@@ -7,6 +7,7 @@ import struct
 import pyarrow as pa
 
 from harness.cluster import Cluster
+from harness.node import Node
 from harness.tier import OriginConnection, tls_context
 
 
@@ -29,8 +30,10 @@ def empty_root(table: str, number: int, parent: bytes | None) -> bytes:
 class Committer:
     """Not thread-safe. It must be the only one to commit to its tables."""
 
-    def __init__(self, cluster: Cluster) -> None:
-        self._link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+    def __init__(self, cluster: Cluster, origin: Node | None = None) -> None:
+        self._link = OriginConnection(
+            origin or cluster.origin, tls_context(cluster.publisher_config)
+        )
         self._heads: dict[str, tuple[int, bytes | None]] = {}
 
     def commit(self, table: str) -> str:

@@ -34,6 +34,7 @@ struct HeadsRequest {
   std::optional<std::string> tag;
   // The origin answers at once with what it has heard, which may be out of date.
   bool unvouched = false;
+  bool with_state = false;  // For a backup.
 };
 
 // From one catalog read that began after the request arrived, unless that was `unvouched`.
@@ -55,6 +56,7 @@ struct HeadsReply {
     // Later tables of the name whose grace is over too: their first and last versions.
     std::map<uint64_t, uint64_t> freed;
     uint64_t undoable = 0;  // The last version of the latest table that can be brought back.
+    std::string state;      // If asked for: the table's entry in the catalog, which is JSON.
   };
 
   std::vector<Found> tables;  // In the order asked. Then, for `all`, the rest that have a version.
@@ -100,7 +102,7 @@ struct TagRequest {
   std::string name;
   std::vector<Wanted> tables;  // Empty: remove the tag.
   std::string id;              // Random. A repeat with this id succeeds though heads have moved.
-  // Of the Tag to remove, so that a late request spares one that has been put back.
+  // Of the Tag as the command saw it, or 0, so that a late request reverses nothing.
   std::optional<uint64_t> revision;
 };
 
@@ -117,6 +119,7 @@ struct DropRequest {
   bool force = false;  // Even if it has versions that are tagged or kept.
   bool undo = false;   // Take back the last drop, if its grace has not ended.
   uint64_t undos = 0;  // From HeadsReply, so that a late request reverses nothing that followed it.
+  bool exact = false;  // Fail with kConflict if the table has a later version than `number`.
 };
 
 struct DropReply {

@@ -10,6 +10,15 @@ bool IsAboutItsDisk(const Error& error) {
          error.reason == Reason::kNoSuchFile || error.reason == Reason::kPermissionDenied;
 }
 
+// Other conflicts can pass, as when the tag that held up a drop is removed.
+bool EndsDoubt(const Error& error) {
+  const Reason reason = error.reason;
+  return error.code == Code::kConflict &&
+         (reason == Reason::kHeadMoved || reason == Reason::kCommitIdInUse ||
+          reason == Reason::kTableChanged || reason == Reason::kDropUndone ||
+          reason == Reason::kGraceEnded || reason == Reason::kTagInUse);
+}
+
 Error Exhausted(const std::vector<Error>& failures, size_t answered) {
   if (failures.empty()) {
     return Fail(Code::kInvalid, Reason::kNoOrigins,

@@ -20,10 +20,15 @@ struct Outcome {
   Kind kind = Kind::kDone;
   Error error;
   bool answered = false;  // The error is the origin's own word.
+  bool repeated = false;  // It was sent twice, and only the second was answered.
 };
 
 // Whether an origin's error is about its own files, so that another origin may do better.
 bool IsAboutItsDisk(const Error& error);
+
+// Whether an origin that refuses a change so has found that no earlier copy of the request took
+// effect, and none ever can.
+bool EndsDoubt(const Error& error);
 
 // The error of a call that no origin could serve, from the failure of each. `answered` counts
 // further origins that took the call, and had nothing to give.

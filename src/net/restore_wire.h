@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -21,9 +23,14 @@ struct RestoreRequest {
   struct Table {
     format::Token head;
     uint64_t expired_below = 0;
-    std::vector<uint64_t> spared;  // Below that, yet not expired.
+    std::vector<Run> spared;  // Below that, yet not expired.
     std::vector<uint64_t> kept;
     uint64_t dropped_through = 0;
+    std::vector<Run> dropped;  // Above that.
+    // HeadsReply::Found::state, if the backup has it. The fields above overrule it, since they go
+    // by the blobs that the backup has.
+    std::string state;
+    std::map<std::string, uint64_t> partners;  // In place of it: those that the commits' ids show.
   };
 
   std::vector<Table> tables;

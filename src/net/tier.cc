@@ -111,8 +111,7 @@ struct Tier::State {
     Status doubt;
     while (true) {
       Status status = attempt();
-      // A conflict settles it: an origin looks for the earlier try before it reports one.
-      if (status.ok() || status.error().code == Code::kConflict) return status;
+      if (status.ok() || EndsDoubt(status.error())) return status;
       if (status.error().reason == Reason::kOutcomeUnknown) doubt = status;
       // Origins that have just come back take a moment to vouch for the catalog.
       const bool restarting = LacksOrigins(status.error()) ||
@@ -474,8 +473,12 @@ Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::st
                           return Status();
                         },
                     .prefers_first = true};
-  LACUNA_TRY(RunHere(AskAny(state_->origins, state_->directory.RankOrder(*roster, key),
-                            std::move(question), limit)));
+  std::vector<Address> order = state_->directory.RankOrder(*roster, key);
+  // If every origin has moved, the members' addresses are all old ones.
+  for (const Address& seed : options().seeds) {
+    if (std::ranges::count(order, seed) == 0) order.push_back(seed);
+  }
+  LACUNA_TRY(RunHere(AskAny(state_->origins, std::move(order), std::move(question), limit)));
   return reply;
 }
 

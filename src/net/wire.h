@@ -13,6 +13,7 @@
 #include "base/hash.h"
 #include "base/result.h"
 #include "format/token.h"
+#include "net/runs.h"
 
 namespace lacuna::net {
 
@@ -197,6 +198,8 @@ struct ExpireRequest {
   uint64_t keep_last = 1;
   uint64_t older_than_s = 0;
   bool dry_run = false;
+  // Ascending, from a dry run. A request that is late then expires nothing that came after it.
+  std::optional<std::vector<Run>> only;
 };
 
 struct ExpireReply {

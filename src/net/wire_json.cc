@@ -59,6 +59,16 @@ nlohmann::json ParseMessage(std::string_view text) {
   return message;
 }
 
+void to_json(nlohmann::json& out, const Run& run) {
+  out = run.first == run.last ? nlohmann::json(run.first) : nlohmann::json{run.first, run.last};
+}
+
+void from_json(const nlohmann::json& in, Run& run) {
+  (in.is_array() ? in.at(0) : in).get_to(run.first);
+  (in.is_array() ? in.at(1) : in).get_to(run.last);
+  if (run.last < run.first) throw std::invalid_argument("a run of versions is backwards");
+}
+
 int HttpStatusOf(const Error& error) { return OnWire(error.code).http_status; }
 
 std::string EncodeError(const Error& error) {
@@ -109,7 +119,8 @@ LACUNA_MESSAGE(FindCommitRequest, commit_id);
 LACUNA_MESSAGE(FindCommitReply, version);
 LACUNA_MESSAGE(CommitRequest, token, commit_id);
 LACUNA_MESSAGE(CommitReply, version, repeated);
-LACUNA_MESSAGE(ExpireRequest, keep_last, older_than_s, dry_run);
+LACUNA_GROWN_JSON(ExpireRequest, (keep_last, older_than_s, dry_run), only)
+LACUNA_INSTANTIATE(ExpireRequest);
 LACUNA_MESSAGE(ExpireReply, expired, remaining);
 LACUNA_GROWN_JSON(KeepRequest, (number, keep), revision)
 LACUNA_INSTANTIATE(KeepRequest);
@@ -128,11 +139,12 @@ LACUNA_INSTANTIATE(ClusterStatus);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest::Wanted, table, floor, preview_since,
                                                 preview_columns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest, tables, all, time_ms, tag, unvouched)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest, tables, all, time_ms, tag, unvouched,
+                                                with_state)
 LACUNA_INSTANTIATE(HeadsRequest);
 LACUNA_GROWN_JSON(HeadsReply::Found,
                   (table, version, descends, dropped, freed_through, undos, revision, partners),
-                  freed, undoable)
+                  freed, undoable, state)
 LACUNA_GROWN_JSON(HeadsReply, (tables, membership), accepted_ms)
 LACUNA_INSTANTIATE(HeadsReply);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JointCommitRequest::Part, token, stage)
@@ -144,10 +156,11 @@ LACUNA_GROWN_JSON(TagRequest, (name, tables, id), revision)
 LACUNA_INSTANTIATE(TagRequest);
 LACUNA_GROWN_JSON(TagList, (tags), removed)
 LACUNA_INSTANTIATE(TagList);
-LACUNA_MESSAGE(DropRequest, number, grace_s, force, undo, undos);
+LACUNA_GROWN_JSON(DropRequest, (number, grace_s, force, undo, undos), exact)
+LACUNA_INSTANTIATE(DropRequest);
 LACUNA_MESSAGE(DropReply, last, ends_ms, followed);
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreRequest::Table, head, expired_below, spared, kept,
-                                   dropped_through)
+LACUNA_GROWN_JSON(RestoreRequest::Table, (head, expired_below, spared, kept, dropped_through),
+                  dropped, state, partners)
 LACUNA_GROWN_JSON(RestoreRequest, (tables, tags), removed_tags)
 LACUNA_INSTANTIATE(RestoreRequest);
 

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/result.h"
 #include "format/token.h"
+#include "net/runs.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the library chooses these names.
 template <>
@@ -65,6 +66,11 @@ struct nlohmann::adl_serializer<std::optional<T>> {
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace lacuna::net {
+
+// NOLINTBEGIN(readability-identifier-naming): the library chooses these names.
+void to_json(nlohmann::json& out, const Run& run);
+void from_json(const nlohmann::json& in, Run& run);
+// NOLINTEND(readability-identifier-naming)
 
 // Deterministic: equal messages give equal bytes.
 template <typename Message>

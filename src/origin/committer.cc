@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <set>
 
 #include "format/new_table.h"
@@ -18,8 +19,9 @@ namespace {
 // present through a faster clock could starve a commit.
 constexpr int64_t kLeadPerAttemptMs = 50;
 
+// Only a number that is taken rules the commit out for good, since a drop can be undone.
 Error HeadMoved(const format::Token& token, const TableState& state) {
-  return Fail(Code::kConflict, Reason::kHeadMoved,
+  return Fail(token.number <= state.head ? Code::kConflict : Code::kStale, Reason::kHeadMoved,
               "the new version {0}@{1} was not built on the head, which is now {0}@{2}{3}",
               token.table, token.number, state.head, state.dropped() ? " and is dropped" : "");
 }
@@ -52,12 +54,30 @@ Status CheckTablesTogether(const std::vector<std::string>& tables) {
               net::kTablesTogetherMax);
 }
 
+// An earlier table's versions show again after an undo or a restore, but its ids are not this
+// one's.
+Result<std::optional<Record>> Committer::Find(const History& history,
+                                              const std::string& commit_id) {
+  LACUNA_ASSIGN(std::optional<Record> record, history.Find(commit_id));
+  const TableState& state = history.state();
+  if (!record || record->number == state.head) return record;
+  if (state.dropped()) return std::nullopt;
+  LACUNA_ASSIGN(const format::Root head,
+                graph_.ReadRoot({history.table(), state.head, state.root}));
+  const auto first = head.properties.find(format::kFirstVersionProperty);
+  if (first != head.properties.end() &&
+      record->number < std::strtoull(first->second.c_str(), nullptr, 10)) {
+    return std::nullopt;
+  }
+  return record;
+}
+
 Result<std::vector<net::Version>> Committer::FindAndConfirm(const std::vector<History>& histories,
                                                             const std::string& commit_id) {
   std::vector<net::Version> versions;
   for (const History& history : histories) {
     LACUNA_TRY(CheckOneHistory(history));
-    LACUNA_ASSIGN(const std::optional<Record> record, history.Find(commit_id));
+    LACUNA_ASSIGN(const std::optional<Record> record, Find(history, commit_id));
     if (record) versions.push_back(Describe(history, *record));
   }
   if (versions.empty()) return versions;
@@ -156,7 +176,7 @@ Result<net::JointCommitReply> Committer::CommitJointly(const net::JointCommitReq
   std::optional<Error> no_space;  // etcd may say so of a write that it has made.
   const auto failure = [&](const Error& error) {
     const bool unknown = (moved_heads || in_doubt || no_space) &&
-                         error.reason != Reason::kHeadMoved &&
+                         (error.reason != Reason::kHeadMoved || error.code != Code::kConflict) &&
                          error.reason != Reason::kOutcomeUnknown;
     return unknown ? OutcomeUnknown(what, error) : error;
   };

@@ -36,6 +36,7 @@ class Committer {
   Result<Record> Prepare(const net::JointCommitRequest::Part& part, const History& history);
   Result<Change> Prepare(const net::JointCommitRequest& request, const std::string& publisher,
                          const std::vector<History>& histories, int attempt);
+  Result<std::optional<Record>> Find(const History& history, const std::string& commit_id);
   // Empty if the id is unused.
   Result<std::vector<net::Version>> FindAndConfirm(const std::vector<History>& histories,
                                                    const std::string& commit_id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/file_check.h"
+#include "origin/catalog/merge.h"
 #include "origin/catalog/sqlite_store.h"
 #include "origin/fleet/fleet.h"
 #include "origin/store/database.h"
@@ -32,6 +33,26 @@ Result<std::unique_ptr<CatalogStore>> OpenCatalogStore(FileSystem& file_system,
   return *std::move(store);
 }
 
+// The ledger of a lone origin that has become one of a tier may be damaged, or behind.
+Status TakeInFormerCatalog(FileSystem& file_system, const Options& options, Ledger& ledger) {
+  const Path path = options.data / "catalog.db";
+  if (const auto info = file_system.Stat(path); !info) {
+    return info.error().code == Code::kNotFound ? Status() : info.status();
+  }
+  const auto store = SqliteStore::Open(file_system, path);
+  if (!store && store.error().code == Code::kCorrupt) {
+    if (ledger.whole()) return SetAside(file_system, path, store.error());
+    return Fail(Code::kCorrupt, Reason::kDamagedDatabase,
+                "{}, and the ledger is lost too. If the other origins have its tables, move that "
+                "file away; otherwise restore a backup",
+                store.error().message);
+  }
+  LACUNA_TRY(store);
+  Peers peers(options, ledger.roster());
+  LACUNA_TRY(MergeFormerCatalog(ledger, peers, **store));
+  return ledger.Flush();
+}
+
 }  // namespace
 
 Core::Core(const Options& options, std::unique_ptr<BlobStore> store, std::unique_ptr<Leases> leases,
@@ -50,6 +71,7 @@ Result<std::unique_ptr<Core>> Core::Open(FileSystem& file_system, const Options&
   LACUNA_ASSIGN(auto store, BlobStore::Open(file_system, data, options.disk_reserve_bytes));
   LACUNA_ASSIGN(auto leases, Leases::Open(file_system, data / "leases.db", options.staging_grace));
   LACUNA_ASSIGN(auto ledger, Ledger::Open(file_system, data / "ledger.db"));
+  if (!options.lone()) LACUNA_TRY(TakeInFormerCatalog(file_system, options, *ledger));
   LACUNA_ASSIGN(auto catalog_store, OpenCatalogStore(file_system, options, *ledger));
   return std::unique_ptr<Core>(new Core(options, std::move(store), std::move(leases),
                                         std::move(ledger), std::move(catalog_store)));

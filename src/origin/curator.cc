@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
 
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
@@ -12,30 +13,45 @@ namespace lacuna::origin {
 namespace {
 
 constexpr std::chrono::seconds kGraceMax = std::chrono::years(100);
+// Of a drop that did not record its grace, so far back are the clocks' steps discounted.
+constexpr std::chrono::milliseconds kUsualGrace = std::chrono::days(7);
+constexpr auto kClocksAwaited = std::chrono::seconds(1);
 // A reader's "now" may be a little ahead of the origins'. That much is waited out.
 constexpr int64_t kSettleWaitMaxMs = 250;
 
+bool Names(const net::ExpireRequest& rule, uint64_t number) {
+  if (!rule.only) return true;
+  const auto run = std::ranges::lower_bound(*rule.only, number, {}, &net::Run::last);
+  return run != rule.only->end() && run->first <= number;
+}
+
+// A version is old enough if the next was committed by `cutoff_ms`.
 Result<net::ExpireReply> ApplyRule(const net::ExpireRequest& rule, const History& history,
-                                   int64_t now_ms, Retention& retention) {
-  std::vector<std::pair<uint64_t, int64_t>> unexpired;  // With their times.
-  LACUNA_TRY(history.ForEachUnexpired(
-      [&](const Record& record) { unexpired.emplace_back(record.number, record.time_ms); }));
+                                   int64_t cutoff_ms, Retention& retention) {
+  std::vector<std::pair<Tip, int64_t>> unexpired;  // With their times.
+  LACUNA_TRY(history.ForEachUnexpired([&](const Record& record) {
+    unexpired.emplace_back(Tip{record.number, record.root}, record.time_ms);
+  }));
+  uint64_t last_due = history.state().head;
+  for (uint64_t kept = 0; last_due > 0 && kept < rule.keep_last; --last_due) {
+    kept += retention.Dropped(last_due) ? 0 : 1;
+  }
   net::ExpireReply reply;
   std::set<uint64_t> remaining;
   for (size_t i = 0; i < unexpired.size(); ++i) {
-    const uint64_t number = unexpired[i].first;
+    const Tip& version = unexpired[i].first;
+    const uint64_t number = version.number;
     const bool hidden = retention.Dropped(number);  // Those wait for their grace.
-    bool due = !hidden && history.state().head - number >= rule.keep_last &&
-               !retention.kept.contains(number) && history.TagsOf(number).empty();
+    bool due = !hidden && number <= last_due && Names(rule, number) &&
+               !retention.kept.contains(number) && history.TagsOf(version).empty();
     if (due) {
       // The head is not due, so there is a next one.
       int64_t replaced_ms = unexpired[i + 1].second;
-      if (unexpired[i + 1].first != number + 1) {
+      if (unexpired[i + 1].first.number != number + 1) {
         LACUNA_ASSIGN(const Record next, history.At(number + 1));
         replaced_ms = next.time_ms;
       }
-      due = static_cast<uint64_t>(std::max<int64_t>(now_ms - replaced_ms, 0) / 1000) >=
-            rule.older_than_s;
+      due = replaced_ms <= cutoff_ms;
     }
     if (due) {
       reply.expired.push_back(number);
@@ -47,6 +63,7 @@ Result<net::ExpireReply> ApplyRule(const net::ExpireRequest& rule, const History
   if (rule.dry_run || reply.expired.empty()) return reply;
   retention.expired_below = std::max(retention.expired_below, reply.expired.back() + 1);
   retention.spared = {remaining.begin(), remaining.lower_bound(retention.expired_below)};
+  if (rule.only) retention.Shorten();  // Publishers are upgraded after the origins.
   return reply;
 }
 
@@ -82,7 +99,7 @@ Status CheckNothingIsKept(const History& history) {
   const Retention& retention = history.state().retention;
   LACUNA_TRY(history.ForEachUnexpired([&](const Record& record) {
     if (retention.Dropped(record.number)) return;
-    if (const auto tags = history.TagsOf(record.number); !tags.empty()) {
+    if (const auto tags = history.TagsOf({record.number, record.root}); !tags.empty()) {
       cause = std::format("version {} has the tag {}", record.number, tags.front());
     } else if (retention.kept.contains(record.number)) {
       cause = std::format("version {} is marked to be kept", record.number);
@@ -130,10 +147,16 @@ Result<bool> Curator::Make(StoreSession session, const Change& change, const Mar
                            const std::string& what) {
   if (!change.transaction().writes.empty()) {
     Result<bool> swapped = catalog_.Swap(session, change);
-    if (!swapped && swapped.error().code == Code::kUnavailable) {
-      return OutcomeUnknown(what, swapped.error());
+    if (swapped && !*swapped) return false;
+    if (!swapped && swapped.error().reason == Reason::kCatalogFull) {
+      // etcd may say so of a write that it has made.
+      const Result<bool> made = catalog_.Holds(session, change);
+      if (!made) return OutcomeUnknown(what, swapped.error());
+      if (!*made) return swapped;
+    } else if (!swapped) {
+      return swapped.error().code == Code::kInvalid ? swapped
+                                                    : OutcomeUnknown(what, swapped.error());
     }
-    if (!swapped || !*swapped) return swapped;
   }
   // Even with no change: this may be the retry of a call that got no further.
   const Status confirmed = catalog_.Confirm(mark);
@@ -151,13 +174,34 @@ Status Curator::ChangeRetention(const std::string& table, const Edit& edit) {
     LACUNA_TRY(edit(history, to.retention));
     Change change;
     if (to != history.state()) {
-      to.retention.revision = NextRevision(history.state().retention.revision, peers_.NowMs());
+      to.retention.revision = RevisionAfter(history.state().retention.revision);
       change.Set(table, history.state(), to);
     }
     LACUNA_ASSIGN(const bool made, Make(session, change, Mark::Of(table, to), "table " + table));
     if (made) return {};
   }
   return Contended("table " + table);
+}
+
+uint64_t Curator::RevisionAfter(uint64_t revision) const {
+  return NextRevision(revision, ledger_.roster(), peers_.NowMs());
+}
+
+Result<int64_t> Curator::SurelyAgoMs(uint64_t seconds) {
+  if (seconds == 0) return std::numeric_limits<int64_t>::max();
+  const auto span_ms = static_cast<int64_t>(std::min<uint64_t>(seconds, kGraceMax.count()) * 1000);
+  if (!peers_.SurelyAgoMs(span_ms)) peers_.Ping();
+  if (const std::optional<int64_t> time_ms = peers_.SurelyAgoMs(span_ms)) return *time_ms;
+  return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
+              "too few origins answer to tell how old the versions are");
+}
+
+std::chrono::milliseconds Curator::GraceLeft(const origin::Drop& drop) const {
+  const int64_t grace_ms = drop.grace_ms > 0 ? drop.grace_ms : kUsualGrace.count();
+  const std::optional<int64_t> ago_ms = peers_.SurelyAgoMs(grace_ms);
+  if (!ago_ms) return kClocksAwaited;
+  // By then, any step that the clocks have made so far no longer counts.
+  return std::chrono::milliseconds(std::min(drop.ends_ms - grace_ms - *ago_ms, grace_ms));
 }
 
 Result<net::ExpireReply> Curator::Expire(const std::string& table,
@@ -169,7 +213,8 @@ Result<net::ExpireReply> Curator::Expire(const std::string& table,
   net::ExpireReply reply;
   LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
     LACUNA_TRY(CheckExists(history));
-    LACUNA_ASSIGN(reply, ApplyRule(request, history, peers_.NowMs(), retention));
+    LACUNA_ASSIGN(const int64_t cutoff_ms, SurelyAgoMs(request.older_than_s));
+    LACUNA_ASSIGN(reply, ApplyRule(request, history, cutoff_ms, retention));
     return {};
   }));
   return reply;
@@ -229,7 +274,7 @@ Result<Tag> Curator::DraftTag(const net::TagRequest& request, const Tag& from,
     to.versions[tables[i]] = {version.token.number, version.token.root};
     // This fails any expiry or drop that has not seen the tag.
     TableState touched = state;
-    touched.retention.revision = NextRevision(state.retention.revision, peers_.NowMs());
+    touched.retention.revision = RevisionAfter(state.retention.revision);
     change.Set(tables[i], state, touched);
   }
   return to;
@@ -258,14 +303,15 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
       return Fail(Code::kDenied, Reason::kNoGrant,
                   "{} may not publish to every table that the tag {} names", publisher.name, name);
     }
-    if (to.removed && !from.removed && request.revision.value_or(from.revision) != from.revision) {
+    if (to.removed != from.removed && request.revision.value_or(from.revision) != from.revision) {
       return Fail(Code::kConflict, Reason::kTableChanged,
-                  "the tag {} was put back after this command began, so it stays", name);
+                  "the tag {} was {} after this command began, so it stays so", name,
+                  from.removed ? "removed" : "put back");
     }
     if (from.revision == 0) to = {to.versions, peers_.NowMs(), publisher.name, request.id};
     // A tag that is given again is written too, so that it outranks a removal that was lost.
     if (to != from || !change.transaction().writes.empty()) {
-      to.revision = NextRevision(from.revision, peers_.NowMs());
+      to.revision = RevisionAfter(from.revision);
       change.Set(name, from, to);
     }
     const Mark mark{.table = to.versions.begin()->first, .tag = name, .tag_revision = to.revision};
@@ -275,38 +321,54 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
   return Contended("a table of tag " + name);
 }
 
+// Returns the last version of the table that is dropped.
+Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropRequest& request,
+                                    Retention& retention, net::DropReply& reply) const {
+  const uint64_t head = history.state().head;
+  const int64_t now_ms = peers_.NowMs();
+  std::vector<origin::Drop>& drops = retention.drops;
+  auto drop = std::ranges::find_if(
+      drops, [&](const origin::Drop& each) { return each.Hides(request.number); });
+  reply.ends_ms = now_ms;
+  if (request.number <= retention.freed_through) return retention.freed_through;
+  if (retention.Freed(request.number)) return drop->through;
+
+  const auto grace_ms =
+      static_cast<int64_t>(std::min<uint64_t>(request.grace_s, kGraceMax.count()) * 1000);
+  origin::Drop asked{.through = head, .ends_ms = now_ms};
+  if (grace_ms > 0) asked.ends_ms = peers_.EarlyAndLateMs().second + grace_ms;
+  if (request.exact) asked.grace_ms = grace_ms;  // Publishers are upgraded after the origins.
+  if (drop == drops.end()) {
+    if (request.exact && request.number != head) {
+      return Fail(Code::kConflict, Reason::kTableChanged,
+                  "table {} has had commits since this command began, so it was not dropped",
+                  history.table());
+    }
+    if (!request.force) LACUNA_TRY(CheckNothingIsKept(history));
+    drop = drops.insert(drop, asked);
+  }
+  asked.through = drop->through;
+  if (asked.ends_ms < drop->ends_ms) *drop = asked;
+  reply.ends_ms = drop->ends_ms;
+  if (grace_ms > 0) return asked.through;
+  retention.EndGraces(now_ms,
+                      [&](const origin::Drop& each) { return each.through == asked.through; });
+  return asked.through;
+}
+
 Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRequest& request) {
   net::DropReply reply;
   uint64_t last = 0;
   LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
     const uint64_t head = history.state().head;
-    const int64_t now_ms = peers_.NowMs();
-    std::vector<origin::Drop>& drops = retention.drops;
     if (request.number == 0 || request.number > head) return CheckExists(history, request.number);
     const bool is_dropped = retention.Dropped(request.number);
     if (request.undos != retention.undos && (is_dropped || !request.undo)) {
       return Fail(Code::kConflict, Reason::kDropUndone,
                   "a drop of {} was undone after this command began, so it changed nothing", table);
     }
-    const auto drop = std::ranges::find_if(
-        drops, [&](const origin::Drop& each) { return each.Hides(request.number); });
-    if (request.undo) {
-      LACUNA_ASSIGN(last, Undo(history, request.number, retention));
-    } else if (retention.Freed(request.number)) {
-      last = request.number <= retention.freed_through ? retention.freed_through : drop->through;
-      reply.ends_ms = now_ms;
-    } else {
-      const uint64_t grace_s = std::min<uint64_t>(request.grace_s, kGraceMax.count());
-      reply.ends_ms = now_ms + static_cast<int64_t>(grace_s * 1000);
-      last = is_dropped ? drop->through : head;
-      if (is_dropped) {
-        reply.ends_ms = drop->ends_ms = std::min(drop->ends_ms, reply.ends_ms);
-      } else {
-        if (!request.force) LACUNA_TRY(CheckNothingIsKept(history));
-        drops.push_back({head, reply.ends_ms});
-      }
-      retention.EndGraces(now_ms);
-    }
+    LACUNA_ASSIGN(last, request.undo ? Undo(history, request.number, retention)
+                                     : DraftDrop(history, request, retention, reply));
     reply.followed = last < head;
     return {};
   }));
@@ -316,19 +378,24 @@ Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRe
 
 Status Curator::EndGraces(const std::string& table) {
   return ChangeRetention(table, [&](const History& /*history*/, Retention& retention) {
-    retention.EndGraces(peers_.NowMs());
+    retention.EndGraces(peers_.NowMs(),
+                        [&](const origin::Drop& drop) { return GraceLeft(drop).count() <= 0; });
     return Status();
   });
 }
 
-Status Curator::AcceptHistory() {
+Status Curator::AcceptHistory(std::optional<int64_t> seen_ms) {
   const std::string what = "what hosts accept";
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
     LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
     const int64_t from_ms = ledger_.accepted_ms();
-    const int64_t to_ms = std::max(from_ms + 1, peers_.NowMs());
-    LACUNA_ASSIGN(const bool made, Make(session, Change().SetAccepted(from_ms, to_ms),
-                                        {.accepted_ms = to_ms}, what));
+    int64_t to_ms = from_ms;
+    Change change;
+    if (from_ms <= seen_ms.value_or(from_ms)) {
+      to_ms = std::max(from_ms + 1, peers_.NowMs());
+      change.SetAccepted(from_ms, to_ms);
+    }
+    LACUNA_ASSIGN(const bool made, Make(session, change, {.accepted_ms = to_ms}, what));
     if (made) return {};
   }
   return Contended(what);
@@ -343,7 +410,7 @@ Status Curator::Settle(int64_t time_ms) {
     Change change;
     if (from_ms < time_ms) {
       // All the past at once, so that other times need no write.
-      to_ms = peers_.NowMs() - 1;
+      to_ms = peers_.EarlyAndLateMs().first - 1;
       if (time_ms > to_ms + kSettleWaitMaxMs) {
         return Fail(Code::kStale, Reason::kTimeNotSettled,
                     "that time has not come yet, so a commit could still change the answer; by the "

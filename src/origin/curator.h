@@ -3,7 +3,9 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "net/moment_wire.h"
@@ -18,7 +20,7 @@ namespace lacuna::origin {
 // their meanings.
 class Curator {
  public:
-  Curator(Catalog& catalog, const Ledger& ledger, const Peers& peers)
+  Curator(Catalog& catalog, const Ledger& ledger, Peers& peers)
       : catalog_(catalog), ledger_(ledger), peers_(peers) {}
 
   Result<net::ExpireReply> Expire(const std::string& table, const net::ExpireRequest& request);
@@ -29,8 +31,11 @@ class Curator {
   Result<net::DropReply> Drop(const std::string& table, const net::DropRequest& request);
   // Expires the versions of any drop whose grace has ended.
   Status EndGraces(const std::string& table);
-  // Raises net::HeadsReply::accepted_ms.
-  Status AcceptHistory();
+  // How long to wait before asking again. It has ended unless that is positive. See
+  // Peers::SurelyAgoMs(). Never blocks.
+  std::chrono::milliseconds GraceLeft(const origin::Drop& drop) const;
+  // Raises net::HeadsReply::accepted_ms, unless it is already above `seen_ms`.
+  Status AcceptHistory(std::optional<int64_t> seen_ms);
 
   // Makes sure that no later commit is given this time or an earlier one. Fails with
   // kTimeNotSettled if it has not come yet.
@@ -43,6 +48,11 @@ class Curator {
   using Edit = std::function<Status(const History& history, Retention& retention)>;
 
   Status ChangeRetention(const std::string& table, const Edit& edit);
+  uint64_t RevisionAfter(uint64_t revision) const;
+  // The latest time that is surely so long ago.
+  Result<int64_t> SurelyAgoMs(uint64_t seconds);
+  Result<uint64_t> DraftDrop(const History& history, const net::DropRequest& request,
+                             Retention& retention, net::DropReply& reply) const;
   Result<Tag> DraftTag(const net::TagRequest& request, const Tag& from, Change& change) const;
   // Whether the change, if there is one, was made and `mark` confirmed. Otherwise try again.
   Result<bool> Make(StoreSession session, const Change& change, const Mark& mark,
@@ -50,7 +60,7 @@ class Curator {
 
   Catalog& catalog_;
   const Ledger& ledger_;
-  const Peers& peers_;
+  Peers& peers_;
   std::atomic<int64_t> settled_ms_ = 0;  // Confirmed.
 };
 

@@ -19,6 +19,7 @@
 namespace lacuna::origin {
 namespace {
 
+constexpr const char* kClockFile = "clock.json";
 constexpr size_t kDefaultThreadsMax = 8;
 constexpr size_t kDefaultTransfersPerThread = 16;
 // Each waiting read ties up a connection, so a longer queue costs the thread more handshakes.
@@ -170,7 +171,7 @@ class RunningOrigin final : public Origin {
     FlushLedger();
   }
 
-  Status Start(const Options& options) {
+  Status Start(FileSystem& file_system, const Options& options) {
     const net::ServerOptions server{.listen = options.listen,
                                     .tls = options.tls,
                                     .io_threads = options.threads,
@@ -190,6 +191,12 @@ class RunningOrigin final : public Origin {
       FlushLedger();
     });
     Repeat(kChoreInterval, [this] { steward_.pulse().Beat(); });
+    // If the disk fails this, a restart takes more of the time since for a step, and no less.
+    const auto save_clock = [this, &file_system, path = options.data / kClockFile] {
+      std::ignore = core_->peers().clock().Save(file_system, path);
+    };
+    save_clock();
+    Repeat(kChoreInterval, save_clock);
     if (!options.lone()) Repeat(kPingPause, [this] { Ping(); });
     Repeat(kGossipInterval, [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
       gossip.Round();
@@ -294,9 +301,10 @@ Status CheckOptions(Options options) {
 Result<std::unique_ptr<Origin>> Origin::Start(FileSystem& file_system, Options options) {
   LACUNA_ASSIGN(options, Complete(std::move(options)));
   LACUNA_ASSIGN(auto core, Core::Open(file_system, options));
+  LACUNA_TRY(core->peers().clock().Load(file_system, options.data / kClockFile));
   options.tls->RememberRevocationsIn(options.data);
   auto origin = std::make_unique<RunningOrigin>(std::move(core), options);
-  LACUNA_TRY(origin->Start(options));
+  LACUNA_TRY(origin->Start(file_system, options));
   return origin;
 }
 

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "origin/catalog/import.h"
 #include "origin/catalog/messages.h"
+#include "origin/catalog/recovery.h"
 #include "origin/committer.h"
 
 namespace lacuna::origin {
@@ -12,32 +14,100 @@ namespace {
 
 constexpr const char* kStage = "restore";
 
-Result<TableState> StateOf(const net::RestoreRequest::Table& table, uint64_t revision) {
+// Of a backup that does not say which commits their publishers have seen, so many are in doubt.
+constexpr uint64_t kCommitsInDoubt = 1'000;
+
+Status CheckRetention(const net::RestoreRequest::Table& table) {
   const uint64_t head = table.head.number;
   const auto in_history = [&](uint64_t number) { return number > 0 && number <= head; };
-  if (table.expired_below > head ||
-      table.dropped_through >= std::max<uint64_t>(table.expired_below, 1) ||
-      !std::ranges::all_of(table.spared, in_history) ||
-      !std::ranges::all_of(table.kept, in_history)) {
-    return Fail(Code::kInvalid, Reason::kBadMessage,
-                "the retention of {} names versions that it lacks", table.head.table);
+  const auto below = [&](const net::Run& run) {
+    return run.first > 0 && run.last < table.expired_below;
+  };
+  if (table.expired_below <= head &&
+      table.dropped_through < std::max<uint64_t>(table.expired_below, 1) &&
+      std::ranges::all_of(table.spared, below) && std::ranges::all_of(table.dropped, below) &&
+      std::ranges::all_of(table.kept, in_history)) {
+    return {};
   }
-  return TableState{.head = head,
-                    .root = table.head.root,
-                    .retention = {.revision = revision,
-                                  .expired_below = table.expired_below,
-                                  .spared = {table.spared.begin(), table.spared.end()},
-                                  .kept = {table.kept.begin(), table.kept.end()},
-                                  .seen_through = head,
-                                  .freed_through = table.dropped_through}};
+  return Fail(Code::kInvalid, Reason::kBadMessage,
+              "the retention of {} names versions that it lacks", table.head.table);
+}
+
+Result<TableState> SavedState(const net::RestoreRequest::Table& table) {
+  const uint64_t head = table.head.number;
+  if (table.state.empty()) {
+    return TableState{.head = head,
+                      .root = table.head.root,
+                      .retention = {.seen_through = head - std::min(head, kCommitsInDoubt)},
+                      .partners = table.partners};
+  }
+  LACUNA_ASSIGN(TableState state, net::FromJson<TableState>(table.state));
+  if (state.tip() == Tip{head, table.head.root} && state.rivals.empty()) return state;
+  return Fail(Code::kInvalid, Reason::kBadMessage,
+              "the state of {} is not that of its last version", table.head.table);
+}
+
+// All that was saved, except for which versions there are, which the backup's blobs decide.
+Result<TableState> StateOf(const net::RestoreRequest::Table& table, uint64_t revision,
+                           int64_t now_ms) {
+  LACUNA_TRY(CheckRetention(table));
+  LACUNA_ASSIGN(TableState state, SavedState(table));
+  Retention& retention = state.retention;
+  retention.revision = revision;
+  retention.expired_below = table.expired_below;
+  retention.freed_through = table.dropped_through;
+  retention.kept = {table.kept.begin(), table.kept.end()};
+  retention.spared.clear();
+  for (const auto& [first, last] : table.spared) {
+    for (uint64_t number = first; number <= last; ++number) retention.spared.insert(number);
+  }
+  retention.Shorten();
+  retention.drops.clear();
+  for (const auto& [first, last] : table.dropped) {
+    retention.drops.push_back({last, now_ms + Drop::kNever.count(), first});
+  }
+  return state;
+}
+
+Result<std::vector<Record>> PageOf(const Ledger& ledger, const std::string& table, uint64_t first,
+                                   uint64_t head) {
+  const uint64_t last = std::min(head, first + Ledger::kPageRecords - 1);
+  const History history = ledger.Of(table);
+  return history.state().head >= head ? history.Range(first, last)
+                                      : ledger.Staged(table, first, last);
+}
+
+// The catalog gets only the last records, so the rest must outlast this origin elsewhere.
+Status ShareRecords(Core& core, const std::string& table, uint64_t head) {
+  const Roster roster = core.ledger().roster();
+  if (head <= kRecordsInCatalog || !MayTrim(roster)) return {};
+  std::set<std::string> holders = roster.With(Standing::kActive);
+  const size_t needed = WitnessesNeeded(holders.size());
+  std::string cause;
+  for (uint64_t first = 1; first <= head; first += Ledger::kPageRecords) {
+    LACUNA_ASSIGN(const auto records, PageOf(core.ledger(), table, first, head));
+    const auto questions =
+        core.peers().ToOthers(holders, kStagePath, net::ToJson(StageRequest{table, records}));
+    const auto answers = core.peers().Ask(questions, {});
+    for (size_t i = 0; i < questions.size(); ++i) {
+      if (answers[i]) continue;
+      holders.erase(questions[i].address);
+      cause = answers[i].error().message;
+    }
+    if (holders.size() >= needed) continue;
+    return Fail(
+        Code::kUnavailable, Reason::kTooFewOrigins,
+        "only {} of the {} origins needed stored the history of {}, so nothing was restored ({})",
+        holders.size(), needed, table, cause);
+  }
+  return {};
 }
 
 // As a commit does, for each version that has not expired.
 Status EnsureCopies(Core& core, const std::string& table, const TableState& state) {
   std::vector<Digest> roots;
   for (uint64_t first = 1; first <= state.head; first += Ledger::kPageRecords) {
-    const uint64_t last = std::min(state.head, first + Ledger::kPageRecords - 1);
-    LACUNA_ASSIGN(const auto records, core.ledger().Staged(table, first, last));
+    LACUNA_ASSIGN(const auto records, PageOf(core.ledger(), table, first, state.head));
     for (const Record& record : records) {
       if (state.retention.Expired(record.number)) continue;
       LACUNA_ASSIGN(const format::Root root,
@@ -58,6 +128,12 @@ Status EnsureCopies(Core& core, const std::string& table, const TableState& stat
 Status StageHistory(Core& core, const net::HistoryReply& history) {
   if (history.versions.empty()) return {};
   const std::string& table = history.versions.front().token.table;
+  if (core.ledger().Of(table).state().head > 0) return {};
+  Digest parent;
+  if (const uint64_t before = history.versions.front().token.number - 1; before > 0) {
+    LACUNA_ASSIGN(const auto earlier, core.ledger().AsStaged(table, before, before));
+    if (!earlier.empty()) parent = earlier.front().root;
+  }
   std::vector<Record> records;
   for (const net::Version& version : history.versions) {
     if (version.token.table != table || version.commit_id.size() > net::kCommitIdBytesMax) {
@@ -66,6 +142,7 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
     }
     records.push_back({.number = version.token.number,
                        .root = version.token.root,
+                       .parent = std::exchange(parent, version.token.root),
                        .uuid = version.uuid,
                        .time_ms = version.time_ms,
                        .operation = version.operation,
@@ -78,13 +155,16 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
 
 Status Restore(Core& core, const net::RestoreRequest& request) {
   LACUNA_TRY(core.catalog().Refresh());
-  const uint64_t revision = NextRevision(0, core.peers().NowMs());
+  const int64_t now_ms = core.peers().NowMs();
+  const uint64_t revision = NextRevision(0, core.ledger().roster(), now_ms);
   Summary summary;
   for (const net::RestoreRequest::Table& table : request.tables) {
     const std::string& name = table.head.table;
-    LACUNA_ASSIGN(summary.tables[name], StateOf(table, revision));
-    if (core.ledger().Of(name).state().head > 0) continue;
-    LACUNA_TRY(EnsureCopies(core, name, summary.tables[name]));
+    LACUNA_ASSIGN(const TableState state, StateOf(table, revision, now_ms));
+    summary.tables[name] = state;
+    LACUNA_ASSIGN(const bool is_there, IsRestored(core.ledger().Of(name), state));
+    LACUNA_TRY(EnsureCopies(core, name, state));
+    if (!is_there) LACUNA_TRY(ShareRecords(core, name, state.head));
   }
   for (const net::Tag& tag : request.tags) {
     LACUNA_TRY(format::CheckTagName(tag.name));
@@ -109,10 +189,12 @@ Status Restore(Core& core, const net::RestoreRequest& request) {
   }
   if (summary.tables.empty()) return {};
   LACUNA_TRY(core.catalog().Import(summary));
-  // Ledgers follow the catalog in order, so one that has them all was asked about any one of them.
-  const auto& [table, state] = *summary.tables.begin();
-  const Status confirmed = core.catalog().Confirm({table, state.head, state.root});
-  if (!confirmed) return OutcomeUnknown("table " + table, confirmed.error());
+  // Ledgers follow the catalog in order, so one table stands for all whose records it has.
+  for (const auto& [table, state] : summary.tables) {
+    if (table != summary.tables.begin()->first && state.head <= kRecordsInCatalog) continue;
+    const Status confirmed = core.catalog().Confirm({table, state.head, state.root});
+    if (!confirmed) return OutcomeUnknown("table " + table, confirmed.error());
+  }
   spdlog::info("restored {} tables from a backup", summary.tables.size());
   return {};
 }

@@ -4,6 +4,7 @@ import pytest
 from publishing import heads, listing, values, write
 from tier_support import ask_head, keep_disks, replace_catalog, start_all, wait_for_head
 
+from harness.commits import Committer
 from harness.program import wait_until
 
 EXPIRE = ("--older-than=0", "--keep-last")
@@ -99,3 +100,59 @@ def test_choosing_its_history_does_not_either(cluster, tmp_path):
     assert [each["number"] for each in listing(cluster, "log", "t") if each["kept"]] == [3]
     for name, value in {"audit": 2, "t@3": 3, "t@6": 6}.items():
         assert values(cluster, "t", at=name) == [value]
+
+
+def stopped(cluster, table):
+    return {ask_head(cluster, origin, table) for origin in cluster.origins} == {"table_conflict"}
+
+
+def test_more_commits_than_etcd_keeps_return(cluster, tmp_path):
+    tokens = []
+
+    def change():
+        committer = Committer(cluster)
+        tokens.extend(committer.commit("long") for _ in range(70))
+
+    _, come_back = lose(cluster, tmp_path, change)
+    come_back()
+    wait_for_head(cluster, tokens[-1])
+
+
+@pytest.mark.parametrize("choice", ["drop", "commit"])
+def test_a_later_version_does_not_undo_a_drop_unasked(cluster, tmp_path, choice):
+    ends = {"drop": heads(cluster)["t"]}
+    absent, come_back = lose(
+        cluster, tmp_path, lambda: ends.update(commit=replace(cluster, tmp_path, 6))
+    )
+    cluster.run("drop", "t", "--force")
+    come_back()
+    wait_until(lambda: stopped(cluster, "t"), "the table to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    cluster.run("cluster", "resolve", ends[choice])
+    if choice == "drop":
+        assert "t" not in heads(cluster)
+        cluster.run("drop", "t", "--undo")
+    wait_for_head(cluster, ends[choice])
+    assert values(cluster, "t", at="old") == [1]
+
+
+@pytest.mark.parametrize("choice", ["given up", "later"])
+def test_every_table_of_a_disputed_commit_stops(cluster, tmp_path, choice):
+    ends = {"given up": [], "later": [replace(cluster, tmp_path, 1, "u")]}
+
+    def change():
+        lists = [tmp_path / f"{table}.staged" for table in "tu"]
+        path = write(tmp_path / "both.parquet", x=[6])
+        for table, staged in zip("tu", lists, strict=True):
+            cluster.run("publish", table, path, "--stage", staged)
+        ends["given up"] = cluster.run("commit", *lists).stdout.split()
+
+    absent, come_back = lose(cluster, tmp_path, change)
+    ends["later"].append(cluster.run("rollback", "t", 1).stdout.strip())
+    come_back()
+    wait_until(lambda: stopped(cluster, "t") and stopped(cluster, "u"), "both tables to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    for token in ends[choice]:
+        assert cluster.run("cluster", "resolve", token).stdout.strip() == token
+        wait_for_head(cluster, token)
+    assert [6 in values(cluster, table) for table in "tu"] == [choice == "given up"] * 2

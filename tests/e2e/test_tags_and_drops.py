@@ -127,6 +127,18 @@ def test_one_origins_wrong_clock_dates_no_commit(make_cluster, append):
     assert ask(cluster, "t", time_ms=now_ms() + 86_400_000) == "time_not_settled"
 
 
+def test_versions_of_a_table_that_is_gone_do_not_count_among_the_last(shared_cluster, append):
+    cluster = shared_cluster
+    for values_of_table, grace in (((1, 2), "1h"), ((3, 4), "0")):
+        for value in values_of_table:
+            append(cluster, "counted", value)
+        cluster.run("drop", "counted", "--grace", grace)
+    cluster.run("drop", "counted", "--undo")
+    assert listing(cluster, "expire", "counted", "--older-than=0", "--keep-last=2")["expired"] == [
+        1
+    ]
+
+
 def test_a_dropped_table_can_be_brought_back_during_its_grace(shared_cluster, append):
     cluster = shared_cluster
     token = append(cluster, "back", 1)

@@ -96,3 +96,21 @@ def test_nothing_is_freed_while_the_catalog_is_unreachable_or_empty(make_cluster
         node.start(wait=False)
     wait_settled(cluster)
     assert stored_files(cluster) == before
+
+
+def test_a_lapsed_stage_frees_nothing_of_a_commit_that_the_databases_have_lost(cluster, tmp_path):
+    origin = cluster.origin
+    ticks = Ticks(cluster, tmp_path / "files")
+    cluster.run("publish", "ticks", ticks.new_file(), "--stage", tmp_path / "list")
+    origin.stop()
+    earlier = {path: path.read_bytes() for path in origin.data.glob("*.db")}
+    origin.start()
+    cluster.run("commit", tmp_path / "list")
+    origin.stop()
+    before = stored_files(cluster)
+    for path, content in earlier.items():
+        path.write_bytes(content)
+    origin.restart(staging_grace="1s")
+    cluster.run("publish", "unfinished", ticks.new_file(), "--stage", tmp_path / "other")
+    wait_until(lambda: stored_files(cluster) <= before, "a later stage to lapse")
+    assert stored_files(cluster) == before

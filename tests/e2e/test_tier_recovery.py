@@ -210,6 +210,36 @@ def test_records_that_conflict_stop_their_table_until_an_operator_chooses(
     ticks.assert_latest()
 
 
+def test_a_verdict_discards_no_commit_that_it_did_not_hear_of(make_tier):
+    cluster, ticks = make_tier(5)
+    early, late, *rest = cluster.origins
+    put_back = keep_disks(rest)
+    ends = {}
+    for origin in (early, late):
+        wait_for_head(cluster, ticks.head)
+        ends[origin.name] = ticks.append()
+        wait_for_head(cluster, ticks.head)
+        origin.stop()
+    put_back()
+    replace_catalog(cluster)
+    start_all(rest)
+    go_on_without(cluster, [early, late])
+    cluster.publish("ticks", ticks.new_file())
+    early.start()
+    wait_until(lambda: ask_head(cluster, cluster.origins[-1]) == "table_conflict", "the conflict")
+    take_back(cluster, [early])
+
+    cluster.run("cluster", "retire", early.address)
+    wait_until(lambda: tier_status(cluster)[early.address]["retiring"], "it to retire")
+    time.sleep(1)  # It would have surveyed its disk by now, and found nothing to hand over.
+    assert "others lack" in cluster.run("cluster", "forget", early.address, check=False).stderr
+    take_back(cluster, [early])
+
+    cluster.run("cluster", "resolve", ends[early.name])
+    late.start()
+    wait_until(lambda: ask_head(cluster, early) == ends[late.name], "version 3 to return")
+
+
 def test_a_new_tier_can_start_without_one_of_its_origins(make_tier):
     cluster, _ = make_tier(4)
     for origin in cluster.origins:

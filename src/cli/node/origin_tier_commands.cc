@@ -128,11 +128,32 @@ Status RunStatus(net::Tier& tier, const TierArguments& arguments) {
   return {};
 }
 
+// A request that got no answer may still be on its way.
+Result<std::string> Change(net::Tier& tier, std::string_view path, const std::string& request,
+                           const net::Limit& limit = {}) {
+  Result<std::string> reply = tier.Post({}, path, request, limit);
+  if (reply || reply.error().code != Code::kUnavailable) return reply;
+  return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
+              "the request may or may not take effect, and is safe to repeat: {}",
+              reply.error().message);
+}
+
+// Absent if the origin is of an earlier release, which does not say.
+Result<std::optional<uint64_t>> RevisionOfSeat(net::Tier& tier, const std::string& address) {
+  const auto roster = origin::ParseReply<origin::Roster>(
+      tier.Post({}, origin::kRosterPath, "{}", {After(kTimeout)}));
+  if (!roster && roster.error().reason == Reason::kNoSuchCall) return std::nullopt;
+  LACUNA_TRY(roster);
+  const auto seat = roster->seats.find(address);
+  return seat == roster->seats.end() ? 0 : seat->second.revision;
+}
+
 Status SetStanding(net::Tier& tier, const std::string& address, origin::Standing standing,
                    std::string_view outcome, std::ostream& out = std::cout) {
-  const std::string request = net::ToJson(origin::StandingRequest{address, standing});
+  LACUNA_ASSIGN(const std::optional<uint64_t> revision, RevisionOfSeat(tier, address));
+  const std::string request = net::ToJson(origin::StandingRequest{address, standing, revision});
   LACUNA_ASSIGN(const std::string reply,
-                tier.Post({}, origin::kStandingPath, request, {After(kTimeout)}));
+                Change(tier, origin::kStandingPath, request, {After(kTimeout)}));
   LACUNA_ASSIGN(const net::Membership membership, net::Decode<net::Membership>(reply));
   out << Printable(address) << ' ' << outcome << '\n';
   if (const size_t copies = net::Placement(membership.members).copies(); copies < net::kCopies) {
@@ -159,7 +180,7 @@ Status RunForget(net::Tier& tier, const TierArguments& arguments) {
 Status RunResolve(net::Tier& tier, const TierArguments& arguments) {
   LACUNA_ASSIGN(const format::Token keep, format::Token::Parse(arguments.token));
   LACUNA_ASSIGN(const std::string reply,
-                tier.Post({}, origin::kVerdictPath, net::ToJson(origin::Verdict{keep})));
+                Change(tier, origin::kVerdictPath, net::ToJson(origin::Verdict{keep})));
   LACUNA_ASSIGN(const auto verdict, net::FromJson<origin::Verdict>(reply));
   std::cerr << std::format("Table {} has one history. Its head:\n", keep.table);
   std::cout << verdict.keep.ToString() << '\n';
@@ -167,7 +188,9 @@ Status RunResolve(net::Tier& tier, const TierArguments& arguments) {
 }
 
 Status RunAcceptHistory(net::Tier& tier, const TierArguments& /*arguments*/) {
-  LACUNA_TRY(tier.Post({}, origin::kAcceptPath, "{}"));
+  LACUNA_ASSIGN(const net::HeadsReply seen, tier.Heads({}, {After(kTimeout)}));
+  LACUNA_TRY(
+      Change(tier, origin::kAcceptPath, net::ToJson(origin::AcceptRequest{seen.accepted_ms})));
   std::cerr << "At its next query of each table, every host gives up the versions that it has seen "
                "and the origins lack.\n";
   return {};

@@ -77,11 +77,10 @@ Status RunTag(PublisherSession& session, const TagArguments& arguments) {
     LACUNA_ASSIGN(const net::Version version, publish::Table(tier, table, "").Resolve(text));
     request.tables.back().number = version.token.number;
   }
-  if (arguments.remove) {
-    LACUNA_ASSIGN(const net::TagList list, tier.Tags());
-    const auto known = std::ranges::find(list.tags, request.name, &net::Tag::name);
-    request.revision = known == list.tags.end() ? 0 : known->revision;
-  }
+  LACUNA_ASSIGN(const net::TagList list, tier.Tags());
+  const std::vector<net::Tag>& before = arguments.remove ? list.tags : list.removed;
+  const auto known = std::ranges::find(before, request.name, &net::Tag::name);
+  request.revision = known == before.end() ? 0 : known->revision;
   LACUNA_ASSIGN(const net::Tag tag, tier.SetTag(request));
   if (arguments.remove)
     session.Tell(std::format("removed the tag {}; these can now expire", tag.name));
@@ -143,6 +142,10 @@ Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found, u
   net::DropRequest request{.number = found.undoable, .undo = true, .undos = found.undos};
   bool again = false;
   if (found.undoable == 0) {
+    if (!found.dropped && found.undos > 0) {  // This may be a repeat of the command that undid it.
+      return Fail(Code::kInvalid, Reason::kNotDropped,
+                  "table {} has not been dropped since it was last brought back", table.name());
+    }
     LACUNA_ASSIGN(request.number, LastDropped(table, head));
   } else if (found.dropped && found.undoable < head) {
     LACUNA_ASSIGN(again, CommitAgain(table, found.undoable));
@@ -166,6 +169,21 @@ std::string DropOutcome(const net::DropReply& reply) {
                      FormatWallMicros(reply.ends_ms * 1000));
 }
 
+// A commit may come between the two calls, so that conflict is tried again. If the name has been
+// dropped meanwhile, the request still means the table that the command saw.
+Result<net::DropReply> Drop(publish::Table& table, net::DropRequest request) {
+  constexpr int kAttemptsMax = 16;
+  for (int attempt = 1;; ++attempt) {
+    Result<net::DropReply> reply = table.tier().Drop(table.name(), request);
+    if (reply || reply.error().reason != Reason::kTableChanged || attempt == kAttemptsMax)
+      return reply;
+    LACUNA_ASSIGN(const net::HeadsReply heads, table.tier().Heads({.tables = {{table.name()}}}));
+    LACUNA_ASSIGN(const net::Version meant, table.tier().Resolve(table.name(), request.number));
+    const std::optional<net::Version>& head = heads.tables.front().version;
+    if (head && !meant.dropped) request.number = head->token.number;
+  }
+}
+
 Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
   publish::Table& table = session.table();
   const auto newest = table.tier().History(table.name(), {.limit = 1}, {After(kHeadPatience)});
@@ -179,8 +197,9 @@ Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
   const net::DropRequest request{.number = head,
                                  .grace_s = static_cast<uint64_t>(grace.count()),
                                  .force = arguments.force,
-                                 .undos = heads.tables.front().undos};
-  LACUNA_ASSIGN(const net::DropReply reply, table.tier().Drop(table.name(), request));
+                                 .undos = heads.tables.front().undos,
+                                 .exact = true};
+  LACUNA_ASSIGN(const net::DropReply reply, Drop(table, request));
   session.Tell(DropOutcome(reply));
   if (!arguments.json) return session.Print(reply.last.token.ToString());
   Json result = VersionJson(reply.last);

@@ -81,12 +81,22 @@ std::string Runs(const std::vector<uint64_t>& numbers) {
   return text;
 }
 
+// The request names its versions, since a copy of it may reach an origin much later.
+Result<net::ExpireReply> Expire(publish::Table& table, net::ExpireRequest request) {
+  const bool dry_run = std::exchange(request.dry_run, true);
+  LACUNA_ASSIGN(net::ExpireReply due, table.tier().Expire(table.name(), request));
+  if (dry_run || due.expired.empty()) return due;
+  request.dry_run = false;
+  std::vector<net::Run>& only = request.only.emplace();
+  for (const uint64_t number : due.expired) net::AddToRuns(number, only);
+  return table.tier().Expire(table.name(), request);
+}
+
 Status RunExpire(PublisherSession& session, const ExpireArguments& arguments) {
   const auto seconds = std::chrono::ceil<std::chrono::seconds>(arguments.older_than).count();
   const net::ExpireRequest request{arguments.keep_last, static_cast<uint64_t>(seconds),
                                    arguments.dry_run};
-  LACUNA_ASSIGN(const net::ExpireReply reply,
-                session.table().tier().Expire(arguments.table, request));
+  LACUNA_ASSIGN(const net::ExpireReply reply, Expire(session.table(), request));
   if (arguments.json) {
     return session.Print(JsonText({{"expired", reply.expired},
                                    {"remaining", reply.remaining},

@@ -107,6 +107,7 @@ class HttpClient::Impl {
       const bool found_dead =
           !status.ok() && status.error().reason == Reason::kClosed && !trip.heard();
       if (!found_dead || !may_repeat || repeating) co_return status;
+      if (options.on_repeat) options.on_repeat();
       stream.reset();
     }
   }

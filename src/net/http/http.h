@@ -90,6 +90,8 @@ struct CallOptions {
   Deadline worked_since = Deadline::min();
   // While it is true the response is left unread, so that the server has to wait.
   std::function<bool()> held;
+  // Called before the request is sent a second time, since the first may have arrived too.
+  std::function<void()> on_repeat;
 };
 
 }  // namespace lacuna::net

@@ -198,6 +198,7 @@ class Inquiry {
 };
 
 bool LeavesDoubt(const Outcome& outcome) {
+  if (outcome.repeated) return true;
   if (outcome.answered) return outcome.error.reason == Reason::kOutcomeUnknown;
   return outcome.error.reason != Reason::kUnreachable && outcome.error.code != Code::kDenied;
 }
@@ -231,8 +232,7 @@ Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question qu
       if (outcome.kind == Kind::kDone) co_return Status();
       if (!doubt_end && LeavesDoubt(outcome)) doubt_end = After(kUnknownOutcomePatience);
       if (outcome.kind == Kind::kFinal) {
-        // A conflict settles it: an origin looks for the earlier try before it reports one.
-        const bool settled = !doubt_end || outcome.error.code == Code::kConflict;
+        const bool settled = !doubt_end || EndsDoubt(outcome.error);
         co_return settled ? outcome.error : Unknown(outcome.error);
       }
       if (outcome.kind == Kind::kBusy && origins.BusyUntil(origin) < overload_end) {

@@ -71,12 +71,16 @@ Task<Outcome> Origins::Send(Address origin, Request request, ResponseSink sink,
                             return chosen->on_body ? chosen->on_body(piece) : Status();
                           }};
   ++counters_.requests;
+  bool repeated = false;
+  options.on_repeat = [&repeated] { repeated = true; };
   const Status status =
       co_await client_.AsyncCall(origin, std::move(request), std::move(router), options);
   if (!status.ok() && options.stop.stop_requested()) {
     co_return Outcome{Outcome::Kind::kFinal, Cancelled()};
   }
-  co_return Judge(origin, status, refusal);
+  Outcome outcome = Judge(origin, status, refusal);
+  outcome.repeated = repeated;
+  co_return outcome;
 }
 
 Outcome Origins::Judge(const Address& origin, const Status& status, const Response& refusal) {

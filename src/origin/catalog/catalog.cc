@@ -25,10 +25,49 @@ constexpr int kConfirmAttempts = 4;
 constexpr Duration kWaitingPause = std::chrono::milliseconds(400);
 constexpr Duration kSurveyInterval = std::chrono::seconds(1);
 constexpr size_t kProcessesMax = 32;
+// A search for a table's records holds up the other tables, so a long one is followed by a long
+// rest.
+constexpr Duration kSearchPause = std::chrono::milliseconds(250);
+constexpr int kSearchRestRatio = 10;
+constexpr int kImportAttempts = 8;
+// More than the changes of the roster that the origin may have, and the catalog have lost.
+constexpr uint64_t kRevisionsInDoubt = 100;
 
 Error Unavailable(std::string_view cause) {
   return Fail(Code::kUnavailable, Reason::kCatalogUnavailable, "can't vouch for the catalog: {}",
               cause);
+}
+
+// Returns false if an earlier copy of the request has done it.
+Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool confirmed,
+                    Roster& roster) {
+  const auto& [address, standing, seen] = request;
+  const bool forgets = standing == Standing::kForgotten;
+  const bool first = roster.seats.empty();
+  for (const std::string& seed : peers.seeds()) {
+    if (first || (seed == address && forgets)) roster.seats.try_emplace(seed);
+  }
+  const auto found = roster.seats.find(address);
+  if (found == roster.seats.end()) {
+    return Fail(Code::kNotFound, Reason::kNoSuchOrigin,
+                "{} was never in the tier; `lacuna cluster status` lists the addresses", address);
+  }
+  Seat& seat = found->second;
+  if (seen && seat.revision > *seen) {
+    if (seat.standing == standing) return false;
+    return Fail(Code::kConflict, Reason::kTableChanged,
+                "the standing of {} has changed since this command began, so it changed nothing; "
+                "run it again",
+                address);
+  }
+  seat = {standing, seat.revision + (confirmed ? 1 : kRevisionsInDoubt)};
+  // Every origin has a new address, and there is no member left to let them join.
+  if (forgets && !roster.seats.contains(peers.self()) && roster.With(Standing::kActive).empty()) {
+    for (const std::string& seed : peers.seeds()) roster.seats.try_emplace(seed);
+  }
+  if (!roster.With(Standing::kActive).empty()) return true;
+  return Fail(Code::kInvalid, Reason::kLastOrigin,
+              "{} is the last active origin; add another first", address);
 }
 
 }  // namespace
@@ -188,14 +227,20 @@ Status Catalog::ReadOnce() {
 // Copies the catalog's changes into the ledger, and says whether the catalog has all of that.
 Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
   LACUNA_CHECK(position.session != StoreSession::kNone && position.session == trusted_);
-  if (position.revision <= followed_.revision) return true;
+  const Deadline began = Clock::now();
+  const bool search = began >= next_search_ && !ledger_.current();
+  if (position.revision <= followed_.revision && !search) return true;
   const StoreSession session = position.session;
-  LACUNA_ASSIGN(const auto writes, store_->Changes(session, followed_.revision, position.revision));
+  std::optional<std::vector<Entry>> writes;
+  if (!search) {
+    LACUNA_ASSIGN(writes, store_->Changes(session, followed_.revision, position.revision));
+  }
   LACUNA_ASSIGN(Contents catalog, writes ? Decode(*writes) : ReadContents(*store_, session));
   if (catalog.released && !catalog.whole) {
     LACUNA_ASSIGN(catalog, ReadContents(*store_, session));
   }
   LACUNA_TRY(MergeCatalog(ledger_, peers_, *store_, session, catalog));
+  if (search) next_search_ = After(kSearchPause + (kSearchRestRatio * (Clock::now() - began)));
   const auto has_ours = [&](const auto& table) {
     return Covers(table.second, ledger_.Of(table.first).state());
   };
@@ -208,19 +253,34 @@ Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
 
 void Catalog::NoteRead(const Contents& catalog) {
   followed_.revision = catalog.revision;
+  if (ledger_.current()) ledger_.MarkWhole();
   const MutexLock lock(mutex_);
   vouched_roster_.Merge(catalog.summary.roster);
   if (catalog.vouched) vouched_ = *catalog.vouched;
 }
 
+// A ledger that lacks a table's records may lack commits that this origin once stored.
+Roster Catalog::VouchedRoster() const {
+  MutexLock lock(mutex_);
+  Roster roster = vouched_roster_;
+  lock.unlock();
+  if (!ledger_.current()) roster = {};
+  return roster;
+}
+
 Recovery Catalog::NewRecovery(StoreSession session) {
-  const MutexLock lock(mutex_);
-  return {{*store_, ledger_, peers_, reading_}, session, vouched_roster_};
+  return {{*store_, ledger_, peers_, reading_}, session, VouchedRoster()};
 }
 
 Status Catalog::Check(StoreSession session) {
+  const uint64_t cluster = store_->cluster();
+  const auto note_catalog = [&](bool vouched) {
+    return peers_.lone() ? true : ledger_.NoteCatalog(cluster, vouched);
+  };
+  LACUNA_ASSIGN(const bool has_stayed, note_catalog(/*vouched=*/false));
+  cluster_ = cluster;
   Recovery recovery = NewRecovery(session);
-  const Status checked = recovery.Run();
+  const Status checked = recovery.Run(!has_stayed);
   versions_restored_ += recovery.versions_restored();
   {
     const MutexLock lock(mutex_);
@@ -229,9 +289,13 @@ Status Catalog::Check(StoreSession session) {
   // Another member may have run without a break.
   if (!recovery.awaited().empty()) store_->MoveOn();
   LACUNA_TRY(checked);
-  ledger_.MarkWhole();
+  LACUNA_TRY(note_catalog(/*vouched=*/true));
   if (!peers_.lone() && !ledger_.roster().seats.contains(peers_.self())) {
     LACUNA_TRY(Join(session));
+  }
+  if (ledger_.roster().With(Standing::kForgotten).contains(peers_.self())) {
+    spdlog::warn("the tier has forgotten {0}; `lacuna cluster retire --undo {0}` takes it in again",
+                 peers_.self());
   }
   peers_.SetRoster(ledger_.roster());  // Testify() may have set it too, out of order.
   NoteRead(recovery.catalog());
@@ -244,6 +308,8 @@ Status Catalog::Check(StoreSession session) {
 // time, and only once a majority has it as it is.
 Status Catalog::Join(StoreSession session) {
   // A member counts as a witness, so its ledger must be whole on disk first.
+  LACUNA_TRY(ledger_.current());
+  ledger_.MarkWhole();
   LACUNA_TRY(ledger_.Flush());
   const Roster from = ledger_.roster();
   if (const Status known = GatherWitnesses({.roster = from}, {}); !known) {
@@ -266,6 +332,7 @@ Status Catalog::Join(StoreSession session) {
 
 Result<format::Token> Catalog::Resolve(const format::Token& keep) {
   LACUNA_ASSIGN(const StoreSession session, Begin());
+  if (full_) return CatalogFull();  // The ledger would be left ahead of the catalog.
   MutexLock changing(changing_);
   followed_ = {};
   LACUNA_ASSIGN(format::Token head, NewRecovery(session).Resolve(keep));
@@ -280,10 +347,14 @@ Status Catalog::Stage(const std::string& table, const std::vector<Record>& recor
 }
 
 Status Catalog::Import(const Summary& summary) {
-  LACUNA_ASSIGN(const StoreSession session, Begin());
-  const MutexLock changing(changing_);
-  followed_ = {};
-  return NewRecovery(session).Import(summary);
+  for (int attempt = 0; attempt < kImportAttempts; ++attempt) {
+    LACUNA_ASSIGN(const StoreSession session, Begin());
+    const MutexLock changing(changing_);
+    followed_ = {};
+    LACUNA_ASSIGN(const bool imported, NewRecovery(session).Import(summary));
+    if (imported) return {};
+  }
+  return Fail(Code::kOverloaded, Reason::kCatalogBusy, "the catalog keeps changing; try again");
 }
 
 Result<StoreSession> Catalog::Begin() {
@@ -302,6 +373,12 @@ Result<bool> Catalog::Swap(StoreSession session, const Change& change) {
   return swapped;
 }
 
+Result<bool> Catalog::Holds(StoreSession session, const Change& change) {
+  const Entry& entry = change.transaction().writes.front();
+  LACUNA_ASSIGN(const auto scanned, store_->Scan(session, entry.key, entry.key + '\0'));
+  return !scanned.entries.empty() && scanned.entries.front().value == entry.value;
+}
+
 LedgerReply Catalog::Testify(const LedgerRequest& request) {
   // A reply from the catalog that was lost may still be on its way into the ledger.
   std::unique_lock reading(reading_, std::defer_lock);
@@ -313,11 +390,10 @@ LedgerReply Catalog::Testify(const LedgerRequest& request) {
     recovery_wanted_ = true;
   }
   // Read first: the summary then has all that made them so.
-  LedgerReply reply{.instance = peers_.instance(), .whole = ledger_.whole()};
-  {
-    const MutexLock lock(mutex_);
-    reply.vouched = vouched_roster_;
-  }
+  LedgerReply reply{.instance = peers_.instance(),
+                    .whole = ledger_.whole(),
+                    .vouched = VouchedRoster(),
+                    .catalog = cluster_.load()};
   if (request.fingerprint == ledger_.fingerprint()) {
     reply.summary = {.roster = ledger_.roster(),
                      .settled_ms = ledger_.settled_ms(),
@@ -332,6 +408,7 @@ LedgerReply Catalog::Testify(const LedgerRequest& request) {
 Status Catalog::Reached(const Mark& mark) {
   LACUNA_TRY(Refresh());
   const History history = ledger_.Of(mark.table);
+  LACUNA_TRY(history.current());
   LACUNA_ASSIGN(const bool contained, history.Contains({mark.number, mark.root}));
   if (contained && history.state().rivals.empty() &&
       history.state().retention.revision >= mark.retention_revision &&
@@ -382,14 +459,15 @@ Status Catalog::Confirm(const Mark& mark) {
   return Unavailable("the link to it keeps changing");
 }
 
-Status Catalog::SetStanding(const std::string& address, Standing standing) {
+Status Catalog::SetStanding(const StandingRequest& request) {
   for (int attempt = 0; attempt < kRosterAttempts; ++attempt) {
     // As in Join(). But without a majority, the operator's word that an origin is gone must do.
     Status known = health();
     if (known) known = Refresh();
     const Roster confirmed = ledger_.roster();
     if (known) known = Confirm({.roster = confirmed});
-    if (!known && standing != Standing::kForgotten) return Unavailable(known.error().message);
+    if (!known && request.standing != Standing::kForgotten)
+      return Unavailable(known.error().message);
 
     const MutexLock changing(changing_);  // Or a check could end the session meanwhile.
     const auto position = store_->Probe();
@@ -398,21 +476,8 @@ Status Catalog::SetStanding(const std::string& address, Standing standing) {
     Roster to = catalog.summary.roster;
     to.Merge(ledger_.roster());
     if (known && to != confirmed) continue;
-    const bool first = to.seats.empty();
-    for (const std::string& seed : peers_.seeds()) {
-      if (first || (seed == address && standing == Standing::kForgotten))
-        to.seats.try_emplace(seed);
-    }
-    const auto seat = to.seats.find(address);
-    if (seat == to.seats.end()) {
-      return Fail(Code::kNotFound, Reason::kNoSuchOrigin,
-                  "{} was never in the tier; `lacuna cluster status` lists the addresses", address);
-    }
-    seat->second = {standing, seat->second.revision + 1};
-    if (to.With(Standing::kActive).empty()) {
-      return Fail(Code::kInvalid, Reason::kLastOrigin,
-                  "{} is the last active origin; add another first", address);
-    }
+    LACUNA_ASSIGN(const bool changes, Reseat(request, peers_, known.ok(), to));
+    if (!changes) return {};
     LACUNA_ASSIGN(const bool swapped,
                   Swap(position->session, Change().Set(catalog.summary.roster, to)));
     if (swapped) return {};

@@ -23,6 +23,7 @@ struct LedgerReply;
 struct LedgerRequest;
 struct Mark;
 class Recovery;
+struct StandingRequest;
 
 // Thread-safe. One thread of its own does the reading, so a head check needs no thread that bulk
 // work could be using.
@@ -62,6 +63,8 @@ class Catalog {
   // Returns false, having changed nothing, if a condition fails or the session has ended. After an
   // error the change may have been made.
   Result<bool> Swap(StoreSession session, const Change& change);
+  // Whether the catalog now has what the change writes first.
+  Result<bool> Holds(StoreSession session, const Change& change);
 
   // Succeeds once `mark`, which the catalog has reached, would survive the catalog's loss.
   Status Confirm(const Mark& mark);
@@ -71,7 +74,7 @@ class Catalog {
   LedgerReply Testify(const LedgerRequest& request);
 
   // Forgetting needs no check against the ledgers, since it is how to get past that check.
-  Status SetStanding(const std::string& address, Standing standing);
+  Status SetStanding(const StandingRequest& request);
 
   // The outcome of the last read.
   Status health() const;
@@ -100,6 +103,7 @@ class Catalog {
   Status ReadOnce();
   Result<bool> Follow(const CatalogStore::Position& position) LACUNA_REQUIRES(changing_);
   Status Check(StoreSession session) LACUNA_REQUIRES(changing_);
+  Roster VouchedRoster() const;
   Recovery NewRecovery(StoreSession session);
   void NoteRead(const Contents& catalog) LACUNA_REQUIRES(changing_);
   Status Join(StoreSession session);
@@ -111,6 +115,7 @@ class Catalog {
   Peers& peers_;
 
   std::atomic<StoreSession> trusted_ = StoreSession::kNone;
+  std::atomic<uint64_t> cluster_ = 0;  // That the ledger has noted. See LedgerReply::catalog.
   std::atomic<bool> recovery_wanted_ = false;
   std::atomic<bool> full_ = false;
   std::atomic<uint64_t> reads_ = 0;
@@ -119,6 +124,8 @@ class Catalog {
   // These three are taken in this order.
   Mutex changing_;  // Held by whoever changes the ledger.
   CatalogStore::Position followed_ LACUNA_GUARDED_BY(changing_);
+  // While the ledger lacks a table's records: when to look for them again.
+  Deadline next_search_ LACUNA_GUARDED_BY(changing_);
   Mutex reading_;  // See Recovery::Parts.
   mutable Mutex mutex_;
   std::condition_variable_any asked_;

@@ -80,6 +80,9 @@ class CatalogStore {
   // Tells the process that serves the session from any other, earlier or later. Empty if unknown.
   // Fails, and ends the session, if that process is of a version which must not be trusted.
   virtual Result<std::string> Process(StoreSession /*session*/) { return std::string(); }
+  // Tells the etcd that last answered from any other that runs at the same time. 0 until one has.
+  // Never blocks.
+  virtual uint64_t cluster() const { return 0; }
   // Ends the session, so that the next is with another member.
   virtual void MoveOn() {}
   // Asks every member, and holds up no other call. For one thread.

@@ -58,6 +58,7 @@ Result<Reply> Parse(const net::Response& response) {
     const Json json = Json::parse(response.body);
     const Json& header = json.at("header");
     Reply reply{.reign = header.at("cluster_id").dump() + header.at("raft_term").dump(),
+                .cluster = std::stoull(header.at("cluster_id").get<std::string>()),
                 .member = header.at("member_id").get<std::string>(),
                 .revision = Number(header.at("revision")),
                 .succeeded = json.value("succeeded", false),

@@ -36,6 +36,7 @@ struct Reply {
 
   Refusal refusal = Refusal::kNone;
   std::string reign;  // The cluster and its leader's term. Empty for ProcessCall().
+  uint64_t cluster = 0;
   std::string member;
   int64_t revision = 0;
   bool succeeded = false;

@@ -7,6 +7,7 @@
 // written was somebody else's doing.
 
 #include <algorithm>
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <sstream>
@@ -182,6 +183,8 @@ class EtcdStore final : public CatalogStore {
     return link_->process().value_or("");
   }
 
+  uint64_t cluster() const override { return cluster_; }
+
   void MoveOn() override {
     const MutexLock lock(mutex_);
     link_.reset();
@@ -243,6 +246,7 @@ class EtcdStore final : public CatalogStore {
     link_ = answer->link;
     next_member_ = std::ranges::find(members_, link_->member()) - members_.begin() + 1;
     reign_ = reply.reign;
+    cluster_ = reply.cluster;
     revision_ = reply.revision;
     return std::move(answer->reply);
   }
@@ -250,6 +254,7 @@ class EtcdStore final : public CatalogStore {
   const std::shared_ptr<net::TlsContext> tls_;
   const std::vector<net::Address> members_;
   etcd::Survey survey_;
+  std::atomic<uint64_t> cluster_ = 0;
 
   Mutex mutex_;
   size_t next_member_ LACUNA_GUARDED_BY(mutex_);

@@ -12,6 +12,7 @@ namespace {
 
 constexpr StoreSession kSession = SqliteStore::kSession;
 constexpr std::string_view kWholeKey = "whole";
+constexpr std::string_view kCatalogKey = "catalog";
 // Enough for the floors of hosts that keep up, which then cost a head check no read of the disk.
 constexpr size_t kRecentRecords = 16;
 
@@ -96,9 +97,9 @@ Result<std::optional<Record>> History::Find(const std::string& commit_id) const 
   return record;
 }
 
-std::vector<std::string> History::TagsOf(uint64_t number) const {
+std::vector<std::string> History::TagsOf(const Tip& version) const {
   const MutexLock lock(ledger_->mutex_);
-  const auto [first, last] = ledger_->TableLocked(table_).tags.equal_range(number);
+  const auto [first, last] = ledger_->TableLocked(table_).tags.equal_range(version);
   std::vector<std::string> names;
   for (auto tag = first; tag != last; ++tag) names.push_back(tag->second);
   std::ranges::sort(names);
@@ -163,22 +164,26 @@ const Ledger::Table& Ledger::TableLocked(const std::string& table) const {
   return found == tables_.end() ? empty_ : found->second;
 }
 
+History Ledger::OfLocked(const std::string& table) const {
+  const auto lacking = lacking_.find(table);
+  return {*this, table, TableLocked(table).state,
+          lacking == lacking_.end() ? Status() : lacking->second};
+}
+
 History Ledger::Of(const std::string& table) const {
   const MutexLock lock(mutex_);
-  return {*this, table, TableLocked(table).state};
+  return OfLocked(table);
 }
 
 std::vector<History> Ledger::Of(const std::vector<std::string>& tables, bool all) const {
   std::vector<History> histories;
   histories.reserve(tables.size());
   const MutexLock lock(mutex_);
-  for (const std::string& table : tables) {
-    histories.emplace_back(*this, table, TableLocked(table).state);
-  }
+  for (const std::string& table : tables) histories.push_back(OfLocked(table));
   if (!all) return histories;
   const std::set<std::string> named(tables.begin(), tables.end());
   for (const auto& [name, table] : tables_) {
-    if (!named.contains(name)) histories.emplace_back(*this, name, table.state);
+    if (!named.contains(name)) histories.push_back(OfLocked(name));
   }
   return histories;
 }
@@ -214,6 +219,11 @@ std::set<std::string> Ledger::conflicts() const {
   return conflicts_;
 }
 
+Status Ledger::current() const {
+  const MutexLock lock(mutex_);
+  return lacking_.empty() ? Status() : lacking_.begin()->second;
+}
+
 uint64_t Ledger::fingerprint() const {
   const MutexLock lock(mutex_);
   return fingerprint_;
@@ -232,10 +242,17 @@ Status Ledger::Stage(const std::string& table, const std::vector<Record>& record
   return store_->Put(entries);
 }
 
+Result<std::vector<Record>> Ledger::AsStaged(const std::string& table, uint64_t first,
+                                             uint64_t last) const {
+  return ReadRecords(*store_, kSession, table, first, last);
+}
+
 Result<std::vector<Record>> Ledger::Staged(const std::string& table, uint64_t first,
                                            uint64_t last) const {
-  Result<std::vector<Record>> records = ReadDisk(table, std::max<uint64_t>(first - 1, 1), last);
-  if (!records) {
+  const uint64_t from = std::max<uint64_t>(first - 1, 1);
+  Result<std::vector<Record>> records = AsStaged(table, from, last);
+  LACUNA_TRY(records);
+  if (records->size() != last - from + 1) {
     return Fail(Code::kConflict, Reason::kHistoryNotStaged,
                 "this origin was not given all of the history of {}; run the command again", table);
   }
@@ -267,7 +284,7 @@ void Ledger::SetTagLocked(const std::string& name, Tag tag) {
     }
   }
   for (const auto& [table, tip] : tag.versions) {
-    if (!tag.removed) tables_[table].tags.emplace(tip.number, name);
+    if (!tag.removed) tables_[table].tags.emplace(tip, name);
   }
   Entry entry = EntryOf(name, tag);
   fingerprint_ ^= HashOf(entry);
@@ -290,6 +307,12 @@ void Ledger::Apply(Update update) {
   }
   for (auto& [name, state] : summary.tables) SetStateLocked(name, std::move(state));
   for (auto& [name, tag] : summary.tags) SetTagLocked(name, std::move(tag));
+  for (const auto& [name, current] : update.current) {
+    lacking_.erase(name);
+    if (current) continue;
+    tables_.try_emplace(name);
+    lacking_.emplace(name, current.error());
+  }
   if (!roster_.Covers(summary.roster)) {
     roster_.Merge(summary.roster);
     note(EntryOf(roster_));
@@ -326,6 +349,16 @@ Status Ledger::SetAside(const std::string& table, const TableState& state) {
   tables_[table].flushed_through = state.head;
   SetStateLocked(table, state);
   return {};
+}
+
+Result<bool> Ledger::NoteCatalog(uint64_t cluster, bool vouched) {
+  const std::string key(kCatalogKey);
+  const std::string id = std::to_string(cluster);
+  LACUNA_ASSIGN(const std::string before, store_->Get(key));
+  const bool only = vouched || before.empty() || before == id;
+  const std::string now = only ? id : "several";
+  if (now != before) LACUNA_TRY(store_->Put({{key, now}}));
+  return only;
 }
 
 Status Ledger::Flush() {

@@ -22,11 +22,17 @@ class Ledger;
 // One table as the ledger had it at one moment. All but its last few records are read from disk.
 class History {
  public:
-  History(const Ledger& ledger, std::string table, std::shared_ptr<const TableState> state)
-      : ledger_(&ledger), table_(std::move(table)), state_(std::move(state)) {}
+  History(const Ledger& ledger, std::string table, std::shared_ptr<const TableState> state,
+          Status current)
+      : ledger_(&ledger),
+        table_(std::move(table)),
+        state_(std::move(state)),
+        current_(std::move(current)) {}
 
   const std::string& table() const { return table_; }
   const TableState& state() const { return *state_; }
+  // Fails if the catalog has later versions, whose records this origin could not get.
+  Status current() const { return current_; }
 
   // Numbers must be from 1 to the head.
   Result<Record> At(uint64_t number) const;
@@ -37,12 +43,13 @@ class History {
   // Ids of dropped tables count as unused.
   Result<std::optional<Record>> Find(const std::string& commit_id) const;
   // As they are now, which may be later than the state.
-  std::vector<std::string> TagsOf(uint64_t number) const;
+  std::vector<std::string> TagsOf(const Tip& version) const;
 
  private:
   const Ledger* ledger_;
   std::string table_;
   std::shared_ptr<const TableState> state_;
+  Status current_;
 };
 
 // Thread-safe, but only one thread may change its tables. States change in memory, and only Flush()
@@ -57,6 +64,7 @@ class Ledger {
     Summary summary;  // Its tables and tags replace the ledger's, and the rest is merged.
     // By table. They end at the new head, and begin after the old one or after those staged.
     std::map<std::string, std::vector<Record>> newest;
+    std::map<std::string, Status> current;  // By table. See History::current().
   };
 
   // A damaged ledger is set aside, and starts empty.
@@ -73,6 +81,8 @@ class Ledger {
   int64_t settled_ms() const;
   int64_t accepted_ms() const;
   std::set<std::string> conflicts() const;  // The tables that have rivals.
+  // The failure of History::current() for some table, if there is one.
+  Status current() const;
   Summary Summarize() const;
   // A hash of all tables and tags, by which two ledgers can tell that they agree.
   uint64_t fingerprint() const;
@@ -83,12 +93,19 @@ class Ledger {
 
   // Writes records beyond the head to disk, where they mean nothing until a head reaches them.
   Status Stage(const std::string& table, const std::vector<Record>& records);
-  // Reads them back, each with the root of the one before it as its parent.
+  // Those of them that are on disk, as they were written.
+  Result<std::vector<Record>> AsStaged(const std::string& table, uint64_t first,
+                                       uint64_t last) const;
+  // All of them, each with the root of the one before it as its parent.
   Result<std::vector<Record>> Staged(const std::string& table, uint64_t first, uint64_t last) const;
   void Apply(Update update);
   // Moves the records after `state`'s head to keys that nothing reads, durably, and takes `state`.
   Status SetAside(const std::string& table, const TableState& state);
   void MarkWhole() { whole_ = true; }
+
+  // Notes durably that this origin follows that etcd (CatalogStore::cluster()). Returns whether it
+  // has followed no other since it last `vouched` for one.
+  Result<bool> NoteCatalog(uint64_t cluster, bool vouched);
 
   // Makes every change so far durable.
   Status Flush();
@@ -101,7 +118,7 @@ class Ledger {
     std::deque<Record> recent;  // They end at the head. All earlier ones are on disk.
     uint64_t flushed_through = 0;
     uint64_t hash = 0;
-    std::multimap<uint64_t, std::string> tags;  // By number.
+    std::multimap<Tip, std::string> tags;
   };
 
   static Result<std::unique_ptr<Ledger>> Load(FileSystem& file_system, const Path& path);
@@ -111,6 +128,7 @@ class Ledger {
                                        uint64_t last) const;
   Result<Record> ReadIndexedHead(const std::string& table, uint64_t head);
   const Table& TableLocked(const std::string& table) const LACUNA_REQUIRES(mutex_);
+  History OfLocked(const std::string& table) const LACUNA_REQUIRES(mutex_);
   void SetStateLocked(const std::string& name, TableState state) LACUNA_REQUIRES(mutex_);
   void SetTagLocked(const std::string& name, Tag tag) LACUNA_REQUIRES(mutex_);
   Status FlushLocked() LACUNA_REQUIRES(flush_mutex_);
@@ -123,6 +141,7 @@ class Ledger {
   int64_t settled_ms_ LACUNA_GUARDED_BY(mutex_) = 0;
   int64_t accepted_ms_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::set<std::string> conflicts_ LACUNA_GUARDED_BY(mutex_);
+  std::map<std::string, Error> lacking_ LACUNA_GUARDED_BY(mutex_);  // Tables that are not current.
   uint64_t fingerprint_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::set<std::string> unflushed_tables_ LACUNA_GUARDED_BY(mutex_);
   // All that is not about a table.

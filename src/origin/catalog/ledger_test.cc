@@ -110,8 +110,12 @@ TEST_F(LedgerTest, RecordsThatDoNotLeadToTheHeadAreNeitherTakenNorAConflict) {
   ASSERT_OK(Follow(Chain(3)));
   std::vector<Record> broken = Chain(9, "other");
   broken[6] = Chain(7).back();
-  EXPECT_EQ(Follow(broken).error().reason, Reason::kNoRecords);
-  EXPECT_EQ(ReadHead(*ledger_, "t", {})->head.token.number, 3);
+  ASSERT_OK(Follow(broken));
+  EXPECT_EQ(ReadHead(*ledger_, "t", {}).error().reason, Reason::kCatalogUnavailable);
+  EXPECT_EQ(ledger_->Of("t").state(), (TableState{3, Chain(3).back().root}));
+  EXPECT_OK(ledger_->Of("other").current());
+  ASSERT_OK(Follow(Chain(9)));
+  EXPECT_EQ(ReadHead(*ledger_, "t", {})->head.token.number, 9);
 }
 
 }  // namespace

@@ -27,6 +27,40 @@ Error Broken() {
   return Fail(Code::kCorrupt, Reason::kNoRecords, "its records do not lead to that version");
 }
 
+// Whether `longer` went on with a table that `shorter` has dropped. Its versions would then undo
+// the drop, and the drop would free theirs.
+bool GoesOnAfterDrop(const TableState& longer, const TableState& shorter) {
+  return shorter.dropped() && !longer.retention.Dropped(shorter.head) &&
+         longer.retention.undos <= shorter.retention.undos &&
+         longer.retention.revision < shorter.retention.revision;
+}
+
+bool DisputeADrop(const TableState& one, const TableState& other) {
+  if (one.head == other.head) return false;
+  return one.head > other.head ? GoesOnAfterDrop(one, other) : GoesOnAfterDrop(other, one);
+}
+
+bool IsARival(const Tip& tip, const TableState& state) {
+  return tip.number > 0 &&
+         std::ranges::any_of(state.rivals, [&](const auto& rival) { return rival.second == tip; });
+}
+
+// What the verdicts in `theirs` say of the ledger's history.
+enum class Ruling : uint8_t { kNone, kRejected, kGoesOnFromRejected };
+
+Result<Ruling> RulingOn(const History& history, const TableState& theirs) {
+  if (!theirs.rejected) return Ruling::kRejected;
+  const Tip tip = history.state().tip();
+  Ruling ruling = Ruling::kNone;
+  for (const Branch& branch : *theirs.rejected) {
+    LACUNA_ASSIGN(const bool on_it, history.Contains(branch.first));
+    if (!on_it) continue;
+    if (tip.number < branch.last.number || tip == branch.last) return Ruling::kRejected;
+    ruling = Ruling::kGoesOnFromRejected;
+  }
+  return ruling;
+}
+
 class Merger {
  public:
   using Sources = std::function<std::vector<Source>(const std::string& table, const Tip& tip)>;
@@ -38,17 +72,22 @@ class Merger {
     update_.summary = {.roster = theirs.roster,
                        .settled_ms = theirs.settled_ms,
                        .accepted_ms = theirs.accepted_ms};
-    for (const auto& [table, state] : theirs.tables) LACUNA_TRY(MergeTable(table, state));
-    for (const auto& [name, tag] : theirs.tags) {
-      for (const auto& [table, tip] : tag.versions) LACUNA_TRY(format::CheckTableName(table));
-      const Tag ours = ledger_.TagOf(name);
-      if (tag == ours || !Replaces(tag.revision, ours.revision)) continue;
-      if (!ours.versions.empty() && ours.versions != tag.versions) {
-        spdlog::error("tag {} was given out again while this origin was left out: it was {}", name,
-                      net::ToJson(ours));
+    std::vector<std::string> lacking;
+    for (const auto& [table, state] : theirs.tables) {
+      const Status merged = MergeTable(table, state);
+      if (from_ != kCatalogsName || (!merged && merged.error().reason != Reason::kNoRecords)) {
+        LACUNA_TRY(merged);
+        continue;
       }
-      update_.summary.tags[name] = tag;
+      update_.current[table] = {};
+      if (merged) continue;
+      update_.current[table] =
+          Fail(Code::kUnavailable, Reason::kCatalogUnavailable, "{}", merged.error().message);
+      lacking.push_back(table);
     }
+    HoldBackPartners(theirs, std::move(lacking));
+    StopPartners(theirs);
+    for (const auto& [name, tag] : theirs.tags) LACUNA_TRY(MergeTag(name, tag));
     const bool roster_changes = !ledger_.roster().Covers(theirs.roster);
     ledger_.Apply(std::move(update_));
     if (roster_changes) peers_.SetRoster(ledger_.roster());
@@ -61,19 +100,54 @@ class Merger {
     return theirs > ours || (theirs == ours && from_ == kCatalogsName);
   }
 
+  Status MergeTag(const std::string& name, const Tag& tag) {
+    for (const auto& [table, tip] : tag.versions) LACUNA_TRY(format::CheckTableName(table));
+    const Tag ours = ledger_.TagOf(name);
+    if (tag == ours || !Replaces(tag.revision, ours.revision)) return {};
+    if (!ours.versions.empty() && ours.versions != tag.versions) {
+      spdlog::error("tag {} was given out again while this origin was left out: it was {}", name,
+                    net::ToJson(ours));
+    }
+    update_.summary.tags[name] = tag;
+    return {};
+  }
+
   Status MergeTable(const std::string& table, const TableState& theirs) {
     const History history = ledger_.Of(table);
-    const TableState& ours = history.state();
+    TableState ours = history.state();
     if (theirs == ours || theirs.verdicts < ours.verdicts) return {};
     LACUNA_TRY(format::CheckTableName(table));
-    const bool overrules = theirs.verdicts > ours.verdicts;
-    LACUNA_ASSIGN(bool one_history, history.Contains(theirs.tip()));
-    if (one_history && overrules) LACUNA_TRY(Rewind(table, theirs.tip()));
-    if (!one_history && (overrules || theirs.head > ours.head)) {
-      LACUNA_ASSIGN(one_history, Extend(table, theirs.tip(), overrules));
+    bool one_history = true;
+    if (theirs.verdicts > ours.verdicts) {
+      LACUNA_ASSIGN(const Ruling ruling, RulingOn(history, theirs));
+      if (ruling == Ruling::kRejected) return Overrule(history, theirs);
+      one_history = ruling == Ruling::kNone;
+      ours.rivals.clear();
+      ours.verdicts = theirs.verdicts;
+      ours.rejected = theirs.rejected;
     }
-    TableState merged = overrules ? theirs : Combine(ours, theirs, one_history);
-    if (merged != ours) update_.summary.tables[table] = std::move(merged);
+    one_history = one_history && !DisputeADrop(ours, theirs);
+    // An operator may yet choose that the history end here.
+    const bool stays =
+        theirs.head > ours.head && (IsARival(ours.tip(), ours) || IsARival(ours.tip(), theirs));
+    if (stays) {
+      one_history = false;
+    } else if (one_history && theirs.head > ours.head) {
+      LACUNA_ASSIGN(one_history, Extend(table, theirs.tip(), /*overrules=*/false));
+    } else if (one_history) {
+      LACUNA_ASSIGN(one_history, history.Contains(theirs.tip()));
+    }
+    if (!one_history && ours.rivals.empty()) disputed_.push_back(table);
+    TableState merged = Combine(ours, theirs, one_history);
+    if (merged != history.state()) update_.summary.tables[table] = std::move(merged);
+    return {};
+  }
+
+  Status Overrule(const History& history, const TableState& theirs) {
+    LACUNA_ASSIGN(const bool contained, history.Contains(theirs.tip()));
+    LACUNA_TRY(contained ? Rewind(history.table(), theirs.tip())
+                         : Extend(history.table(), theirs.tip(), /*overrules=*/true).status());
+    update_.summary.tables[history.table()] = theirs;
     return {};
   }
 
@@ -93,8 +167,48 @@ class Merger {
     if (Replaces(theirs.retention.revision, ours.retention.revision)) {
       merged.retention = theirs.retention;
     }
-    if (from_ == kCatalogsName) merged.epoch = theirs.epoch;
+    if (from_ == kCatalogsName) {
+      merged.epoch = theirs.epoch;
+      merged.rejected = theirs.rejected;
+    }
     return merged;
+  }
+
+  // A ledger takes a commit whole, or not at all.
+  void HoldBackPartners(const Summary& theirs, std::vector<std::string> lacking) {
+    while (!lacking.empty()) {
+      const std::string table = std::move(lacking.back());
+      lacking.pop_back();
+      for (const auto& [partner, number] : theirs.StateOf(table).partners) {
+        if (number <= ledger_.Of(partner).state().head || update_.newest.erase(partner) == 0)
+          continue;
+        update_.summary.tables.erase(partner);
+        update_.current[partner] = update_.current[table];
+        lacking.push_back(partner);
+      }
+    }
+  }
+
+  // A commit that only one side has may fall with a disputed table, so its other tables stop too.
+  void StopPartners(const Summary& theirs) {
+    std::set<std::string> stopped(disputed_.begin(), disputed_.end());
+    while (!disputed_.empty()) {
+      const std::string table = std::move(disputed_.back());
+      disputed_.pop_back();
+      const History history = ledger_.Of(table);
+      for (const TableState* side : {&history.state(), &theirs.StateOf(table)}) {
+        for (const auto& [partner, number] : side->partners) {
+          const TableState ours = ledger_.Of(partner).state();
+          const auto found = theirs.tables.find(partner);
+          if (found == theirs.tables.end() || found->second.verdicts != ours.verdicts) continue;
+          const auto [shorter, longer] = std::minmax(ours.head, found->second.head);
+          if (number <= shorter || number > longer || !stopped.insert(partner).second) continue;
+          update_.newest.erase(partner);
+          update_.summary.tables[partner] = Combine(ours, found->second, /*one_history=*/false);
+          disputed_.push_back(partner);
+        }
+      }
+    }
   }
 
   // Whether the history that ends at `tip` continues the ledger's.
@@ -192,6 +306,7 @@ class Merger {
   const std::string from_;
   const Sources sources_;
   Ledger::Update update_;
+  std::vector<std::string> disputed_;  // The tables that this merge stops.
 };
 
 Source SourceAt(Peers& peers, const std::string& address, const std::string& table,
@@ -212,6 +327,23 @@ std::vector<Record> Among(const Contents& contents, const std::string& table, ui
   return records;
 }
 
+Summary WithoutWithheld(const Contents& catalog, const Ledger& ledger) {
+  Summary summary = catalog.summary;
+  const auto is_new = [&](const std::string& table) { return ledger.Of(table).state().head == 0; };
+  std::erase_if(summary.tables, [&](const auto& table) {
+    return catalog.withheld.contains(table.first) && is_new(table.first);
+  });
+  std::erase_if(summary.tags, [&](const auto& tag) {
+    return std::ranges::any_of(tag.second.versions, [&](const auto& version) {
+      const std::string& table = version.first;
+      // Some entries alone need not show that a table is withheld.
+      const bool unseen = !catalog.whole && !tag.second.removed && !summary.tables.contains(table);
+      return (catalog.withheld.contains(table) || unseen) && is_new(table);
+    });
+  });
+  return summary;
+}
+
 }  // namespace
 
 Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, StoreSession session,
@@ -227,22 +359,18 @@ Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, StoreSess
         [&, table](uint64_t first, uint64_t last) {
           return ReadRecords(store, session, table, first, last);
         }};
-    for (const bool up : {true, false}) {
-      for (const net::Member& member : peers.membership().members) {
-        if (member.address == peers.self() || peers.IsUp(member.address) != up) continue;
-        all.push_back(SourceAt(peers, member.address, table, tip));
-      }
+    if (ledger.Of(table).state().head == 0) {  // It may be one that is restored.
+      all.emplace_back([&, table](uint64_t first, uint64_t last) {
+        return ledger.AsStaged(table, first, last);
+      });
+    }
+    for (const net::Member& member : peers.membership().members) {
+      if (member.address == peers.self() || !peers.IsUp(member.address)) continue;
+      all.push_back(SourceAt(peers, member.address, table, tip));
     }
     return all;
   };
-  Summary summary = catalog.summary;
-  const auto withheld = [&](const auto& table) {
-    return catalog.withheld.contains(table.first) && ledger.Of(table.first).state().head == 0;
-  };
-  std::erase_if(summary.tables, withheld);
-  std::erase_if(summary.tags, [&](const auto& tag) {
-    return std::ranges::any_of(tag.second.versions, withheld);
-  });
+  Summary summary = WithoutWithheld(catalog, ledger);
   // A table that had an epoch and no version is not put back, so the ledger must let go of that.
   for (const History& history : catalog.whole ? ledger.All() : std::vector<History>()) {
     if (!catalog.withheld.contains(history.table())) summary.tables.try_emplace(history.table());
@@ -258,12 +386,15 @@ Status MergeLedger(Ledger& ledger, Peers& peers, const std::string& address,
   return Merger(ledger, peers, address, sources).Run(summary);
 }
 
-Status MergeStaged(Ledger& ledger, Peers& peers, const Summary& summary) {
+Status MergeFormerCatalog(Ledger& ledger, Peers& peers, SqliteStore& store) {
+  LACUNA_ASSIGN(const Contents catalog, ReadContents(store, SqliteStore::kSession));
   const auto sources = [&](const std::string& table, const Tip& /*tip*/) {
-    return std::vector<Source>{
-        [&, table](uint64_t first, uint64_t last) { return ledger.Staged(table, first, last); }};
+    return std::vector<Source>{[&, table](uint64_t first, uint64_t last) {
+      return ReadRecords(store, SqliteStore::kSession, table, first, last);
+    }};
   };
-  return Merger(ledger, peers, "the backup", sources).Run(summary);
+  return Merger(ledger, peers, "catalog.db of " + peers.self(), sources)
+      .Run(WithoutWithheld(catalog, ledger));
 }
 
 Result<std::vector<Record>> FetchRecords(Peers& peers, const std::string& address,

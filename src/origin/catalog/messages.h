@@ -20,18 +20,20 @@ namespace lacuna::origin {
 
 // For origins only.
 inline constexpr std::string_view kTierPrefix = "/v1/tier/";
-inline constexpr std::string_view kStatusPath = "/v1/tier/status";    // net::OriginStatus
-inline constexpr std::string_view kLedgerPath = "/v1/tier/ledger";    // LedgerRequest, Reply
-inline constexpr std::string_view kRecordsPath = "/v1/tier/records";  // RecordsRequest, Reply
-inline constexpr std::string_view kWitnessPath = "/v1/tier/witness";  // Mark, WitnessReply
-inline constexpr std::string_view kHoldPath = "/v1/tier/hold";        // HoldRequest, Reply
+inline constexpr std::string_view kStatusPath = "/v1/tier/status";        // net::OriginStatus
+inline constexpr std::string_view kLedgerPath = "/v1/tier/ledger";        // LedgerRequest, Reply
+inline constexpr std::string_view kRecordsPath = "/v1/tier/records";      // RecordsRequest, Reply
+inline constexpr std::string_view kStagePath = "/v1/tier/stage-records";  // StageRequest
+inline constexpr std::string_view kWitnessPath = "/v1/tier/witness";      // Mark, WitnessReply
+inline constexpr std::string_view kHoldPath = "/v1/tier/hold";            // HoldRequest, Reply
 
 // For origins, and publishers of every table.
 inline constexpr std::string_view kAdminPrefix = "/v1/admin/";
-inline constexpr std::string_view kStandingPath = "/v1/admin/standing";  // StandingRequest
-inline constexpr std::string_view kRecoverPath = "/v1/admin/recover";    // net::TableList
-inline constexpr std::string_view kVerdictPath = "/v1/admin/verdict";    // Verdict, Verdict
-inline constexpr std::string_view kAcceptPath = "/v1/admin/accept-history";
+inline constexpr std::string_view kRosterPath = "/v1/admin/roster";          // Roster
+inline constexpr std::string_view kStandingPath = "/v1/admin/standing";      // StandingRequest
+inline constexpr std::string_view kRecoverPath = "/v1/admin/recover";        // net::TableList
+inline constexpr std::string_view kVerdictPath = "/v1/admin/verdict";        // Verdict, Verdict
+inline constexpr std::string_view kAcceptPath = "/v1/admin/accept-history";  // AcceptRequest
 
 // Each reply names the process that sent it, so that an origin with two addresses counts once.
 
@@ -48,6 +50,7 @@ struct LedgerReply {
   Summary summary;
   Roster vouched;       // See Testimony.
   int64_t time_ms = 0;  // So that an origin knows the others' clocks before its first commit.
+  std::optional<uint64_t> catalog;  // See CatalogStore::cluster(). Earlier releases do not say.
 };
 
 struct RecordsRequest {
@@ -58,6 +61,12 @@ struct RecordsRequest {
 };
 
 struct RecordsReply {
+  std::vector<Record> records;
+};
+
+// Records of a table that is being restored, to keep until the catalog has its head.
+struct StageRequest {
+  std::string table;
   std::vector<Record> records;
 };
 
@@ -97,6 +106,13 @@ struct HoldReply {
 struct StandingRequest {
   std::string address;
   Standing standing = Standing::kActive;
+  // Of its seat, as the command saw it. A request that is late then reverses nothing.
+  std::optional<uint64_t> revision;
+};
+
+struct AcceptRequest {
+  // As the command saw it. If it has risen since, the request changes nothing.
+  std::optional<int64_t> accepted_ms;
 };
 
 // Ends a table's conflict.
@@ -111,41 +127,19 @@ LACUNA_GROWN_JSON(Record,
                   (number, root, parent, uuid, time_ms, operation, publisher, commit_id, stage),
                   overtaken_ms, request)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, number, root)
-LACUNA_GROWN_JSON(Drop, (through, ends_ms), freed_from)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Branch, first, last)
+LACUNA_GROWN_JSON(Drop, (through, ends_ms), freed_from, grace_ms)
 
-// A compare-and-set compares text, so a state stored without the later fields must keep its own.
-inline void to_json(nlohmann::json& out, const Retention& retention) {
-  out = {{"revision", retention.revision},
-         {"expired_below", retention.expired_below},
-         {"spared", retention.spared},
-         {"kept", retention.kept}};
-  if (!retention.drops.empty()) out["drops"] = retention.drops;
-  if (retention.freed_through > 0) out["freed_through"] = retention.freed_through;
-  if (retention.undos > 0) out["undos"] = retention.undos;
-  if (retention.seen_through == 0) return;
-  out["seen_through"] = retention.seen_through;
-  out["unseen"] = retention.unseen;
-}
+void to_json(nlohmann::json& out, const Retention& retention);
+void from_json(const nlohmann::json& in, Retention& retention);
 
-inline void from_json(const nlohmann::json& in, Retention& retention) {
-  in.at("revision").get_to(retention.revision);
-  in.at("expired_below").get_to(retention.expired_below);
-  in.at("spared").get_to(retention.spared);
-  in.at("kept").get_to(retention.kept);
-  retention.drops = in.value("drops", std::vector<Drop>());
-  retention.freed_through = in.value("freed_through", uint64_t{0});
-  retention.undos = in.value("undos", uint64_t{0});
-  retention.seen_through = in.value("seen_through", uint64_t{0});
-  if (retention.seen_through > 0) in.at("unseen").get_to(retention.unseen);
-}
-
-LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts)
+LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts, rejected)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tag, versions, time_ms, publisher, id, revision, removed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, standing, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, seats)
 LACUNA_GROWN_JSON(Summary, (roster, tables), tags, settled_ms, accepted_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerRequest, fingerprint, restoring)
-LACUNA_GROWN_JSON(LedgerReply, (instance, whole, summary, vouched), time_ms)
+LACUNA_GROWN_JSON(LedgerReply, (instance, whole, summary, vouched), time_ms, catalog)
 LACUNA_GROWN_JSON(RecordsRequest, (table, first, count), through)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordsReply, records)
 LACUNA_GROWN_JSON(Mark, (table, number, root, retention_revision), roster, settled_ms, tag,
@@ -154,7 +148,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdict, keep)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldRequest, table, blobs, fetch_for_stage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldReply, instance, present)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandingRequest, address, standing)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
+LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AcceptRequest, accepted_ms)
 
 template <typename Message>
 Result<Message> ParseReply(const Result<std::string>& reply) {

@@ -48,16 +48,18 @@ Error NoAnswer(const std::string& address, const Error& cause) {
               cause.code == Code::kCancelled ? "" : ": " + cause.message);
 }
 
-struct Room {
-  bool full = false;  // An earlier release does not say.
+// Earlier releases do not say.
+struct Extras {
+  bool full = false;
+  std::optional<ClockReading> clock;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Room, full)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock)
 
 }  // namespace
 
-std::string EncodePingReply(const net::OriginStatus& status, bool full) {
+std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock) {
   nlohmann::json reply = nlohmann::json::parse(net::Encode(status));
-  reply.update(Room{full});
+  reply.update(Extras{full, clock});
   return net::ToJson(reply);
 }
 
@@ -126,12 +128,13 @@ void Peers::Ping() {
 
 void Peers::NotePingReply(const std::string& address, std::string_view reply, Deadline asked) {
   const auto status = net::Decode<net::OriginStatus>(reply);
-  const auto room = net::FromJson<Room>(reply);
-  if (!status || !room) return;
+  const auto extras = net::FromJson<Extras>(reply);
+  if (!status || !extras) return;
   NoteClock(address, status->time_ms, asked);
   const MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
-  liveness.full = room->full;
+  liveness.full = extras->full;
+  liveness.reading = extras->clock.value_or(ClockReading{status->time_ms}).Later(-MonotonicMs());
   liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
   if (status->missing_copies > 0) {
     liveness.short_since = liveness.short_since.value_or(asked);
@@ -147,6 +150,11 @@ void Peers::NoteClock(const std::string& address, int64_t time_ms, Deadline aske
 }
 
 int64_t Peers::NowMs() const {
+  const auto [early_ms, late_ms] = EarlyAndLateMs();
+  return std::clamp(WallMicros() / 1000, early_ms, late_ms);
+}
+
+std::pair<int64_t, int64_t> Peers::EarlyAndLateMs() const {
   const int64_t own_ms = WallMicros() / 1000;
   std::vector<int64_t> clocks = {own_ms};
   const MutexLock lock(mutex_);
@@ -156,9 +164,29 @@ int64_t Peers::NowMs() const {
     if (const auto& clock_ms = found->second.clock_ms) clocks.push_back(*clock_ms + MonotonicMs());
   }
   std::ranges::sort(clocks);
-  const int64_t median_ms =
-      std::clamp(own_ms, clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]);
-  return std::abs(median_ms - own_ms) > kClockToleranceMs ? median_ms : own_ms;
+  const auto or_own = [&](int64_t time_ms) {
+    return std::abs(time_ms - own_ms) > kClockToleranceMs ? time_ms : own_ms;
+  };
+  return {or_own(clocks[(clocks.size() - 1) / 2]), or_own(clocks[clocks.size() / 2])};
+}
+
+std::optional<int64_t> Peers::SurelyAgoMs(int64_t span_ms) const {
+  const ClockReading own = clock_.Read();
+  std::vector<int64_t> times;
+  const MutexLock lock(mutex_);
+  for (const net::Member& member : placement_->members()) {
+    const auto found = liveness_.find(member.address);
+    if (member.address == self_) {
+      times.push_back(own.LowestIn(span_ms));
+    } else if (found != liveness_.end()) {
+      const std::optional<ClockReading>& reading = found->second.reading;
+      if (reading) times.push_back(reading->Later(MonotonicMs()).LowestIn(span_ms));
+    }
+  }
+  const size_t most = Majority(placement_->members().size());
+  if (times.size() < most) return std::nullopt;
+  std::ranges::sort(times, std::greater());
+  return times[most - 1];
 }
 
 void Peers::SetUp(const std::string& address, bool up) {

@@ -16,6 +16,7 @@
 #include "net/transport/task.h"
 #include "origin/catalog/punctuality.h"
 #include "origin/catalog/records.h"
+#include "origin/catalog/wall_clock.h"
 #include "origin/options.h"
 
 namespace lacuna::net {
@@ -33,8 +34,8 @@ struct Ailments {
   bool operator==(const Ailments&) const = default;
 };
 
-// What an origin answers a ping with: `status`, and whether it is full.
-std::string EncodePingReply(const net::OriginStatus& status, bool full);
+// What an origin answers a ping with: `status`, whether it is full, and its clock.
+std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock);
 
 // Thread-safe. Calls block, and a reply that is not a success becomes its Error.
 class Peers {
@@ -81,6 +82,12 @@ class Peers {
   Ailments Ailing(Duration patience) const;
   // Milliseconds since 1970: this origin's clock, unless it is far from those of most others.
   int64_t NowMs() const;
+  // The same, unless half of the clocks disagree with the other half. Then the time of each half.
+  std::pair<int64_t, int64_t> EarlyAndLateMs() const;
+  // What was dated then or earlier is at least `span_ms` old, by real time on most members. Absent
+  // while too few have answered a ping.
+  std::optional<int64_t> SurelyAgoMs(int64_t span_ms) const;
+  WallClock& clock() const { return clock_; }
   // What an origin has just said its clock reads, in answer to a question sent at `asked`.
   void NoteClock(const std::string& address, int64_t time_ms, Deadline asked);
 
@@ -106,6 +113,7 @@ class Peers {
     std::optional<Deadline> down_since;
     std::stop_source up;                  // Stopped while it is down.
     std::optional<int64_t> clock_ms;      // Its wall clock, less this origin's monotonic one.
+    std::optional<ClockReading> reading;  // As of the monotonic clock's zero.
     std::optional<Deadline> short_since;  // Since when it has been down or has lacked copies.
     bool full = false;
     bool finds_us_late = false;
@@ -124,6 +132,7 @@ class Peers {
   std::set<std::string> seeds_;
   std::unique_ptr<net::HttpClient> client_;  // Null for a lone origin.
   std::stop_source shutdown_;
+  mutable WallClock clock_;
 
   mutable Mutex mutex_;
   std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);

@@ -1,13 +1,10 @@
 #include "origin/catalog/records.h"
 
-#include <chrono>
 #include <functional>
 #include <utility>
 
 namespace lacuna::origin {
 namespace {
-
-constexpr std::chrono::milliseconds kNever = std::chrono::years(100);
 
 template <typename Value>
 const Value& ValueOrEmpty(const std::map<std::string, Value>& values, const std::string& key) {
@@ -44,16 +41,21 @@ const Drop* Retention::LastInGrace() const {
   return last == drops.rend() ? nullptr : &*last;
 }
 
-void Retention::EndGraces(int64_t now_ms) {
+void Retention::Shorten() {
+  constexpr size_t kListedMax = 2'000;
+  in_runs = spared.size() > kListedMax;
+}
+
+void Retention::EndGraces(int64_t now_ms, const std::function<bool(const Drop&)>& has_ended) {
   const std::vector<Drop> before = std::exchange(drops, {});
   uint64_t waiting_through = 0;  // The end of the last table that is still in its grace.
   for (Drop drop : before) {
-    if (drop.in_grace() && drop.ends_ms > now_ms) {
+    if (drop.in_grace() && !has_ended(drop)) {
       waiting_through = drop.through;
     } else if (drop.in_grace()) {
       drop.freed_from = std::max(waiting_through, freed_through) + 1;
       // An origin of a release without `freed_from` would free the earlier tables at this time.
-      drop.ends_ms = now_ms + kNever.count();
+      drop.ends_ms = now_ms + Drop::kNever.count();
       std::erase_if(drops, [&](const Drop& within) { return drop.Hides(within.through); });
     }
     if (drop.freed_from == freed_through + 1) {
@@ -89,6 +91,13 @@ std::set<std::string> Roster::With(Standing standing) const {
     if (seat.standing == standing) addresses.insert(address);
   }
   return addresses;
+}
+
+uint64_t NextRevision(uint64_t revision, const Roster& roster, int64_t now_ms) {
+  constexpr int64_t kEra = int64_t{1} << 43U;  // In milliseconds, it lasts until the year 2248.
+  uint64_t era = 0;
+  for (const auto& [address, seat] : roster.seats) era += seat.revision;
+  return std::max(revision + 1, (era * kEra) + std::clamp<int64_t>(now_ms, 0, kEra - 1));
 }
 
 const TableState& Summary::StateOf(const std::string& table) const {

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -43,22 +46,19 @@ struct Tip {
 
 // A dropped table above Retention::freed_through.
 struct Drop {
+  static constexpr std::chrono::milliseconds kNever = std::chrono::years(100);
+
   uint64_t through = 0;  // Its last version.
   int64_t ends_ms = 0;
   // 0 while it can be taken back. Its first version, if its grace ended before that of an earlier
   // table of the name.
   uint64_t freed_from = 0;
+  int64_t grace_ms = 0;  // How long before `ends_ms` the grace began. 0 if that was not recorded.
 
   bool in_grace() const { return freed_from == 0; }
   bool Hides(uint64_t number) const { return number >= freed_from && number <= through; }
   bool operator==(const Drop&) const = default;
 };
-
-// Of two retentions or two tags, ledgers take the one with the higher revision. A mere count would
-// let an origin that was given up return with many lost changes, and overrule a few later ones.
-inline uint64_t NextRevision(uint64_t revision, int64_t now_ms) {
-  return std::max<uint64_t>(revision + 1, std::max<int64_t>(now_ms, 0));
-}
 
 struct Retention {
   uint64_t revision = 0;  // See NextRevision().
@@ -71,6 +71,8 @@ struct Retention {
   std::vector<Drop> drops;     // Oldest first.
   uint64_t freed_through = 0;  // All versions up to this are of dropped tables past their grace.
   uint64_t undos = 0;          // Drops that were taken back.
+  // Whether `spared` is written as runs, which 0.2.0 can't read.
+  bool in_runs = false;
 
   // Whether its blobs may be freed.
   bool Expired(uint64_t number) const;
@@ -80,9 +82,19 @@ struct Retention {
   bool Freed(uint64_t number) const;
   // The drop that would be taken back first, or null.
   const Drop* LastInGrace() const;
-  // Frees each dropped table whose grace has ended, and no other.
-  void EndGraces(int64_t now_ms);
+  // Sets `in_runs` if `spared` is long.
+  void Shorten();
+  // Frees each dropped table whose grace `has_ended`, and no other.
+  void EndGraces(int64_t now_ms, const std::function<bool(const Drop&)>& has_ended);
   bool operator==(const Retention&) const = default;
+};
+
+// Versions that an operator has decided against.
+struct Branch {
+  Tip first;
+  Tip last;
+
+  auto operator<=>(const Branch&) const = default;
 };
 
 // All that changes about a table. Every change is a compare-and-set of the whole of it.
@@ -96,6 +108,8 @@ struct TableState {
   // Histories that conflict, by who has them. The table is stopped while there are any.
   std::map<std::string, Tip> rivals;
   uint64_t verdicts = 0;  // How often an operator has chosen between histories.
+  // By those verdicts. Earlier releases did not record them, and so rejected all other histories.
+  std::optional<std::set<Branch>> rejected;
 
   Tip tip() const { return {head, root}; }
   bool dropped() const { return head > 0 && retention.Dropped(head); }
@@ -134,6 +148,11 @@ struct Roster {
   std::set<std::string> With(Standing standing) const;
   bool operator==(const Roster&) const = default;
 };
+
+// Of two retentions or two tags, ledgers take the one with the higher revision. An origin can bring
+// back lost changes only if it was forgotten meanwhile, so revisions rise with the roster's, and
+// whatever the tier has done since outranks those. Clocks order only what that leaves open.
+uint64_t NextRevision(uint64_t revision, const Roster& roster, int64_t now_ms);
 
 // All but the records, or some of it.
 struct Summary {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "origin/catalog/import.h"
 #include "origin/catalog/merge.h"
 #include "origin/catalog/messages.h"
 
@@ -27,7 +28,8 @@ Recovery::Recovery(const Parts& parts, StoreSession session, Roster vouched)
       vouched_(std::move(vouched)),
       evidence_{.seeds = peers_.seeds()} {}
 
-Status Recovery::Run() {
+Status Recovery::Run(bool has_moved) {
+  evidence_.has_moved = has_moved;
   LACUNA_TRY(ReadCatalog());
   LACUNA_ASSIGN(const std::string process, store_.Process(session_));
   evidence_.catalog_unbroken =
@@ -65,6 +67,7 @@ void Recovery::Hear() {
   evidence_.roster = ledger_.roster();
   evidence_.heard = {{peers_.self(), {peers_.instance(), ledger_.whole(), vouched_}}};
   told_ = evidence_.roster;
+  const uint64_t cluster = store_.cluster();
   LedgerRequest ask{ledger_.fingerprint()};
   if (evidence_.catalog_behind) ask.restoring = told_;
   const std::string request = net::ToJson(ask);
@@ -82,7 +85,8 @@ void Recovery::Hear() {
       if (auto reply = ParseReply<LedgerReply>(answer)) {
         peers_.NoteClock(questions[i].address, reply->time_ms, sent);
         evidence_.roster.Merge(reply->summary.roster);
-        evidence_.heard[questions[i].address] = {reply->instance, reply->whole, reply->vouched};
+        evidence_.heard[questions[i].address] = {reply->instance, reply->whole, reply->vouched,
+                                                 reply->catalog.value_or(cluster) != cluster};
         summaries_[questions[i].address] = std::move(reply->summary);
       }
       return Awaited(evidence_).empty();
@@ -123,6 +127,13 @@ Status Recovery::FileRivals() {
 Status Recovery::Judge() {
   awaited_ = Awaited(evidence_);
   if (awaited_.empty()) return {};
+  for (const std::string& address : awaited_) {
+    if (!evidence_.heard.contains(address)) continue;
+    return Fail(Code::kUnavailable, Reason::kTooFewLedgers,
+                "{} follows another etcd than this origin, or has yet to reach one, so the tier "
+                "waits for {}; restart them all with the same `catalog`",
+                address, fmt::format("{}", fmt::join(awaited_, ", ")));
+  }
   std::string_view cause =
       "it may have been restored from a backup, for all that the origins that answer can tell";
   if (evidence_.catalog_behind) cause = "it has lost changes";
@@ -196,27 +207,23 @@ Result<bool> Recovery::Restore(const Summary& ours) {
   return send(true);
 }
 
-// Records beyond the head mean nothing, so all but the last go ahead in transactions of their own.
 Result<bool> Recovery::RestoreTable(const std::string& table, const TableState& ours,
                                     Change& change) {
   const TableState& from = catalog_.summary.StateOf(table);
   const History history = ledger_.Of(table);
-  const bool trim = MayTrim(ledger_.roster());
+  // Members fetch the older records from each other, and from nobody else.
+  const Roster roster = ledger_.roster();
+  const bool trim = MayTrim(roster) && Members(roster, {}).contains(peers_.self());
   uint64_t first = from.verdicts == ours.verdicts ? from.head + 1 : 1;
   if (trim) first = std::max(first, ours.head - std::min(ours.head, kRecordsInCatalog) + 1);
-  while (first < ours.head) {
-    const uint64_t last = std::min(ours.head - 1, first + Transaction::kOperationsMax - 1);
-    LACUNA_ASSIGN(const auto records, history.Range(first, last));
-    Change ahead;
-    ahead.Expect(table, from);
-    for (const Record& record : records) ahead.Add(table, record);
-    if (auto sent = Send(ahead); !sent || !*sent) return sent;
-    first = last + 1;
-  }
+  const auto read = std::bind_front(&History::Range, history);
+  if (auto sent = SendAhead(store_, session_, table, from, {first, ours.head}, read);
+      !sent || !*sent)
+    return sent;
   change.Set(table, from, ours);
   if (from.head == 0 && ours.head > 0) change.Withhold(table);
-  if (first == ours.head) {
-    LACUNA_ASSIGN(const Record record, history.At(first));
+  if (first <= ours.head) {
+    LACUNA_ASSIGN(const Record record, history.At(ours.head));
     change.Add(table, record);
   }
   if (trim) change.Trim(table, ours.head);
@@ -234,6 +241,7 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
   }
   LACUNA_TRY(MergeHeard());
   const History ours = ledger_.Of(keep.table);
+  LACUNA_TRY(ours.current());
   if (ours.state().rivals.empty()) {
     // Perhaps this is the repeat of a request whose answer was lost.
     LACUNA_ASSIGN(const bool kept, ours.Contains({keep.number, keep.root}));
@@ -246,50 +254,25 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
   LACUNA_ASSIGN(TableState state, ChooseHistory(ours, holders, keep));
   state.rivals.clear();
   state.verdicts = ours.state().verdicts + 1;
-  state.retention.revision = NextRevision(state.retention.revision, peers_.NowMs());
+  uint64_t revision = 0;
+  for (const Holder& holder : holders)
+    revision = std::max(revision, holder.state.retention.revision);
+  state.retention.revision = NextRevision(revision, ledger_.roster(), peers_.NowMs());
   chosen.summary.tables[keep.table] = state;
   LACUNA_TRY(MergeCatalog(ledger_, peers_, store_, session_, chosen));
+  LACUNA_TRY(ledger_.Of(keep.table).current());
   LACUNA_TRY(RollForward());
   return format::Token{keep.table, state.head, state.root};
 }
 
-Status Recovery::Import(Summary summary) {
+Result<bool> Recovery::Import(Summary summary) {
   LACUNA_TRY(ReadCatalog());
-  const auto in_use = [](std::string_view kind, const std::string& name) {
-    return Fail(Code::kConflict, Reason::kTableExists,
-                "the tier has another {} {}, so nothing was restored", kind, name);
-  };
-  for (const std::string& table : catalog_.withheld) {
-    if (summary.tables.contains(table)) continue;
-    return Fail(Code::kConflict, Reason::kTableExists,
-                "a restore of table {} has not finished, so nothing was restored; wait for it, or "
-                "run it again, first",
-                table);
-  }
-  for (auto& [table, state] : summary.tables) {
-    const History ours = ledger_.Of(table);
-    if (ours.state().head == 0 && ours.state().rivals.empty()) continue;
-    LACUNA_ASSIGN(const bool restored, ours.Contains(state.tip()));
-    if (!restored) return in_use("table", table);
-    state = ours.state();
-  }
-  for (auto& [name, tag] : summary.tags) {
-    // Its other tables may have been restored by an earlier command.
-    const Tag ours = ledger_.TagOf(name);
-    if (ours.revision == 0) continue;
-    if (tag.removed) tag = ours;  // The name is taken already.
-    for (const auto& [table, tip] : ours.versions) {
-      if (tag.versions.try_emplace(table, tip).first->second != tip ||
-          tag.time_ms != ours.time_ms) {
-        return in_use("tag", name);
-      }
-    }
-    tag.removed = ours.removed;
-    tag.revision = ours.revision + (tag.versions == ours.versions ? 0 : 1);
-  }
-  LACUNA_TRY(MergeStaged(ledger_, peers_, summary));
-  LACUNA_TRY(ledger_.Flush());  // No other origin has the older records yet.
-  return RollForward();
+  LACUNA_TRY(LeaveOutWhatIsThere(ledger_, catalog_, summary));
+  const Result<bool> written = WriteImport(store_, session_, ledger_, catalog_, summary);
+  if (!written && written.error().reason != Reason::kCatalogFull) return written;
+  LACUNA_TRY(ReadCatalog());
+  // A full etcd may say so of a write that it has made.
+  return ledger_.Summarize().Covers(summary) ? true : written;
 }
 
 std::vector<Holder> Recovery::HoldersOf(const std::string& table) {

@@ -33,14 +33,16 @@ class Recovery {
 
   // On success the catalog and the ledger agree, and have every confirmed change that any member
   // still has. A table with two histories is stopped in both. If rule.h says to wait, it fails with
-  // kUnavailable, and awaited() says for whom.
-  Status Run();
+  // kUnavailable, and awaited() says for whom. `has_moved` is as in Evidence.
+  Status Run(bool has_moved);
   // Ends a table's conflict in favour of the history that has `keep`, and returns its head. It
   // needs every member, since one that is silent may have more of that history.
   Result<format::Token> Resolve(const format::Token& keep);
   // Adds tables whose records are staged in the ledger, and their tags, leaving out those that are
-  // there already. Fails with kConflict, having added nothing, if one has other versions.
-  Status Import(Summary summary);
+  // there already. They go to the catalog, and reach the ledger only from there. Fails with
+  // kConflict, having added nothing, if one has other versions. Returns false if another change
+  // got in the way.
+  Result<bool> Import(Summary summary);
 
   const Contents& catalog() const { return catalog_; }  // As last read.
   const std::vector<std::string>& awaited() const { return awaited_; }

@@ -22,7 +22,8 @@ std::set<std::string> Members(const Roster& roster, const std::set<std::string>&
 std::vector<std::string> Awaited(const Evidence& evidence) {
   std::vector<std::string> silent;
   for (const std::string& member : Members(evidence.roster, evidence.seeds)) {
-    if (!evidence.heard.contains(member)) silent.push_back(member);
+    const auto heard = evidence.heard.find(member);
+    if (heard == evidence.heard.end() || heard->second.elsewhere) silent.push_back(member);
   }
   // Once the catalog is known to have lost something, any one disk may be the last to have more.
   const std::set<std::string> voters = evidence.roster.With(Standing::kActive);
@@ -31,7 +32,7 @@ std::vector<std::string> Awaited(const Evidence& evidence) {
   std::set<std::string> whole;
   std::set<std::string> warm;
   for (const auto& [address, testimony] : evidence.heard) {
-    if (!voters.contains(address) || !testimony.whole) continue;
+    if (!voters.contains(address) || !testimony.whole || testimony.elsewhere) continue;
     whole.insert(testimony.instance);
     if (testimony.vouched == evidence.roster) warm.insert(testimony.instance);
   }
@@ -40,7 +41,7 @@ std::vector<std::string> Awaited(const Evidence& evidence) {
   if (warm.size() >= Majority(voters.size())) return {};
   // A restore has to restart etcd. The count is for members that went back while this one ran on.
   const bool meets_every_witnessing = voters.size() - whole.size() < WitnessesNeeded(voters.size());
-  if (evidence.catalog_unbroken && meets_every_witnessing) return {};
+  if (evidence.catalog_unbroken && !evidence.has_moved && meets_every_witnessing) return {};
   return silent;
 }
 

@@ -20,6 +20,8 @@ struct Testimony {
   // be an old one and look whole, but memory can't: once a process has vouched, its ledger has
   // every confirmed change that this origin ever stored.
   Roster vouched;
+  // It follows another etcd, or may. It can then confirm commits that this one never sees.
+  bool elsewhere = false;
 };
 
 struct Evidence {
@@ -29,6 +31,9 @@ struct Evidence {
   bool catalog_behind = false;             // It lacks something that one of those ledgers has.
   // The member of etcd that answers has been running since an origin vouched for its contents.
   bool catalog_unbroken = false;
+  // This origin has followed another etcd since it last vouched, and so may have helped another
+  // origin to vouch for that one.
+  bool has_moved = false;
 };
 
 // Whose ledgers count: members that are not forgotten, and seeds that the roster has never named.

@@ -35,10 +35,35 @@ Result<uint64_t> Fork(std::span<const Holder> holders, const Tip& one, const Tip
   return low;
 }
 
-}  // namespace
+Result<bool> Leads(std::span<const Holder> holders, const Tip& from, const Tip& to) {
+  if (from.number == 0) return true;
+  LACUNA_ASSIGN(const std::optional<Digest> root, RootAt(holders, to, from.number));
+  return from == to || root == from.root;
+}
 
-Result<TableState> ChooseHistory(const History& ours, std::span<const Holder> holders,
-                                 const format::Token& keep) {
+// All that was heard of, and is not in the history that ends at `chosen`.
+Result<std::set<Branch>> Rejected(const TableState& ours, std::span<const Holder> holders,
+                                  const Tip& chosen) {
+  std::set<Branch> rejected;
+  for (const Branch& earlier : ours.rejected.value_or(std::set<Branch>())) {
+    LACUNA_ASSIGN(const bool taken_up, Leads(holders, earlier.first, chosen));
+    if (!taken_up) rejected.insert(earlier);
+  }
+  std::set<Tip> tips;
+  for (const auto& [holder, tip] : ours.rivals) tips.insert(tip);
+  for (const Holder& holder : holders) tips.insert(holder.state.tip());
+  for (const Tip& tip : tips) {
+    LACUNA_ASSIGN(const bool within, Leads(holders, tip, chosen));
+    if (within) continue;
+    LACUNA_ASSIGN(const uint64_t fork, Fork(holders, chosen, tip));
+    LACUNA_ASSIGN(const std::optional<Digest> root, RootAt(holders, tip, fork + 1));
+    rejected.insert({root ? Tip{fork + 1, *root} : tip, tip});
+  }
+  return rejected;
+}
+
+Result<TableState> StateWith(const TableState& ours, std::span<const Holder> holders,
+                             const format::Token& keep) {
   const Tip tip{keep.number, keep.root};
   std::vector<TableState> with;
   for (const Holder& holder : holders) {
@@ -46,16 +71,31 @@ Result<TableState> ChooseHistory(const History& ours, std::span<const Holder> ho
                   RootAt({&holder, 1}, holder.state.tip(), tip.number));
     if (root == tip.root) with.push_back(holder.state);
   }
-  const bool is_a_rival = std::ranges::any_of(
-      ours.state().rivals, [&](const auto& rival) { return rival.second == tip; });
-  if (with.empty() || !is_a_rival) {
-    return Fail(Code::kInvalid, Reason::kNoSuchHistory,
-                "{} does not end a history that a member has; `lacuna cluster status` lists them",
-                keep.ToString());
+  const auto longest = [&] {
+    return std::ranges::max(with, {}, [](const TableState& state) {
+      return std::pair(state.head, state.retention.revision);
+    });
+  };
+  bool is_a_rival = false;
+  bool one_line = !with.empty();
+  for (const auto& [holder, rival] : ours.rivals) {
+    is_a_rival = is_a_rival || rival == tip;
+    if (!one_line) continue;
+    LACUNA_ASSIGN(one_line, Leads(holders, rival, longest().tip()));
   }
-  TableState chosen = std::ranges::max(with, {}, [](const TableState& state) {
-    return std::pair(state.head, state.retention.revision);
-  });
+  if (one_line) std::erase_if(with, [&](const TableState& state) { return state.tip() != tip; });
+  if (is_a_rival && !with.empty()) return longest();
+  return Fail(Code::kInvalid, Reason::kNoSuchHistory,
+              "{} does not end a history that a member has; `lacuna cluster status` lists them",
+              keep.ToString());
+}
+
+}  // namespace
+
+Result<TableState> ChooseHistory(const History& ours, std::span<const Holder> holders,
+                                 const format::Token& keep) {
+  LACUNA_ASSIGN(TableState chosen, StateWith(ours.state(), holders, keep));
+  LACUNA_ASSIGN(chosen.rejected, Rejected(ours.state(), holders, chosen.tip()));
 
   const TableState& latest = std::ranges::max_element(holders, {}, [](const Holder& holder) {
                                return holder.state.retention.revision;
@@ -68,9 +108,9 @@ Result<TableState> ChooseHistory(const History& ours, std::span<const Holder> ho
     if (latest.retention.Expired(number) || retention.Freed(number)) continue;
     const bool kept = latest.retention.kept.contains(number);
     if (kept) retention.kept.insert(number);
-    if (retention.Expired(number) && (kept || !ours.TagsOf(number).empty())) {
-      retention.spared.insert(number);
-    }
+    if (!retention.Expired(number)) continue;
+    LACUNA_ASSIGN(const std::optional<Digest> root, RootAt(holders, chosen.tip(), number));
+    if (kept || (root && !ours.TagsOf({number, *root}).empty())) retention.spared.insert(number);
   }
   return chosen;
 }

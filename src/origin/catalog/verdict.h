@@ -18,8 +18,9 @@ struct Holder {
   std::function<Result<std::vector<Record>>(uint64_t number)> read;
 };
 
-// The state of the longest history that has `keep`, which must be one of `ours`' rivals. A version
-// that both histories have stays if the other one has since tagged or kept it.
+// The state of the longest history that has `keep`, which must be one of `ours`' rivals. But where
+// the rivals differ only in length, that is what the operator chooses, and it ends at `keep`. A
+// version that both histories have stays if the other one has since tagged or kept it.
 Result<TableState> ChooseHistory(const History& ours, std::span<const Holder> holders,
                                  const format::Token& keep);
 

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/text.h"
+#include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
 namespace {
@@ -67,6 +68,12 @@ Error BeforeItBegan(const History& history, int64_t time_ms) {
               FormatMillis(std::max<int64_t>(time_ms, 0)), FormatMillis(first->time_ms));
 }
 
+std::string StateFor(const net::Identity& reader, TableState state) {
+  std::erase_if(state.partners, [&](const auto& each) { return !reader.MayRead(each.first); });
+  state.retention.Shorten();
+  return net::ToJson(state);
+}
+
 class HeadsReader {
  public:
   HeadsReader(const Ledger& ledger, const net::HeadsRequest& request, const net::Identity& reader)
@@ -81,6 +88,7 @@ class HeadsReader {
     for (const History& history : ledger_.Of(named, request_.all)) {
       const size_t index = reply.tables.size();
       const bool asked_for = index < named.size();
+      if (reader_.MayRead(history.table())) LACUNA_TRY(history.current());
       if (!asked_for && !IsListed(history, reader_)) continue;
       LACUNA_ASSIGN(Found found, Find(history, asked_for));
       if (asked_for) {
@@ -116,6 +124,7 @@ class HeadsReader {
         found.freed[drop.freed_from] = drop.through;
       }
     }
+    if (request_.with_state) found.state = StateFor(reader_, state);
     if (state.head == 0 || state.dropped()) return found;
     uint64_t number = state.head;
     if (request_.tag) {
@@ -165,7 +174,7 @@ net::Version Describe(const History& history, const Record& record) {
           .expired = dropped || retention.Expired(record.number),
           .kept = retention.kept.contains(record.number),
           .dropped = dropped,
-          .tags = history.TagsOf(record.number),
+          .tags = history.TagsOf({record.number, record.root}),
           .request = record.request};
 }
 
@@ -184,6 +193,7 @@ net::Tag Describe(const std::string& name, const Tag& tag, const net::Identity& 
 }
 
 Status CheckOneHistory(const History& history) {
+  LACUNA_TRY(history.current());
   const auto& rivals = history.state().rivals;
   if (rivals.empty()) return {};
   std::map<Tip, std::string> holders;
@@ -193,8 +203,9 @@ Status CheckOneHistory(const History& history) {
   }
   std::string list;
   for (const auto& [tip, names] : holders) {
+    const format::Token token{history.table(), tip.number, tip.root};
     list += std::format("{}{} (on {})", list.empty() ? "" : " and ",
-                        format::Token{history.table(), tip.number, tip.root}.ToString(), names);
+                        tip.number == 0 ? "no version" : token.ToString(), names);
   }
   return Fail(Code::kStale, Reason::kTableConflict,
               "table {} is stopped, since it has histories that conflict: {}. An operator must "
@@ -219,6 +230,7 @@ Status CheckExists(const History& history, std::optional<uint64_t> number) {
 Result<net::TableList> ListTables(const Ledger& ledger, const net::Identity& reader) {
   net::TableList list;
   for (const History& history : ledger.All()) {
+    if (reader.MayRead(history.table())) LACUNA_TRY(history.current());
     if (!IsListed(history, reader)) continue;
     LACUNA_ASSIGN(list.heads.emplace_back(), Describe(history, history.state().head));
   }

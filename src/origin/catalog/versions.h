@@ -16,7 +16,8 @@ Result<net::Version> Describe(const History& history, uint64_t number);
 // With only the tables that `reader` may read.
 net::Tag Describe(const std::string& name, const Tag& tag, const net::Identity& reader);
 
-// Fails with kTableConflict, which lists the histories and says how to choose one.
+// Fails with kTableConflict, which lists the histories and says how to choose one. Also fails as
+// History::current() does.
 Status CheckOneHistory(const History& history);
 // Also fails with kNoSuchTable or kTableDropped, or with kNoSuchVersion if there is a number and no
 // version has it.

@@ -63,6 +63,8 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     origin.retiring = member.retiring;
     // One that has yet to hear of its retirement has no surplus, and would look retired.
     origin.surveyed = origin.surveyed && origin.membership == membership.revision;
+    // Nor does it hand over the copies of a table with two histories.
+    if (origin.retiring && !origin.conflicts.empty()) origin.surveyed = false;
   }
   cluster.catalog = CatalogOf(cluster.origins);
   return cluster;
@@ -74,6 +76,11 @@ Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path,
   LACUNA_ASSIGN(const auto cursor, net::FromJson<FleetCursor>(body));
   const FleetNews news = fleet.NewsAfter(cursor);
   return EncodeNews(news, Clock::now());
+}
+
+Roster ReadRoster(Core& core) {
+  if (core.catalog().health()) RefreshIfPossible(core);
+  return core.ledger().roster();
 }
 
 Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,
@@ -91,7 +98,7 @@ Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,
                   request.address);
     }
   }
-  LACUNA_TRY(core.catalog().SetStanding(request.address, request.standing));
+  LACUNA_TRY(core.catalog().SetStanding(request));
   spdlog::info("origin {} is now {}", request.address, net::ToJson(request.standing));
   RefreshIfPossible(core);
   return core.peers().membership();

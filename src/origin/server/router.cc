@@ -32,7 +32,7 @@ constexpr Duration kQueueWaitMax = std::chrono::seconds(2);
 constexpr auto kStallTimeout = std::chrono::seconds(10);
 constexpr uint64_t kQuestionBytesMax = 64 << 10;  // Read without a turn.
 constexpr uint64_t kHeadsBytesMax = 4 << 20;      // Likewise. 30,000 tables, with floors.
-constexpr uint64_t kControlBytesMax = 4 << 20;
+constexpr uint64_t kRestoreBytesMax = 1 << 30;    // It names every tag that a tier ever had.
 
 Task<Status> Refuse(Error error) { co_return error; }
 
@@ -200,10 +200,11 @@ Task<Status> Router::Heads(net::AsyncExchange& exchange) {
   co_return co_await Send(exchange, net::Encode(reply) + preview, CrowdHeader(crowd));
 }
 
-Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer) {
+Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer,
+                            uint64_t bytes_max) {
   Turn turn;
   LACUNA_CO_TRY(co_await turn.Wait(exchange, turns));
-  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kControlBytesMax));
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(bytes_max));
   Result<std::string> reply = co_await Blocking(exchange, [&] { return answer(body); });
   co_return co_await Send(exchange, std::move(reply));
 }
@@ -329,9 +330,22 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
         Fail(Code::kDenied, Reason::kNoGrant, "only an origin may call {}...", kTierPrefix));
   }
   const std::string_view path = exchange.request().Path();
+  // It commits to a catalog of its own, so no tier may count it as a member.
+  if (core_.peers().lone()) {
+    return Refuse(Fail(Code::kUnavailable, Reason::kLoneOrigin,
+                       "it runs alone; restart it with the tier's `catalog` and `origins`"));
+  }
   if (path == kStatusPath) {
-    return AtOnce(exchange,
-                  [this](auto) { return EncodePingReply(steward_.status(), steward_.full()); });
+    return AtOnce(exchange, [this](auto) {
+      return EncodePingReply(steward_.status(), steward_.full(), core_.peers().clock().Read());
+    });
+  }
+  if (path == kStagePath) {
+    return InTurn(exchange, reports_, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto request, net::FromJson<StageRequest>(body));
+      LACUNA_TRY(core_.catalog().Stage(request.table, request.records));
+      return "";
+    });
   }
   if (path == kStagesPath) {
     return InTurn(exchange, reports_, [this](auto) { return ReportStages(core_); });
@@ -377,6 +391,9 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
     return InTurn(exchange, reports_,
                   std::bind_front(AnswerOfFleet, std::cref(core_.fleet()), path));
   }
+  if (path == kRosterPath) {
+    return InTurn(exchange, reports_, [this](auto) { return net::ToJson(ReadRoster(core_)); });
+  }
   if (path == kStandingPath) {
     return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
       LACUNA_ASSIGN(const auto request, net::FromJson<StandingRequest>(body));
@@ -397,15 +414,17 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
     });
   }
   if (path == net::kRestorePath) {
-    return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
+    const auto restore = [this](std::string_view body) -> Reply {
       LACUNA_ASSIGN(const auto request, net::Decode<net::RestoreRequest>(body));
       LACUNA_TRY(Restore(core_, request));
       return "";
-    });
+    };
+    return InTurn(exchange, commits_, restore, kRestoreBytesMax);
   }
   if (path == kAcceptPath) {
-    return InTurn(exchange, commits_, [this](auto) -> Reply {
-      LACUNA_TRY(core_.curator().AcceptHistory());
+    return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto request, net::FromJson<AcceptRequest>(body));
+      LACUNA_TRY(core_.curator().AcceptHistory(request.accepted_ms));
       return "";
     });
   }

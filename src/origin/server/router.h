@@ -41,6 +41,8 @@ class Router {
   const Counts& failures() const { return failures_; }  // By reason.
 
  private:
+  static constexpr uint64_t kControlBytesMax = 4 << 20;
+
   // Takes a request's body and gives the reply's.
   using Answer = std::function<Result<std::string>(std::string_view body)>;
   using Transfer = net::Task<Status> (Downloads::*)(net::AsyncExchange&, const net::Route&);
@@ -54,7 +56,8 @@ class Router {
   // The ways to serve. AtOnce() and WhenFresh() run `answer` on the I/O thread.
   static net::Task<Status> AtOnce(net::AsyncExchange& exchange, Answer answer);
   net::Task<Status> WhenFresh(net::AsyncExchange& exchange, Answer answer);
-  static net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer);
+  static net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer,
+                                  uint64_t bytes_max = kControlBytesMax);
   net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Transfer transfer,
                            net::Route route);
 

@@ -38,7 +38,7 @@ Status Leases::Load() {
                             const Duration left = std::clamp(
                                 grace_ - age, std::min(grace_, kGraceAfterRestart), grace_);
                             renewals_[{std::string(row.Bytes(0)), std::string(row.Bytes(1))}] = {
-                                row.Int(2), After(left)};
+                                row.Int(2), After(left), /*inherited=*/true};
                           });
 }
 
@@ -87,6 +87,7 @@ Result<std::vector<Leases::Stage>> Leases::List(const std::string& table) {
        it != renewals_.end() && it->first.first == table; ++it) {
     const Renewal& renewal = it->second;
     Stage stage{it->first.second, renewal.wall_us, renewal.lapses <= Clock::now(), renewal.lapses};
+    stage.inherited = renewal.inherited;
     LACUNA_TRY(database_->Query(
         "SELECT kind, digest FROM leases WHERE name = ? AND stage = ?",
         [&](const SqlRow& row) {

@@ -26,6 +26,7 @@ class Leases {
     bool lapsed = false;  // Silent for longer than the grace.
     Deadline lapses;
     std::vector<BlobId> blobs;
+    bool inherited = false;  // It was last renewed before this process began.
   };
 
   static Result<std::unique_ptr<Leases>> Open(FileSystem& file_system, const Path& path,
@@ -46,6 +47,7 @@ class Leases {
   struct Renewal {
     int64_t wall_us = 0;
     Deadline lapses;  // Monotonic, so that a jump of the wall clock frees nothing.
+    bool inherited = false;
   };
 
   Leases(std::unique_ptr<Database> database, Duration grace)

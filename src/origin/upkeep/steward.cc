@@ -101,7 +101,8 @@ Result<Chores> Steward::SurveyDisk(Survey& survey) {
   for (const History& history : core_.ledger().All()) {
     tables.insert(history.table());
     for (const Drop& drop : history.state().retention.drops) {
-      const std::chrono::milliseconds left(drop.ends_ms - core_.peers().NowMs());
+      if (!drop.in_grace()) continue;
+      const std::chrono::milliseconds left = core_.curator().GraceLeft(drop);
       if (left.count() > 0) {
         survey.grace_ends = std::min(survey.grace_ends, After(left));
       } else if (const Status ended = core_.curator().EndGraces(history.table()); !ended) {
@@ -196,6 +197,7 @@ net::OriginStatus Steward::status() const {
   const Circumstances now = Now();
   Status trouble = pulse_.health();
   if (trouble) trouble = catalog;
+  if (trouble) trouble = core_.ledger().current();
   if (trouble && full) trouble = CatalogFull();
   if (trouble && !conflicts.empty()) {
     trouble = CheckOneHistory(core_.ledger().Of(*conflicts.begin()));

@@ -57,6 +57,22 @@ Status CheckNoLaterRoot(Core& core, const std::string& table, const std::vector<
   return {};
 }
 
+// A stage that lapsed with no commit may have had one that was lost while this origin was down. It
+// can't be told from one that got only as far as its root.
+bool MayHaveLostACommit(Core& core, const std::string& table, const Inventory& inventory) {
+  const auto in_doubt = [&](const Leases::Stage& stage) {
+    return stage.lapsed && stage.inherited && !inventory.committed_stages.contains(stage.name);
+  };
+  if (std::ranges::none_of(inventory.stages, in_doubt)) return false;
+  std::vector<BlobId> pages;
+  for (const BlobStore::Stored& stored : inventory.stored) {
+    if (stored.id.kind == BlobKind::kPage && !inventory.needed.blobs.contains(stored.id)) {
+      pages.push_back(stored.id);
+    }
+  }
+  return !CheckNoLaterRoot(core, table, pages, inventory.state.head);
+}
+
 // Returns once the epoch has changed since the call, by this origin's doing or another's.
 Status ChangeEpoch(Catalog& catalog, const std::string& table) {
   LACUNA_ASSIGN(Catalog::Snapshot now, catalog.Read(table));
@@ -117,13 +133,14 @@ Result<Inventory> TakeInventory(Core& core, const std::string& table) {
 // that read it before step 2 is in the inventory of step 3, or fails and starts again. One that
 // read it later holds its copies after step 1, so each is spared or found to be gone.
 Result<uint64_t> Sweep(Core& core, const std::string& table, const Inventory& inventory) {
-  if (!MayFree(inventory)) return 0;
+  if (!MayFree(inventory) || !core.ledger().Of(table).current()) return 0;
   const Garbage candidates = FindGarbage(inventory);
   if (candidates.blobs.empty()) {
     LACUNA_TRY(DropEndedStages(core, table, inventory));
     return 0;
   }
   LACUNA_TRY(CheckNoLaterRoot(core, table, candidates.unexplained_pages, inventory.state.head));
+  if (MayHaveLostACommit(core, table, inventory)) return 0;
 
   BlobStore::Collector collector(core.store());                      // 1
   LACUNA_TRY(ChangeEpoch(core.catalog(), table));                    // 2

@@ -1,0 +1,59 @@
+#include "origin/catalog/messages.h"
+
+#include <stdexcept>
+
+namespace lacuna::origin {
+namespace {
+
+constexpr uint64_t kSparedMax = 100'000'000;  // Each takes memory, however short its text.
+
+std::vector<net::Run> RunsOf(const std::set<uint64_t>& numbers) {
+  std::vector<net::Run> runs;
+  for (const uint64_t number : numbers) net::AddToRuns(number, runs);
+  return runs;
+}
+
+std::set<uint64_t> NumbersIn(const std::vector<net::Run>& runs) {
+  std::set<uint64_t> numbers;
+  for (const auto& [first, last] : runs) {
+    if (last - first >= kSparedMax - numbers.size()) throw std::length_error("too many versions");
+    for (uint64_t i = 0; i <= last - first; ++i) numbers.insert(numbers.end(), first + i);
+  }
+  return numbers;
+}
+
+}  // namespace
+
+// A compare-and-set compares text, so a state stored without the later fields must keep its own.
+void to_json(nlohmann::json& out, const Retention& retention) {
+  out = {{"revision", retention.revision},
+         {"expired_below", retention.expired_below},
+         {"kept", retention.kept}};
+  if (retention.in_runs) {
+    out["spared_runs"] = RunsOf(retention.spared);
+  } else {
+    out["spared"] = retention.spared;
+  }
+  if (!retention.drops.empty()) out["drops"] = retention.drops;
+  if (retention.freed_through > 0) out["freed_through"] = retention.freed_through;
+  if (retention.undos > 0) out["undos"] = retention.undos;
+  if (retention.seen_through == 0) return;
+  out["seen_through"] = retention.seen_through;
+  out["unseen"] = retention.unseen;
+}
+
+void from_json(const nlohmann::json& in, Retention& retention) {
+  in.at("revision").get_to(retention.revision);
+  in.at("expired_below").get_to(retention.expired_below);
+  retention.in_runs = in.contains("spared_runs");
+  retention.spared =
+      NumbersIn(in.at(retention.in_runs ? "spared_runs" : "spared").get<std::vector<net::Run>>());
+  in.at("kept").get_to(retention.kept);
+  retention.drops = in.value("drops", std::vector<Drop>());
+  retention.freed_through = in.value("freed_through", uint64_t{0});
+  retention.undos = in.value("undos", uint64_t{0});
+  retention.seen_through = in.value("seen_through", uint64_t{0});
+  if (retention.seen_through > 0) in.at("unseen").get_to(retention.unseen);
+}
+
+}  // namespace lacuna::origin

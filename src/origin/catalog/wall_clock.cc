@@ -1,0 +1,106 @@
+#include "origin/catalog/wall_clock.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <ctime>
+#include <ranges>
+
+#include "base/clock.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr int64_t kStepMinMs = 500;
+constexpr size_t kStepsMax = 64;
+constexpr int64_t kSampleMaxMs = 50;
+constexpr int64_t kSaveIntervalMs = 60'000;
+
+// Unlike the monotonic clock, it goes on while the machine sleeps.
+int64_t UptimeMs() {
+  timespec time{};
+  LACUNA_CHECK(clock_gettime(CLOCK_BOOTTIME, &time) == 0);
+  return (time.tv_sec * 1000) + (time.tv_nsec / 1'000'000);
+}
+
+}  // namespace
+
+ClockReading ClockReading::Later(int64_t by_ms) const {
+  ClockReading later{now_ms + by_ms, steps};
+  for (ClockStep& step : later.steps) step.ago_ms += by_ms;
+  return later;
+}
+
+ClockReading ClockReading::Then(int64_t wall_ms, int64_t passed_ms) const {
+  ClockReading then = Later(passed_ms);
+  const int64_t size_ms = wall_ms - then.now_ms;
+  then.now_ms = wall_ms;
+  if (std::abs(size_ms) >= kStepMinMs) then.steps.push_back({0, size_ms});
+  if (then.steps.size() > kStepsMax) {
+    // This can only lower what LowestIn() gives.
+    then.steps[1].size_ms += std::max<int64_t>(then.steps[0].size_ms, 0);
+    then.steps.erase(then.steps.begin());
+  }
+  return then;
+}
+
+int64_t ClockReading::LowestIn(int64_t span_ms) const {
+  int64_t lowest_ms = now_ms;
+  int64_t without_steps_ms = now_ms;
+  for (const ClockStep& step : steps | std::views::reverse) {
+    if (step.ago_ms >= span_ms) break;
+    lowest_ms = std::min(lowest_ms, without_steps_ms - step.ago_ms);
+    without_steps_ms -= step.size_ms;
+  }
+  return std::min(lowest_ms, without_steps_ms - span_ms);
+}
+
+WallClock::WallClock() : last_(Take()) {}
+
+// A pause between the two reads would look like a step.
+WallClock::Sample WallClock::Take() {
+  for (;;) {
+    Sample sample{UptimeMs(), {WallMicros() / 1000}};
+    if (UptimeMs() - sample.uptime_ms <= kSampleMaxMs) return sample;
+  }
+}
+
+WallClock::Sample WallClock::Advance() {
+  const MutexLock lock(mutex_);
+  const Sample now = Take();
+  // An uptime that has fallen is of a later boot. One that has risen may be too, and is then short.
+  const int64_t passed_ms =
+      now.uptime_ms - (now.uptime_ms >= last_.uptime_ms ? last_.uptime_ms : 0);
+  last_ = {now.uptime_ms, last_.reading.Then(now.reading.now_ms, passed_ms)};
+  return last_;
+}
+
+ClockReading WallClock::Read() { return Advance().reading; }
+
+Status WallClock::Load(FileSystem& file_system, const Path& path) {
+  const Result<std::string> text = file_system.ReadFile(path);
+  if (!text) return text.error().code == Code::kNotFound ? Status() : text.status();
+  const Result<Sample> sample = net::FromJson<Sample>(*text);
+  if (!sample) {
+    spdlog::warn("{} is damaged, so the clock is taken as it is", path.string());
+    return {};
+  }
+  const MutexLock lock(mutex_);
+  last_ = *sample;
+  return {};
+}
+
+Status WallClock::Save(FileSystem& file_system, const Path& path) {
+  const Sample now = Advance();
+  if (saved_) {
+    const int64_t passed_ms = now.uptime_ms - saved_->uptime_ms;
+    const bool stepped = !now.reading.steps.empty() && now.reading.steps.back().ago_ms < passed_ms;
+    if (!stepped && passed_ms < kSaveIntervalMs) return {};
+  }
+  LACUNA_TRY(file_system.WriteFile(path, net::ToJson(now)));
+  saved_ = now;
+  return {};
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,57 @@
+#include "origin/catalog/wall_clock.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/clock.h"
+#include "base/result_testing.h"
+#include "base/scratch_testing.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr int64_t kHourMs = 3'600'000;
+constexpr int64_t kDayMs = 24 * kHourMs;
+
+TEST(ClockReadingTest, AStepAgesNothingThatCameBeforeItAndDelaysNothingAfterIt) {
+  const ClockReading before{100 * kDayMs};
+  EXPECT_EQ(before.LowestIn(7 * kDayMs), 93 * kDayMs);
+  const ClockReading after = before.Then(108 * kDayMs, 0).Later(kHourMs);
+  EXPECT_EQ(after.LowestIn(7 * kDayMs), (93 * kDayMs) + kHourMs);
+  EXPECT_EQ(after.LowestIn(kHourMs), 108 * kDayMs);
+  EXPECT_EQ(after.Later(7 * kDayMs).LowestIn(7 * kDayMs), (108 * kDayMs) + kHourMs);
+}
+
+TEST(ClockReadingTest, NothingIsOldBeforeItsTimeHoweverOftenTheClockIsSet) {
+  std::minstd_rand random(1);
+  ClockReading clock{1000 * kDayMs};
+  std::vector<int64_t> dates;  // One for each hour of real time.
+  for (int hour = 0; hour < 1'000; ++hour) {
+    const int64_t step_ms =
+        random() % 4 == 0 ? (static_cast<int64_t>(random() % 99) - 49) * kHourMs : 0;
+    clock = clock.Then(clock.now_ms + kHourMs + step_ms, kHourMs);
+    dates.push_back(clock.now_ms);
+    const size_t span = 1 + (random() % dates.size());
+    const int64_t lowest_ms = clock.LowestIn(static_cast<int64_t>(span) * kHourMs);
+    for (size_t age = 0; age < span; ++age) ASSERT_GE(dates[dates.size() - 1 - age], lowest_ms);
+  }
+  EXPECT_LE(clock.steps.size(), 64);
+}
+
+TEST(WallClockTest, TimeThatTheUptimeDoesNotShowCountsAsAStep) {
+  const ScratchDirectory scratch;
+  const Path path = scratch.path() / "clock";
+  const int64_t saved_ms = (WallMicros() / 1000) - (10'000 * kDayMs);
+  ASSERT_OK(PosixFileSystem().WriteFile(
+      path, std::format(R"({{"uptime_ms":0,"reading":{{"now_ms":{},"steps":[]}}}})", saved_ms)));
+  for (int start = 0; start < 2; ++start) {
+    WallClock clock;
+    ASSERT_OK(clock.Load(PosixFileSystem(), path));
+    EXPECT_LT(clock.Read().LowestIn(kHourMs), saved_ms + (5'000 * kDayMs));
+    ASSERT_OK(clock.Save(PosixFileSystem(), path));
+  }
+}
+
+}  // namespace
+}  // namespace lacuna::origin

@@ -1,0 +1,79 @@
+"""A grace or an age must really have passed, whatever the origins' clocks say."""
+
+import os
+import time
+
+import pytest
+from publishing import listing, values
+from tier_support import SANITIZED, wait_for_head
+
+from harness.faketime import FAKETIME_VARIABLES, HAS_FAKETIME
+from harness.program import wait_until
+from harness.tier import holders
+
+pytestmark = pytest.mark.skipif(
+    not HAS_FAKETIME or SANITIZED, reason="needs faketime, which can't be loaded before a sanitizer"
+)
+
+
+def restart_with_clock(origins, offset):
+    for origin in origins:
+        origin.kill()
+    for origin in origins:
+        origin.start(env=os.environ | FAKETIME_VARIABLES | {"FAKETIME": offset})
+
+
+def has_files(cluster, table):
+    return any(name.startswith(f"{table}/") for name in holders(cluster.origins, "*.file"))
+
+
+def pass_a_short_grace(cluster, append):
+    """Every origin has then looked at the other graces too."""
+    append(cluster, "brief", 1)
+    cluster.run("drop", "brief", "--grace=1s")
+    wait_until(lambda: not has_files(cluster, "brief"), "a short grace to end")
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_clocks_that_all_jump_ahead_free_nothing_early(make_cluster, append, origins):
+    cluster = make_cluster(origins=origins)
+    head = [append(cluster, "aged", value) for value in (1, 2)][-1]
+    append(cluster, "dropped", 1)
+    cluster.run("drop", "dropped")
+    restart_with_clock(cluster.origins, "+9d")
+    wait_for_head(cluster, head)
+    pass_a_short_grace(cluster, append)
+    assert listing(cluster, "expire", "aged", "--keep-last=1", "--older-than=1d")["expired"] == []
+    cluster.run("drop", "dropped", "--undo")
+    assert values(cluster, "dropped") == [1]
+    time.sleep(1)
+    assert listing(cluster, "expire", "aged", "--keep-last=1", "--older-than=1s")["expired"] == [1]
+
+
+def test_a_clock_that_was_behind_and_is_put_right_frees_nothing_early(cluster, append):
+    restart_with_clock(cluster.origins, "-20m")
+    append(cluster, "dropped", 1)
+    cluster.run("drop", "dropped", "--grace=10m")
+    restart_with_clock(cluster.origins, "+0d")
+    pass_a_short_grace(cluster, append)
+    cluster.run("drop", "dropped", "--undo")
+    assert values(cluster, "dropped") == [1]
+
+
+def test_a_new_origin_with_a_wrong_clock_is_not_believed_while_another_is_down(
+    make_cluster, append
+):
+    cluster = make_cluster(origins=3)
+    head = append(cluster, "other", 1)
+    append(cluster, "dropped", 1)
+    cluster.run("drop", "dropped")
+    wrong, down, _ = cluster.origins
+    down.stop()
+    wrong.destroy()
+    restart_with_clock([wrong], "+9d")
+    wait_for_head(cluster, head)
+    time.sleep(2)
+    down.start()
+    pass_a_short_grace(cluster, append)
+    cluster.run("drop", "dropped", "--undo")
+    assert values(cluster, "dropped") == [1]
