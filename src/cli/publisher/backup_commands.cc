@@ -54,6 +54,10 @@ Status RunBackup(PublisherSession& session, BackupArguments& arguments) {
   LACUNA_ASSIGN(const auto place, PlaceOf(arguments.folder, session.workspace()));
   LACUNA_ASSIGN(const auto tallies, publish::Backup(session.table().tier(), *place,
                                                     arguments.request, session.workspace()));
+  const net::Identity identity = session.table().tier().options().tls->identity();
+  if (arguments.request.tables.empty() && !identity.MayRead(net::kAllTables)) {
+    session.Tell(std::format("the backup has only the tables that {} may read", identity.name));
+  }
   return Report(session, tallies, arguments.json);
 }
 
@@ -65,6 +69,12 @@ Status RunRestore(PublisherSession& session, BackupArguments& arguments) {
                                                      session.workspace()));
   session.Tell(
       "hosts that have seen later versions refuse these until `lacuna cluster accept-history`");
+  for (const publish::BackupTally& tally : tallies) {
+    if (!tally.followed) continue;
+    session.Tell(std::format(
+        "the tier had {0} already, with later versions; to go back, run `lacuna rollback {0} {1}`",
+        tally.head.table, tally.head.number));
+  }
   return Report(session, tallies, arguments.json);
 }
 

@@ -23,6 +23,15 @@ Result<bool> IsSound(const BackupFolder& folder, const std::string& table, const
   return bytes && format::CheckFile(*bytes, id);
 }
 
+// The tier does not say which versions of a dropped table had expired, but some can't have.
+void ShowAgain(const net::HeadsReply::Found& table, net::Version& version) {
+  const uint64_t number = version.token.number;
+  const auto has_it = [&](const auto& run) { return run.first <= number && number <= run.second; };
+  version.dropped = number <= table.freed_through || std::ranges::any_of(table.freed, has_it);
+  version.expired =
+      version.dropped || (number != table.undoable && !version.kept && version.tags.empty());
+}
+
 class Backer {
  public:
   Backer(net::Tier& tier, const BackupFolder& folder, const BackupRequest& request,
@@ -33,25 +42,35 @@ class Backer {
     Result<BackupIndex> earlier = folder_.ReadIndex();
     if (!earlier && earlier.error().reason != Reason::kNotABackup) return earlier.error();
     BackupIndex index = earlier ? *std::move(earlier) : BackupIndex();
-    LACUNA_ASSIGN(const std::vector<format::Token> heads, Heads());
+    LACUNA_ASSIGN(const std::vector<format::Token> heads, Heads(index));
     std::vector<BackupTally> tallies;
     std::map<std::string, Blobs> needed;
     for (const format::Token& head : heads) {
       std::vector<net::Version>& versions = index.tables[head.table];
       LACUNA_ASSIGN(versions, History(head, versions));
+      if (versions.back().expired) {
+        return Fail(Code::kMissing, Reason::kNotHere, "{} expired as the backup began",
+                    head.ToString());
+      }
       LACUNA_ASSIGN(tallies.emplace_back(), Copy(versions, needed[head.table]));
     }
+    if (request_.tables.empty()) LACUNA_TRY(CopyDropped(index, needed));
     LACUNA_TRY(UpdateTags(needed, index));
     LACUNA_TRY(folder_.WriteIndex(index));
     for (const auto& [table, blobs] : needed) {
       if (request_.prune) LACUNA_TRY(folder_.Prune(table, blobs));
     }
+    for (const auto& [table, versions] : index.tables) {
+      if (request_.verify && request_.tables.empty() && !needed.contains(table)) {
+        LACUNA_TRY(VerifyAlone(versions));
+      }
+    }
     return tallies;
   }
 
  private:
-  Result<std::vector<format::Token>> Heads() {
-    net::HeadsRequest request{.all = request_.tables.empty()};
+  Result<std::vector<format::Token>> Heads(BackupIndex& index) {
+    net::HeadsRequest request{.all = request_.tables.empty(), .with_state = true};
     for (const std::string& table : std::set(request_.tables.begin(), request_.tables.end())) {
       request.tables.push_back({table});
     }
@@ -60,6 +79,7 @@ class Backer {
     for (const net::HeadsReply::Found& found : reply.tables) {
       if (!found.version) return Table(tier_, found.table, "").Resolve("").error();
       heads.push_back(found.version->token);
+      index.states[found.table] = found.state;
     }
     if (!request.all) return heads;
     // A table that is stopped is left out of every list, which must not pass for a whole backup.
@@ -84,10 +104,6 @@ class Backer {
           Code::kConflict, Reason::kOtherHistory,
           "{} has {}, which the tier lacks, so nothing was changed; back up to a new folder",
           folder_.where(), earlier.back().token.ToString());
-    }
-    if (versions.back().expired) {
-      return Fail(Code::kMissing, Reason::kNotHere, "{} expired as the backup began",
-                  head.ToString());
     }
     for (size_t i = 0; i < earlier.size(); ++i) {
       net::Version& version = versions[i];
@@ -135,6 +151,52 @@ class Backer {
     tally.files_copied = files;
     tally.bytes_copied = bytes;
     return tally;
+  }
+
+  // Until its grace ends, a dropped table of the folder's is kept up with those that share its
+  // commits.
+  Status CopyDropped(BackupIndex& index, std::map<std::string, Blobs>& needed) {
+    net::HeadsRequest request{.with_state = true};
+    const net::Identity identity = tier_.options().tls->identity();
+    for (const auto& [table, versions] : index.tables) {
+      if (needed.contains(table) || !identity.MayRead(table)) continue;
+      request.tables.push_back({table, versions.back().token});
+    }
+    if (request.tables.empty()) return {};
+    LACUNA_ASSIGN(const net::HeadsReply reply, tier_.Heads(request, {After(kHeadPatience)}));
+    for (const net::HeadsReply::Found& found : reply.tables) {
+      std::vector<net::Version>& versions = index.tables[found.table];
+      if (!found.dropped || !found.descends || found.undoable < versions.size()) continue;
+      LACUNA_ASSIGN(const auto newest, tier_.History(found.table, {.limit = 1}));
+      if (newest.front().token.number != found.undoable) continue;
+      LACUNA_ASSIGN(std::vector<net::Version> later, History(newest.front().token, versions));
+      std::ranges::copy(versions, later.begin());
+      for (net::Version& version : std::span(later).subspan(versions.size()))
+        ShowAgain(found, version);
+      versions = std::move(later);
+      index.states[found.table] = found.state;
+      LACUNA_TRY(Copy(versions, needed[found.table]));
+    }
+    return {};
+  }
+
+  // For a table that the tier can no longer supply.
+  Status VerifyAlone(const std::vector<net::Version>& versions) const {
+    const std::string& table = versions.front().token.table;
+    const auto check = [&]() -> Status {
+      LACUNA_ASSIGN(const Blobs blobs, folder_.Walk(versions));
+      return ParallelFor(blobs.files.size(), workspace_.jobs, [&](size_t i) -> Status {
+        LACUNA_ASSIGN(const bool sound, IsSound(folder_, table, blobs.files[i]));
+        if (sound) return {};
+        return Fail(Code::kCorrupt, Reason::kDamagedBackup, "{} is damaged",
+                    folder_.PathOf(table, {net::BlobKind::kFile, blobs.files[i]}));
+      });
+    };
+    const Status checked = check();
+    if (checked) return {};
+    return WithContext(
+        std::format("the other tables are backed up, but the tier can't mend {}", table),
+        checked.error());
   }
 
   // The tier's word holds for the tables that were just copied. A tag keeps what it has of others.

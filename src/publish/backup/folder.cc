@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <set>
-#include <sstream>
 #include <unordered_set>
 
 #include "base/format_tag.h"
 #include "base/parallel.h"
 #include "format/root.h"
 #include "format/tree/page.h"
+#include "net/wire_json.h"
 
 namespace lacuna::publish {
 namespace {
@@ -27,22 +27,36 @@ std::string NameOf(const std::string& table, const net::BlobId& blob) {
   return FolderOf(table) + "/" + BaseName(blob);
 }
 
-Result<BackupIndex> ParseIndex(const std::string& text) {
+// Shares the index's second line with the tags.
+struct States {
+  std::map<std::string, std::string> states;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(States, states)
+
+Result<std::string> ReadWhole(const File& file) {
+  LACUNA_ASSIGN(const FileInfo info, file.Stat());
+  std::string text(info.size, '\0');
+  LACUNA_TRY(file.Read(0, text));
+  return text;
+}
+
+Result<BackupIndex> ParseIndex(std::string_view text) {
   const auto damaged = [] { return Fail(Code::kCorrupt, Reason::kDamagedBackup, "it is damaged"); };
-  const size_t body = text.find('\n') + 1;
-  const std::string_view view = text;
-  if (view.substr(0, body) != std::format("{} {}\n", kMagic, Sha256(view.substr(body)).Hex())) {
-    return damaged();
-  }
-  std::istringstream lines(text.substr(body));
-  std::string line;
-  std::getline(lines, line);
+  const auto next_line = [&] {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(text.size(), line.size() + 1));
+    return line;
+  };
+  const std::string_view header = next_line();
+  if (header != std::format("{} {}", kMagic, Sha256(text).Hex())) return damaged();
+  const std::string_view line = next_line();
   LACUNA_ASSIGN(const auto tags, net::Decode<net::TagList>(line));
-  BackupIndex index;
+  LACUNA_ASSIGN(States saved, net::FromJson<States>(line));
+  BackupIndex index{.states = std::move(saved.states)};
   for (const net::Tag& tag : tags.tags) index.tags[tag.name] = tag;
   for (const net::Tag& tag : tags.removed) index.removed_tags[tag.name] = tag;
-  while (std::getline(lines, line)) {
-    LACUNA_ASSIGN(net::Version version, net::Decode<net::Version>(line));
+  while (!text.empty()) {
+    LACUNA_ASSIGN(net::Version version, net::Decode<net::Version>(next_line()));
     std::vector<net::Version>& versions = index.tables[version.token.table];
     if (version.token.number != versions.size() + 1) return damaged();
     versions.push_back(std::move(version));
@@ -65,15 +79,16 @@ Result<BackupFolder> BackupFolder::OpenToWrite(BackupPlace& place) {
 }
 
 Result<BackupIndex> BackupFolder::ReadIndex() const {
-  const Result<std::string> text = place_->Read(kBackupIndexName);
-  if (!text && text.error().code == Code::kNotFound) {
+  const Result<FetchedFile> opened = place_->Open(kBackupIndexName);
+  if (!opened && opened.error().code == Code::kNotFound) {
     return Fail(Code::kNotFound, Reason::kNotABackup, "{} holds no finished backup: {}",
-                place_->where(), text.error().message);
+                place_->where(), opened.error().message);
   }
-  LACUNA_TRY(text);
+  LACUNA_TRY(opened);
+  LACUNA_ASSIGN(const std::string text, ReadWhole(*opened->file));
   const std::string path = (Path(place_->where()) / kBackupIndexName).string();
-  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, path, *text, kMagic));
-  Result<BackupIndex> index = ParseIndex(*text);
+  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, path, text, kMagic));
+  Result<BackupIndex> index = ParseIndex(text);
   if (!index) return WithContext(path, index.error());
   return index;
 }
@@ -82,7 +97,9 @@ Status BackupFolder::WriteIndex(const BackupIndex& index) const {
   net::TagList tags;
   for (const auto& [name, tag] : index.tags) tags.tags.push_back(tag);
   for (const auto& [name, tag] : index.removed_tags) tags.removed.push_back(tag);
-  std::string body = net::Encode(tags) + '\n';
+  nlohmann::json line = net::ParseMessage(net::Encode(tags));
+  line.update(States{index.states});
+  std::string body = net::ToJson(line) + '\n';
   for (const auto& [table, versions] : index.tables) {
     for (const net::Version& version : versions) body += net::Encode(version) + '\n';
   }

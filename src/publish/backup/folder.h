@@ -19,6 +19,8 @@ namespace lacuna::publish {
 // Here a version counts as expired if the backup lacks its blobs.
 struct BackupIndex {
   std::map<std::string, std::vector<net::Version>> tables;  // Each has all its versions, in order.
+  // net::HeadsReply::Found::state, by table. Earlier releases did not keep it.
+  std::map<std::string, std::string> states;
   std::map<std::string, net::Tag> tags;
   // Names that were given out, to be given to no other versions after a restore.
   std::map<std::string, net::Tag> removed_tags;
@@ -29,6 +31,7 @@ struct BackupTally {
   uint64_t versions = 0;  // That can be read.
   uint64_t files_copied = 0;
   uint64_t bytes_copied = 0;
+  bool followed = false;  // For a restore: the tier had the table already, with later versions.
 };
 
 // All that some versions need.

@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "net/restore_wire.h"
+#include "net/wire_json.h"
 #include "publish/backup/backup.h"
 
 namespace lacuna::publish {
@@ -15,33 +16,93 @@ constexpr size_t kPagesAtOnce = 256;
 
 using Versions = std::vector<net::Version>;
 
+using Partners = std::map<std::string, uint64_t>;
+
+// A part of net::HeadsReply::Found::state.
+struct Shared {
+  Partners partners;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shared, partners)
+
 net::RestoreRequest::Table Describe(const Versions& versions) {
   net::RestoreRequest::Table table{.head = versions.back().token};
-  bool all_dropped = true;
   for (const net::Version& version : versions) {
     const uint64_t number = version.token.number;
     if (version.expired) table.expired_below = number + 1;
     if (version.kept && !version.expired) table.kept.push_back(number);
-    all_dropped = all_dropped && version.dropped;
-    if (all_dropped) table.dropped_through = number;
+    if (version.dropped && table.dropped_through + 1 == number) {
+      table.dropped_through = number;
+    } else if (version.dropped) {
+      net::AddToRuns(number, table.dropped);
+    }
   }
   for (uint64_t number = 1; number < table.expired_below; ++number) {
-    if (!versions[number - 1].expired) table.spared.push_back(number);
+    if (!versions[number - 1].expired) net::AddToRuns(number, table.spared);
   }
   return table;
 }
 
-// False if an earlier run has restored it.
-Result<bool> IsWanted(net::Tier& tier, const format::Token& head) {
-  LACUNA_ASSIGN(const net::HeadsReply reply,
-                tier.Heads({.tables = {{head.table, head}}}, {After(kHeadPatience)}));
-  const net::HeadsReply::Found& found = reply.tables.front();
-  if (!found.version && !found.dropped) return true;
-  if (found.version && found.descends) return false;
-  return Fail(Code::kConflict, Reason::kTableExists,
-              "the tier has {} table {}, so nothing was restored; restore onto an empty tier, or "
-              "name the other tables",
-              found.dropped ? "dropped a" : "another", head.table);
+// For a backup without the tables' states. The parts of one commit have one id and one time.
+std::map<std::string, Partners> PartnersByIds(const BackupIndex& index) {
+  std::map<std::pair<int64_t, std::string_view>, std::vector<const format::Token*>> commits;
+  for (const auto& [table, versions] : index.tables) {
+    for (const net::Version& version : versions) {
+      commits[{version.time_ms, version.commit_id}].push_back(&version.token);
+    }
+  }
+  std::map<std::string, Partners> partners;
+  for (const auto& [commit, parts] : commits) {
+    for (const format::Token* part : parts) {
+      for (const format::Token* other : parts) {
+        if (other->table != part->table) partners[part->table][other->table] = other->number;
+      }
+    }
+  }
+  return partners;
+}
+
+// A folder keeps a table as it was when it was last backed up, which the others may have passed.
+Status CheckNoHalfCommit(const std::string& table, const std::string& state,
+                         const BackupIndex& index) {
+  LACUNA_ASSIGN(const Shared shared, net::FromJson<Shared>(state));
+  for (const auto& [partner, number] : shared.partners) {
+    const auto found = index.tables.find(partner);
+    if (found == index.tables.end() || found->second.size() >= number) continue;
+    return Fail(
+        Code::kConflict, Reason::kOtherHistory,
+        "the backup has {0} only up to version {1}, and {2} has a commit that it shares with "
+        "{0}@{3}, so nothing was restored; name the tables without {0}, and restore that one "
+        "afterwards if half of that commit will do",
+        partner, found->second.size(), table, number);
+  }
+  return {};
+}
+
+Result<net::RestoreRequest> RequestFor(BackupIndex& index, const std::vector<std::string>& tables) {
+  const bool lacks_states = std::ranges::any_of(
+      index.tables, [&](const auto& table) { return index.states[table.first].empty(); });
+  std::map<std::string, Partners> partners;
+  if (lacks_states) partners = PartnersByIds(index);
+  std::erase_if(index.tables, [&](const auto& table) {
+    return !tables.empty() && std::ranges::count(tables, table.first) == 0;
+  });
+  net::RestoreRequest request;
+  for (const auto& [name, versions] : index.tables) {
+    net::RestoreRequest::Table& table = request.tables.emplace_back(Describe(versions));
+    table.state = index.states[name];
+    if (table.state.empty()) {
+      table.partners = partners[name];
+    } else {
+      LACUNA_TRY(CheckNoHalfCommit(name, table.state, index));
+    }
+  }
+  for (auto& [name, tag] : index.tags) {
+    std::erase_if(tag.versions,
+                  [&](const auto& token) { return !index.tables.contains(token.table); });
+    request.tags.push_back(tag);
+  }
+  for (const auto& [name, tag] : index.removed_tags) request.removed_tags.push_back(tag);
+  return request;
 }
 
 Status UploadPages(net::Tier& tier, const BackupFolder& folder, const std::string& table,
@@ -88,6 +149,40 @@ Status StageHistory(net::Tier& tier, const Versions& versions) {
   return {};
 }
 
+// The number of the table's head on the tier, or 0. Fails unless the tier has every version that
+// the backup has, as after an earlier run, or none.
+Result<uint64_t> HeadOnTier(net::Tier& tier, const Versions& versions) {
+  const format::Token& head = versions.back().token;
+  const auto ask = [&] {
+    return tier.Heads({.tables = {{head.table, head}}}, {After(kHeadPatience)});
+  };
+  Result<net::HeadsReply> reply = ask();
+  if (!reply && reply.error().reason == Reason::kCatalogUnavailable) {
+    // The catalog may have the table, and no origin its older records.
+    LACUNA_TRY(StageHistory(tier, versions));
+    reply = ask();
+  }
+  LACUNA_TRY(reply);
+  const net::HeadsReply::Found& found = reply->tables.front();
+  if (!found.version && !found.dropped) return 0;
+  if (!found.version || !found.descends) {
+    return Fail(Code::kConflict, Reason::kTableExists,
+                "the tier has {} table {}, so nothing was restored; restore onto an empty tier, or "
+                "name the other tables",
+                found.dropped ? "dropped a" : "another", head.table);
+  }
+  LACUNA_ASSIGN(const Versions theirs, tier.History(head.table, {head.number, head.number}));
+  for (const net::Version& version : theirs) {
+    if (!version.expired || versions.at(version.token.number - 1).expired) continue;
+    return Fail(Code::kConflict, Reason::kTableExists,
+                "the tier has a table {0}, whose version {1} has {2}, so nothing was restored; to "
+                "get it back, restore onto a cluster from `lacuna cluster up`, export it, and "
+                "publish the export",
+                head.table, version.token.number, version.dropped ? "been dropped" : "expired");
+  }
+  return found.version->token.number;
+}
+
 }  // namespace
 
 Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
@@ -100,32 +195,25 @@ Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
     return Fail(Code::kNotFound, Reason::kNoSuchTable, "{} has no table '{}'", place.where(),
                 Printable(table));
   }
-  std::erase_if(index.tables, [&](const auto& table) {
-    return !tables.empty() && std::ranges::count(tables, table.first) == 0;
-  });
+  LACUNA_ASSIGN(const net::RestoreRequest request, RequestFor(index, tables));
   // Before any long upload: an empty request needs the same right as the real one.
-  net::RestoreRequest request;
-  LACUNA_TRY(tier.PostInTurn(net::kRestorePath, net::Encode(request)));
-  std::set<std::string> wanted;
+  LACUNA_TRY(tier.PostInTurn(net::kRestorePath, net::Encode(net::RestoreRequest())));
+  std::map<std::string, uint64_t> heads;
   for (const auto& [table, versions] : index.tables) {
-    LACUNA_ASSIGN(const bool absent, IsWanted(tier, versions.back().token));
-    if (absent) wanted.insert(table);
+    LACUNA_ASSIGN(heads[table], HeadOnTier(tier, versions));
   }
 
+  // Also of a table that the tier has, since the origins may have lost its files.
   std::vector<BackupTally> tallies;
   for (const auto& [table, versions] : index.tables) {
-    request.tables.push_back(Describe(versions));
     BackupTally& tally = tallies.emplace_back(versions.back().token);
     tally.versions = std::ranges::count(versions, false, &net::Version::expired);
-    if (wanted.contains(table)) LACUNA_TRY(Upload(tier, folder, versions, workspace, tally));
+    tally.followed = heads[table] > versions.size();
+    LACUNA_TRY(Upload(tier, folder, versions, workspace, tally));
   }
-  for (auto& [name, tag] : index.tags) {
-    std::erase_if(tag.versions,
-                  [&](const auto& token) { return !index.tables.contains(token.table); });
-    request.tags.push_back(tag);
+  for (const auto& [table, versions] : index.tables) {
+    if (heads[table] == 0) LACUNA_TRY(StageHistory(tier, versions));
   }
-  for (const auto& [name, tag] : index.removed_tags) request.removed_tags.push_back(tag);
-  for (const std::string& table : wanted) LACUNA_TRY(StageHistory(tier, index.tables[table]));
   LACUNA_TRY(tier.PostInTurn(net::kRestorePath, net::Encode(request)));
   return tallies;
 }

@@ -1,0 +1,242 @@
+"""A restore gives back all that decides later commands, or says that it has not."""
+
+import hashlib
+import json
+import random
+import subprocess
+
+import pytest
+from publishing import heads, listing, refusal, values, write
+from tier_support import lose_tier, start_all, wait_for_head
+
+from harness.commits import Committer
+from harness.program import command_line, wait_until
+from harness.tier import OriginConnection, blob_paths, tier_status, tls_context
+
+EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "backup"
+
+
+def commit_together(cluster, tmp_path, value):
+    lists = [tmp_path / f"{table}{value}.staged" for table in "ab"]
+    for table, staged in zip("ab", lists, strict=True):
+        path = write(tmp_path / table / f"{value}.parquet", x=[value])
+        cluster.run("publish", table, path, "--stage", staged)
+    cluster.run("commit", *lists)
+
+
+def interrupt(cluster, *command):
+    """It commits, and can't show its token."""
+    with open("/dev/full", "w") as full:
+        line = command_line(*command, config=cluster.publisher_config)
+        assert subprocess.run(line, stdout=full, check=False).returncode != 0
+
+
+def edit_tags(folder, edit):
+    index = folder / "backup.index"
+    _, tags, versions = index.read_bytes().split(b"\n", 2)
+    line = json.loads(tags)
+    edit(line)
+    body = json.dumps(line).encode() + b"\n" + versions
+    index.write_bytes(f"lacuna-backup-1 {hashlib.sha256(body).hexdigest()}\n".encode() + body)
+
+
+@pytest.mark.parametrize("earlier_release", [False, True])
+def test_joint_commits_and_interrupted_ones_are_remembered(
+    cluster, append, folder, tmp_path, earlier_release
+):
+    commit_together(cluster, tmp_path, 1)
+    cluster.host.run("fetch", "FROM a", "--pin=trip")
+    commit_together(cluster, tmp_path, 2)
+    append(cluster, "t", 1)
+    command = ("publish", "t", write(tmp_path / "2.parquet", x=[2]), "--replace-all")
+    interrupt(cluster, *command, "--state-dir", tmp_path / "one")
+    append(cluster, "t", 3)
+    cluster.run("backup", folder)
+    if earlier_release:
+        edit_tags(folder, lambda line: line.pop("states"))
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+
+    cluster.host.run("fetch", "FROM b", "--pin=trip")
+    assert cluster.host.query("FROM a, b", at="trip")["reason"] == "pin_torn"
+    cluster.run(*command, "--state-dir", tmp_path / "another", check=False)
+    assert values(cluster, "t") == [2, 3]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_any_commands_leave_a_state_that_is_restored_whole(cluster, append, folder, tmp_path, seed):
+    choose = random.Random(seed)
+
+    def act(step):
+        table = choose.choice("ab")
+        number = choose.randint(1, 1 + step // 2)
+        path = write(tmp_path / f"{step}.parquet", x=[step])
+        commands = [
+            ("publish", table, path, f"--id=step-{step}"),
+            ("tag", f"tag{step % 4}", f"{table}@{number}"),
+            ("tag", f"tag{step % 4}", "--remove"),
+            ("keep", table, number),
+            ("expire", table, "--older-than=0", "--keep-last=3"),
+            ("rollback", table, number),
+        ]
+        kind = choose.randrange(len(commands) + 3)
+        if kind < len(commands):
+            cluster.run(*commands[kind], check=False)
+        elif kind == len(commands):
+            commit_together(cluster, tmp_path, 100 + step)
+        elif kind == len(commands) + 1:
+            interrupt(cluster, "publish", table, path)
+        else:
+            cluster.run("drop", table, "--force", f"--grace={choose.choice(['0', '1h'])}")
+            if cluster.run("drop", table, "--undo", check=False).returncode != 0:
+                append(cluster, table, step)
+
+    def everything():
+        link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+        found = link.post("/v1/heads", all=True, with_state=True)["tables"]
+        states = [json.loads(table["state"]) for table in found]
+        for state in states:  # They only order changes, or are told by the histories.
+            del state["epoch"]
+            for field in ("revision", "expired_below", "spared"):
+                del state["retention"][field]
+        histories = [link.post(f"/v1/tables/{table}/history") for table in "ab"]
+        return states, histories, listing(cluster, "tags")
+
+    commit_together(cluster, tmp_path, 1000)
+    for step in range(20):
+        act(step)
+    cluster.run("backup", folder)
+    before = everything()
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    assert everything() == before
+
+
+@pytest.mark.parametrize("way_back", ["restore", "undo"])
+def test_the_ids_of_an_earlier_table_are_free(cluster, append, folder, way_back):
+    for day in (1, 2):
+        append(cluster, "t", day, f"--id=day-{day}")
+    cluster.run("backup", folder)
+    cluster.run("drop", "t")
+    first = append(cluster, "t", 1, "--id=day-1")
+    if way_back == "undo":
+        cluster.run("drop", "t", "--undo")
+    else:
+        cluster.run("backup", folder)
+        lose_tier(cluster)
+        cluster.run("restore", folder)
+    append(cluster, "t", 2, "--id=day-2")
+    assert append(cluster, "t", 1, "--id=day-1") == first
+    assert values(cluster, "t") == [1, 2]
+
+
+def test_a_restore_that_would_bring_nothing_back_is_refused(cluster, append, folder):
+    for table in ("dropped", "expired", "followed", "untagged"):
+        append(cluster, table, 1)
+        append(cluster, table, 2, "--replace-all")
+    cluster.run("tag", "eod", "untagged")
+    cluster.run("backup", folder)
+    cluster.run("drop", "dropped")
+    append(cluster, "dropped", 3)
+    cluster.run("expire", "expired", *EXPIRE_ALL)
+    append(cluster, "followed", 3)
+    cluster.run("tag", "eod", "--remove")
+    assert "has been dropped" in refusal(cluster, "restore", folder, "dropped")
+    assert "version 1 has expired" in refusal(cluster, "restore", folder, "expired")
+    assert "tag eod" in refusal(cluster, "restore", folder, "untagged")
+    assert "rollback followed 2" in cluster.run("restore", folder, "followed").stderr
+
+
+def test_a_restore_puts_back_files_that_the_origins_have_lost(cluster, append, folder):
+    append(cluster, "t", 1)
+    cluster.run("backup", folder)
+    cluster.origin.stop()
+    for path in blob_paths(cluster.origin):
+        path.unlink()
+    cluster.origin.start()
+    assert listing(cluster, "restore", folder)[0]["files_copied"] == 1
+    assert values(cluster, "t") == [1]
+
+
+def test_a_table_in_its_grace_is_kept_up_with_its_partner(cluster, folder, tmp_path):
+    commit_together(cluster, tmp_path, 1)
+    cluster.run("backup", folder)
+    for value in (2, 3, 4):
+        commit_together(cluster, tmp_path, value)
+    cluster.run("tag", "eod", "b@2")
+    cluster.run("drop", "b", "--force")
+    cluster.run("backup", folder, "--prune")
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    assert values(cluster, "a") == values(cluster, "b") == [1, 2, 3, 4]
+    assert values(cluster, "b", at="eod") == [1, 2] and values(cluster, "b", at="b@1") == [1]
+
+
+def test_the_files_of_dropped_tables_are_verified_too(cluster, append, folder):
+    for table in ("gone", "hidden"):
+        append(cluster, table, 1)
+    cluster.run("backup", folder)
+    cluster.run("drop", "gone", "--grace=0")
+    cluster.run("drop", "hidden")
+    for path in folder.glob("blobs/*/*.file"):
+        path.write_bytes(bytes(path.stat().st_size))
+    assert "can't mend gone" in refusal(cluster, "backup", folder, "--verify")
+    lose_tier(cluster)
+    cluster.run("restore", folder, "hidden")
+    assert values(cluster, "hidden") == [1]
+
+
+def test_more_tags_are_restored_than_fit_a_small_request(cluster, append, folder):
+    token = append(cluster, "t" * 100, 1)
+    cluster.run("backup", folder)
+    versions = [f"{'t' * 100}{number}@{token.split('@')[1]}" for number in range(40)]
+    removed = [
+        {"name": f"n{number}", "versions": versions, "time_ms": 1, "publisher": "", "revision": 1}
+        for number in range(700)
+    ]
+    edit_tags(folder, lambda line: line.update(removed=removed))
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    assert "once named" in refusal(cluster, "tag", "n699", "t" * 100)
+
+
+def test_half_of_a_commit_is_restored_only_when_asked_for(cluster, folder, tmp_path):
+    commit_together(cluster, tmp_path, 1)
+    cluster.run("backup", folder)
+    commit_together(cluster, tmp_path, 2)
+    cluster.run("backup", folder, "a")
+    lose_tier(cluster)
+    assert "name the tables without b" in refusal(cluster, "restore", folder)
+    for table in "ab":
+        cluster.run("restore", folder, table)
+    assert (values(cluster, "a"), values(cluster, "b")) == ([1, 2], [1])
+
+
+def test_other_origins_have_a_long_history_before_the_catalog_names_it(make_cluster, folder):
+    cluster = make_cluster(origins=3)
+    committer = Committer(cluster)
+    head = [committer.commit("long") for _ in range(70)][-1]
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    for member in cluster.catalogs:
+        member.kill()
+        member.argv.append("--quota-backend-bytes=4000000")
+    start_all(cluster.catalogs)
+    other = Committer(cluster).commit("other")
+    etcd = OriginConnection(cluster.catalogs[0], tls_context(cluster.origin.config))
+    junk = {"key": "anVuaw==", "value": "eHh4" * 60_000}
+    wait_until(lambda: "space exceeded" in str(etcd.post("/v3/kv/put", **junk)), "the alarm")
+
+    assert "NOSPACE" in refusal(cluster, "restore", folder)
+    for origin in cluster.origins:
+        origin.stop()
+        assert head.split("-")[1].encode() in (origin.data / "ledger.db").read_bytes()
+    start_all(cluster.origins)
+    wait_for_head(cluster, other)
+    assert heads(cluster) == {"other": other}
+    assert all(origin["catalog_ok"] for origin in tier_status(cluster).values())
