@@ -10,6 +10,9 @@ TIES = "(VALUES (1, 5), (2, 5), (3, 7)) t(id, k)"
 HUGE = f"(SELECT {10**38}::HUGEINT AS x UNION ALL SELECT {10**38}::HUGEINT)"
 PAIRS = "(SELECT * FROM (VALUES (2, 6), (3, NULL)))"
 SPANS = "(VALUES (1, INTERVAL '1 day 2 hours'), (2, INTERVAL 36 HOUR), (3, INTERVAL 40 DAY), (4, -INTERVAL 1 MONTH)) t(k, v)"
+PRICES = (
+    "(SELECT unnest(range(7)) AS i, unnest([100, 101, 100, NULL, 107, 102, 150]::DOUBLE[]) AS p)"
+)
 
 
 class Refused(str):
@@ -39,6 +42,11 @@ CASES = {
     "cast-decimal-to-float": [
         ("SELECT count(*) FROM range(1, 3000) WHERE (range / 7)::TEXT::DECIMAL(38, 20)::DOUBLE <> range / 7", ["0"]),
     ],
+    "cast-float-to-decimal": [
+        ("SELECT 50000.5::REAL::DECIMAL(18, 4)", ["50000.5000"]),
+        ("SELECT v::DOUBLE::DECIMAL(38, 18) FROM unnest([1234567, -0.1]) t(v)", [f"1234567.{'0' * 18}", f"-0.1{'0' * 17}"]),
+        ("SELECT 1e30::DOUBLE::DECIMAL(38, 2)", [f"{10**30}.00"]),
+    ],
     "cast-float-to-integer": [
         ("SELECT TRY_CAST(v::DOUBLE AS TINYINT) FROM unnest([127.6, -128.4, 127.4]) t(v)", [None, "-128", "127"]),
     ],
@@ -50,6 +58,11 @@ CASES = {
         ),
     ],
     "cast-text-to-decimal": [("SELECT v::DECIMAL(18, 4) FROM unnest(['5.5e-11', '5.5e-5', '5.5e-6']) t(v)", ["0.0000", "0.0001", "0.0000"])],
+    "collations-in-functions": [
+        ("SELECT count(DISTINCT s COLLATE NOCASE) FROM unnest(['a', 'A']) t(s)", ["1"]),
+        ("SELECT min(s COLLATE NOCASE, 1) FROM unnest(['a', 'B']) t(s)", Refused("collation")),
+        ("SELECT greatest('a' COLLATE NOCASE, 'B')", Refused("collation")),
+    ],
     "collations-refused": [
         ("SELECT 'a' COLLATE NOCASE EXCEPT SELECT 'A' COLLATE NOCASE", Refused("collation")),
         ("SELECT list_contains(['a'], 'A' COLLATE NOCASE)", Refused("collation")),
@@ -71,6 +84,7 @@ CASES = {
         ("SELECT v::BIGNUM FROM unnest(['1.9', '-99.5', '0.4', '.5', '7']) t(v)", ["2", "-100", "0", "1", "7"]),
         ("SELECT v::INTERVAL FROM unnest(['0.0005 century', '-1.55 years']) t(v)", ["1 month", "-1 year -7 months"]),
     ],
+    "date-part-of-a-column": [("SELECT date_part(p, now()) FROM unnest(['epoch']) t(p)", Refused("as constants"))],
     "decimal-common-scale": [
         ("SELECT sum(1.2345) UNION ALL SELECT sum(2.5)", ["1.2345", "2.5000"]),
         ("SELECT coalesce(sum(1.2345), sum(2.5))", ["1.2345"]),
@@ -89,6 +103,11 @@ CASES = {
             "reservoir_quantile(x, 0.5)": "1.24",
             "reservoir_quantile(x, [0.1, 0.9])": "[1.04, 1.44]",
         }.items()
+    ],
+    "drawn-once": [
+        ("WITH c AS (FROM range(90000) USING SAMPLE 1000) SELECT count(*) FROM c a JOIN c b USING (range) LIMIT 5", ["1000"]),
+        ("SELECT count(CASE floor(random() * 2) WHEN 0 THEN range WHEN 1 THEN -range END) FROM range(999)", ["999"]),
+        ("SELECT count(*) FROM range(999) WHERE floor(random() * 2) IN (0, 1)", ["999"]),
     ],
     "equal-or-both-null": [("SELECT a = b OR (a IS NULL AND b IS NULL) FROM (VALUES (1, NULL), (1, 1)) t(a, b)", [None, "true"])],
     "histogram-repeated-bins": [("SELECT map_values(histogram(range, [2, 2])) FROM range(10)", ["[3, 7]"])],
@@ -113,35 +132,17 @@ CASES = {
         ("SELECT json_structure(repeat('[', 1000000) || repeat(']', 1000000))", Refused("1000 deep")),
         ("SELECT json_valid(repeat('[', 1000) || repeat('1,', 5000) || '1' || repeat(']', 1000))", ["true"]),
     ],
+    "json-paths": [("""SELECT '{"a.b": 1}' -> fullkey FROM json_each('{"a.b": 1}')""", ["1"])],
+    "like-with-nul": [("SELECT v ILIKE v FROM unnest(['é' || chr(0) || 'b']) t(v)", ["true"])],
+    "limit-percent": [("SELECT count(*) FROM (FROM range(100) LIMIT 29%)", ["29"])],
     "long-in-lists": [
         ("SELECT count(*) FROM (SELECT a, EXISTS (FROM range(3)) FROM (SELECT DISTINCT * FROM (SELECT range AS a, range % 2 AS b FROM range(9)) WHERE NOT (a IN (1, 0, 2, 7, 8) OR a + b IN (2, 1, 3, 4, 9))) ) t(a, e) WHERE e", ["2"]),
         ("WITH s AS (SELECT range % 2 AS a, range % 3 AS b, count(*) AS c FROM range(6) GROUP BY GROUPING SETS ((a, b), (a))) FROM (FROM s WHERE b = a OR c IN (3, 1, 3, 7, 9) EXCEPT SELECT c, c, a - 3 FROM s) WHERE c IN (3, NULL) ORDER BY a LIMIT 1", ["0"]),
     ],
+    "moments": [("SELECT skewness(10) FROM range(5)", [None])],
     "pivot-keys": [
         ("SELECT concat(*COLUMNS(*)) FROM (PIVOT (SELECT 'x_y' AS a, 'z' AS b, 7 AS v UNION ALL SELECT 'x', 'y_z', 9 UNION ALL SELECT range::TEXT, 'z', NULL FROM range(20)) ON a, b USING max(v))", ["97"]),
     ],
-    "samples": [
-        ("SELECT count(*) FROM (FROM range(105000) USING SAMPLE reservoir(10%))", ["10500"]),
-        ("SELECT max(range) > 1000000 FROM (FROM range(3000000) USING SAMPLE reservoir(25 ROWS) REPEATABLE (1))", ["true"]),
-        ("SELECT reservoir_quantile(range, 0.5) BETWEEN 400000 AND 600000 FROM range(1000000)", ["true"]),
-        ("SELECT reservoir_quantile(x, 0.5) FROM (SELECT 1 AS x FROM range(900000) UNION ALL SELECT 0 FROM range(9000) UNION ALL SELECT 0 FROM range(9000))", ["1"]),
-    ],
-    "volatile-filters-stay": [
-        ("SELECT max(move) FROM (SELECT range - lag(range) OVER (PARTITION BY range % 2 ORDER BY range) AS move FROM range(9000)) WHERE random() < 0.1", ["2"]),
-        ("SELECT min(n) FROM (SELECT range % 2 AS k, count(*) AS n FROM range(9000) GROUP BY k HAVING k = 0 OR random() < 0.5)", ["4500"]),
-        ("SELECT count(*) < 150 FROM (SELECT DISTINCT range % 300 AS k FROM range(90000)) WHERE k >= 0 AND random() < 0.1", ["true"]),
-        ("SELECT count(DISTINCT a) FROM range(50) l(a), range(2000) r(b) WHERE random() < 0.1 + 0 * a", ["50"]),
-        ("SELECT count(*) % 2000 FROM (FROM range(50) l(a) WHERE random() < 0.5) JOIN (SELECT range % 50 AS a FROM range(100000)) USING (a)", ["0"]),
-        ("WITH c AS MATERIALIZED (FROM range(9000)) SELECT count(*) > 3500 FROM c WHERE random() < 0.5", ["true"]),
-    ],
-    "zoned-arithmetic": [
-        ("SELECT TIMESTAMPTZ '2027-03-15 12:00' - TIMESTAMPTZ '2027-03-13 12:00'", ["1 day 23:00:00"]),
-        ("SELECT TIMESTAMPTZ '2027-03-01 06:00' - INTERVAL '1 month 12 hours'", ["2027-01-31 18:00:00-05"]),
-        ("SELECT TIMESTAMPTZ '2026-10-31 01:00' + INTERVAL '1 day 12 hours'", ["2026-11-01 13:00:00-05"]),
-        ("SELECT date_sub('hour', (y || '-01-01 00:00:00.0005')::TIMESTAMPTZ, (y || '-01-01 01:00:00.0001')::TIMESTAMPTZ) FROM unnest(['1960', '2027']) t(y)", ["0", "0"]),
-    ],
-    "json-paths": [("""SELECT '{"a.b": 1}' -> fullkey FROM json_each('{"a.b": 1}')""", ["1"])],
-    "like-with-nul": [("SELECT v ILIKE v FROM unnest(['é' || chr(0) || 'b']) t(v)", ["true"])],
     "printf-negative": [("SELECT printf('%,.0f', -5)", ["-5"])],
     "quantiles": [
         ("SELECT percentile_cont([0, 0.5]) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["[4.0, 2.0]"]),
@@ -170,6 +171,15 @@ CASES = {
         ("SELECT count(*) FROM range(9000) t(a) WHERE (a, a) NOT IN (SELECT range, nullif(range, 7) FROM range(5000))", ["4000"]),
         ("SELECT (0, 0) < ANY (SELECT 1, 0)", Refused("only by IN")),
     ],
+    "same-expression": [
+        (f"SELECT id, min(id) OVER w FROM {TIES} WINDOW w AS (PARTITION BY k) ORDER BY sum(id) OVER w, id DESC", ["3", "2", "1"]),
+    ],
+    "samples": [
+        ("SELECT count(*) FROM (FROM range(105000) USING SAMPLE reservoir(10%))", ["10500"]),
+        ("SELECT max(range) > 1000000 FROM (FROM range(3000000) USING SAMPLE reservoir(25 ROWS) REPEATABLE (1))", ["true"]),
+        ("SELECT reservoir_quantile(range, 0.5) BETWEEN 400000 AND 600000 FROM range(1000000)", ["true"]),
+        ("SELECT reservoir_quantile(x, 0.5) FROM (SELECT 1 AS x FROM range(900000) UNION ALL SELECT 0 FROM range(9000) UNION ALL SELECT 0 FROM range(9000))", ["1"]),
+    ],
     "silent-overflows": [
         (f"SELECT sum(x) FROM {HUGE}", Refused("Overflow")),
         (f"SELECT avg(x) FROM {HUGE}", Refused("Overflow")),
@@ -180,18 +190,42 @@ CASES = {
         ("SELECT round(5000::DECIMAL(4, 0), -4)", Refused("Overflow")),
         ("SELECT round(5000.25, -4)", ["10000"]),
     ],
-    "moments": [("SELECT skewness(10) FROM range(5)", [None])],
     "star-replace": [("SELECT len([*COLUMNS(* REPLACE a + 1 AS a)]) FROM range(1) l(a) JOIN range(1) r(a) USING (a)", ["1"])],
     "try-keeps-its-input": [
         ("SELECT a FROM (VALUES (NULL, 1), (-2000000000, 2000000000)) t(a, b) WHERE TRY(a - b) IS NULL ORDER BY b", [None, "-2000000000"]),
+    ],
+    "unrounded-steps": [
+        ("WITH RECURSIVE r(x) AS (SELECT 100 UNION ALL SELECT x * 1.05 FROM r WHERE x < 115) FROM r", Refused("would be rounded")),
+        ("WITH RECURSIVE r(x) AS (SELECT 4 UNION ALL SELECT x / 2 FROM r WHERE x > 1) FROM r", ["4", "2", "1"]),
+        ("SELECT list_reduce([0.01, 0.02], (a, b) -> a * (1 + b))", Refused("would be rounded")),
+        ("SELECT list_reduce([8, 2], (a, b) -> a / b)", ["4"]),
+        ("SELECT lag(x, 1, 0.125) OVER () FROM (SELECT 1.5 AS x)", Refused("would be rounded")),
+        ("SELECT lag(range, 1, 7.0) OVER () FROM range(2)", ["7", "0"]),
     ],
     "unsound-rewrites": [
         ("SELECT count(*) FROM unnest([1::TINYINT]) t(x) WHERE x * -1::TINYINT > (-128)::TINYINT", ["1"]),
         ("SELECT count(*) FROM unnest([300]) t(x) WHERE TRY_CAST(x AS TINYINT) >= 5::TINYINT", ["0"]),
     ],
     "variant-refused": [("SELECT 1::VARIANT", Refused("use JSON"))],
+    "volatile-filters-stay": [
+        ("SELECT max(move) FROM (SELECT range - lag(range) OVER (PARTITION BY range % 2 ORDER BY range) AS move FROM range(9000)) WHERE random() < 0.1", ["2"]),
+        ("SELECT min(n) FROM (SELECT range % 2 AS k, count(*) AS n FROM range(9000) GROUP BY k HAVING k = 0 OR random() < 0.5)", ["4500"]),
+        ("SELECT count(*) < 150 FROM (SELECT DISTINCT range % 300 AS k FROM range(90000)) WHERE k >= 0 AND random() < 0.1", ["true"]),
+        ("SELECT count(DISTINCT a) FROM range(50) l(a), range(2000) r(b) WHERE random() < 0.1 + 0 * a", ["50"]),
+        ("SELECT count(*) % 2000 FROM (FROM range(50) l(a) WHERE random() < 0.5) JOIN (SELECT range % 50 AS a FROM range(100000)) USING (a)", ["0"]),
+        ("WITH c AS MATERIALIZED (FROM range(9000)) SELECT count(*) > 3500 FROM c WHERE random() < 0.5", ["true"]),
+    ],
     "window-copies": [
         ("SELECT count(*) OVER w FROM range(2) WINDOW w AS (later), later AS (ORDER BY range)", Refused("does not exist")),
+    ],
+    "window-exclusions": [
+        (f"SELECT {call} OVER (ORDER BY i ROWS BETWEEN 3 PRECEDING AND 3 FOLLOWING EXCLUDE CURRENT ROW) FROM {PRICES} ORDER BY i", right)
+        for call, right in {
+            "mad(p)": ["0.5", "0.0", "1.0", "1.5", "1.0", "7.0", "2.5"],
+            "median(DISTINCT p)": ["100.5", "103.5", "101.5", "102.0", "101.5", "107.0", "104.5"],
+        }.items()
+    ] + [
+        (f"SELECT lag(p ORDER BY i IGNORE NULLS) OVER () FROM {PRICES}", Refused("inside OVER")),
     ],
     "window-frame-offsets": [
         (f"SELECT count(*) OVER (ORDER BY k RANGE BETWEEN 0 FOLLOWING AND 0 FOLLOWING) FROM {TIES} ORDER BY id", ["2", "2", "1"]),
@@ -215,6 +249,29 @@ CASES = {
         ("SELECT first_value(range) OVER (ROWS 1 PRECEDING) FROM range(3)", ["0", "0", "1"]),
         ("SELECT lead(range) OVER () FROM (FROM range(2) UNION ALL FROM range(5, 7))", ["1", "5", "6", None]),
         ("SELECT sum(range) OVER (ROWS UNBOUNDED PRECEDING) FROM (FROM range(1, 3) UNION ALL FROM range(5, 7))", ["1", "3", "8", "14"]),
+    ],
+    "wrong-shortcuts": [
+        ("SELECT count(*) FROM (VALUES (1), (2)) a(x) ANTI JOIN (SELECT 100 AS y FROM range(9) WHERE range % 2 = 5) b ON x::TINYINT < y + 100", ["2"]),
+        ("SELECT '' IN flags FROM (VALUES (['a']), (['a', ''])) t(flags)", ["false", "true"]),
+        ("SELECT [regexp_matches(s, 'a$b'), regexp_matches(s, '(?:)b'), regexp_matches(s, '^ab$')] FROM unnest(['ab']) t(s)", ["[false, true, true]"]),
+    ],
+    "zoned-arithmetic": [
+        ("SELECT TIMESTAMPTZ '2027-03-15 12:00' - TIMESTAMPTZ '2027-03-13 12:00'", ["1 day 23:00:00"]),
+        ("SELECT TIMESTAMPTZ '2027-03-01 06:00' - INTERVAL '1 month 12 hours'", ["2027-01-31 18:00:00-05"]),
+        ("SELECT TIMESTAMPTZ '2026-10-31 01:00' + INTERVAL '1 day 12 hours'", ["2026-11-01 13:00:00-05"]),
+        ("SELECT date_sub('hour', (y || '-01-01 00:00:00.0005')::TIMESTAMPTZ, (y || '-01-01 01:00:00.0001')::TIMESTAMPTZ) FROM unnest(['1960', '2027']) t(y)", ["0", "0"]),
+    ],
+    "zoned-text": [
+        (f"SELECT hour({read}) FROM unnest(['2027-07-05 12:00:00{zone}', '2027-07-05 12:00:00']) t(s)", ["8", "12"])
+        for zone, read in [
+            (" UTC", "s::TIMESTAMPTZ"),
+            (" UTC", "s::TIMESTAMPTZ_NS"),
+            (" UTC", "strptime(s, ['%Y-%m-%d %H:%M:%S %Z', '%Y-%m-%d %H:%M:%S'])"),
+            ("+00", "try_strptime(s, ['%Y-%m-%d %H:%M:%S%z', '%Y-%m-%d %H:%M:%S'])"),
+        ]
+    ] + [
+        ("SELECT make_timestamptz(2027, 2, 30, 12, 0, 0)", Refused("out of range")),
+        ("SELECT try_strptime('2027-02-30 UTC', '%Y-%m-%d %Z')", [None]),
     ],
 }  # fmt: skip
 TESTED_ELSEWHERE = {

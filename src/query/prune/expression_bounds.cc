@@ -80,7 +80,6 @@ class MonotoneStep {
 
   int64_t ShiftAt(Int128 time, End end) {
     if (!shifts_) return 0;
-    if (rule_.other_instant) return shifts_->Around(time) + shifts_->Around(*rule_.other_instant);
     if (!rule_.adds_interval) {
       return IsInstant(input_) ? shifts_->AtInstant(time) : shifts_->Around(time);
     }
@@ -112,7 +111,7 @@ class MonotoneStep {
 // `argument` is a part of `function`.
 BoundsFunction CompileStep(duck::ClientContext& context, ExpressionPtr function,
                            ExpressionPtr& argument, Rule rule) {
-  if (!IsOrdered(function->return_type) && !rule.other_instant) return {};
+  if (!IsOrdered(function->return_type) && !rule.is_difference) return {};
   BoundsFunction inner = CompileBounds(context, *argument);
   if (!inner) return {};
   LogicalType input = argument->return_type;

@@ -116,11 +116,7 @@ std::optional<Rule> CalendarRule(const std::string& name, const Arguments& argum
 }
 
 // For `c - ts` and `ts - c`. The result has no months, and its days and its time have one sign, so
-// it compares as its length does. Without a zone that length is the true one. With a zone, DuckDB
-// counts whole days on the calendar and the rest on the clock, so it is off by the change of offset
-// between the earlier instant and one within a day of the later. As ts moves, the length therefore
-// steps back only where ts passes a change of offset, or where c is within a day of one, and by no
-// more than those changes. MonotoneStep moves the ends apart by both.
+// it compares as its length does, which is the time that passed.
 std::optional<Rule> DifferenceRule(const std::string& name, const LogicalType& input,
                                    const Arguments& arguments) {
   if (name != "-" || arguments.values.size() != 2 || !IsTimestamp(input)) return std::nullopt;
@@ -128,7 +124,7 @@ std::optional<Rule> DifferenceRule(const std::string& name, const LogicalType& i
   if (!other) return std::nullopt;
   const auto time = std::get<format::Int128>(*other);
   if (time < kCalendarFirst || time > kCalendarLast) return std::nullopt;
-  return Rule{.other_instant = time};
+  return Rule{.ignores_zone = true, .is_difference = true};
 }
 
 bool IsDifference(const duck::Expression& expression) {

@@ -24,8 +24,7 @@ struct Rule {
   int64_t span_nanos_max = 0;
   bool ignores_zone = false;
   bool adds_interval = false;
-  // For the difference between two instants: the constant one, in nanoseconds since 1970.
-  std::optional<format::Int128> other_instant;
+  bool is_difference = false;       // of two instants
   int64_t slack_nanos = 0;          // how far back the function can step, zones aside
   std::optional<std::string> zone;  // if it is not the query's
 };
