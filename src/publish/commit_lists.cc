@@ -59,7 +59,7 @@ Status CommitLists(net::Tier& tier, const CommitListsRequest& request, const Wor
     Table& table = tables.emplace_back(tier, group.table, request.publisher);
     Result<StagedChange> change = LoadChange(table, groups, workspace);
     if (!change) return WithContext(group.table, change.error());
-    parts.push_back({table, change->drafter});
+    parts.push_back({table, change->drafter, change->check_head});
     changes.push_back(*std::move(change));
   }
 

@@ -29,22 +29,30 @@ struct Merge {
   FileEntry output;
 };
 
+// The key of the files that are to be left alone. They still keep others from passing a correction.
+const Digest kNotChosen;
+
 struct Candidates {
   std::vector<std::optional<Digest>> keys;
   std::vector<uint8_t> sorted;  // by place: whether the file is in the wanted order already
 };
 
 Result<Candidates> FindCandidates(Table& table, const format::Root& root,
-                                  std::span<const FileEntry> files, const CompactOptions& options,
-                                  size_t jobs) {
+                                  std::span<const FileEntry> files,
+                                  const std::set<std::string_view>& chosen,
+                                  const CompactOptions& options, size_t jobs) {
+  Candidates found{std::vector<std::optional<Digest>>(files.size()),
+                   std::vector<uint8_t>(files.size())};
   std::vector<size_t> places;
   for (size_t i = 0; i < files.size(); ++i) {
     const bool wanted = options.order.keys.empty() ? IsSmall(files[i], options.limits)
                                                    : !IsNamedAsSorted(files[i], options.order);
-    if (wanted) places.push_back(i);
+    if (!chosen.contains(files[i].name)) {
+      found.keys[i] = kNotChosen;
+    } else if (wanted) {
+      places.push_back(i);
+    }
   }
-  Candidates found{std::vector<std::optional<Digest>>(files.size()),
-                   std::vector<uint8_t>(files.size())};
   const size_t batches = (places.size() + kFooterBatchMax - 1) / kFooterBatchMax;
   LACUNA_TRY(ParallelFor(batches, jobs, [&](size_t batch) -> Status {
     const size_t first = batch * kFooterBatchMax;
@@ -87,15 +95,23 @@ Result<std::set<uint64_t>> FindCorrections(Table& table, const format::Root& roo
 }
 
 Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
-                                      std::span<const FileEntry> files,
+                                      std::span<const FileEntry> chosen,
                                       const CompactOptions& options, size_t jobs) {
   const bool sorting = !options.order.keys.empty();
-  LACUNA_ASSIGN(const Candidates found, FindCandidates(table, root, files, options, jobs));
+  std::vector<FileEntry> all;
+  if (chosen.size() < root.tree.summary.files) {
+    LACUNA_ASSIGN(all, format::ListFiles(root.tree, table));
+  }
+  const std::span<const FileEntry> files = all.empty() ? chosen : all;
+  std::set<std::string_view> names;
+  for (const FileEntry& file : chosen) names.insert(file.name);
+  LACUNA_ASSIGN(const Candidates found, FindCandidates(table, root, files, names, options, jobs));
   CompactionLimits limits = options.limits;
   if (sorting) limits.row_groups_max = kSortedInputRowGroupsMax;
   LACUNA_ASSIGN(const auto corrections, FindCorrections(table, root, files, found));
   std::vector<Merge> merges;
   for (const std::vector<size_t>& group : PlanCompaction(files, found.keys, limits, corrections)) {
+    if (found.keys[group.front()] == kNotChosen) continue;
     Merge merge;
     for (const size_t place : group) {
       merge.inputs.push_back(files[place]);

@@ -93,6 +93,7 @@ Result<Contents::Trail> Contents::Follow(const Published& start, const Published
   std::optional<Twin> twin;
   bool some_leave = false;
   bool some_emptied = false;
+  std::string leaving_heir;
   std::vector<std::pair<Published, std::string>> ahead = {{start, ""}};
   while (!ahead.empty()) {
     const auto [file, successor] = std::move(ahead.back());
@@ -112,6 +113,7 @@ Result<Contents::Trail> Contents::Follow(const Published& start, const Published
       continue;
     }
     some_leave = some_leave || (listed && !stays) || inherited_.contains(file);
+    if (listed && !stays && !successor.empty()) leaving_heir = successor;
     if (stays) ahead.emplace_back(Published{record->absorber_name, record->absorber_id}, successor);
     LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(file)));
     some_emptied = some_emptied || fate == kEmptied;
@@ -120,7 +122,7 @@ Result<Contents::Trail> Contents::Follow(const Published& start, const Published
   }
   if (twin) twin->in_doubt = some_leave;
   if (!twin && some_emptied && !some_leave) twin = Twin{.name = start.name, .emptied = true};
-  return Trail{std::move(twin), some_leave};
+  return Trail{std::move(twin), some_leave, std::move(leaving_heir)};
 }
 
 Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& place) {
@@ -202,6 +204,18 @@ Result<bool> Contents::IsLeaving(const Published& file, const Place& place) {
     if (trail.some_leave) return true;
   }
   return false;
+}
+
+Result<std::optional<Twin>> Contents::FindWithLeavingHeir(const Published& file,
+                                                          const Place& place) {
+  std::optional<Twin> found;
+  for (const Copy& copy : copies_.at(file.id)) {
+    if (!places_.Overlap(place, copy.place)) continue;
+    LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, nullptr));
+    if (trail.some_leave && trail.leaving_heir.empty()) return std::nullopt;
+    if (trail.some_leave && !found) found = Twin{copy.name, trail.leaving_heir};
+  }
+  return found;
 }
 
 Result<std::optional<Twin>> Contents::FindOther(const Published& file) {

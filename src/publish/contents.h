@@ -65,6 +65,8 @@ class Contents {
   Result<std::optional<Published>> FormerFile(const std::string& name);
   // Whether a file that is leaving may have the rows of those bytes.
   Result<bool> IsLeaving(const Published& file, const Place& place);
+  // The file of those bytes that was rewritten, if one of those that replaced it is leaving.
+  Result<std::optional<Twin>> FindWithLeavingHeir(const Published& file, const Place& place);
   // Like Find(), for a file that the version has: another that doubles it, unless that was asked
   // for.
   Result<std::optional<Twin>> FindOther(const Published& file);
@@ -103,6 +105,7 @@ class Contents {
   struct Trail {
     std::optional<Twin> twin;
     bool some_leave = false;
+    std::string leaving_heir;
   };
 
   Contents(const format::Root& root, format::PageSource& pages, std::set<std::string> leaving,

@@ -59,20 +59,38 @@ bool MayShareRow(const Extent& a, const Extent& b) {
   return std::ranges::equal(a.columns, b.columns, MayShareValue);
 }
 
-bool AreApart(const Extent& a, const Extent& b, const format::Root& basis) {
+format::Root WithPlacingColumns(format::Root root) {
   auto clock = std::ranges::find_if(
-      basis.columns, [](const auto& column) { return column.type.starts_with("TIMESTAMP"); });
-  if (clock == basis.columns.end())
-    clock = std::ranges::find(basis.columns, "DATE", &format::Column::type);
-  for (size_t i = 0; i < basis.columns.size(); ++i) {
-    const bool tells =
-        basis.columns[i].partition || std::cmp_equal(i, clock - basis.columns.begin());
-    if (tells && a.columns[i].may_have_value && b.columns[i].may_have_value &&
-        !MayShareValue(a.columns[i], b.columns[i])) {
-      return true;
-    }
+      root.columns, [](const auto& column) { return column.type.starts_with("TIMESTAMP"); });
+  if (clock == root.columns.end())
+    clock = std::ranges::find(root.columns, "DATE", &format::Column::type);
+  const uint32_t clock_id = clock == root.columns.end() ? root.next_column_id : clock->id;
+  std::erase_if(root.columns,
+                [&](const auto& column) { return !column.partition && column.id != clock_id; });
+  return root;
+}
+
+bool AreApart(const Extent& a, const Extent& b) {
+  return !std::ranges::equal(a.columns, b.columns, [](const Bounds& ours, const Bounds& theirs) {
+    return !ours.may_have_value || !theirs.may_have_value || MayShareValue(ours, theirs);
+  });
+}
+
+Result<std::vector<Published>> FilesNear(Table& table, const format::Root& root,
+                                         std::span<const Published> files,
+                                         std::span<const StagedFile* const> others) {
+  std::vector<Published> near;
+  if (files.empty() || others.empty()) return near;
+  const format::Root basis = WithPlacingColumns(root);
+  LACUNA_ASSIGN(const std::vector<Extent> ours, ExtentsOf(table, basis, files));
+  std::vector<Extent> theirs;
+  theirs.reserve(others.size());
+  for (const StagedFile* other : others) theirs.push_back(ExtentOf(*other, basis));
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (!std::ranges::all_of(theirs, std::bind_front(AreApart, std::cref(ours[i]))))
+      near.push_back(files[i]);
   }
-  return false;
+  return near;
 }
 
 bool MayHoldAll(std::span<const Extent> holders, const Extent& file) {

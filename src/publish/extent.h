@@ -20,8 +20,10 @@ struct Extent {
 bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
 
 bool MayShareRow(const Extent& a, const Extent& b);
-// Whether they are of different partitions, or of different times by the first column that has any.
-bool AreApart(const Extent& a, const Extent& b, const format::Root& basis);
+// `root` with only the columns that say where a row belongs: its partition, and its first time.
+format::Root WithPlacingColumns(format::Root root);
+// Whether some column has values in both, and none that they share.
+bool AreApart(const Extent& a, const Extent& b);
 // Whether `holders` together have enough rows, and the values, to have all those of `file`.
 bool MayHoldAll(std::span<const Extent> holders, const Extent& file);
 
@@ -30,5 +32,10 @@ Extent ExtentOf(const StagedFile& file, const format::Root& basis);
 // Of files of `basis`. Those whose rows were sorted together each get the bounds of them all.
 Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
                                       std::span<const Published> inputs);
+
+// Those of `files`, which `root` has, that may be of the partition and time of one of `others`.
+Result<std::vector<Published>> FilesNear(Table& table, const format::Root& root,
+                                         std::span<const Published> files,
+                                         std::span<const StagedFile* const> others);
 
 }  // namespace lacuna::publish

@@ -72,19 +72,22 @@ const PlaceComparer::Meaning& PlaceComparer::MeaningOf(uint64_t name) {
   Meaning& meaning = known->second;
   if (!first) return meaning;
   meaning.names = {name};
-  const auto join = [&](const std::set<uint64_t>& names) {
-    const bool kin =
-        std::ranges::any_of(names, [&](uint64_t each) { return meaning.names.contains(each); });
-    if (kin) meaning.names.insert(names.begin(), names.end());
-    return kin;
+  const auto join = [&](const std::vector<std::string>& names) {
+    const auto is_known = [&](uint64_t each) { return meaning.names.contains(each); };
+    if (std::ranges::none_of(names, is_known, Place::HashOf)) return false;
+    for (const std::string& each : names) {
+      meaning.names.insert(Place::HashOf(each));
+      meaning.spelt.insert(each);
+    }
+    return true;
   };
   const auto join_renames = [&] {
-    for (const auto& [from, to] : renames_) join({Place::HashOf(from), Place::HashOf(to)});
+    for (const auto& [from, to] : renames_) join({from, to});
   };
   join_renames();
   for (const format::Column& column : columns_) {
-    std::set<uint64_t> names = {Place::HashOf(column.name)};
-    for (const auto& stored : column.stored_names) names.insert(Place::HashOf(stored.name));
+    std::vector<std::string> names = {column.name};
+    for (const auto& stored : column.stored_names) names.push_back(stored.name);
     if (join(names) && (meaning.type.empty() || Place::HashOf(column.name) == name))
       meaning.type = column.type;
   }
@@ -128,6 +131,23 @@ bool PlaceComparer::Contradicts(const Place& a, const Place& b) {
 
 bool PlaceComparer::Overlap(const Place& a, const Place& b) {
   return !Contradicts(a, b) && (IsWithin(a, b) || IsWithin(b, a));
+}
+
+std::vector<std::string> PlaceComparer::OtherNames(const std::string& name) {
+  std::vector<std::string> names = {""};
+  for (const Path& folder : Path(name).parent_path()) {
+    std::set<std::string> spellings = {folder};
+    if (const auto value = ParsePartitionFolder(folder.native())) {
+      for (const std::string& column : MeaningOf(Place::HashOf(value->column)).spelt)
+        spellings.insert(column + folder.native().substr(folder.native().find('=')));
+    }
+    for (const std::string& start : std::exchange(names, {})) {
+      for (const std::string& spelling : spellings) names.push_back(start + spelling += '/');
+    }
+  }
+  for (std::string& each : names) each += Path(name).filename();
+  std::erase(names, name);
+  return names;
 }
 
 }  // namespace lacuna::publish

@@ -48,11 +48,14 @@ class PlaceComparer {
   bool Contradicts(const Place& a, const Place& b);
   // Whether one place is the other, or the other less some of its values.
   bool Overlap(const Place& a, const Place& b);
+  // What else a file of this name would have been named, had its folders its columns' other names.
+  std::vector<std::string> OtherNames(const std::string& name);
 
  private:
   struct Meaning {
     std::set<uint64_t> names;
-    std::string type;  // empty if the table lacks the column
+    std::set<std::string> spelt;  // those that the table knows
+    std::string type;             // empty if the table lacks the column
   };
 
   const Meaning& MeaningOf(uint64_t name);

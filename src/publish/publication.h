@@ -52,6 +52,8 @@ class Publication {
   Result<std::optional<Draft>> DraftOn(const std::optional<Snapshot>& head,
                                        Problems& problems) const;
 
+  // Fails if the command wants another.
+  Status CheckHead(const std::optional<Snapshot>& head) const;
   // See retries.h. Call it after StartWriting.
   Status CheckRetry(const net::Version& earlier, IdFrom id_from) const;
   // Fails if its files came with different options, which one list can't say.
@@ -108,7 +110,6 @@ class Publication {
   // A folder stands for every file published below it, even one that is now merged elsewhere.
   Result<std::vector<std::string>> Expand(const format::Tree& tree, const std::string& name) const;
   Status ResolveRemovals();
-  Status CheckHead(const std::optional<Snapshot>& head) const;
 
   Table& table_;
   PublishRequest request_;                   // with the options of its lists

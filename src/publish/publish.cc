@@ -135,6 +135,7 @@ Result<StagedChange> LoadStagedChange(Table& table, const std::vector<Path>& lis
                             Problems problems;
                             return publication->DraftOn(head, problems);
                           },
+                      .check_head = std::bind_front(&Publication::CheckHead, publication),
                       .digest = publication->ListsDigest(),
                       .check_retry = std::bind_front(&Publication::CheckRetry, publication)};
 }

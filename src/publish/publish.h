@@ -97,8 +97,9 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
 // must outlive it.
 struct StagedChange {
   Drafter drafter;
-  Digest digest;                                                   // equal for equal changes
-  std::function<Status(const net::Version&, IdFrom)> check_retry;  // see retries.h
+  std::function<Status(const std::optional<Snapshot>&)> check_head;  // by --if-latest
+  Digest digest;                                                     // equal for equal changes
+  std::function<Status(const net::Version&, IdFrom)> check_retry;    // see retries.h
 };
 Result<StagedChange> LoadStagedChange(Table& table, const std::vector<Path>& lists,
                                       std::vector<GivenList> others, const Workspace& workspace);

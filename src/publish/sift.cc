@@ -1,6 +1,7 @@
 #include "publish/sift.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <tuple>
 #include <unordered_map>
@@ -30,11 +31,11 @@ bool IsOneFile(const StagedFile& a, const StagedFile& b) {
   return a.source == b.source || std::filesystem::equivalent(a.source, b.source, ignored);
 }
 
-Error NameInUse(const StagedFile& file, const NamedFile& named) {
+Error NameInUse(const std::string& name, const NamedFile& named) {
   return Fail(Code::kConflict, Reason::kNameInUse,
               "the table already has a different file named '{0}'{1}; add `--remove {0}` to "
               "replace it, or give this one another name",
-              file.entry.name, named.absorbed ? ", merged into " + named.entry.name : "");
+              name, named.absorbed ? ", merged into " + named.entry.name : "");
 }
 
 Error RowsInDoubt(const Twin& twin) {
@@ -126,18 +127,27 @@ class Sifter {
     if (twin && twin->emptied && (MayDouble(file) || IsReplaced(file))) twin.reset();
     if (named != nullptr) {
       const bool replayed = twin && twin->name == file.entry.name && !twin->successor.empty();
-      if (!replayed || MayDouble(file)) return Refuse(file, NameInUse(file, *named));
+      if (!replayed || MayDouble(file)) return Refuse(file, NameInUse(file.entry.name, *named));
       return SiftRewritten(file, place, *twin, named);
+    }
+    if (!twin && file.from_folder && !leaving_.empty() && !IsReplaced(file)) {
+      LACUNA_ASSIGN(const auto rewritten, contents_.FindWithLeavingHeir(PublishedAs(file), place));
+      if (rewritten && !leaves_a_gap_ && IsTheVeryFile(file, *rewritten))
+        return KeepOut(file, *rewritten);
+      if (rewritten && !Rewrites(file) && !MayDouble(file))
+        in_place_of_heirs_.emplace(&file, *rewritten);
     }
     if (!twin) return SiftNew(file, place);
     if (MayDouble(file) || TakesPlace(file, *twin)) return Take(file, place, true);
+    if (twin->in_doubt && !leaves_a_gap_ && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
     if (twin->in_doubt) return Refuse(file, RowsInDoubt(*twin));
     if (!twin->successor.empty()) return SiftRewritten(file, place, *twin, nullptr);
     if (twin->emptied) {
       if (!IsInRemovedFolder(file) && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
       return leaves_a_gap_ ? Refuse(file, MayBeWantedBack(*twin)) : LeaveOut(file, *twin);
     }
-    if (Rewrites(file) && !twin->arriving) return Refuse(file, RowsInDoubt(*twin));
+    if (Rewrites(file) && !twin->arriving)
+      return IsTheVeryFile(file, *twin) ? KeepOut(file, *twin) : Refuse(file, RowsInDoubt(*twin));
     if (twin->arriving && file.came_sealed && !IsGivenTwice(file))
       return Refuse(file, ExportedTwice(*twin));
     return LeaveOut(file, *twin);
@@ -145,6 +155,7 @@ class Sifter {
 
   Result<Arrivals> Finish() && {
     std::ranges::sort(arrivals_.files);
+    LACUNA_TRY(CheckInPlaceOfHeirs());
     if (change_.based_on) LACUNA_TRY(FinishRewrite(*change_.based_on));
     std::vector<const StagedFile*> taken_out;
     for (const auto& [file, twin] : kept_out_) {
@@ -214,10 +225,8 @@ class Sifter {
     return given_twice ? !IsGivenTwice(file) : twin.in_doubt || twin.arriving;
   }
 
-  // Whether no file that stays is of this one's partition and time.
-  bool IsApartFrom(const Extent& own, std::span<const Extent> others) const {
-    return std::ranges::all_of(others,
-                               [&](const Extent& other) { return AreApart(own, other, root_); });
+  Result<std::vector<Published>> HeirsNear(const Heirs& heirs, const StagedFile& file) const {
+    return FilesNear(table_, root_, heirs.files, std::array{&file});
   }
 
   // --based-on says what replaced these bytes, but not that the same rows did, nor that they
@@ -228,29 +237,37 @@ class Sifter {
       return KeepOut(file, twin);
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf({twin.name, file.published_id()}));
     LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, root_, heirs.files));
-    const Extent own = ExtentOf(file, root_);
-    if (heirs.all && MayHoldAll(extents, own)) {
+    if (heirs.all && MayHoldAll(extents, ExtentOf(file, root_))) {
       if (Rewrites(file) && named == nullptr) return Refuse(file, RowsInDoubt(twin));
       return LeaveOut(file, twin);
     }
-    if (named != nullptr) return Refuse(file, NameInUse(file, *named));
-    if (twin.arriving || !IsApartFrom(own, extents)) return Refuse(file, MayBePartlyThere(twin));
+    if (named != nullptr) return Refuse(file, NameInUse(file.entry.name, *named));
+    LACUNA_ASSIGN(const std::vector<Published> near, HeirsNear(heirs, file));
+    if (twin.arriving || !near.empty()) return Refuse(file, MayBePartlyThere(twin));
     if (ComesBack(file, twin)) return Take(file, place, false);
     return Refuse(file, MayBeWantedBack({.name = twin.name}));
   }
 
-  // A name that a re-sort has freed no longer stops a correction from going in beside the old rows.
+  // A correction must not go in beside the old rows because its folder has since been renamed, or a
+  // re-sort has freed its name.
   Status SiftNew(const StagedFile& file, const Place& place) {
-    if (MayDouble(file) || Rewrites(file) || IsReplaced(file) || file.entry.rows == 0 ||
-        !change_.delete_where.empty()) {
-      return Take(file, place, false);
+    if (MayDouble(file) || IsReplaced(file)) return Take(file, place, false);
+    const std::vector<std::string> names = places_.OtherNames(file.entry.name);
+    LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, names));
+    for (size_t i = 0; i < names.size(); ++i) {
+      const std::optional<NamedFile>& named = found[i];
+      if (!named || leaving_.contains(names[i]) || leaving_.contains(named->entry.name)) continue;
+      if (file.entry.rows == 0 && named->id == file.published_id()) return {};
+      return Refuse(file, NameInUse(names[i], *named));
     }
+    if (Rewrites(file) || file.entry.rows == 0 || !change_.delete_where.empty())
+      return Take(file, place, false);
     LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(file.entry.name));
     if (!former || former->id == file.published_id()) return Take(file, place, false);
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(*former));
-    LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, root_, heirs.files));
-    if (IsApartFrom(ExtentOf(file, root_), extents)) return Take(file, place, false);
-    return Refuse(file, MayCorrect(*former, heirs.files.front()));
+    LACUNA_ASSIGN(const std::vector<Published> near, HeirsNear(heirs, file));
+    return near.empty() ? Take(file, place, false)
+                        : Refuse(file, MayCorrect(*former, near.front()));
   }
 
   Status Take(const StagedFile& file, const Place& place, bool has_twin) {
@@ -303,6 +320,21 @@ class Sifter {
     return {};
   }
 
+  // A folder's file comes back as what replaced it leaves, unless a new file may be meant for that.
+  Status CheckInPlaceOfHeirs() {
+    if (in_place_of_heirs_.empty()) return {};
+    const format::Root basis = WithPlacingColumns(root_);
+    std::vector<Extent> fresh;
+    for (const StagedFile* file : arrivals_.files) {
+      if (!in_place_of_heirs_.contains(file)) fresh.push_back(ExtentOf(*file, basis));
+    }
+    for (const auto& [file, twin] : in_place_of_heirs_) {
+      if (!std::ranges::all_of(fresh, std::bind_front(AreApart, ExtentOf(*file, basis))))
+        LACUNA_TRY(Refuse(*file, RowsInDoubt(twin)));
+    }
+    return {};
+  }
+
   // Links the inputs to the outputs. A tool may write again a file that was once taken out, so one
   // that is kept out is in doubt if the rows don't add up without it.
   Status FinishRewrite(const format::Root& basis) {
@@ -327,10 +359,14 @@ class Sifter {
     for (const auto& [file, twin] : kept_out_) {
       if (Rewrites(*file) && file->entry.rows > 0 && rows_in != rows_out &&
           (outputs.empty() || may_be_output(file))) {
-        LACUNA_TRY(Refuse(*file, MayBeWantedBack(twin)));
+        const bool held = !twin.removed && !twin.emptied;
+        LACUNA_TRY(Refuse(*file, held ? RowsInDoubt(twin) : MayBeWantedBack(twin)));
       }
     }
-    LACUNA_ASSIGN(const auto families, FindFamilies(table_, basis, replaced_, outputs));
+    // The day that leaves a rolling window is simply removed.
+    LACUNA_ASSIGN(const std::vector<Published> rewritten,
+                  FilesNear(table_, basis, replaced_, outputs));
+    LACUNA_ASSIGN(const auto families, FindFamilies(table_, basis, rewritten, outputs));
     for (const Family& family : families)
       contents_.Replace(family.inputs, family.outputs, returning_);
     return {};
@@ -339,11 +375,13 @@ class Sifter {
   Table& table_;
   const format::Root& root_;
   const Change& change_;
+  PlaceComparer places_{root_.columns, change_.columns.rename};
   const std::set<std::string>& leaving_;
   const std::vector<Published> replaced_;
   std::set<std::pair<Digest, Path>> base_names_;  // of the change's files, with their ids
   bool leaves_a_gap_ = false;                     // It removes a name that none of its files has.
   std::set<Published> returning_;
+  std::map<const StagedFile*, Twin> in_place_of_heirs_;
   Contents& contents_;
   Arrivals arrivals_;
   size_t doubles_ = 0;

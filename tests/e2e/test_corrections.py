@@ -285,3 +285,11 @@ def test_hundreds_of_corrections_of_a_wide_table_stay_in_place(cluster, table, t
     cluster.publish(table, tmp_path / "old", last)
     cluster.publish(table, tmp_path / "new", *(f"--remove=old{day:03}.parquet" for day in days))
     assert in_order(cluster, table, "day") == [(day,) for day in (*days, 1000)]
+
+
+def test_a_compaction_of_some_files_passes_no_correction(cluster, table, tmp_path):
+    cluster.publish(table, *(hour_file(tmp_path, h) for h in (10, 21, 12, 13)))
+    cluster.publish(table, hour_file(tmp_path, 21, 2.0), "--remove=21.parquet")
+    cluster.run("compact", table, "--prefix=1")
+    assert in_order(cluster, table, "hour") == [(10,), (21,), (12,), (13,)]
+    assert len(names(cluster, table)) == 3

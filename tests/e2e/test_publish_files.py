@@ -186,7 +186,11 @@ def test_a_dry_run_lists_every_bad_file_and_stores_nothing(cluster, tmp_path):
     write(lake / "words.parquet", x=["one"])
     write(lake / "used.parquet", x=[2])
     token = cluster.publish("t", write(tmp_path / "used.parquet", x=[1]))
-    stored = sorted(cluster.origin.data.rglob("*"))
+
+    def files_stored():
+        return sorted(path for path in cluster.origin.data.rglob("*") if path.name != "pulse")
+
+    stored = files_stored()
 
     done = cluster.run("publish", "t", lake, "--dry-run", check=False)
     assert done.returncode == 1 and "1 would be added, with 5,000 rows" in done.stdout
@@ -196,7 +200,7 @@ def test_a_dry_run_lists_every_bad_file_and_stores_nothing(cluster, tmp_path):
         assert any(name in line and line.endswith(f"[{cause}]") for line in lines), name
 
     estimate = listing(cluster, "publish", "t", lake / "good.parquet", "--dry-run")
-    assert sorted(cluster.origin.data.rglob("*")) == stored
+    assert files_stored() == stored
     assert listing(cluster, "files", "t")["token"] == token
     cluster.publish("t", lake / "good.parquet")
     assert estimate["bytes"] == listing(cluster, "files", "t")["files"][-1]["bytes"]

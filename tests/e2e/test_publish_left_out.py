@@ -313,3 +313,19 @@ def test_check_remembers_an_accepted_field_through_a_compaction(cluster, table, 
     cluster.publish(table, write(tmp_path / "3.parquet", s=[{"b": 3}]))
     cluster.run("compact", table)
     assert listing(cluster, "check", table)["findings"] == []
+
+
+def test_a_second_correction_does_not_bring_the_original_back(cluster, table, tmp_path):
+    lake = tmp_path / "lake"
+    basis = cluster.publish(table, day(lake, 1))
+    cluster.publish(table, day(lake, 1, 10, "fixed"), "--remove=1.parquet", "--based-on", basis)
+    day(lake, 1, 20, "fixed")
+    cluster.publish(table, lake, "--remove=fixed.parquet")
+    assert values(cluster, table) == [20, 20]
+
+
+def test_a_correction_in_a_renamed_folder_is_known_by_its_name(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "a/dt=5/p.parquet", x=[1]).parent.parent)
+    cluster.publish(table, "--rename-column=dt=day")
+    lake = write(tmp_path / "b/day=5/p.parquet", x=[2]).parent.parent
+    assert "--remove dt=5/p.parquet" in refusal(cluster, "publish", table, lake)

@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 
 import pytest
 from publishing import listing, names, write
+from sequences.lake_job import LakeJob
 
 HOURS = range(4)
 STEPS = 30
@@ -215,3 +216,15 @@ def test_no_row_is_lost_or_doubled(shared_cluster, tmp_path, seed):
             walk.check()
     finally:
         print("\n".join(walk.log))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("LACUNA_SEQUENCES", "3"))))
+def test_every_command_on_a_partitioned_folder_has_its_one_outcome(shared_cluster, tmp_path, seed):
+    job = LakeJob(shared_cluster, tmp_path, seed)
+    try:
+        job.grow()
+        job.check()
+        for _ in range(STEPS):
+            job.step()
+    finally:
+        print("\n".join(job.log))

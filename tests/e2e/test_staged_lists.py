@@ -103,3 +103,12 @@ def test_a_repeat_makes_a_dropped_table_anew(job, side):
     job.cluster.run("drop", job.tables[side])
     job.hour(1)
     assert job.rows() == [[1], [1]]
+
+
+def test_if_latest_holds_for_a_table_that_has_nothing_left_to_change(job):
+    job.hour(1)
+    file = job.file(0, 2)
+    job.stage(0, file, "--if-latest=1")
+    job.stage(1, job.file(1, 2))
+    job.cluster.publish(job.tables[0], file)
+    assert "no longer the latest" in refusal(job.cluster, "commit", *job.lists)

@@ -77,6 +77,11 @@ Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts,
     outcomes[i] = {Outcome::Kind::kUnchanged, head->version};
   }
   if (drafts.empty()) return outcomes;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (outcomes[i].kind != Outcome::Kind::kUnchanged || !parts[i].check_unchanged) continue;
+    if (const Status status = parts[i].check_unchanged(tables[i].head); !status.ok())
+      return WithContext(parts[i].table.name(), status.error());
+  }
 
   net::JointCommitRequest request{.commit_id = commit_id};
   for (auto& [index, draft] : drafts) {

@@ -53,6 +53,8 @@ Result<Outcome> Commit(Table& table, const std::string& commit_id, const Drafter
 struct JointPart {
   Table& table;  // All of one tier, and each of another name.
   Drafter drafter;
+  // If set, it may refuse the head of a table that is as wanted, while others are not.
+  std::function<Status(const std::optional<Snapshot>& head)> check_unchanged;
 };
 
 // The same, for all the tables or none. A table that is already as wanted gets no version. The
