@@ -12,7 +12,7 @@ from harness.program import ROOT
 # By hash, since a clone may lack the tags.
 KNOWN_COMMITS = {
     "baseline": "db32b6b50774a400f3ba96018be008e31a826cee",
-    "release": "c472ea513879f30c6bec45f1269ecfb69f44b212",
+    "release": "4b03eacb16748d797dd3c13af327f285516cba74",
 }
 
 

@@ -32,6 +32,9 @@ INT96_QUERY = "SELECT epoch_ns(ts) FROM legacy ORDER BY 1"
 # keeps of a table, and a tag on the first.
 LONG_COMMITS = 70
 LONG_QUERY = "SELECT count(*), sum(amount) FROM long"
+# A fourth, whose footer is large enough to have an outline.
+WIDE_QUERY = "SELECT count(*), sum(c39)::BIGINT FROM outlined"
+WIDE_ANSWER = [[16, 16 * 39]]
 
 
 def rows_of(file):
@@ -79,6 +82,10 @@ def publish_history(run, store, sources):
         if number == 1:
             run("tag", "first", "long")
     run("publish", "long", "--rename-column=size=amount")
+    wide = sources.with_name("wide.parquet")
+    pq.write_table(pa.table({f"c{n}": [n] * 16 for n in range(40)}), wide, row_group_size=1)
+    run("publish", "outlined", wide)
+    run("backup", store / "backup")
 
 
 def write_store(cluster, store, sources):
@@ -87,6 +94,7 @@ def write_store(cluster, store, sources):
     for number, files in VERSIONS.items():
         assert cluster.host.rows(QUERY, at=f"ticks@{number}") == answer(files)
     long = cluster.host.query(LONG_QUERY)["versions"]["long"]
+    outlined = cluster.host.query(WIDE_QUERY)["versions"]["outlined"]
     cluster.host.run("fetch", QUERY, "--pin=study")
     reply = cluster.host.query(QUERY)
     lacuna.connect(cluster.host.config).snapshot().save(store / "snapshot.json")
@@ -94,6 +102,7 @@ def write_store(cluster, store, sources):
     seen = {"log": log, "releases": reply["releases"], "status": cluster.host.status()}
     seen["int96"] = cluster.host.query(INT96_QUERY)["versions"]["legacy"]
     seen["long"] = long
+    seen["outlined"] = outlined
     (store / "seen.json").write_text(json.dumps(seen))
     # Killed, so that the databases' logs are part of what must be read.
     for node in (cluster.host, cluster.origin):

@@ -15,6 +15,8 @@ from kept_store import (
     QUERY,
     STAGED,
     VERSIONS,
+    WIDE_ANSWER,
+    WIDE_QUERY,
     answer,
     write_source,
 )
@@ -68,6 +70,8 @@ def test_a_mirror_answers_every_version_with_no_origin(cluster, store, seen):
         assert host.rows(QUERY, "--fetch-limit=0", at=f"ticks@{number}") == answer(files)
     if "int96" in seen:
         assert host.rows(INT96_QUERY, at=seen["int96"]) == [[ns] for ns in INT96_NS]
+    if "outlined" in seen:
+        assert host.rows(WIDE_QUERY, at=seen["outlined"]) == WIDE_ANSWER
     host.run("verify")
     host.run("evict", "--all")
     snapshot = lacuna.connect(host.config).load_snapshot(store / "snapshot.json")
@@ -131,6 +135,18 @@ def assert_serves_every_version_and_takes_more(cluster, store, seen, tmp_path):
 def test_an_origin_serves_every_version_and_takes_more(cluster, store, seen, tmp_path):
     restore(cluster.origin, store)
     assert_serves_every_version_and_takes_more(cluster, store, seen, tmp_path)
+
+
+@pytest.mark.parametrize("store", [Path(__file__).parent / "stores/4b03eac.tar.xz"], indirect=True)
+@pytest.mark.parametrize("origins", [1, 3])
+def test_a_backup_restores_every_version(make_cluster, store, seen, origins):
+    cluster = make_cluster(origins=origins)
+    cluster.run("restore", store / "backup")
+    assert_keeps(listing(cluster, "log", "ticks"), seen["log"])
+    for number, files in VERSIONS.items():
+        assert cluster.host.rows(QUERY, at=f"ticks@{number}") == answer(files)
+    assert cluster.host.rows("SELECT size FROM long", at="first") == [[0], [2]]
+    assert cluster.host.rows(WIDE_QUERY) == WIDE_ANSWER
 
 
 @pytest.mark.parametrize("store", TIER_ARCHIVES, ids=lambda path: path.name, indirect=True)
