@@ -97,13 +97,6 @@ bool HasColumnEdits(const format::Root& root, const Change& change) {
   });
 }
 
-bool HasProperties(const format::Root& root, const Change& change) {
-  return std::ranges::all_of(change.properties, [&](const auto& wanted) {
-    const auto found = root.properties.find(wanted.first);
-    return (found == root.properties.end() ? "" : found->second) == wanted.second;
-  });
-}
-
 // Whether the rows that match the change's condition are just those of its own files.
 Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Change& change,
                                 uint64_t made_at, uint64_t last, const Workspace& workspace) {
@@ -147,6 +140,13 @@ Result<bool> HasRowsBack(Table& table, const format::Root& root, const Change& c
 }
 
 }  // namespace
+
+bool HasProperties(const format::Root& root, const Change& change) {
+  return std::ranges::all_of(change.properties, [&](const auto& wanted) {
+    const auto found = root.properties.find(wanted.first);
+    return (found == root.properties.end() ? "" : found->second) == wanted.second;
+  });
+}
 
 Result<bool> Reflects(Table& table, const format::Root& root, const Change& change,
                       uint64_t made_at, const Workspace& workspace) {

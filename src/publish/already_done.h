@@ -8,6 +8,8 @@
 
 namespace lacuna::publish {
 
+// Whether `root` has the settings that the change gives the table.
+bool HasProperties(const format::Root& root, const Change& change);
 // Whether `root` has all that the change adds or sets, and nothing that it takes away. `made_at` is
 // the number of the version that is said to have made the change.
 Result<bool> Reflects(Table& table, const format::Root& root, const Change& change,

@@ -322,7 +322,11 @@ Digest Publication::ListsDigest() const {
 std::string Publication::RequestDigest() const {
   // A retry may give the lists in another order.
   std::set<std::string> items;
-  for (const StagedOption& option : AskedOptions()) items.insert(StagedListEncoder::Add(option));
+  for (const StagedOption& option : AskedOptions()) {
+    // The table remembers its encoding, which changes no row, so a retry need not say it again.
+    if (option.name != "keep-encoding" && option.name != "re-encode")
+      items.insert(StagedListEncoder::Add(option));
+  }
   if (request_.spread.value_or(false)) items.insert("--spread");
   for (const StagedFile& file : change_.files) {
     ByteWriter out;

@@ -45,17 +45,17 @@ Status CheckRetry(Table& table, const Change& change, const std::string& request
       if (!same) return CommitIdInUse(earlier);
     }
   }
+  const bool named = id_from == IdFrom::kUser;
+  if (named && !recorded.empty() && recorded != request) return CommitIdInUse(earlier);
+  LACUNA_ASSIGN(const Snapshot latest, table.Open(""));
   if (recorded == request) {
     LACUNA_ASSIGN(const bool untouched, OnlyUpkeepSince(table, earlier));
-    if (untouched) return {};
-  } else if (!recorded.empty() && id_from == IdFrom::kUser) {
-    return CommitIdInUse(earlier);
+    if (untouched && HasProperties(latest.root, change)) return {};
+    if (untouched && named) return CommitIdInUse(earlier);
   }
-  LACUNA_ASSIGN(const Snapshot latest, table.Open(""));
   LACUNA_ASSIGN(const bool holds, Reflects(table, latest.root, change, made_at, workspace));
   if (holds) return {};
-  return recorded.empty() && id_from == IdFrom::kUser ? NoRecordOfRequest(earlier)
-                                                      : RetryUndone(earlier);
+  return recorded.empty() && named ? NoRecordOfRequest(earlier) : RetryUndone(earlier);
 }
 
 }  // namespace lacuna::publish

@@ -2,12 +2,42 @@
 
 #include <array>
 
+#include "format/new_table.h"
 #include "format/rollback.h"
 #include "format/tree/tree_edit.h"
+#include "publish/input/reencoding.h"
 #include "publish/retries.h"
+#include "publish/rows/evaluator.h"
+#include "publish/rows/sort_order.h"
 #include "publish/used_lists.h"
 
 namespace lacuna::publish {
+
+namespace {
+
+// How later files are to be stored is no part of a version's contents.
+void KeepSettings(const format::Root& head, format::Root& draft, const Workspace& workspace) {
+  const auto keep = [&](const std::string& key) {
+    draft.properties.erase(key);
+    if (head.properties.contains(key)) draft.properties[key] = head.properties.at(key);
+  };
+  keep(kKeepEncodingProperty);
+  const SortOrder order = SortOrder::Of(head.properties);
+  if (order == SortOrder::Of(draft.properties)) return;
+  if (!order.keys.empty() &&
+      !workspace.evaluator
+           ->ColumnsUsed({Clause::Kind::kOrder, order.keys, KeyColumns(draft, {}, {})})
+           .ok()) {
+    workspace.note(
+        std::format("the order '{}' does not suit that version's columns, so the table has that "
+                    "version's order again",
+                    order.keys));
+    return;
+  }
+  for (const auto& [key, value] : order.Properties()) keep(key);
+}
+
+}  // namespace
 
 Result<Receipt> Rollback(Table& table, const std::string& version, const std::string& commit_id,
                          const Workspace& workspace) {
@@ -23,6 +53,8 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
     }
     LACUNA_ASSIGN(const Snapshot earlier, table.Open(target));
     Draft draft = DraftRollback(table, head, earlier.root);
+    if (format::SameTable(head->root, earlier.root))
+      KeepSettings(head->root, draft.root, workspace);
     format::TreeEdit edit;
     LACUNA_ASSIGN(edit.notes, RecentNotesOnLists(table, head->root.tree));
     LACUNA_ASSIGN(auto edited, format::EditTree(draft.root.tree, draft.root.columns, edit, table));

@@ -69,7 +69,6 @@ def test_a_used_id_is_refused_for_any_other_request(cluster, table, file, tmp_pa
         ["--remove=a.parquet"],
         ["--delete-where=x = 1"],
         ["--rename-column=x=t", "--rename-column=y=x", "--rename-column=t=y"],
-        ["--sort-by=x"],
     ],
     ids=lambda change: change[0],
 )

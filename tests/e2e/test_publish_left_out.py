@@ -329,3 +329,15 @@ def test_a_correction_in_a_renamed_folder_is_known_by_its_name(cluster, table, t
     cluster.publish(table, "--rename-column=dt=day")
     lake = write(tmp_path / "b/day=5/p.parquet", x=[2]).parent.parent
     assert "--remove dt=5/p.parquet" in refusal(cluster, "publish", table, lake)
+
+
+def test_a_rollback_keeps_the_tables_order_if_it_has_the_columns(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "a.parquet", x=[1]))
+    cluster.publish(table, "--sort-by=x")
+    cluster.run("rollback", table, 1)
+    cluster.publish(table, write(tmp_path / "b.parquet", x=[3, 2]))
+    assert in_order(cluster, table) == [1, 2, 3]
+    cluster.publish(table, write(tmp_path / "c.parquet", x=[4], y=[4]), "--sort-by=y")
+    assert "does not suit" in cluster.run("rollback", table, 1).stderr
+    cluster.publish(table, write(tmp_path / "d.parquet", x=[6, 5]))
+    assert in_order(cluster, table) == [1, 6, 5]
