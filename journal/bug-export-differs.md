@@ -13,6 +13,11 @@ synced.
 Another tester found that a second export to the same folder deleted what the first had written, and the first exited 0.
 The folder is now locked. Rewritten files carry a hash of their path, so that a publish takes no two for copies.
 
+That tester also found that compacted files, which are named by a hash, were read out of order, and that a kill during the
+last renames left a readable part. Names now get their place before them where they would not sort in the table's order.
+While the files move, an unreadable file lies among them. Renaming the whole folder would have been atomic, but would take
+it from under a shell that is in it, and fails on a mount point.
+
 Rewriting everything would have been simpler, but would lose the usual layout and the writers' metadata. More files are
 rewritten than before, those with floats can be larger, and each footer is read twice.
 

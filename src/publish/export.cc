@@ -24,6 +24,8 @@ using format::Column;
 using format::FileEntry;
 
 constexpr std::string_view kUnfinishedFolder = ".lacuna-export";
+// It is there while the files move into place, so that readers fail on a part of them.
+constexpr std::string_view kWarningFile = "0-unfinished-export.parquet";
 constexpr std::string_view kEmptyFile = "empty.parquet";
 
 // The columns' types as Arrow's readers see them. They tell apart what Lacuna's types don't, such
@@ -202,6 +204,11 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
                 folder.string());
   }
   if (const auto names = disk.List(folder); names.ok()) {
+    if (std::ranges::find(*names, kWarningFile) != names->end()) {
+      return Fail(Code::kInvalid, Reason::kFolderNotEmpty,
+                  "{} has part of an export that was cut short; delete it, and export again",
+                  folder.string());
+    }
     if (std::ranges::any_of(*names, [](const auto& name) { return name != kUnfinishedFolder; })) {
       return Fail(Code::kInvalid, Reason::kFolderNotEmpty,
                   "{} is not empty; export to a new folder, so that no other rows mix with the "
@@ -219,7 +226,15 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
     return written;
   }
   LACUNA_ASSIGN(const std::vector<std::string> names, disk.List(unfinished));
+  const bool warns = names.size() > 1 && std::ranges::find(names, kWarningFile) == names.end();
+  if (warns) {
+    LACUNA_TRY(disk.WriteFile(unfinished / kWarningFile, "This export was cut short.\n"));
+    LACUNA_TRY(disk.Rename(unfinished / kWarningFile, folder / kWarningFile));
+    LACUNA_TRY(disk.SyncDirectory(folder));
+  }
   for (const std::string& name : names) LACUNA_TRY(disk.Rename(unfinished / name, folder / name));
+  LACUNA_TRY(disk.SyncDirectory(folder));
+  if (warns) LACUNA_TRY(disk.Remove(folder / kWarningFile));
   LACUNA_TRY(disk.Remove(unfinished));
   LACUNA_TRY(disk.SyncDirectory(folder));
   for (const Path& made : new_folders) LACUNA_TRY(disk.SyncDirectory(made.parent_path()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <format>
+#include <map>
 #include <ranges>
 #include <set>
 #include <string_view>
@@ -74,6 +75,39 @@ std::string Plain(std::string_view name, bool keeps_value) {
   return part.starts_with('_') || part.starts_with('.') ? 'x' + part : part;
 }
 
+// The paths that have one name in a folder, which ends in '/' if it is a folder's itself.
+struct Entry {
+  std::string name;
+  std::vector<std::string*> paths;
+};
+
+// Readers take files by name. So if a folder's names would not sort as the table's rows do, each
+// gets its place before it. The paths agree up to `start`, and a `column=value` can't be changed.
+void KeepOrder(const std::vector<std::string*>& paths, size_t start) {
+  std::vector<Entry> entries;
+  std::map<std::string, std::vector<std::string*>> by_value;
+  for (std::string* path : paths) {
+    const size_t slash = path->find('/', start);
+    const std::string name =
+        path->substr(start, slash == std::string::npos ? slash : slash + 1 - start);
+    if (name.find('=') != std::string::npos) {
+      by_value[name].push_back(path);
+      continue;
+    }
+    if (entries.empty() || entries.back().name != name) entries.push_back({name});
+    entries.back().paths.push_back(path);
+  }
+  for (const auto& [name, below] : by_value) KeepOrder(below, start + name.size());
+  const bool is_sorted = std::ranges::is_sorted(entries, {}, &Entry::name);
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const std::string place =
+        is_sorted ? "" : std::format("{:0{}}-", i, std::to_string(entries.size()).size());
+    for (std::string* path : entries[i].paths) path->insert(start, place);
+    if (entries[i].name.ends_with('/'))
+      KeepOrder(entries[i].paths, start + place.size() + entries[i].name.size());
+  }
+}
+
 }  // namespace
 
 bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) {
@@ -127,6 +161,9 @@ std::vector<std::string> ExportPaths(std::span<const FileEntry> files, bool keep
     for (int copy = 2; !taken.insert(paths[i]).second; ++copy)
       paths[i] = std::format("{}-{}{}", stem, copy, kExtension);
   }
+  std::vector<std::string*> in_order(paths.size());
+  std::ranges::transform(paths, in_order.begin(), [](std::string& path) { return &path; });
+  KeepOrder(in_order, 0);
   return paths;
 }
 

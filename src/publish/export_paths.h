@@ -16,7 +16,8 @@ namespace lacuna::publish {
 bool FoldersSuffice(const format::Root& root, std::span<const format::FileEntry> files);
 
 // A relative path for each file, which is its name unless a reader would skip or misread that. Each
-// ends in `.parquet`, and none is equal to another or to one's folder.
+// ends in `.parquet`, and none is equal to another or to one's folder. They sort in the files'
+// order, except that `column=value` folders stay as they are.
 std::vector<std::string> ExportPaths(std::span<const format::FileEntry> files, bool keep_folders);
 
 }  // namespace lacuna::publish

@@ -4,6 +4,8 @@ import datetime as dt
 import fcntl
 import os
 import random
+import shutil
+import subprocess
 
 import duckdb
 import numpy as np
@@ -12,6 +14,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from publishing import refusal, write
+
+from harness.program import command_line
 
 NAMES = ["a.parquet", "a", "a.pq", "A.PARQUET", "_late.parquet", ".b.parquet", "b.parquet.gzip", "k=1.parquet", "c[1].parquet", "c?.parquet", "c-.parquet", "_sub/d.parquet", "e.parquet/f.parquet", "empty.parquet"]  # fmt: skip
 FOLDERS = [
@@ -83,7 +87,34 @@ def test_odd_names_stay_apart(shared_cluster, tmp_path):
     files = [write(tmp_path / "in" / name, x=[x]) for x, name in enumerate(NAMES)]
     shared_cluster.publish("odd", *files, "--base", tmp_path / "in")
     assert_exported(shared_cluster, "odd", tmp_path / "out")
-    assert pq.read_table(tmp_path / "out/a.parquet")["x"].to_pylist() == [0]
+
+
+def test_files_are_read_in_the_order_of_the_version(shared_cluster, tmp_path):
+    names = ["9", "10", "b/2", "b/1", "a/1", "b/3", *"zyxwv"]
+    for x, name in enumerate(names):
+        file = write(tmp_path / f"in/{name}.parquet", x=[x])
+        shared_cluster.publish("ordered", file, "--base", tmp_path / "in")
+    shared_cluster.run("export", "ordered", tmp_path / "out")
+    shared_cluster.publish("ordered_again", tmp_path / "out")
+    again = shared_cluster.host.arrow("FROM ordered_again")
+    for rows in (
+        again,
+        pq.read_table(tmp_path / "out"),
+        pl.read_parquet(tmp_path / "out").to_arrow(),
+    ):
+        assert rows["x"].to_pylist() == list(range(len(names)))
+
+
+@pytest.mark.release_only
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_an_export_that_dies_among_its_last_steps_cannot_be_read(shared_cluster, tmp_path):
+    shared_cluster.publish("cut", *(write(tmp_path / f"{x}.parquet", x=[x]) for x in range(5)))
+    export = command_line("export", "cut", tmp_path / "out", config=shared_cluster.publisher_config)
+    kill = ["strace", "-o", os.devnull, "-e", "inject=/^rename:signal=KILL:when=3"]
+    assert subprocess.run([*kill, *export]).returncode != 0
+    with pytest.raises(pa.ArrowInvalid):
+        pq.read_table(tmp_path / "out")
+    assert "cut short" in refusal(shared_cluster, "export", "cut", tmp_path / "out")
 
 
 def test_ordinary_folders_and_files_stay_as_they_are(shared_cluster, tmp_path):
