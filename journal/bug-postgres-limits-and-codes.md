@@ -6,5 +6,8 @@ zone that does not exist.
 The unnamed portal was counted as a cursor. The engine has one kind of error for many mistakes, so their codes now come from
 its messages. `SET TimeZone` asks the host whether it knows the zone, which costs one small query.
 
-Tests: `test_a_session_has_sixteen_cursors` in `tests/e2e/test_postgres_sessions.py`, and
+A later tester found that `ROLLBACK` and `DISCARD ALL` left a `WITH HOLD` cursor open, which they now close. And a
+transaction that became `READ ONLY` after it had read a table took a later snapshot, which is now refused.
+
+Tests: `tests/e2e/test_postgres_sessions.py`, and
 `test_mistakes_have_the_same_codes` in `tests/e2e/test_postgres_dialect.py`.

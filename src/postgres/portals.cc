@@ -116,6 +116,19 @@ Result<Portal*> Portals::Find(const std::string& name) {
 
 void Portals::CloseUnheld() {
   std::erase_if(portals_, [](const auto& entry) { return !entry.second.held; });
+  for (auto& [name, portal] : portals_) portal.committed = true;
+}
+
+void Portals::EndCursors(const Portal& statement) {
+  if (state_.in_transaction()) return;
+  if (statement.tag == "COMMIT") {
+    for (auto& [name, portal] : portals_) portal.committed = true;
+  }
+  std::erase_if(portals_, [&](const auto& entry) {
+    const Portal& cursor = entry.second;
+    return cursor.held &&
+           (statement.tag == "DISCARD ALL" || (statement.tag == "ROLLBACK" && !cursor.committed));
+  });
 }
 
 void Portals::BeginRequest() {
@@ -288,7 +301,10 @@ Status Portals::Launch(Portal& portal, Words words) {
   // An error undoes the SET, with the rest of its transaction.
   if (tag == "SET" && state_.settings().Get("timezone") != zone) LACUNA_TRY(CheckTimeZone());
   portal.tag = tag.value_or("SELECT");
-  if (tag) return {};
+  if (tag) {
+    EndCursors(portal);
+    return {};
+  }
   LACUNA_ASSIGN(const bool done, RunCursorCommand(portal, words));
   if (done) return {};
   BoundSql query = portal.bound;

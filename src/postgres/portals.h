@@ -37,6 +37,7 @@ struct Portal {
   std::optional<Copy> copy;
   int64_t rows_left = INT64_MAX;  // of a FETCH
   bool held = false;              // by DECLARE ... WITH HOLD
+  bool committed = false;         // and so a ROLLBACK no longer closes it
 };
 
 class Portals {
@@ -68,6 +69,8 @@ class Portals {
   Result<host::Json> RequestFor(const std::string& sql);
   Status TakeSnapshot(host::Json request, const Snapshot::Names& names);
   Status CheckTimeZone();
+  // Does to cursors what the statement with that tag does.
+  void EndCursors(const Portal& statement);
   Result<std::shared_ptr<Answer>> Ask(const BoundSql& bound, bool describes = false);
   Status Launch(Portal& portal, Words words);
   Result<int64_t> SendRows(Portal& portal, int64_t rows_max);

@@ -66,15 +66,16 @@ void SessionState::End(bool commits) {
   savepoints_.clear();
   start_.reset();
   snapshot.reset();
-  open_ = has_queried_ = failed_ = false;
+  open_ = has_queried_ = has_read_tables_ = failed_ = false;
 }
 
 Status SessionState::Change(const std::string& name, const std::string& value, bool local) {
   const bool is_mode = name == "transaction_isolation" || name == "transaction_read_only";
   Settings changed = now_.settings;
   LACUNA_TRY(changed.Set(name, value));
+  // PostgreSQL lets a transaction become READ ONLY late, but its snapshot would then be too new.
   if (is_mode && has_queried_ && changed.Get(name) != settings().Get(name) &&
-      changed.Get(name) != "on") {
+      (changed.Get(name) != "on" || (has_read_tables_ && !snapshot))) {
     return SqlError("25001", "{} must be set before any query", name);
   }
   now_.settings = std::move(changed);

@@ -27,6 +27,7 @@ class SessionState {
   Status Allow(Words words) const;
   // For SHOW lacuna.versions and SHOW lacuna.definitions.
   void NoteSources(std::string tokens, std::string definitions) {
+    has_read_tables_ = has_read_tables_ || !tokens.empty();
     last_versions_ = std::move(tokens);
     last_definitions_ = std::move(definitions);
   }
@@ -78,6 +79,7 @@ class SessionState {
   bool open_ = false;  // by BEGIN
   bool in_batch_ = false;
   bool has_queried_ = false;
+  bool has_read_tables_ = false;
   bool failed_ = false;
 };
 

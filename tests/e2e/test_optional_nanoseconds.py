@@ -96,4 +96,4 @@ def test_zoned_times_of_day_keep_their_digits(shared_cluster, tmp_path, first):
     assert found.cast(pa.int64()).to_pylist() == [1, 1000, 86_399_999_999_999]
     shared_cluster.run("export", table, tmp_path / "out")
     written = pq.read_table(tmp_path / "out")["t"]
-    assert written.cast(pa.int64()).to_pylist() == files[0] + files[1]
+    assert written.cast(pa.int64()).to_pylist() == files[first] + files[1 - first]

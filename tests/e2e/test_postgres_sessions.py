@@ -100,3 +100,22 @@ def test_with_no_origin_a_snapshot_refuses_only_the_latest(cluster, tmp_path):
         assert refusal.value.sqlstate == "LA004"
         db.execute(f"ROLLBACK; BEGIN READ ONLY; SET lacuna.at = '{token}'")
         assert db.execute("FROM t").fetchall() == [(1,)]
+
+
+def test_a_held_cursor_outlasts_only_a_commit(server):
+    declare = "DECLARE c CURSOR WITH HOLD FOR SELECT 1"
+    with psycopg.connect(server.address, autocommit=True) as db:
+        db.execute(f"BEGIN; {declare}; COMMIT; BEGIN; ROLLBACK")
+        assert db.execute("FETCH c").fetchall() == [(1,)]
+        for ending in ("DISCARD ALL", f"BEGIN; {declare}; ROLLBACK"):
+            db.execute(ending)
+            with pytest.raises(psycopg.errors.InvalidCursorName):
+                db.execute("FETCH c")
+
+
+def test_it_is_too_late_for_a_snapshot_once_a_table_was_read(shared_cluster, server, tmp_path):
+    shared_cluster.publish("early", write(tmp_path / "early.parquet", x=[1]))
+    with psycopg.connect(server.address, autocommit=True) as db:
+        db.execute("BEGIN; SELECT 1; SET TRANSACTION READ ONLY; ROLLBACK; BEGIN; FROM early")
+        with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+            db.execute("SET TRANSACTION READ ONLY")

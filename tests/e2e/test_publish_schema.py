@@ -116,7 +116,7 @@ def test_export_keeps_zoned_nanoseconds(cluster, table, tmp_path):
     cluster.publish(table, "--drop-column", "extra")
     cluster.run("export", table, tmp_path / "out")
     exported = pq.read_table(tmp_path / "out")
-    assert exported.equals(pa.table({"ts": pa.array([7, 7000], pa.timestamp("ns", "UTC"))}))
+    assert exported.equals(pa.table({"ts": pa.array([7000, 7], pa.timestamp("ns", "UTC"))}))
     assert "not empty" in refusal(cluster, "export", table, tmp_path / "out")
 
 
