@@ -21,16 +21,27 @@ LIMIT_BYTES = 400 * 10**6
 
 def test_workers_stand_still_at_the_limit_while_the_daemon_does(make_cluster):
     host = make_cluster(memory_limit=LIMIT_BYTES, threads=1, reuse=False).host
-    sql = "SELECT median(i) FROM range(16000001) t(i) WHERE hash(hash(hash(i))) IS NOT NULL"
+    sql = "SELECT median(i) FROM range(16000001) t(i) WHERE hash(hash(hash(i))) <> 1"
     with concurrent.futures.ThreadPoolExecutor(4) as pool:
         replies = [pool.submit(host.rows, sql) for _ in range(4)]
-        wait_until(
-            lambda: len(memory.children(host.pid, memory.WORKER)) >= 3 or replies[0].done(),
-            "their workers",
-        )
+        workers = []
+
+        def have_begun():
+            with contextlib.closing(HostConnection(host.socket)) as link:
+                running = link.call("/v1/ps", {})["running"]
+            workers[:] = [each["worker"] for each in running if each["worker"]]
+            begun = [pid for pid in workers if memory.private_bytes(pid) > 20_000_000]
+            return len(begun) >= 3 or replies[0].done()
+
+        def have_stopped_growing():
+            before = list(map(memory.private_bytes, workers))
+            time.sleep(0.5)
+            return before == list(map(memory.private_bytes, workers))
+
+        wait_until(have_begun, "their workers")
         host.pause()
         with memory.watching(host.pid) as peak:
-            time.sleep(1)
+            wait_until(have_stopped_growing, "the workers to stand")
         host.resume()
         assert [reply.result() for reply in replies] == [[[8_000_000]]] * 4
     assert peak.bytes <= LIMIT_BYTES

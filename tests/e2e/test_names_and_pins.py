@@ -167,14 +167,17 @@ def test_a_pin_keeps_the_root_that_was_evicted_during_its_fetch(make_cluster):
 
 def test_a_query_that_is_refused_offline_evicts_nothing(make_cluster):
     cluster = make_cluster(disk_budget=70 * CHUNK_BYTES, follow=False, reuse=False)
-    host, data = cluster.host, numbers(45)
+    host, data = cluster.host, numbers(44)
     token = publish(cluster, data)
-    assert host.rows(SUM, at=token) == sum_of(data)
+    half = data.num_rows // 2
+    # The unproven filter has both halves read `id` too.
+    sql = "SELECT sum(a), count(*) FROM t WHERE id % 7 < 9 AND id {} " + str(half)
+    assert host.rows(sql.format("<"), at=token) == sum_of(data[:half])
     cluster.origin.stop()
-    reply = host.query("SELECT sum(b) FROM t", at=token)
+    reply = host.query(sql.format(">="), at=token)
     assert refusal(reply) == ("missing", "origins_unreachable")
     assert host.status()["chunk_bytes_evicted"] == 0
-    assert host.rows(SUM, at=token) == sum_of(data)
+    assert host.rows(sql.format("<"), at=token) == sum_of(data[:half])
 
 
 def test_a_pin_is_fetched_again_after_its_database_is_lost(make_cluster):
