@@ -231,6 +231,16 @@ def test_rows_since_names_an_expired_version_in_between(make_cluster, append):
     assert refusal(host.query("FROM rows_since('t', 1)")) == ("stale", "version_expired")
 
 
+def test_rows_since_a_dropped_table_fetches_the_new_ones_rows(make_cluster):
+    cluster, data = make_cluster(follow=False), numbers(seed=1)
+    old = publish(cluster, numbers(1))
+    cluster.host.rows(SUM)
+    cluster.run("drop", "t")
+    publish(cluster, data)
+    reply = cluster.host.query(f"SELECT sum(a), count(*) FROM rows_since('t', '{old}')")
+    assert (reply["rows"], reply["stats"]["attempts"]) == (sum_of(data), 1)
+
+
 @pytest.mark.xfail(strict=True, reason="an offline host can't know of a later tag")
 def test_a_pin_does_not_stand_for_a_tag_that_was_made_while_its_host_was_off(cluster):
     host = cluster.host

@@ -272,6 +272,11 @@ Status Versions::CheckMayFetch(const std::string& table) {
   return {};
 }
 
+void Versions::NoteOnlyMarks(const std::string& key) {
+  const MutexLock lock(mutex_);
+  checked_for_expiry_.insert(key);
+}
+
 void Versions::NoteBetween(format::Token token) {
   const MutexLock lock(mutex_);
   between_.push_back(std::move(token));

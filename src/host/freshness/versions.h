@@ -63,6 +63,8 @@ class Versions {
 
   // Call when a fill has to fetch for this table. Fails if a named version of it has expired.
   Status CheckMayFetch(const std::string& table);
+  // For a pinned version whose files will not be read, so that it may have expired.
+  void NoteOnlyMarks(const std::string& key);
   // For a version that `rows_since` has read on its way from one pinned version to another.
   void NoteBetween(format::Token token);
   // The error, or the expiry of a version if that is what lies behind it.

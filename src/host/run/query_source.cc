@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "fill/later_fills.h"
+#include "format/new_table.h"
 #include "host/follow/follower.h"
 #include "host/memory_trimmer.h"
 
@@ -100,6 +101,7 @@ Result<std::shared_ptr<const format::Root>> QuerySource::RowsAddedSince(
     const std::string& version) {
   const std::string table = version.substr(0, version.find('@'));
   LACUNA_ASSIGN(const std::vector<Pinned> ends, versions_.Pin(std::vector{version, table}));
+  if (!format::SameTable(*ends[0].root, *ends[1].root)) versions_.NoteOnlyMarks(version);
   std::vector<Digest> roots = {ends[0].token.root, ends[1].token.root};
   auto root = added_rows_.Between(ends[0], ends[1], LoaderOf(table), roots);
   for (const Digest& id : std::span(roots).subspan(ends.size())) {

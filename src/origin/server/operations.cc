@@ -70,6 +70,18 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
   return cluster;
 }
 
+net::ClusterStatus AsSeenBy(const net::Identity& client, net::ClusterStatus status) {
+  if (client.MayRead(net::kAllTables)) return status;
+  for (net::OriginStatus& origin : status.origins) {
+    std::erase_if(origin.conflicts,
+                  [&](const std::string& table) { return !client.MayRead(table); });
+    if (origin.reachable && !origin.problem.empty()) {
+      origin.problem = "it has a problem; ask with a certificate for every table to see it";
+    }
+  }
+  return status;
+}
+
 Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path,
                                   std::string_view body) {
   if (path == kPublishesPath) return net::ToJson(fleet.Publishes());

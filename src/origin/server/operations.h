@@ -11,6 +11,8 @@ struct StandingRequest;
 
 // Asks every member, and waits two seconds at most for them.
 net::ClusterStatus GatherStatus(Core& core, const Steward& steward);
+// Leaves out what could name a table that the client may not read.
+net::ClusterStatus AsSeenBy(const net::Identity& client, net::ClusterStatus status);
 
 // The calls of fleet/fleet_wire.h.
 Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path, std::string_view body);

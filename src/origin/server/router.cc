@@ -261,8 +261,9 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
     case Call::kMembership:
       return Membership(exchange);
     case Call::kClusterStatus:
-      return InTurn(exchange, reports_,
-                    [this](auto) { return net::Encode(GatherStatus(core_, steward_)); });
+      return InTurn(exchange, reports_, [this, client = *exchange.peer()](auto) {
+        return net::Encode(AsSeenBy(client, GatherStatus(core_, steward_)));
+      });
     case Call::kHeads:
       return Heads(exchange);
     case Call::kHead:
