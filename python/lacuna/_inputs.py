@@ -15,6 +15,15 @@ from lacuna._errors import BadValue
 Params = Sequence[Any] | Mapping[str, Any]
 
 _PANDAS_NULLS = ("NAType", "NaTType")
+_UNITS_OF_OFFSETS = {
+    "DateOffset": "days",
+    "Day": "days",
+    "Hour": "hours",
+    "Minute": "minutes",
+    "Second": "seconds",
+    "Milli": "milliseconds",
+    "Micro": "microseconds",
+}
 _NANOSECONDS = {
     "hours": 3600 * 10**9,
     "minutes": 60 * 10**9,
@@ -120,6 +129,10 @@ def _array(values: list[Any]) -> pa.Array:
         return pa.array([None if value is None else str(value) for value in values])
     if any(issubclass(kind, date | time | timedelta) for kind in kinds):
         return _times(values)
+    if {kind.__name__ for kind in kinds} == {"datetime64"}:
+        # Arrow fails on days, and on a list of several units.
+        numpy = sys.modules["numpy"]
+        return pa.array(numpy.array(values, "datetime64"))
     try:
         return pa.array(values)
     except OverflowError:
@@ -128,11 +141,12 @@ def _array(values: list[Any]) -> pa.Array:
 
 def _interval(offset: Any) -> pa.MonthDayNano:
     """Of a pandas DateOffset, Arrow would take only the fields that it knows, once each."""
-    counts = dict(offset.kwds) or {"days": 1}
+    kind = type(offset).__name__
+    counts = dict(offset.kwds) or {_UNITS_OF_OFFSETS.get(kind, kind): 1}
     months = 12 * counts.pop("years", 0) + counts.pop("months", 0)
     days = 7 * counts.pop("weeks", 0) + counts.pop("days", 0)
     nanos = sum(counts.pop(unit, 0) * size for unit, size in _NANOSECONDS.items())
-    if counts or offset.normalize or type(offset).__name__ != "DateOffset":
+    if counts or offset.normalize or kind not in _UNITS_OF_OFFSETS:
         raise TypeError(f"{offset!r} is no interval; send a Timedelta, or add it to a time first")
     return pa.MonthDayNano([offset.n * part for part in (months, days, nanos)])
 

@@ -47,9 +47,20 @@ def test_nanoseconds_arrive_at_any_depth(host, value):
         assert found["v"][0] == value, mine
 
 
+def test_numpy_days_are_dates(host):
+    days = np.array(["2027-01-05", "NaT"], "datetime64[D]")
+    found = host.sql("SELECT ? AS one, ? AS all", [days[0], days]).to_arrow().to_pylist()
+    assert found == [{"one": dt.date(2027, 1, 5), "all": [dt.date(2027, 1, 5), None]}]
+
+
 def test_an_offset_moves_a_time_as_it_does_in_pandas(host):
     start = pd.Timestamp("2027-01-05")
-    for offset in (-pd.DateOffset(months=1), 3 * pd.DateOffset(weeks=1, hours=2), pd.DateOffset(3)):
+    assert host.sql("SELECT ?", [pd.offsets.Hour(-2)]).to_pandas().iloc[0, 0] == pd.Timedelta("-2h")
+    for offset in (
+        -pd.DateOffset(months=1),
+        3 * pd.DateOffset(weeks=1, hours=2),
+        pd.DateOffset(3),
+    ):
         assert host.sql("SELECT ? + ?", [start, offset]).to_pandas().iloc[0, 0] == start + offset
         mine = pd.DataFrame({"ts": [start], "shift": [offset]})
         moved = host.sql("SELECT ts + shift FROM mine", tables={"mine": mine}).to_pandas()

@@ -141,9 +141,10 @@ Relations::Names Relations::NamesOf(duck::TableRef& table, const WithItem* with)
     for (const WithItem* one = with; one != nullptr && named.schema_name.empty();
          one = one->outer) {
       if (!StringUtil::CIEquals(one->item.ctename, named.table_name)) continue;
-      return Renamed(Renamed(NamesOf(*one->item.query, one->outer), one->item.aliases),
-                     table.column_name_alias);
+      Names names = Renamed(NamesOf(*one->item.query, one->outer), one->item.aliases);
+      return names ? Renamed(std::move(names), table.column_name_alias) : AskBinder(table, with);
     }
+    return AskBinder(table, nullptr);
   } else if (table.type == TableReferenceType::TABLE_FUNCTION) {
     // Their arguments are often columns, so the binder could not take them alone.
     auto& rows = table.Cast<duck::TableFunctionRef>();
@@ -155,10 +156,7 @@ Relations::Names Relations::NamesOf(duck::TableRef& table, const WithItem* with)
       return Renamed(names, table.column_name_alias);
     }
   }
-  // Alone, a query could take a published table for the WITH item of that name.
-  const bool may_use_with = with != nullptr && (table.type == TableReferenceType::SUBQUERY ||
-                                                table.type == TableReferenceType::PIVOT);
-  return may_use_with ? std::nullopt : AskBinder(table);
+  return AskBinder(table, with);
 }
 
 Relations::Names Relations::NamesOf(duck::QueryNode& query, const WithItem* with) {
@@ -197,17 +195,29 @@ Relations::Names Relations::NamesOf(duck::QueryNode& query, const WithItem* with
   return names;
 }
 
-Relations::Names Relations::AskBinder(duck::TableRef& table) {
-  duck::SelectNode all;
-  all.select_list.push_back(duck::make_uniq<duck::StarExpression>());
-  all.from_table = table.Copy();
-  Rewrite(all, sql_);
+Relations::Names Relations::AskBinder(duck::TableRef& table, const WithItem* with) {
+  auto all = duck::make_uniq<duck::SelectNode>();
+  all->select_list.push_back(duck::make_uniq<duck::StarExpression>());
+  all->from_table = table.Copy();
+  duck::unique_ptr<duck::QueryNode> query = std::move(all);
+  for (; with != nullptr; with = with->outer) {
+    auto around = duck::make_uniq<duck::CTENode>();
+    around->ctename = with->item.ctename;
+    around->aliases = with->item.aliases;
+    around->cte_map = with->item.cte_map.Copy();
+    around->query = with->item.query->Copy();
+    around->child = std::move(query);
+    query = std::move(around);
+  }
+  Rewrite(*query, sql_);
   Names names;
   context_.RunFunctionInTransaction([&] {
     try {
-      names = duck::Binder::CreateBinder(context_)->Bind(all).names;
+      names = duck::Binder::CreateBinder(context_)->Bind(*query).names;
     } catch (const duck::BinderException&) {
-      if (table.type == TableReferenceType::BASE_TABLE) throw;
+      // Any other may only lack the query around it.
+      if (table.type == TableReferenceType::BASE_TABLE && query->type != QueryNodeType::CTE_NODE)
+        throw;
     }
   });
   return names;

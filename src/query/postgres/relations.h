@@ -39,7 +39,7 @@ class Relations {
  public:
   Relations(duck::ClientContext& context, std::string_view sql) : context_(context), sql_(sql) {}
 
-  // Empty if they depend on the query around it, as those of a PIVOT of a WITH item do.
+  // Empty if only the binder could tell, and it would need the query around them.
   const std::optional<OfferedColumns>& ColumnsOf(duck::TableRef& from, const WithItem* with);
 
   // An expression that means this column whatever aliases the query has. It gives a table without a
@@ -52,7 +52,7 @@ class Relations {
   std::optional<OfferedColumns> Join(duck::JoinRef& join, const WithItem* with);
   Names NamesOf(duck::TableRef& table, const WithItem* with);
   Names NamesOf(duck::QueryNode& query, const WithItem* with);
-  Names AskBinder(duck::TableRef& table);
+  Names AskBinder(duck::TableRef& table, const WithItem* with);
 
   duck::ClientContext& context_;
   const std::string_view sql_;

@@ -166,12 +166,6 @@ bool IsSubscript(const duck::ParsedExpression& expression) {
          expression.GetExpressionType() == ExpressionType::ARRAY_SLICE;
 }
 
-// In any other call, an arrow is JSON's.
-bool TakesLambda(const std::string& function) {
-  return std::ranges::any_of(std::array{"apply", "filter", "invoke", "reduce", "transform"},
-                             [&](const char* end) { return function.ends_with(end); });
-}
-
 void CheckCastOfByte(const duck::CastExpression& cast) {
   if (cast.cast_type.IsNumeric() && cast.child->GetExpressionClass() == ExpressionClass::CAST &&
       cast.child->Cast<duck::CastExpression>().cast_type == LogicalType::USER("pg_char")) {

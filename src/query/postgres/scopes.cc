@@ -187,7 +187,13 @@ class Resolver {
         return;
       }
     }
-    Walk::EnumerateChildren(*place, [&](Parsed& part) { Expression(part, scope); });
+    const bool takes_lambda = place->GetExpressionClass() == ExpressionClass::FUNCTION &&
+                              TakesLambda(place->Cast<duck::FunctionExpression>().function_name);
+    Walk::EnumerateChildren(*place, [&](Parsed& part) {
+      // A lambda is Lacuna's own, and its parameters hide other names.
+      if (!takes_lambda || part->GetExpressionClass() != ExpressionClass::LAMBDA)
+        Expression(part, scope);
+    });
     if (place->GetExpressionClass() == ExpressionClass::SUBQUERY)
       Query(*place->Cast<duck::SubqueryExpression>().subquery->node, &scope, scope.with);
     if (place->GetExpressionClass() == ExpressionClass::FUNCTION)
