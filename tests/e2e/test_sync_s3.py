@@ -118,9 +118,9 @@ def test_a_bad_page_does_not_hide_a_log(bucket, sync):
 
 @pytest.mark.parametrize(
     "fault",
-    [(200, b"", {}), (429, b"", {})]
+    [(200, b"", {}), (429, b"", {}), (503, b'<?xml version="1.0"?>\n ', {})]
     + [(status, b"<Error><Code>Odd</Code></Error>", {}) for status in (429, 500, 503)],
-    ids=range(5),
+    ids=range(6),
 )
 def test_what_fails_twice_is_tried_again(bucket, sync, fault):
     seen = []

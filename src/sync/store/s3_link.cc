@@ -2,6 +2,7 @@
 
 #include <aws/core/Aws.h>
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
+#include <aws/core/utils/xml/XmlSerializer.h>
 
 #include <cstdlib>
 #include <mutex>
@@ -47,6 +48,13 @@ S3Link::S3Link(size_t connections_max) : S3Client(Configuration(connections_max)
 // The SDK tries again only after errors whose names it knows, and other servers have their own.
 Aws::Client::AWSError<Aws::Client::CoreErrors> S3Link::BuildAWSError(
     const std::shared_ptr<Aws::Http::HttpResponse>& response) const {
+  // The SDK crashes on XML that has no element, as when a proxy ends a reply after its first line.
+  Aws::IOStream& body = response->GetResponseBody();
+  const auto start = body.tellg();
+  const auto xml = Aws::Utils::Xml::XmlDocument::CreateFromXmlStream(body);
+  body.clear();
+  if (xml.WasParseSuccessful() && xml.GetRootElement().IsNull()) body << "<Error/>";
+  body.seekg(start);
   auto error = S3Client::BuildAWSError(response);
   if (!error.ShouldRetry() && Aws::Http::IsRetryableHttpResponseCode(error.GetResponseCode())) {
     error.SetRetryableType(Aws::Client::RetryableType::RETRYABLE_THROTTLING);
