@@ -88,7 +88,8 @@ def test_a_bucket_gets_only_what_is_new_and_restores_the_same_tokens(
     assert len(vault.names(".file")) == 3
 
     cluster.run("backup", tmp_path / "on disk")
-    for name in vault.names():
+    assert vault.read("backup.doomed") == b""
+    for name in set(vault.names()) - {"backup.doomed"}:
         assert vault.read(name) == (tmp_path / "on disk" / name).read_bytes(), name
     before = heads(cluster), listing(cluster, "log", "t", "--all"), listing(cluster, "tags")
     lose_tier(cluster)
@@ -163,16 +164,19 @@ def test_one_backup_writes_at_a_time_and_one_that_stalls_gives_way(cluster, vaul
     assert values(cluster, "t") == [2]
 
 
-class Unconfirming(LoopbackServer):
-    """Relays to the server, but answers the requests that `swallows` picks with a bare 200."""
+class Swallowing(LoopbackServer):
+    """Relays to the server, but answers the requests that `swallows` picks with a bare `status`."""
 
-    def __init__(self, target, swallows):
+    def __init__(self, target, swallows, status=200):
         super().__init__()
-        self.target, self.swallows = target, swallows
+        self.target, self.swallows, self.status = target, swallows, status
 
     def answer(self, request):
         if self.swallows(request):
-            return 200, b'<?xml version="1.0" encoding="UTF-8"?>\n   ', {}
+            return self.status, b'<?xml version="1.0" encoding="UTF-8"?>\n   ', {}
+        return self.pass_on(request)
+
+    def pass_on(self, request):
         headers = {k: v for k, v in request.headers.items() if k.lower() != "expect"}
         with contextlib.closing(http.client.HTTPConnection(self.target)) as server:
             server.request(request.command, request.path, request.body, headers)
@@ -199,8 +203,56 @@ def test_a_file_that_the_server_did_not_confirm_fails_the_backup(
             and "uploadId=" not in request.path
         )
 
-    with Unconfirming(vault.server.address, ends_an_upload) as proxy:
+    with Swallowing(vault.server.address, ends_an_upload) as proxy:
         assert "does not confirm" in vault.refusal("backup", AWS_ENDPOINT_URL=proxy.url)
     lose_tier(cluster)
     vault.run("restore")
     assert values(cluster, "t") == [1]
+
+
+@pytest.mark.parametrize("status", [403, 503], ids=["the prune fails", "it asks again"])
+def test_a_delete_that_arrives_late_harms_no_later_backup(cluster, vault, append, tmp_path, status):
+    append("t", 1)
+    append("t", 2, "--replace-all")
+    vault.run("backup")
+    cluster.run("expire", "t", *EXPIRE_ALL)
+    late = []
+
+    def is_held(request):
+        if request.command == "DELETE" and request.path.endswith(".file") and not late:
+            late.append(request)
+        return request in late
+
+    with Swallowing(vault.server.address, is_held, status) as proxy:
+        vault.run("backup", "--prune", check=False, AWS_ENDPOINT_URL=proxy.url)
+        append("t", 1)
+        vault.run("backup")
+        assert proxy.pass_on(*late)[0] == 204
+    assert vault.copied("backup", "--prune", "--verify") == {"t": 0}
+    for name in vault.names():
+        (tmp_path / "copy" / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "copy" / name).write_bytes(vault.read(name))
+    for place in (vault.url, tmp_path / "copy"):
+        lose_tier(cluster)
+        vault.run("restore", url=place)
+        assert values(cluster, "t") == [1, 2]
+
+
+def test_an_index_that_arrives_late_replaces_no_later_one(cluster, vault, append):
+    append("t", 1)
+    late = []
+
+    def is_held(request):
+        if request.command == "PUT" and request.path.endswith("backup.index"):
+            late.append(request)
+        return request in late
+
+    with Swallowing(vault.server.address, is_held, 403) as proxy:
+        vault.refusal("backup", AWS_ENDPOINT_URL=proxy.url)
+        append("t", 2)
+        vault.run("backup")
+        with contextlib.suppress(ConnectionError):  # A server may hang up on what it refuses.
+            proxy.pass_on(late[0])
+    lose_tier(cluster)
+    vault.run("restore")
+    assert values(cluster, "t") == [1, 2]

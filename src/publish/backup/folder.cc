@@ -27,6 +27,20 @@ std::string NameOf(const std::string& table, const net::BlobId& blob) {
   return FolderOf(table) + "/" + BaseName(blob);
 }
 
+// See deletions.h.
+template <typename Got>
+Result<Got> UnderAnyName(BackupPlace& place, Result<Got> (BackupPlace::*get)(const std::string&),
+                         const std::string& table, const net::BlobId& blob) {
+  Result<Got> got = (place.*get)(NameOf(table, blob));
+  if (got || got.error().code != Code::kNotFound) return got;
+  LACUNA_ASSIGN(std::vector<std::string> names, place.List(FolderOf(table)));
+  std::erase_if(names, [first = BaseName(blob)](const std::string& name) {
+    return FirstNameOf(name) != first;
+  });
+  if (names.empty()) return got;
+  return (place.*get)(FolderOf(table) + "/" + std::ranges::max(names));
+}
+
 // Shares the index's second line with the tags.
 struct States {
   std::map<std::string, std::string> states;
@@ -75,7 +89,10 @@ Result<BackupFolder> BackupFolder::OpenToWrite(BackupPlace& place) {
                 place.where());
   }
   LACUNA_TRY(place.Lock());
-  return BackupFolder(place);
+  LACUNA_ASSIGN(Deletions deletions, Deletions::Load(place));
+  BackupFolder folder(place);
+  folder.deletions_ = std::make_shared<Deletions>(std::move(deletions));
+  return folder;
 }
 
 Result<BackupIndex> BackupFolder::ReadIndex() const {
@@ -114,9 +131,10 @@ Result<std::set<net::BlobId>> BackupFolder::ListBlobs(const std::string& table) 
   LACUNA_ASSIGN(const std::vector<std::string> names, place_->List(FolderOf(table)));
   std::set<net::BlobId> blobs;
   for (const std::string& name : names) {
+    if (deletions_ && deletions_->IsDoomed(FolderOf(table) + "/" + name)) continue;
     const auto digest = Digest::FromHex(name.substr(0, name.find('.')));
     for (const net::BlobKind kind : {net::BlobKind::kPage, net::BlobKind::kFile}) {
-      if (digest && name == BaseName({kind, *digest})) blobs.insert({kind, *digest});
+      if (digest && FirstNameOf(name) == BaseName({kind, *digest})) blobs.insert({kind, *digest});
     }
   }
   return blobs;
@@ -124,7 +142,7 @@ Result<std::set<net::BlobId>> BackupFolder::ListBlobs(const std::string& table) 
 
 Result<std::string> BackupFolder::ReadPage(const std::string& table, const Digest& id) const {
   const net::BlobId blob{net::BlobKind::kPage, id};
-  LACUNA_ASSIGN(std::string bytes, place_->Read(NameOf(table, blob)));
+  LACUNA_ASSIGN(std::string bytes, UnderAnyName(*place_, &BackupPlace::Read, table, blob));
   if (Sha256(bytes) == id) return bytes;
   return Fail(Code::kCorrupt, Reason::kDamagedBackup, "{} is damaged", PathOf(table, blob));
 }
@@ -167,12 +185,12 @@ Result<std::vector<std::string>> BackupFolder::MendPages(
 }
 
 Result<FetchedFile> BackupFolder::OpenFile(const std::string& table, const Digest& id) const {
-  return place_->Open(NameOf(table, {net::BlobKind::kFile, id}));
+  return UnderAnyName(*place_, &BackupPlace::Open, table, {net::BlobKind::kFile, id});
 }
 
 Status BackupFolder::WriteBlob(const std::string& table, const net::BlobId& blob, uint64_t size,
                                const BackupPlace::Writer& write) const {
-  return place_->Write(NameOf(table, blob), size, write);
+  return place_->Write(deletions_->NameToWrite(NameOf(table, blob)), size, write);
 }
 
 Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, const Supply& supply,
@@ -213,10 +231,11 @@ Status BackupFolder::Prune(const std::string& table, const Blobs& needed) const 
   for (const Digest& id : needed.files) kept.insert(BaseName({net::BlobKind::kFile, id}));
   LACUNA_ASSIGN(std::vector<std::string> names, place_->List(FolderOf(table)));
   std::erase_if(names, [&](const std::string& name) {
-    return kept.contains(name) || !Digest::FromHex(name.substr(0, name.find('.')));
+    return kept.contains(std::string(FirstNameOf(name))) ||
+           !Digest::FromHex(name.substr(0, name.find('.')));
   });
-  return ParallelFor(names.size(), kSmallCallsAtOnce,
-                     [&](size_t i) { return place_->Remove(FolderOf(table) + "/" + names[i]); });
+  for (std::string& name : names) name.insert(0, FolderOf(table) + "/");
+  return deletions_->Remove(names, kSmallCallsAtOnce);
 }
 
 }  // namespace lacuna::publish

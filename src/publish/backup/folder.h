@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "net/moment_wire.h"
 #include "net/wire.h"
+#include "publish/backup/deletions.h"
 #include "publish/backup/place.h"
 
 namespace lacuna::publish {
@@ -83,6 +84,7 @@ class BackupFolder {
                                              const std::set<net::BlobId>& present) const;
 
   BackupPlace* place_;
+  std::shared_ptr<Deletions> deletions_;  // If it is open to write.
 };
 
 // Whether the error says that a blob is absent or damaged, and not that it can't be reached.

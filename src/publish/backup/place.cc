@@ -63,7 +63,13 @@ class DiskPlace final : public BackupPlace {
     return Disk().WriteFile(std::filesystem::absolute(path_ / kBackupIndexName), bytes);
   }
 
-  Status Remove(const std::string& name) override { return Disk().Remove(path_ / name); }
+  // On disk a removal ends with its process, so no later backup needs to know.
+  Status WriteDoomed(std::string_view /*bytes*/) override { return {}; }
+
+  Result<Removal> Remove(const std::string& name) override {
+    LACUNA_TRY(Disk().Remove(path_ / name));
+    return Removal::kOver;
+  }
 
  private:
   const Path path_;

@@ -16,11 +16,13 @@ namespace lacuna::publish {
 
 inline constexpr const char* kBackupIndexName = "backup.index";
 inline constexpr const char* kBackupLockName = "backup.lock";
+inline constexpr const char* kBackupDoomedName = "backup.doomed";  // See deletions.h.
 
 // Thread-safe. Names are paths below the folder. What is absent fails with kNotFound.
 class BackupPlace {
  public:
   using Writer = std::function<Status(File&)>;
+  enum class Removal : uint8_t { kOver, kMayRecur };  // An earlier try may yet arrive.
 
   virtual ~BackupPlace() = default;
 
@@ -40,9 +42,11 @@ class BackupPlace {
 
   // These need the lock. A file gets its name only once it is whole.
   virtual Status Write(const std::string& name, uint64_t size, const Writer& write) = 0;
-  // Replaces the index in one step, and only once all that was written before is durable.
+  // Replaces the index in one step, and only once all that was written before is durable. This
+  // and the next fail with kConflict if another has replaced the file since it was read.
   virtual Status WriteIndex(std::string_view bytes) = 0;
-  virtual Status Remove(const std::string& name) = 0;
+  virtual Status WriteDoomed(std::string_view bytes) = 0;
+  virtual Result<Removal> Remove(const std::string& name) = 0;
 };
 
 std::unique_ptr<BackupPlace> PlaceOnDisk(Path folder);

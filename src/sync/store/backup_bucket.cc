@@ -1,5 +1,6 @@
 #include "sync/store/backup_bucket.h"
 
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -39,12 +40,12 @@ class BucketPlace final : public publish::BackupPlace {
   }
 
   Result<publish::FetchedFile> Open(const std::string& name) override {
-    LACUNA_ASSIGN(const Object object, store_.Stat(UrlOf(name)));
+    LACUNA_ASSIGN(const Object object, Look(name));
     return store_.Fetch(object);
   }
 
   Result<std::string> Read(const std::string& name) override {
-    LACUNA_ASSIGN(const Object object, store_.Stat(UrlOf(name)));
+    LACUNA_ASSIGN(const Object object, Look(name));
     return store_.Read(object);
   }
 
@@ -55,19 +56,36 @@ class BucketPlace final : public publish::BackupPlace {
     return writer_.Upload(UrlOf(name), *file, size);
   }
 
-  // Another holder may have pruned what this index names, or have written a later one.
   Status WriteIndex(std::string_view bytes) override {
-    LACUNA_TRY(lock_->Confirm());
-    return writer_.Put(UrlOf(publish::kBackupIndexName), bytes).status();
+    return Replace(publish::kBackupIndexName, bytes);
+  }
+  Status WriteDoomed(std::string_view bytes) override {
+    return Replace(publish::kBackupDoomedName, bytes);
   }
 
   // Another holder may be counting on it.
-  Status Remove(const std::string& name) override {
+  Result<Removal> Remove(const std::string& name) override {
     LACUNA_TRY(lock_->Confirm());
-    return writer_.Remove(UrlOf(name));
+    LACUNA_ASSIGN(const unsigned tries, writer_.Remove(UrlOf(name)));
+    return tries == 1 ? Removal::kOver : Removal::kMayRecur;
   }
 
  private:
+  Result<Object> Look(const std::string& name) {
+    Result<Object> object = store_.Stat(UrlOf(name));
+    if (const auto known = tags_.find(name); known != tags_.end())
+      known->second = object ? object->tag : "";
+    return object;
+  }
+
+  // A write that arrives late must not undo that of a later holder.
+  Status Replace(const std::string& name, std::string_view bytes) {
+    LACUNA_TRY(lock_->Confirm());
+    std::string& tag = tags_.at(name);
+    LACUNA_ASSIGN(tag, writer_.Put(UrlOf(name), bytes, tag));
+    return {};
+  }
+
   std::string UrlOf(const std::string& name) const { return url_ + "/" + name; }
 
   Result<std::vector<std::string>> Names(const ListRequest& request) {
@@ -85,6 +103,9 @@ class BucketPlace final : public publish::BackupPlace {
   Store store_;
   const S3Writer writer_;
   std::unique_ptr<BucketLock> lock_;
+  // Of the objects that are replaced, as they were last seen. One thread at a time uses those.
+  std::map<std::string, std::string> tags_ = {{publish::kBackupIndexName, ""},
+                                              {publish::kBackupDoomedName, ""}};
 };
 
 }  // namespace

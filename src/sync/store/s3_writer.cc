@@ -118,10 +118,14 @@ Status S3Writer::UploadParts(const std::string& url, const std::string& upload_i
   return CheckConfirmed(done.GetResult().GetETag(), url);
 }
 
-Status S3Writer::Remove(const std::string& url) const {
+Result<unsigned> S3Writer::Remove(const std::string& url) const {
   const auto turn = turns_.Take(++uploads_);
-  const auto done = link_->DeleteObject(RequestFor<model::DeleteObjectRequest>(url));
-  return done.IsSuccess() ? Status() : Explain(done.GetError(), url, Access::kWrite);
+  unsigned tries = 1;
+  auto request = RequestFor<model::DeleteObjectRequest>(url);
+  request.SetRequestRetryHandler([&tries](const Aws::AmazonWebServiceRequest&) { ++tries; });
+  const auto done = link_->DeleteObject(request);
+  if (!done.IsSuccess()) return Explain(done.GetError(), url, Access::kWrite);
+  return tries;
 }
 
 }  // namespace lacuna::sync

@@ -28,8 +28,8 @@ class S3Writer {
   Result<std::string> Put(const std::string& url, std::string_view bytes,
                           const std::optional<std::string>& over = {}) const;
   Status Upload(const std::string& url, const File& file, uint64_t size) const;
-  // It may already be absent.
-  Status Remove(const std::string& url) const;
+  // It may already be absent. Returns how many times the request was sent.
+  Result<unsigned> Remove(const std::string& url) const;
 
  private:
   Status UploadParts(const std::string& url, const std::string& upload_id, const File& file,
