@@ -66,10 +66,6 @@ to write them.
 
 These differ from DuckDB's newest tests, and are choices of the language or too remote to patch:
 
-- A correlated subquery with `random()` runs once for each distinct outer value.
 - `X'41'` is the text `x41`. `~` matches the whole string. `array_to_string([], ',')` is null.
-- `epoch_ms` and text with more than six digits of a second cut where newer versions round. So does text cast to `BIGNUM`.
-- Fractions of a century or a millennium in an interval are cut to whole months.
-- A null inside a `UNION` value equals another. `TRY_CAST` from `UHUGEINT` to `UUID` is null.
-- A JSON key with a NUL is not matched by `json_transform`, and `json_object` drops a null key.
-- A materialized CTE need not keep its rows' order.
+- `epoch_ms` and text with more than six digits of a second cut where newer versions round.
+- A null inside a `UNION` value equals another, as in a list or a struct. `TRY_CAST` from `UHUGEINT` to `UUID` is null.

@@ -24,12 +24,19 @@ def test_rows_keep_the_tables_order(make_cluster, tmp_path):
 
 
 TABLE = "t(a, b, c) AS (VALUES (1, 1, 1), (1, 2, 2), (1, 2, 3), (2, 1, 3), (2, 3, 1), (3, 3, 2), (3, 1, 2))"
-OWN = ["a = o.a", "a = o.a AND b <= o.b", "b <> o.b OR c = o.c"]
+OWN = [
+    "a = o.a",
+    "a = o.a AND b <= o.b",
+    "b <> o.b OR c = o.c",
+    "EXISTS (SELECT 1 FROM t i WHERE i.a > t.b)",
+]
 READS = [
     "SELECT sum(EXISTS (SELECT 1 FROM own e WHERE e.c < x.c)) FROM own x",
     "SELECT sum((SELECT count(*) FROM own e WHERE e.b = x.b AND e.c >= x.c)) FROM t x",
     "SELECT sum((SELECT sum(e.c) FROM own e WHERE e.b >= o.b) + x.a) FROM t x",
     "SELECT (SELECT count(*) FROM own WHERE c = o.c)",
+    "SELECT count(*) FROM own x WHERE c NOT IN (SELECT nullif(a, 3) FROM own)",
+    "SELECT count(*) FROM t x WHERE o.c IN (SELECT b FROM own)",
     "SELECT count(*) FROM own x WHERE c + 1 IN (SELECT c FROM own)",
     "SELECT count(*) FROM t x WHERE x.c IN (SELECT e.b FROM own e WHERE e.c <> x.a)",
     "SELECT sum((SELECT sum((SELECT count(*) FROM own e WHERE e.c <= y.c)) FROM own y WHERE y.b <= x.b)) FROM own x",

@@ -302,6 +302,7 @@ TESTED_ELSEWHERE = {
     "untrusted-pages": "src/query/inspect/pages_test.cc",
     "parquet-delta-speed": "test_reencoding_values.py",
     "parquet-decode-speed": "test_join_keys.py",
+    "deliminator-null-keys": "test_sql.py",
     "deliminator-keeps-few-keys": "test_late_bounds.py",
     "scheduler-per-query": "test_small_queries.py",
 }

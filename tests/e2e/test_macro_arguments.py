@@ -62,3 +62,15 @@ def test_an_argument_is_the_callers(host, sql):
 def test_a_table_macro_refuses_a_bare_name_that_both_sides_have(host):
     with pytest.raises(QueryFailed, match="both inside and outside"):
         ask(host, "FROM orders, named(id)")
+
+
+@pytest.mark.xfail(strict=True, reason="the macro's own name hides the caller's")
+@pytest.mark.parametrize(
+    ("sql", "right"),
+    [
+        ("SELECT name_of((SELECT id)) FROM orders ORDER BY id", NAMES),
+        ("SELECT list_transform([1], id -> raised([10], id))[1][1]", [11]),
+    ],
+)
+def test_a_name_in_a_subquery_or_of_a_lambda_is_the_callers(host, sql, right):
+    assert ask(host, sql)[0].to_pylist() == right

@@ -216,3 +216,11 @@ def test_sql_reaches_no_file_and_changes_no_setting(shared_cluster, numbers, tmp
         assert "hidden" not in done.stdout + done.stderr
     assert not out.exists()
     assert host.rows("SELECT current_setting('TimeZone')") == [["UTC"]]
+
+
+def test_exists_on_the_same_table_matches_null_keys(shared_cluster, tmp_path):
+    rows = pa.table({"id": range(5), "venue": ["X", None, "X", None, "Y"]})
+    publish_rows(shared_cluster, tmp_path, "first_of_each", rows)
+    earlier = "FROM first_of_each b WHERE b.venue IS NOT DISTINCT FROM a.venue AND b.id < a.id"
+    sql = f"SELECT id FROM first_of_each a WHERE NOT EXISTS ({earlier}) ORDER BY id"
+    assert rows_of(ask(shared_cluster.host, sql)) == [[0], [1], [4]]
