@@ -1,5 +1,7 @@
 """Each patch in engine/patches that changes an answer, with the right value or its refusal."""
 
+import itertools
+
 import pytest
 from sql_support import QueryFailed, ask
 
@@ -13,6 +15,8 @@ SPANS = "(VALUES (1, INTERVAL '1 day 2 hours'), (2, INTERVAL 36 HOUR), (3, INTER
 PRICES = (
     "(SELECT unnest(range(7)) AS i, unnest([100, 101, 100, NULL, 107, 102, 150]::DOUBLE[]) AS p)"
 )
+# Its batches have from none to all of their rows.
+UNEVEN = "(FROM range(40000) r(n) WHERE n % 2048 < [3, 0, 2048, 1, 30, 2048, 7][n // 2048 % 7 + 1])"
 
 
 class Refused(str):
@@ -272,6 +276,13 @@ CASES = {
     ] + [
         ("SELECT make_timestamptz(2027, 2, 30, 12, 0, 0)", Refused("out of range")),
         ("SELECT try_strptime('2027-02-30 UTC', '%Y-%m-%d %Z')", [None]),
+    ],
+    "window-uneven-batches": [
+        (f"SELECT count(*) FROM (SELECT {call} OVER () AS a, {call} OVER (ORDER BY n) AS b FROM {UNEVEN}) WHERE a IS DISTINCT FROM b", ["0"])
+        for call in (f"{name}({value}, {rows})" for name in ("lag", "lead") for value in ("n", "nullif(n % 5, 0) || ' is a long text'") for rows in (1, 5, 40, 2047))
+    ] + [
+        (f"SELECT count(*) FROM {left} a POSITIONAL JOIN {right} b WHERE a.n <> b.n", ["0"])
+        for left, right in itertools.permutations([UNEVEN, f"(FROM {UNEVEN} ORDER BY n)"])
     ],
 }  # fmt: skip
 TESTED_ELSEWHERE = {

@@ -149,7 +149,8 @@ class Mender : public duck::LogicalOperatorVisitor {
 
   bool HasPostgresMeaning(const duck::Expression& expression) const {
     const duck::optional_idx location = expression.GetQueryLocation();
-    return QueryState::Of(context_).dialect.postgres &&
+    const auto query = QueryState::Find(context_);  // A publisher's condition has none.
+    return query && query->dialect.postgres &&
            (!location.IsValid() || location.GetIndex() < kDefinitionLocations);
   }
 
