@@ -150,3 +150,19 @@ def test_one_of_three_origins_keeps_its_copies_until_a_successor_has_them(make_t
     add_origin(cluster)
     wait_until(lambda: not blob_paths(leaving), "the handover")
     assert {len(names) for names in holders(cluster.origins).values()} == {3}
+
+
+def test_an_address_that_has_gone_to_another_tier_takes_no_publish_or_query(make_tier):
+    cluster, ticks = make_tier(4)
+    ticks.append()
+    gone = cluster.origin
+    gone.destroy()
+    cluster.run("cluster", "forget", gone.address)
+    gone.restart(catalog=None, origins=None)
+    cluster.run("publish", "ticks", ticks.new_file(), f"--origins={gone.address}")
+    for _ in range(16):
+        ticks.append()
+        ticks.assert_reads_whole(ticks.head)
+    for origin in cluster.origins[1:]:
+        origin.kill()
+    assert cluster.host.query("FROM ticks")["refused"] == "stale"

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "net/seeds_wire.h"
 #include "net/transport/race.h"
 #include "net/transport/socket.h"
 
@@ -24,6 +25,13 @@ Outcome Accept(const Question& question, const Address& from, const Response& re
   const Status accepted = question.accept(from, response.body);
   if (accepted.ok()) return {};
   return {Kind::kFailed, WithContext(from.ToString(), accepted.error())};
+}
+
+void NameSeeds(const Origins& origins, Request& request) {
+  std::string list;
+  for (const Address& seed : origins.options().seeds)
+    list += (list.empty() ? "" : ",") + seed.ToString();
+  request.headers.Add(std::string(kSeedsHeader), std::move(list));
 }
 
 // One call of AskAny().
@@ -212,12 +220,14 @@ Error Unknown(const Error& last) {
 }  // namespace
 
 Task<Status> AskAny(Origins& origins, std::vector<Address> order, Question question, Limit limit) {
+  NameSeeds(origins, question.request);
   Inquiry inquiry(origins, order, question, limit, co_await boost::asio::this_coro::executor);
   co_return co_await inquiry.Run();
 }
 
 Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question question,
                        Limit limit) {
+  NameSeeds(origins, question.request);
   const Deadline overload_end = Sooner(limit.deadline, origins.options().overload_patience);
   std::optional<Deadline> doubt_end;
   while (true) {

@@ -5,6 +5,7 @@
 #include "net/chain_wire.h"
 #include "net/preview.h"
 #include "net/revocation_feed.h"
+#include "net/seeds_wire.h"
 #include "net/watch_wire.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
@@ -14,6 +15,7 @@
 #include "origin/restorer.h"
 #include "origin/server/catalog_calls.h"
 #include "origin/server/operations.h"
+#include "origin/server/own_tier.h"
 #include "origin/server/replies.h"
 
 namespace lacuna::origin {
@@ -138,6 +140,9 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
   const NamedRequests::Entry named(named_,
                                    exchange.request().headers.Find(net::kRequestNameHeader));
   Status served = CheckFitToServe(exchange);
+  if (const auto seeds = exchange.request().headers.Find(net::kSeedsHeader); served && seeds) {
+    served = CheckMeansThisTier(core_, *seeds);
+  }
   if (served) served = co_await Dispatch(exchange);
   // A commit reaches each origin as a request: the commit itself, or the call to witness it.
   notices_.LookAtHeads();
