@@ -12,5 +12,5 @@ rejects, and any other history is taken or is a new conflict. An origin with a c
 **Test.** tests/e2e/test_returning_origins.py, and `test_a_verdict_discards_no_commit_that_it_did_not_hear_of` in
 test_tier_recovery.py.
 
-**Cost and limits.** Nothing makes the operator choose alike for the tables of one commit. Verdicts that 0.2.0 gave
+**Cost and limits.** The first verdict on the tables of one commit binds the others. Verdicts that 0.2.0 gave
 still overrule everything. The model of recovery has no conflicts, so it does not cover these rules.

@@ -171,7 +171,7 @@ class RunningOrigin final : public Origin {
     FlushLedger();
   }
 
-  Status Start(FileSystem& file_system, const Options& options) {
+  Status Serve(FileSystem& file_system, const Options& options) {
     const net::ServerOptions server{.listen = options.listen,
                                     .tls = options.tls,
                                     .io_threads = options.threads,
@@ -304,7 +304,7 @@ Result<std::unique_ptr<Origin>> Origin::Start(FileSystem& file_system, Options o
   LACUNA_TRY(core->peers().clock().Load(file_system, options.data / kClockFile));
   options.tls->RememberRevocationsIn(options.data);
   auto origin = std::make_unique<RunningOrigin>(std::move(core), options);
-  LACUNA_TRY(origin->Start(file_system, options));
+  LACUNA_TRY(origin->Serve(file_system, options));
   return origin;
 }
 

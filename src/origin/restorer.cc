@@ -1,7 +1,5 @@
 #include "origin/restorer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "origin/catalog/import.h"
@@ -52,6 +50,7 @@ Result<TableState> StateOf(const net::RestoreRequest::Table& table, uint64_t rev
                            int64_t now_ms) {
   LACUNA_TRY(CheckRetention(table));
   LACUNA_ASSIGN(TableState state, SavedState(table));
+  state.restored = std::max<uint64_t>(state.restored + 1, now_ms);
   Retention& retention = state.retention;
   retention.revision = revision;
   retention.expired_below = table.expired_below;
@@ -155,6 +154,13 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
 
 Status Restore(Core& core, const net::RestoreRequest& request) {
   LACUNA_TRY(core.catalog().Refresh());
+  core.peers().Ping();
+  if (const std::optional<std::string> earlier = core.peers().OfEarlierRelease()) {
+    return Fail(Code::kConflict, Reason::kUnknownFormat,
+                "origin {} is of an earlier release, and could show a part of the restore; upgrade "
+                "it first",
+                *earlier);
+  }
   const int64_t now_ms = core.peers().NowMs();
   const uint64_t revision = NextRevision(0, core.ledger().roster(), now_ms);
   Summary summary;
@@ -195,7 +201,6 @@ Status Restore(Core& core, const net::RestoreRequest& request) {
     const Status confirmed = core.catalog().Confirm({table, state.head, state.root});
     if (!confirmed) return OutcomeUnknown("table " + table, confirmed.error());
   }
-  spdlog::info("restored {} tables from a backup", summary.tables.size());
   return {};
 }
 

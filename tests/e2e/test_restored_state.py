@@ -7,11 +7,11 @@ import subprocess
 
 import pytest
 from publishing import heads, listing, refusal, values, write
-from tier_support import lose_tier, start_all, wait_for_head
+from tier_support import lose_tier, replace_catalog, start_all, wait_for_head
 
 from harness.commits import Committer
 from harness.program import command_line, wait_until
-from harness.tier import OriginConnection, blob_paths, tier_status, tls_context
+from harness.tier import OriginConnection, blob_paths, etcdctl, tier_status, tls_context
 
 EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
 
@@ -102,6 +102,7 @@ def test_any_commands_leave_a_state_that_is_restored_whole(cluster, append, fold
         states = [json.loads(table["state"]) for table in found]
         for state in states:  # They only order changes, or are told by the histories.
             del state["epoch"]
+            state.pop("restored", None)
             for field in ("revision", "expired_below", "spared"):
                 del state["retention"][field]
         histories = [link.post(f"/v1/tables/{table}/history") for table in "ab"]
@@ -240,3 +241,19 @@ def test_other_origins_have_a_long_history_before_the_catalog_names_it(make_clus
     wait_for_head(cluster, other)
     assert heads(cluster) == {"other": other}
     assert all(origin["catalog_ok"] for origin in tier_status(cluster).values())
+
+
+def test_a_snapshot_of_the_lost_tiers_catalog_does_not_bring_back_lost_heads(
+    make_cluster, append, folder, tmp_path
+):
+    cluster = make_cluster(origins=3)
+    first = append(cluster, "t", 1)
+    cluster.run("backup", folder)
+    append(cluster, "t", 2)
+    etcdctl(cluster.catalogs[0], "snapshot", "save", tmp_path / "snapshot")
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    replace_catalog(cluster, tmp_path / "snapshot")
+    wait_for_head(cluster, first)
+    append(cluster, "t", 3)
+    assert values(cluster, "t") == [1, 3]

@@ -152,7 +152,13 @@ def test_every_table_of_a_disputed_commit_stops(cluster, tmp_path, choice):
     come_back()
     wait_until(lambda: stopped(cluster, "t") and stopped(cluster, "u"), "both tables to stop")
     cluster.run("cluster", "retire", "--undo", absent.address)
-    for token in ends[choice]:
+    (other,) = (tokens for name, tokens in ends.items() if name != choice)
+    for index, token in enumerate(ends[choice]):
+        if index == 1:
+            (unlike,) = (each for each in other if each[0] == token[0])
+            assert (
+                "half of a commit" in cluster.run("cluster", "resolve", unlike, check=False).stderr
+            )
         assert cluster.run("cluster", "resolve", token).stdout.strip() == token
         wait_for_head(cluster, token)
     assert [6 in values(cluster, table) for table in "tu"] == [choice == "given up"] * 2

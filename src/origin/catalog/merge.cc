@@ -40,11 +40,6 @@ bool DisputeADrop(const TableState& one, const TableState& other) {
   return one.head > other.head ? GoesOnAfterDrop(one, other) : GoesOnAfterDrop(other, one);
 }
 
-bool IsARival(const Tip& tip, const TableState& state) {
-  return tip.number > 0 &&
-         std::ranges::any_of(state.rivals, [&](const auto& rival) { return rival.second == tip; });
-}
-
 // What the verdicts in `theirs` say of the ledger's history.
 enum class Ruling : uint8_t { kNone, kRejected, kGoesOnFromRejected };
 
@@ -116,6 +111,10 @@ class Merger {
     const History history = ledger_.Of(table);
     TableState ours = history.state();
     if (theirs == ours || theirs.verdicts < ours.verdicts) return {};
+    if (from_ == kCatalogsName && theirs.restored < ours.restored && theirs.rivals.empty() &&
+        theirs.verdicts == ours.verdicts) {
+      return {};
+    }
     LACUNA_TRY(format::CheckTableName(table));
     bool one_history = true;
     if (theirs.verdicts > ours.verdicts) {
@@ -129,7 +128,7 @@ class Merger {
     one_history = one_history && !DisputeADrop(ours, theirs);
     // An operator may yet choose that the history end here.
     const bool stays =
-        theirs.head > ours.head && (IsARival(ours.tip(), ours) || IsARival(ours.tip(), theirs));
+        theirs.head > ours.head && (ours.HasRival(ours.tip()) || theirs.HasRival(ours.tip()));
     if (stays) {
       one_history = false;
     } else if (one_history && theirs.head > ours.head) {
@@ -159,6 +158,7 @@ class Merger {
       merged.rivals.emplace(from_, theirs.tip());
       return merged;
     }
+    merged.restored = std::max(ours.restored, theirs.restored);
     if (Replaces(theirs.head, ours.head)) {
       merged.head = theirs.head;
       merged.root = theirs.root;

@@ -133,7 +133,8 @@ LACUNA_GROWN_JSON(Drop, (through, ends_ms), freed_from, grace_ms)
 void to_json(nlohmann::json& out, const Retention& retention);
 void from_json(const nlohmann::json& in, Retention& retention);
 
-LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts, rejected)
+LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts, rejected,
+                  restored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tag, versions, time_ms, publisher, id, revision, removed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, standing, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, seats)

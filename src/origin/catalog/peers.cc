@@ -134,6 +134,7 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   const MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
   liveness.full = extras->full;
+  liveness.of_earlier_release = !extras->clock;
   liveness.reading = extras->clock.value_or(ClockReading{status->time_ms}).Later(-MonotonicMs());
   liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
   if (status->missing_copies > 0) {
@@ -232,6 +233,14 @@ std::vector<std::string> Peers::OthersUpLocked() const {
 bool Peers::MostAreUp() const {
   const MutexLock lock(mutex_);
   return OthersUpLocked().size() + 1 >= Majority(placement_->members().size());
+}
+
+std::optional<std::string> Peers::OfEarlierRelease() const {
+  const MutexLock lock(mutex_);
+  for (const std::string& address : OthersUpLocked()) {
+    if (liveness_.at(address).of_earlier_release) return address;
+  }
+  return std::nullopt;
 }
 
 std::vector<std::string> Peers::Late() const {

@@ -74,6 +74,8 @@ class Peers {
   bool IsUp(const std::string& address) const;
   std::set<std::string> DownFor(Duration least) const;
   bool MostAreUp() const;
+  // A member that is up and runs 0.2.0 or an earlier release, as of the last pings.
+  std::optional<std::string> OfEarlierRelease() const;
   // The members that keep answering pings late.
   std::vector<std::string> Late() const;
   // Whether most others say that of this one.
@@ -116,6 +118,7 @@ class Peers {
     std::optional<ClockReading> reading;  // As of the monotonic clock's zero.
     std::optional<Deadline> short_since;  // Since when it has been down or has lacked copies.
     bool full = false;
+    bool of_earlier_release = false;
     bool finds_us_late = false;
   };
 

@@ -71,6 +71,11 @@ void Retention::EndGraces(int64_t now_ms, const std::function<bool(const Drop&)>
   std::erase_if(kept, freed);
 }
 
+bool TableState::HasRival(const Tip& end) const {
+  return end.number > 0 &&
+         std::ranges::any_of(rivals, [&](const auto& rival) { return rival.second == end; });
+}
+
 void Roster::Merge(const Roster& other) {
   for (const auto& [address, seat] : other.seats) {
     Seat& ours = seats.try_emplace(address, seat).first->second;
@@ -126,7 +131,7 @@ bool Covers(const TableState& state, const TableState& other) {
   // Of a table that is stopped, each ledger keeps its own history until the verdict.
   if (!state.rivals.empty()) return true;
   return (state.head > other.head || state.tip() == other.tip()) &&
-         state.retention.revision >= other.retention.revision;
+         state.retention.revision >= other.retention.revision && state.restored >= other.restored;
 }
 
 }  // namespace lacuna::origin

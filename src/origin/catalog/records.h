@@ -110,8 +110,13 @@ struct TableState {
   uint64_t verdicts = 0;  // How often an operator has chosen between histories.
   // By those verdicts. Earlier releases did not record them, and so rejected all other histories.
   std::optional<std::set<Branch>> rejected;
+  // Rises when it is restored from a backup. A catalog with less is from the tier that was lost,
+  // and may name versions that were lost with it.
+  uint64_t restored = 0;
 
   Tip tip() const { return {head, root}; }
+  // Whether that version ends one of the histories that conflict.
+  bool HasRival(const Tip& end) const;
   bool dropped() const { return head > 0 && retention.Dropped(head); }
   bool operator==(const TableState&) const = default;
 };

@@ -214,7 +214,8 @@ Result<bool> Recovery::RestoreTable(const std::string& table, const TableState& 
   // Members fetch the older records from each other, and from nobody else.
   const Roster roster = ledger_.roster();
   const bool trim = MayTrim(roster) && Members(roster, {}).contains(peers_.self());
-  uint64_t first = from.verdicts == ours.verdicts ? from.head + 1 : 1;
+  uint64_t first =
+      from.verdicts == ours.verdicts && from.restored == ours.restored ? from.head + 1 : 1;
   if (trim) first = std::max(first, ours.head - std::min(ours.head, kRecordsInCatalog) + 1);
   const auto read = std::bind_front(&History::Range, history);
   if (auto sent = SendAhead(store_, session_, table, from, {first, ours.head}, read);
@@ -252,6 +253,7 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
   Contents chosen;
   const std::vector<Holder> holders = HoldersOf(keep.table);
   LACUNA_ASSIGN(TableState state, ChooseHistory(ours, holders, keep));
+  LACUNA_TRY(CheckChosenAlike(ledger_, ours, holders, state.tip()));
   state.rivals.clear();
   state.verdicts = ours.state().verdicts + 1;
   uint64_t revision = 0;
@@ -268,11 +270,13 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
 Result<bool> Recovery::Import(Summary summary) {
   LACUNA_TRY(ReadCatalog());
   LACUNA_TRY(LeaveOutWhatIsThere(ledger_, catalog_, summary));
-  const Result<bool> written = WriteImport(store_, session_, ledger_, catalog_, summary);
+  Result<bool> written = WriteImport(store_, session_, ledger_, catalog_, summary);
+  if (written && *written) spdlog::info("put back {} tables from a backup", summary.tables.size());
   if (!written && written.error().reason != Reason::kCatalogFull) return written;
   LACUNA_TRY(ReadCatalog());
   // A full etcd may say so of a write that it has made.
-  return ledger_.Summarize().Covers(summary) ? true : written;
+  if (ledger_.Summarize().Covers(summary)) return true;
+  return written;
 }
 
 std::vector<Holder> Recovery::HoldersOf(const std::string& table) {

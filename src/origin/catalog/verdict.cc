@@ -1,7 +1,9 @@
 #include "origin/catalog/verdict.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 namespace lacuna::origin {
@@ -90,7 +92,49 @@ Result<TableState> StateWith(const TableState& ours, std::span<const Holder> hol
               keep.ToString());
 }
 
+// Whether the last commit that the two share is the same one to both. Its parts have one time.
+Result<bool> GoTogether(const std::string& table, const Holder& holder, const History& other) {
+  const auto ours = other.state().partners.find(table);
+  const auto theirs = holder.state.partners.find(other.table());
+  const bool has_ours = ours != other.state().partners.end();
+  if (has_ours != (theirs != holder.state.partners.end())) return false;
+  if (!has_ours) return true;
+  if (ours->second > holder.state.head || theirs->second > other.state().head) return false;
+  LACUNA_ASSIGN(const std::vector<Record> part, holder.read(ours->second));
+  LACUNA_ASSIGN(const Record other_part, other.At(theirs->second));
+  return part.empty() || part.front().time_ms == other_part.time_ms;
+}
+
 }  // namespace
+
+Status CheckChosenAlike(const Ledger& ledger, const History& ours, std::span<const Holder> holders,
+                        const Tip& chosen) {
+  std::set<std::string> partners;
+  for (const Holder& holder : holders) {
+    for (const auto& [partner, number] : holder.state.partners) partners.insert(partner);
+  }
+  std::map<Tip, std::string> at_odds_with;
+  for (const Holder& holder : holders) {
+    const Tip tip = holder.state.tip();
+    if (tip != chosen && !ours.state().HasRival(tip)) continue;
+    std::string& odd = at_odds_with[tip];
+    for (const std::string& partner : partners) {
+      const History other = ledger.Of(partner);
+      if (other.state().verdicts == 0 || !other.state().rivals.empty()) continue;
+      LACUNA_ASSIGN(const bool together, GoTogether(ours.table(), holder, other));
+      if (!together) odd = partner;
+    }
+  }
+  const std::string odd = at_odds_with[chosen];
+  for (const auto& [tip, other] : at_odds_with) {
+    if (odd.empty() || !other.empty()) continue;
+    return Fail(Code::kConflict, Reason::kOtherHistory,
+                "with the history that table {} has, that would leave half of a commit; save any "
+                "rows that you need, and choose {}",
+                odd, format::Token{ours.table(), tip.number, tip.root}.ToString());
+  }
+  return {};
+}
 
 Result<TableState> ChooseHistory(const History& ours, std::span<const Holder> holders,
                                  const format::Token& keep) {

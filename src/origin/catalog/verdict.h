@@ -24,4 +24,9 @@ struct Holder {
 Result<TableState> ChooseHistory(const History& ours, std::span<const Holder> holders,
                                  const format::Token& keep);
 
+// Fails with kConflict if the history that ends at `chosen` would leave half of a commit, given the
+// verdict on another table, and one of the other rivals would not.
+Status CheckChosenAlike(const Ledger& ledger, const History& ours, std::span<const Holder> holders,
+                        const Tip& chosen);
+
 }  // namespace lacuna::origin
