@@ -176,9 +176,17 @@ Result<std::vector<std::optional<size_t>>> FindCorrected(Table& table, const for
   if (std::ranges::all_of(std::views::iota(size_t{0}, entries.size()), is_reused)) return corrected;
   LACUNA_ASSIGN(const Times times, Times::Of(table, head, leaving, entries));
   // Another tool's outputs are in its order, unless each is one input written again.
+  const bool all_corrected = std::ranges::count_if(names, [&](const auto& name) {
+                               return by_name.contains(name);
+                             }) == std::ssize(leaving);
   std::vector<size_t> outputs;
   for (size_t i = 0; i < entries.size() && change.based_on; ++i) {
-    const bool is_new = !corrected[i] && times.clocks.Follows(times.entries[i], times.leaving);
+    const auto fits = [&](const Clocks::Spans& old) {
+      return times.clocks.Fit(times.entries[i], old) > 0;
+    };
+    const bool is_new =
+        !corrected[i] && (all_corrected ? std::ranges::none_of(times.leaving, fits)
+                                        : times.clocks.Follows(times.entries[i], times.leaving));
     if (!is_new && !staged.at(names[i])->apart_from_rewrite) outputs.push_back(i);
   }
   if (!std::ranges::all_of(outputs, is_reused)) {

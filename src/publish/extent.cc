@@ -48,6 +48,19 @@ bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::
   return low != nullptr && high != nullptr && *low < *high;
 }
 
+// A tool may read the text of `hour=09` as a number, and write `hour=9`.
+bool MayBeOneNumber(const Bounds& a, const Bounds& b) {
+  const auto number = [](const Bounds& bounds) -> std::optional<double> {
+    const auto* text = bounds.min ? std::get_if<std::string>(&*bounds.min) : nullptr;
+    if (text == nullptr) return std::nullopt;
+    const auto read = ReadPartitionValue({"", *text}, "DOUBLE");
+    const std::optional<format::Value> value = read.ok() ? read->bounds.min : std::nullopt;
+    return value ? std::optional(std::get<double>(*value)) : std::nullopt;
+  };
+  const std::optional<double> ours = number(a);
+  return ours && ours == number(b);
+}
+
 }  // namespace
 
 bool MayShareValue(const Bounds& a, const Bounds& b) {
@@ -72,7 +85,8 @@ format::Root WithPlacingColumns(format::Root root) {
 
 bool AreApart(const Extent& a, const Extent& b) {
   return !std::ranges::equal(a.columns, b.columns, [](const Bounds& ours, const Bounds& theirs) {
-    return !ours.may_have_value || !theirs.may_have_value || MayShareValue(ours, theirs);
+    return !ours.may_have_value || !theirs.may_have_value || MayShareValue(ours, theirs) ||
+           MayBeOneNumber(ours, theirs);
   });
 }
 

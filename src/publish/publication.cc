@@ -332,7 +332,12 @@ std::string Publication::RequestDigest() const {
     ByteWriter out;
     out.String(file.entry.name);
     out.Hash(file.published_id());
-    for (const auto& value : file.entry.partition) out.String(value.text ? "=" + *value.text : "");
+    for (const auto& value : file.entry.partition) {
+      // Once the command has dropped a column, its folder above a file's name gives no value.
+      const auto is_it = std::bind_front(format::SameColumnName, value.column);
+      if (std::ranges::none_of(change_.columns.drop, is_it))
+        out.String(value.text ? "=" + *value.text : "");
+    }
     for (const bool given :
          {file.allow_duplicates, file.allow_column_changes, file.apart_from_rewrite})
       out.U8(given ? 1 : 0);

@@ -280,7 +280,8 @@ class Sifter {
     const bool asked = has_twin && MayDouble(file);
     LACUNA_TRY(contents_.Add(PublishedAs(file), place,
                              asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce));
-    if (!resort && change_.operation != kSyncOperation) LACUNA_TRY(LinkParts(file, place));
+    if (!resort && !has_twin && change_.operation != kSyncOperation)
+      LACUNA_TRY(LinkParts(file, place));
     // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
     const bool doubled = has_twin && !resort && change_.operation != kSyncOperation;
     return doubled ? Status() : contents_.Reclaim(PublishedAs(file), place, resort);

@@ -161,3 +161,9 @@ def test_a_time_from_the_log_names_the_version_beside_it(cluster, table, file):
 def test_a_capital_m_expires_nothing(cluster, table, file):
     cluster.publish(table, file("a", 1))
     assert "30d" in refusal(cluster, "expire", table, "--older-than=1M", code=2)
+
+
+def test_a_command_that_drops_a_folders_column_is_its_own_retry(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "run=1/a.parquet", x=[1]))
+    job = (write(tmp_path / "run=2/b.parquet", x=[2]), "--drop-column=run", "--id=job")
+    assert cluster.publish(table, *job) == cluster.publish(table, *job)

@@ -341,3 +341,20 @@ def test_a_rollback_keeps_the_tables_order_if_it_has_the_columns(cluster, table,
     assert "does not suit" in cluster.run("rollback", table, 1).stderr
     cluster.publish(table, write(tmp_path / "d.parquet", x=[6, 5]))
     assert in_order(cluster, table) == [1, 6, 5]
+
+
+def test_a_rewrite_that_respells_a_folder_still_has_its_rows(cluster, table, tmp_path):
+    file = write(tmp_path / "lake/hour=09/a.parquet", x=[2, 1])
+    basis = cluster.publish(table, file)
+    sorted_file = write(tmp_path / "out/hour=9/s.parquet", x=[1, 2])
+    cluster.publish(table, sorted_file, "--remove=a.parquet", "--based-on", basis)
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, file)
+
+
+def test_a_late_day_beside_guarded_corrections_moves_none_of_them(cluster, table, tmp_path):
+    basis = cluster.publish(table, *(day(tmp_path, number) for number in (2, 3, 4, 5)))
+    for number in (1, 2, 4):
+        day(tmp_path, number, number * 10)
+    removals = ("--remove=2.parquet", "--remove=4.parquet")
+    cluster.publish(table, tmp_path, *removals, "--based-on", basis)
+    assert in_order(cluster, table)[::2] == [20, 3, 40, 5, 10]

@@ -150,6 +150,10 @@ class PageWalker {
       walk.totals.dictionary_entries += page->totals.dictionary_entries;
       walk.totals.encodings |= page->totals.encodings;
       walk.totals.uncompressed_bytes += page->totals.uncompressed_bytes;
+      if (page->values > 0) {
+        const uint64_t mean = page->totals.uncompressed_bytes / static_cast<uint64_t>(page->values);
+        walk.totals.value_bytes_max = std::max(walk.totals.value_bytes_max, mean);
+      }
       if (!crc32_ || !page->checksum) continue;
       LACUNA_ASSIGN(const uint32_t found, Checksum(walk.end - page->body_bytes, page->body_bytes));
       walk.damaged |= found != page->checksum;

@@ -36,6 +36,7 @@ struct PageTotals {
   int64_t dictionary_entries = 0;
   uint32_t encodings = 0;  // of the data pages: a bit for each of Parquet's numbers
   uint64_t uncompressed_bytes = 0;
+  uint64_t value_bytes_max = 0;  // the greatest of the data pages' mean sizes of a value
 };
 Result<PageTotals> SumPages(const ByteSource& chunk);
 

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <memory>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/bytes.h"
 #include "mend/cells.h"
@@ -90,11 +91,27 @@ void AllowForLongTexts(const std::vector<char>& values,
                        parquet::WriterProperties::Builder& builder) {
   const auto count = static_cast<int64_t>(values.size() / sizeof(ByteArray));
   int64_t bytes = 0;
-  for (int64_t i = 0; i < count; ++i) bytes += At<ByteArray>(values, i).len;
-  const int64_t batch = kWriteBatchBytesMax / ((bytes / std::max<int64_t>(count, 1)) + 1);
+  int64_t densest = 0;  // the most that any of those runs of values has
+  for (int64_t first = 0; first < count; first += parquet::DEFAULT_WRITE_BATCH_SIZE) {
+    int64_t run = 0;
+    for (int64_t i = first; i < std::min(count, first + parquet::DEFAULT_WRITE_BATCH_SIZE); ++i)
+      run += At<ByteArray>(values, i).len;
+    bytes += run;
+    densest = std::max(densest, run);
+  }
+  const int64_t mean = densest / std::clamp<int64_t>(count, 1, parquet::DEFAULT_WRITE_BATCH_SIZE);
+  const int64_t batch = kWriteBatchBytesMax / (mean + 1);
   if (batch >= parquet::DEFAULT_WRITE_BATCH_SIZE) return;
-  builder.write_batch_size(std::max<int64_t>(batch, 1))
-      ->dictionary_pagesize_limit(int64_t{1} << 30);
+  builder.write_batch_size(std::max<int64_t>(batch, 1));
+  // A dictionary is one page, which every reader holds whole.
+  std::unordered_set<std::string_view> distinct;
+  int64_t distinct_bytes = 0;
+  for (int64_t i = 0; i < count; ++i) {
+    const std::string_view text(At<ByteArray>(values, i));
+    if (text.size() < kLongTextBytes || distinct.insert(text).second)
+      distinct_bytes += std::ssize(text);
+  }
+  if (distinct_bytes <= bytes / 2) builder.dictionary_pagesize_limit(int64_t{1} << 30);
 }
 
 }  // namespace

@@ -118,7 +118,7 @@ ClauseScan::ClauseScan(const BoundClause& bound, const InputParquet& file, size_
     : bound_(bound),
       executor_(bound.context(), bound.expressions()),
       rows_left_(static_cast<size_t>(file.metadata().row_groups[row_group].num_rows)),
-      batch_rows_(BatchRows(file.metadata().row_groups[row_group])) {
+      batch_rows_(file.BatchRows(row_group)) {
   duck::vector<duck::LogicalType> types;
   for (const size_t place : bound.used()) {
     const publish::ExportColumn& column = bound.clause().columns[place];

@@ -6,6 +6,7 @@
 
 #include "duckdb.hpp"
 #include "duckdb/common/error_data.hpp"
+#include "format/parquet/chunk_ranges.h"
 #include "query/types/nanoseconds.h"
 #include "query/types/parquet_columns.h"
 #include "reader/struct_column_reader.hpp"
@@ -121,18 +122,35 @@ size_t ColumnsAtOnce(uint64_t bytes, size_t columns) {
                           columns * kPieceBytesMin / std::max(bytes, kPieceBytesMin));
 }
 
+// Pages that can't be followed count for nothing here. Decoding reports them.
+uint64_t LongestValues(const format::ByteSource& file,
+                       const duckdb_parquet::ColumnMetaData& chunk) {
+  const bool dictionary_first =
+      chunk.dictionary_page_offset > 0 && chunk.dictionary_page_offset < chunk.data_page_offset;
+  const auto start = static_cast<uint64_t>(dictionary_first ? chunk.dictionary_page_offset
+                                                            : chunk.data_page_offset);
+  const auto length = static_cast<uint64_t>(chunk.total_compressed_size);
+  if (start > file.size || length > file.size - start) return 0;
+  const Result<format::PageTotals> pages = format::SumPages(file.Slice(start, length));
+  return pages.ok() ? pages->value_bytes_max : 0;
+}
+
+size_t BatchRowsOf(const format::ByteSource& file, const duckdb_parquet::RowGroup& row_group) {
+  uint64_t row_bytes = 0;
+  for (const duckdb_parquet::ColumnChunk& chunk : row_group.columns) {
+    const auto bytes =
+        static_cast<uint64_t>(std::max<int64_t>(chunk.meta_data.total_uncompressed_size, 0));
+    row_bytes = std::max(row_bytes, bytes / std::max<int64_t>(row_group.num_rows, 1));
+    if (bytes > kBatchBytesMax)
+      row_bytes = std::max(row_bytes, LongestValues(file, chunk.meta_data));
+  }
+  return std::clamp<size_t>(kBatchBytesMax / (row_bytes + 1), 1, STANDARD_VECTOR_SIZE);
+}
+
 }  // namespace
 
 size_t ColumnsAtOnce(const duckdb_parquet::RowGroup& row_group, size_t columns) {
   return ColumnsAtOnce(DecodedBytes(row_group), columns);
-}
-
-size_t BatchRows(const duckdb_parquet::RowGroup& row_group) {
-  int64_t widest = 0;
-  for (const duckdb_parquet::ColumnChunk& chunk : row_group.columns)
-    widest = std::max(widest, chunk.meta_data.total_uncompressed_size);
-  const auto row_bytes = static_cast<uint64_t>(widest / std::max<int64_t>(row_group.num_rows, 1));
-  return std::clamp<size_t>(kBatchBytesMax / (row_bytes + 1), 1, STANDARD_VECTOR_SIZE);
 }
 
 std::vector<ScanArea> SplitIntoPieces(const duckdb_parquet::FileMetaData& metadata,
@@ -159,6 +177,8 @@ InputParquet::InputParquet(const format::ByteSource& bytes) : info_(kPath) {
   const auto reader = NewReader();
   metadata_ = reader->metadata;
   column_count_ = reader->columns.size();
+  for (const auto& row_group : metadata().row_groups)
+    batch_rows_.push_back(BatchRowsOf(bytes, row_group));
   RefuseMisreadColumns(metadata().schema);
   // The engine hands out the footer as const, but this is its only owner.
   KeepNanoseconds(const_cast<duckdb_parquet::FileMetaData&>(metadata()).schema);
@@ -187,7 +207,7 @@ InputScan::InputScan(const InputParquet& file, const ScanArea& area, const Input
     types.push_back(reader_->columns[column].type);
   }
   for (size_t group = area.first_row_group; group < area.end_row_group; ++group)
-    batch_rows_.push_back(BatchRows(like.metadata().row_groups[group]));
+    batch_rows_.push_back(like.BatchRows(group));
   reader_->InitializeScan(InputParquet::Context(), state_, {});
   batch_.Initialize(InputParquet::Context(), types);
 }

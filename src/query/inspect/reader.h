@@ -27,6 +27,8 @@ class InputParquet {
   std::unique_ptr<duckdb::ParquetReader> NewReader() const;
   const duckdb_parquet::FileMetaData& metadata() const { return *metadata_->metadata; }
   size_t column_count() const { return column_count_; }
+  // A batch keeps its pages in memory, so it has fewer rows if some page's values are long.
+  size_t BatchRows(size_t row_group) const { return batch_rows_.at(row_group); }
 
   // The in-memory database that all readers belong to, made on first use.
   static duckdb::ClientContext& Context();
@@ -35,6 +37,7 @@ class InputParquet {
   duckdb::OpenFileInfo info_;
   duckdb::shared_ptr<duckdb::ParquetFileMetadataCache> metadata_;
   size_t column_count_ = 0;
+  std::vector<size_t> batch_rows_;
   std::map<size_t, duckdb::LogicalType> types_;
 };
 
@@ -51,8 +54,6 @@ std::vector<ScanArea> SplitIntoPieces(const duckdb_parquet::FileMetaData& metada
 
 // How many of a row group's columns to read side by side.
 size_t ColumnsAtOnce(const duckdb_parquet::RowGroup& row_group, size_t columns);
-// A batch keeps its pages in memory, so it has fewer rows if values are long.
-size_t BatchRows(const duckdb_parquet::RowGroup& row_group);
 
 // Decodes an area in batches, none of which spans row groups. Throws what the engine throws.
 class InputScan {
