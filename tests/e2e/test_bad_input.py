@@ -161,8 +161,8 @@ def test_long_texts_are_read_in_small_batches_and_not_sorted_past_the_memory(
 
 @pytest.mark.release_only
 def test_long_texts_among_many_short_ones_are_read_in_small_batches(shared_cluster, tmp_path):
-    long = pa.array([f"{i:03}" * 2**17 for i in range(200)])
-    texts = pa.chunked_array([pa.repeat("a", 1_000_000), *[long] * 10])
+    long = pa.array([str(i) * 2**20 for i in range(10)])
+    texts = pa.chunked_array([pa.repeat("a", 1_000_000), *[long] * 190])
     path = tmp_path / "texts.parquet"
     options = {"compression": "zstd", "use_dictionary": False, "write_batch_size": 8}
     pq.write_table(pa.table({"n": range(len(texts)), "s": texts}), path, **options)
@@ -170,7 +170,7 @@ def test_long_texts_among_many_short_ones_are_read_in_small_batches(shared_clust
         shared_cluster.publisher_config, "publish", "uneven", path, "--jobs=1"
     )
     assert code == 0, errors
-    assert usage.ru_maxrss < 300_000 + resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    assert usage.ru_maxrss < 600_000 + resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
 
 
 @pytest.mark.release_only

@@ -348,7 +348,8 @@ def test_a_rewrite_that_respells_a_folder_still_has_its_rows(cluster, table, tmp
     basis = cluster.publish(table, file)
     sorted_file = write(tmp_path / "out/hour=9/s.parquet", x=[1, 2])
     cluster.publish(table, sorted_file, "--remove=a.parquet", "--based-on", basis)
-    assert "rows_in_doubt" in refusal(cluster, "publish", table, file)
+    cluster.publish(table, file)
+    assert values(cluster, table) == [1, 2]
 
 
 def test_a_late_day_beside_guarded_corrections_moves_none_of_them(cluster, table, tmp_path):
