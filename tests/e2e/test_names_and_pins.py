@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import os
 import shutil
+import signal
 import threading
 
 import numpy as np
@@ -54,7 +56,7 @@ def test_a_pin_named_like_a_tag_gets_its_version_through_a_short_silence(cluster
     cluster.run("tag", "eod", "t")
     publish(cluster, numbers(1, start=GROUP_ROWS))
     origin.pause() if fault == "pause" else origin.stop()
-    with later(1.5, origin.resume if fault == "pause" else origin.start):
+    with later(1.5, origin.resume) if fault == "pause" else later(0.5, origin.start):
         host.run("fetch", SUM, "--pin=eod")
     origin.stop()
     assert host.query(SUM, at="eod")["versions"] == {"t": tagged}
@@ -120,19 +122,25 @@ def test_an_acceptance_covers_no_loss_of_a_later_commit(cluster, tmp_path, by_ha
     assert host.query("FROM a, b")["versions"] == dict(zip("ab", first, strict=True))
 
 
+@pytest.mark.release_only
 @pytest.mark.parametrize("form", ["json", "csv", "arrow"])
 def test_an_answer_that_is_overtaken_before_its_first_byte_runs_again(make_cluster, form):
     cluster = make_cluster(threads=1, follow=False, reuse=False)
     host = cluster.host
     first = publish(cluster, numbers(40))
     # A few rows come at once, and the last takes a while.
-    last = "SELECT min(hash(i)) % 2 FROM range(400_000_000) r(i)"
+    last = "SELECT min(hash(i)) % 2 FROM range(300_000_000) r(i)"
     sql = f"SELECT id FROM t WHERE id < 3000 UNION ALL {last}"
     with contextlib.closing(HostConnection(host.socket)) as slow:
         slow.request("POST", "/v1/query", json.dumps({"sql": sql, "format": form}).encode())
-        wait_until(lambda: [t["floor"] for t in host.status()["tables"]] == [first], "its release")
+        with contextlib.closing(HostConnection(host.socket)) as link:
+            floors = lambda: [each["floor"] for each in link.call("/v1/status")["tables"]]  # noqa: E731
+            wait_until(lambda: floors() == [first], "its release")
+            (query,) = link.call("/v1/ps", {})["running"]
+        os.kill(query["worker"], signal.SIGSTOP)
         second = publish(cluster, numbers(1, start=10**6))
         assert host.query(SUM)["versions"] == {"t": second}
+        os.kill(query["worker"], signal.SIGCONT)
         assert json.loads(slow.getresponse().headers["Lacuna-Versions"]) == {"t": second}
 
 

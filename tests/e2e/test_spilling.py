@@ -36,9 +36,12 @@ def test_a_query_whose_spilled_rows_are_damaged_runs_again(make_cluster):
         spilled = lambda: list((host.data / "spill").glob("*/*/*"))  # noqa: E731
         wait_until(lambda: used_bytes(spilled()) > 4_000_000, "the spill")
         for path in spilled():
+            worker = int(path.parents[1].name)
+            os.kill(worker, signal.SIGSTOP)
             with path.open("r+b", buffering=0) as file:
-                for offset in range(1000, min(path.stat().st_size, 4_000_000), 4096):
+                for offset in range(1000, path.stat().st_size, 32_768):
                     os.pwrite(file.fileno(), b"\x55" * 8, offset)
+            os.kill(worker, signal.SIGCONT)
         reply = json.load(query.stdout)
     assert reply["rows"] == [[ROWS, str(ROWS * (ROWS - 1) // 2)]]
     assert host.status()["queries"]["restarted"] == 1

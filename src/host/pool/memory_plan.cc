@@ -55,18 +55,24 @@ uint64_t MemoryPlan::Allowance(uint64_t fixed_bytes, std::span<const Occupant> o
 std::vector<uint64_t> MemoryPlan::Grants(uint64_t fixed_bytes, uint64_t passing_bytes,
                                          std::span<const Occupant> occupants) const {
   uint64_t free = Less(kill_bytes(), fixed_bytes + passing_bytes);
-  for (const Occupant& occupant : occupants) free = Less(free, occupant.bytes);
+  uint64_t returning_bytes = passing_bytes;
+  for (const Occupant& occupant : occupants) {
+    free = Less(free, std::max(occupant.bytes, occupant.recent_bytes));
+    returning_bytes += Less(occupant.recent_bytes, occupant.bytes);
+  }
   const uint64_t share = free / std::max<size_t>(occupants.size(), 1);
   // If not all can have a step, those that are growing take theirs one at a time. With nothing
   // free, that goes on until someone is killed, unless memory is about to come back.
-  size_t steps = free >= kStepBytes || (passing_bytes == 0 && !Victim(fixed_bytes, occupants))
-                     ? std::max<size_t>(free / kStepBytes, 1)
-                     : 0;
+  size_t steps =
+      free >= kStepBytes || (returning_bytes < kStepBytes && !Victim(fixed_bytes, occupants))
+          ? std::max<size_t>(free / kStepBytes, 1)
+          : 0;
   std::vector<uint64_t> grants;
   for (const Occupant& occupant : occupants) {
     const bool waits = occupant.standing && share < kStepBytes && steps == 0;
     if (occupant.standing && steps > 0) --steps;
-    grants.push_back(waits ? 0 : occupant.bytes + Less(share, kStepBytes));
+    const uint64_t own = std::max(occupant.bytes, occupant.recent_bytes);
+    grants.push_back(waits && own == occupant.bytes ? 0 : own + Less(share, kStepBytes));
   }
   return grants;
 }

@@ -14,11 +14,12 @@ namespace lacuna::host {
 // A worker that is running a query.
 struct Occupant {
   uint64_t bytes = 0;
-  bool answering = false;  // It has sent a byte, so it can't be run again.
-  bool stalled = false;    // Its client has stopped reading.
-  bool alone = false;      // It is being run again already.
-  bool settled = false;    // It has run for long enough to have taken what it needs at first.
-  bool standing = false;   // It has used up its grant.
+  bool answering = false;     // It has sent a byte, so it can't be run again.
+  bool stalled = false;       // Its client has stopped reading.
+  bool alone = false;         // It is being run again already.
+  bool settled = false;       // It has run for long enough to have taken what it needs at first.
+  bool standing = false;      // It has used up its grant.
+  uint64_t recent_bytes = 0;  // The most that it has lately held.
 };
 
 // `fixed_bytes` is all that is not an occupant's. Idle workers are left out, since they go first.

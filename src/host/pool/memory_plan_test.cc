@@ -43,6 +43,12 @@ TEST(MemoryPlan, GrantsTogetherFitBesideWhatIsNotYetFree) {
               ::testing::ElementsAre(302 * kMb, 52 * kMb, 52 * kMb));
 }
 
+TEST(MemoryPlan, WhatAWorkerHasJustFreedIsStillItsOwn) {
+  const Occupants occupants{{.bytes = 100 * kMb, .recent_bytes = 800 * kMb}, {100 * kMb}};
+  EXPECT_THAT(MemoryPlan(kLimit).Grants(kFixed, 0, occupants),
+              ::testing::ElementsAre(842 * kMb, 142 * kMb));
+}
+
 TEST(MemoryPlan, WithNothingFreeOneGoesOnUnlessMemoryIsComingBack) {
   const MemoryPlan plan(kLimit);
   const Occupants full(2, {.bytes = 499 * kMb, .standing = true});

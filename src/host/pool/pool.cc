@@ -188,9 +188,9 @@ void WorkerPool::GiveWayLocked() {
 
 void WorkerPool::KillLocked(const WorkerPtr& worker) {
   worker->process->Kill();
-  if (worker->ending_bytes > 0) return;
-  worker->ending_bytes = worker->memory_bytes.exchange(0);
-  ending_.push_back(worker);
+  if (std::exchange(worker->killed, true)) return;
+  worker->memory_bytes = 0;
+  ending_.push_back({worker, std::exchange(worker->recent, {}).bytes(), After(RecentPeak::kSpan)});
 }
 
 void WorkerPool::RetireLocked(WorkerPtr worker) {
@@ -256,6 +256,7 @@ void WorkerPool::MeasureLocked() {
   const Residence shared = spawner_.template_residence();
   uint64_t file_bytes = shared.file_bytes;
   usage_.worker_bytes = 0;
+  const Deadline now = Clock::now();
   const auto measure = [&](const WorkerPtr& worker) LACUNA_REQUIRES(mutex_) {
     const Residence held = worker->process->residence();
     file_bytes = std::max(file_bytes, held.file_bytes);
@@ -264,6 +265,7 @@ void WorkerPool::MeasureLocked() {
     if (held.private_bytes > 0 || worker->memory_bytes == 0) {
       worker->memory_bytes = worker->condemned.stop_requested() ? 0 : own + kUnseenWorkerBytes;
     }
+    worker->recent.Note(worker->memory_bytes, now);
     usage_.worker_bytes += worker->memory_bytes;
   };
   std::ranges::for_each(busy_, measure);
@@ -284,7 +286,8 @@ std::vector<Occupant> WorkerPool::OccupantsLocked() const {
   for (const WorkerPtr& worker : busy_) {
     occupants.push_back(
         {worker->memory_bytes, worker->answering, worker->stalled, worker->alone,
-         worker->busy_since<settled_before, worker->memory_bytes> worker->grant_bytes});
+         worker->busy_since<settled_before, worker->memory_bytes> worker->grant_bytes,
+         worker->recent.bytes()});
   }
   return occupants;
 }
@@ -311,11 +314,11 @@ void WorkerPool::AllowLocked(std::span<const Occupant> occupants, size_t index) 
 
 void WorkerPool::GrantLocked() {
   uint64_t passing_bytes = 0;
-  for (const WorkerPtr& worker : idle_) passing_bytes += worker->memory_bytes;
-  std::erase_if(ending_, [&](const std::weak_ptr<Worker>& ending) {
-    const WorkerPtr worker = ending.lock();
-    if (!worker || worker->process->IsGone()) return true;
-    passing_bytes += worker->ending_bytes;
+  for (const WorkerPtr& worker : idle_) passing_bytes += worker->recent.bytes();
+  std::erase_if(ending_, [&](const Ending& ending) {
+    const WorkerPtr worker = ending.worker.lock();
+    if (Clock::now() >= ending.counts_until && (!worker || worker->process->IsGone())) return true;
+    passing_bytes += ending.bytes;
     return false;
   });
   const std::vector<uint64_t> grants = plan_.Grants(fixed_bytes_, passing_bytes, OccupantsLocked());

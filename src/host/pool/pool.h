@@ -20,6 +20,7 @@
 #include "format/root.h"
 #include "host/pool/child.h"
 #include "host/pool/memory_plan.h"
+#include "host/pool/recent_peak.h"
 #include "host/pool/right_of_way.h"
 
 namespace lacuna::host {
@@ -53,7 +54,8 @@ struct Worker {
   bool held = false;  // It stands still for a newer query.
   uint64_t allowance_bytes = 0;
   uint64_t grant_bytes = UINT64_MAX;
-  uint64_t ending_bytes = 0;  // What it had when it was killed.
+  RecentPeak recent;
+  bool killed = false;
   uint64_t spill_bytes = 0;
   Clock::time_point busy_since;
   Clock::time_point idle_since;
@@ -99,6 +101,12 @@ class WorkerPool {
 
  private:
   using WorkerPtr = std::shared_ptr<Worker>;
+  // A killed worker's memory counts until it is gone, and for as long as a recent peak does.
+  struct Ending {
+    std::weak_ptr<Worker> worker;
+    uint64_t bytes = 0;
+    Deadline counts_until;
+  };
 
   bool AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& stop) LACUNA_REQUIRES(mutex_);
   WorkerPtr TakeIdleLocked(uid_t user) LACUNA_REQUIRES(mutex_);
@@ -134,8 +142,7 @@ class WorkerPool {
   size_t alone_ LACUNA_GUARDED_BY(mutex_) = 0;     // turns of that kind
   std::vector<WorkerPtr> busy_ LACUNA_GUARDED_BY(mutex_);
   std::deque<WorkerPtr> idle_ LACUNA_GUARDED_BY(mutex_);  // the last to be used is last
-  // Killed, with memory that may not be free yet.
-  std::vector<std::weak_ptr<Worker>> ending_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<Ending> ending_ LACUNA_GUARDED_BY(mutex_);
   // Of the daemon, the template and the program's code.
   uint64_t fixed_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t resting_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;  // That, when last no query ran.
