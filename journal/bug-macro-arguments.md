@@ -13,5 +13,5 @@ those too.
 
 **Test.** tests/e2e/test_macro_arguments.py.
 
-**Cost and limits.** An unqualified outer column inside an argument that is itself a subquery can still be captured. So
-can a lambda's parameter, by a lambda of the same name in the macro.
+**What failed.** The mark alone missed a subquery in an argument, whose names are not known until it is bound. Such a
+subquery is now bound with the macro's tables hidden. A macro's lambda also renames a parameter that its caller's has.

@@ -139,6 +139,12 @@ CASES = {
     "json-paths": [("""SELECT '{"a.b": 1}' -> fullkey FROM json_each('{"a.b": 1}')""", ["1"])],
     "like-with-nul": [("SELECT v ILIKE v FROM unnest(['é' || chr(0) || 'b']) t(v)", ["true"])],
     "limit-percent": [("SELECT count(*) FROM (FROM range(100) LIMIT 29%)", ["29"])],
+    "list-select": [
+        ("SELECT list_select(list_reverse(l), [1]) || list_where(list_reverse(l), [true]) FROM (SELECT range(range) AS l FROM range(1))", ["[NULL, NULL]"]),
+        ("SELECT list_select(list_reverse([NULL, range + 7]), [2, 1]) FROM range(2)", ["[NULL, 7]", "[NULL, 8]"]),
+        ("SELECT list_transform(list_select([{'a': range}], [5, 1]), s -> s.a) FROM range(1, 2)", ["[NULL, 1]"]),
+        ("SELECT list_select([['a long enough text'], []], [2, 1, 3])", ["[[], [a long enough text], NULL]"]),
+    ],
     "long-in-lists": [
         ("SELECT count(*) FROM (SELECT a, EXISTS (FROM range(3)) FROM (SELECT DISTINCT * FROM (SELECT range AS a, range % 2 AS b FROM range(9)) WHERE NOT (a IN (1, 0, 2, 7, 8) OR a + b IN (2, 1, 3, 4, 9))) ) t(a, e) WHERE e", ["2"]),
         ("WITH s AS (SELECT range % 2 AS a, range % 3 AS b, count(*) AS c FROM range(6) GROUP BY GROUPING SETS ((a, b), (a))) FROM (FROM s WHERE b = a OR c IN (3, 1, 3, 7, 9) EXCEPT SELECT c, c, a - 3 FROM s) WHERE c IN (3, NULL) ORDER BY a LIMIT 1", ["0"]),
@@ -161,6 +167,9 @@ CASES = {
     "repeated-hour": [
         (f"SELECT count(DISTINCT date_trunc('hour', to_timestamp(1793509200 + range * 900)::{kind})) FROM range(8)", ["2"])
         for kind in ("TIMESTAMPTZ", "TIMESTAMPTZ_NS")
+    ],
+    "rewrites-that-lose-columns": [
+        ("SELECT z FROM (SELECT 1 AS x, [5, 6] AS l), LATERAL (SELECT unnest(l) AS e, x + 1 AS z)", ["2", "2"]),
     ],
     "round-integers": [
         ("SELECT round(v, -1) FROM unnest([-15, -14, 14, 15]) t(v)", ["-20", "-10", "10", "20"]),

@@ -46,15 +46,3 @@ def test_equal_values_keep_their_own_results(shared_cluster, first, second, f, r
 def test_a_correlated_subquery_draws_for_each_outer_row(shared_cluster):
     sql = "SELECT count(DISTINCT (SELECT random() + k)) FROM (SELECT range % 2 AS k FROM range(50))"
     assert rows_of(ask(shared_cluster.host, sql)) == [[50]]
-
-
-@pytest.mark.xfail(strict=True, reason="one sort key serves both to compare a value and to keep it")
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT list_unique([INTERVAL 1 DAY, INTERVAL 24 HOUR]) = 1",
-        "SELECT signbit(max([z])[1]) FROM (VALUES (-0e0)) t(z)",
-    ],
-)
-def test_functions_that_go_by_sort_keys(shared_cluster, sql):
-    assert rows_of(ask(shared_cluster.host, sql)) == [[True]]

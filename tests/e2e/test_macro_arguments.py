@@ -46,12 +46,17 @@ CASES = {
     "SELECT name FROM orders, named(ask - 6) ORDER BY ask": NAMES,
     "SELECT id FROM orders WHERE raised([10], id) = [12]": [2],
     "SELECT list_transform([1], x -> raised([10], x + id))[1][1] FROM orders": [13, 12, 14],
+    "SELECT list_transform([1], id -> raised([10], id))[1][1]": [11],
+    "SELECT name_of((SELECT id)) FROM orders ORDER BY id": NAMES,
+    "SELECT shout((SELECT max(n) FROM range(9) r(n) WHERE n <= id)) FROM orders ORDER BY id": [name.upper() for name in NAMES],
+    "SELECT name FROM orders v, named((SELECT v.id)) ORDER BY id": NAMES,
+    "SELECT name_of((SELECT max(id) FROM orders))": ["north"],
     "SELECT gap(#1, #2) FROM orders": [-5, -7, -6],
     "SELECT greatest_of(name) FROM orders LIMIT 1": ["west"],
     "SELECT total(ask) FILTER (id > 1) OVER () FROM orders": [16] * 3,
     "SELECT total(DISTINCT ask // 2) OVER () FROM orders": [7] * 3,
     "SELECT latest(ask, -id) OVER () FROM orders": [8] * 3,
-}
+}  # fmt: skip
 
 
 @pytest.mark.parametrize("sql", CASES)
@@ -62,15 +67,3 @@ def test_an_argument_is_the_callers(host, sql):
 def test_a_table_macro_refuses_a_bare_name_that_both_sides_have(host):
     with pytest.raises(QueryFailed, match="both inside and outside"):
         ask(host, "FROM orders, named(id)")
-
-
-@pytest.mark.xfail(strict=True, reason="the macro's own name hides the caller's")
-@pytest.mark.parametrize(
-    ("sql", "right"),
-    [
-        ("SELECT name_of((SELECT id)) FROM orders ORDER BY id", NAMES),
-        ("SELECT list_transform([1], id -> raised([10], id))[1][1]", [11]),
-    ],
-)
-def test_a_name_in_a_subquery_or_of_a_lambda_is_the_callers(host, sql, right):
-    assert ask(host, sql)[0].to_pylist() == right

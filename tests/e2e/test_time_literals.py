@@ -79,3 +79,8 @@ def test_a_column_of_text_is_cut_only_by_a_cast_that_is_written(shared_cluster, 
     assert rows(shared_cluster, f"{join} text[:10]") == [[2 if kind == "DATE" else 1]]
     with pytest.raises(QueryFailed, match="is finer than"):
         rows(shared_cluster, f"{join} text")
+
+
+def test_a_literal_duration_has_the_fields_of_any_other(shared_cluster):
+    sql = "SELECT extract(day FROM DURATION '36:00:00'), extract(hour FROM DURATION '36:00:00')"
+    assert rows(shared_cluster, sql) == [[1, 12]]

@@ -90,6 +90,8 @@ ExpressionPtr BindDatePart(Input& input) {
   ExpressionPtr& time = input.children[1];
   if (part == "epoch") return Call(input.context, part, std::move(time));
   if (NamesNanoseconds(part)) return Call(input.context, "nanosecond", std::move(time));
+  // OnMicros would read a literal's text as an interval, which does not carry hours into days.
+  if (time->return_type == DurationType()) time = CastTo(input, time, LogicalType::INTERVAL);
   if (time->return_type == ZonedNanosType() && WallClockFields().contains(part)) {
     return Call(input.context, part, std::move(time));
   }

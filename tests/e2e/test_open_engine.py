@@ -1,0 +1,16 @@
+"""Faults of the SQL engine that are still open."""
+
+import pytest
+from sql_support import ask, rows_of
+
+
+@pytest.mark.xfail(strict=True, reason="list_unique takes 1 day and 24 hours for two values")
+def test_equal_intervals_count_once_in_a_list(shared_cluster):
+    sql = "SELECT list_unique([INTERVAL 1 DAY, INTERVAL 24 HOUR])"
+    assert rows_of(ask(shared_cluster.host, sql)) == [[1]]
+
+
+@pytest.mark.xfail(strict=True, reason="max of a list or struct turns a -0.0 in it into 0.0")
+def test_a_nested_zero_keeps_its_sign(shared_cluster):
+    sql = "SELECT signbit(max([z])[1]) FROM (VALUES (-0e0)) t(z)"
+    assert rows_of(ask(shared_cluster.host, sql)) == [[True]]
