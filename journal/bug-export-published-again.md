@@ -5,7 +5,8 @@ made from its export, the hourly job added every merged file again.
 
 Two equal files that come sealed are now refused without `--allow-duplicates`. Refusing all equal files would have
 stopped jobs whose folder has a copy named `latest`. A sealed file's list of parts is entered into the notes, as if a
-rewrite had made it of them. A merged file that the export wrote again has no such list.
+rewrite had made it of them. A file that
+the export writes again gets a list of its own. Files that 0.2.0's export wrote again have none.
 
 Tests: `test_an_export_with_equal_files_is_taken_whole_or_refused`,
 `test_a_table_that_is_made_from_its_export_knows_the_merged_files`. Cost: 0.2.0 can't commit a list that has an exported

@@ -13,9 +13,11 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "format/tree/tree.h"
 #include "publish/export_paths.h"
 #include "publish/head/download.h"
 #include "publish/input/input_files.h"
+#include "publish/input/provenance.h"
 
 namespace lacuna::publish {
 namespace {
@@ -83,7 +85,7 @@ class Exporter {
   Status WriteEmpty() const {
     const FileEntry none;
     return rewrite_(nullptr, ColumnsOf(files_.empty() ? none : files_.front(), nullptr),
-                    folder_ / kEmptyFile);
+                    folder_ / kEmptyFile, "");
   }
 
   // Every file must end up with the same types: their own if they all agree, or else the
@@ -124,7 +126,11 @@ class Exporter {
     if (as_it_is) return copy->Sync();
     LACUNA_TRY(PosixFileSystem().Remove(path));
     LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
-    return rewrite_(&input, ColumnsOf(file, footers.front().get()), path);
+    LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, {&file.name, 1}));
+    Provenance provenance = ProvenanceOf(*footers.front());
+    if (const auto& named = found.front()) provenance.emplace(file.name, named->id);
+    return rewrite_(&input, ColumnsOf(file, footers.front().get()), path,
+                    EncodeProvenance(provenance));
   }
 
   // These are the user's own files, so their modes follow the umask.

@@ -36,8 +36,10 @@ std::vector<ExportColumn> ColumnsOfFile(std::span<const format::Column> columns,
 std::string PathInExport(const Path& output);
 
 // Writes the rows of `input` as these columns: see query/inspect/rewrite.h. No input means no rows.
-using Rewriter = std::function<Status(const format::ByteSource* input,
-                                      std::span<const ExportColumn> columns, const Path& output)>;
+// `provenance` is for input/provenance.h's key.
+using Rewriter =
+    std::function<Status(const format::ByteSource* input, std::span<const ExportColumn> columns,
+                         const Path& output, std::string_view provenance)>;
 
 // Writes `files`, which belong to `root`, into a folder that must be absent or empty. A file is
 // copied as it is if it has just the version's columns, in the same Parquet types as the others,

@@ -148,7 +148,7 @@ class Sifter {
     }
     if (Rewrites(file) && !twin->arriving)
       return IsTheVeryFile(file, *twin) ? KeepOut(file, *twin) : Refuse(file, RowsInDoubt(*twin));
-    if (twin->arriving && file.came_sealed && !IsGivenTwice(file))
+    if (twin->arriving && file.exported && !IsGivenTwice(file))
       return Refuse(file, ExportedTwice(*twin));
     return LeaveOut(file, *twin);
   }
@@ -287,7 +287,7 @@ class Sifter {
     return doubled ? Status() : contents_.Reclaim(PublishedAs(file), place, resort);
   }
 
-  // A table that is made again from its export has the rows of the files that were merged.
+  // A table that is made again from its export has the rows of the files that were published.
   Status LinkParts(const StagedFile& file, const Place& place) {
     std::vector<Published> parts;
     for (const auto& [name, id] : file.parts) {

@@ -294,10 +294,14 @@ def test_a_column_that_nests_too_deeply_is_refused_at_once(cluster, table, tmp_p
     assert "nests more than" in refusal(cluster, "publish", table, tmp_path / "a.parquet")
 
 
-def test_a_table_that_is_made_from_its_export_knows_the_merged_files(cluster, table, tmp_path):
+@pytest.mark.parametrize("how", ["merged", "renamed", "merged and renamed"])
+def test_a_table_that_is_made_from_its_export_knows_the_merged_files(cluster, table, tmp_path, how):
     lake = tmp_path / "lake"
     cluster.publish(table, day(lake, 1), day(lake, 2))
-    cluster.run("compact", table)
+    if "merged" in how:
+        cluster.run("compact", table)
+    if "renamed" in how:
+        cluster.publish(table, "--rename-column=x=X")
     cluster.run("export", table, tmp_path / "out")
     cluster.run("publish", f"{table}_2", tmp_path / "out", "--stage", tmp_path / "list")
     cluster.run("commit", tmp_path / "list")

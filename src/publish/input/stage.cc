@@ -167,10 +167,9 @@ class Stager {
     StagedFile staged;
     const Result<Inspected> inspected = SealAndDescribe(input, data, {}, staged);
     if (!accepted(inspected.status())) return {};
-    staged.came_sealed = !mended->file && staged.entry.size == data.size;
-    if (staged.came_sealed) {
-      for (const Part& part : PartsOf(*inspected->footer)) staged.parts[part.name] = part.id;
-    }
+    const bool came_sealed = !mended->file && staged.entry.size == data.size;
+    staged.exported = came_sealed || IsRewrittenExport(*inspected->footer);
+    if (staged.exported) staged.parts = ProvenanceOf(*inspected->footer);
     const Result<bool> upload = options_.should_upload(staged);
     if (!upload.ok() && upload.error().reason == Reason::kNameInUse && mended->file &&
         IsPublishedUnmended(input, original, staged)) {

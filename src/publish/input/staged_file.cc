@@ -11,8 +11,8 @@ namespace lacuna::publish {
 namespace {
 
 constexpr std::string_view kMagic = "LCNSTG01";
-// An option that speaks of the file before it. Its value lists that one's parts.
-constexpr const char* kCameSealed = "came-sealed";
+// An option that speaks of the file before it. Its value is that one's provenance.
+constexpr const char* kExported = "exported";
 
 enum class Record : uint8_t {
   kTable = 1,
@@ -115,13 +115,9 @@ class Decoder {
     ByteReader in(payload);
     StagedOption& option = list_.options.emplace_back();
     for (std::string* text : {&option.name, &option.value, &option.detail}) *text = in.String();
-    if (option.name == kCameSealed && !list_.files.empty()) {
-      StagedFile& file = list_.files.back();
-      file.came_sealed = true;
-      for (ByteReader parts(option.value); parts.ok() && !parts.rest().empty();) {
-        const std::string name(parts.String());
-        file.parts[name] = parts.Hash();
-      }
+    if (option.name == kExported && !list_.files.empty()) {
+      list_.files.back().exported = true;
+      list_.files.back().parts = DecodeProvenance(option.value);
       list_.options.pop_back();
     }
     return in.done();
@@ -174,15 +170,10 @@ std::string StagedListEncoder::Begin(std::string_view table) {
 }
 
 std::string StagedListEncoder::Add(const StagedFile& file) {
-  ByteWriter parts;
-  for (const auto& [name, id] : file.parts) {
-    parts.String(name);
-    parts.Hash(id);
-  }
   const bool first = schemas_written_.insert(file.schema->digest).second;
   return (first ? Frame(Record::kSchema, EncodeColumns(file.schema->columns)) : "") +
          Frame(KindOf(file), EncodeFile(file)) +
-         (file.came_sealed ? Add(StagedOption{kCameSealed, parts.Take()}) : "");
+         (file.exported ? Add(StagedOption{kExported, EncodeProvenance(file.parts)}) : "");
 }
 
 std::string StagedListEncoder::Add(const StagedOption& option) {

@@ -2,7 +2,6 @@
 // docs/node-formats.md has the list's layout.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -18,6 +17,7 @@
 #include "format/file_entry.h"
 #include "format/seal.h"
 #include "publish/input/input_files.h"
+#include "publish/input/provenance.h"
 #include "publish/rows/sort_order.h"
 
 namespace lacuna::publish {
@@ -49,9 +49,9 @@ struct StagedFile {
   SortOrder order;  // if its rows were sorted
   // If it was sorted or re-encoded: the id that the user's file would have had as it was.
   std::optional<Digest> source_id;
-  bool from_folder = false;             // see InputFile
-  bool came_sealed = false;             // as the files of an export do
-  std::map<std::string, Digest> parts;  // if so: the files that a compaction merged into it
+  bool from_folder = false;  // see InputFile
+  bool exported = false;
+  Provenance parts;  // if so
 
   // The rest is not stored with the file. A commit takes it from the list that the file is in.
   bool allow_duplicates = false;

@@ -11,6 +11,7 @@
 #include "duckdb/parser/keyword_helper.hpp"
 #include "format/parquet/thrift.h"
 #include "mend/durations.h"
+#include "publish/input/provenance.h"
 #include "query/inspect/reader.h"
 #include "query/types/file_types.h"
 #include "query/types/parquet_columns.h"
@@ -119,7 +120,7 @@ void ScanRows(duckdb::ClientContext& /*context*/, duckdb::TableFunctionInput& in
   input.bind_data->Cast<BoundRows>().rows->Next(out);
 }
 
-void Copy(Rows& rows, const Path& output) {
+void Copy(Rows& rows, const Path& output, std::string_view provenance) {
   duckdb::DatabaseInstance& database = *InputParquet::Context().db;
   static std::once_flag registered;
   std::call_once(registered, [&] {
@@ -132,11 +133,12 @@ void Copy(Rows& rows, const Path& output) {
   // differ in their bytes, or a publish would take one for a copy of the other.
   const auto result = connection.Query(
       std::format("COPY (FROM {}({}::UBIGINT)) TO {} (FORMAT parquet, COMPRESSION zstd{}, "
-                  "KV_METADATA {{'lacuna.export': '{}'}})",
+                  "KV_METADATA {{'lacuna.export': '{}', '{}': {}}})",
                   kRowsFunction, duckdb::cast_pointer_to_uint64(&rows),
                   duckdb::KeywordHelper::WriteQuoted(output.string()),
                   rows.has_floats() ? ", DICTIONARY_SIZE_LIMIT 0" : "",
-                  Sha256(publish::PathInExport(output)).Hex()));
+                  Sha256(publish::PathInExport(output)).Hex(), publish::kProvenanceKey,
+                  duckdb::KeywordHelper::WriteQuoted(std::string(provenance))));
   if (result->HasError()) result->ThrowError();
 }
 
@@ -183,10 +185,10 @@ Status MarkNanoseconds(File& file, const std::vector<LogicalType>& types) {
 }  // namespace
 
 Status RewriteFile(const format::ByteSource* input, std::span<const publish::ExportColumn> columns,
-                   const Path& output) {
+                   const Path& output, std::string_view provenance) {
   try {
     Rows rows(input, columns);
-    Copy(rows, output);
+    Copy(rows, output, provenance);
     LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(output, OpenMode::kWrite));
     LACUNA_TRY(MarkNanoseconds(*file, rows.nano_types()));
     if (!rows.duration_leaves().empty()) {

@@ -1,0 +1,41 @@
+#include "publish/input/provenance.h"
+
+#include "base/bytes.h"
+#include "base/text.h"
+#include "publish/rows/parts.h"
+
+namespace lacuna::publish {
+
+std::string EncodeProvenance(const Provenance& files) {
+  ByteWriter out;
+  for (const auto& [name, id] : files) {
+    out.String(name);
+    out.Hash(id);
+  }
+  return HexEncode(out.view());
+}
+
+Provenance DecodeProvenance(std::string_view text) {
+  const std::string bytes = HexDecode(text).value_or("");
+  Provenance files;
+  ByteReader in(bytes);
+  while (in.ok() && !in.rest().empty()) {
+    const std::string name(in.String());
+    files[name] = in.Hash();
+  }
+  return in.ok() ? files : Provenance();
+}
+
+Provenance ProvenanceOf(const format::Footer& footer) {
+  Provenance files;
+  for (const Part& part : PartsOf(footer)) files[part.name] = part.id;
+  if (IsRewrittenExport(footer))
+    files.merge(DecodeProvenance(FindKeyValue(footer, kProvenanceKey)));
+  return files;
+}
+
+bool IsRewrittenExport(const format::Footer& footer) {
+  return footer.created_by().starts_with("DuckDB") && !FindKeyValue(footer, kProvenanceKey).empty();
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,61 @@
+"""Known bugs of the publisher's commands. Each test asks for what should happen."""
+
+import subprocess
+from datetime import datetime
+
+import pytest
+from publishing import columns, write
+
+from harness.program import command_line, wait_until
+from harness.tier import blob_paths
+
+
+@pytest.mark.xfail(strict=True, reason="a column=value folder above a given one gets only a note")
+def test_a_folder_above_the_given_one_is_taken_or_refused(cluster, tmp_path):
+    folder = write(tmp_path / "sym=A/raw/1.parquet", x=[1]).parent
+    refused = cluster.run("publish", "t", folder, check=False).returncode != 0
+    assert refused or ("sym", "VARCHAR") in columns(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, reason="a correction with another name and other times goes last")
+def test_a_correction_of_a_files_times_stays_in_place(cluster, tmp_path):
+    def hour(number):
+        return write(tmp_path / f"{number}.parquet", ts=[datetime(2027, 1, 5, number)], x=[number])
+
+    cluster.publish("t", hour(9), hour(12))
+    cluster.publish("t", hour(10), "--remove=9.parquet")
+    assert cluster.host.rows("SELECT x FROM t") == [[10], [12]]
+
+
+@pytest.mark.xfail(strict=True, reason="a folder's publish does not look for damage")
+def test_publishing_a_folder_again_mends_damage_that_nobody_has_met(cluster, tmp_path):
+    for first in (0, 9000):
+        write(tmp_path / f"lake/{first}.parquet", x=range(first, first + 9000))
+    state = f"--state-dir={tmp_path / 'state'}"
+    for _ in range(2):  # A file that has only just been written is not remembered.
+        cluster.publish("t", tmp_path / "lake", state)
+    for blob in blob_paths(cluster.origin, "*.file"):
+        data = bytearray(blob.read_bytes())
+        data[40] ^= 1
+        blob.write_bytes(data)
+    cluster.publish("t", tmp_path / "lake", state)
+    assert cluster.host.query("SELECT sum(x % 2) FROM t").get("rows") == [[9000]]
+
+
+@pytest.mark.xfail(strict=True, reason="a list's files stay leased for staging_grace after a drop")
+def test_a_drop_frees_the_files_that_a_list_brought(cluster, tmp_path):
+    file = write(tmp_path / "a.parquet", x=[1])
+    cluster.run("publish", "t", file, "--stage", tmp_path / "list")
+    cluster.run("commit", tmp_path / "list")
+    cluster.run("drop", "t", "--grace=0")
+    wait_until(lambda: not blob_paths(cluster.origin, "*.file"), "the file's removal", 5)
+
+
+@pytest.mark.xfail(strict=True, reason="a tag's retry after another commit is refused")
+def test_a_tag_can_be_retried_after_another_commit(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "1.parquet", x=[1]))
+    with open("/dev/full", "w") as full:
+        line = command_line("tag", "eod", "t", config=cluster.publisher_config)
+        subprocess.run(line, stdout=full, stderr=subprocess.DEVNULL)
+    cluster.publish("t", write(tmp_path / "2.parquet", x=[2]))
+    assert cluster.run("tag", "eod", "t", check=False).returncode == 0
