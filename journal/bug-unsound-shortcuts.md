@@ -9,6 +9,8 @@ expressions, collations, `EXCLUDE`, `lag`, `LIMIT` by percent and the alias of a
 **Fix.** The patches are `same-expression`, `deliminator-null-keys`, `wrong-shortcuts`, `collations-in-functions`,
 `window-exclusions`, `limit-percent`, `date-part-of-a-column` and `join-alias-with-using`.
 
+`substring-past-the-ends` makes `substr` of ASCII text agree with that of other text.
+
 **Test.** Their cases in tests/e2e/test_engine_patches.py, and `test_exists_on_the_same_table_matches_null_keys` in
 tests/e2e/test_sql.py.
 

@@ -204,6 +204,10 @@ CASES = {
         ("SELECT round(5000.25, -4)", ["10000"]),
     ],
     "star-replace": [("SELECT len([*COLUMNS(* REPLACE a + 1 AS a)]) FROM range(1) l(a) JOIN range(1) r(a) USING (a)", ["1"])],
+    "substring-past-the-ends": [
+        ("SELECT count(*) FROM range(-5, 6) a(o), range(-5, 6) b(n) WHERE substr('abc', o, n) <> replace(substr('ébc', o, n), 'é', 'a')", ["0"]),
+        ("SELECT substr('abc', range, 3) FROM range(-5, 1)", ["a", "ab", "abc", "bc", "c", "ab"]),
+    ],
     "try-keeps-its-input": [
         ("SELECT a FROM (VALUES (NULL, 1), (-2000000000, 2000000000)) t(a, b) WHERE TRY(a - b) IS NULL ORDER BY b", [None, "-2000000000"]),
     ],
