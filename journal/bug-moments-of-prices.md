@@ -9,5 +9,3 @@ wrong too, and `sem` too small.
 pandas does, and is null for one row.
 
 **Test.** tests/e2e/test_statistics.py, against exact arithmetic at levels up to 10^12.
-
-**Cost and limits.** One more division for each row.
