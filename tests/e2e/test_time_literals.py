@@ -41,6 +41,12 @@ def test_a_pivot_compares_values_and_names_columns_by_them(shared_cluster):
     assert ask(shared_cluster.host, sql).to_pylist() == [{"sym": "A", "A_1": 1, "two": 1, "B_3": 0}]
 
 
+def test_a_pivot_on_intervals_prefers_the_same_one_to_an_equal_one(shared_cluster):
+    spans = "unnest([INTERVAL 1 MONTH, INTERVAL 30 DAY, INTERVAL 30 DAY, INTERVAL 1 DAY]) t(span)"
+    sql = f"PIVOT {spans} ON span IN (INTERVAL '1 month', INTERVAL '30 days', '24 hours')"
+    assert rows(shared_cluster, sql) == [[1, 2, 1]]
+
+
 @pytest.mark.parametrize("zoned", ["TIMESTAMPTZ", "TIMESTAMPTZ_NS"])
 def test_local_nanoseconds_and_instants_compare_as_instants(shared_cluster, zoned):
     # The clocks go back between the two quotes.
