@@ -41,13 +41,6 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
   return extents;
 }
 
-// Other kinds of bounds may have been rounded.
-bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b) {
-  const auto* low = a ? std::get_if<format::Int128>(&*a) : nullptr;
-  const auto* high = b ? std::get_if<format::Int128>(&*b) : nullptr;
-  return low != nullptr && high != nullptr && *low < *high;
-}
-
 // A tool may read the text of `hour=09` as a number, and write `hour=9`.
 bool MayBeOneNumber(const Bounds& a, const Bounds& b) {
   const auto number = [](const Bounds& bounds) -> std::optional<double> {
@@ -72,12 +65,24 @@ bool MayShareRow(const Extent& a, const Extent& b) {
   return std::ranges::equal(a.columns, b.columns, MayShareValue);
 }
 
-format::Root WithPlacingColumns(format::Root root) {
+bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b) {
+  const auto* low = a ? std::get_if<format::Int128>(&*a) : nullptr;
+  const auto* high = b ? std::get_if<format::Int128>(&*b) : nullptr;
+  return low != nullptr && high != nullptr && *low < *high;
+}
+
+std::optional<size_t> ClockOf(const format::Root& root) {
   auto clock = std::ranges::find_if(
       root.columns, [](const auto& column) { return column.type.starts_with("TIMESTAMP"); });
   if (clock == root.columns.end())
     clock = std::ranges::find(root.columns, "DATE", &format::Column::type);
-  const uint32_t clock_id = clock == root.columns.end() ? root.next_column_id : clock->id;
+  if (clock == root.columns.end()) return std::nullopt;
+  return clock - root.columns.begin();
+}
+
+format::Root WithPlacingColumns(format::Root root) {
+  const std::optional<size_t> clock = ClockOf(root);
+  const uint32_t clock_id = clock ? root.columns[*clock].id : root.next_column_id;
   std::erase_if(root.columns,
                 [&](const auto& column) { return !column.partition && column.id != clock_id; });
   return root;

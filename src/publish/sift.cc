@@ -128,7 +128,7 @@ class Sifter {
     if (named != nullptr) {
       const bool replayed = twin && twin->name == file.entry.name && !twin->successor.empty();
       if (!replayed || MayDouble(file)) return Refuse(file, NameInUse(file.entry.name, *named));
-      return SiftRewritten(file, place, *twin, named);
+      return SiftRewritten(file, *twin, named);
     }
     if (!twin && file.from_folder && !leaving_.empty() && !IsReplaced(file)) {
       LACUNA_ASSIGN(const auto rewritten, contents_.FindWithLeavingHeir(PublishedAs(file), place));
@@ -141,7 +141,7 @@ class Sifter {
     if (MayDouble(file) || TakesPlace(file, *twin)) return Take(file, place, true);
     if (twin->in_doubt && !leaves_a_gap_ && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
     if (twin->in_doubt) return Refuse(file, RowsInDoubt(*twin));
-    if (!twin->successor.empty()) return SiftRewritten(file, place, *twin, nullptr);
+    if (!twin->successor.empty()) return SiftRewritten(file, *twin, nullptr);
     if (twin->emptied) {
       if (!IsInRemovedFolder(file) && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
       return leaves_a_gap_ ? Refuse(file, MayBeWantedBack(*twin)) : LeaveOut(file, *twin);
@@ -225,14 +225,9 @@ class Sifter {
     return given_twice ? !IsGivenTwice(file) : twin.in_doubt || twin.arriving;
   }
 
-  Result<std::vector<Published>> HeirsNear(const Heirs& heirs, const StagedFile& file) const {
-    return FilesNear(table_, root_, heirs.files, std::array{&file});
-  }
-
   // --based-on says what replaced these bytes, but not that the same rows did, nor that they
   // stayed.
-  Status SiftRewritten(const StagedFile& file, const Place& place, const Twin& twin,
-                       const NamedFile* named) {
+  Status SiftRewritten(const StagedFile& file, const Twin& twin, const NamedFile* named) {
     if (!twin.arriving && !IsInRemovedFolder(file) && IsTheVeryFile(file, twin))
       return KeepOut(file, twin);
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf({twin.name, file.published_id()}));
@@ -241,11 +236,8 @@ class Sifter {
       if (Rewrites(file) && named == nullptr) return Refuse(file, RowsInDoubt(twin));
       return LeaveOut(file, twin);
     }
-    if (named != nullptr) return Refuse(file, NameInUse(file.entry.name, *named));
-    LACUNA_ASSIGN(const std::vector<Published> near, HeirsNear(heirs, file));
-    if (twin.arriving || !near.empty()) return Refuse(file, MayBePartlyThere(twin));
-    if (ComesBack(file, twin)) return Take(file, place, false);
-    return Refuse(file, MayBeWantedBack({.name = twin.name}));
+    return Refuse(file,
+                  named != nullptr ? NameInUse(file.entry.name, *named) : MayBePartlyThere(twin));
   }
 
   // A correction must not go in beside the old rows because its folder has since been renamed, or a
@@ -265,7 +257,8 @@ class Sifter {
     LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(file.entry.name));
     if (!former || former->id == file.published_id()) return Take(file, place, false);
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(*former));
-    LACUNA_ASSIGN(const std::vector<Published> near, HeirsNear(heirs, file));
+    LACUNA_ASSIGN(const std::vector<Published> near,
+                  FilesNear(table_, root_, heirs.files, std::array{&file}));
     return near.empty() ? Take(file, place, false)
                         : Refuse(file, MayCorrect(*former, near.front()));
   }
@@ -364,9 +357,8 @@ class Sifter {
         LACUNA_TRY(Refuse(*file, held ? RowsInDoubt(twin) : MayBeWantedBack(twin)));
       }
     }
-    // The day that leaves a rolling window is simply removed.
     LACUNA_ASSIGN(const std::vector<Published> rewritten,
-                  FilesNear(table_, basis, replaced_, outputs));
+                  FindRewritten(table_, basis, replaced_, outputs));
     LACUNA_ASSIGN(const auto families, FindFamilies(table_, basis, rewritten, outputs));
     for (const Family& family : families)
       contents_.Replace(family.inputs, family.outputs, returning_);

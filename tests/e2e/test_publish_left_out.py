@@ -363,3 +363,30 @@ def test_a_late_day_beside_guarded_corrections_moves_none_of_them(cluster, table
     removals = ("--remove=2.parquet", "--remove=4.parquet")
     cluster.publish(table, tmp_path, *removals, "--based-on", basis)
     assert in_order(cluster, table)[::2] == [20, 3, 40, 5, 10]
+
+
+@pytest.mark.parametrize("moved_to", [2, 20])
+def test_an_input_whose_times_a_rewrite_changed_is_not_added_again(
+    cluster, table, tmp_path, moved_to
+):
+    first = day(tmp_path, 1)
+    basis = cluster.publish(table, first, day(tmp_path, 5))
+    cluster.publish(table, day(tmp_path, moved_to, 1), "--remove=1.parquet", "--based-on", basis)
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, first)
+
+
+def test_rows_that_were_erased_from_a_rewrite_stay_out(cluster, table, tmp_path):
+    files = day(tmp_path, 1), day(tmp_path, 2)
+    basis = cluster.publish(table, *files)
+    both = write(tmp_path / "both.parquet", pq.read_table(list(files)).to_pydict())
+    cluster.publish(table, both, "--replace-all", "--based-on", basis)
+    cluster.publish(table, "--delete-where=x = 1")
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, files[0])
+
+
+def test_a_folder_above_gives_no_value_to_a_column_of_the_files(cluster, table, tmp_path):
+    lake = write(tmp_path / "src=eu/lake/a.parquet", x=[1], src=["feed"]).parent
+    write(lake / "b.parquet", x=[2])
+    for file in sorted(lake.iterdir()):
+        cluster.publish(table, file, "--base", lake)
+    assert values(cluster, table, "src") == ["feed", None]

@@ -38,7 +38,7 @@ Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& sc
     const bool starts =
         adjacent || (first_files && IsDate(*value)) || AwaitsColumn(root, value->column);
     const auto column = std::ranges::find_if(root.columns, [&](const format::Column& known) {
-      return known.IsStoredAs(value->column, format::kVersionNumberMax);
+      return known.partition && known.IsStoredAs(value->column, format::kVersionNumberMax);
     });
     const auto same = [&](const std::string& name) {
       return starts || column == root.columns.end()

@@ -54,9 +54,14 @@ class Change:
             return contents.having(new)
         return replace(contents.without(self.hour), removed=contents.removed | {old.key})
 
+    def is_in_doubt(self, contents):
+        """A rewritten file that has lost rows may no longer show that it has the original's."""
+        old = contents.part(self.hour)
+        return bool(self.kind == "add" and old and old.rewritten and old.deleted)
+
     def is_sure(self, tier):
         """Whether the manual leaves no cause to refuse it, if its outcome is a sound one."""
-        if self.used or not self.uploaded:
+        if self.used or not self.uploaded or self.is_in_doubt(tier.contents(self.table)):
             return False
         history, head = tier.history(self.table), tier.head(self.table)
         if self.kind in ("add", "walk"):
@@ -85,7 +90,8 @@ def publish(world, table, kind, hour, revision):
     after = change.applied_to(before, world.now)
     rule = None if after else "a name that has other bytes is refused"
     arguments = ("publish", table, *change.flags(world))
-    world.commit({table: after or before}, *arguments, works=bool(after), rule=rule)
+    works = None if after and change.is_in_doubt(before) else bool(after)
+    world.commit({table: after or before}, *arguments, works=works, rule=rule)
 
 
 @step("stage", 5, kind=("add", "add", "add", "correct", "remove", "delete", "replace"))
@@ -144,7 +150,7 @@ def rewrite(world, table, back, hour):
     expectation = {"works": base is head or None}
     if not same:
         expectation = {"works": False, "rule": "a rewrite never undoes a correction"}
-    wanted = head.contents.having(replace(read, born=world.now))
+    wanted = head.contents.having(replace(read, born=world.now, rewritten=True))
     world.commit({table: wanted}, "publish", table, *flags, **expectation)
 
 

@@ -121,7 +121,9 @@ class LakeJob:
 
     def roll_window(self, number):
         """The day that leaves is sometimes wanted back."""
-        self.publish(*self.named(self.new_day()), *self.removal(number), *self.basis())
+        # A later day in the place of the latest could be that one with its times set anew.
+        basis = self.basis() if number < max(self.state.held) else []
+        self.publish(*self.named(self.new_day()), *self.removal(number), *basis)
         self.take_out(number)
         if self.draw.random() < 0.5:
             self.check()

@@ -12,6 +12,7 @@ class Part:
     born: int  # The step that put it in the table.
     deleted: frozenset = frozenset()
     at_source: int = 0  # The step that put it in a synced source.
+    rewritten: bool = False  # By another tool, with --based-on.
 
     @property
     def name(self):
