@@ -9,6 +9,9 @@ latest. Over a slow link, `t@2` gave a discarded history.
 hasty, but only until a question that it repeats in the background is answered. A fetch that read the latest without
 word of the tag asks again, and runs again at the tag or is refused.
 
+Our first version made a fetch wait 5 s for the tag and 5 more for the latest, so that silence now counts towards the head
+check's limit. A pin also asked for each tag of its versions in turn, which took minutes for thousands, and now asks once.
+
 **Test.** `test_a_pin_named_like_a_tag_gets_its_version_through_a_short_silence` and
 `test_a_number_means_what_a_slow_origin_says` in tests/e2e/test_names_and_pins.py.
 

@@ -16,6 +16,9 @@ reading one that was being killed took up to 52 ms, in which the others took its
 held at one moment, though a reader of a process's maps does keep its memory from being freed. Memory that a worker gives
 up now goes to no other for 0.3 s.
 
+A second tester found that the grant, which travels as the limit on file locks, hung every query under a finite
+`ulimit -x`. It now counts in MiB, and one that reaches that ceiling leaves the worker to the daemon's looks alone.
+
 **Test.** `test_workers_stand_still_at_the_limit_while_the_daemon_does` in tests/e2e/test_memory_limit.py, and two cases
 of `MemoryPlan`.
 

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import json
+import resource
 import time
 
 import numpy as np
@@ -70,3 +71,13 @@ def test_verify_holds_no_whole_chunk(make_cluster, tmp_path):
     before = cluster.host.peak_memory_bytes()
     cluster.host.run("verify")
     assert cluster.host.peak_memory_bytes() - before < 24_000_000
+
+
+@pytest.mark.parametrize("locks", [0, 1024])
+def test_a_limit_on_file_locks_stops_no_worker(cluster, locks):
+    host = cluster.host
+    host.stop()
+    # 10 is RLIMIT_LOCKS, for which Python has no name.
+    host.start(preexec_fn=lambda: resource.setrlimit(10, (locks, locks)))
+    sql = "SELECT median(i) FROM range(4000001) t(i)"
+    assert host.rows(sql, "--timeout=60s") == [[2_000_000]]

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import threading
+import time
 
 import numpy as np
 import pyarrow as pa
@@ -249,27 +250,23 @@ def test_rows_since_a_dropped_table_fetches_the_new_ones_rows(make_cluster):
     assert (reply["rows"], reply["stats"]["attempts"]) == (sum_of(data), 1)
 
 
-@pytest.mark.xfail(strict=True, reason="an offline host can't know of a later tag")
-def test_a_pin_does_not_stand_for_a_tag_that_was_made_while_its_host_was_off(cluster):
-    host = cluster.host
-    pinned = publish(cluster, numbers(1))
-    host.run("fetch", SUM, "--pin=eod")
-    host.stop()
-    publish(cluster, numbers(1, seed=1))
-    cluster.run("tag", "eod", "t")
-    cluster.origin.stop()
-    host.start()
-    assert host.query(SUM, at="eod").get("versions") != {"t": pinned}
-
-
-@pytest.mark.xfail(strict=True, reason="no disk is left that knew of the version")
-def test_a_host_that_lost_its_folder_refuses_origins_that_went_back(cluster, tmp_path):
-    host = cluster.host
+@pytest.mark.release_only
+def test_a_fetch_into_a_pin_waits_for_silent_origins_only_once(cluster):
     publish(cluster, numbers(1))
-    copy = copy_of(cluster.origin, tmp_path / "copy")
-    publish(cluster, numbers(1, seed=1))
-    host.rows(SUM)
-    host.destroy()
-    put_back(cluster.origin, copy)
-    host.start()
-    assert "refused" in host.query(SUM)
+    cluster.origin.pause()
+    with contextlib.closing(HostConnection(cluster.host.socket)) as link:
+        began = time.monotonic()
+        reply = link.call("/v1/fetch", {"sql": SUM, "pin": "trip"})
+    assert refusal(reply) == ("stale", "latest_unconfirmed")
+    assert time.monotonic() - began < 9.5
+
+
+def test_a_pin_remembers_every_tag_of_its_version(cluster):
+    token = publish(cluster, numbers(1))
+    for name in ("one", "two"):
+        cluster.run("tag", name, "t")
+    cluster.host.run("fetch", SUM, "--pin=trip")
+    cluster.origin.stop()
+    cluster.host.restart()
+    for name in ("one", "two"):
+        assert cluster.host.query(SUM, at=name)["versions"] == {"t": token}

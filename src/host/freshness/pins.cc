@@ -117,8 +117,14 @@ std::vector<mirror::PinRecord> Pins::RecordsOf(std::span<const std::vector<Pinne
       }
     }
   }
-  for (const std::string& name : tags) {
-    if (const auto tag = AskTag(name); tag.ok() && !tag->versions.empty()) records.push_back(*tag);
+  if (tags.empty()) return records;
+  const auto ask = [&](const net::Limit& limit) { return heads_.tier().Tags(limit); };
+  const Result<net::TagList> all = heads_.brief_asks().Ask(stop_, ask, BriefAsks::Stake::kVersion);
+  if (!all.ok()) return records;
+  for (const net::Tag& tag : all->tags) {
+    if (!tags.contains(tag.name)) continue;
+    mirror::PinRecord& record = records.emplace_back(tag.name);
+    for (const format::Token& token : tag.versions) record.versions.push_back({token});
   }
   return records;
 }

@@ -45,7 +45,8 @@ Versions::Versions(Heads& heads, const NamedVersions& named, Hindsight& hindsigh
       stop_(std::move(stop)),
       pins_(heads, stop_),
       hindsight_(hindsight),
-      tables_foreseen_(hindsight.TableCount()) {}
+      tables_foreseen_(hindsight.TableCount()),
+      waited_(std::exchange(hindsight.silence, {})) {}
 
 Result<std::vector<std::string>> Versions::ListTables() {
   const std::optional<format::VersionName>& at = named_.for_others;

@@ -35,6 +35,8 @@ struct Hindsight {
   size_t pinned_versions_tried = 0;
   // The check that the last run guessed ahead of. The next run uses it, unless it is reset.
   std::unique_ptr<HeadCheck> check;
+  // How long the origins were silent before the first run, which has that much less time.
+  Duration silence{};
   std::vector<std::string> names_in_sql;  // See preview_columns.h.
 
   size_t TableCount() const;

@@ -127,8 +127,10 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
                         const Asker& asker) {
   const std::string name = asker.user.PinName(pin);
   const Pins pins(parts.heads, asker.stop);
+  const Clock::time_point start = Clock::now();
   PinAndTag target = pin.empty() ? PinAndTag() : pins.Find(format::FoldCase(name));
-  const Run run{"fetch", parts, spec, asker, !pin.empty()};
+  Run run{"fetch", parts, spec, asker, !pin.empty()};
+  if (run.will_pin && !target.tag_known) run.silence = Clock::now() - start;
   bool tag_came_late = false;
   const auto fetch = [&](Attempt& attempt) -> Result<Json> {
     LACUNA_TRY(attempt.Execute(query::Mode::kFetch));
@@ -150,6 +152,7 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
   ReadAtTag(target, spec.named);
   LACUNA_ASSIGN(Json reply, RunAttempts(run, fetch));
   if (!tag_came_late) return reply;
+  run.silence = {};
   ReadAtTag(target, spec.named);
   return RunAttempts(run, fetch);
 }

@@ -246,6 +246,7 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
                                {run.spec.sql, run.spec.named, run.asker.user, run.asker.stop});
   LACUNA_TRY(definitions.Choose(run.spec.definitions));
   Course course;
+  course.hindsight.silence = run.silence;
   course.hindsight.names_in_sql = NamesInSql(run.spec.sql, definitions.offered());
   std::unique_ptr<Attempt> attempt;
   Result<Json> reply = Json();
@@ -286,8 +287,8 @@ Result<Json> RunUntilCancelled(const Run& run, Activity& activity, const Attempt
     timer.emplace([&](const std::stop_token& stop) { CancelAfter(timeout, activity, stop); });
   }
   const Asker asker{run.asker.observer, activity.stop(), run.asker.user};
-  Result<Json> reply =
-      RepeatAttempts({run.call, run.parts, run.spec, asker, run.will_pin}, activity, task);
+  Result<Json> reply = RepeatAttempts(
+      {run.call, run.parts, run.spec, asker, run.will_pin, run.silence}, activity, task);
   if (reply.ok()) return reply;
   // A cancellation shows up as the failure of whichever call noticed first.
   return activity.why_cancelled().value_or(AsSeenByClient(reply.error()));

@@ -27,6 +27,7 @@ struct Run {
   const QuerySpec& spec;
   const Asker& asker;
   bool will_pin = false;
+  Duration silence{};  // as in Hindsight
 };
 
 // One run, on one set of versions and in at most one worker.

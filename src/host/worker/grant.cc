@@ -13,16 +13,20 @@
 namespace lacuna::host {
 namespace {
 
-// Linux stores this limit and does not enforce it.
+// Linux stores this limit and does not enforce it. An operator may have set its ceiling all the
+// same, so it counts in large units, and a grant that reaches the ceiling is no limit.
 constexpr auto kCarrier = RLIMIT_LOCKS;
+constexpr uint64_t kUnitBytes = uint64_t{1} << 20;
+
+uint64_t InUnits(uint64_t bytes) { return (bytes / kUnitBytes) + (bytes % kUnitBytes > 0 ? 1 : 0); }
 // The kernel makes that one tick.
 constexpr timeval kLookInterval{.tv_usec = 1000};
 constexpr int kStandMilliseconds = 1;
 
 bool IsPastGrant() {
-  rlimit grant{.rlim_cur = RLIM_INFINITY};
+  rlimit grant{};
   ::getrlimit(kCarrier, &grant);
-  return OwnResidence().private_bytes > grant.rlim_cur;
+  return grant.rlim_cur < grant.rlim_max && InUnits(OwnResidence().private_bytes) > grant.rlim_cur;
 }
 
 // The signal goes to a thread that is running, so each of those soon stands here.
@@ -37,7 +41,7 @@ void StandWhilePastGrant(int /*signal*/) {
 void SetGrant(pid_t worker, uint64_t bytes) {
   rlimit limit{};
   ::getrlimit(kCarrier, &limit);
-  limit.rlim_cur = std::min<rlim_t>(bytes, limit.rlim_max);
+  limit.rlim_cur = std::min<rlim_t>(InUnits(bytes), limit.rlim_max);
   ::prlimit(worker, kCarrier, &limit, nullptr);
 }
 

@@ -1,0 +1,110 @@
+"""What hosts still get wrong. journal/bug-host-limits-left-open.md says why."""
+
+import contextlib
+import shutil
+import sqlite3
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from follow_support import Hours, mirrored_files, rest
+from host_support import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish
+
+from harness.program import run, wait_until
+from harness.tier import OriginConnection, tls_context
+
+
+@pytest.mark.xfail(strict=True, reason="an offline host can't know of a later tag")
+def test_a_pin_does_not_stand_for_a_tag_that_was_made_while_its_host_was_off(cluster):
+    host = cluster.host
+    pinned = publish(cluster, numbers(1))
+    host.run("fetch", SUM, "--pin=eod")
+    host.stop()
+    publish(cluster, numbers(1, seed=1))
+    cluster.run("tag", "eod", "t")
+    cluster.origin.stop()
+    host.start()
+    assert host.query(SUM, at="eod").get("versions") != {"t": pinned}
+
+
+@pytest.mark.xfail(strict=True, reason="no disk is left that knew of the version")
+def test_a_host_that_lost_its_folder_refuses_origins_that_went_back(cluster, tmp_path):
+    host, origin = cluster.host, cluster.origin
+    publish(cluster, numbers(1))
+    origin.stop()
+    copy = shutil.copytree(origin.data, tmp_path / "copy")
+    origin.start()
+    publish(cluster, numbers(1, seed=1))
+    host.rows(SUM)
+    host.destroy()
+    origin.destroy()
+    shutil.copytree(copy, origin.data)
+    origin.start()
+    host.start()
+    assert "refused" in host.query(SUM)
+
+
+@pytest.mark.xfail(strict=True, reason="etcd checks its list only for new connections")
+def test_a_revoked_origin_loses_its_open_connection_to_etcd(make_cluster):
+    cluster = make_cluster(origins=3)
+    outcast, member = cluster.origins[0], cluster.catalogs[0]
+    authority = cluster.directory / "authority"
+    with contextlib.closing(OriginConnection(member, tls_context(outcast.config))) as link:
+        assert link.call("GET", "/version")[0].status == 200
+        run("cert", "revoke", outcast.name, "--authority", authority)
+        shutil.copy(authority / "revoked.pem", member.config.parent)
+        with pytest.raises(OSError):
+            link.call("GET", "/version")
+
+
+@pytest.mark.xfail(strict=True, reason="hosts hear of revocations only from origins")
+def test_a_host_with_no_origin_hears_of_a_revocation_from_another(make_cluster):
+    cluster = make_cluster(hosts=3)
+    publish(cluster, numbers())
+    for host in cluster.hosts:
+        host.rows(SUM)
+    cluster.origin.stop()
+    told, other, outcast = cluster.hosts
+    authority = cluster.directory / "authority"
+    run("cert", "revoke", outcast.name, "--authority", authority)
+    shutil.copy(authority / "revoked.pem", told.config.parent)
+    wait_until((other.data / "revocations.pem").exists, "the other host to hear", timeout_s=3)
+
+
+@pytest.mark.xfail(strict=True, reason="a proven filter's column is given up at the fetch limit")
+def test_an_answer_at_the_fetch_limit_leaves_what_a_narrower_query_needs(make_cluster):
+    cluster = make_cluster(follow=False)
+    token = publish(cluster, numbers(100))
+    cluster.host.rows(f"{SUM} WHERE id >= 0", f"--fetch-limit={110 * CHUNK_BYTES}")
+    wait_until(lambda: cluster.host.status()["chunks_to_fetch_later"] == 0, "the later fill")
+    cluster.origin.stop()
+    assert "rows" in cluster.host.query(f"{SUM} WHERE id >= {GROUP_ROWS // 2}", at=token)
+
+
+@pytest.mark.xfail(strict=True, reason="a damaged excerpt drops all of its file's chunks")
+def test_a_damaged_excerpt_costs_no_chunk(make_cluster):
+    cluster = make_cluster(reuse=False, follow=False)
+    host, random = cluster.host, np.random.default_rng(0)
+    names = ["a", *(f"c{number}" for number in range(60))]
+    publish(cluster, pa.table({name: random.integers(0, 9, 40 * GROUP_ROWS) for name in names}))
+    host.rows(SUM)
+    host.stop()
+    with contextlib.closing(sqlite3.connect(host.data / "presence.db")) as database, database:
+        database.execute("UPDATE maps SET map = zeroblob(length(map)) WHERE key < 0")
+    host.start()
+    assert host.query(SUM)["stats"]["bytes_fetched"] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the list of spread files is only in memory")
+def test_a_host_that_restarts_during_a_spread_erases_it_once_it_is_abandoned(cluster, tmp_path):
+    hours, host = Hours(cluster), cluster.host
+    hours.teach([host])
+    files = mirrored_files(host)
+    staging = ("--stage", tmp_path / "list", "--spread", "--hold=60s")
+    cluster.run("publish", "t", hours.write(hours.next_rows()), *staging)
+    rest(host)
+    abandoned = set(mirrored_files(host)) - set(files)
+    host.stop()
+    hours.append("--no-spread")
+    host.start()
+    wait_until(lambda: not abandoned & set(mirrored_files(host)), "the erasure", timeout_s=3)
