@@ -111,6 +111,7 @@ CASES = {
     "drawn-once": [
         ("WITH c AS (FROM range(90000) USING SAMPLE 1000) SELECT count(*) FROM c a JOIN c b USING (range) LIMIT 5", ["1000"]),
         ("SELECT count(CASE floor(random() * 2) WHEN 0 THEN range WHEN 1 THEN -range END) FROM range(999)", ["999"]),
+        ("SELECT CASE floor(random() * 2) WHEN 0 THEN (SELECT 1) WHEN 1 THEN 2 END", Refused("in FROM first")),
         ("SELECT count(*) FROM range(999) WHERE floor(random() * 2) IN (0, 1)", ["999"]),
     ],
     "equal-or-both-null": [("SELECT a = b OR (a IS NULL AND b IS NULL) FROM (VALUES (1, NULL), (1, 1)) t(a, b)", [None, "true"])],
@@ -217,6 +218,8 @@ CASES = {
         ("SELECT list_reduce([0.01, 0.02], (a, b) -> a * (1 + b))", Refused("would be rounded")),
         ("SELECT list_reduce([8, 2], (a, b) -> a / b)", ["4"]),
         ("SELECT lag(x, 1, 0.125) OVER () FROM (SELECT 1.5 AS x)", Refused("would be rounded")),
+        ("SELECT lag(range, 1, (SELECT 0.5)) OVER () FROM range(2)", Refused("would be rounded")),
+        ("SELECT lag(range, 1, (SELECT 7)) OVER () FROM range(2)", ["7", "0"]),
         ("SELECT lag(range, 1, 7.0) OVER () FROM range(2)", ["7", "0"]),
     ],
     "unsound-rewrites": [

@@ -70,6 +70,7 @@ def test_quoted_text_beside_a_date_keeps_its_time_of_day(shared_cluster):
         "day >= '2027-01-05 12:00'": [False, True],
         "day IN ('2027-01-05 00:00', '2027-01-06 01:00')": [True, False],
         "day BETWEEN '2027-01-05 00:00:00.000000001' AND '2027-02-01'": [False, True],
+        "DATE '9999-12-31' >= '9999-12-31 10:00'": [False, False],
         "day::TIMESTAMP_S < '2027-01-05 00:00:00.25'": [True, False],
         "day >= '2027-01-05 12:00'::DATE AND day >= DATE '2027-01-05 12:00'": [True, True],
     }.items():

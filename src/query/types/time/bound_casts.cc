@@ -141,10 +141,17 @@ class Mender : public duck::LogicalOperatorVisitor {
   // Whether the cast drops a part of its text.
   ExpressionPtr Cuts(const BoundCastExpression& cast) {
     const LogicalType& type = cast.return_type;
-    const LogicalType& nanos = IsCoarse(type) ? LocalNanosType() : *NanoType(type);
-    return duck::make_uniq<duck::BoundComparisonExpression>(duck::ExpressionType::COMPARE_NOTEQUAL,
-                                                            CastTo(cast.Copy(), nanos),
-                                                            CastTo(cast.child->Copy(), nanos));
+    const auto differs_as = [&](const LogicalType& finer) {
+      return duck::make_uniq<duck::BoundComparisonExpression>(
+          duck::ExpressionType::COMPARE_NOTEQUAL, CastTo(cast.Copy(), finer),
+          CastTo(cast.child->Copy(), finer));
+    };
+    if (!IsCoarse(type)) return differs_as(*NanoType(type));
+    // Nanoseconds end in 2262.
+    duck::vector<ExpressionPtr> tests;
+    tests.push_back(differs_as(LogicalType::TIMESTAMP));
+    tests.push_back(differs_as(LocalNanosType()));
+    return AnyOf(std::move(tests));
   }
 
   bool HasPostgresMeaning(const duck::Expression& expression) const {
