@@ -82,8 +82,9 @@ def test_a_file_that_cannot_grow_gets_the_mark(shared_cluster, tmp_path):
     assert_whole_rows_and_a_mark((tmp_path / "out.csv").read_bytes())
 
 
-def test_the_cut_is_marked_after_kill_9(shared_cluster):
-    arguments = ("query", ENDLESS, "--format=csv")
+@pytest.mark.parametrize("text", ["repeat('a', 9999)", "repeat(',', 9999)"])
+def test_the_cut_is_marked_after_kill_9_in_quotes_or_not(shared_cluster, text):
+    arguments = ("query", f"SELECT range, {text} FROM range(100_000)", "--format=csv")
     with started(shared_cluster.host, *arguments, stdout=subprocess.PIPE) as query:
         wait_until(lambda: waits_to_write(query, query.stdout), "a full pipe")
         query.kill()
@@ -91,5 +92,16 @@ def test_the_cut_is_marked_after_kill_9(shared_cluster):
     assert output.endswith(MARK)
     with pytest.raises(pandas.errors.ParserError):
         pandas.read_csv(io.BytesIO(output))
+    with pytest.raises(csv.Error):
+        list(csv.reader(io.StringIO(output.decode())))
+
+
+@pytest.mark.xfail(strict=True, reason="a reader that forgives an unclosed quote takes the mark")
+def test_a_lenient_reader_fails_after_a_signal(shared_cluster):
+    arguments = ("query", ENDLESS, "--format=csv")
+    with started(shared_cluster.host, *arguments, stdout=subprocess.PIPE) as query:
+        wait_until(lambda: waits_to_write(query, query.stdout), "a full pipe")
+        query.terminate()
+        output = query.stdout.read()
     with pytest.raises(csv.Error):
         list(csv.reader(io.StringIO(output.decode())))

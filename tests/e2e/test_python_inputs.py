@@ -117,6 +117,12 @@ def test_a_result_that_python_cannot_hold_is_not_changed(host, shared_cluster):
             convert()
 
 
+@pytest.mark.xfail(strict=True, reason="Arrow has no infinite time")
+def test_an_infinite_time_is_not_given_as_a_real_one(host):
+    with pytest.raises(lacuna.Error):
+        host.sql("SELECT 'infinity'::TIMESTAMP_NS").to_pandas()
+
+
 def test_the_command_line_keeps_a_lone_list(shared_cluster):
     for given, found in [("[[2200]]", [2200]), ("[[]]", []), ("[[1,2]]", [1, 2])]:
         for flags in (["--params", given], [f"--params={given}"]):

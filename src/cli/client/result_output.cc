@@ -40,6 +40,13 @@ void WriteCsvCutMark() {
   if (::write(STDOUT_FILENO, kCsvCutMark.data(), kCsvCutMark.size()) > 0) DismissLastWord();
 }
 
+// A killed command may have stopped inside a quoted field. So a line that has too many fields for
+// some readers, and too long a one for others, stands on either side of a quote.
+std::string MarkAfterAnyByte() {
+  const std::string line = std::string(kCsvFieldsMax, ',') + std::string(kCsvFieldBytesMax, ' ');
+  return std::format("\n{0}\n\"\n{0}\n{1}", line, kCsvCutMark);
+}
+
 void DieBy(int signal) {
   std::signal(signal, SIG_DFL);
   std::raise(signal);
@@ -160,12 +167,7 @@ Status ResultOutput::Write(std::string_view piece) {
   if (!std::exchange(begun_, true)) {
     // Only for speed, and only if it is a pipe. CSV leaves some room for a cut.
     ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, is_csv_ ? kPipeBytes / 2 : kPipeBytes);
-    if (is_csv_ && TerminalWidth() == 0) {
-      // A killed command may have stopped inside a quoted field, which the mark would close. So a
-      // line comes first that has too many fields for some readers, and too long a one for others.
-      LACUNA_TRY(LeaveLastWord(std::format("\n{0:,>{1}}{0:{2}}\n{3}", "", kCsvFieldsMax,
-                                           kCsvFieldBytesMax, kCsvCutMark)));
-    }
+    if (is_csv_ && TerminalWidth() == 0) LACUNA_TRY(LeaveLastWord(MarkAfterAnyByte()));
     if (is_csv_) CatchSignalsForCsv();
   }
   const auto write = is_csv_ ? WriteCsv : WriteAll;
