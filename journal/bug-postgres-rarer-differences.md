@@ -12,13 +12,14 @@ listed six more. In each the engine has a function of the same name, which the d
 | Fields of a difference of nanoseconds, and `-` and `~` of unsigned integers | `DISTINCT ON` beside `unnest`, and a `bpchar` that ends in a blank |
 | `ORDER BY x COLLATE "C"`, and four names of columns | A recursion or a `lag` that would cut a value, and a month plus nanoseconds |
 
+Days were first added through `timezone`. That went again once `zoned-arithmetic.patch` had mended the engine's own `+`.
+
 The checks of floats and infinite times wrap the functions' callbacks, so those filters still prune. That missed constants,
 whose fields the binder turns into NULL before any plan exists. `COLLATE` was first blamed on the gateway, but it is the
 engine that prefers the alias.
 
 `percentile_disc` of a fraction that is no quarter now sorts a list. Roots and variances of `NUMERIC`s are still floats.
-A `RANGE` of days now has its ends where PostgreSQL's `+` puts them, but in the hour after a clock change PostgreSQL never
-moves an end backwards, and the engine does. A `generate_series` by days still takes the first of a repeated hour.
+In the hour after a clock change PostgreSQL never moves the end of a `RANGE` backwards, and the engine still does.
 
 Tests: `WHOLE` and `DOUBTFUL` in `tests/e2e/postgres_statements.py`, and `test_days_are_added_alike_where_clocks_change` and
 `test_nanoseconds_and_unsigned_integers_mean_what_their_likes_do` in `tests/e2e/test_postgres_dialect.py`.

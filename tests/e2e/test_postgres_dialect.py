@@ -100,7 +100,7 @@ def test_whole_statements_are_answered_alike(pair):
 
 def test_days_are_added_alike_where_clocks_change(pair):
     times = "(SELECT start + n * INTERVAL '30 minutes' AS tz, n FROM generate_series(0, 150) n, (VALUES (TIMESTAMPTZ '2027-03-13'), ('2027-11-06'), ('2027-10-06')) v (start)) s"
-    shifts = ["+ INTERVAL '1 day'", "- INTERVAL '1 day'", "+ INTERVAL '1 month'", "+ INTERVAL '1 day 12 hours'", "+ n % 2 * INTERVAL '1 day'", "+ INTERVAL '0 days'"]  # fmt: skip
+    shifts = ["+ INTERVAL '1 day'", "- INTERVAL '1 day'", "+ INTERVAL '1 month'", "+ INTERVAL '1 day 12 hours'", "+ n % 2 * INTERVAL '1 day'", "+ INTERVAL '0 days'", "+ INTERVAL '1 month 1 day'", "- INTERVAL '1 day 12 hours'", "+ INTERVAL '-1 month 30 days 1 hour'"]  # fmt: skip
     assert_alike(pair, "SET TIME ZONE 'America/New_York'")
     for shift in shifts:
         assert_alike(pair, f"SELECT (tz {shift})::text FROM {times} ORDER BY tz")
@@ -120,7 +120,6 @@ def test_nanoseconds_and_unsigned_integers_mean_what_their_likes_do(pair):
 
 
 STILL_DIFFERENT = [
-    "SELECT g::text FROM generate_series(TIMESTAMPTZ '2027-11-06 01:30', TIMESTAMPTZ '2027-11-08', '1 day') g",
     "SELECT count(*) OVER (ORDER BY g RANGE INTERVAL '1 day' PRECEDING) FROM generate_series(TIMESTAMPTZ '2027-11-06', TIMESTAMPTZ '2027-11-09', '30 minutes') g ORDER BY g",
     "SELECT id FROM t JOIN (SELECT 3.0 AS id) s USING (id)",
     "SELECT * FROM (SELECT id, id FROM t WHERE id = 1) s",

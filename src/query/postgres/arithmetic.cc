@@ -4,13 +4,10 @@
 
 #include "duckdb/common/vector_operations/binary_executor.hpp"
 #include "duckdb/common/vector_operations/vector_operations.hpp"
-#include "duckdb/planner/expression/bound_case_expression.hpp"
-#include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "query/postgres/casts.h"
 #include "query/postgres/numeric.h"
 #include "query/postgres/spans.h"
-#include "query/prune/monotone_rules.h"
 #include "query/query_state.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
@@ -115,56 +112,6 @@ void RunScaled(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& resu
       rows.data[0], rows.data[1], result, rows.size(), kDivides ? Divided : Multiplied);
 }
 
-void RunField(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
-  duck::BinaryExecutor::Execute<duck::interval_t, int32_t, duck::interval_t>(
-      rows.data[0], rows.data[1], result, rows.size(), [](duck::interval_t span, int32_t field) {
-        return duck::interval_t{field == 0 ? span.months : 0, field == 1 ? span.days : 0,
-                                field == 2 ? span.micros : 0};
-      });
-}
-
-// Where the clocks show a time twice PostgreSQL takes the later, as `timezone` does. The engine's +
-// takes the one with the offset that the instant had before.
-ExpressionPtr ShiftOnCalendar(ClientContext& context, const std::string& operation,
-                              ExpressionPtr instant, ExpressionPtr span) {
-  const std::string zone = context.GetClientProperties().time_zone;
-  ExpressionPtr local = Call(context, "timezone", Constant(duck::Value(zone)), std::move(instant));
-  return Call(context, "timezone", Constant(duck::Value(zone)),
-              Call(context, operation, std::move(local), std::move(span)));
-}
-
-// Months first, then days, then time.
-ExpressionPtr Shift(ClientContext& context, const std::string& operation, ExpressionPtr instant,
-                    ExpressionPtr span) {
-  if (context.GetClientProperties().time_zone == "UTC")
-    return Call(context, operation, std::move(instant), std::move(span));
-  const auto field = [&](int32_t which) {
-    ExpressionPtr part =
-        Call(context, "__pg_field", CopyOf(*span), Constant(duck::Value::INTEGER(which)));
-    const auto value = ConstantValue(context, *part);
-    return value ? Constant(*value) : std::move(part);
-  };
-  const duck::Value none = duck::Value::INTERVAL(0, 0, 0);
-  const auto is_none = [&](const duck::Expression& part) {
-    const auto value = ConstantValue(context, part);
-    return value && duck::Value::NotDistinctFrom(*value, none);
-  };
-  for (const int32_t which : {0, 1}) {
-    ExpressionPtr part = field(which);
-    if (is_none(*part)) continue;
-    ExpressionPtr moved = ShiftOnCalendar(context, operation, CopyOf(*instant), CopyOf(*part));
-    if (!part->IsFoldable()) {
-      auto stays = duck::make_uniq<duck::BoundComparisonExpression>(
-          duck::ExpressionType::COMPARE_EQUAL, std::move(part), Constant(none));
-      moved = duck::make_uniq<duck::BoundCaseExpression>(std::move(stays), std::move(instant),
-                                                         std::move(moved));
-    }
-    instant = std::move(moved);
-  }
-  if (is_none(*field(2))) return instant;
-  return Call(context, operation, std::move(instant), field(2));
-}
-
 }  // namespace
 
 ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, ExpressionPtr left,
@@ -184,10 +131,6 @@ ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, E
     return Call(context, "__pg_scaled*", std::move(right), std::move(left));
   if (scales && a == LogicalType::INTERVAL && b.IsNumeric())
     return Call(context, "__pg_scaled" + operation, std::move(left), std::move(right));
-  if (operation == "+" && a == LogicalType::INTERVAL && IsInstant(b))
-    return Shift(context, operation, std::move(right), std::move(left));
-  if (IsInstant(a) && b == LogicalType::INTERVAL)
-    return Shift(context, operation, std::move(left), std::move(right));
   if (operation == "/" && IsInteger(a) && IsInteger(b))
     return DivideIntegers(context, std::move(left), std::move(right));
   const bool exact = IsExact(a) && IsExact(b);
@@ -221,7 +164,6 @@ void RegisterArithmetic(duck::ExtensionLoader& loader) {
   for (const char* operation : {"/", "//", "%"})
     add({std::string(kChecked) + operation, {any, any}, any, nullptr, BindChecked});
   const LogicalType span = LogicalType::INTERVAL;
-  add({"__pg_field", {span, LogicalType::INTEGER}, span, RunField});
   add({"__pg_scaled*", {span, LogicalType::DOUBLE}, span, RunScaled<false>});
   add({"__pg_scaled/", {span, LogicalType::DOUBLE}, span, RunScaled<true>});
 }

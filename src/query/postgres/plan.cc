@@ -12,11 +12,9 @@
 #include "duckdb/planner/logical_operator_visitor.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_set_operation.hpp"
-#include "query/postgres/arithmetic.h"
 #include "query/postgres/casts.h"
 #include "query/postgres/fences.h"
 #include "query/postgres/numeric.h"
-#include "query/prune/monotone_rules.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query::postgres {
@@ -76,17 +74,6 @@ void CheckDefault(duck::BoundWindowExpression& window) {
   const BoundCastExpression* cast = window.default_expr ? AsCast(*window.default_expr) : nullptr;
   if (cast != nullptr && Loses(cast->child->return_type, cast->return_type))
     throw duck::NotImplementedException("give lag or lead a default of its column's type");
-}
-
-// The binder has made the ends of a RANGE with the engine's own + and -.
-void MendFrame(duck::ClientContext& context, duck::BoundWindowExpression& window) {
-  for (ExpressionPtr* end : {&window.start_expr, &window.end_expr}) {
-    if (!*end || (*end)->GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) continue;
-    auto& call = (*end)->Cast<duck::BoundFunctionExpression>();
-    if (!IsInstant(call.return_type) || call.children.size() != 2) continue;
-    *end = Arithmetic(context, call.function.name, std::move(call.children[0]),
-                      std::move(call.children[1]));
-  }
 }
 
 // The engine gives each step of a recursion the types of its start. MendCast sees to a DECIMAL.
@@ -191,7 +178,6 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
       CompareAsDoubles(context, parts);
     } else if (kind == ExpressionClass::BOUND_WINDOW) {
       CheckDefault(expression->Cast<duck::BoundWindowExpression>());
-      MendFrame(context, expression->Cast<duck::BoundWindowExpression>());
     } else if (BoundCastExpression* cast = AsCast(*expression)) {
       MendCast(context, *cast, expression);
     }
