@@ -12,6 +12,9 @@ around that were reasoned through and dropped. Raising in a worker after the blo
 Leaving `os.environ` alone would lose the snapshot in `os.system`. So the environment still changes, but under a lock that
 `Popen` takes too. That should also end the `EFAULT` that a tester saw once, which was not reproduced.
 
+A later tester found that a task which was given outside any block borrowed one that opened afterwards. A task now borrows
+only from those that were open when it was given.
+
 It costs those wrappers, and `Popen` starts one program at a time. A thread that a block starts now keeps its snapshot.
 
 Tests: `tests/e2e/test_python_snapshots.py`. One assertion there had required the latest version in a thread pool.

@@ -34,7 +34,8 @@ class _Task:
 
     def __init__(self, function: Function, *, by_thread: bool = False) -> None:
         self._function = function
-        self._work = _held.Held(_held.held.get().blocks, by_thread=by_thread)
+        lenders = None if by_thread else _held.lenders()
+        self._work = _held.Held(_held.held.get().blocks, by_thread=by_thread, lenders=lenders)
         # Now, since a pool pickles later, when this process may have gone on to another task.
         self._inherited = _held.for_process(_held.Held())
 
@@ -47,12 +48,19 @@ class _Task:
 
     def __reduce__(self) -> tuple[Any, ...]:
         snapshots = _held.over(self._inherited, self._work.blocks)
-        return functools.partial, (_run_in_worker, snapshots, self._function)
+        return functools.partial, (
+            _run_in_worker,
+            snapshots,
+            bool(self._work.lenders),
+            self._function,
+        )
 
 
-def _run_in_worker(snapshots: BySocket, function: Function, /, *args: Any, **kwargs: Any) -> Any:
+def _run_in_worker(
+    snapshots: BySocket, had_lenders: bool, function: Function, /, *args: Any, **kwargs: Any
+) -> Any:
     install()
-    with _held.inheriting(snapshots):
+    with _held.inheriting(snapshots, trusts_hosts=had_lenders):
         return function(*args, **kwargs)
 
 

@@ -18,6 +18,8 @@ from typing import Any
 from lacuna import _environment
 from lacuna._environment import EVERY_HOST, BySocket, Tokens
 
+_POOLS = ("concurrent.futures.thread", "multiprocessing.pool")
+
 _serials = itertools.count()
 
 
@@ -45,6 +47,8 @@ class Held:
     own: tuple[Block, ...] = ()
     # A thread outlives the block that started it, and may go on to serve another.
     by_thread: bool = False
+    # For a pool's task, the blocks that were open when it was given. It borrows from no later one.
+    lenders: tuple[Block, ...] | None = None
 
     @property
     def blocks(self) -> tuple[Block, ...]:
@@ -56,6 +60,8 @@ class _Process:
     inherited: BySocket
     # Replaced and never changed, so that reading needs no lock.
     open: tuple[Block, ...] = ()
+    # False in a pool's task whose `Host` can only have been pickled in a later block.
+    trusts_hosts: bool = True
 
 
 _NONE = Held()
@@ -89,6 +95,15 @@ def _join(tokens: Tokens, more: Mapping[str, str | None]) -> None:
         tokens[table] = token if tokens.get(table, token) == token else None
 
 
+def lenders() -> tuple[Block, ...]:
+    """The blocks from which the running code may borrow."""
+    if (given := held.get().lenders) is not None:
+        return given
+    # A pool's task that says nothing was given before any block was opened.
+    target = getattr(threading.current_thread(), "_target", None)
+    return () if getattr(target, "__module__", "") in _POOLS else _process.open
+
+
 def for_process(work: Held) -> BySocket:
     """What another process must read to do that work."""
     return over(_process.inherited, work.blocks)
@@ -112,14 +127,14 @@ def become(inherited: BySocket) -> None:
 
 
 @contextmanager
-def inheriting(snapshots: BySocket) -> Iterator[None]:
+def inheriting(snapshots: BySocket, *, trusts_hosts: bool) -> Iterator[None]:
     """For one task of a pool's process."""
     before = _process.inherited
-    _change(inherited=snapshots)
+    _change(inherited=snapshots, trusts_hosts=trusts_hosts)
     try:
         yield
     finally:
-        _change(inherited=before)
+        _change(inherited=before, trusts_hosts=True)
 
 
 @contextmanager
@@ -170,8 +185,9 @@ class Scope:
         tokens = _environment.for_socket(over({}, blocks), self.socket)
         is_left_over = work.by_thread and not work.own and not set(blocks) & set(_process.open)
         if borrows and (is_left_over or not blocks):
-            _join(tokens, self._borrowed())
-        return self._carried | _environment.for_socket(_process.inherited, self.socket) | tokens
+            _join(tokens, self._borrowed(lenders()))
+        carried = self._carried if _process.trusts_hosts else {}
+        return carried | _environment.for_socket(_process.inherited, self.socket) | tokens
 
     def _obeys(self, block: Block, *, is_handed: bool) -> bool:
         if block.scope is None or block.scope is self:
@@ -180,11 +196,11 @@ class Scope:
             is_handed or self.follows_all or self._serial > block.serial
         )
 
-    def _borrowed(self) -> Tokens:
+    def _borrowed(self, blocks: tuple[Block, ...]) -> Tokens:
         return _agreed(
             [
                 block
-                for block in _process.open
+                for block in blocks
                 if block.socket in (self.socket, EVERY_HOST)
                 and (block.scope is self or self.follows_all or block in self._made_in)
             ]
@@ -193,7 +209,7 @@ class Scope:
     def __getstate__(self) -> dict[str, Any]:
         # A queue pickles in a thread of its own, so that thread's blocks mean nothing.
         inherited = _environment.for_socket(_process.inherited, self.socket)
-        carried = self._carried | inherited | self._borrowed()
+        carried = self._carried | inherited | self._borrowed((*lenders(), *held.get().own))
         return {"socket": self.socket, "follows_all": self.follows_all, "_carried": carried}
 
     def __setstate__(self, state: dict[str, Any]) -> None:

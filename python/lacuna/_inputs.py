@@ -109,8 +109,16 @@ def _exact(column: pa.ChunkedArray, source: Any) -> Any:
     has_times = any(map(pa.types.is_temporal, _parts(column.type)))
     if not has_times or str(getattr(source, "dtype", "")) != "object":
         return column
-    valid = column.is_valid().to_pylist()
-    return _array([value if ok else None for value, ok in zip(source, valid, strict=True)])
+    return _array(list(map(_with_nulls_of, column.to_pylist(), source)))
+
+
+def _with_nulls_of(converted: Any, value: Any) -> Any:
+    """`value` with None wherever Arrow has made a null of it, as it does of pandas' NaN."""
+    if isinstance(converted, dict) and isinstance(value, Mapping):
+        return {key: _with_nulls_of(converted.get(key), one) for key, one in value.items()}
+    if isinstance(converted, list):
+        return list(map(_with_nulls_of, converted, value))
+    return None if converted is None else value
 
 
 def _array(values: list[Any]) -> pa.Array:
@@ -129,10 +137,10 @@ def _array(values: list[Any]) -> pa.Array:
         return pa.array([None if value is None else str(value) for value in values])
     if any(issubclass(kind, date | time | timedelta) for kind in kinds):
         return _times(values)
-    if {kind.__name__ for kind in kinds} == {"datetime64"}:
-        # Arrow fails on days, and on a list of several units.
-        numpy = sys.modules["numpy"]
-        return pa.array(numpy.array(values, "datetime64"))
+    is_numpy_time = {kind.__name__ for kind in kinds} == {"datetime64"}
+    if is_numpy_time and len({value.dtype for value in values if value is not None}) == 1:
+        # Arrow takes days only in an array. Of several units NumPy would take one, and overflow.
+        return pa.array(sys.modules["numpy"].array(values, "datetime64"))
     try:
         return pa.array(values)
     except OverflowError:

@@ -94,14 +94,3 @@ def test_the_cut_is_marked_after_kill_9_in_quotes_or_not(shared_cluster, text):
         pandas.read_csv(io.BytesIO(output))
     with pytest.raises(csv.Error):
         list(csv.reader(io.StringIO(output.decode())))
-
-
-@pytest.mark.xfail(strict=True, reason="a reader that forgives an unclosed quote takes the mark")
-def test_a_lenient_reader_fails_after_a_signal(shared_cluster):
-    arguments = ("query", ENDLESS, "--format=csv")
-    with started(shared_cluster.host, *arguments, stdout=subprocess.PIPE) as query:
-        wait_until(lambda: waits_to_write(query, query.stdout), "a full pipe")
-        query.terminate()
-        output = query.stdout.read()
-    with pytest.raises(csv.Error):
-        list(csv.reader(io.StringIO(output.decode())))

@@ -145,10 +145,3 @@ def test_a_folder_takes_one_export_at_a_time(shared_cluster, tmp_path):
     assert begun.exists()
     os.close(folder)
     assert_exported(shared_cluster, "busy", tmp_path / "out")
-
-
-@pytest.mark.xfail(strict=True, reason="pyarrow infers no dates from folders")
-def test_pyarrow_gets_dates_from_folders(shared_cluster, tmp_path):
-    write(tmp_path / "in/day=2027-01-05/a.parquet", x=[1])
-    shared_cluster.publish("dated", tmp_path / "in")
-    assert_exported(shared_cluster, "dated", tmp_path / "out")

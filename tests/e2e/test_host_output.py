@@ -98,12 +98,6 @@ def test_csv_of_one_column_never_writes_both_alike(host):
     assert done.returncode == 1 and "second column" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a blank line is the only other spelling")
-def test_a_lone_null_in_csv_is_not_written_as_empty_text(host):
-    null, empty = (output(host, f"SELECT {v}::TEXT AS a", "csv").stdout for v in ("NULL", "''"))
-    assert null != empty
-
-
 def test_the_fields_of_a_row_get_names(host):
     assert host.rows("SELECT [(1, (2, 3))]") == [[[{"v1": 1, "v2": {"v1": 2, "v2": 3}}]]]
 

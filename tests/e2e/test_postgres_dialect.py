@@ -119,21 +119,6 @@ def test_nanoseconds_and_unsigned_integers_mean_what_their_likes_do(pair):
         assert answer(pair[0], f"SELECT {item} {rows.format('TIMESTAMP_NS', 'int8')}") == REFUSED
 
 
-STILL_DIFFERENT = [
-    "SELECT count(*) OVER (ORDER BY g RANGE INTERVAL '1 day' PRECEDING) FROM generate_series(TIMESTAMPTZ '2027-11-06', TIMESTAMPTZ '2027-11-09', '30 minutes') g ORDER BY g",
-    "SELECT id FROM t JOIN (SELECT 3.0 AS id) s USING (id)",
-    "SELECT * FROM (SELECT id, id FROM t WHERE id = 1) s",
-    "SELECT percentile_disc(ARRAY[0.07]) WITHIN GROUP (ORDER BY g) FROM generate_series(1, 100) g",
-]  # fmt: skip
-
-
-@pytest.mark.xfail(strict=True, reason="docs/postgres.md lists these differences")
-@pytest.mark.parametrize("index", range(len(STILL_DIFFERENT)))
-def test_the_remaining_differences(pair, index):
-    assert_alike(pair, "SET TIME ZONE 'America/New_York'")
-    assert_alike(pair, STILL_DIFFERENT[index])
-
-
 def test_a_parameter_has_one_type_in_all_its_uses(pair):
     for db in pair:
         db.execute("SET TIME ZONE 'America/New_York'")

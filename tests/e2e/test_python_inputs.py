@@ -47,6 +47,12 @@ def test_nanoseconds_arrive_at_any_depth(host, value):
         assert found["v"][0] == value, mine
 
 
+def test_a_nested_nan_of_pandas_stays_null_beside_a_time(host):
+    mine = pd.DataFrame({"v": [{"ts": MOMENT, "px": [np.nan, 1.5]}]})
+    found = host.sql("SELECT v.px FROM mine", tables={"mine": mine}).to_arrow()
+    assert found[0].to_pylist() == [[None, 1.5]]
+
+
 def test_numpy_days_are_dates(host):
     days = np.array(["2027-01-05", "NaT"], "datetime64[D]")
     found = host.sql("SELECT ? AS one, ? AS all", [days[0], days]).to_arrow().to_pylist()
@@ -83,6 +89,7 @@ def test_a_frame_keeps_its_key_and_its_periods(host):
         [2**53 + 1, 0.5],
         [[dt.date(2027, 1, 5)], [dt.datetime(2027, 1, 5, 9)]],
         [LAG, 5],
+        [np.datetime64("2027-01-05", "ns"), np.datetime64("9999-12-31", "s")],
         dt.time(9, tzinfo=dt.UTC),
         pa.MonthDayNano([1, 0, 7]),
         pd.DateOffset(day=15),
@@ -115,12 +122,6 @@ def test_a_result_that_python_cannot_hold_is_not_changed(host, shared_cluster):
     ):
         with pytest.raises(lacuna.Error):
             convert()
-
-
-@pytest.mark.xfail(strict=True, reason="Arrow has no infinite time")
-def test_an_infinite_time_is_not_given_as_a_real_one(host):
-    with pytest.raises(lacuna.Error):
-        host.sql("SELECT 'infinity'::TIMESTAMP_NS").to_pandas()
 
 
 def test_the_command_line_keeps_a_lone_list(shared_cluster):

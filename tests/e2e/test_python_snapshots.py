@@ -188,6 +188,17 @@ def test_a_thread_that_outlives_its_block_does_not_serve_the_next(config):
     assert outcome == ["bad_version"]
 
 
+def test_a_task_does_not_read_a_later_snapshot(config):
+    host, go = lacuna.connect(config), threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        for _ in range(2):  # The first may come before any snapshot of this process.
+            go.clear()
+            early = pool.submit(lambda: go.wait() and count(host))
+            with host.snapshot("t", at="t@1"):
+                go.set()
+                assert early.result() == 3
+
+
 def test_asyncio_tasks_keep_to_their_own(config):
     host = lacuna.connect(config)
 

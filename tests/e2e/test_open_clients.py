@@ -1,0 +1,90 @@
+"""Known bugs of the clients and of export. Each test is expected to fail."""
+
+import csv
+import datetime as dt
+import io
+import subprocess
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from host_support import started
+from publishing import write
+from test_csv_files import ENDLESS, waits_to_write
+
+import lacuna
+from harness.postgres import postgres_for, real_postgres
+from harness.program import wait_until
+
+DIFFERENCES = {
+    "range": "SELECT count(*) OVER (ORDER BY g RANGE INTERVAL '1 day' PRECEDING) FROM generate_series(TIMESTAMPTZ '2027-11-06', TIMESTAMPTZ '2027-11-09', '30 minutes') g ORDER BY g",
+    "using": "SELECT id FROM (SELECT 3 AS id) a JOIN (SELECT 3.0 AS id) b USING (id)",
+    "twins": "SELECT * FROM (SELECT 1 AS id, 2 AS id) s",
+    "percentile": "SELECT percentile_disc(ARRAY[0.07]) WITHIN GROUP (ORDER BY g) FROM generate_series(1, 100) g",
+    "root": "SELECT sqrt(2.0)",
+}  # fmt: skip
+
+
+@pytest.fixture(scope="module")
+def servers(shared_cluster):
+    with postgres_for(shared_cluster.host) as ours, real_postgres() as real:
+        yield ours, real
+
+
+@pytest.mark.xfail(strict=True, reason="the port gives another value, type or name than PostgreSQL")
+@pytest.mark.parametrize("name", DIFFERENCES)
+def test_the_port_answers_as_postgresql_does(servers, name):
+    answers = []
+    for server in servers:
+        with psycopg.connect(server.address) as db:
+            cursor = db.execute("SET TIME ZONE 'America/New_York'").execute(DIFFERENCES[name])
+            answers.append(
+                ([column.name for column in cursor.description], repr(cursor.fetchall()))
+            )
+    assert answers[0] == answers[1]
+
+
+@pytest.mark.xfail(strict=True, reason="a reader that forgives an unclosed quote takes the mark")
+def test_a_lenient_reader_fails_on_csv_that_a_signal_cut(shared_cluster):
+    arguments = ("query", ENDLESS, "--format=csv")
+    with started(shared_cluster.host, *arguments, stdout=subprocess.PIPE) as query:
+        wait_until(lambda: waits_to_write(query, query.stdout), "a full pipe")
+        query.terminate()
+        output = query.stdout.read()
+    with pytest.raises(csv.Error):
+        list(csv.reader(io.StringIO(output.decode())))
+
+
+@pytest.mark.xfail(strict=True, reason="a null that is alone on its line is written as empty text")
+def test_a_lone_null_in_csv_is_no_empty_text(shared_cluster):
+    null, empty = (
+        shared_cluster.host.run("query", f"SELECT {value}::TEXT AS a", "--format=csv").stdout
+        for value in ("NULL", "''")
+    )
+    assert null != empty
+
+
+@pytest.mark.xfail(strict=True, reason="pyarrow gives the dates of an export's folders as text")
+def test_pyarrow_gets_dates_from_an_export(shared_cluster, tmp_path):
+    write(tmp_path / "in/day=2027-01-05/a.parquet", x=[1])
+    shared_cluster.publish("dated", tmp_path / "in")
+    shared_cluster.run("export", "dated", tmp_path / "out")
+    assert pq.read_table(tmp_path / "out")["day"].to_pylist() == [dt.date(2027, 1, 5)]
+
+
+@pytest.mark.xfail(strict=True, reason="an infinite time arrives as one in 2262")
+def test_an_infinite_time_is_not_given_as_a_real_one(shared_cluster):
+    with pytest.raises(lacuna.Error):
+        lacuna.connect(shared_cluster.host.config).sql(
+            "SELECT 'infinity'::TIMESTAMP_NS"
+        ).to_pandas()
+
+
+@pytest.mark.xfail(strict=True, reason="pyarrow can't read a null fixed-size list from Parquet")
+def test_parquet_with_a_null_array_can_be_read(shared_cluster):
+    sql = "SELECT unnest([[1, 2]::INT[2], NULL]) AS a"
+    arguments = ("query", sql, "--format=parquet")
+    with started(shared_cluster.host, *arguments, stdout=subprocess.PIPE) as query:
+        output = query.stdout.read()
+    assert pq.read_table(pa.BufferReader(output))["a"].to_pylist() == [[1, 2], None]
