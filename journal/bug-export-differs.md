@@ -18,6 +18,9 @@ last renames left a readable part. Names now get their place before them where t
 While the files move, an unreadable file lies among them. Renaming the whole folder would have been atomic, but would take
 it from under a shell that is in it, and fails on a mount point.
 
+The first comparison of types also told `string` from `large_string`, and so rewrote a folder that pyarrow and Polars had
+both written. A table made from that export no longer knew the originals, and took them again. A third tester found that.
+
 Rewriting everything would have been simpler, but would lose the usual layout and the writers' metadata. More files are
 rewritten than before, those with floats can be larger, and each footer is read twice.
 

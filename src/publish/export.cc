@@ -40,7 +40,13 @@ std::string TypesForOthers(std::string_view file_metadata) {
     const arrow::Status read =
         parquet::arrow::FromParquetSchema(metadata->schema(), parquet::ArrowReaderProperties(),
                                           metadata->key_value_metadata(), &schema);
-    return read.ok() ? schema->ToString() : "";
+    std::string types = read.ok() ? schema->ToString() : "";
+    // Readers mix these layouts of one type, as pyarrow and Polars write them.
+    for (const std::string_view layout : {"large_", "_view"}) {
+      for (size_t at = 0; (at = types.find(layout, at)) != std::string::npos;)
+        types.erase(at, layout.size());
+    }
+    return types;
   } catch (const std::exception&) {
     return "";
   }

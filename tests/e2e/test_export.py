@@ -145,3 +145,15 @@ def test_a_folder_takes_one_export_at_a_time(shared_cluster, tmp_path):
     assert begun.exists()
     os.close(folder)
     assert_exported(shared_cluster, "busy", tmp_path / "out")
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_files_of_two_writers_are_both_copied(shared_cluster, tmp_path, first):
+    table, columns = f"writers{first}", {"s": ["a"], "b": [b"a"], "l": [["a"]]}
+    write(tmp_path / f"in/{first}.parquet", columns | {"x": [0]})
+    pl.DataFrame(columns | {"x": [1]}).write_parquet(tmp_path / f"in/{1 - first}.parquet")
+    shared_cluster.publish(table, tmp_path / "in")
+    assert_exported(shared_cluster, table, tmp_path / "out")
+    for name in ("0.parquet", "1.parquet"):
+        writers = {pq.read_metadata(tmp_path / side / name).created_by for side in ("in", "out")}
+        assert len(writers) == 1
