@@ -294,6 +294,7 @@ Status SchemaChange::CheckNames(const StagedFile& file) {
 Status SchemaChange::Admit(const StagedFile& file) {
   const bool is_new = file.entry.written_at == 0;
   if (is_new) LACUNA_TRY(CheckNames(file));
+  const size_t to_come = to_come_.size();
   const auto& columns = file.schema->columns;
   std::vector<std::optional<Bounds>> bounds(columns.size() * 2);
   for (auto& [index, known] : file.entry.bounds.All()) {
@@ -307,7 +308,8 @@ Status SchemaChange::Admit(const StagedFile& file) {
     LACUNA_TRY(AdmitColumn(name, {columns[i].type, std::move(bounds[i]).value_or(Bounds()),
                                   std::move(bounds[columns.size() + i])}));
   }
-  return {};
+  // The first file of a renamed column has only now made its names one.
+  return is_new && to_come_.size() < to_come ? CheckNames(file) : Status();
 }
 
 // Of published files, only the footers tell whether they have a second reading, and only for INT96.

@@ -390,3 +390,11 @@ def test_a_folder_above_gives_no_value_to_a_column_of_the_files(cluster, table, 
     for file in sorted(lake.iterdir()):
         cluster.publish(table, file, "--base", lake)
     assert values(cluster, table, "src") == ["feed", None]
+
+
+def test_a_first_file_with_both_names_of_a_column_is_refused(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "a.parquet", price=[1]), "--rename-column=price=px")
+    both = write(tmp_path / "b.parquet", px=[3], price=[4])
+    assert "column_twice" in refusal(cluster, "publish", table, both, "--replace-all")
+    cluster.publish(table, both, "--replace-all", "--add-column=price")
+    assert cluster.host.rows(f"FROM {table}") == [[3, 4]]
