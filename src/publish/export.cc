@@ -14,10 +14,12 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "format/tree/tree.h"
+#include "mend/reencode.h"
 #include "publish/export_paths.h"
 #include "publish/head/download.h"
 #include "publish/input/input_files.h"
 #include "publish/input/provenance.h"
+#include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 namespace {
@@ -66,8 +68,8 @@ class Exporter {
 
   Status WriteAll() const {
     if (files_.empty()) return WriteEmpty();
-    LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
     const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
+    LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies(paths));
     uint64_t total_bytes = 0;
     for (const FileEntry& file : files_) total_bytes += file.size;
     std::atomic<uint64_t> done_bytes = 0;
@@ -96,12 +98,14 @@ class Exporter {
 
   // Every file must end up with the same types: their own if they all agree, or else the
   // rewriter's.
-  Result<std::vector<bool>> ChooseCopies() const {
+  Result<std::vector<bool>> ChooseCopies(std::span<const std::string> paths) const {
     std::vector<std::optional<Digest>> types(files_.size());
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
       LACUNA_ASSIGN(const auto footers, table_.Footers(files_.subspan(i, 1)));
       const format::Footer& footer = *footers.front();
-      if (AreTheFilesOwn(ColumnsOf(files_[i], &footer), footer))
+      LACUNA_ASSIGN(const bool known,
+                    paths[i] == files_[i].name ? true : TellsItsSource(files_[i], footer));
+      if (known && AreTheFilesOwn(ColumnsOf(files_[i], &footer), footer))
         types[i] = Sha256(TypesForOthers(footer.file_metadata_thrift()));
       return {};
     }));
@@ -112,6 +116,13 @@ class Exporter {
     std::vector<bool> copied(files_.size());
     for (size_t i = 0; i < types.size(); ++i) copied[i] = types[i] == common;
     return copied;
+  }
+
+  // A copy of a file that was sorted or lost rows has only its name to say whose rows it has.
+  Result<bool> TellsItsSource(const FileEntry& file, const format::Footer& footer) const {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, {&file.name, 1}));
+    const auto& named = found.front();
+    return !named || named->id == mend::SourceOf(footer) || !PartsOf(footer).empty();
   }
 
   Result<Digest> RewrittenTypes() const {

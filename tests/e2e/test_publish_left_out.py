@@ -398,3 +398,13 @@ def test_a_first_file_with_both_names_of_a_column_is_refused(cluster, table, tmp
     assert "column_twice" in refusal(cluster, "publish", table, both, "--replace-all")
     cluster.publish(table, both, "--replace-all", "--add-column=price")
     assert cluster.host.rows(f"FROM {table}") == [[3, 4]]
+
+
+def test_a_table_made_from_a_sorted_export_with_new_names_knows_its_files(cluster, table, tmp_path):
+    lake = tmp_path / "lake"
+    for hour in (9, 10):
+        cluster.publish(table, write(lake / f"{hour}.parquet", x=[hour + 100, hour]), "--sort-by=x")
+    cluster.run("export", table, tmp_path / "out")
+    for folder in (tmp_path / "out", lake):
+        cluster.publish(f"{table}_2", folder)
+        assert values(cluster, f"{table}_2") == [9, 10, 109, 110]
