@@ -13,6 +13,6 @@ origin, and one slow clock would fill the disks.
 
 **Test.** tests/e2e/test_wrong_clocks.py, and src/origin/catalog/wall_clock_test.cc with random steps.
 
-**Cost and limits.** Time for which a machine was off does not count. An origin on an empty disk has no record, so most
-origins starting empty with wrong clocks are still believed. Each origin writes a small file once a minute. A first
-version slept for the whole size of a step, and ended short graces a minute late.
+**Cost and limits.** Time for which a machine was off does not count. A new origin has no record, so until most records
+are long enough every origin must agree, and one slow clock delays freeing. Each origin writes a small file once a
+minute. A first version slept for the whole size of a step, and ended short graces a minute late.

@@ -240,27 +240,6 @@ def test_a_verdict_discards_no_commit_that_it_did_not_hear_of(make_tier):
     wait_until(lambda: ask_head(cluster, early) == ends[late.name], "version 3 to return")
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="nothing that they can reach knows that they were forgotten")
-def test_a_forgotten_majority_with_the_old_catalog_offers_no_old_head(make_tier):
-    cluster, ticks = make_tier(3)
-    kept, *forgotten = cluster.origins
-    put_back = keep_disks(cluster.catalogs)
-    wait_for_head(cluster, ticks.head)
-    for origin in forgotten:
-        origin.pause()
-    replace_catalog(cluster)
-    cluster.run("cluster", "recover", "--without", ",".join(each.address for each in forgotten))
-    first = ticks.head
-    ticks.append(flags=["--origins", kept.address])
-    kept.kill()
-    put_back()
-    start_all(cluster.catalogs)
-    for origin in forgotten:
-        origin.resume()
-    assert first not in [ask_head(cluster, forgotten[0]) for _ in range(3)]
-
-
 def test_a_new_tier_can_start_without_one_of_its_origins(make_tier):
     cluster, _ = make_tier(4)
     for origin in cluster.origins:

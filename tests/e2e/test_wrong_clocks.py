@@ -9,7 +9,7 @@ from tier_support import SANITIZED, wait_for_head
 
 from harness.faketime import FAKETIME_VARIABLES, HAS_FAKETIME
 from harness.program import wait_until
-from harness.tier import holders
+from harness.tier import OriginConnection, holders, tls_context
 
 pytestmark = pytest.mark.skipif(
     not HAS_FAKETIME or SANITIZED, reason="needs faketime, which can't be loaded before a sanitizer"
@@ -77,3 +77,16 @@ def test_a_new_origin_with_a_wrong_clock_is_not_believed_while_another_is_down(
     pass_a_short_grace(cluster, append)
     cluster.run("drop", "dropped", "--undo")
     assert values(cluster, "dropped") == [1]
+
+
+def test_new_origins_with_wrong_clocks_do_not_outvote_an_old_one(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    head = [append(cluster, "aged", value) for value in (1, 2)][-1]
+    for origin in cluster.origins[1:]:
+        origin.destroy()
+    restart_with_clock(cluster.origins[1:], "+9d")
+    wait_for_head(cluster, head)
+    rule = {"keep_last": 1, "older_than_s": 86_400, "dry_run": True}
+    for origin in cluster.origins:
+        link = OriginConnection(origin, tls_context(cluster.publisher_config))
+        assert link.post("/v1/tables/aged/expire", **rule)["expired"] == []

@@ -174,20 +174,26 @@ std::pair<int64_t, int64_t> Peers::EarlyAndLateMs() const {
 std::optional<int64_t> Peers::SurelyAgoMs(int64_t span_ms) const {
   const ClockReading own = clock_.Read();
   std::vector<int64_t> times;
+  std::vector<int64_t> proven;  // By records that cover the whole span.
+  const auto note = [&](const ClockReading& reading) {
+    times.push_back(reading.LowestIn(span_ms));
+    if (reading.age_ms >= span_ms) proven.push_back(times.back());
+  };
   const MutexLock lock(mutex_);
   for (const net::Member& member : placement_->members()) {
     const auto found = liveness_.find(member.address);
     if (member.address == self_) {
-      times.push_back(own.LowestIn(span_ms));
+      note(own);
     } else if (found != liveness_.end()) {
       const std::optional<ClockReading>& reading = found->second.reading;
-      if (reading) times.push_back(reading->Later(MonotonicMs()).LowestIn(span_ms));
+      if (reading) note(reading->Later(MonotonicMs()));
     }
   }
   const size_t most = Majority(placement_->members().size());
   if (times.size() < most) return std::nullopt;
-  std::ranges::sort(times, std::greater());
-  return times[most - 1];
+  if (proven.size() < most) return std::ranges::min(times);
+  std::ranges::sort(proven, std::greater());
+  return proven[most - 1];
 }
 
 void Peers::SetUp(const std::string& address, bool up) {

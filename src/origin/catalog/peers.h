@@ -86,8 +86,9 @@ class Peers {
   int64_t NowMs() const;
   // The same, unless half of the clocks disagree with the other half. Then the time of each half.
   std::pair<int64_t, int64_t> EarlyAndLateMs() const;
-  // What was dated then or earlier is at least `span_ms` old, by real time on most members. Absent
-  // while too few have answered a ping.
+  // What was dated then or earlier is at least `span_ms` old, by real time on most members, or on
+  // all that were heard if most have not been there so long. Absent while too few have answered a
+  // ping.
   std::optional<int64_t> SurelyAgoMs(int64_t span_ms) const;
   WallClock& clock() const { return clock_; }
   // What an origin has just said its clock reads, in answer to a question sent at `asked`.

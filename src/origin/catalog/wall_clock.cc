@@ -27,7 +27,7 @@ int64_t UptimeMs() {
 }  // namespace
 
 ClockReading ClockReading::Later(int64_t by_ms) const {
-  ClockReading later{now_ms + by_ms, steps};
+  ClockReading later{now_ms + by_ms, steps, age_ms + by_ms};
   for (ClockStep& step : later.steps) step.ago_ms += by_ms;
   return later;
 }

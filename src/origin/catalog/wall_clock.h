@@ -20,6 +20,7 @@ struct ClockStep {
 struct ClockReading {
   int64_t now_ms = 0;
   std::vector<ClockStep> steps;  // Oldest first.
+  int64_t age_ms = 0;            // Of this record. Earlier steps are not known.
 
   // As it will be after that much real time, if the clock makes no step.
   ClockReading Later(int64_t by_ms) const;
@@ -32,7 +33,7 @@ struct ClockReading {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockStep, ago_ms, size_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockReading, now_ms, steps)
+LACUNA_GROWN_JSON(ClockReading, (now_ms, steps), age_ms)
 
 // This machine's. Thread-safe. Its uptime measures real time, so the time for which it was
 // switched off counts as a step.

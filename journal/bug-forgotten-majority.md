@@ -1,0 +1,12 @@
+# Open: a forgotten majority can offer an old version
+
+**Found.** The model of recovery found it, and an independent tester (a model) showed it. Two of three origins are
+paused and forgotten, and the rest commit. The rest then go down, the old etcd's disks return, and the two resume.
+
+**Why it is open.** The two origins, that etcd and a new host then hold exactly what they would after a long pause in
+which nobody was forgotten. In that case they must answer, since one origin may be down. So no rule that they run can
+tell the two apart. A lease would make every long pause wait for an operator, who would know no more than one who
+follows the manual and stops the origins before forgetting them. A host that has seen the newer version does refuse.
+
+**Test.** `test_a_forgotten_majority_with_the_old_catalog_offers_no_old_head` in tests/e2e/test_open_catalog.py, which
+is expected to fail.
