@@ -16,3 +16,8 @@ origin, and one slow clock would fill the disks.
 **Cost and limits.** Time for which a machine was off does not count. A new origin has no record, so until most records
 are long enough every origin must agree, and one slow clock delays freeing. Each origin writes a small file once a
 minute. A first version slept for the whole size of a step, and ended short graces a minute late.
+
+**A bug of the fix.** It took any rise in the uptime across a restart for real time. A second tester (a model) started
+an origin on a machine with a longer uptime, which ended every grace at once. The uptime now counts only under the same
+boot id, and never for more than the clock has advanced. `TheUptimeOfAnotherMachineOrContainerIsNoTimeThatHasPassed`
+shows it.

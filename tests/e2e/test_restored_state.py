@@ -206,6 +206,20 @@ def test_more_tags_are_restored_than_fit_a_small_request(cluster, append, folder
     assert "once named" in refusal(cluster, "tag", "n699", "t" * 100)
 
 
+def test_a_table_that_was_restored_without_its_partner_can_be_restored_again(
+    cluster, append, folder, tmp_path
+):
+    for value in (1, 2):
+        commit_together(cluster, tmp_path, value)
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder, "a")
+    append(cluster, "b", 3)
+    tokens = cluster.run("backup", tmp_path / "second").stdout
+    lose_tier(cluster)
+    assert cluster.run("restore", tmp_path / "second").stdout == tokens
+
+
 def test_half_of_a_commit_is_restored_only_when_asked_for(cluster, folder, tmp_path):
     commit_together(cluster, tmp_path, 1)
     cluster.run("backup", folder)

@@ -68,8 +68,12 @@ Error BeforeItBegan(const History& history, int64_t time_ms) {
               FormatMillis(std::max<int64_t>(time_ms, 0)), FormatMillis(first->time_ms));
 }
 
-std::string StateFor(const net::Identity& reader, TableState state) {
-  std::erase_if(state.partners, [&](const auto& each) { return !reader.MayRead(each.first); });
+std::string StateFor(const Ledger& ledger, const net::Identity& reader, TableState state) {
+  // A table that was restored alone may name commits of a partner that this tier never had.
+  std::erase_if(state.partners, [&](const auto& each) {
+    const History partner = ledger.Of(each.first);
+    return !reader.MayRead(each.first) || (partner.current() && each.second > partner.state().head);
+  });
   state.retention.Shorten();
   return net::ToJson(state);
 }
@@ -124,7 +128,7 @@ class HeadsReader {
         found.freed[drop.freed_from] = drop.through;
       }
     }
-    if (request_.with_state) found.state = StateFor(reader_, state);
+    if (request_.with_state) found.state = StateFor(ledger_, reader_, state);
     if (state.head == 0 || state.dropped()) return found;
     uint64_t number = state.head;
     if (request_.tag) {

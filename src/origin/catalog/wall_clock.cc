@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <ctime>
+#include <fstream>
 #include <ranges>
 
 #include "base/clock.h"
@@ -22,6 +23,16 @@ int64_t UptimeMs() {
   timespec time{};
   LACUNA_CHECK(clock_gettime(CLOCK_BOOTTIME, &time) == 0);
   return (time.tv_sec * 1000) + (time.tv_nsec / 1'000'000);
+}
+
+// Empty if the kernel does not say.
+const std::string& BootId() {
+  static const std::string id = [] {
+    std::string text;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+    return text;
+  }();
+  return id;
 }
 
 }  // namespace
@@ -61,7 +72,7 @@ WallClock::WallClock() : last_(Take()) {}
 // A pause between the two reads would look like a step.
 WallClock::Sample WallClock::Take() {
   for (;;) {
-    Sample sample{UptimeMs(), {WallMicros() / 1000}};
+    Sample sample{UptimeMs(), {WallMicros() / 1000}, BootId()};
     if (UptimeMs() - sample.uptime_ms <= kSampleMaxMs) return sample;
   }
 }
@@ -69,10 +80,8 @@ WallClock::Sample WallClock::Take() {
 WallClock::Sample WallClock::Advance() {
   const MutexLock lock(mutex_);
   const Sample now = Take();
-  // An uptime that has fallen is of a later boot. One that has risen may be too, and is then short.
-  const int64_t passed_ms =
-      now.uptime_ms - (now.uptime_ms >= last_.uptime_ms ? last_.uptime_ms : 0);
-  last_ = {now.uptime_ms, last_.reading.Then(now.reading.now_ms, passed_ms)};
+  last_.reading = last_.reading.Then(now.reading.now_ms, now.uptime_ms - last_.uptime_ms);
+  last_.uptime_ms = now.uptime_ms;
   return last_;
 }
 
@@ -87,7 +96,12 @@ Status WallClock::Load(FileSystem& file_system, const Path& path) {
     return {};
   }
   const MutexLock lock(mutex_);
-  last_ = *sample;
+  last_ = Take();
+  // Even under one kernel, a container may have an uptime of its own.
+  int64_t passed_ms =
+      std::min(last_.uptime_ms - sample->uptime_ms, last_.reading.now_ms - sample->reading.now_ms);
+  if (passed_ms < 0 || last_.boot.empty() || sample->boot != last_.boot) passed_ms = 0;
+  last_.reading = sample->reading.Then(last_.reading.now_ms, passed_ms);
   return {};
 }
 

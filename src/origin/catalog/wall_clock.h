@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/file.h"
@@ -35,8 +36,8 @@ struct ClockReading {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockStep, ago_ms, size_ms)
 LACUNA_GROWN_JSON(ClockReading, (now_ms, steps), age_ms)
 
-// This machine's. Thread-safe. Its uptime measures real time, so the time for which it was
-// switched off counts as a step.
+// This machine's. Thread-safe. Its uptime measures real time, so all the time across a reboot, or
+// a move to another machine, counts as a step.
 class WallClock {
  public:
   WallClock();
@@ -51,8 +52,9 @@ class WallClock {
   struct Sample {
     int64_t uptime_ms = 0;
     ClockReading reading;
+    std::string boot;  // The kernel's id for the boot that the uptime is of.
 
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Sample, uptime_ms, reading)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Sample, uptime_ms, reading, boot)
   };
 
   static Sample Take();

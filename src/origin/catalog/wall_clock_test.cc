@@ -53,5 +53,23 @@ TEST(WallClockTest, TimeThatTheUptimeDoesNotShowCountsAsAStep) {
   }
 }
 
+TEST(WallClockTest, TheUptimeOfAnotherMachineOrContainerIsNoTimeThatHasPassed) {
+  const ScratchDirectory scratch;
+  const Path path = scratch.path() / "clock";
+  for (const bool same_boot : {true, false}) {
+    ASSERT_OK(WallClock().Save(PosixFileSystem(), path));
+    nlohmann::json saved = nlohmann::json::parse(*PosixFileSystem().ReadFile(path));
+    saved["uptime_ms"] = saved["uptime_ms"].get<int64_t>() - (100 * kDayMs);
+    const int64_t saved_ms =
+        saved["reading"]["now_ms"].get<int64_t>() - (same_boot ? 0 : 9 * kDayMs);
+    saved["reading"]["now_ms"] = saved_ms;
+    if (!same_boot) saved["boot"] = "another";
+    ASSERT_OK(PosixFileSystem().WriteFile(path, saved.dump()));
+    WallClock clock;
+    ASSERT_OK(clock.Load(PosixFileSystem(), path));
+    EXPECT_LT(clock.Read().LowestIn(7 * kDayMs), saved_ms - (6 * kDayMs));
+  }
+}
+
 }  // namespace
 }  // namespace lacuna::origin

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/new_table.h"
 #include "format/root.h"
 #include "origin/catalog/messages.h"
 
@@ -58,19 +59,30 @@ Status CheckNoLaterRoot(Core& core, const std::string& table, const std::vector<
 }
 
 // A stage that lapsed with no commit may have had one that was lost while this origin was down. It
-// can't be told from one that got only as far as its root.
-bool MayHaveLostACommit(Core& core, const std::string& table, const Inventory& inventory) {
+// can't be told from one that got only as far as its root, so all that such a root names is needed.
+void KeepLostCommits(Core& core, const std::string& table, Inventory& inventory) {
   const auto in_doubt = [&](const Leases::Stage& stage) {
     return stage.lapsed && stage.inherited && !inventory.committed_stages.contains(stage.name);
   };
-  if (std::ranges::none_of(inventory.stages, in_doubt)) return false;
-  std::vector<BlobId> pages;
+  if (std::ranges::none_of(inventory.stages, in_doubt)) return;
+  const TableState& state = inventory.state;
+  const bool is_gone = state.head > 0 && state.retention.Freed(state.head);
+  std::vector<Digest> roots;
   for (const BlobStore::Stored& stored : inventory.stored) {
-    if (stored.id.kind == BlobKind::kPage && !inventory.needed.blobs.contains(stored.id)) {
-      pages.push_back(stored.id);
-    }
+    if (stored.id.kind != BlobKind::kPage || inventory.needed.blobs.contains(stored.id)) continue;
+    const auto bytes = core.store().ReadMetadata(table, stored.id);
+    const auto root = bytes ? format::Root::Parse(*bytes) : bytes.error();
+    if (!root || root->number <= state.head) continue;
+    if (is_gone && root->number == state.head + 1 && !format::FollowsADrop(*root)) continue;
+    roots.push_back(stored.id.digest);
   }
-  return !CheckNoLaterRoot(core, table, pages, inventory.state.head);
+  if (roots.empty()) return;
+  const BlobSet named = core.graph().Reach(table, roots).blobs;
+  for (Leases::Stage& stage : inventory.stages) {
+    if (!in_doubt(stage)) continue;
+    stage.lapsed = false;
+    stage.blobs.insert(stage.blobs.end(), named.begin(), named.end());
+  }
 }
 
 // Returns once the epoch has changed since the call, by this origin's doing or another's.
@@ -132,20 +144,21 @@ Result<Inventory> TakeInventory(Core& core, const std::string& table) {
 // A commit reads the epoch, holds its copies, then moves the head if the epoch is the same. One
 // that read it before step 2 is in the inventory of step 3, or fails and starts again. One that
 // read it later holds its copies after step 1, so each is spared or found to be gone.
-Result<uint64_t> Sweep(Core& core, const std::string& table, const Inventory& inventory) {
+Result<uint64_t> Sweep(Core& core, const std::string& table, Inventory inventory) {
   if (!MayFree(inventory) || !core.ledger().Of(table).current()) return 0;
+  KeepLostCommits(core, table, inventory);
   const Garbage candidates = FindGarbage(inventory);
   if (candidates.blobs.empty()) {
     LACUNA_TRY(DropEndedStages(core, table, inventory));
     return 0;
   }
   LACUNA_TRY(CheckNoLaterRoot(core, table, candidates.unexplained_pages, inventory.state.head));
-  if (MayHaveLostACommit(core, table, inventory)) return 0;
 
-  BlobStore::Collector collector(core.store());                      // 1
-  LACUNA_TRY(ChangeEpoch(core.catalog(), table));                    // 2
-  LACUNA_ASSIGN(const Inventory fresh, TakeInventory(core, table));  // 3
+  BlobStore::Collector collector(core.store());                // 1
+  LACUNA_TRY(ChangeEpoch(core.catalog(), table));              // 2
+  LACUNA_ASSIGN(Inventory fresh, TakeInventory(core, table));  // 3
   if (!MayFree(fresh)) return 0;
+  KeepLostCommits(core, table, fresh);
   // An expiry that a lost catalog could take back must not be acted on.
   LACUNA_TRY(core.catalog().Confirm(Mark::Of(table, fresh.state)));
   uint64_t freed_bytes = 0;

@@ -28,6 +28,6 @@ Result<Inventory> TakeInventory(Core& core, const std::string& table);
 // Returns the bytes freed. `inventory` only says whether there is anything to try: what goes is
 // decided afresh. Frees nothing unless the catalog is reachable, checked against the ledgers and
 // confirmed, and every kept version can be read. Only one thread may sweep or drop copies.
-Result<uint64_t> Sweep(Core& core, const std::string& table, const Inventory& inventory);
+Result<uint64_t> Sweep(Core& core, const std::string& table, Inventory inventory);
 
 }  // namespace lacuna::origin
