@@ -15,3 +15,8 @@ and a timeout for each dead address.
 **Cost and limits.** A header of some 20 bytes for each origin. It can't tell with fewer than three origins in the list,
 or where the list spells them otherwise than the tier does. Clients that already list the tier into which a lone origin
 is to grow are refused by it until it has.
+
+**What the fix broke.** Hosts first sent the origins that they remembered as well. A second independent tester (a model)
+showed that a host which lists origins by name was then refused by all of them after a retirement, and one whose tier was
+restored onto fewer machines even after its config was corrected. Only the configured list is sent now:
+`test_origins_that_a_host_only_remembers_do_not_say_which_tier_it_means`.

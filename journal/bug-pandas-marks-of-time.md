@@ -13,3 +13,7 @@ Lacuna wrote the file and so meant infinity. Moving them by a nanosecond would h
 
 **Cost and limits.** fastparquet's required times, and nanosecond times without statistics, are read once more at a
 publish. A job that marks open ends with `Timestamp.max` must change. `lacuna check` finds stored files of both kinds.
+
+**What the refusal broke.** A second independent tester (a model) saw that it stopped a folder job for good if the table
+had such a file from 0.2.0. A file that the table already has is now left as it is:
+`test_a_folder_job_goes_on_beside_an_end_of_time_that_the_table_has`.

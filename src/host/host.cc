@@ -84,7 +84,7 @@ class RunningHost final : public Host {
     LACUNA_TRY(CheckSocketIsFree(options.socket));
     options.tier.tls->RememberRevocationsIn(options.data);
     known_origins_.emplace(file_system, options.data, options.tier.seeds);
-    options.tier.seeds = known_origins_->Recall();
+    options.tier.configured_seeds = std::exchange(options.tier.seeds, known_origins_->Recall());
     tier_.emplace(options.tier);
     drop_watch_.emplace(*mirror_, *tier_, options.tier.tls);
     heartbeat_.emplace(*tier_, *known_origins_, notices_, *drop_watch_,

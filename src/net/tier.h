@@ -35,6 +35,8 @@ class Timer;
 struct TierOptions {
   std::shared_ptr<TlsContext> tls;
   std::vector<Address> seeds;  // Any one that answers is enough to find the rest.
+  // The seeds that a config lists, if the others are only remembered. They say which tier is meant.
+  std::vector<Address> configured_seeds;
 
   // An origin that has been silent this long is joined, not replaced, by the next one.
   std::chrono::milliseconds hedge_delay{200};

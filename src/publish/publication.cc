@@ -222,8 +222,8 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   // Other commands take the place of rows, or ask for them twice.
   if (!change_.replace_all && !change_.allow_duplicates && !change_.based_on &&
       change_.delete_where.empty() && !inputs_.empty()) {
-    LACUNA_ASSIGN(const bool old, PredatesContentNotes(start_.tree, table_));
-    if (old) options.has_unmended = std::bind_front(&Publication::HasRowsOf, this);
+    LACUNA_ASSIGN(options.predates_mending, PredatesContentNotes(start_.tree, table_));
+    options.has_unmended = std::bind_front(&Publication::HasRowsOf, this);
   }
   LACUNA_ASSIGN(auto files, StageFiles(table_, inputs_, options, workspace_, problems));
   for (StagedFile& file : files) {

@@ -62,7 +62,8 @@ def test_a_commit_during_the_head_check_is_seen_whole_or_not_at_all(cluster, pai
     with relay_for(cluster) as relay:
         if warm:
             cluster.host.rows(sql)
-        after_first_reply(relay, "heads", pair.commit)
+        staged = pair.stage()  # The head check waits only so long.
+        after_first_reply(relay, "heads", lambda: pair.commit(staged))
         assert cluster.host.rows(sql) == [[2, 2] if quotes == "quotes" else [3, 3]]
 
 

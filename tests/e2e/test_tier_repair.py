@@ -1,5 +1,7 @@
 """Three copies of staged files, and beside origins that are full or were emptied."""
 
+import contextlib
+import socket
 import time
 
 from tier_support import add_origin
@@ -166,3 +168,20 @@ def test_an_address_that_has_gone_to_another_tier_takes_no_publish_or_query(make
     for origin in cluster.origins[1:]:
         origin.kill()
     assert cluster.host.query("FROM ticks")["refused"] == "stale"
+
+
+def test_origins_that_a_host_only_remembers_do_not_say_which_tier_it_means(make_tier):
+    cluster, ticks = make_tier(3)
+    ticks.append()
+    ticks.assert_latest()
+    known = cluster.host.data / "origins"
+    wait_until(known.exists, "the host to remember the origins")
+    cluster.host.stop()
+    with contextlib.ExitStack() as stack, known.open("a", buffering=1) as remembered:
+        for _ in range(4):
+            gone = stack.enter_context(socket.socket())
+            gone.bind(("127.0.0.1", 0))
+            print(f"127.0.0.1:{gone.getsockname()[1]}", file=remembered)
+        cluster.host.start()
+        ticks.append()
+        ticks.assert_latest()

@@ -9,6 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from delta_log import Log, field
+from kept_ends_of_time import write_row
+from kept_faults import cluster_of, unpack
 from publishing import columns, refusal, values, write
 from sql_support import ask
 from test_mending import SPARK_SCHEMA, write_bare
@@ -132,6 +134,16 @@ def test_the_ends_of_pandas_time_are_not_taken_for_infinite(cluster, table, path
     assert "Timestamp.max" in refusal(cluster, "publish", table, path)
     cluster.publish(table, write(path, t=pa.array([2**63 - 2], pa.timestamp("ns"))))
     assert values(cluster, table, "year(t)") == [2262]
+
+
+def test_a_folder_job_goes_on_beside_an_end_of_time_that_the_table_has(tmp_path):
+    lake = unpack("4b03eac-ends-of-time", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        write_row(lake / "2.parquet", 2, 5)
+        cluster.publish("t", lake)
+        assert values(cluster, "t") == [1, 2]
+        write_row(lake / "3.parquet", 3, pd.Timestamp.max.value)
+        assert "3.parquet" in refusal(cluster, "publish", "t", lake)
 
 
 @pytest.mark.parametrize("dictionary", [True, False])

@@ -28,9 +28,10 @@ Outcome Accept(const Question& question, const Address& from, const Response& re
 }
 
 void NameSeeds(const Origins& origins, Request& request) {
+  const TierOptions& options = origins.options();
+  const auto& seeds = options.configured_seeds.empty() ? options.seeds : options.configured_seeds;
   std::string list;
-  for (const Address& seed : origins.options().seeds)
-    list += (list.empty() ? "" : ",") + seed.ToString();
+  for (const Address& seed : seeds) list += (list.empty() ? "" : ",") + seed.ToString();
   request.headers.Add(std::string(kSeedsHeader), std::move(list));
 }
 

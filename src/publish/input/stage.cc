@@ -157,11 +157,15 @@ class Stager {
     std::shared_ptr<void> threads = threads_.Take(ThreadsFor(input, total_bytes_));
     const format::ByteSource original = Counted(*fetched.file, input.stamp.size);
     const Result<mend::Mended> mended = Mend(input, original, fetched.edits);
-    if (!accepted(mended.status()) || mended->is_blank) return {};
-    if (mended->file && !mended->notes.empty() && options_.has_unmended) {
-      LACUNA_ASSIGN(result, FindUnmended(input, original));
-      if (result) return {};
+    // An earlier release may have taken as it is a file that this one refuses, or writes again.
+    const bool rewritten = mended.ok() && mended->file && !mended->notes.empty();
+    const bool refused = !mended.ok() && mended.error().reason == Reason::kTimestampOutOfRange;
+    if (options_.has_unmended && (refused || (rewritten && options_.predates_mending))) {
+      LACUNA_ASSIGN(result, FindUnmended(input, original, rewritten));
+      if (result && accepted({})) return {};
+      result.reset();
     }
+    if (!accepted(mended.status()) || mended->is_blank) return {};
     LACUNA_ASSIGN(const format::ByteSource data,
                   mended->file ? format::ByteSource::Of(*mended->file) : original);
     StagedFile staged;
@@ -226,24 +230,25 @@ class Stager {
         staged.entry.id != named->front()->id) {
       return false;
     }
-    NoteUnmended(input);
+    NoteUnmended(input, true);
     return true;
   }
 
   // The same, if the table has its rows under any name.
   Result<std::optional<StagedFile>> FindUnmended(const InputFile& input,
-                                                 const format::ByteSource& original) {
+                                                 const format::ByteSource& original,
+                                                 bool rewritten) {
     StagedFile staged;
     if (!SealAndDescribe(input, original, {}, staged).ok()) return std::nullopt;
     LACUNA_ASSIGN(const bool held, options_.has_unmended(staged));
     if (!held) return std::nullopt;
-    NoteUnmended(input);
+    NoteUnmended(input, rewritten);
     return staged;
   }
 
-  void NoteUnmended(const InputFile& input) {
+  void NoteUnmended(const InputFile& input, bool rewritten) {
     const MutexLock lock(notes_mutex_);
-    --rewritten_;
+    rewritten_ -= static_cast<size_t>(rewritten);
     if (noted_.insert("unmended").second) {
       workspace_.note(
           std::format("{}: the table has it as an earlier release read it, and keeps it so; "

@@ -35,9 +35,11 @@ struct StageOptions {
   std::function<Result<bool>(const StagedFile&)> should_reencode;
   // Says whether to upload a sealed file, or refuses it. Called from several threads.
   std::function<Result<bool>(const StagedFile&)> should_upload;
-  // Set if the table may have files that an earlier release did not write again. Says whether it
-  // has the rows of one, under any name. Called from several threads.
+  // Says whether the table has a file's rows as they are, under any name. Unset if that does not
+  // keep a file out. Called from several threads.
   std::function<Result<bool>(const StagedFile&)> has_unmended;
+  // Whether the table may have files that an earlier release did not write again.
+  bool predates_mending = false;
   // Look at every file, rather than stop at the first bad one.
   bool keep_going = false;
   const StagedByName* held = nullptr;  // Files that need not be read, nor uploaded.

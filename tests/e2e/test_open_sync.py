@@ -1,0 +1,39 @@
+"""Known bugs of `sync`. Each test asks for what should happen."""
+
+import pytest
+from lakes import on_disk, parquet, writer_fixture
+from publishing import columns, values
+
+pytest_plugins = ["lakes"]
+
+writer = writer_fixture("iceberg", "")
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@on_disk
+@open_bug("files that were added to an Iceberg table from elsewhere show no sign of it")
+def test_a_folder_whose_files_a_table_has_taken_in_is_not_plain(lake, writer):
+    for x in (1, 2):
+        lake.put(f"{x}.parquet", parquet(x=[x]))
+    writer.run(f"""
+        schema = pa.schema([("x", pa.int64())])
+        t = catalog.create_table("n.elsewhere", schema, location="{lake.url}-table")
+        t.add_files(["{lake.url}/1.parquet", "{lake.url}/2.parquet"])
+        t.delete("x = 1")
+    """)
+    refused = lake.cluster.run("sync", lake.name, lake.url, check=False).returncode != 0
+    assert refused or values(lake.cluster, lake.name) == [2]
+
+
+@on_disk
+@open_bug("a folder's table keeps a column after the last file that had it has gone")
+def test_a_column_leaves_with_its_last_file(lake):
+    lake.put("1.parquet", parquet(x=[1]))
+    lake.put("2.parquet", parquet(x=[2], y=[5]))
+    lake.sync()
+    lake.delete("2.parquet")
+    lake.sync()
+    assert columns(lake.cluster, lake.name) == [("x", "BIGINT")]
