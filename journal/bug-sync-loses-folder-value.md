@@ -11,3 +11,8 @@ replaced. That also mends a table that 0.2.0 synced, and keeps `--take-over` fro
 **Test.** `test_folders_above_the_source_give_values_as_they_do_to_a_publish` in tests/e2e/test_sync_evidence.py.
 
 **Cost and limits.** Such a table is read once more after the upgrade, and gains the column.
+
+**What the fix broke.** A second independent tester (a model) showed that reading the files again gave old values to a
+new column that had taken an old one's name. A file can't both keep its old version's names and gain a column that is
+added now, so that one case is refused without `--take-over`:
+`test_new_folders_above_the_source_move_no_values_unasked`.

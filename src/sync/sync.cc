@@ -204,12 +204,17 @@ class Attempt {
       LACUNA_ASSIGN(record.stored, target_.survey->Finish(store_, change.files));
     }
     const bool had_schema = before_ && before_->places.empty();
+    Status values_stay;
     const auto may_keep = [&](const format::NamedFile& held, const publish::StagedFile& copy) {
-      return lineage ? GivesTheSame(held, copy, root_, lineage->columns)
-                     : !had_schema && HasSameFolders();
+      if (lineage) return GivesTheSame(held, copy, root_, lineage->columns);
+      if (!had_schema && HasSameFolders()) return true;
+      if (values_stay.ok() && !options_.take_over)
+        values_stay = CheckValuesStay(root_, held.entry, copy);
+      return false;
     };
     LACUNA_ASSIGN(const bool some_stay, difference_.Complete(table_, change, may_keep));
     LACUNA_TRY(takeover_.Check(difference_.CountEqual()));
+    LACUNA_TRY(values_stay);
     for (const publish::Removal& removal : change.removals) removed_.push_back(removal.name);
     if (some_stay && before_ && lineage && lineage->files_serve) {
       AddStoredFields(before_->stored, record.stored);

@@ -63,4 +63,22 @@ Takeover JudgeTakeover(const format::Root& head, const Difference& files,
   return {files.size(), refusal};
 }
 
+Status CheckValuesStay(const format::Root& head, const format::FileEntry& held,
+                       const publish::StagedFile& copy) {
+  for (const auto& stored : copy.schema->columns) {
+    for (const format::Column& column : head.columns) {
+      if (column.IsStoredAs(stored.name, held.written_at) ||
+          !column.IsStoredAs(stored.name, head.number + 1)) {
+        continue;
+      }
+      return Fail(Code::kInvalid, Reason::kOtherSource,
+                  "'{}' must read its files again to take the column=value folders above them, "
+                  "which would give the old values of '{}' in {} to a later column of that name; "
+                  "add --take-over if that will do, or sync into a new table",
+                  head.table, Printable(stored.name), Printable(copy.entry.name));
+    }
+  }
+  return {};
+}
+
 }  // namespace lacuna::sync

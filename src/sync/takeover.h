@@ -26,4 +26,9 @@ struct Takeover {
 Takeover JudgeTakeover(const format::Root& head, const Difference& files,
                        const std::optional<Record>& before, const Record& now);
 
+// `copy` has the bytes of the table's file `held`, and is to replace it. Fails with kInvalid if one
+// of its names has come to mean another column since, which would take that name's values.
+Status CheckValuesStay(const format::Root& head, const format::FileEntry& held,
+                       const publish::StagedFile& copy);
+
 }  // namespace lacuna::sync

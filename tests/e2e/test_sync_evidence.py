@@ -295,3 +295,19 @@ def test_a_delta_log_beside_icebergs_metadata_may_be_left_over(cluster, table, t
     assert values(cluster, table) == [1]
     iceberg.write_text('{"properties": {"delta-version": "1"}}')
     assert cluster.run("sync", table, tmp_path).stdout == first
+
+
+@pytest.mark.parametrize("edit", ["--rename-column=px=old", "--drop-column=px"])
+def test_new_folders_above_the_source_move_no_values_unasked(cluster, table, tmp_path, edit):
+    write(tmp_path / "lake/1.parquet", x=[1], px=[10])
+    cluster.run("sync", table, tmp_path / "lake")
+    cluster.run("publish", table, edit)
+    cluster.run("publish", table, "--add-column=px")
+    write(tmp_path / "lake/2.parquet", x=[2], px=[20], **({"old": [2]} if "old" in edit else {}))
+    cluster.run("sync", table, tmp_path / "lake")
+    moved = tmp_path / "day=7"
+    moved.symlink_to("lake")
+    assert "old values of 'px'" in refusal(cluster, "sync", table, moved)
+    assert cluster.host.rows(f"SELECT px FROM {table} ORDER BY x") == [[None], [20]]
+    cluster.run("sync", table, moved, "--take-over")
+    assert cluster.host.rows(f"SELECT px, day FROM {table} ORDER BY x") == [[10, 7], [20, 7]]
