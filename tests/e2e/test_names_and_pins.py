@@ -270,3 +270,19 @@ def test_a_pin_remembers_every_tag_of_its_version(cluster):
     cluster.host.restart()
     for name in ("one", "two"):
         assert cluster.host.query(SUM, at=name)["versions"] == {"t": token}
+
+
+def test_a_pinned_rows_since_outlasts_its_versions_and_never_compares_one_with_itself(make_cluster):
+    cluster = make_cluster(follow=False, reuse=False)
+    host, parts = cluster.host, [numbers(1, start=i * GROUP_ROWS) for i in range(4)]
+    for part in parts[:3]:
+        publish(cluster, part)
+    cluster.run("compact", "t")
+    sql = "SELECT sum({}), count(*) FROM rows_since('t', 1)"
+    host.run("fetch", sql.format("a"), "--pin=week")
+    publish(cluster, parts[3])
+    cluster.run("expire", "t", "--keep-last=1", "--older-than=0s")
+    assert host.rows(sql.format("a"), at="week") == sum_of(*parts[1:3])
+    cluster.origin.stop()
+    assert host.rows(sql.format("a"), at="week") == sum_of(*parts[1:3])
+    assert host.query(sql.format("b"), at="week").get("refused") == "missing"

@@ -246,6 +246,9 @@ Status Versions::ChooseFromPinsLocked(std::span<Wanted> named) {
     LACUNA_ASSIGN(const std::vector<TokensByTable> choices, pin.Choices(tables, tried + 2));
     choice = choices[std::min(tried, choices.size() - 1)];
     pin_has_more_ = pin_has_more_ || choices.size() > tried + 1;
+    for (const auto& [table, token] : choices[std::min(tried + 1, choices.size() - 1)]) {
+      if (token != choice.at(table)) fallbacks_.push_back(token);
+    }
     for (const auto& [table, token] : from_pins_[name]) {
       if (choice.at(table) == token) continue;
       return Fail(Code::kStale, Reason::kOvertaken,
@@ -357,11 +360,17 @@ Status Versions::CheckUnusedNamesLocked() {
 
 Versions::Findings Versions::findings() const {
   const MutexLock lock(mutex_);
+  // A pin also has the versions that its SQL named, as where rows_since starts. Falling back on one
+  // of those would compare it with itself.
+  const bool falls_on_named =
+      std::ranges::any_of(pinned_, [&](const auto& entry) LACUNA_REQUIRES(mutex_) {
+        return std::ranges::count(fallbacks_, entry.second.token) > 0;
+      });
   return {.answering = answering_,
           .guess_wrong = guess_wrong_,
           .latest_expired = latest_expired_,
           .met_more_tables = tables_foreseen_ > 0 && hindsight_.TableCount() > tables_foreseen_,
-          .pin_has_more = pin_has_more_};
+          .pin_has_more = pin_has_more_ && !falls_on_named};
 }
 
 Json Versions::Tokens() const {

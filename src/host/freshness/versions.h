@@ -133,6 +133,8 @@ class Versions {
   // By the name of each pin, the versions that have been taken from it.
   std::map<std::string, TokensByTable> from_pins_ LACUNA_GUARDED_BY(mutex_);
   bool pin_has_more_ LACUNA_GUARDED_BY(mutex_) = false;
+  // The versions to which the pins' next choices would move a table.
+  std::vector<format::Token> fallbacks_ LACUNA_GUARDED_BY(mutex_);
   std::vector<format::Token> between_ LACUNA_GUARDED_BY(mutex_);
   std::set<std::string> checked_for_expiry_ LACUNA_GUARDED_BY(mutex_);
   Duration waited_ LACUNA_GUARDED_BY(mutex_){};

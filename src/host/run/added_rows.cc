@@ -1,11 +1,7 @@
 #include "host/run/added_rows.h"
 
-#include <algorithm>
-#include <map>
-
 #include "format/new_table.h"
 #include "format/tree/added_files.h"
-#include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
 
 namespace lacuna::host {
@@ -22,16 +18,6 @@ class LoadedPages final : public format::PageSource {
   const AddedRows::PageLoader& load_;
 };
 
-Result<bool> HasAll(const format::Root& root, std::span<const format::FileEntry> files,
-                    format::PageSource& pages) {
-  std::vector<std::string> names(files.size());
-  std::ranges::transform(files, names.begin(), &format::FileEntry::name);
-  LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, pages, names));
-  return std::ranges::equal(files, found, [](const format::FileEntry& file, const auto& named) {
-    return named && named->entry.id == file.id;
-  });
-}
-
 }  // namespace
 
 Result<std::shared_ptr<const format::Root>> AddedRows::Between(const Pinned& earlier,
@@ -45,22 +31,15 @@ Result<std::shared_ptr<const format::Root>> AddedRows::Between(const Pinned& ear
   }
   // Every row is new to a reader of an earlier table of this name, even in a file that both have.
   if (!format::SameTable(*earlier.root, *later.root)) return later.root;
-  std::map<uint64_t, format::Token> passed;
   const auto parent_of = [&](const format::Root& child) -> Result<format::Root> {
     const format::VersionName name{child.table, child.number - 1, child.parent};
     LACUNA_ASSIGN(const Pinned parent, heads_.PinNamed(name, {After(kConfirmTimeout), stop_}));
     roots_used.push_back(parent.token.root);
-    passed.emplace(parent.token.number, parent.token);
     return *parent.root;
   };
   LoadedPages pages(load);
   format::TreeEdit edit;
   LACUNA_ASSIGN(edit.append, format::FindAddedFiles(*earlier.root, *later.root, pages, parent_of));
-  // The host may hold the root of a version that has expired, and whose files are gone with it.
-  LACUNA_ASSIGN(const bool own, passed.empty() ? true : HasAll(*later.root, edit.append, pages));
-  for (const auto& [number, token] : passed) {
-    if (!own && number > earlier.token.number) LACUNA_TRY(heads_.CheckStillServed(token, stop_));
-  }
   LACUNA_ASSIGN(const format::EditedTree made,
                 format::EditTree({}, later.root->columns, edit, pages));
   auto root = std::make_shared<format::Root>(*later.root);
