@@ -8,8 +8,8 @@ looks for deletions on the way. A file that is back as it was before them counts
 tells whose rows went, and the query fails as `rows_mixed`. A mark on each thinned file would be cheaper, but existing
 tables have none.
 
-A host that held the root of an expired version in between also reported its files as lost. It now asks whether such
-versions are still served.
+A host that held the root of an expired version in between also reported its files as lost. That has
+[its own entry](bug-rows-since-not-here.md).
 
 Tests: the three named `…_hides_no_row` in `test_corrections.py`. Cost: after a rollback across a compaction, the
 versions back to its target must not have expired.

@@ -27,24 +27,36 @@ class PinWalk {
           std::stop_token stop)
       : mirror_(mirror), pin_(pin), filler_(filler), stop_(std::move(stop)) {}
 
-  Status Visit(const format::Token& version) {
-    if (filler_ != nullptr) LACUNA_TRY(filler_->Root(version, stop_));
-    const auto root = mirror_.GetRoot(version.table, version.root);
-    if (!root) return Lacking();
-    table_ = version.table;
-    // Which columns the pin's queries read is not known, so it takes the footers of all.
-    columns_.clear();
-    if (filler_ != nullptr) {
-      for (const format::Column& column : root->columns) format::AddStoredNames(column, columns_);
+  // Also the versions before it that rows_since has read.
+  Status Visit(format::Token version) {
+    for (table_ = version.table; IsNew(version.root);) {
+      if (filler_ != nullptr) LACUNA_TRY(filler_->Root(version, stop_));
+      const auto root = mirror_.GetRoot(table_, version.root);
+      if (!root) return Lacking();
+      LACUNA_TRY(VisitRoot(*root, version.root));
+      const std::optional<Digest>& parent = root->parent;
+      if (!parent) break;
+      version = {table_, version.number - 1, *parent};
     }
-    metadata_.push_back(version.root);
-    if (root->tree.files && IsNew(*root->tree.files)) LACUNA_TRY(VisitPage(*root->tree.files));
-    return filler_ != nullptr ? mirror_.Flush(std::exchange(metadata_, {})) : Status();
+    return {};
   }
 
   uint64_t chunks_found() const { return chunks_.size(); }
 
  private:
+  Status VisitRoot(const format::Root& root, const Digest& id) {
+    // Which columns the pin's queries read is not known, so it takes the footers of all.
+    columns_.clear();
+    if (filler_ != nullptr) {
+      for (const format::Column& column : root.columns) format::AddStoredNames(column, columns_);
+    }
+    metadata_.push_back(id);
+    for (const std::optional<Digest>& top : {root.tree.files, root.tree.names}) {
+      if (top && IsNew(*top)) LACUNA_TRY(VisitPage(*top));
+    }
+    return filler_ != nullptr ? mirror_.Flush(std::exchange(metadata_, {})) : Status();
+  }
+
   bool IsNew(const Digest& id) {
     return mirror_.PinKeeps(pin_, id) && visited_.emplace(table_, id).second;
   }
@@ -169,9 +181,10 @@ Status PinKeeper::Mend(const mirror::PinInfo& pin, const std::stop_token& stop) 
   // A fill evicts before it fetches.
   LACUNA_TRY(heads_.CheckOnline(stop));
   Status outcome;
+  PinWalk fetched(mirror_, pin.name, &filler_, stop);
   for (const format::Token& version : pin.versions) {
     Status mended = heads_.CheckStillServed(version, stop);
-    if (mended.ok()) mended = PinWalk(mirror_, pin.name, &filler_, stop).Visit(version);
+    if (mended.ok()) mended = fetched.Visit(version);
     // With nothing known to be lacking, an expired version is no reason to try again.
     if (!mended.ok() && (lacks || mended.error().code != Code::kStale)) outcome = std::move(mended);
   }

@@ -189,11 +189,15 @@ def test_a_query_that_is_refused_offline_evicts_nothing(make_cluster):
     assert host.rows(sql.format("<"), at=token) == sum_of(data[:half])
 
 
-def test_a_pin_is_fetched_again_after_its_database_is_lost(make_cluster):
+@pytest.mark.parametrize("rows", ["t", "rows_since('t', 1)"])
+def test_a_pin_is_fetched_again_after_its_database_is_lost(make_cluster, rows):
     cluster = make_cluster(follow=False)
-    host, data = cluster.host, numbers()
-    publish(cluster, data)
-    host.run("fetch", SUM, "--pin=trip")
+    host, parts = cluster.host, [numbers(1, start=i * GROUP_ROWS) for i in range(3)]
+    for part in parts:
+        publish(cluster, part)
+    cluster.run("compact", "t")
+    sql = f"SELECT sum(a), count(*) FROM {rows}"
+    host.run("fetch", sql, "--pin=trip")
     held = host.status()["held_chunks"]
     cluster.origin.stop()
     host.stop()
@@ -206,7 +210,7 @@ def test_a_pin_is_fetched_again_after_its_database_is_lost(make_cluster):
     cluster.origin.stop()
     host.kill()
     host.start()
-    assert host.rows(SUM, at="trip") == sum_of(data)
+    assert host.rows(sql, at="trip") == sum_of(*parts[rows != "t" :])
     assert host.status()["held_chunks"] == held
 
 
