@@ -12,3 +12,4 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | pyarrow gives an export's date folders as text | Nothing yet. Writing those dates into the files would mend it, but would end the usual layout, which a test requires. |
 | An infinite time in nanoseconds arrives as one in 2262 | Nothing yet. Raising would refuse every table that uses it for "still valid". |
 | pyarrow can't read a null fixed-size list from Parquet output | Nothing yet. Writing plain lists would change that column's type for every reader. |
+| Readers take an export's `hour=10` before its `hour=9` | Other names get their place before them, which a `column=value` folder can't. Giving up such folders would mend it, but would end the usual layout. |

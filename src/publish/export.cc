@@ -1,6 +1,11 @@
 #include "publish/export.h"
 
+#include <arrow/buffer.h>
+#include <arrow/io/memory.h>
+#include <arrow/ipc/dictionary.h>
+#include <arrow/ipc/reader.h>
 #include <arrow/type.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/schema.h>
 #include <parquet/metadata.h>
 #include <parquet/properties.h>
@@ -32,6 +37,17 @@ constexpr std::string_view kUnfinishedFolder = ".lacuna-export";
 constexpr std::string_view kWarningFile = "0-unfinished-export.parquet";
 constexpr std::string_view kEmptyFile = "empty.parquet";
 
+// Polars takes such a column for a time, and Arrow's own reader for a date.
+bool DeclaresDate64(const parquet::FileMetaData& metadata) {
+  const auto& notes = metadata.key_value_metadata();
+  if (!notes || !notes->Contains("ARROW:schema")) return false;
+  arrow::io::BufferReader declared(
+      arrow::Buffer::FromString(Base64Decode(*notes->Get("ARROW:schema")).value_or("")));
+  arrow::ipc::DictionaryMemo dictionaries;
+  const auto schema = arrow::ipc::ReadSchema(&declared, &dictionaries);
+  return schema.ok() && (*schema)->ToString().find("date64[ms]") != std::string::npos;
+}
+
 // The columns' types as Arrow's readers see them. They tell apart what Lacuna's types don't, such
 // as units of time, and they take one file's types for all. Empty if they can't read the footer.
 std::string TypesForOthers(std::string_view file_metadata) {
@@ -48,7 +64,7 @@ std::string TypesForOthers(std::string_view file_metadata) {
       for (size_t at = 0; (at = types.find(layout, at)) != std::string::npos;)
         types.erase(at, layout.size());
     }
-    return types;
+    return DeclaresDate64(*metadata) ? types + " as date64" : types;
   } catch (const std::exception&) {
     return "";
   }

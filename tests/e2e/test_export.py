@@ -157,3 +157,10 @@ def test_files_of_two_writers_are_both_copied(shared_cluster, tmp_path, first):
     for name in ("0.parquet", "1.parquet"):
         writers = {pq.read_metadata(tmp_path / side / name).created_by for side in ("in", "out")}
         assert len(writers) == 1
+
+
+def test_dates_that_arrow_calls_date64_match_those_written_again(shared_cluster, tmp_path):
+    write(tmp_path / "in/1.parquet", x=[1], day=pa.array([0], pa.date64()))
+    write(tmp_path / "in/2.parquet", day=pa.array([0], pa.date64()), x=[2])
+    shared_cluster.publish("wide_dates", tmp_path / "in")
+    assert_exported(shared_cluster, "wide_dates", tmp_path / "out")

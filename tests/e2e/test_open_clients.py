@@ -88,3 +88,12 @@ def test_parquet_with_a_null_array_can_be_read(shared_cluster):
     with started(shared_cluster.host, *arguments, stdout=subprocess.PIPE) as query:
         output = query.stdout.read()
     assert pq.read_table(pa.BufferReader(output))["a"].to_pylist() == [[1, 2], None]
+
+
+@pytest.mark.xfail(strict=True, reason="readers take an export's hour=10 before its hour=9")
+def test_an_exports_folders_are_read_in_the_order_of_the_version(shared_cluster, tmp_path):
+    for hour in (9, 10):
+        write(tmp_path / f"in/hour={hour}/a.parquet", x=[hour])
+        shared_cluster.publish("hourly", tmp_path / "in")
+    shared_cluster.run("export", "hourly", tmp_path / "out")
+    assert pq.read_table(tmp_path / "out")["x"].to_pylist() == [9, 10]
