@@ -178,6 +178,21 @@ def test_a_table_in_its_grace_is_kept_up_with_its_partner(cluster, folder, tmp_p
     assert values(cluster, "b", at="eod") == [1, 2] and values(cluster, "b", at="b@1") == [1]
 
 
+def test_a_dropped_table_that_has_lost_a_file_stays_as_it_was(cluster, append, folder):
+    first = append(cluster, "t", 1)
+    cluster.run("backup", folder)
+    append(cluster, "t", 2)
+    cluster.origin.stop()
+    for path in blob_paths(cluster.origin, "*.file"):
+        path.unlink()
+    cluster.origin.start()
+    cluster.run("drop", "t")
+    other = append(cluster, "u", 1)
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    assert cluster.run("restore", folder).stdout.split() == [first, other]
+
+
 def test_the_files_of_dropped_tables_are_verified_too(cluster, append, folder):
     for table in ("gone", "hidden"):
         append(cluster, table, 1)

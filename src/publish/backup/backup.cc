@@ -173,9 +173,16 @@ class Backer {
       std::ranges::copy(versions, later.begin());
       for (net::Version& version : std::span(later).subspan(versions.size()))
         ShowAgain(found, version);
+      Blobs blobs;
+      const Status copied = Copy(later, blobs).status();
+      // It may have been dropped for having lost a file. It then stays as it was.
+      if (!copied &&
+          (copied.error().code == Code::kMissing || copied.error().code == Code::kCorrupt))
+        continue;
+      LACUNA_TRY(copied);
       versions = std::move(later);
       index.states[found.table] = found.state;
-      LACUNA_TRY(Copy(versions, needed[found.table]));
+      needed[found.table] = std::move(blobs);
     }
     return {};
   }
