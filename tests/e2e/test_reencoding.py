@@ -113,7 +113,7 @@ def test_the_same_data_goes_in_once_however_it_is_stored(cluster, tmp_path, befo
     assert "already has a different file" in refusal(cluster, "publish", table, other)
 
 
-def test_a_retry_is_recognised_whichever_way_it_encodes(cluster, table, tmp_path):
+def test_a_retry_may_not_ask_for_the_other_encoding(cluster, table, tmp_path):
     path = save(tmp_path, 0)
     token = cluster.publish(table, path, "--id=first", "--keep-encoding")
     assert "choose another --id" in refusal(
