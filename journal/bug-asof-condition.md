@@ -11,5 +11,5 @@ And the engine moved the parts of a nested `AND` to the end.
 
 **Test.** `test_the_first_inequality_as_written_chooses` in tests/e2e/test_asof_tolerance.py.
 
-**Cost and limits.** A join such as `q.ts BETWEEN date_trunc('day', t.ts) AND t.ts` looked back in 0.2.0, against the
-manual, and now looks ahead. Write `t.ts >= q.ts` first.
+**What failed.** The first fix took only `t.ts - x` for such a start. A second tester showed that this turned round joins
+from `date_trunc('day', t.ts)`, which 0.2.0 had right. Any start that is computed from the end now counts.

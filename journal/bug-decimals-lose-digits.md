@@ -13,5 +13,8 @@ through text. A step that would be rounded is an error.
 **Test.** The cases of `decimal-common-scale` and `decimal-quantiles` in tests/e2e/test_engine_patches.py, and those of
 `cast-float-to-decimal`, `unrounded-steps` and `cut-fractions`.
 
+**What failed.** With more places, interpolation in a double invented digits, which a second tester found. It is now done
+in 128 bits.
+
 **Cost and limits.** A decimal too large for the larger scale is an error. The types of `median`, `mad` and
 `quantile_cont` of decimals are wider.

@@ -82,6 +82,8 @@ def test_a_condition_that_a_farther_row_could_pass_is_refused(host, condition):
         ("o.k = q.k AND o.ts + 1 <= q.ts AND o.ends >= q.ts", 10),
         ("o.k = q.k AND q.ts BETWEEN o.ts + 1 AND o.ends", 10),
         ("o.k = q.k AND q.ts BETWEEN o.ends - 30 AND o.ends", 30),
+        ("o.k = q.k AND q.ts BETWEEN o.ends - 20 + -10 AND o.ends", 30),
+        ("o.k = q.k AND q.ts BETWEEN o.ends // 100 * 100 AND o.ends", 30),
         ("o.k = q.k AND o.ends - 30 <= q.ts AND o.ts + 35 >= q.ts", 10),
         ("next_of(o.k, q.k, o.ts, q.ts) AND o.ts + 35 >= q.ts", 10),
         ("(o.k = q.k AND q.ts BETWEEN o.ts AND o.ends) AND o.ts + 35 >= q.ts", 10),

@@ -106,12 +106,16 @@ CASES = {
             "approx_quantile(x, 0.5) BETWEEN 1.23 AND 1.26": "true",
             "reservoir_quantile(x, 0.5)": "1.24",
             "reservoir_quantile(x, [0.1, 0.9])": "[1.04, 1.44]",
+            "quantile_cont(x + 1234567890123456, 0.33)": "1234567890123457.16170000",
+            "median(92345678.12345679 + 0 * x::INT) * 1000000": "92345678123456.790000000",
+            "median((x + 1234567890123456789)::DECIMAL(38, 2))": "1234567890123456790.245",
         }.items()
     ],
     "drawn-once": [
         ("WITH c AS (FROM range(90000) USING SAMPLE 1000) SELECT count(*) FROM c a JOIN c b USING (range) LIMIT 5", ["1000"]),
         ("SELECT count(CASE floor(random() * 2) WHEN 0 THEN range WHEN 1 THEN -range END) FROM range(999)", ["999"]),
-        ("SELECT CASE floor(random() * 2) WHEN 0 THEN (SELECT 1) WHEN 1 THEN 2 END", Refused("in FROM first")),
+        ("SELECT CASE floor(random() * 2) WHEN 0 THEN (SELECT 1) WHEN 1 THEN 1 END", ["1"]),
+        ("SELECT (SELECT CASE floor(random()) + 5 WHEN 0 THEN 0 WHEN 1 THEN 0 ELSE n END) FROM range(7, 8) r(n)", ["7"]),
         ("SELECT count(*) FROM range(999) WHERE floor(random() * 2) IN (0, 1)", ["999"]),
     ],
     "equal-or-both-null": [("SELECT a = b OR (a IS NULL AND b IS NULL) FROM (VALUES (1, NULL), (1, 1)) t(a, b)", [None, "true"])],
@@ -233,6 +237,7 @@ CASES = {
         ("SELECT count(*) < 150 FROM (SELECT DISTINCT range % 300 AS k FROM range(90000)) WHERE k >= 0 AND random() < 0.1", ["true"]),
         ("SELECT count(DISTINCT a) FROM range(50) l(a), range(2000) r(b) WHERE random() < 0.1 + 0 * a", ["50"]),
         ("SELECT count(*) % 2000 FROM (FROM range(50) l(a) WHERE random() < 0.5) JOIN (SELECT range % 50 AS a FROM range(100000)) USING (a)", ["0"]),
+        ("SELECT count(*) FROM range(500000) a(x), range(500000) b(y) WHERE coalesce(x, error('null')) = y", ["500000"]),
         ("WITH c AS MATERIALIZED (FROM range(9000)) SELECT count(*) > 3500 FROM c WHERE random() < 0.5", ["true"]),
     ],
     "window-copies": [

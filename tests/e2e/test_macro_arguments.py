@@ -10,6 +10,8 @@ CREATE MACRO shout(wanted) AS (SELECT upper(name_of(wanted)) FROM venues LIMIT 1
 CREATE MACRO named(wanted) AS TABLE SELECT name FROM venues v WHERE v.id = wanted;
 CREATE MACRO greatest_of(value) AS (SELECT max(value) FROM venues);
 CREATE MACRO raised(items, amount) AS list_transform(items, id -> id + amount);
+CREATE MACRO scaled(items, k) AS (SELECT list_sum(list_transform(items, x -> x * k)));
+CREATE MACRO echo(x) AS TABLE SELECT x;
 CREATE MACRO gap(ask, id) AS ask - id;
 CREATE MACRO total(x) AS sum(x);
 CREATE MACRO latest(x, t) AS last(x ORDER BY t);
@@ -51,6 +53,8 @@ CASES = {
     "SELECT shout((SELECT max(n) FROM range(9) r(n) WHERE n <= id)) FROM orders ORDER BY id": [name.upper() for name in NAMES],
     "SELECT name FROM orders v, named((SELECT v.id)) ORDER BY id": NAMES,
     "SELECT name_of((SELECT max(id) FROM orders))": ["north"],
+    "SELECT sum(scaled([id, 1], ask)) FROM orders": [73],
+    'SELECT "(id + 1)" FROM orders, echo(id + 1) ORDER BY id': [2, 3, 4],
     "SELECT gap(#1, #2) FROM orders": [-5, -7, -6],
     "SELECT greatest_of(name) FROM orders LIMIT 1": ["west"],
     "SELECT total(ask) FILTER (id > 1) OVER () FROM orders": [16] * 3,

@@ -7,6 +7,7 @@
 
 #include "duckdb/optimizer/column_binding_replacer.hpp"
 #include "duckdb/planner/expression/list.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_filter.hpp"
 #include "duckdb/planner/operator/logical_projection.hpp"
 #include "query/plan/join_conditions.h"
@@ -160,11 +161,19 @@ class Trends {
   std::unordered_set<duck::idx_t> right_tables_;
 };
 
-// Whether the two say `q.ts BETWEEN t.ts - x AND t.ts`.
+bool IsComputedFrom(const Expression& whole, const Expression& part) {
+  bool found = false;
+  duck::ExpressionIterator::EnumerateChildren(whole, [&](const Expression& child) {
+    found = found || child.Equals(part) || IsComputedFrom(child, part);
+  });
+  return found;
+}
+
+// Whether the two say `q.ts BETWEEN f(t.ts) AND t.ts`.
 bool SpanLooksBack(const duck::JoinCondition& start, const duck::JoinCondition& end) {
-  const Expression* from = AsDifference(Bare(*start.left)).first;
-  return IsLess(start.comparison) && IsGreater(end.comparison) && from != nullptr &&
-         Bare(*from).Equals(Bare(*end.left)) && Bare(*start.right).Equals(Bare(*end.right));
+  return IsLess(start.comparison) && IsGreater(end.comparison) &&
+         IsComputedFrom(Bare(*start.left), Bare(*end.left)) &&
+         Bare(*start.right).Equals(Bare(*end.right));
 }
 
 // The first inequality chooses the row, unless it is the start of a span that looks back.
