@@ -13,6 +13,8 @@ listed six more. In each the engine has a function of the same name, which the d
 | `ORDER BY x COLLATE "C"`, and four names of columns | A recursion or a `lag` that would cut a value, and a month plus nanoseconds |
 
 Days were first added through `timezone`. That went again once `zoned-arithmetic.patch` had mended the engine's own `+`.
+A tester found that meanwhile it had made an `ASOF` join over a day take the oldest row, and refused a day before a subquery.
+`test_lacunas_additions_keep_working` now has both.
 
 The checks of floats and infinite times wrap the functions' callbacks, so those filters still prune. That missed constants,
 whose fields the binder turns into NULL before any plan exists. `COLLATE` was first blamed on the gateway, but it is the

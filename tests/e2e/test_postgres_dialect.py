@@ -290,6 +290,8 @@ def test_lacunas_additions_keep_working(pair):
         "SELECT * FROM (SELECT size, id FROM t WHERE id = 2) a ASOF JOIN (SELECT 1 AS id) b USING (id)": [(100, 2)],
         "WITH s AS (SELECT COLUMNS('^(size|id)$'), 3 AS n FROM t) SELECT * FROM s JOIN (SELECT 7 AS size) u USING (size)": [(7, 1, 3)],
         "SELECT list_transform([1], t -> t + 1) FROM t LIMIT 1": [([2],)],
+        "SELECT b.id FROM t a ASOF JOIN t b ON b.tz BETWEEN a.tz - INTERVAL '1 day' AND a.tz WHERE a.id = 4": [(4,)],
+        "SELECT count(*) FROM t WHERE tz > (SELECT max(tz) FROM t) - INTERVAL '1 day'": [(3,)],
         "SELECT unnest(generate_series(1, 2)), ('{\"a\": 2}'::JSON -> 'a')::INT": [(1, 2), (2, 2)],
         "SELECT TIMESTAMP '2027-01-05 00:00:00.000000001' + INTERVAL '1 ns'": [("2027-01-05 00:00:00.000000002",)],
     }.items():  # fmt: skip
