@@ -8,3 +8,7 @@ also drew once for each value.
 **Fix.** Such a filter now stays where it is written, and the operand is drawn once.
 
 **Test.** The cases of `volatile-filters-stay` and `drawn-once` in tests/e2e/test_engine_patches.py.
+
+**Still open.** A macro pastes its argument wherever it is used, so `nullif(random() ..., x)` draws twice, and so does a
+`CASE` on `uuid()`. tests/e2e/test_open_engine.py shows it. We tried a lambda to evaluate an operand once, but a lambda can't
+hold a subquery or an outer column, and that refused queries that had worked.

@@ -130,7 +130,7 @@ ANSWERED = selects(r"""
 DOUBTFUL = selects(r"""
     size / 2 ¦ sum(size) OVER () / 2 ¦ px / 0 ¦ f8 / size ¦ size % 0 ¦ px / px ¦ INTERVAL '1 day' / 0 ¦ size * '0.4' ¦ id = '1.4' ¦ id = ANY('{1.4}') ¦ '1.5'::int ¦ px::text::int
     'NaN'::numeric ¦ (f8 / 1e30)::numeric ¦ 0.1234567890123456789012345678901234567890123 ¦ 0x1F ¦ B'101' ¦ X'1F' ¦ 5::bit ¦ (px / 3)::text ¦ 1e-30 / 7
-    coalesce(NULL::numeric(38, 2), px / 8) ¦ lag(size, 1, 0.5) OVER (ORDER BY id) ¦ ARRAY[f8]::numeric[] ¦ '{{1,2}}'::int[] ¦ nums::text ¦ nums[-1] ¦ (id, size)::text
+    round(coalesce(NULL::numeric(38, 2), px / 7), 15) ¦ lag(size, 1, 0.5) OVER (ORDER BY id) ¦ ARRAY[f8]::numeric[] ¦ '{{1,2}}'::int[] ¦ nums::text ¦ nums[-1] ¦ (id, size)::text
     '01/02/03'::date ¦ '1/2/2027'::date ¦ '2027-01-05 03:00 PM'::timestamp ¦ '10:30.5'::time ¦ INTERVAL '1-2' ¦ INTERVAL '1 2:03' ¦ ts::timestamp(1) ¦ '1.5 days'::interval day
     date_trunc('century', ts) ¦ tz AT TIME ZONE '+05:45' ¦ tz AT TIME ZONE 'IST' ¦ day + '1' ¦ sym::char(9) ¦ format('%s', id) ¦ pg_typeof(f8)::text ¦ json_object('{a,1}')::text
     '{"$a": 1, "a": 2}'::json ->> '$.a' ¦ '{"a": 2}'::json -> '/a' ¦ '{"a": 2}'::json ->> ('/' || 'a') ¦ '{"": 2}'::json -> ''

@@ -116,6 +116,8 @@ CASES = {
         ("SELECT count(CASE floor(random() * 2) WHEN 0 THEN range WHEN 1 THEN -range END) FROM range(999)", ["999"]),
         ("SELECT CASE floor(random() * 2) WHEN 0 THEN (SELECT 1) WHEN 1 THEN 1 END", ["1"]),
         ("SELECT (SELECT CASE floor(random()) + 5 WHEN 0 THEN 0 WHEN 1 THEN 0 ELSE n END) FROM range(7, 8) r(n)", ["7"]),
+        ("PIVOT range(9) ON floor(random() * 2) + 0 * range IN (0, 1)", Refused("in a subquery first")),
+        ("SELECT list_reduce([0, 0], (a, b) -> round(random())) IN (0, 1)", ["true"]),
         ("SELECT count(*) FROM range(999) WHERE floor(random() * 2) IN (0, 1)", ["999"]),
     ],
     "equal-or-both-null": [("SELECT a = b OR (a IS NULL AND b IS NULL) FROM (VALUES (1, NULL), (1, 1)) t(a, b)", [None, "true"])],

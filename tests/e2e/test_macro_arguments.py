@@ -55,6 +55,8 @@ CASES = {
     "SELECT name_of((SELECT max(id) FROM orders))": ["north"],
     "SELECT sum(scaled([id, 1], ask)) FROM orders": [73],
     'SELECT "(id + 1)" FROM orders, echo(id + 1) ORDER BY id': [2, 3, 4],
+    "SELECT list_transform([{'tags': [1, 2]}], f -> list_intersect(f.tags, [2]))": [[[2]]],
+    "SELECT list_transform([{'n': 5}], id -> raised([10], id.n))[1][1]": [15],
     "SELECT gap(#1, #2) FROM orders": [-5, -7, -6],
     "SELECT greatest_of(name) FROM orders LIMIT 1": ["west"],
     "SELECT total(ask) FILTER (id > 1) OVER () FROM orders": [16] * 3,

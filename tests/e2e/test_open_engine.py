@@ -14,3 +14,9 @@ def test_equal_intervals_count_once_in_a_list(shared_cluster):
 def test_a_nested_zero_keeps_its_sign(shared_cluster):
     sql = "SELECT signbit(max([z])[1]) FROM (VALUES (-0e0)) t(z)"
     assert rows_of(ask(shared_cluster.host, sql)) == [[True]]
+
+
+@pytest.mark.xfail(strict=True, reason="a macro draws random() anew for each use of its argument")
+def test_nullif_draws_once(shared_cluster):
+    sql = "SELECT count(*) FROM range(999) WHERE nullif(floor(random() * 2), 0) = 0"
+    assert rows_of(ask(shared_cluster.host, sql)) == [[0]]
