@@ -13,7 +13,8 @@ Leaving `os.environ` alone would lose the snapshot in `os.system`. So the enviro
 `Popen` takes too. That should also end the `EFAULT` that a tester saw once, which was not reproduced.
 
 A later tester found that a task which was given outside any block borrowed one that opened afterwards. A task now borrows
-only from those that were open when it was given.
+only from those that were open when it was given. That was first kept in the context, which `asyncio.to_thread` replaces, so it
+is now kept by the thread.
 
 It costs those wrappers, and `Popen` starts one program at a time. A thread that a block starts now keeps its snapshot.
 

@@ -34,16 +34,18 @@ class _Task:
 
     def __init__(self, function: Function, *, by_thread: bool = False) -> None:
         self._function = function
-        lenders = None if by_thread else _held.lenders()
-        self._work = _held.Held(_held.held.get().blocks, by_thread=by_thread, lenders=lenders)
+        self._lenders = None if by_thread else _held.lenders()
+        self._work = _held.Held(_held.held.get().blocks, by_thread=by_thread)
         # Now, since a pool pickles later, when this process may have gone on to another task.
         self._inherited = _held.for_process(_held.Held())
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         reset = _held.held.set(self._work)
+        before, _held.running.lenders = _held.running.lenders, self._lenders
         try:
             return self._function(*args, **kwargs)
         finally:
+            _held.running.lenders = before
             _held.held.reset(reset)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -51,7 +53,7 @@ class _Task:
         return functools.partial, (
             _run_in_worker,
             snapshots,
-            bool(self._work.lenders),
+            bool(self._lenders),
             self._function,
         )
 

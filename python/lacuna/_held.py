@@ -47,8 +47,6 @@ class Held:
     own: tuple[Block, ...] = ()
     # A thread outlives the block that started it, and may go on to serve another.
     by_thread: bool = False
-    # For a pool's task, the blocks that were open when it was given. It borrows from no later one.
-    lenders: tuple[Block, ...] | None = None
 
     @property
     def blocks(self) -> tuple[Block, ...]:
@@ -64,6 +62,14 @@ class _Process:
     trusts_hosts: bool = True
 
 
+class _Running(threading.local):
+    """Of the thread and not of the context, which `asyncio.to_thread` replaces inside a task."""
+
+    # For a pool's task, the blocks that were open when it was given. It borrows from no later one.
+    lenders: tuple[Block, ...] | None = None
+
+
+running = _Running()
 _NONE = Held()
 held: ContextVar[Held] = ContextVar("lacuna_snapshots", default=_NONE)
 _process = _Process(_environment.read(os.environ))
@@ -97,7 +103,7 @@ def _join(tokens: Tokens, more: Mapping[str, str | None]) -> None:
 
 def lenders() -> tuple[Block, ...]:
     """The blocks from which the running code may borrow."""
-    if (given := held.get().lenders) is not None:
+    if (given := running.lenders) is not None:
         return given
     # A pool's task that says nothing was given before any block was opened.
     target = getattr(threading.current_thread(), "_target", None)
@@ -123,6 +129,7 @@ def _change(**changes: Any) -> None:
 def become(inherited: BySocket) -> None:
     """In a new process."""
     held.set(_NONE)
+    running.lenders = None
     _change(inherited=inherited, open=())
 
 

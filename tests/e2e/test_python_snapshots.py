@@ -214,6 +214,20 @@ def test_asyncio_tasks_keep_to_their_own(config):
     assert asyncio.run(both()) == [(1, 1), (2, 2)]
 
 
+def test_what_a_task_borrows_holds_in_the_thread_that_it_asks(config):
+    host = lacuna.connect(config)
+
+    async def ask():
+        return count(host), await asyncio.to_thread(count, host)
+
+    async def study():
+        older = asyncio.create_task(ask())
+        with host.snapshot("t", at="t@1"):
+            return await older
+
+    assert asyncio.run(study()) == (1, 1)
+
+
 def test_a_block_that_another_thread_closes_has_ended(config):
     host = lacuna.connect(config)
     snapshot = host.snapshot("t", at="t@1").__enter__()
