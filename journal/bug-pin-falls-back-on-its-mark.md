@@ -9,6 +9,8 @@ pin's older versions. The new check refused versions in between that had expired
 **Fix.** A query never falls back on a version that its own SQL names. The check is gone, since
 [a failed fetch finds that cause](bug-rows-since-not-here.md).
 
+Our first try missed a run that fails before it has resolved those names, so the next run checks too.
+
 **Test.** `test_a_pinned_rows_since_outlasts_its_versions_and_never_compares_one_with_itself` in
 tests/e2e/test_names_and_pins.py.
 

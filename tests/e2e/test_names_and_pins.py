@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import sqlite3
 import threading
 import time
 
@@ -290,3 +291,17 @@ def test_a_pinned_rows_since_outlasts_its_versions_and_never_compares_one_with_i
     cluster.origin.stop()
     assert host.rows(sql.format("a"), at="week") == sum_of(*parts[1:3])
     assert host.query(sql.format("b"), at="week").get("refused") == "missing"
+
+
+def test_a_pin_that_has_lost_its_later_root_gives_no_rows_since_nothing(make_cluster):
+    cluster = make_cluster(follow=False)
+    host, sql = cluster.host, "SELECT count(*) FROM rows_since('t', 1)"
+    for seed in range(2):
+        publish(cluster, numbers(1, seed=seed))
+    host.run("fetch", sql, "--pin=week")
+    host.stop()
+    cluster.origin.stop()
+    with contextlib.closing(sqlite3.connect(host.data / "presence.db")) as database, database:
+        assert database.execute("DELETE FROM pages WHERE number = 2").rowcount == 1
+    host.start()
+    assert host.query(sql, at="week").get("refused") == "missing"

@@ -100,6 +100,7 @@ Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> names) {
     waited_ += Clock::now() - start;
     LACUNA_TRY(status);
   }
+  LACUNA_TRY(CheckFallbacksLocked());
   std::vector<Pinned> versions;
   versions.reserve(names.size());
   for (const std::string& key : names) {
@@ -249,6 +250,9 @@ Status Versions::ChooseFromPinsLocked(std::span<Wanted> named) {
     for (const auto& [table, token] : choices[std::min(tried + 1, choices.size() - 1)]) {
       if (token != choice.at(table)) fallbacks_.push_back(token);
     }
+    for (const auto& [table, token] : choice) {
+      if (token != choices.front().at(table)) fallen_to_.push_back(token);
+    }
     for (const auto& [table, token] : from_pins_[name]) {
       if (choice.at(table) == token) continue;
       return Fail(Code::kStale, Reason::kOvertaken,
@@ -261,6 +265,20 @@ Status Versions::ChooseFromPinsLocked(std::span<Wanted> named) {
     const format::Token& token = chosen.at(wanted.name.tag).at(wanted.name.table);
     from_pins_[wanted.name.tag].emplace(token.table, token);
     wanted.name = {token.table, token.number, token.root};
+  }
+  return {};
+}
+
+// The run before may have failed before it had pinned the versions that the SQL names.
+Status Versions::CheckFallbacksLocked() const {
+  for (const auto& [key, pinned] : pinned_) {
+    const size_t at = key.find('@');
+    if (at == std::string::npos || hindsight_.pins.contains(key.substr(at + 1))) continue;
+    if (std::ranges::count(fallen_to_, pinned.token) == 0) continue;
+    return Fail(Code::kMissing, Reason::kChunkAbsent,
+                "the pin's later version of {} can't be read, and the query already names {}; see "
+                "`lacuna status`, and fetch into the pin again",
+                pinned.token.table, pinned.token.ToString());
   }
   return {};
 }

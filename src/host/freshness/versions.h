@@ -118,6 +118,7 @@ class Versions {
   Status CheckNameLocked(Wanted& wanted) LACUNA_REQUIRES(mutex_);
   Status ChooseFromPinsLocked(std::span<Wanted> named) LACUNA_REQUIRES(mutex_);
   std::vector<Pinned> LatestLocked() const LACUNA_REQUIRES(mutex_);
+  Status CheckFallbacksLocked() const LACUNA_REQUIRES(mutex_);
   Status CheckUnusedNamesLocked() LACUNA_REQUIRES(mutex_);
 
   Heads& heads_;
@@ -135,6 +136,8 @@ class Versions {
   bool pin_has_more_ LACUNA_GUARDED_BY(mutex_) = false;
   // The versions to which the pins' next choices would move a table.
   std::vector<format::Token> fallbacks_ LACUNA_GUARDED_BY(mutex_);
+  // Those to which this run's choices have moved one.
+  std::vector<format::Token> fallen_to_ LACUNA_GUARDED_BY(mutex_);
   std::vector<format::Token> between_ LACUNA_GUARDED_BY(mutex_);
   std::set<std::string> checked_for_expiry_ LACUNA_GUARDED_BY(mutex_);
   Duration waited_ LACUNA_GUARDED_BY(mutex_){};
