@@ -11,6 +11,9 @@ the export writes again gets a list of its own. Files that 0.2.0's export wrote 
 A second tester found that a sorted file which the export renames had neither its bytes nor its name to be known by.
 Such a file is now written again, which costs time, and usually means that the export's other files are too.
 
+The number that an export puts before a name also freed the old name for a correction to go in beside the old rows. A
+copied file is now also known by its name without such numbers.
+
 Tests: `test_an_export_with_equal_files_is_taken_whole_or_refused`,
 `test_a_table_that_is_made_from_its_export_knows_the_merged_files`. Cost: 0.2.0 can't commit a list that has an exported
 file.

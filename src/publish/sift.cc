@@ -273,17 +273,22 @@ class Sifter {
     const bool asked = has_twin && MayDouble(file);
     LACUNA_TRY(contents_.Add(PublishedAs(file), place,
                              asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce));
-    if (!resort && !has_twin && change_.operation != kSyncOperation)
-      LACUNA_TRY(LinkParts(file, place));
     // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
-    const bool doubled = has_twin && !resort && change_.operation != kSyncOperation;
-    return doubled ? Status() : contents_.Reclaim(PublishedAs(file), place, resort);
+    const bool syncs = change_.operation == kSyncOperation;
+    if (has_twin && !resort && !syncs) return {};
+    LACUNA_TRY(contents_.Reclaim(PublishedAs(file), place, resort));
+    return resort || syncs ? Status() : LinkParts(file, place);
   }
 
   // A table that is made again from its export has the rows of the files that were published.
   Status LinkParts(const StagedFile& file, const Place& place) {
+    Provenance sources = file.parts;
+    if (file.exported && sources.empty()) {
+      for (const std::string& name : NamesBeforeExport(file.entry.name))
+        sources[name] = file.published_id();
+    }
     std::vector<Published> parts;
-    for (const auto& [name, id] : file.parts) {
+    for (const auto& [name, id] : sources) {
       LACUNA_TRY(contents_.Load({&id, 1}));
       parts.push_back({name, id});
       contents_.Recall(parts.back(), place);

@@ -408,3 +408,18 @@ def test_a_table_made_from_a_sorted_export_with_new_names_knows_its_files(cluste
     for folder in (tmp_path / "out", lake):
         cluster.publish(f"{table}_2", folder)
         assert values(cluster, f"{table}_2") == [9, 10, 109, 110]
+
+
+def test_a_name_that_an_export_changed_still_stops_a_correction(cluster, table, tmp_path):
+    lake, again = tmp_path / "lake", f"{table}_2"
+    for number in (9, 10):
+        cluster.publish(table, day(lake, number))
+    cluster.run("export", table, tmp_path / "out")
+    for paths in ([tmp_path / "out"], [lake], list(lake.iterdir())):
+        cluster.publish(again, *paths)
+    assert values(cluster, again)[::2] == [9, 10]
+    assert listing(cluster, "check", again)["findings"] == []
+    day(lake, 9, 90)
+    assert "rows_in_doubt" in refusal(cluster, "publish", again, lake)
+    cluster.publish(again, lake, "--remove=0-9.parquet")
+    assert values(cluster, again)[::2] == [10, 90]

@@ -1,5 +1,8 @@
 #include "publish/input/provenance.h"
 
+#include <ranges>
+#include <utility>
+
 #include "base/bytes.h"
 #include "base/text.h"
 #include "publish/rows/parts.h"
@@ -36,6 +39,22 @@ Provenance ProvenanceOf(const format::Footer& footer) {
 
 bool IsRewrittenExport(const format::Footer& footer) {
   return footer.created_by().starts_with("DuckDB") && !FindKeyValue(footer, kProvenanceKey).empty();
+}
+
+std::vector<std::string> NamesBeforeExport(const std::string& name) {
+  std::vector<std::string> names = {""};
+  for (const auto piece : std::views::split(name, '/')) {
+    const std::string part(piece.begin(), piece.end());
+    const size_t digits = part.find_first_not_of("0123456789");
+    const bool numbered = digits != 0 && digits != std::string::npos && part[digits] == '-';
+    for (std::string start : std::exchange(names, {})) {
+      if (!start.empty()) start += '/';
+      names.push_back(start + part);
+      if (numbered) names.push_back(start + part.substr(digits + 1));
+    }
+  }
+  std::erase(names, name);
+  return names;
 }
 
 }  // namespace lacuna::publish

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/hash.h"
 #include "format/footer.h"
@@ -27,5 +28,9 @@ Provenance DecodeProvenance(std::string_view text);
 Provenance ProvenanceOf(const format::Footer& footer);
 // Whether the file is as an export wrote it again. Other writers may copy its key-value entries.
 bool IsRewrittenExport(const format::Footer& footer);
+
+// What an exported file may have been named in its table. An export puts a number and '-' before
+// the names of files and folders that would otherwise be out of order.
+std::vector<std::string> NamesBeforeExport(const std::string& name);
 
 }  // namespace lacuna::publish
