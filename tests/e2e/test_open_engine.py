@@ -20,3 +20,9 @@ def test_a_nested_zero_keeps_its_sign(shared_cluster):
 def test_nullif_draws_once(shared_cluster):
     sql = "SELECT count(*) FROM range(999) WHERE nullif(floor(random() * 2), 0) = 0"
     assert rows_of(ask(shared_cluster.host, sql)) == [[0]]
+
+
+@pytest.mark.xfail(strict=True, reason="a CASE on random() evaluates branches that no row takes")
+def test_a_case_on_random_skips_its_other_branches(shared_cluster):
+    sql = "SELECT CASE floor(random() * 2) WHEN 0 THEN 1 WHEN 1 THEN 1 ELSE error('never') END"
+    assert rows_of(ask(shared_cluster.host, sql)) == [[1]]
