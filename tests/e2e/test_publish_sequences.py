@@ -107,6 +107,7 @@ class Walk:
     def replace_all(self):
         self.change(*self.hours_as_files(self.some(HOURS)), "--replace-all")
         self.synced, self.emptied, self.deleted = False, frozenset(), frozenset()
+        self.thinned = self.unsure = self.resorted = frozenset()
 
     def resort(self):
         how = self.random.choice(["published names", "published names", "files", "all"])
@@ -119,7 +120,7 @@ class Walk:
         taken = [self.files.pop(name) for name in inputs]
         hours = frozenset().union(*(file.hours for file in taken))
         self.resorted |= hours
-        self.unsure |= hours if self.thinned or self.unsure else set()
+        self.unsure |= hours if hours & (self.thinned | self.unsure) else set()
         rows = [row for file in taken for row in file.rows]
         prefix = self.random.choice("hs")
         order = self.random.choice(["as published", "as published", "ascending", "across hours"])
@@ -165,7 +166,8 @@ class Walk:
         self.files = {n: replace(self.files[n], rows=rows) for n, rows in left.items() if rows}
 
     def rollback(self):
-        token, files, self.synced, self.emptied, self.deleted = self.random.choice(self.history)
+        token, files, self.synced, hours = self.random.choice(self.history)
+        self.emptied, self.deleted, self.thinned, self.unsure, self.resorted = hours
         self.run("rollback", token)
         self.files = dict(files)
 
@@ -200,8 +202,7 @@ class Walk:
                 answer["versions"][self.table],
                 dict(self.files),
                 self.synced,
-                self.emptied,
-                self.deleted,
+                (self.emptied, self.deleted, self.thinned, self.unsure, self.resorted),
             )
         )
 
