@@ -108,10 +108,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 
 ### Open
 
+- [Bugs of the clients that are still open](bug-clients-still-open.md)
 - [Some functions still confuse equal values with same ones](bug-equal-values-in-sort-keys.md)
+- [Open: a forgotten majority can offer an old version](bug-forgotten-majority.md)
 - [What a host still gets wrong](bug-host-limits-left-open.md)
 - [Bugs that are still open in publishing](bug-open-in-publishing.md)
 - [Bugs that are still open in syncing and on origins](bug-open-in-syncing-and-origins.md)
+- [Open: two refusals that should be answers](bug-refusals-of-the-catalog.md)
 
 ### Fixed
 
@@ -123,6 +126,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One bad byte in one ledger failed queries and stopped repair](bug-bad-ledger-record.md)
 - [The example bars closed on the first of tied trades](bug-bars-close-on-a-tie.md)
 - [Samples came from the first rows](bug-biased-samples.md)
+- [A first file with both names of a column lost one](bug-both-names-in-first-file.md)
 - [A bucket folder with only a README emptied the table](bug-bucket-with-only-a-readme.md)
 - [A month was taken for a minute](bug-capital-m.md)
 - [Renames and chosen partition types were lost with a table's last old file](bug-choices-lost-with-last-file.md)
@@ -196,6 +200,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [pandas' NaT, Timestamp.min and Timestamp.max were misread](bug-pandas-marks-of-time.md)
 - [Parallel scans passed the fetch limit](bug-parallel-scans-pass-fetch-limit.md)
 - [One query left partials that lacked groups](bug-partials-lose-groups.md)
+- [A pinned rows_since gave no rows in place of a refusal](bug-pin-falls-back-on-its-mark.md)
 - [A pin that exited 0 did not work offline](bug-pin-loses-metadata.md)
 - [A pin could have a name that reads as a version](bug-pin-named-like-a-version.md)
 - [A pin outlasted its chunks](bug-pin-not-refilled.md)
@@ -239,6 +244,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Sync stopped for good after 1,000 merges of one file](bug-sync-after-many-merges.md)
 - [A sync lost the values of folders at or above its source](bug-sync-loses-folder-value.md)
 - [A change was taken for already done](bug-taken-for-done.md)
+- [A test ran three commands inside the head check's five seconds](bug-test-raced-head-check.md)
 - [Text was cut to the date or time that it was compared with](bug-text-cut-in-comparisons.md)
 - [A file with three damaged copies was never mended](bug-three-damaged-copies.md)
 - [An origin on a new etcd offered an old version](bug-two-catalogs.md)
