@@ -84,6 +84,8 @@ def test_a_column_of_text_is_cut_only_by_a_cast_that_is_written(shared_cluster, 
     join = f"SELECT count(*) FROM (SELECT text::{kind} AS time FROM {DAYS}) JOIN {DAYS} ON time = "
     assert rows(shared_cluster, f"{join} text::{kind}") == [[2]]
     assert rows(shared_cluster, f"{join} text[:10]") == [[2 if kind == "DATE" else 1]]
+    if kind == "DATE":
+        assert rows(shared_cluster, f"{join} text[:10] || '  '") == [[2]]
     with pytest.raises(QueryFailed, match="is finer than"):
         rows(shared_cluster, f"{join} text")
 

@@ -138,13 +138,13 @@ class Mender : public duck::LogicalOperatorVisitor {
     return BoundCastExpression::AddCastToType(context_, std::move(value), type);
   }
 
-  // Whether the cast drops a part of its text.
+  // Whether the cast drops a part of its text. Only a date may have spaces after it.
   ExpressionPtr Cuts(const BoundCastExpression& cast) {
     const LogicalType& type = cast.return_type;
     const auto differs_as = [&](const LogicalType& finer) {
       return duck::make_uniq<duck::BoundComparisonExpression>(
           duck::ExpressionType::COMPARE_NOTEQUAL, CastTo(cast.Copy(), finer),
-          CastTo(cast.child->Copy(), finer));
+          CastTo(Call(context_, "rtrim", cast.child->Copy()), finer));
     };
     if (!IsCoarse(type)) return differs_as(*NanoType(type));
     // Nanoseconds end in 2262.
