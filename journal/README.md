@@ -109,6 +109,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 ### Open
 
 - [Bugs of the clients that are still open](bug-clients-still-open.md)
+- [Open: a partner that was dropped for good holds up a whole restore](bug-dropped-partner-blocks-restore.md)
 - [Some functions still confuse equal values with same ones](bug-equal-values-in-sort-keys.md)
 - [Open: a forgotten majority can offer an old version](bug-forgotten-majority.md)
 - [What a host still gets wrong](bug-host-limits-left-open.md)

@@ -3,6 +3,8 @@
 import time
 
 import pytest
+from publishing import heads, values
+from test_restored_state import commit_together
 from tier_support import ask_head, keep_disks, lose_tier, replace_catalog, start_all, wait_for_head
 
 from harness.program import wait_until
@@ -56,3 +58,16 @@ def test_a_tag_of_the_same_name_does_not_block_a_restore(cluster, append, tmp_pa
     append(cluster, "new", 1)
     cluster.run("tag", "eod", "new")
     assert cluster.run("restore", tmp_path / "backup", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the backup does not know that the partner is gone")
+def test_a_partner_that_was_dropped_for_good_holds_up_no_restore(cluster, tmp_path):
+    folder = tmp_path / "backup"
+    commit_together(cluster, tmp_path, 1)
+    cluster.run("backup", folder)
+    commit_together(cluster, tmp_path, 2)
+    cluster.run("drop", "b", "--grace=0")
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    assert values(cluster, "a") == [1, 2] and "b" not in heads(cluster)

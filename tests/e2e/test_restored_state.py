@@ -235,17 +235,6 @@ def test_a_table_that_was_restored_without_its_partner_can_be_restored_again(
     assert cluster.run("restore", tmp_path / "second").stdout == tokens
 
 
-def test_a_partner_that_was_dropped_for_good_holds_up_no_restore(cluster, folder, tmp_path):
-    commit_together(cluster, tmp_path, 1)
-    cluster.run("backup", folder)
-    commit_together(cluster, tmp_path, 2)
-    cluster.run("drop", "b", "--grace=0")
-    cluster.run("backup", folder)
-    lose_tier(cluster)
-    cluster.run("restore", folder)
-    assert (values(cluster, "a"), values(cluster, "b")) == ([1, 2], [1])
-
-
 def test_half_of_a_commit_is_restored_only_when_asked_for(cluster, folder, tmp_path):
     commit_together(cluster, tmp_path, 1)
     cluster.run("backup", folder)

@@ -70,11 +70,9 @@ Error BeforeItBegan(const History& history, int64_t time_ms) {
 
 std::string StateFor(const Ledger& ledger, const net::Identity& reader, TableState state) {
   // A table that was restored alone may name commits of a partner that this tier never had.
-  // And one that was dropped for good must not hold up a restore of the rest.
   std::erase_if(state.partners, [&](const auto& each) {
     const History partner = ledger.Of(each.first);
-    return !reader.MayRead(each.first) || partner.state().retention.Freed(each.second) ||
-           (partner.current() && each.second > partner.state().head);
+    return !reader.MayRead(each.first) || (partner.current() && each.second > partner.state().head);
   });
   state.retention.Shorten();
   return net::ToJson(state);
