@@ -26,9 +26,3 @@ def test_nullif_draws_once(shared_cluster):
 def test_a_case_on_random_skips_its_other_branches(shared_cluster):
     sql = "SELECT CASE floor(random() * 2) WHEN 0 THEN 1 WHEN 1 THEN 1 ELSE error('never') END"
     assert rows_of(ask(shared_cluster.host, sql)) == [[1]]
-
-
-@pytest.mark.xfail(strict=True, reason="a PIVOT on integers rounds text in its list, as = does")
-def test_a_pivot_does_not_round_its_list(shared_cluster):
-    sql = "PIVOT (SELECT 2 AS n) ON n IN ('2.4', '2')"
-    assert rows_of(ask(shared_cluster.host, sql)) == [[0, 1]]

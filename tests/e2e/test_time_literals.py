@@ -41,6 +41,19 @@ def test_a_pivot_compares_values_and_names_columns_by_them(shared_cluster):
     assert ask(shared_cluster.host, sql).to_pylist() == [{"sym": "A", "A_1": 1, "two": 1, "B_3": 0}]
 
 
+@pytest.mark.parametrize(
+    ("key", "listed"),
+    [
+        ("2", "'2.4', '2'"),
+        ("2.45", "'2.449', '2.450'"),
+        ("0.1::FLOAT", "'0.2', '0.1'"),
+        ("true", "'0', '1'"),
+    ],
+)
+def test_a_pivot_does_not_round_text_in_its_list(shared_cluster, key, listed):
+    assert shared_cluster.host.rows(f"PIVOT (SELECT {key} AS n) ON n IN ({listed})") == [[0, 1]]
+
+
 def test_a_pivot_on_intervals_prefers_the_same_one_to_an_equal_one(shared_cluster):
     spans = "unnest([INTERVAL 1 MONTH, INTERVAL 30 DAY, INTERVAL 30 DAY, INTERVAL 1 DAY]) t(span)"
     sql = f"PIVOT {spans} ON span IN (INTERVAL '1 month', INTERVAL '30 days', '24 hours')"
