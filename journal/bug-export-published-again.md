@@ -17,3 +17,8 @@ copied file is now also known by its name without such numbers.
 Tests: `test_an_export_with_equal_files_is_taken_whole_or_refused`,
 `test_a_table_that_is_made_from_its_export_knows_the_merged_files`. Cost: 0.2.0 can't commit a list that has an exported
 file.
+
+**What the fixes broke.** A third independent tester (a model) showed that an export's new names let it double its own
+table, and that a part whose folder's value had moved into the file stood for those bytes in every folder. An exported
+file whose parts the table has is now refused, and a part keeps the values of its own name:
+`test_a_tables_own_export_does_not_double_it` and `test_an_exported_part_stands_for_its_own_folder_alone`.

@@ -13,3 +13,7 @@ fetches what it lacks. `status` says that the pin is incomplete meanwhile. This 
 
 **Cost and limits.** It fetches the pinned files' footers for every column. Our first version missed what `rows_since`
 read of the name index and of the versions in between, as a second tester showed. Damage that nothing has read yet needs `lacuna verify`.
+
+**A gap in the fix.** A third independent tester (a model) showed that a file of two pinned versions got back only the
+first one's columns. A file is now visited once for each set of columns:
+`test_a_pin_gets_back_a_column_that_only_its_older_version_has`.

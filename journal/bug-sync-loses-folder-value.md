@@ -16,3 +16,6 @@ replaced. That also mends a table that 0.2.0 synced, and keeps `--take-over` fro
 new column that had taken an old one's name. A file can't both keep its old version's names and gain a column that is
 added now, so that one case is refused without `--take-over`:
 `test_new_folders_above_the_source_move_no_values_unasked`.
+A third tester showed that our first check missed a column that no file had brought yet, and that a sync through a link
+then dropped the folder's column. That is refused too:
+`test_a_link_to_the_source_does_not_take_away_its_folders_values`.

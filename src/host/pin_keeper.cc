@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <unordered_set>
 #include <utility>
 #include <vector>
@@ -29,7 +31,8 @@ class PinWalk {
 
   // Also the versions before it that rows_since has read.
   Status Visit(format::Token version) {
-    for (table_ = version.table; IsNew(version.root);) {
+    table_ = version.table;
+    while (mirror_.PinKeeps(pin_, version.root) && roots_.insert(version.root).second) {
       if (filler_ != nullptr) LACUNA_TRY(filler_->Root(version, stop_));
       const auto root = mirror_.GetRoot(table_, version.root);
       if (!root) return Lacking();
@@ -50,6 +53,7 @@ class PinWalk {
     if (filler_ != nullptr) {
       for (const format::Column& column : root.columns) format::AddStoredNames(column, columns_);
     }
+    visited_ = &visited_by_columns_[{table_, columns_}];
     metadata_.push_back(id);
     for (const std::optional<Digest>& top : {root.tree.files, root.tree.names}) {
       if (top && IsNew(*top)) LACUNA_TRY(VisitPage(*top));
@@ -57,9 +61,7 @@ class PinWalk {
     return filler_ != nullptr ? mirror_.Flush(std::exchange(metadata_, {})) : Status();
   }
 
-  bool IsNew(const Digest& id) {
-    return mirror_.PinKeeps(pin_, id) && visited_.emplace(table_, id).second;
-  }
+  bool IsNew(const Digest& id) { return mirror_.PinKeeps(pin_, id) && visited_->insert(id).second; }
 
   Status VisitPage(const Digest& id) {
     if (stop_.stop_requested()) return Fail(Code::kCancelled, Reason::kCancelled, "it was stopped");
@@ -106,7 +108,10 @@ class PinWalk {
   std::string table_;
   std::vector<std::string> columns_;
   std::vector<Digest> metadata_;
-  std::set<std::pair<std::string, Digest>> visited_;
+  std::set<Digest> roots_;
+  // Versions share files, of which each may need other columns.
+  std::map<std::pair<std::string, std::vector<std::string>>, std::set<Digest>> visited_by_columns_;
+  std::set<Digest>* visited_ = nullptr;  // for `table_` and `columns_`
   std::unordered_set<uint64_t> chunks_;  // by prefix, as the pin counts them
 };
 

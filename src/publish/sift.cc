@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "base/text.h"
+#include "publish/columns/partition.h"
 #include "publish/contents.h"
 #include "publish/extent.h"
 #include "publish/families.h"
@@ -74,6 +75,28 @@ Error ExportedTwice(const Twin& twin) {
               "it has the same bytes as '{}', and both come from a table, which may have had those "
               "rows twice; add --allow-duplicates to take both, or leave one out",
               twin.name);
+}
+
+Error HasRowsOfExport(const Twin& twin) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "an export wrote it from '{}', whose rows the table has or had; leave it out, remove "
+              "those rows in the same command, or add --allow-duplicates",
+              twin.name);
+}
+
+// Where a file lay whose rows are in an exported one at `whole`. An export may move the values of
+// folders into the file, and then only the part's name has them.
+Place PlaceOfPart(const std::string& name, Place whole) {
+  const auto values = PartitionOf(name);
+  if (!values.ok()) return whole;
+  Place named = Place::Of(*values);
+  for (Place::Folder& folder : named.folders) {
+    const bool given = std::ranges::any_of(whole.folders, [&](const Place::Folder& other) {
+      return other.gives_value && other.column == folder.column;
+    });
+    if (!given) whole.folders.push_back(std::move(folder));
+  }
+  return whole;
 }
 
 // Of equal files, the one to take comes first: that with most values from its folders, and then
@@ -254,6 +277,11 @@ class Sifter {
     }
     if (Rewrites(file) || file.entry.rows == 0 || !change_.delete_where.empty())
       return Take(file, place, false);
+    for (const auto& [name, id] : file.parts) {
+      LACUNA_TRY(contents_.Load({&id, 1}));
+      LACUNA_ASSIGN(const auto twin, contents_.Find({name, id}, PlaceOfPart(name, place)));
+      if (twin && !twin->removed && !twin->arriving) return Refuse(file, HasRowsOfExport(*twin));
+    }
     LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(file.entry.name));
     if (!former || former->id == file.published_id()) return Take(file, place, false);
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(*former));
@@ -291,7 +319,7 @@ class Sifter {
     for (const auto& [name, id] : sources) {
       LACUNA_TRY(contents_.Load({&id, 1}));
       parts.push_back({name, id});
-      contents_.Recall(parts.back(), place);
+      contents_.Recall(parts.back(), PlaceOfPart(name, place));
     }
     const Published whole = PublishedAs(file);
     contents_.Replace(parts, {&whole, 1});

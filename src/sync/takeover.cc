@@ -54,8 +54,11 @@ Takeover JudgeTakeover(const format::Root& head, const Difference& files,
     return {lost_log && own_files ? kNever : 0, refusal};
   }
   if (before->identity != now.identity) return {kNever, refusal};
-  if (HasId(now) || std::ranges::find_first_of(now.places, before->places) != now.places.end()) {
-    return {};
+  if (HasId(now)) return {};
+  if (std::ranges::find_first_of(now.places, before->places) != now.places.end()) {
+    if (before->folders.empty() || before->folders == now.folders) return {};
+    return {kNever, Refusal(head, "follows " + Describe(*before), now,
+                            "That path has other column=value folders, so give the first. ")};
   }
   // On disk a stamp has the inode, so these are the very files, moved or mounted elsewhere. A copy
   // must have all of them, or it may be one that is not finished.
@@ -66,11 +69,17 @@ Takeover JudgeTakeover(const format::Root& head, const Difference& files,
 Status CheckValuesStay(const format::Root& head, const format::FileEntry& held,
                        const publish::StagedFile& copy) {
   for (const auto& stored : copy.schema->columns) {
-    for (const format::Column& column : head.columns) {
-      if (column.IsStoredAs(stored.name, held.written_at) ||
-          !column.IsStoredAs(stored.name, head.number + 1)) {
-        continue;
-      }
+    const auto column_at = [&](uint64_t version) {
+      return std::ranges::find_if(head.columns, [&](const format::Column& column) {
+        return column.IsStoredAs(stored.name, version);
+      });
+    };
+    const auto now = column_at(head.number + 1);
+    // A name that no column has, and that is not left out, starts a column.
+    const bool starts = now == head.columns.end() &&
+                        std::ranges::none_of(head.dropped_columns,
+                                             std::bind_front(format::SameColumnName, stored.name));
+    if (starts || now != column_at(held.written_at)) {
       return Fail(Code::kInvalid, Reason::kOtherSource,
                   "'{}' must read its files again to take the column=value folders above them, "
                   "which would give the old values of '{}' in {} to a later column of that name; "

@@ -215,6 +215,26 @@ def test_a_pin_is_fetched_again_after_its_database_is_lost(make_cluster, rows):
     assert host.status()["held_chunks"] == held
 
 
+def test_a_pin_gets_back_a_column_that_only_its_older_version_has(make_cluster, tmp_path):
+    cluster = make_cluster(follow=False)
+    host = cluster.host
+    columns = {f"c{i}": [row * (i + 3) for row in range(5000)] for i in range(62)}
+    cluster.publish("t", write(tmp_path / "1.parquet", **columns))
+    cluster.publish("t", "--drop-column=c1")
+    sql = "SELECT (SELECT max(c0) FROM t), (SELECT max(c1) FROM t AT (VERSION => 1))"
+    host.run("fetch", sql, "--pin=trip")
+    cluster.origin.stop()
+    host.stop()
+    for path in host.data.glob("presence.db*"):
+        path.unlink()
+    host.start()
+    wait_until(lambda: host.status()["pins"][0]["incomplete"], "the loss to show")
+    cluster.origin.start()
+    wait_until(lambda: not host.status()["pins"][0]["incomplete"], "the pin to be whole")
+    cluster.origin.stop()
+    assert host.rows(sql, at="trip") == [[4999 * 3, 4999 * 4]]
+
+
 def test_a_pin_that_knew_no_partners_learns_that_it_has_half_a_commit(cluster, tmp_path):
     """A fetch with no origin leaves such a pin, as every fetch of 0.1.2 did."""
     host = cluster.host

@@ -423,3 +423,24 @@ def test_a_name_that_an_export_changed_still_stops_a_correction(cluster, table, 
     assert "rows_in_doubt" in refusal(cluster, "publish", again, lake)
     cluster.publish(again, lake, "--remove=0-9.parquet")
     assert values(cluster, again)[::2] == [10, 90]
+
+
+def test_a_tables_own_export_does_not_double_it(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "b.parquet", x=[2, 1]), "--sort-by=x")
+    cluster.publish(table, write(tmp_path / "a.parquet", x=[4, 3]))
+    cluster.run("export", table, tmp_path / "out")
+    assert "an export wrote it from" in refusal(cluster, "publish", table, tmp_path / "out")
+    cluster.publish(table, tmp_path / "out", "--replace-all")
+    assert values(cluster, table) == [1, 2, 3, 4]
+
+
+def test_an_exported_part_stands_for_its_own_folder_alone(cluster, table, tmp_path):
+    lake = tmp_path / "lake"
+    for value in ("A", "__HIVE_DEFAULT_PARTITION__"):
+        write(lake / f"s={value}/0.parquet", x=[1])
+    cluster.publish(table, lake)
+    cluster.run("export", table, tmp_path / "out")
+    cluster.publish(f"{table}2", tmp_path / "out")
+    write(lake / "s=C/0.parquet", x=[1])
+    cluster.publish(f"{table}2", lake)
+    assert cluster.host.rows(f"SELECT s FROM {table}2 ORDER BY s") == [["A"], ["C"], [None]]

@@ -297,17 +297,30 @@ def test_a_delta_log_beside_icebergs_metadata_may_be_left_over(cluster, table, t
     assert cluster.run("sync", table, tmp_path).stdout == first
 
 
+@pytest.mark.parametrize("awaited", [False, True])
 @pytest.mark.parametrize("edit", ["--rename-column=px=old", "--drop-column=px"])
-def test_new_folders_above_the_source_move_no_values_unasked(cluster, table, tmp_path, edit):
+def test_new_folders_above_the_source_move_no_values_unasked(
+    cluster, table, tmp_path, edit, awaited
+):
     write(tmp_path / "lake/1.parquet", x=[1], px=[10])
     cluster.run("sync", table, tmp_path / "lake")
     cluster.run("publish", table, edit)
     cluster.run("publish", table, "--add-column=px")
     write(tmp_path / "lake/2.parquet", x=[2], px=[20], **({"old": [2]} if "old" in edit else {}))
-    cluster.run("sync", table, tmp_path / "lake")
+    if not awaited:
+        cluster.run("sync", table, tmp_path / "lake")
     moved = tmp_path / "day=7"
     moved.symlink_to("lake")
     assert "old values of 'px'" in refusal(cluster, "sync", table, moved)
+    cluster.run("sync", table, tmp_path / "lake")
     assert cluster.host.rows(f"SELECT px FROM {table} ORDER BY x") == [[None], [20]]
     cluster.run("sync", table, moved, "--take-over")
     assert cluster.host.rows(f"SELECT px, day FROM {table} ORDER BY x") == [[10, 7], [20, 7]]
+
+
+def test_a_link_to_the_source_does_not_take_away_its_folders_values(cluster, table, tmp_path):
+    source = write(tmp_path / "day=7/1.parquet", x=[1]).parent
+    (tmp_path / "current").symlink_to(source)
+    cluster.run("sync", table, source)
+    assert "other column=value folders" in refusal(cluster, "sync", table, tmp_path / "current")
+    assert cluster.host.rows(f"SELECT x, day FROM {table}") == [[1, 7]]
