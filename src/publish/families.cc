@@ -13,40 +13,7 @@ namespace {
 constexpr size_t kPairsMax = size_t{1} << 24;
 constexpr size_t kBoundsMax = size_t{1} << 20;
 
-bool IsTime(const format::Column& column) {
-  return column.type == "DATE" || column.type.starts_with("TIME");
-}
-
 }  // namespace
-
-Result<std::vector<Published>> FindRewritten(Table& table, const format::Root& basis,
-                                             std::span<const Published> inputs,
-                                             std::span<const StagedFile* const> outputs) {
-  std::vector<Published> rewritten(inputs.begin(), inputs.end());
-  const std::optional<size_t> clock = ClockOf(basis);
-  if (!clock || outputs.empty()) return rewritten;
-  const std::optional<format::Value> latest =
-      basis.tree.summary.BoundsOf(basis.columns[*clock]).max;
-  std::vector<Extent> fresh;
-  for (const StagedFile* file : outputs) {
-    if (file->entry.rows == 0) continue;
-    if (!IsBelow(latest, fresh.emplace_back(ExtentOf(*file, basis)).columns[*clock].min))
-      return rewritten;
-  }
-  LACUNA_ASSIGN(std::vector<Extent> extents, ExtentsOf(table, basis, inputs));
-  rewritten.clear();
-  for (size_t i = 0; i < inputs.size(); ++i) {
-    Extent& input = extents[i];
-    const bool older = IsBelow(input.columns[*clock].max, latest);
-    // A tool may have set these anew.
-    for (size_t column = 0; column < basis.columns.size(); ++column) {
-      if (basis.columns[column].partition || IsTime(basis.columns[column]))
-        input.columns[column] = {};
-    }
-    if (!older || MayHoldAll(fresh, input)) rewritten.push_back(inputs[i]);
-  }
-  return rewritten;
-}
 
 Result<std::vector<Family>> FindFamilies(Table& table, const format::Root& basis,
                                          std::span<const Published> inputs,

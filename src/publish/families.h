@@ -17,12 +17,6 @@ struct Family {
   std::vector<Published> outputs;
 };
 
-// `inputs`, less those that only leave a rolling window. Such a file is older than the table's
-// latest, every output is newer than that, and their other columns show that they lack its rows.
-Result<std::vector<Published>> FindRewritten(Table& table, const format::Root& basis,
-                                             std::span<const Published> inputs,
-                                             std::span<const StagedFile* const> outputs);
-
 // `inputs` are files of `basis`, merged or not, and each is in one family. Those of which nothing
 // can be told are in a family with all the outputs. Fails only if metadata can't be read.
 Result<std::vector<Family>> FindFamilies(Table& table, const format::Root& basis,

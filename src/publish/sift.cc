@@ -77,11 +77,11 @@ Error ExportedTwice(const Twin& twin) {
               twin.name);
 }
 
-Error HasRowsOfExport(const Twin& twin) {
+Error HasRowsOfExport(const std::string& part) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
-              "an export wrote it from '{}', whose rows the table has or had; leave it out, remove "
-              "those rows in the same command, or add --allow-duplicates",
-              twin.name);
+              "an export wrote it from '{}', whose rows the table may have; leave it out, publish "
+              "a whole export with --replace-all, or add --allow-duplicates",
+              part);
 }
 
 // Where a file lay whose rows are in an exported one at `whole`. An export may move the values of
@@ -277,11 +277,8 @@ class Sifter {
     }
     if (Rewrites(file) || file.entry.rows == 0 || !change_.delete_where.empty())
       return Take(file, place, false);
-    for (const auto& [name, id] : file.parts) {
-      LACUNA_TRY(contents_.Load({&id, 1}));
-      LACUNA_ASSIGN(const auto twin, contents_.Find({name, id}, PlaceOfPart(name, place)));
-      if (twin && !twin->removed && !twin->arriving) return Refuse(file, HasRowsOfExport(*twin));
-    }
+    LACUNA_ASSIGN(const std::optional<std::string> part, FindHeldPart(file, place));
+    if (part) return Refuse(file, HasRowsOfExport(*part));
     LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(file.entry.name));
     if (!former || former->id == file.published_id()) return Take(file, place, false);
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(*former));
@@ -289,6 +286,20 @@ class Sifter {
                   FilesNear(table_, root_, heirs.files, std::array{&file}));
     return near.empty() ? Take(file, place, false)
                         : Refuse(file, MayCorrect(*former, near.front()));
+  }
+
+  // One of the files that an export wrote this one from, if the table has its bytes or its name. An
+  // earlier export may have given it with other bytes.
+  Result<std::optional<std::string>> FindHeldPart(const StagedFile& file, const Place& place) {
+    for (const auto& [name, id] : file.parts) {
+      LACUNA_TRY(contents_.Load({&id, 1}));
+      LACUNA_ASSIGN(const auto twin, contents_.Find({name, id}, PlaceOfPart(name, place)));
+      if (twin && !twin->removed && !twin->arriving) return name;
+      LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, {&name, 1}));
+      const std::optional<NamedFile>& named = found.front();
+      if (named && !leaving_.contains(name) && !leaving_.contains(named->entry.name)) return name;
+    }
+    return std::nullopt;
   }
 
   Status Take(const StagedFile& file, const Place& place, bool has_twin) {
@@ -390,9 +401,7 @@ class Sifter {
         LACUNA_TRY(Refuse(*file, held ? RowsInDoubt(twin) : MayBeWantedBack(twin)));
       }
     }
-    LACUNA_ASSIGN(const std::vector<Published> rewritten,
-                  FindRewritten(table_, basis, replaced_, outputs));
-    LACUNA_ASSIGN(const auto families, FindFamilies(table_, basis, rewritten, outputs));
+    LACUNA_ASSIGN(const auto families, FindFamilies(table_, basis, replaced_, outputs));
     for (const Family& family : families)
       contents_.Replace(family.inputs, family.outputs, returning_);
     return {};

@@ -59,3 +59,12 @@ def test_a_tag_can_be_retried_after_another_commit(cluster, tmp_path):
         subprocess.run(line, stdout=full, stderr=subprocess.DEVNULL)
     cluster.publish("t", write(tmp_path / "2.parquet", x=[2]))
     assert cluster.run("tag", "eod", "t", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a renamed sorted file is exported with other bytes")
+def test_a_later_export_of_a_sorted_table_is_added_to_its_copy(cluster, tmp_path):
+    for x, name in enumerate("ba"):
+        cluster.publish("t", write(tmp_path / f"{name}.parquet", x=[x + 2, x]), "--sort-by=x")
+        cluster.run("export", "t", tmp_path / name)
+        cluster.run("publish", "copy", tmp_path / name, check=False)
+    assert cluster.host.rows("SELECT count(*) FROM copy") == [[4]]

@@ -87,8 +87,16 @@ def test_a_day_that_left_a_guarded_window_can_come_back(cluster, table, tmp_path
     cluster.publish(table, day(tmp_path, 3), "--remove=1.parquet", "--based-on", basis)
     cluster.publish(table, tmp_path)
     assert in_order(cluster, table)[::2] == [2, 3]
-    cluster.publish(table, tmp_path / "1.parquet")
+    assert "--allow-duplicates" in refusal(cluster, "publish", table, tmp_path / "1.parquet")
+    cluster.publish(table, tmp_path / "1.parquet", "--allow-duplicates")
     assert values(cluster, table)[::2] == [1, 2, 3]
+
+
+def test_a_rewrite_with_a_new_time_and_new_values_is_not_doubled(cluster, table, tmp_path):
+    basis = cluster.publish(table, day(tmp_path, 1), day(tmp_path, 2))
+    mended = day(tmp_path, 5, x=10, name="mended")
+    cluster.publish(table, mended, "--remove=1.parquet", "--based-on", basis)
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, tmp_path / "1.parquet")
 
 
 @pytest.fixture
@@ -444,3 +452,14 @@ def test_an_exported_part_stands_for_its_own_folder_alone(cluster, table, tmp_pa
     write(lake / "s=C/0.parquet", x=[1])
     cluster.publish(f"{table}2", lake)
     assert cluster.host.rows(f"SELECT s FROM {table}2 ORDER BY s") == [["A"], ["C"], [None]]
+
+
+def test_a_later_export_of_a_sorted_table_does_not_double_its_copy(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "b.parquet", x=[2, 1]), "--sort-by=x")
+    cluster.run("export", table, tmp_path / "first")
+    cluster.publish(f"{table}2", tmp_path / "first")
+    cluster.publish(table, write(tmp_path / "a.parquet", x=[4, 3]))
+    cluster.run("export", table, tmp_path / "second")
+    assert "--replace-all" in refusal(cluster, "publish", f"{table}2", tmp_path / "second")
+    cluster.publish(f"{table}2", tmp_path / "second", "--replace-all")
+    assert values(cluster, f"{table}2") == [1, 2, 3, 4]
