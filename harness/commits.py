@@ -3,12 +3,15 @@
 import hashlib
 import secrets
 import struct
+import time
 
 import pyarrow as pa
 
 from harness.cluster import Cluster
 from harness.node import Node
 from harness.tier import OriginConnection, tls_context
+
+RESTART_PATIENCE_S = 30
 
 
 def _varint(number: int) -> bytes:
@@ -48,7 +51,13 @@ class Committer:
             ("pages", b"LMI1\x01" + struct.pack("<I", len(packed)) + packed),
             ("commit", f'{{"token": "{token}", "commit_id": "id-{number + 1}"}}'.encode()),
         ):
-            response, text = self._link.call("POST", f"/v1/tables/{table}/{call}", body, **stage)
+            # As a publisher does, it waits for origins that have only just been restarted.
+            deadline = time.monotonic() + RESTART_PATIENCE_S
+            path = f"/v1/tables/{table}/{call}"
+            response, text = self._link.call("POST", path, body, **stage)
+            while b'"code":"unavailable"' in text and time.monotonic() < deadline:
+                time.sleep(0.1)
+                response, text = self._link.call("POST", path, body, **stage)
             if response.status != 200:
                 raise RuntimeError(f"{call} of {token}: {text.decode()}")
         return token

@@ -170,6 +170,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`--keep-last` counted the versions of a table that was gone](bug-keep-last-counted-dropped.md)
 - [A late request of one backup could harm a later one](bug-late-delete-in-bucket.md)
 - [A late or failed request changed newer data](bug-late-requests.md)
+- [lead wrote past the end of a vector](bug-lead-writes-past-its-vector.md)
 - [Lists in two levels were misread or refused](bug-legacy-lists.md)
 - [list_select crashed on empty lists](bug-list-select.md)
 - [A file that moved during a listing was lost or doubled](bug-listing-not-whole.md)

@@ -109,16 +109,18 @@ def _exact(column: pa.ChunkedArray, source: Any) -> Any:
     has_times = any(map(pa.types.is_temporal, _parts(column.type)))
     if not has_times or str(getattr(source, "dtype", "")) != "object":
         return column
-    return _array(list(map(_with_nulls_of, column.to_pylist(), source)))
+    return _array(list(map(_with_nulls_of, column, source)))
 
 
-def _with_nulls_of(converted: Any, value: Any) -> Any:
+def _with_nulls_of(converted: pa.Scalar, value: Any) -> Any:
     """`value` with None wherever Arrow has made a null of it, as it does of pandas' NaN."""
-    if isinstance(converted, dict) and isinstance(value, Mapping):
-        return {key: _with_nulls_of(converted.get(key), one) for key, one in value.items()}
-    if isinstance(converted, list):
+    if not converted.is_valid:
+        return None
+    if isinstance(converted, pa.StructScalar) and isinstance(value, Mapping):
+        return {key: _with_nulls_of(converted[key], one) for key, one in value.items()}
+    if isinstance(converted, pa.ListScalar):
         return list(map(_with_nulls_of, converted, value))
-    return None if converted is None else value
+    return value
 
 
 def _array(values: list[Any]) -> pa.Array:

@@ -307,6 +307,10 @@ CASES = {
         (f"SELECT count(*) FROM {left} a POSITIONAL JOIN {right} b WHERE a.n <> b.n", ["0"])
         for left, right in itertools.permutations([UNEVEN, f"(FROM {UNEVEN} ORDER BY n)"])
     ],
+    "window-wide-lead": [
+        (f"SELECT count(*) FROM (SELECT {call} OVER () AS a, {call} OVER (ORDER BY n) AS b FROM {UNEVEN}) WHERE a IS DISTINCT FROM b", ["0"])
+        for call in (f"lead({value}, {rows})" for value in ("7", "nullif(n % 5, 0) + 1", "{'a': [n, nullif(n % 3, 0)]}") for rows in (1, 5, 2047))
+    ],
 }  # fmt: skip
 TESTED_ELSEWHERE = {
     "asof-order-of-conditions": "test_asof_tolerance.py",

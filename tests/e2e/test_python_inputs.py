@@ -53,6 +53,14 @@ def test_a_nested_nan_of_pandas_stays_null_beside_a_time(host):
     assert found[0].to_pylist() == [[None, 1.5]]
 
 
+def test_the_last_day_arrives_beside_a_zone_in_the_east(host):
+    last = dt.datetime(9999, 12, 31, 23, tzinfo=dt.UTC)
+    first = dt.datetime(2027, 1, 1, tzinfo=dt.timezone(dt.timedelta(hours=9)))
+    mine = pd.DataFrame({"v": pd.Series([first, last], dtype=object)})
+    found = host.sql("SELECT epoch(max(v)) FROM mine", tables={"mine": mine}).to_arrow()
+    assert found[0].to_pylist() == [last.timestamp()]
+
+
 def test_numpy_days_are_dates(host):
     days = np.array(["2027-01-05", "NaT"], "datetime64[D]")
     found = host.sql("SELECT ? AS one, ? AS all", [days[0], days]).to_arrow().to_pylist()
