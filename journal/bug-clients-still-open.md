@@ -5,7 +5,6 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | Bug | What was tried |
 |---|---|
 | A `RANGE` of days differs from PostgreSQL's in an hour that clocks skip or repeat | Its ends were given PostgreSQL's `+`, and it still differed. PostgreSQL seems never to move an end backwards, which would take a change to the engine's windows. |
-| A merged `USING` column has one side's type, a second column of one name gets `_1`, and `percentile_disc` of an array takes exact ranks | Nothing yet. `query/postgres/scopes.cc` and `percentiles.cc` are the places. |
 | Roots and variances of `NUMERIC`s are floats | Only a power that would lose whole digits is refused. The rest needs arithmetic of any precision. |
 | A lone null in CSV looks like empty text | [A blank line made pandas drop rows](bug-csv-null-and-empty.md). |
 | Python's `csv` takes the mark of a cut for a row | [A longer mark stops it](bug-csv-after-kill.md), but is used only after a kill, since programs may look for the present one. |

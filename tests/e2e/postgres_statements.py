@@ -212,6 +212,19 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT string_agg(sym, NULL ORDER BY id), sum(f8), avg(f8), sum(f8 * 'Infinity'::float8) FILTER (WHERE f8 > 0) FROM t
     SELECT lower(sym) AS sym FROM t ORDER BY sym COLLATE "C"
     SELECT percentile_disc(0.07) WITHIN GROUP (ORDER BY g), percentile_disc(0.3) WITHIN GROUP (ORDER BY nullif(g, 2) DESC), percentile_disc(0.3) WITHIN GROUP (ORDER BY g) FILTER (WHERE false) FROM generate_series(1, 100) g
+    SELECT percentile_disc(ARRAY[0.07, NULL, 0.55, 1, 0]) WITHIN GROUP (ORDER BY g), percentile_disc('{0.07}'::float8[]) WITHIN GROUP (ORDER BY g DESC), percentile_disc(0.07::float8) WITHIN GROUP (ORDER BY g::text), percentile_disc(0.14 / 2) WITHIN GROUP (ORDER BY g), percentile_disc('0.07') WITHIN GROUP (ORDER BY g) FROM generate_series(1, 100) g
+    SELECT ok, percentile_disc(ARRAY[0.3]) WITHIN GROUP (ORDER BY NULL::int), percentile_disc(ARRAY[0.3, 0.9]) WITHIN GROUP (ORDER BY px) FILTER (WHERE id > 5), percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY id) FROM t GROUP BY ok ORDER BY ok
+    SELECT id, id / 2, a.id / 2, (SELECT id / 4) FROM (SELECT 3 AS id) a JOIN (SELECT 3.0 AS id) b USING (id) WHERE id / 2 > 1 ORDER BY id
+    SELECT id / 2, count(*) FROM t NATURAL LEFT JOIN (VALUES (3::float8)) v (id) GROUP BY id ORDER BY 1
+    SELECT * FROM (SELECT id::float8 AS id FROM t) s RIGHT JOIN (VALUES (3), (99)) v (id) USING (id) JOIN (VALUES (3), (99)) w (id) USING (id) ORDER BY 1
+    SELECT id / 2 FROM (VALUES (1)) a (id) FULL JOIN (VALUES (3)) b (id) USING (id) LEFT JOIN (VALUES (1.0)) c (id) USING (id) ORDER BY 1
+    SELECT day, day::text, (day - DATE '2027-03-01')::text FROM t JOIN (SELECT TIMESTAMP '2027-03-14' AS day) d USING (day)
+    WITH s AS (SELECT * FROM t JOIN (SELECT 3.0 AS id) v USING (id)) SELECT id / 2 FROM s
+    SELECT id, grouping(id), count(*) FROM t JOIN (VALUES (1::int8), (2)) v (id) USING (id) GROUP BY ROLLUP (id) ORDER BY id
+    SELECT * FROM (SELECT 1 AS id, 2 AS id, 3 AS id_1) s
+    SELECT s.*, 0 FROM (SELECT * FROM (SELECT count(*), count(size), 1, 2 FROM t) u) s
+    WITH s AS (SELECT * FROM t a JOIN t b ON a.id = b.id + 1) SELECT * FROM s, (SELECT 1 AS id) u ORDER BY 1
+    SELECT * FROM (SELECT 1 AS n, 2 AS n, 3 AS n) s (first)
     SELECT (NULL::int, 5) BETWEEN (7, 1) AND (100, 2), (id, size) NOT BETWEEN (2, 200) AND (8, 0), to_json(0.1::real), json_build_array(id, NULL), 'a'::bpchar FROM t ORDER BY id
     SELECT j ->> 'a', (j -> 'b')::text, j -> 'b' ->> -1, j -> 'b' ->> '0', j ->> 0, j ->> 'n', (j -> 'n')::text, j ->> 'q,"', json_extract_path_text(j -> 'b', '1') FROM (SELECT ' {"a": 1, "b": [1.50, {"c": "]"}, "\\u00e9\\\\"], "a" : 1.50e0, "n": null, "q,\\"": [] } '::json AS j) s
     SELECT date_part('month', 'infinity'::timestamp), extract(year FROM NULL::date), 0::float8 * 1e-300::float8, power(10.0, 20)::float8

@@ -19,9 +19,6 @@ from harness.program import wait_until
 
 DIFFERENCES = {
     "range": "SELECT count(*) OVER (ORDER BY g RANGE INTERVAL '1 day' PRECEDING) FROM generate_series(TIMESTAMPTZ '2027-11-06', TIMESTAMPTZ '2027-11-09', '30 minutes') g ORDER BY g",
-    "using": "SELECT id FROM (SELECT 3 AS id) a JOIN (SELECT 3.0 AS id) b USING (id)",
-    "twins": "SELECT * FROM (SELECT 1 AS id, 2 AS id) s",
-    "percentile": "SELECT percentile_disc(ARRAY[0.07]) WITHIN GROUP (ORDER BY g) FROM generate_series(1, 100) g",
     "root": "SELECT sqrt(2.0)",
 }  # fmt: skip
 

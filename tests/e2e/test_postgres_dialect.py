@@ -98,6 +98,25 @@ def test_whole_statements_are_answered_alike(pair):
         assert_alike(pair, sql)
 
 
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+def test_a_percentile_that_is_a_parameter_has_the_same_rank(pair, placeholder):
+    sql = "SELECT percentile_disc({}) WITHIN GROUP (ORDER BY g) FROM generate_series(1, 100) g"
+    for fraction in (0.07, 0.29, 0.5, 0.55, [0.07, 0.58], Decimal("0.07")):
+        assert_alike(pair, sql.format(placeholder), [fraction])
+    for fraction in (-0.5, 1.01, math.nan):
+        assert answer(pair[0], sql.format(placeholder), [fraction]) == REFUSED
+
+
+def test_parameters_inside_the_sides_of_a_merging_join_are_described_and_answered(pair):
+    side = "SELECT id, date_trunc(%s, ts) AS hour FROM t WHERE size = ANY(%s) AND px > %s LIMIT %s"
+    sql = f"SELECT id, hour FROM ({side}) s JOIN t USING (id) ORDER BY id"
+    assert_alike(pair, sql, ["hour", "{100,7}", "0.00041", "20"])
+    numbered = (sql % ("$1", "$2", "$3", "$4")).encode()
+    for db in pair:
+        db.pgconn.prepare(b"", numbered)
+        assert db.pgconn.describe_prepared(b"").nparams == 4
+
+
 def test_days_are_added_alike_where_clocks_change(pair):
     times = "(SELECT start + n * INTERVAL '30 minutes' AS tz, n FROM generate_series(0, 150) n, (VALUES (TIMESTAMPTZ '2027-03-13'), ('2027-11-06'), ('2027-10-06')) v (start)) s"
     shifts = ["+ INTERVAL '1 day'", "- INTERVAL '1 day'", "+ INTERVAL '1 month'", "+ INTERVAL '1 day 12 hours'", "+ n % 2 * INTERVAL '1 day'", "+ INTERVAL '0 days'", "+ INTERVAL '1 month 1 day'", "- INTERVAL '1 day 12 hours'", "+ INTERVAL '-1 month 30 days 1 hour'"]  # fmt: skip

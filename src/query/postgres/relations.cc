@@ -4,6 +4,7 @@
 #include <format>
 #include <utility>
 
+#include "duckdb/common/error_data.hpp"
 #include "duckdb/parser/expression/list.hpp"
 #include "duckdb/parser/query_node/list.hpp"
 #include "duckdb/parser/tableref/list.hpp"
@@ -15,6 +16,7 @@ namespace {
 
 using duck::JoinRefType;
 using duck::JoinType;
+using duck::LogicalType;
 using duck::QueryNodeType;
 using duck::StringUtil;
 using duck::TableReferenceType;
@@ -24,8 +26,23 @@ std::optional<NameList> Renamed(std::optional<NameList> names, const NameList& a
   if (!names) return names;
   std::ranges::copy_n(aliases.begin(), std::min(std::ssize(aliases), std::ssize(*names)),
                       names->begin());
-  duck::QueryResult::DeduplicateColumns(*names);
   return names;
+}
+
+// Whether PostgreSQL compares the two as one type that changes what a value of either means.
+bool HaveCommonType(const LogicalType& one, const LogicalType& other) {
+  const auto is_day_or_time = [](const LogicalType& type) {
+    return type == LogicalType::DATE || type == LogicalType::TIMESTAMP ||
+           type == LogicalType::TIMESTAMP_TZ;
+  };
+  return (one.IsNumeric() && other.IsNumeric()) || (is_day_or_time(one) && is_day_or_time(other));
+}
+
+std::optional<LogicalType> Wider(const std::optional<LogicalType>& own,
+                                 const std::optional<LogicalType>& other) {
+  if (!own || !other || !HaveCommonType(*own, *other)) return std::nullopt;
+  const LogicalType common = LogicalType::ForceMaxLogicalType(*own, *other);
+  return common.id() != own->id() ? std::optional(common) : std::nullopt;
 }
 
 bool KeepsOnlyLeft(const duck::JoinRef& join) {
@@ -91,10 +108,14 @@ const std::optional<OfferedColumns>& Relations::ColumnsOf(duck::TableRef& from,
   if (const auto found = known_.find(&from); found != known_.end()) return found->second;
   if (from.type == TableReferenceType::JOIN)
     return known_[&from] = Join(from.Cast<duck::JoinRef>(), with);
-  const Names names = NamesOf(from, with);
-  if (!names) return known_[&from];
+  const Names labels = NamesOf(from, with);
+  if (!labels) return known_[&from];
+  NameList names = *labels;
+  duck::QueryResult::DeduplicateColumns(names);
+  // The engine tells twins apart in one way for a subquery, and in another for a WITH item.
+  if (names != *labels) from.column_name_alias = names;
   OfferedColumns columns;
-  for (const std::string& name : *names) columns.push_back({name, {&from}});
+  for (size_t i = 0; i < names.size(); ++i) columns.push_back({names[i], {&from}, (*labels)[i]});
   return known_[&from] = std::move(columns);
 }
 
@@ -104,9 +125,25 @@ Parsed Relations::ReferenceTo(const OfferedColumn& column) {
     if (NameInQuery(*table).empty()) table->alias = std::format("__from_{}", ++names_given_);
     parts.push_back(duck::make_uniq<duck::ColumnRefExpression>(column.name, NameInQuery(*table)));
   }
-  if (parts.size() == 1) return std::move(parts[0]);
-  return duck::make_uniq<duck::OperatorExpression>(duck::ExpressionType::OPERATOR_COALESCE,
-                                                   std::move(parts));
+  Parsed value = parts.size() == 1 ? std::move(parts[0])
+                                   : duck::make_uniq<duck::OperatorExpression>(
+                                         duck::ExpressionType::OPERATOR_COALESCE, std::move(parts));
+  if (!column.widened) return value;
+  return duck::make_uniq<duck::CastExpression>(*column.widened, std::move(value));
+}
+
+// Empty if it is not known.
+std::optional<LogicalType> Relations::TypeOf(const OfferedColumn& column, const WithItem* with) {
+  if (column.widened) return column.widened;
+  std::optional<LogicalType> type;
+  for (duck::TableRef* table : column.tables) {
+    const std::optional<OfferedColumns>& own = ColumnsOf(*table, with);
+    const std::optional<Bound>& bound = AskBinder(*table, with);
+    if (!own || !bound) return std::nullopt;
+    const LogicalType& one = bound->types[FindColumn(*own, column.name) - own->data()];
+    type = type ? Wider(type, one).value_or(*type) : one;
+  }
+  return type;
 }
 
 std::optional<OfferedColumns> Relations::Join(duck::JoinRef& join, const WithItem* with) {
@@ -116,12 +153,13 @@ std::optional<OfferedColumns> Relations::Join(duck::JoinRef& join, const WithIte
   if (!right) return right;
   OfferedColumns columns;
   for (const std::string& name : SharedNames(join, *left, *right)) {
-    const OfferedColumn other = TakeShared(*right, name);
+    OfferedColumn other = TakeShared(*right, name);
     // An ASOF join is Lacuna's own, and leaves the left side's column in its place.
     if (!Merges(join)) continue;
     OfferedColumn& merged = columns.emplace_back(TakeShared(*left, name));
-    if (join.type == JoinType::RIGHT) merged.tables.clear();
-    if (join.type == JoinType::RIGHT || join.type == JoinType::OUTER)
+    if (join.type == JoinType::RIGHT) std::swap(merged, other);
+    if (auto wider = Wider(TypeOf(merged, with), TypeOf(other, with))) merged.widened = wider;
+    if (join.type == JoinType::OUTER)
       std::ranges::copy(other.tables, std::back_inserter(merged.tables));
   }
   std::ranges::copy(*left, std::back_inserter(columns));
@@ -142,9 +180,9 @@ Relations::Names Relations::NamesOf(duck::TableRef& table, const WithItem* with)
          one = one->outer) {
       if (!StringUtil::CIEquals(one->item.ctename, named.table_name)) continue;
       Names names = Renamed(NamesOf(*one->item.query, one->outer), one->item.aliases);
-      return names ? Renamed(std::move(names), table.column_name_alias) : AskBinder(table, with);
+      return names ? Renamed(std::move(names), table.column_name_alias) : BoundNames(table, with);
     }
-    return AskBinder(table, nullptr);
+    return BoundNames(table, nullptr);
   } else if (table.type == TableReferenceType::TABLE_FUNCTION) {
     // Their arguments are often columns, so the binder could not take them alone.
     auto& rows = table.Cast<duck::TableFunctionRef>();
@@ -156,7 +194,7 @@ Relations::Names Relations::NamesOf(duck::TableRef& table, const WithItem* with)
       return Renamed(names, table.column_name_alias);
     }
   }
-  return AskBinder(table, with);
+  return BoundNames(table, with);
 }
 
 Relations::Names Relations::NamesOf(duck::QueryNode& query, const WithItem* with) {
@@ -190,12 +228,19 @@ Relations::Names Relations::NamesOf(duck::QueryNode& query, const WithItem* with
     if (star == nullptr || source == nullptr) return std::nullopt;
     const std::optional<OfferedColumns>& columns = ColumnsOf(*source, with);
     if (!columns) return std::nullopt;
-    for (const OfferedColumn& column : *columns) names.push_back(column.name);
+    for (const OfferedColumn& column : *columns) names.push_back(column.label);
   }
   return names;
 }
 
-Relations::Names Relations::AskBinder(duck::TableRef& table, const WithItem* with) {
+Relations::Names Relations::BoundNames(duck::TableRef& table, const WithItem* with) {
+  const std::optional<Bound>& bound = AskBinder(table, with);
+  return bound ? Names(bound->names) : std::nullopt;
+}
+
+const std::optional<Relations::Bound>& Relations::AskBinder(duck::TableRef& table,
+                                                            const WithItem* with) {
+  if (const auto found = bound_.find(&table); found != bound_.end()) return found->second;
   auto all = duck::make_uniq<duck::SelectNode>();
   all->select_list.push_back(duck::make_uniq<duck::StarExpression>());
   all->from_table = table.Copy();
@@ -210,17 +255,20 @@ Relations::Names Relations::AskBinder(duck::TableRef& table, const WithItem* wit
     query = std::move(around);
   }
   Rewrite(*query, sql_);
-  Names names;
+  std::optional<Bound> bound;
   context_.RunFunctionInTransaction([&] {
     try {
-      names = duck::Binder::CreateBinder(context_)->Bind(*query).names;
-    } catch (const duck::BinderException&) {
-      // Any other may only lack the query around it.
-      if (table.type == TableReferenceType::BASE_TABLE && query->type != QueryNodeType::CTE_NODE)
+      const duck::BoundStatement all_columns = duck::Binder::CreateBinder(context_)->Bind(*query);
+      bound = {all_columns.names, all_columns.types};
+    } catch (const duck::Exception& error) {
+      // Any but a stored table may only lack the query around it, or its parameters' types.
+      const duck::ExceptionType kind = duck::ErrorData(error).Type();
+      if ((kind != duck::ExceptionType::BINDER && kind != duck::ExceptionType::NOT_IMPLEMENTED) ||
+          (table.type == TableReferenceType::BASE_TABLE && query->type != QueryNodeType::CTE_NODE))
         throw;
     }
   });
-  return names;
+  return bound_[&table] = std::move(bound);
 }
 
 }  // namespace lacuna::query::postgres

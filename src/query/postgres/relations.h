@@ -23,6 +23,10 @@ struct OfferedColumn {
   std::string name;
   // Several if a FULL JOIN has merged them, and then the first that is not null counts.
   std::vector<duck::TableRef*> tables;
+  // What a star calls it. The engine's `name` differs for the second of two that are named alike.
+  std::string label;
+  // The type that a join gave it, if that is wider than its table's.
+  std::optional<duck::LogicalType> widened;
 };
 using OfferedColumns = std::vector<OfferedColumn>;
 
@@ -52,11 +56,19 @@ class Relations {
   std::optional<OfferedColumns> Join(duck::JoinRef& join, const WithItem* with);
   Names NamesOf(duck::TableRef& table, const WithItem* with);
   Names NamesOf(duck::QueryNode& query, const WithItem* with);
-  Names AskBinder(duck::TableRef& table, const WithItem* with);
+  std::optional<duck::LogicalType> TypeOf(const OfferedColumn& column, const WithItem* with);
+
+  struct Bound {
+    duck::vector<std::string> names;
+    duck::vector<duck::LogicalType> types;
+  };
+  const std::optional<Bound>& AskBinder(duck::TableRef& table, const WithItem* with);
+  Names BoundNames(duck::TableRef& table, const WithItem* with);
 
   duck::ClientContext& context_;
   const std::string_view sql_;
   std::map<const duck::TableRef*, std::optional<OfferedColumns>> known_;
+  std::map<const duck::TableRef*, std::optional<Bound>> bound_;
   int names_given_ = 0;
 };
 

@@ -61,6 +61,13 @@ bool HasMergingJoin(const duck::TableRef& from) {
   return Merges(join) || HasMergingJoin(*join.left) || HasMergingJoin(*join.right);
 }
 
+// No stored table has two columns of one name.
+bool MayRepeatNames(duck::TableRef& from, const WithItem* with) {
+  return with != nullptr || std::ranges::any_of(TablesIn(from), [](const duck::TableRef* table) {
+           return table->type == TableReferenceType::SUBQUERY;
+         });
+}
+
 // Whether a join can give rows in which `table` has no part.
 bool MayBeAbsent(duck::TableRef& from, const duck::TableRef& table) {
   if (from.type != TableReferenceType::JOIN) return false;
@@ -114,12 +121,17 @@ class Resolver {
       if (AsBareName(*place) == nullptr || !HasAlias(scope, place->GetName()))
         Expression(place, scope);
     };
-    std::ranges::for_each(select.groups.group_expressions, key);
+    for (Parsed& place : select.groups.group_expressions) {
+      // Here a column comes before an alias.
+      const bool is_merged =
+          AsBareName(*place) != nullptr && WidenedByJoin(place->GetName(), {&scope}) != nullptr;
+      is_merged ? Expression(place, scope) : key(place);
+    }
     Walk::EnumerateQueryNodeModifiers(select, key);
     const bool has_marks =
         std::ranges::any_of(TablesIn(*select.from_table),
                             [&](duck::TableRef* table) { return marks_.contains(table); });
-    if (has_marks || HasMergingJoin(*select.from_table)) SpellOutStars(select, scope, has_marks);
+    SpellOutStars(select, scope, has_marks);
     if (has_marks) AddMarks(select.from_table);
   }
 
@@ -144,23 +156,37 @@ class Resolver {
     }
   }
 
+  // Null if the engine would give the star the same columns and names.
+  const OfferedColumns* ColumnsOfStar(const duck::ParsedExpression& item, const Scope& scope,
+                                      bool has_marks) {
+    const duck::StarExpression* star = AsPlainStar(item);
+    if (star == nullptr && has_marks && HasStar(item))
+      throw duck::NotImplementedException("beside an outer join's whole row, write a plain *");
+    if (star == nullptr) return nullptr;
+    duck::TableRef* source =
+        star->relation_name.empty() ? &scope.from : FindTable(scope.from, star->relation_name);
+    if (source == nullptr) return nullptr;
+    if (has_marks || HasMergingJoin(*source)) return &MustKnow(*source, scope.with);
+    if (!MayRepeatNames(*source, scope.with)) return nullptr;
+    const auto& columns = relations_.ColumnsOf(*source, scope.with);
+    const auto is_renamed = [](const OfferedColumn& column) { return column.name != column.label; };
+    return columns && std::ranges::any_of(*columns, is_renamed) ? &*columns : nullptr;
+  }
+
   void SpellOutStars(duck::SelectNode& select, const Scope& scope, bool has_marks) {
+    // All are looked up first, since that may copy this very query, if it is recursive.
+    std::vector<const OfferedColumns*> columns;
+    for (const Parsed& item : select.select_list)
+      columns.push_back(ColumnsOfStar(*item, scope, has_marks));
     duck::vector<Parsed> items;
-    for (Parsed& item : select.select_list) {
-      const duck::StarExpression* star = AsPlainStar(*item);
-      if (star == nullptr && has_marks && HasStar(*item))
-        throw duck::NotImplementedException("beside an outer join's whole row, write a plain *");
-      duck::TableRef* source = star == nullptr               ? nullptr
-                               : star->relation_name.empty() ? &scope.from
-                               : has_marks ? FindTable(scope.from, star->relation_name)
-                                           : nullptr;
-      if (source == nullptr) {
-        items.push_back(std::move(item));
+    for (size_t i = 0; i < columns.size(); ++i) {
+      if (columns[i] == nullptr) {
+        items.push_back(std::move(select.select_list[i]));
         continue;
       }
-      for (const OfferedColumn& column : MustKnow(*source, scope.with)) {
+      for (const OfferedColumn& column : *columns[i]) {
         items.push_back(relations_.ReferenceTo(column));
-        if (column.tables.size() > 1) items.back()->SetAlias(column.name);
+        if (items.back()->GetName() != column.label) items.back()->SetAlias(column.label);
       }
     }
     select.select_list = std::move(items);
@@ -228,11 +254,26 @@ class Resolver {
     return levels;
   }
 
+  const OfferedColumn* WidenedByJoin(const std::string& name,
+                                     const std::vector<const Scope*>& levels) {
+    const auto merges = [](const Scope* level) { return HasMergingJoin(level->from); };
+    if (std::ranges::none_of(levels, merges)) return nullptr;
+    for (const Scope* level : levels) {
+      const auto& columns = relations_.ColumnsOf(level->from, level->with);
+      if (!columns) break;
+      if (const OfferedColumn* column = FindColumn(*columns, name))
+        return column->widened ? column : nullptr;
+    }
+    return nullptr;
+  }
+
   // Null if the engine would take it as PostgreSQL does, which tries the columns of every level
   // before any table, and never an alias.
   Parsed InPlaceOfName(const duck::ColumnRefExpression& reference, const Scope& scope) {
     const std::string& name = reference.GetColumnName();
     const std::vector<const Scope*> levels = InSight(scope, reference.GetQueryLocation());
+    if (const OfferedColumn* merged = WidenedByJoin(name, levels))
+      return relations_.ReferenceTo(*merged);
     const auto hides = [&](const Scope* level) {
       return HasAlias(*level, name) || FindTable(level->from, name) != nullptr;
     };

@@ -48,6 +48,11 @@ ExpressionPtr OfYear(Use& use);
 void RunQuarter(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result);
 void RunZone(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result);
 
+// percentiles.cc. Ranked takes the sorted values, the count of those that are not null, and the
+// fraction or an array of them.
+ExpressionPtr Ranked(Use& use);
+void RunRank(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result);
+
 // pattern_rules.cc
 ExpressionPtr Like(Use& use);
 ExpressionPtr Match(Use& use);

@@ -1,0 +1,18 @@
+# The port gave a merged column the wrong type, a twin another name, and a percentile the wrong row
+
+**Found.** An independent tester (a model) compared whole statements with PostgreSQL.
+
+| What differed | Cause | Fix |
+|---|---|---|
+| `id / 2` over `USING (id)` of an integer and a `NUMERIC` was 1 for 1.5 | The engine takes one side's column as it is. PostgreSQL gives it the type of both. | The binder is asked for each side's types, and the column is cast where the other side's is wider |
+| The second of two columns named `count` in a subquery came out as `count_1` | The engine renames it | A column keeps its label beside the engine's name, and a star is spelled out where they differ |
+| `percentile_disc` of an array, a parameter or an expression took the row before PostgreSQL's | Only a literal fraction had its rank worked out in floats | One rule finds the rank for every form |
+
+**What failed.** We first relied on the engine's names for twins. It makes them in one way for a subquery and in another
+for a `WITH` item, so we now give the names ourselves. Asking the binder about a side also failed for
+`= ANY($1)`, whose parameter has no type yet. Such a side's types now count as unknown, as do those of a side that
+reads the query around it, and there the column keeps one side's type.
+
+**Cost.** Each side of a join with `USING` is bound once more.
+
+**Tests.** `WHOLE` in tests/e2e/postgres_statements.py, and two tests of parameters in tests/e2e/test_postgres_dialect.py.
