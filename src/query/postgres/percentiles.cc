@@ -13,7 +13,7 @@ namespace {
 
 // Counted from 1, or a list of those. A null in a list has the rank 0, at which no value stands.
 duck::Value RankOf(const duck::Value& given, int64_t count) {
-  if (given.IsNull() || count == 0) return {};
+  if (given.IsNull() || count == 0) return duck::Value();
   if (given.type().id() == duck::LogicalTypeId::LIST) {
     duck::vector<duck::Value> ranks;
     for (const duck::Value& one : duck::ListValue::GetChildren(given))
