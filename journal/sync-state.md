@@ -83,5 +83,4 @@ wrote itself. That is why the tests with real writers had seen nothing.
 
 ## Left open
 
-A plain folder has no schema, so its table keeps a column, as nulls, after the last file that had it has gone, and keeps
-a type that such a file widened. The notes of files that have left stay in the index until all files are replaced.
+The notes of files that have left stay in the index until all files are replaced.

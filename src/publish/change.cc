@@ -11,6 +11,7 @@
 #include "publish/arrangement.h"
 #include "publish/column_changes.h"
 #include "publish/input/second_reading.h"
+#include "publish/refit.h"
 #include "publish/removals.h"
 #include "publish/rows/evaluator.h"
 #include "publish/sift.h"
@@ -58,9 +59,10 @@ class Staying {
   std::optional<std::vector<format::FileEntry>> files_;
 };
 
-std::vector<format::FileEntry> AdmitFiles(SchemaChange& schema, const Change& change,
-                                          std::vector<const StagedFile*> files, Staying& staying,
-                                          Problems& problems) {
+Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& root,
+                                                  SchemaChange& schema, const Change& change,
+                                                  std::vector<const StagedFile*> files,
+                                                  Staying& staying, Problems& problems) {
   schema.Edit(change.columns, change.files, problems);
   if (change.declared_columns) {
     if (!change.columns.rename.empty()) {
@@ -71,6 +73,9 @@ std::vector<format::FileEntry> AdmitFiles(SchemaChange& schema, const Change& ch
     schema.Declare(*change.declared_columns);
   } else if (change.replace_all && !files.empty()) {
     schema.Clear(change.columns);
+  } else if (change.refit_columns) {
+    LACUNA_ASSIGN(const std::span<format::FileEntry> others, staying.List());
+    LACUNA_TRY(schema.Refit([&] { return RefitColumns(table, root, change, files, others); }));
   }
   std::erase_if(files, [&](const StagedFile* file) {
     return !problems.Check(file->source.native(), schema.Admit(*file));
@@ -197,7 +202,8 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
     return IsAllInt96(table, files, column);
   });
   const uint32_t first_new_id = root.next_column_id;
-  auto entries = AdmitFiles(schema, change, arrivals.files, staying, problems);
+  LACUNA_ASSIGN(auto entries,
+                AdmitFiles(table, root, schema, change, arrivals.files, staying, problems));
   SetProperties(change, root);
   LACUNA_ASSIGN(const auto changes,
                 JudgeColumnChanges(table, before, root, change, removed, arrivals.files, problems));

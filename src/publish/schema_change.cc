@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "format/token.h"
 #include "publish/columns/partition.h"
+#include "publish/input/second_reading.h"
 
 namespace lacuna::publish {
 namespace {
@@ -16,8 +17,6 @@ namespace {
 using format::Bounds;
 using format::Column;
 using format::FoldCase;
-
-bool HasValues(const Bounds& bounds) { return bounds.may_have_value || bounds.may_have_nan; }
 
 // The names under which new files may store the column.
 std::vector<std::string> OpenNames(const Column& column) {
@@ -228,6 +227,13 @@ void SchemaChange::Clear(const ColumnEdits& edits) {
   Index();
 }
 
+Status SchemaChange::Refit(const std::function<Result<std::vector<std::string>>()>& refit) {
+  LACUNA_ASSIGN(const std::vector<std::string> notes, refit());
+  notes_.insert(notes.begin(), notes.end());
+  Index();
+  return {};
+}
+
 // Names may be swapped, and an old one used for a new column, all at once.
 void SchemaChange::Declare(std::span<const DeclaredColumn> columns) {
   const std::vector<Column> before = std::exchange(root_.columns, {});
@@ -296,17 +302,13 @@ Status SchemaChange::Admit(const StagedFile& file) {
   if (is_new) LACUNA_TRY(CheckNames(file));
   const size_t to_come = to_come_.size();
   const auto& columns = file.schema->columns;
-  std::vector<std::optional<Bounds>> bounds(columns.size() * 2);
-  for (auto& [index, known] : file.entry.bounds.All()) {
-    if (index < bounds.size()) bounds[index] = std::move(known);
-  }
+  const std::vector<ColumnValues> given = ValuesOf(file);
   for (size_t i = 0; i < columns.size(); ++i) {
     const Column* known = is_new ? nullptr : FindFor(file, columns[i].name);
     if (is_new ? IsLeftOut(columns[i].name) : known == nullptr) continue;
     if (declared_ && Find(columns[i].name) == nullptr) continue;  // It only keeps the file's rows.
     const std::string name = known != nullptr ? known->name : columns[i].name;
-    LACUNA_TRY(AdmitColumn(name, {columns[i].type, std::move(bounds[i]).value_or(Bounds()),
-                                  std::move(bounds[columns.size() + i])}));
+    LACUNA_TRY(AdmitColumn(name, given[i]));
   }
   // The first file of a renamed column has only now made its names one.
   return is_new && to_come_.size() < to_come ? CheckNames(file) : Status();
@@ -348,7 +350,6 @@ Status SchemaChange::AdmitColumn(const std::string& name, const ColumnValues& gi
   const size_t place = places_.at(FoldCase(name));
   const Column& column = root_.columns[place];
   Tally& tally = TallyOf(place);
-  ColumnValues& values = tally.values;
   if (declared_ && !HoldsWithoutLoss(column.type, given.type, given.bounds)) {
     return Fail(Code::kInvalid, Reason::kTypeMismatch,
                 "its column '{}' is {}, but the source's schema says {}, which can't hold its "
@@ -367,12 +368,7 @@ Status SchemaChange::AdmitColumn(const std::string& name, const ColumnValues& gi
     }
     Retype(place, *type);
   }
-  if (!HasValues(given.bounds)) return {};
-  values.bounds =
-      format::Union(values.bounds, format::ConvertBounds(given.bounds, given.type, column.type));
-  values.second = values.second && given.second
-                      ? std::optional(format::Union(*values.second, *given.second))
-                      : std::nullopt;
+  AddValues(given, tally.values);
   return {};
 }
 

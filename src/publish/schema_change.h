@@ -58,6 +58,8 @@ class SchemaChange {
   // Starts afresh, for a version that keeps none of the old files. What was dropped stays so,
   // and a column that comes back has the names and the type that were chosen for it.
   void Clear(const ColumnEdits& edits);
+  // Lets `refit` change the root's columns, and keeps its notes: see refit.h.
+  Status Refit(const std::function<Result<std::vector<std::string>>()>& refit);
   // Gives the table just these columns, in this order. One keeps its type unless the declared one
   // holds its values. Files can then change no type.
   void Declare(std::span<const DeclaredColumn> columns);

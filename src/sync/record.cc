@@ -43,6 +43,7 @@ Record Decode(const Json& json) {
   Record record{.identity = json.at("identity"),
                 .places = json.at("places"),
                 .folders = json.value("folders", ""),
+                .fitted_at = json.value("fitted_at", uint64_t{0}),
                 .position = json.at("position"),
                 .partition_zone = json.at("partition_zone"),
                 .columns_at = json.at("columns_at"),
@@ -76,6 +77,7 @@ std::string Record::Encode() const {
                {"columns_at", columns_at},
                {"stored", stored}};
   if (!folders.empty()) json["folders"] = folders;
+  if (fitted_at != 0) json["fitted_at"] = fitted_at;
   for (const Column& column : columns) {
     json["columns"].push_back(EncodeField(column.field));
     json["columns"].back()["copied"] = column.copied;

@@ -24,6 +24,8 @@ struct Record {
   std::string identity;             // its kind, and then its id if it has one: "delta 6f1c..."
   std::vector<std::string> places;  // of a source without an id: as it was given, and without links
   std::string folders;  // the column=value ones above such a source that give its files values
+  // Of such a source: a version whose columns were just those of its files, or 0 if none is known.
+  uint64_t fitted_at = 0;
 
   // The rest is of a source that has a schema.
   std::string position;  // see SourceSnapshot

@@ -219,6 +219,11 @@ class Attempt {
     if (some_stay && before_ && lineage && lineage->files_serve) {
       AddStoredFields(before_->stored, record.stored);
     }
+    if (!lineage) {
+      LACUNA_ASSIGN(const bool fitted, removed_.empty() ? HasFittedColumns() : false);
+      change.refit_columns = !fitted;
+      record.fitted_at = number_;
+    }
     // A folder's file that was only touched makes no version, and so its note is not written.
     if (IsNews(record) || !change.files.empty() || !removed_.empty() || (lineage && has_read)) {
       record.columns_at = number_;
@@ -233,6 +238,13 @@ class Attempt {
     return NoteRewrites(change);
   }
 
+  // An earlier release left a folder's columns as they were when files went, and `publish` does.
+  Result<bool> HasFittedColumns() const {
+    if (!head_) return true;
+    if (!before_ || before_->fitted_at == 0) return false;
+    return publish::OnlyUpkeepSince(table_, {.token = {.number = before_->fitted_at}});
+  }
+
   // Whether the record is worth a version, though no file has changed.
   bool IsNews(Record record) const {
     if (!before_ || before_->is_first_format) return true;
@@ -241,6 +253,7 @@ class Attempt {
     if (!options_.take_over) record.places = before_->places;
     record.position = before_->position;
     record.columns_at = before_->columns_at;
+    record.fitted_at = before_->fitted_at;
     record.stored = before_->stored;
     return record.Encode() != before_->Encode();
   }

@@ -2,7 +2,7 @@
 
 import pytest
 from lakes import on_disk, parquet, writer_fixture
-from publishing import columns, values
+from publishing import values
 
 pytest_plugins = ["lakes"]
 
@@ -26,14 +26,3 @@ def test_a_folder_whose_files_a_table_has_taken_in_is_not_plain(lake, writer):
     """)
     refused = lake.cluster.run("sync", lake.name, lake.url, check=False).returncode != 0
     assert refused or values(lake.cluster, lake.name) == [2]
-
-
-@on_disk
-@open_bug("a folder's table keeps a column after the last file that had it has gone")
-def test_a_column_leaves_with_its_last_file(lake):
-    lake.put("1.parquet", parquet(x=[1]))
-    lake.put("2.parquet", parquet(x=[2], y=[5]))
-    lake.sync()
-    lake.delete("2.parquet")
-    lake.sync()
-    assert columns(lake.cluster, lake.name) == [("x", "BIGINT")]

@@ -130,4 +130,14 @@ Result<std::string> FitFolderType(format::Root& root, Column& column, const Fold
                      before, type, guessed ? values.texts.back() : *misfit);
 }
 
+Status InferFolderType(format::Root& root, Column& column, std::span<const std::string> arriving,
+                       std::span<FileEntry> staying) {
+  if (!column.partition || column.type_chosen || SomeFileStores(staying, column)) return {};
+  std::vector<std::string_view> texts = TextsOf(staying, column);
+  texts.insert(texts.end(), arriving.begin(), arriving.end());
+  if (!std::ranges::all_of(texts, std::bind_front(KeepsPartitionText, column.type))) return {};
+  const std::string type = InferPartitionType(texts);
+  return type == column.type ? Status() : Retype(root, column, type, staying);
+}
+
 }  // namespace lacuna::publish

@@ -83,12 +83,6 @@ std::optional<std::pair<int, int>> DigitsOf(std::string_view type) {
   return std::pair(width - scale, scale);
 }
 
-bool IsFloating(std::string_view type) { return type == "FLOAT" || type == "DOUBLE"; }
-
-bool IsEmpty(const format::Bounds& values) {
-  return !values.may_have_value && !values.may_have_nan;
-}
-
 bool AreWithin(const format::Bounds& values, const IntegerRange& range) {
   const auto fits = [&](const std::optional<format::Value>& end) {
     const Int128* number = end ? std::get_if<Int128>(&*end) : nullptr;
@@ -231,6 +225,12 @@ ColumnValues Like(const ColumnValues& values, std::string_view other) {
 
 }  // namespace
 
+bool IsFloating(std::string_view type) { return type == "FLOAT" || type == "DOUBLE"; }
+
+bool HasValues(const format::Bounds& bounds) {
+  return bounds.may_have_value || bounds.may_have_nan;
+}
+
 std::vector<std::string> PathsIn(const std::string& path, std::string_view type) {
   std::vector<std::string> paths = {path};
   std::vector<std::pair<std::string, std::string_view>> open = {{path, type}};
@@ -253,7 +253,7 @@ std::optional<IntegerRange> RangeOf(std::string_view type) {
 
 bool HoldsWithoutLoss(std::string_view wide, std::string_view narrow,
                       const format::Bounds& values) {
-  if (wide == narrow || narrow == kNullType || IsEmpty(values)) return true;
+  if (wide == narrow || narrow == kNullType || !HasValues(values)) return true;
   if (wide == "VARCHAR" && narrow == "JSON") return true;
   // Parquet's zoned times of day are all in UTC, and are TIME_NS in a file that uses the digits.
   if (wide == "TIME_NS" && (narrow == "TIME" || narrow == "TIME WITH TIME ZONE")) return true;
@@ -268,13 +268,22 @@ bool HoldsWithoutLoss(std::string_view wide, std::string_view narrow,
 std::optional<std::string> CommonType(const ColumnValues& table, const ColumnValues& file) {
   if (table.type == file.type || table.type == kNullType) return file.type;
   // Without a value to go by, a writer guesses the type, and pandas guesses DOUBLE.
-  if (IsEmpty(file.bounds)) return table.type;
-  if (IsEmpty(table.bounds)) {
+  if (!HasValues(file.bounds)) return table.type;
+  if (!HasValues(table.bounds)) {
     const bool suits = table.type != "DOUBLE" && HoldsWithoutLoss(table.type, file.type, {});
     return suits ? table.type : file.type;
   }
   if (auto nested = CommonNested(table, file)) return nested;
   return CommonLeaf(Like(table, file.type), Like(file, table.type));
+}
+
+void AddValues(const ColumnValues& file, ColumnValues& table) {
+  if (!HasValues(file.bounds)) return;
+  table.bounds =
+      format::Union(table.bounds, format::ConvertBounds(file.bounds, file.type, table.type));
+  table.second = table.second && file.second
+                     ? std::optional(format::Union(*table.second, *file.second))
+                     : std::nullopt;
 }
 
 }  // namespace lacuna::publish

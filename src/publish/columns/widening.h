@@ -15,6 +15,9 @@ struct IntegerRange {
   format::Int128 max = 0;
 };
 
+bool IsFloating(std::string_view type);
+bool HasValues(const format::Bounds& bounds);
+
 // Empty for a type that is not an integer.
 std::optional<IntegerRange> RangeOf(std::string_view type);
 
@@ -35,5 +38,7 @@ struct ColumnValues {
 
 // The type that loses no value of either, if there is one. It is the table's where that will do.
 std::optional<std::string> CommonType(const ColumnValues& table, const ColumnValues& file);
+// Takes a file's values into those of a table whose type holds them.
+void AddValues(const ColumnValues& file, ColumnValues& table);
 
 }  // namespace lacuna::publish

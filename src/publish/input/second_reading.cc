@@ -40,6 +40,33 @@ void AddSecondReadings(const format::Footer& footer, const format::FileFacts& fa
   file.entry.bounds = format::BoundsSet(std::move(all));
 }
 
+std::vector<ColumnValues> ValuesOf(const StagedFile& file) {
+  std::vector<ColumnValues> values;
+  values.reserve(file.schema->columns.size());
+  for (const auto& column : file.schema->columns) values.push_back({column.type});
+  for (auto& [index, bounds] : file.entry.bounds.All()) {
+    if (index < values.size()) {
+      values[index].bounds = std::move(bounds);
+    } else if (index < 2 * values.size()) {
+      values[index - values.size()].second = std::move(bounds);
+    }
+  }
+  return values;
+}
+
+std::optional<ColumnValues> ValuesOf(const format::FileEntry& file, const format::Footer& footer,
+                                     const format::Column& column) {
+  const std::optional<uint32_t> place = format::SupplyingColumn(file, footer, column);
+  if (!place) return std::nullopt;
+  ColumnValues values{footer.columns()[*place].type, format::Bounds::NoRows()};
+  for (const format::Bounds& row_group : footer.bounds(*place))
+    values.bounds = format::Union(values.bounds, row_group);
+  if (HasInt96(footer, *place)) values.second = values.bounds;
+  if (IsFloating(values.type) && !IsFloating(column.type))
+    values.second = format::ConvertBounds(values.bounds, values.type, "BIGINT");
+  return values;
+}
+
 Result<bool> IsAllInt96(Table& table, std::span<const format::FileEntry> all,
                         const format::Column& column) {
   // Newest first, since that is where a writer's change shows.

@@ -1,0 +1,211 @@
+#include "publish/refit.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+#include <set>
+
+#include "format/token.h"
+#include "publish/columns/folder_types.h"
+#include "publish/columns/widening.h"
+#include "publish/input/second_reading.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::Bounds;
+using format::Column;
+using format::FileEntry;
+
+constexpr size_t kFootersAtOnce = 64;
+
+// The type that some files call for together, as SchemaChange::Admit would find it.
+struct Common {
+  std::optional<ColumnValues> values;  // once a file stores the column
+  bool failed = false;
+
+  void Add(const ColumnValues& given) {
+    if (!values) values = ColumnValues{given.type, Bounds::NoRows(), Bounds::NoRows()};
+    const std::optional<std::string> type = CommonType(*values, given);
+    failed = failed || !type;
+    if (!type) return;
+    values->bounds = format::ConvertBounds(values->bounds, values->type, *type);
+    values->type = *type;
+    AddValues(given, *values);
+  }
+};
+
+// What the files have of one of the table's columns.
+struct Survey {
+  Column* column = nullptr;
+  std::vector<ColumnValues> arriving;
+  std::vector<std::string> arriving_texts;  // from their folders
+  std::vector<size_t> with_values;          // the first and the last such staying file
+  bool from_folders = false;
+  bool has_values = false;
+  Common proven;               // by the files that call for their type whatever the others are
+  Common all;                  // in the table's order
+  std::vector<Bounds> bounds;  // of each staying file, in the type at the same place of `types`
+  std::vector<std::string> types;
+
+  void Prove(const ColumnValues& given) {
+    const bool may_be_integers = given.second && IsFloating(given.type);
+    if (!has_values || (HasValues(given.bounds) && !may_be_integers)) proven.Add(given);
+  }
+
+  bool IsSettled() const {
+    return from_folders ||
+           (proven.values && HoldsWithoutLoss(proven.values->type, column->type, {}));
+  }
+};
+
+void AddArriving(const StagedFile& file, uint64_t number, std::span<Survey> surveys) {
+  const uint64_t written_at = file.entry.written_at == 0 ? number : file.entry.written_at;
+  const auto survey_of = [&](const std::string& name) {
+    return std::ranges::find_if(
+        surveys, [&](const Survey& each) { return each.column->IsStoredAs(name, written_at); });
+  };
+  std::vector<ColumnValues> values = ValuesOf(file);
+  for (size_t i = 0; i < values.size(); ++i) {
+    const auto survey = survey_of(file.schema->columns[i].name);
+    if (survey == surveys.end()) continue;
+    survey->has_values = survey->has_values || HasValues(values[i].bounds);
+    survey->arriving.push_back(std::move(values[i]));
+  }
+  for (const format::PartitionValue& value : file.entry.partition) {
+    if (const auto survey = survey_of(value.column); survey != surveys.end())
+      survey->arriving_texts.push_back(value.text.value_or(""));
+  }
+}
+
+// What the entries tell, once the arriving files have been added.
+void AddEntries(std::span<const FileEntry> staying, Survey& survey) {
+  const Column& column = *survey.column;
+  survey.from_folders =
+      !survey.arriving_texts.empty() || std::ranges::any_of(staying, [&](const FileEntry& file) {
+        return file.PartitionValueOf(column) != nullptr;
+      });
+  const auto has_values = [&](size_t i) { return HasValues(staying[i].BoundsOf(column)); };
+  const auto places = std::views::iota(size_t{0}, staying.size());
+  if (const auto first = std::ranges::find_if(places, has_values); first != places.end()) {
+    survey.with_values = {*first, *std::ranges::find_if(places | std::views::reverse, has_values)};
+    survey.has_values = true;
+  }
+  for (const ColumnValues& given : survey.arriving) survey.Prove(given);
+}
+
+// Gives `take` what each file has of each surveyed column, in the files' order.
+Status ReadFooters(Table& table, std::span<const FileEntry> files, std::span<Survey* const> surveys,
+                   const std::function<void(Survey&, const std::optional<ColumnValues>&)>& take) {
+  while (!files.empty() && !surveys.empty()) {
+    const auto batch = files.first(std::min(files.size(), kFootersAtOnce));
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(batch));
+    for (size_t i = 0; i < batch.size(); ++i) {
+      for (Survey* survey : surveys)
+        take(*survey, ValuesOf(batch[i], *footers[i], *survey->column));
+    }
+    files = files.subspan(batch.size());
+  }
+  return {};
+}
+
+// Returns the surveys that are still not settled, which have then seen every file.
+Result<std::vector<Survey*>> Complete(Table& table, std::span<Survey> surveys,
+                                      std::span<const FileEntry> staying) {
+  std::vector<Survey*> open;
+  std::set<size_t> likely;
+  for (Survey& survey : surveys) {
+    if (survey.IsSettled()) continue;
+    open.push_back(&survey);
+    likely.insert(survey.with_values.begin(), survey.with_values.end());
+    if (!survey.has_values && !staying.empty()) likely.insert({0, staying.size() - 1});
+  }
+  std::vector<FileEntry> some;
+  some.reserve(likely.size());
+  for (const size_t place : likely) some.push_back(staying[place]);
+  LACUNA_TRY(ReadFooters(table, some, open, [](Survey& survey, const auto& given) {
+    if (given) survey.Prove(*given);
+  }));
+  std::erase_if(open, std::mem_fn(&Survey::IsSettled));
+  LACUNA_TRY(ReadFooters(table, staying, open, [](Survey& survey, const auto& given) {
+    if (given) survey.all.Add(*given);
+    survey.bounds.push_back(given ? given->bounds : Bounds::AllNull());
+    survey.types.push_back(given ? given->type : survey.column->type);
+  }));
+  for (Survey* survey : open) {
+    for (const ColumnValues& given : survey->arriving) survey->all.Add(given);
+  }
+  return open;
+}
+
+// The bounds come from the footers, since those of a wider type may have been rounded.
+void Retype(format::Root& draft, const Survey& survey, const std::string& type,
+            std::span<FileEntry> staying) {
+  Column& column = *survey.column;
+  if (!format::HoldBoundsAlike(column.type, type)) {
+    const uint32_t id = draft.next_column_id++;
+    const auto replace = [&](format::BoundsSet& set, Bounds bounds) {
+      auto all = set.All();
+      std::erase_if(all, [&](const auto& known) { return known.first == column.id; });
+      all.emplace_back(id, std::move(bounds));
+      set = format::BoundsSet(std::move(all));
+    };
+    Bounds total = Bounds::NoRows();
+    for (size_t i = 0; i < staying.size(); ++i) {
+      const Bounds bounds = format::ConvertBounds(survey.bounds[i], survey.types[i], type);
+      total = format::Union(total, bounds);
+      replace(staying[i].bounds, bounds);
+    }
+    replace(draft.tree.summary.bounds, total);
+    column.id = id;
+  }
+  column.type = type;
+}
+
+// A job that gives the option at every run must find its column each time.
+bool Names(const Change& change, const Column& column) {
+  const auto is_it = [&](const std::string& name) {
+    return column.IsStoredAs(name, format::kVersionNumberMax);
+  };
+  return std::ranges::any_of(change.columns.rename | std::views::values, is_it);
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> RefitColumns(Table& table, format::Root& draft,
+                                              const Change& change,
+                                              std::span<const StagedFile* const> arriving,
+                                              std::span<FileEntry> staying) {
+  const std::vector<Column> before = draft.columns;
+  std::vector<Survey> surveys;
+  surveys.reserve(draft.columns.size());
+  for (Column& column : draft.columns) surveys.push_back({&column});
+  for (const StagedFile* file : arriving) AddArriving(*file, draft.number, surveys);
+  for (Survey& survey : surveys) AddEntries(staying, survey);
+  LACUNA_ASSIGN(const std::vector<Survey*> open, Complete(table, surveys, staying));
+  std::vector<std::string> notes;
+  std::set<uint32_t> gone;
+  for (const Survey* survey : open) {
+    const Column& column = *survey->column;
+    if (const std::optional<ColumnValues>& common = survey->all.values) {
+      if (!survey->all.failed) Retype(draft, *survey, common->type, staying);
+    } else if (!Names(change, column)) {
+      gone.insert(column.id);
+      KeepAsNullKey(column, draft);
+      notes.push_back(std::format("the column '{}' has left with its last file", column.name));
+    }
+  }
+  for (size_t i = 0; i < surveys.size(); ++i) {
+    Column& column = draft.columns[i];
+    if (surveys[i].from_folders && surveys[i].arriving.empty())
+      LACUNA_TRY(InferFolderType(draft, column, surveys[i].arriving_texts, staying));
+    if (column.type == before[i].type) continue;
+    notes.push_back(
+        std::format("the column '{}' was {}, and is now {} to suit the files that remain",
+                    column.name, before[i].type, column.type));
+  }
+  std::erase_if(draft.columns, [&](const Column& column) { return gone.contains(column.id); });
+  return notes;
+}
+
+}  // namespace lacuna::publish
