@@ -7,12 +7,12 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from operating import ADDRESS, ALERTS, prometheus, start_unit
+from operating import ADDRESS, ALERTS, prometheus, start_unit, wait_for_alert
 from publishing import write
 
 from harness.deployment import Placement, node_of_bundle, write_bundles
 from harness.program import LACUNA, ROOT, run, wait_until
-from harness.tier import metrics_page
+from harness.tier import blob_paths, metrics_page
 
 
 def needs(program):
@@ -103,6 +103,19 @@ def test_prometheus_names_a_publisher_whose_certificate_ends_soon(cluster, tmp_p
 
         expected = {("LacunaPublisherOrCatalogCertificateExpiring", "publisher")}
         wait_until(lambda: alerts() == expected, "the alert")
+
+
+def test_prometheus_notices_a_file_that_no_origin_has(make_tier, tmp_path):
+    cluster, ticks = make_tier(origins=3, scrub_interval="1s")
+    ticks.append()
+    with prometheus(cluster, tmp_path) as call:
+        for origin in cluster.origins:
+            origin.pause()
+        for origin in cluster.origins:
+            blob_paths(origin, "*.file")[0].write_bytes(b"damaged")
+        for origin in cluster.origins:
+            origin.resume()
+        wait_for_alert(call, "LacunaBlobsUnreadable")
 
 
 def test_the_rules_and_the_manual_name_real_metrics(cluster, tmp_path):
