@@ -8,7 +8,5 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | Roots and variances of `NUMERIC`s are floats | Only a power that would lose whole digits is refused. The rest needs arithmetic of any precision. |
 | A lone null in CSV looks like empty text | [A blank line made pandas drop rows](bug-csv-null-and-empty.md). |
 | Python's `csv` takes the mark of a cut for a row | [A longer mark stops it](bug-csv-after-kill.md), but is used only after a kill, since programs may look for the present one. |
-| pyarrow gives an export's date folders as text | Nothing yet. Writing those dates into the files would mend it, but would end the usual layout, which a test requires. |
 | An infinite time in nanoseconds arrives as one in 2262 | Nothing yet. Raising would refuse every table that uses it for "still valid". |
 | pyarrow can't read a null fixed-size list from Parquet output | Nothing yet. Writing plain lists would change that column's type for every reader. |
-| Readers take an export's `hour=10` before its `hour=9` | Other names get their place before them, which a `column=value` folder can't. Giving up such folders would mend it, but would end the usual layout. |

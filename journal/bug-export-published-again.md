@@ -22,8 +22,5 @@ file.
 table, and that a part whose folder's value had moved into the file stood for those bytes in every folder. An exported
 file whose parts the table has is now refused, and a part keeps the values of its own name:
 `test_a_tables_own_export_does_not_double_it` and `test_an_exported_part_stands_for_its_own_folder_alone`.
-A later export of a sorted table doubled a copy of an earlier one in the same way. It is now refused, but should be
-taken, as 0.2.0 took it: `test_a_later_export_of_a_sorted_table_is_added_to_its_copy` is expected to fail.
-
-Still open, with no attempt yet: a merged file does not pass on what its parts were exported from, so a second export
-loses track (`test_the_export_of_a_compacted_copy_knows_the_first_files`). A sync records no parts either.
+A later export of a sorted table doubled a copy of an earlier one in the same way.
+[A later fix](bug-export-forgot-ancestors.md) replaced the rewriting of renamed files, and the guess at their names.

@@ -10,6 +10,7 @@
 #include "base/mutex.h"
 #include "base/parallel.h"
 #include "format/parquet/fields.h"
+#include "format/parquet/layout.h"
 #include "format/parquet/relocate.h"
 #include "format/parquet/seal_record.h"
 #include "format/parquet/thrift.h"
@@ -262,6 +263,30 @@ Result<std::optional<Reencoded>> Reencode(
   LACUNA_ASSIGN(result.footer, file->Seal(facts));
   result.bytes = {file->size(), std::bind_front(&Patchwork::Read, file)};
   return result;
+}
+
+Result<std::string> WithEntry(const format::Footer& footer, std::string_view key,
+                              std::string_view value) {
+  LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(footer.bytes()));
+  std::vector<format::Footer::KeyValue> kept = footer.key_values();
+  std::erase_if(kept, [&](const auto& pair) { return pair.key == key || pair.key == kSourceKey; });
+  const std::string contents = ContentsOf(footer, [&](uint32_t i) { return footer.chunk(i).xxh3; });
+  std::string out;
+  thrift::Writer writer(out);
+  for (const Field& field : thrift::Fields(footer.file_metadata_thrift())) {
+    if (field.id != format::file_metadata::kKeyValues) {
+      writer.Copy(field);
+      continue;
+    }
+    writer.StructList(field.id, kept.size() + 3);
+    for (const auto& pair : kept) out += pair.thrift;
+    out += format::EncodeKeyValue(key, value);
+    out += format::EncodeKeyValue(kSourceKey, SourceOf(footer).Hex() + contents);
+    out += format::EncodeKeyValue(format::kSealKey, layout.seal.value_or(""));
+  }
+  writer.End();
+  format::AppendFooterEnd(out);
+  return out;
 }
 
 Digest SourceOf(const format::Footer& footer) {

@@ -35,4 +35,8 @@ Result<std::optional<Reencoded>> Reencode(
 // same data as the file that was published.
 Digest SourceOf(const format::Footer& footer);
 
+// The footer's bytes with this key-value entry. The file is still sealed, and has the same source.
+Result<std::string> WithEntry(const format::Footer& footer, std::string_view key,
+                              std::string_view value);
+
 }  // namespace lacuna::mend

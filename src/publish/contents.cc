@@ -1,6 +1,7 @@
 #include "publish/contents.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/bytes.h"
@@ -19,12 +20,16 @@ const char* const kIndexedLate = "late";
 // A note can't be taken out, so this stands for the list of a file that is back as itself.
 const char* const kNoSuccessors = "-";
 const char* const kEmptied = "x";
+// So much of the key of a list of successors names their family.
+constexpr size_t kFamilyBytes = 12;
 
 std::string CopiesKey(const Digest& id) { return "c" + std::string(id.view()); }
 
 std::string SuccessorsKey(const Published& file) {
   return "s" + std::string(Sha256(std::string(file.id.view()) + file.name).view());
 }
+
+std::string FamilyKey(const Published& file) { return "f" + SuccessorsKey(file).substr(1); }
 
 std::string FormerKey(const std::string& name) { return "n" + name; }
 
@@ -304,6 +309,70 @@ void Contents::Replace(std::span<const Published> inputs, std::span<const Publis
     notes_[SuccessorsKey(input)] = unchanged == by_id.end() ? all : NoteList(unchanged->second);
     notes_[FormerKey(input.name)] = input.id.Hex();
   }
+}
+
+Result<std::string> Contents::FamilyOf(const Published& file) { return Note(FamilyKey(file)); }
+
+Status Contents::Adopt(const Published& file, std::vector<Published> heirs,
+                       const std::string& family) {
+  LACUNA_ASSIGN(const std::string earlier_family, FamilyOf(file));
+  if (!family.empty() && family == earlier_family) {
+    LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(file)));
+    LACUNA_ASSIGN(const std::vector<Published> earlier, SuccessorsIn(fate));
+    std::set<Published> all(earlier.begin(), earlier.end());
+    all.insert(heirs.begin(), heirs.end());
+    heirs.assign(all.begin(), all.end());
+  } else if (family != earlier_family) {
+    notes_[FamilyKey(file)] = family.empty() ? kNoSuccessors : family;
+  }
+  Replace({&file, 1}, heirs);
+  return {};
+}
+
+Result<std::map<Published, Descent>> Contents::Descents() {
+  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree_, pages_, ""));
+  std::map<Published, Descent> descents;
+  std::map<std::string, std::string_view> notes;
+  std::vector<Digest> ids;
+  for (const format::Page::Name& record : records) {
+    if (format::IsNoteName(record.name)) {
+      const std::string key = record.name.substr(format::NoteName("").size());
+      notes.emplace(key, record.absorber_name);
+      if (key.size() == 1 + Digest::kSize && key.starts_with('c'))
+        ids.push_back(ByteReader(std::string_view(key).substr(1)).Hash());
+      continue;
+    }
+    Descent& descent = descents[{record.name, record.id}];
+    descent.is_present = record.absorber_name.empty();
+    if (!descent.is_present) descent.heirs.push_back({record.absorber_name, record.absorber_id});
+  }
+  LACUNA_TRY(Load(ids));
+  for (const auto& [id, copies] : copies_) {
+    for (const Copy& copy : copies) descents[{copy.name, id}].place = copy.place;
+  }
+  const auto note = [&](const std::string& key) {
+    const auto found = notes.find(key);
+    return std::string(found == notes.end() ? "" : found->second);
+  };
+  const auto known = std::views::keys(descents);
+  std::vector<Published> ahead(known.begin(), known.end());
+  while (!ahead.empty()) {
+    const Published file = std::move(ahead.back());
+    ahead.pop_back();
+    Descent& descent = descents[file];
+    if (descent.is_present) continue;
+    const std::string fate = note(SuccessorsKey(file));
+    LACUNA_ASSIGN(const std::vector<Published> outputs, SuccessorsIn(fate));
+    std::ranges::copy(outputs, std::back_inserter(descent.heirs));
+    descent.family = note(FamilyKey(file));
+    if (descent.family == kNoSuccessors) descent.family.clear();
+    if (descent.family.empty() && descent.heirs.size() > 1)
+      descent.family = fate.substr(0, kFamilyBytes);
+    for (const Published& heir : descent.heirs) {
+      if (descents.try_emplace(heir).second) ahead.push_back(heir);
+    }
+  }
+  return descents;
 }
 
 Result<std::vector<Published>> Contents::Inherit(const format::Root& old) {

@@ -47,6 +47,14 @@ struct Heirs {
   bool all = true;  // No file that took some of the rows has been removed, or is leaving.
 };
 
+// Where the rows of a file went next.
+struct Descent {
+  bool is_present = false;  // They went nowhere: it is one of the version's own files.
+  std::vector<Published> heirs;
+  std::optional<Place> place;  // if it was published, and not made by a compaction
+  std::string family;          // see Ancestor
+};
+
 // Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
 class Contents {
  public:
@@ -74,6 +82,11 @@ class Contents {
   // Where a file that has been loaded came from, as far as is known.
   Place PlaceOf(const Published& file) const;
 
+  // Of every file that the version has or remembers. Reads the whole name index.
+  Result<std::map<Published, Descent>> Descents();
+  // What Adopt() was last given for the file.
+  Result<std::string> FamilyOf(const Published& file);
+
   enum class Intent : uint8_t { kOnce, kDuplicate };
   // A file of the version being drafted.
   Status Add(const Published& file, Place place, Intent intent);
@@ -88,6 +101,9 @@ class Contents {
   // are bytes from before that have their own rows back, so they count only if all are.
   void Replace(std::span<const Published> inputs, std::span<const Published> outputs,
                const std::set<Published>& returning = {});
+  // The rows of another table's file come in `heirs`, which were exported. They join the earlier
+  // heirs of the same `family`, unless that is empty.
+  Status Adopt(const Published& file, std::vector<Published> heirs, const std::string& family);
   // For a tree that is to take the place of `old` and of all its files, but keep their rows. Call
   // it before Load(). Gives the files to Replace().
   Result<std::vector<Published>> Inherit(const format::Root& old);

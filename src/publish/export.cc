@@ -18,13 +18,12 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
-#include "format/tree/tree.h"
 #include "mend/reencode.h"
+#include "publish/ancestry.h"
 #include "publish/export_paths.h"
 #include "publish/head/download.h"
 #include "publish/input/input_files.h"
 #include "publish/input/provenance.h"
-#include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 namespace {
@@ -70,6 +69,16 @@ std::string TypesForOthers(std::string_view file_metadata) {
   }
 }
 
+// Whether a publish would learn just these ancestors from the file as it is, under this name.
+bool TellsAll(const Provenance& provenance, const std::string& name, const format::Footer& footer) {
+  const auto with_itself = [&](const Provenance& ancestors) {
+    std::set<Published> files = {{name, mend::SourceOf(footer)}};
+    for (const Ancestor& ancestor : ancestors) files.insert({ancestor.name, ancestor.id});
+    return files;
+  };
+  return with_itself(provenance) == with_itself(ProvenanceOf(footer));
+}
+
 class Exporter {
  public:
   Exporter(Table& table, const format::Root& root, std::span<const FileEntry> files, Path folder,
@@ -85,12 +94,13 @@ class Exporter {
   Status WriteAll() const {
     if (files_.empty()) return WriteEmpty();
     const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
-    LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies(paths));
+    LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
+    LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_));
     uint64_t total_bytes = 0;
     for (const FileEntry& file : files_) total_bytes += file.size;
     std::atomic<uint64_t> done_bytes = 0;
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
-      if (const Status written = Write(files_[i], folder_ / paths[i], copied[i]); !written.ok())
+      if (const Status written = Write(files_[i], paths[i], copied[i], ancestry); !written.ok())
         return WithContext(files_[i].name, written.error());
       workspace_.progress(done_bytes += files_[i].size, total_bytes);
       return {};
@@ -114,14 +124,12 @@ class Exporter {
 
   // Every file must end up with the same types: their own if they all agree, or else the
   // rewriter's.
-  Result<std::vector<bool>> ChooseCopies(std::span<const std::string> paths) const {
+  Result<std::vector<bool>> ChooseCopies() const {
     std::vector<std::optional<Digest>> types(files_.size());
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
       LACUNA_ASSIGN(const auto footers, table_.Footers(files_.subspan(i, 1)));
       const format::Footer& footer = *footers.front();
-      LACUNA_ASSIGN(const bool known,
-                    paths[i] == files_[i].name ? true : TellsItsSource(files_[i], footer));
-      if (known && AreTheFilesOwn(ColumnsOf(files_[i], &footer), footer))
+      if (AreTheFilesOwn(ColumnsOf(files_[i], &footer), footer))
         types[i] = Sha256(TypesForOthers(footer.file_metadata_thrift()));
       return {};
     }));
@@ -132,13 +140,6 @@ class Exporter {
     std::vector<bool> copied(files_.size());
     for (size_t i = 0; i < types.size(); ++i) copied[i] = types[i] == common;
     return copied;
-  }
-
-  // A copy of a file that was sorted or lost rows has only its name to say whose rows it has.
-  Result<bool> TellsItsSource(const FileEntry& file, const format::Footer& footer) const {
-    LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, {&file.name, 1}));
-    const auto& named = found.front();
-    return !named || named->id == mend::SourceOf(footer) || !PartsOf(footer).empty();
   }
 
   Result<Digest> RewrittenTypes() const {
@@ -152,18 +153,26 @@ class Exporter {
     return Sha256(TypesForOthers(whole.substr(whole.size() - 8 - length, length)));
   }
 
-  Status Write(const FileEntry& file, const Path& path, bool as_it_is) const {
+  Status Write(const FileEntry& file, const std::string& name, bool as_it_is,
+               const Ancestry& ancestry) const {
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers({&file, 1}));
+    const format::Footer& footer = *footers.front();
+    const Path path = folder_ / name;
     LACUNA_ASSIGN(const auto copy, Create(path));
     LACUNA_TRY(Download(table_, footers.front(), *copy));
-    if (as_it_is) return copy->Sync();
-    LACUNA_TRY(PosixFileSystem().Remove(path));
-    LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
-    LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, {&file.name, 1}));
-    Provenance provenance = ProvenanceOf(*footers.front());
-    if (const auto& named = found.front()) provenance.emplace(file.name, named->id);
-    return rewrite_(&input, ColumnsOf(file, footers.front().get()), path,
-                    EncodeProvenance(provenance));
+    const Provenance provenance = ancestry.Of(file, footer);
+    if (!as_it_is) {
+      LACUNA_TRY(PosixFileSystem().Remove(path));
+      LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
+      return rewrite_(&input, ColumnsOf(file, &footer), path, EncodeProvenance(provenance));
+    }
+    if (!TellsAll(provenance, name, footer)) {
+      LACUNA_ASSIGN(const std::string tail,
+                    mend::WithEntry(footer, kProvenanceKey, EncodeProvenance(provenance)));
+      LACUNA_TRY(copy->Resize(footer.footer_offset()));
+      LACUNA_TRY(copy->Write(footer.footer_offset(), tail));
+    }
+    return copy->Sync();
   }
 
   // These are the user's own files, so their modes follow the umask.
@@ -215,12 +224,6 @@ std::vector<ExportColumn> ColumnsOfFile(std::span<const Column> columns, const F
     if (own.source) own.source_type = footer->columns()[*own.source].type;
   }
   return found;
-}
-
-std::string PathInExport(const Path& output) {
-  Path path;
-  for (const Path& part : output) path = part == kUnfinishedFolder ? Path() : path / part;
-  return path.string();
 }
 
 Status Export(Table& table, const format::Root& root, std::span<const FileEntry> files,

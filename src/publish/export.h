@@ -32,9 +32,6 @@ std::vector<ExportColumn> ColumnsOfFile(std::span<const format::Column> columns,
                                         const format::FileEntry& file,
                                         const format::Footer* footer);
 
-// Where the file that a Rewriter is told to write will lie, below the export's folder.
-std::string PathInExport(const Path& output);
-
 // Writes the rows of `input` as these columns: see query/inspect/rewrite.h. No input means no rows.
 // `provenance` is for input/provenance.h's key.
 using Rewriter =

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/hash.h"
 #include "base/text.h"
 #include "publish/columns/partition.h"
 
@@ -18,6 +19,9 @@ namespace {
 using format::FileEntry;
 
 constexpr std::string_view kExtension = ".parquet";
+// Of a file or folder, on the usual file systems.
+constexpr size_t kNameBytesMax = 255;
+constexpr size_t kHashDigits = 16;
 
 bool IsLetter(char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z'); }
 bool IsDigit(char c) { return c >= '0' && c <= '9'; }
@@ -37,8 +41,7 @@ bool IsOnlyText(std::string_view text) {
 
 bool IsReadAlike(std::string_view type, std::string_view text) {
   if (type == "VARCHAR") return !text.empty() && ToLower(text) != "null";
-  if (type == "DATE") return KeepsPartitionText(type, text) && text >= "1000";
-  int32_t number = 0;  // pyarrow takes a larger one for text.
+  int32_t number = 0;  // pyarrow takes a larger one for text, as it does a date.
   std::from_chars(text.begin(), text.end(), number);
   return type == "BIGINT" && std::to_string(number) == text;
 }
@@ -47,6 +50,7 @@ bool IsReadAlike(std::string_view type, std::string_view text) {
 bool IsSpelledAlike(std::string_view folder) {
   const size_t equals = folder.find('=');
   if (equals == std::string_view::npos) return true;
+  if (folder.size() > kNameBytesMax) return false;
   for (size_t i = equals + 1; i < folder.size(); ++i) {
     const bool is_escape =
         folder[i] == '%' && i + 2 < folder.size() && HexDecode(ToLower(folder.substr(i + 1, 2)));
@@ -73,6 +77,25 @@ std::string Plain(std::string_view name, bool keeps_value) {
   std::ranges::replace_if(
       part, [&](char c) { return special.find(c) != std::string_view::npos; }, '-');
   return part.starts_with('_') || part.starts_with('.') ? 'x' + part : part;
+}
+
+// A name that is too long gets a hash in place of its end.
+void Shorten(std::string& path) {
+  std::string result;
+  for (const auto piece : std::views::split(path, '/')) {
+    std::string part(piece.begin(), piece.end());
+    const bool is_folder = piece.end() != path.end();
+    if (part.size() > kNameBytesMax) {
+      const std::string end = std::format("-{}{}", Sha256(part).Hex().substr(0, kHashDigits),
+                                          is_folder ? "" : kExtension);
+      size_t kept = kNameBytesMax - end.size();
+      while (kept > 1 && (static_cast<uint8_t>(part[kept]) & 0xc0U) == 0x80) --kept;  // UTF-8
+      part.replace(kept, std::string::npos, end);
+    }
+    result += part;
+    if (is_folder) result += '/';
+  }
+  path = std::move(result);
 }
 
 // The paths that have one name in a folder, which ends in '/' if it is a folder's itself.
@@ -131,7 +154,13 @@ bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) 
     }
     if (!has_its_type) return false;
   }
-  return true;
+  return std::ranges::is_sorted(ExportPaths(files, true));
+}
+
+std::string WithoutValueFolders(std::string name) {
+  const size_t folders = name.rfind('/') + 1;
+  std::ranges::replace(std::span(name).first(folders), '=', '-');
+  return name;
 }
 
 std::vector<std::string> ExportPaths(std::span<const FileEntry> files, bool keep_folders) {
@@ -163,7 +192,9 @@ std::vector<std::string> ExportPaths(std::span<const FileEntry> files, bool keep
   }
   std::vector<std::string*> in_order(paths.size());
   std::ranges::transform(paths, in_order.begin(), [](std::string& path) { return &path; });
+  std::ranges::for_each(paths, Shorten);
   KeepOrder(in_order, 0);
+  std::ranges::for_each(paths, Shorten);  // Those that have got a place sort by it.
   return paths;
 }
 

@@ -7,8 +7,9 @@
 #include <unordered_map>
 
 #include "base/text.h"
-#include "publish/columns/partition.h"
 #include "publish/contents.h"
+#include "publish/export_paths.h"
+#include "publish/exported_files.h"
 #include "publish/extent.h"
 #include "publish/families.h"
 
@@ -84,21 +85,6 @@ Error HasRowsOfExport(const std::string& part) {
               part);
 }
 
-// Where a file lay whose rows are in an exported one at `whole`. An export may move the values of
-// folders into the file, and then only the part's name has them.
-Place PlaceOfPart(const std::string& name, Place whole) {
-  const auto values = PartitionOf(name);
-  if (!values.ok()) return whole;
-  Place named = Place::Of(*values);
-  for (Place::Folder& folder : named.folders) {
-    const bool given = std::ranges::any_of(whole.folders, [&](const Place::Folder& other) {
-      return other.gives_value && other.column == folder.column;
-    });
-    if (!given) whole.folders.push_back(std::move(folder));
-  }
-  return whole;
-}
-
 // Of equal files, the one to take comes first: that with most values from its folders, and then
 // one that is not reached through a link such as `latest`.
 std::vector<size_t> ByPreference(std::span<const StagedFile> files) {
@@ -150,8 +136,11 @@ class Sifter {
     if (twin && twin->emptied && (MayDouble(file) || IsReplaced(file))) twin.reset();
     if (named != nullptr) {
       const bool replayed = twin && twin->name == file.entry.name && !twin->successor.empty();
-      if (!replayed || MayDouble(file)) return Refuse(file, NameInUse(file.entry.name, *named));
-      return SiftRewritten(file, *twin, named);
+      if (replayed && !MayDouble(file)) return SiftRewritten(file, *twin, named);
+      LACUNA_ASSIGN(const auto held, exports_.Find(file, place));
+      if (held && held->is_whole && !MayDouble(file) && !Rewrites(file))
+        return LeaveOutExported(file, held->name);
+      return Refuse(file, NameInUse(file.entry.name, *named));
     }
     if (!twin && file.from_folder && !leaving_.empty() && !IsReplaced(file)) {
       LACUNA_ASSIGN(const auto rewritten, contents_.FindWithLeavingHeir(PublishedAs(file), place));
@@ -178,6 +167,7 @@ class Sifter {
 
   Result<Arrivals> Finish() && {
     std::ranges::sort(arrivals_.files);
+    LACUNA_TRY(exports_.Finish());
     LACUNA_TRY(CheckInPlaceOfHeirs());
     if (change_.based_on) LACUNA_TRY(FinishRewrite(*change_.based_on));
     std::vector<const StagedFile*> taken_out;
@@ -267,7 +257,10 @@ class Sifter {
   // re-sort has freed its name.
   Status SiftNew(const StagedFile& file, const Place& place) {
     if (MayDouble(file) || IsReplaced(file)) return Take(file, place, false);
-    const std::vector<std::string> names = places_.OtherNames(file.entry.name);
+    std::vector<std::string> names = places_.OtherNames(file.entry.name);
+    // What an earlier release's export wrote from it has only this name to be known by.
+    if (std::string exported = WithoutValueFolders(file.entry.name); exported != file.entry.name)
+      names.push_back(std::move(exported));
     LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, names));
     for (size_t i = 0; i < names.size(); ++i) {
       const std::optional<NamedFile>& named = found[i];
@@ -277,8 +270,9 @@ class Sifter {
     }
     if (Rewrites(file) || file.entry.rows == 0 || !change_.delete_where.empty())
       return Take(file, place, false);
-    LACUNA_ASSIGN(const std::optional<std::string> part, FindHeldPart(file, place));
-    if (part) return Refuse(file, HasRowsOfExport(*part));
+    LACUNA_ASSIGN(const auto held, exports_.Find(file, place));
+    if (held && held->is_whole) return LeaveOutExported(file, held->name);
+    if (held) return Refuse(file, HasRowsOfExport(held->name));
     LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(file.entry.name));
     if (!former || former->id == file.published_id()) return Take(file, place, false);
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(*former));
@@ -286,20 +280,6 @@ class Sifter {
                   FilesNear(table_, root_, heirs.files, std::array{&file}));
     return near.empty() ? Take(file, place, false)
                         : Refuse(file, MayCorrect(*former, near.front()));
-  }
-
-  // One of the files that an export wrote this one from, if the table has its bytes or its name. An
-  // earlier export may have given it with other bytes.
-  Result<std::optional<std::string>> FindHeldPart(const StagedFile& file, const Place& place) {
-    for (const auto& [name, id] : file.parts) {
-      LACUNA_TRY(contents_.Load({&id, 1}));
-      LACUNA_ASSIGN(const auto twin, contents_.Find({name, id}, PlaceOfPart(name, place)));
-      if (twin && !twin->removed && !twin->arriving) return name;
-      LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, {&name, 1}));
-      const std::optional<NamedFile>& named = found.front();
-      if (named && !leaving_.contains(name) && !leaving_.contains(named->entry.name)) return name;
-    }
-    return std::nullopt;
   }
 
   Status Take(const StagedFile& file, const Place& place, bool has_twin) {
@@ -316,25 +296,7 @@ class Sifter {
     const bool syncs = change_.operation == kSyncOperation;
     if (has_twin && !resort && !syncs) return {};
     LACUNA_TRY(contents_.Reclaim(PublishedAs(file), place, resort));
-    return resort || syncs ? Status() : LinkParts(file, place);
-  }
-
-  // A table that is made again from its export has the rows of the files that were published.
-  Status LinkParts(const StagedFile& file, const Place& place) {
-    Provenance sources = file.parts;
-    if (file.exported && sources.empty()) {
-      for (const std::string& name : NamesBeforeExport(file.entry.name))
-        sources[name] = file.published_id();
-    }
-    std::vector<Published> parts;
-    for (const auto& [name, id] : sources) {
-      LACUNA_TRY(contents_.Load({&id, 1}));
-      parts.push_back({name, id});
-      contents_.Recall(parts.back(), PlaceOfPart(name, place));
-    }
-    const Published whole = PublishedAs(file);
-    contents_.Replace(parts, {&whole, 1});
-    return {};
+    return resort ? Status() : exports_.Link(file, place);
   }
 
   Status Refuse(const StagedFile& file, Error error) {
@@ -355,6 +317,14 @@ class Sifter {
     if (twin.emptied) note += ", whose rows --delete-where has deleted";
     if (!twin.successor.empty()) note += std::format(", {} '{}'", fate, twin.successor);
     arrivals_.notes.push_back(std::move(note));
+    return {};
+  }
+
+  Status LeaveOutExported(const StagedFile& file, const std::string& ancestor) {
+    if (++doubles_ > kDoublesNamedMax) return {};
+    arrivals_.notes.push_back(
+        std::format("leaving out {}, which an export wrote from '{}'; the table has its rows",
+                    file.source.string(), ancestor));
     return {};
   }
 
@@ -418,6 +388,7 @@ class Sifter {
   std::set<Published> returning_;
   std::map<const StagedFile*, Twin> in_place_of_heirs_;
   Contents& contents_;
+  ExportedFiles exports_{table_, root_, contents_};
   Arrivals arrivals_;
   size_t doubles_ = 0;
   std::vector<std::pair<const StagedFile*, Twin>> kept_out_;  // those that the user took out

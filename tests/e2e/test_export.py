@@ -13,7 +13,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from publishing import refusal, write
+from publishing import columns, refusal, write
 
 from harness.program import command_line
 
@@ -69,7 +69,8 @@ def test_an_export_reads_as_its_version(shared_cluster, tmp_path, seed):
         write(tmp_path / f"in/{column}={texts[n % 2]}/{name}", rows_of_file(draw, n, n > 2 + seed % 3))
         for n, name in enumerate([first, *draw.sample([name for name in NAMES if name != first], 4)])
     ]  # fmt: skip
-    shared_cluster.publish(table, *files, "--base", tmp_path / "in")
+    # In this order the folders are kept, unless their values forbid it.
+    shared_cluster.publish(table, *sorted(files, key=str), "--base", tmp_path / "in")
     for rename in draw.choice([[], ["bid=spare", "ask=bid", "spare=ask"], ["note=remark"]]):
         shared_cluster.publish(table, "--rename-column", rename)
     assert_exported(shared_cluster, table, tmp_path / "out")
@@ -118,13 +119,58 @@ def test_an_export_that_dies_among_its_last_steps_cannot_be_read(shared_cluster,
 
 
 def test_ordinary_folders_and_files_stay_as_they_are(shared_cluster, tmp_path):
-    names = [f"day=2027-01-05/sym=BRK.B/hour={hour}/part.parquet" for hour in (9, 10)]
+    names = [f"year=2027/sym=BRK.B/hour={hour}/part.parquet" for hour in (10, 11)]
     for x, name in enumerate(names):
         write(tmp_path / "in" / name, x=[x], ts=pa.array([x], TIMES[0]))
     shared_cluster.publish("ordinary", tmp_path / "in")
     shared_cluster.run("export", "ordinary", tmp_path / "out")
     for name in names:
         assert pq.read_schema(tmp_path / "out" / name) == pq.read_schema(tmp_path / "in" / name)
+
+
+def test_pyarrow_gets_dates_from_an_export(shared_cluster, tmp_path):
+    write(tmp_path / "in/day=2027-01-05/a.parquet", x=[1])
+    shared_cluster.publish("dated", tmp_path / "in")
+    assert_exported(shared_cluster, "dated", tmp_path / "out")
+    assert pq.read_table(tmp_path / "out")["day"].to_pylist() == [dt.date(2027, 1, 5)]
+
+
+@pytest.mark.parametrize("folders", ["hour=9 hour=10", "s=B s=A", "s=A s=B s=A", "n=-2 n=-1"])
+def test_an_exports_folders_are_read_in_the_order_of_the_version(shared_cluster, tmp_path, folders):
+    table, out = "o" + "".join(filter(str.isalnum, folders.lower())), tmp_path / "out"
+    for x, folder in enumerate(folders.split()):
+        write(tmp_path / f"in/{folder}/{x}.parquet", x=[x])
+        shared_cluster.publish(table, tmp_path / "in")
+    assert_exported(shared_cluster, table, out)
+    for rows in (
+        pq.read_table(out),
+        pl.read_parquet(out).to_arrow(),
+        duckdb.sql(f"FROM read_parquet('{out}')").fetch_arrow_table(),
+    ):
+        assert rows["x"].to_pylist() == list(range(x + 1))
+
+
+@pytest.mark.parametrize("rewritten", [False, True])
+def test_the_longest_names_get_their_place_too(shared_cluster, tmp_path, rewritten):
+    table, long = f"long{rewritten}".lower(), "é" * 123
+    names = [f"{long}b.parquet", f"{long}a.parquet", f"_{long}.parquet", f"{long}123456789/a.parquet", f"{long}12345678"]  # fmt: skip
+    for x, name in enumerate(names):
+        file = write(tmp_path / "in" / name, x=[x], y=[x])
+        shared_cluster.publish(table, file, "--base", tmp_path / "in")
+    if rewritten:
+        shared_cluster.publish(table, "--drop-column=y")
+    assert_exported(shared_cluster, table, tmp_path / "out")
+    assert pq.read_table(tmp_path / "out")["x"].to_pylist() == list(range(len(names)))
+
+
+def test_a_column_of_no_type_keeps_none_when_it_is_written_again(shared_cluster, tmp_path):
+    nulls = {"n": [None], "l": [[None]], "s": [{"a": 1, "b": None}]}
+    shared_cluster.publish("typeless", write(tmp_path / "a.parquet", nulls | {"x": [1], "y": [1]}))
+    shared_cluster.publish("typeless", "--drop-column=y")
+    assert_exported(shared_cluster, "typeless", tmp_path / "out")
+    assert pq.read_table(tmp_path / "out").schema.field("n").type == pa.null()
+    assert columns(shared_cluster, "typeless_again") == columns(shared_cluster, "typeless")
+    shared_cluster.publish("typeless_again", write(tmp_path / "b.parquet", nulls | {"x": [2], "n": ["text"]}))  # fmt: skip
 
 
 def test_equal_files_that_are_written_again_both_count(shared_cluster, tmp_path):

@@ -59,25 +59,3 @@ def test_a_tag_can_be_retried_after_another_commit(cluster, tmp_path):
         subprocess.run(line, stdout=full, stderr=subprocess.DEVNULL)
     cluster.publish("t", write(tmp_path / "2.parquet", x=[2]))
     assert cluster.run("tag", "eod", "t", check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, reason="a renamed sorted file is exported with other bytes")
-def test_a_later_export_of_a_sorted_table_is_added_to_its_copy(cluster, tmp_path):
-    for x, name in enumerate("ba"):
-        cluster.publish("t", write(tmp_path / f"{name}.parquet", x=[x + 2, x]), "--sort-by=x")
-        cluster.run("export", "t", tmp_path / name)
-        cluster.run("publish", "copy", tmp_path / name, check=False)
-    assert cluster.host.rows("SELECT count(*) FROM copy") == [[4]]
-
-
-@pytest.mark.xfail(strict=True, reason="a merged file does not pass on what its parts came from")
-def test_the_export_of_a_compacted_copy_knows_the_first_files(cluster, tmp_path):
-    for x, name in enumerate("ba"):
-        cluster.publish("t", write(tmp_path / f"lake/{name}.parquet", x=[x + 2, x]), "--sort-by=x")
-    cluster.run("export", "t", tmp_path / "first")
-    cluster.publish("copy", tmp_path / "first")
-    cluster.run("compact", "copy")
-    cluster.run("export", "copy", tmp_path / "second")
-    cluster.publish("again", tmp_path / "second")
-    cluster.run("publish", "again", tmp_path / "lake", check=False)
-    assert cluster.host.rows("SELECT count(*) FROM again") == [[4]]

@@ -437,7 +437,8 @@ def test_a_tables_own_export_does_not_double_it(cluster, table, tmp_path):
     cluster.publish(table, write(tmp_path / "b.parquet", x=[2, 1]), "--sort-by=x")
     cluster.publish(table, write(tmp_path / "a.parquet", x=[4, 3]))
     cluster.run("export", table, tmp_path / "out")
-    assert "an export wrote it from" in refusal(cluster, "publish", table, tmp_path / "out")
+    token = listing(cluster, "files", table)["token"]
+    assert cluster.publish(table, tmp_path / "out") == token
     cluster.publish(table, tmp_path / "out", "--replace-all")
     assert values(cluster, table) == [1, 2, 3, 4]
 
@@ -460,6 +461,6 @@ def test_a_later_export_of_a_sorted_table_does_not_double_its_copy(cluster, tabl
     cluster.publish(f"{table}2", tmp_path / "first")
     cluster.publish(table, write(tmp_path / "a.parquet", x=[4, 3]))
     cluster.run("export", table, tmp_path / "second")
-    assert "--replace-all" in refusal(cluster, "publish", f"{table}2", tmp_path / "second")
-    cluster.publish(f"{table}2", tmp_path / "second", "--replace-all")
-    assert values(cluster, f"{table}2") == [1, 2, 3, 4]
+    for flags in ([], ["--replace-all"]):
+        cluster.publish(f"{table}2", tmp_path / "second", *flags)
+        assert values(cluster, f"{table}2") == [1, 2, 3, 4]

@@ -1,60 +1,63 @@
 #include "publish/input/provenance.h"
 
-#include <ranges>
-#include <utility>
-
 #include "base/bytes.h"
-#include "base/text.h"
+#include "mend/reencode.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 
 std::string EncodeProvenance(const Provenance& files) {
   ByteWriter out;
-  for (const auto& [name, id] : files) {
-    out.String(name);
-    out.Hash(id);
+  for (const Ancestor& file : files) {
+    out.String(file.name);
+    out.Hash(file.id);
+    out.U8(static_cast<uint8_t>(file.role));
+    out.String(file.family);
+    out.Varint(file.place.folders.size());
+    for (const Place::Folder& folder : file.place.folders) {
+      out.U64(folder.column);
+      out.U64(folder.value);
+    }
   }
-  return HexEncode(out.view());
+  return Base64Encode(out.view());
 }
 
 Provenance DecodeProvenance(std::string_view text) {
-  const std::string bytes = HexDecode(text).value_or("");
+  const std::string bytes = Base64Decode(text).value_or("");
   Provenance files;
   ByteReader in(bytes);
   while (in.ok() && !in.rest().empty()) {
-    const std::string name(in.String());
-    files[name] = in.Hash();
+    Ancestor& file = files.emplace_back();
+    file.name = in.String();
+    file.id = in.Hash();
+    file.role = static_cast<Ancestor::Role>(in.U8());
+    if (file.role > Ancestor::Role::kEarlier) in.Reject();
+    file.family = in.String();
+    file.place.folders.resize(in.Count(2 * sizeof(uint64_t)));
+    for (Place::Folder& folder : file.place.folders) folder = {in.U64(), in.U64(), true};
   }
   return in.ok() ? files : Provenance();
 }
 
+// The engine copies no entry, and a source is believed only of the very chunks that it speaks of.
+bool ListsItsProvenance(const format::Footer& footer) {
+  return !FindKeyValue(footer, kProvenanceKey).empty() &&
+         (footer.created_by().starts_with("DuckDB") || mend::SourceOf(footer) != footer.id());
+}
+
 Provenance ProvenanceOf(const format::Footer& footer) {
+  return ListsItsProvenance(footer) ? DecodeProvenance(FindKeyValue(footer, kProvenanceKey))
+                                    : MergedInto(footer);
+}
+
+Provenance MergedInto(const format::Footer& footer) {
+  const std::vector<Part> parts = PartsOf(footer);
   Provenance files;
-  for (const Part& part : PartsOf(footer)) files[part.name] = part.id;
-  if (IsRewrittenExport(footer))
-    files.merge(DecodeProvenance(FindKeyValue(footer, kProvenanceKey)));
-  return files;
-}
-
-bool IsRewrittenExport(const format::Footer& footer) {
-  return footer.created_by().starts_with("DuckDB") && !FindKeyValue(footer, kProvenanceKey).empty();
-}
-
-std::vector<std::string> NamesBeforeExport(const std::string& name) {
-  std::vector<std::string> names = {""};
-  for (const auto piece : std::views::split(name, '/')) {
-    const std::string part(piece.begin(), piece.end());
-    const size_t digits = part.find_first_not_of("0123456789");
-    const bool numbered = digits != 0 && digits != std::string::npos && part[digits] == '-';
-    for (std::string start : std::exchange(names, {})) {
-      if (!start.empty()) start += '/';
-      names.push_back(start + part);
-      if (numbered) names.push_back(start + part.substr(digits + 1));
-    }
+  for (size_t i = 0; i < parts.size(); ++i) {
+    files.push_back({parts[i].name, parts[i].id,
+                     WasMerged(parts, i) ? Ancestor::Role::kEarlier : Ancestor::Role::kPart});
   }
-  std::erase(names, name);
-  return names;
+  return files;
 }
 
 }  // namespace lacuna::publish

@@ -1,36 +1,48 @@
-// Which published files' rows an exported file has. A table that is made again from its export
-// must know them, or the job that publishes their folder would add them a second time.
+// Which published files' rows an exported file has. A table that takes an export must know them, or
+// a later export, or the job that publishes their folder, would add them a second time.
 #pragma once
 
-#include <map>
-#include <optional>
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/hash.h"
 #include "format/footer.h"
+#include "publish/places.h"
 
 namespace lacuna::publish {
 
-// By name, the ids that they were published under.
-using Provenance = std::map<std::string, Digest>;
+// A file of some table, whose rows have passed into the exported one.
+struct Ancestor {
+  enum class Role : uint8_t {
+    kWhole = 0,    // It has every row of the exported file.
+    kPart = 1,     // Those with this role together have.
+    kEarlier = 2,  // Its rows went into one of the others, and may have been changed on the way.
+  };
 
-// The key under which a file that an export has written again lists them.
+  std::string name;
+  Digest id;
+  Role role = Role::kWhole;
+  Place place;  // only the folders that gave it values
+  // Empty unless its rows went into other files too, which then all give the same text.
+  std::string family;
+};
+using Provenance = std::vector<Ancestor>;
+
+// The key under which an export lists them, unless the file tells them as it is.
 inline constexpr const char* kProvenanceKey = "lacuna.provenance";
 
-// As hex.
+// As base64.
 std::string EncodeProvenance(const Provenance& files);
 // Empty if the text is malformed.
 Provenance DecodeProvenance(std::string_view text);
 
-// The files that were merged into a table's file, or that an export wrote it from.
+// Whether an export has listed the file's ancestors in it. Other writers may copy the list into
+// files of their own, where it does not count.
+bool ListsItsProvenance(const format::Footer& footer);
+// That list, or else the files that were merged into this one.
 Provenance ProvenanceOf(const format::Footer& footer);
-// Whether the file is as an export wrote it again. Other writers may copy its key-value entries.
-bool IsRewrittenExport(const format::Footer& footer);
-
-// What an exported file may have been named in its table. An export puts a number and '-' before
-// the names of files and folders that would otherwise be out of order.
-std::vector<std::string> NamesBeforeExport(const std::string& name);
+Provenance MergedInto(const format::Footer& footer);
 
 }  // namespace lacuna::publish

@@ -56,6 +56,13 @@ void DescribeInstead(const format::Footer& footer, const format::FileFacts& fact
   AddSecondReadings(footer, facts, staged);
 }
 
+Result<bool> EndsWith(const format::ByteSource& file, const format::Footer& footer) {
+  if (file.size != footer.footer_offset() + footer.bytes().size()) return false;
+  std::string tail(footer.bytes().size(), '\0');
+  LACUNA_TRY(file.read(footer.footer_offset(), tail));
+  return tail == footer.bytes();
+}
+
 struct Inspected {
   format::FooterPtr footer;
   format::FileFacts facts;
@@ -171,8 +178,9 @@ class Stager {
     StagedFile staged;
     const Result<Inspected> inspected = SealAndDescribe(input, data, {}, staged);
     if (!accepted(inspected.status())) return {};
-    const bool came_sealed = !mended->file && staged.entry.size == data.size;
-    staged.exported = came_sealed || IsRewrittenExport(*inspected->footer);
+    const Result<bool> came_sealed = mended->file ? false : EndsWith(data, *inspected->footer);
+    if (!accepted(came_sealed.status())) return {};
+    staged.exported = *came_sealed || ListsItsProvenance(*inspected->footer);
     if (staged.exported) staged.parts = ProvenanceOf(*inspected->footer);
     const Result<bool> upload = options_.should_upload(staged);
     if (!upload.ok() && upload.error().reason == Reason::kNameInUse && mended->file &&

@@ -1,5 +1,6 @@
 #include "query/inspect/rewrite.h"
 
+#include <algorithm>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -9,6 +10,9 @@
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
 #include "duckdb/parser/keyword_helper.hpp"
+#include "format/parquet/fields.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/relocate.h"
 #include "format/parquet/thrift.h"
 #include "mend/durations.h"
 #include "publish/input/provenance.h"
@@ -25,6 +29,8 @@ using duckdb::LogicalTypeId;
 namespace thrift = format::thrift;
 
 constexpr const char* kRowsFunction = "lacuna_rewritten_rows";
+constexpr int16_t kSchema = format::file_metadata::kSchema;
+constexpr int16_t kLogicalType = 10;  // in a SchemaElement
 
 // The engine writes nanoseconds only as local timestamps. MarkNanoseconds then mends the footer.
 LogicalType Disguised(const LogicalType& type) {
@@ -45,6 +51,7 @@ class Rows {
       types_.push_back(duckdb::TypeVisitor::VisitReplace(type, Writable));
       for (const LogicalType& leaf : LeavesOf(type)) {
         has_floats_ = has_floats_ || leaf.IsFloating();
+        if (leaf.id() == LogicalTypeId::SQLNULL) null_leaves_.push_back(leaves);
         if (leaf == DurationType()) duration_leaves_.push_back(leaves);
         if (Disguised(leaf).id() == LogicalTypeId::TIMESTAMP_NS) nano_types_.push_back(leaf);
         ++leaves;
@@ -86,6 +93,7 @@ class Rows {
   // The true type of each leaf of nanoseconds, in the file's order.
   const std::vector<LogicalType>& nano_types() const { return nano_types_; }
   const std::vector<int>& duration_leaves() const { return duration_leaves_; }
+  const std::vector<int>& null_leaves() const { return null_leaves_; }
   bool has_floats() const { return has_floats_; }
 
  private:
@@ -97,6 +105,7 @@ class Rows {
   duckdb::vector<LogicalType> types_;
   std::vector<LogicalType> nano_types_;
   std::vector<int> duration_leaves_;
+  std::vector<int> null_leaves_;
   bool has_floats_ = false;
   std::optional<InputScan> scan_;
 };
@@ -129,15 +138,13 @@ void Copy(Rows& rows, const Path& output, std::string_view provenance) {
             duckdb::TableFunction(kRowsFunction, {LogicalType::UBIGINT}, ScanRows, BindRows));
   });
   duckdb::Connection connection(database);
-  // The writer's dictionaries take 0.0 and -0.0 for one value. And files with equal rows must
-  // differ in their bytes, or a publish would take one for a copy of the other.
+  // The writer's dictionaries take 0.0 and -0.0 for one value.
   const auto result = connection.Query(
       std::format("COPY (FROM {}({}::UBIGINT)) TO {} (FORMAT parquet, COMPRESSION zstd{}, "
-                  "KV_METADATA {{'lacuna.export': '{}', '{}': {}}})",
+                  "KV_METADATA {{'{}': {}}})",
                   kRowsFunction, duckdb::cast_pointer_to_uint64(&rows),
                   duckdb::KeywordHelper::WriteQuoted(output.string()),
-                  rows.has_floats() ? ", DICTIONARY_SIZE_LIMIT 0" : "",
-                  Sha256(publish::PathInExport(output)).Hex(), publish::kProvenanceKey,
+                  rows.has_floats() ? ", DICTIONARY_SIZE_LIMIT 0" : "", publish::kProvenanceKey,
                   duckdb::KeywordHelper::WriteQuoted(std::string(provenance))));
   if (result->HasError()) result->ThrowError();
 }
@@ -157,8 +164,6 @@ std::optional<thrift::Field> Descend(std::string_view encoded, std::initializer_
 // The flag for a zone is the low half of the first byte of TimestampType. TimeType has the same
 // fields, under an id that is the high half of the byte before. So both can be set in place.
 Status MarkNanoseconds(File& file, const std::vector<LogicalType>& types) {
-  constexpr int16_t kSchema = 2;
-  constexpr int16_t kLogicalType = 10;
   constexpr int16_t kTimestamp = 8;
   constexpr int16_t kUnit = 2;
   constexpr int16_t kNanos = 3;
@@ -182,6 +187,47 @@ Status MarkNanoseconds(File& file, const std::vector<LogicalType>& types) {
   return {};
 }
 
+void AppendAsNull(std::string_view element, std::string& out) {
+  constexpr int16_t kUnknown = 11;
+  thrift::Writer writer(out);
+  for (const thrift::Field& field : thrift::Fields(element)) {
+    if (field.id <= format::schema_element::kName) writer.Copy(field);
+  }
+  thrift::Writer logical = writer.Struct(kLogicalType);
+  logical.Struct(kUnknown).End();
+  logical.End();
+  writer.End();
+}
+
+// The engine writes a column that has no type as integers. These leaves get Parquet's own for it.
+Status MarkNulls(File& file, const std::vector<int>& leaves) {
+  LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(file));
+  LACUNA_ASSIGN(const std::string tail, format::ReadTail(bytes));
+  std::string footer;
+  thrift::Writer writer(footer);
+  for (const thrift::Field& field : thrift::Fields(tail)) {
+    if (field.id != kSchema) {
+      writer.Copy(field);
+      continue;
+    }
+    const std::vector<std::string_view> elements = thrift::Structs(field);
+    writer.StructList(field.id, elements.size());
+    int leaf = 0;
+    for (const std::string_view element : elements) {
+      const bool is_leaf = Descend(element, {format::schema_element::kType}).has_value();
+      if (is_leaf && std::ranges::binary_search(leaves, leaf++)) {
+        AppendAsNull(element, footer);
+      } else {
+        footer += element;
+      }
+    }
+  }
+  writer.End();
+  format::AppendFooterEnd(footer);
+  LACUNA_TRY(file.Resize(bytes.size - tail.size()));
+  return file.Write(bytes.size - tail.size(), footer);
+}
+
 }  // namespace
 
 Status RewriteFile(const format::ByteSource* input, std::span<const publish::ExportColumn> columns,
@@ -191,6 +237,7 @@ Status RewriteFile(const format::ByteSource* input, std::span<const publish::Exp
     Copy(rows, output, provenance);
     LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(output, OpenMode::kWrite));
     LACUNA_TRY(MarkNanoseconds(*file, rows.nano_types()));
+    if (!rows.null_leaves().empty()) LACUNA_TRY(MarkNulls(*file, rows.null_leaves()));
     if (!rows.duration_leaves().empty()) {
       LACUNA_TRY(mend::DeclareDurations(*file, rows.duration_leaves()));
     }

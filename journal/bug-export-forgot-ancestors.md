@@ -1,0 +1,26 @@
+# An export forgot where its rows came from
+
+**Found.** Independent testers (models). A folder's job doubled a table that was made from the export of a compacted copy
+or of a table rewritten with `--based-on`, or that was synced from an export. And a later export of a sorted table was
+refused by the copy of an earlier one, which 0.2.0 had taken.
+
+**Cause.** An export told only what a file's footer knew, which is one step back. To tell it of a sorted file it wrote
+the file again, with bytes that depended on its place in the export.
+
+**Fix.** The table's own notes already say where each published file's rows went. The export reads them backwards, and
+lists all of a file's ancestors in its footer. A copied file keeps its chunks and its identity, and a rewritten one no
+longer depends on its path. A publish or a sync enters the list into its own notes, so it passes on through any number
+of exports. An exported file whose rows the table has under other bytes is left out if the counts of rows and the bounds
+agree, and refused otherwise. The files of one rewrite share ancestors, so they carry a mark by which they may be
+published one at a time.
+
+**Tests.** `tests/e2e/test_exports_published.py`.
+
+**What we ruled out.** A list in a file of its own would be lost when files are copied singly. Giving a rewritten file
+its source's identity would make a `--replace-all` after a rename look like no change.
+
+**Cost and limits.** An export reads the whole name index. Each output of a rewrite lists every input that it may have
+rows of, at about 90 bytes each. A sorted or renamed file's footer differs from the stored one.
+
+A file that 0.2.0's export wrote again says nothing of its source. Its name stops the job, also where a `column=value`
+folder became `column-value`. If it was merged as well, nothing is left to know it by.

@@ -1,0 +1,50 @@
+#include "publish/ancestry.h"
+
+#include <set>
+#include <utility>
+
+#include "mend/reencode.h"
+
+namespace lacuna::publish {
+
+Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pages) {
+  LACUNA_ASSIGN(Contents contents, Contents::Open(root, pages));
+  Ancestry ancestry;
+  LACUNA_ASSIGN(ancestry.descents_, contents.Descents());
+  for (const auto& [file, descent] : ancestry.descents_) {
+    if (descent.is_present) ancestry.published_ids_[file.name] = file.id;
+    for (const Published& heir : descent.heirs) ancestry.parents_[heir].push_back(file);
+  }
+  return ancestry;
+}
+
+Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& footer) const {
+  const Place own_place = Place::Of(file.partition);
+  Provenance found;
+  std::set<Published> seen;
+  const auto add = [&](const Published& one, Ancestor::Role role, std::string family) {
+    if (!seen.insert(one).second) return;
+    Place place = own_place;
+    if (const auto known = descents_.find(one); known != descents_.end()) {
+      const Descent& descent = known->second;
+      if (role != Ancestor::Role::kWhole && descent.place) place = *descent.place;
+      if (!descent.family.empty()) family = descent.family;
+    }
+    std::erase_if(place.folders, [](const Place::Folder& folder) { return !folder.gives_value; });
+    found.push_back({one.name, one.id, role, std::move(place), std::move(family)});
+  };
+  if (const auto published = published_ids_.find(file.name); published != published_ids_.end())
+    add({file.name, published->second}, Ancestor::Role::kWhole, "");
+  // It differs if the file was sorted or has lost rows, and a copy of the file is known by it.
+  add({file.name, mend::SourceOf(footer)}, Ancestor::Role::kWhole, "");
+  for (const Ancestor& part : MergedInto(footer)) add({part.name, part.id}, part.role, "");
+  for (size_t next = 0; next < found.size(); ++next) {
+    const auto parents = parents_.find({found[next].name, found[next].id});
+    if (parents == parents_.end()) continue;
+    for (const Published& parent : parents->second)
+      add(parent, Ancestor::Role::kEarlier, found[next].family);
+  }
+  return found;
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,153 @@
+#include "publish/exported_files.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <utility>
+
+#include "publish/export_paths.h"
+#include "publish/extent.h"
+
+namespace lacuna::publish {
+namespace {
+
+using Role = Ancestor::Role;
+
+// The folders of the file's name that lie above its export.
+std::string FoldersAboveExport(const StagedFile& file) {
+  if (file.parts.empty() || file.parts.front().role != Role::kWhole) return "";
+  const std::string& name = file.entry.name;
+  size_t end = 0;
+  for (auto left = std::ranges::count(name, '/') - std::ranges::count(file.parts.front().name, '/');
+       left > 0; --left) {
+    end = name.find('/', end) + 1;
+  }
+  return name.substr(0, end);
+}
+
+// An export may move the values of folders into the file, and then only the ancestor has them.
+Place Within(Place whole, const Place& own) {
+  for (const Place::Folder& folder : own.folders) {
+    const bool given = std::ranges::any_of(whole.folders, [&](const Place::Folder& other) {
+      return other.gives_value && other.column == folder.column;
+    });
+    if (!given) whole.folders.push_back(folder);
+  }
+  return whole;
+}
+
+uint64_t RowsOf(const std::vector<Extent>& extents) {
+  uint64_t rows = 0;
+  for (const Extent& extent : extents) rows += extent.rows;
+  return rows;
+}
+
+}  // namespace
+
+Result<Provenance> ExportedFiles::AncestorsOf(const StagedFile& file, const Place& place) {
+  const std::string above = FoldersAboveExport(file);
+  Provenance ancestors = file.parts;
+  std::vector<Digest> ids;
+  for (Ancestor& ancestor : ancestors) {
+    ancestor.name.insert(0, above);
+    ancestor.place = Within(place, ancestor.place);
+    ids.push_back(ancestor.id);
+  }
+  LACUNA_TRY(contents_.Load(ids));
+  return ancestors;
+}
+
+Result<std::optional<ExportedFiles::Held>> ExportedFiles::Find(const StagedFile& file,
+                                                               const Place& place) {
+  LACUNA_ASSIGN(const Provenance ancestors, AncestorsOf(file, place));
+  std::optional<Held> held;
+  std::vector<Published> parts;
+  for (const Ancestor& ancestor : ancestors) {
+    const Published known{ancestor.name, ancestor.id};
+    LACUNA_ASSIGN(const std::optional<Twin> twin, contents_.Find(known, ancestor.place));
+    const bool has_bytes = twin && !twin->removed;
+    LACUNA_ASSIGN(const bool has_rows, has_bytes ? MayHaveRowsOf(*twin, ancestor, file)
+                                                 : HasOtherFileNamed(ancestor, file));
+    if (has_rows && !held) held = {ancestor.name};
+    // Equal bytes under another name may be a duplicate that was asked for.
+    if (!has_bytes || twin->arriving || twin->name != ancestor.name) continue;
+    if (ancestor.role == Role::kPart) parts.push_back(known);
+    if (ancestor.role != Role::kWhole) continue;
+    LACUNA_ASSIGN(const bool is_whole, HasJustTheRows({known}, file));
+    if (is_whole) return Held{ancestor.name, true};
+  }
+  if (held && std::ssize(parts) == std::ranges::count(ancestors, Role::kPart, &Ancestor::role)) {
+    LACUNA_ASSIGN(held->is_whole, HasJustTheRows(parts, file));
+  }
+  return held;
+}
+
+Result<bool> ExportedFiles::MayHaveRowsOf(const Twin& twin, const Ancestor& ancestor,
+                                          const StagedFile& file) {
+  const Published known{twin.name, ancestor.id};
+  LACUNA_ASSIGN(const std::string family, contents_.FamilyOf(known));
+  // The files of one rewrite each have other rows of its inputs.
+  if (!family.empty() && family == ancestor.family && !twin.successor.empty()) return false;
+  if (twin.arriving) return twin.name == ancestor.name;
+  if (twin.emptied) return true;
+  LACUNA_ASSIGN(Heirs heirs, contents_.HeirsOf(known));
+  // Two hours with no rows have the same bytes.
+  if (twin.name != ancestor.name) {
+    LACUNA_ASSIGN(heirs.files, FilesNear(table_, root_, heirs.files, std::array{&file}));
+  }
+  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, root_, heirs.files));
+  return RowsOf(extents) > 0;
+}
+
+// One of the two may correct the other, or an earlier release's export gave it other bytes.
+Result<bool> ExportedFiles::HasOtherFileNamed(const Ancestor& ancestor, const StagedFile& file) {
+  if (ancestor.role == Role::kEarlier) return false;
+  for (const std::string& name : std::set{ancestor.name, WithoutValueFolders(ancestor.name)}) {
+    LACUNA_ASSIGN(const std::optional<Published> other, contents_.FormerFile(name));
+    if (!other || std::ranges::count(file.parts, other->id, &Ancestor::id) > 0) continue;
+    LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(*other));
+    LACUNA_ASSIGN(const auto near, FilesNear(table_, root_, heirs.files, std::array{&file}));
+    if (!near.empty()) return true;
+  }
+  return false;
+}
+
+// Either table may have deleted some of them.
+Result<bool> ExportedFiles::HasJustTheRows(const std::vector<Published>& sources,
+                                           const StagedFile& file) {
+  std::set<Published> holders;
+  for (const Published& source : sources) {
+    LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(source));
+    if (!heirs.all) return false;
+    holders.insert(heirs.files.begin(), heirs.files.end());
+  }
+  LACUNA_ASSIGN(const std::vector<Extent> extents,
+                ExtentsOf(table_, root_, std::vector(holders.begin(), holders.end())));
+  return RowsOf(extents) == file.entry.rows && MayHoldAll(extents, ExtentOf(file, root_));
+}
+
+Status ExportedFiles::Link(const StagedFile& file, const Place& place) {
+  LACUNA_ASSIGN(const Provenance ancestors, AncestorsOf(file, place));
+  const Published whole{file.entry.name, file.published_id()};
+  for (const Ancestor& ancestor : ancestors) {
+    const Published known{ancestor.name, ancestor.id};
+    if (known == whole) continue;
+    Links& links = links_[known];
+    links.heirs.push_back(whole);
+    if (links.heirs.size() > 1) continue;
+    // At once, so that the change's other files are judged by it.
+    links.family = ancestor.family;
+    contents_.Recall(known, ancestor.place);
+    LACUNA_TRY(contents_.Adopt(known, links.heirs, links.family));
+  }
+  return {};
+}
+
+Status ExportedFiles::Finish() {
+  for (const auto& [ancestor, links] : links_) {
+    if (links.heirs.size() > 1) LACUNA_TRY(contents_.Adopt(ancestor, links.heirs, links.family));
+  }
+  return {};
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,182 @@
+"""However rows come to a table, from their first files or by any export, they go in once."""
+
+import random
+import shutil
+from datetime import datetime
+
+import pyarrow.parquet as pq
+import pytest
+from publishing import listing, names, refusal, values, write
+
+
+@pytest.fixture
+def table(request):
+    return "again_" + "".join(filter(str.isalnum, request.node.name.lower()))[-40:]
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return shared_cluster
+
+
+def hour(path, number, x=None):
+    times = [datetime(2027, 1, 5, number, minute) for minute in (50, 10)]
+    return write(path, ts=times, x=[x or 10 * number + 1, 10 * number])
+
+
+def rows_of(*numbers):
+    return sorted(10 * number + odd for number in numbers for odd in (0, 1))
+
+
+def exported(cluster, table, folder, *flags):
+    cluster.run("export", table, folder, *flags)
+    return folder
+
+
+def test_a_later_export_of_a_sorted_table_is_added_to_its_copy(cluster, table, tmp_path):
+    for x, name in enumerate("ba"):
+        cluster.publish(table, write(tmp_path / f"{name}.parquet", x=[x + 2, x]), "--sort-by=x")
+        cluster.publish(f"{table}2", exported(cluster, table, tmp_path / name))
+    assert values(cluster, f"{table}2") == [0, 1, 2, 3]
+
+
+def test_the_export_of_a_compacted_copy_knows_the_first_files(cluster, table, tmp_path):
+    for x, name in enumerate("ba"):
+        cluster.publish(table, write(tmp_path / f"lake/{name}.parquet", x=[x + 2, x]), "--sort-by=x")  # fmt: skip
+    cluster.publish(f"{table}2", exported(cluster, table, tmp_path / "first"))
+    cluster.run("compact", f"{table}2")
+    cluster.publish(f"{table}3", exported(cluster, f"{table}2", tmp_path / "second"))
+    cluster.publish(f"{table}3", tmp_path / "lake")
+    assert values(cluster, f"{table}3") == [0, 1, 2, 3]
+
+
+def test_a_table_that_is_synced_from_an_export_knows_the_first_files(cluster, table, tmp_path):
+    lake = tmp_path / "lake"
+    for number, name in enumerate("ba"):
+        cluster.publish(table, hour(lake / f"{name}.parquet", number), "--sort-by=x")
+    exported(cluster, table, tmp_path / "out")
+    assert len({cluster.run("sync", f"{table}2", tmp_path / "out").stdout for _ in range(2)}) == 1
+    hour(lake / "c.parquet", 2)
+    cluster.publish(f"{table}2", lake)
+    assert values(cluster, f"{table}2") == rows_of(0, 1, 2)
+
+
+def rewrite_in_two(cluster, table, folder, order="ascending"):
+    """Each new file has rows of both hours."""
+    rows = pq.read_table(exported(cluster, table, folder / "old")).sort_by([("x", order)])
+    for odd in (0, 1):
+        write(folder / f"new/{folder.name}{odd}.parquet", rows[odd::2].to_pydict())
+    basis = listing(cluster, "files", table)["token"]
+    removals = [f"--remove={name}" for name in names(cluster, table)]
+    cluster.publish(table, folder / "new", *removals, f"--based-on={basis}")
+
+
+@pytest.mark.parametrize("one_by_one", [False, True])
+def test_the_export_of_a_rewritten_table_knows_the_first_files(
+    cluster, table, tmp_path, one_by_one
+):
+    lake, copy = tmp_path / "lake", f"{table}2"
+    cluster.publish(table, *(hour(lake / f"{number}.parquet", number) for number in (1, 2)))
+    rewrite_in_two(cluster, table, tmp_path / "a")
+    out = exported(cluster, table, tmp_path / "out")
+    for path in sorted(out.iterdir()) if one_by_one else [out]:
+        cluster.publish(copy, path)
+    hour(lake / "3.parquet", 3)
+    for paths in ([lake], list(lake.iterdir())):
+        cluster.publish(copy, *paths)
+        assert values(cluster, copy) == rows_of(1, 2, 3)
+    assert listing(cluster, "check", copy)["findings"] == []
+
+
+def test_an_export_after_a_rewrite_does_not_double_a_copy_from_before(cluster, table, tmp_path):
+    cluster.publish(table, *(hour(tmp_path / f"{number}.parquet", number) for number in (1, 2)))
+    for step in ("ascending", "descending"):
+        cluster.publish(f"{table}{step}", exported(cluster, table, tmp_path / f"before_{step}"))
+        rewrite_in_two(cluster, table, tmp_path / step, step)
+        out = exported(cluster, table, tmp_path / f"after_{step}")
+        assert "rows_in_doubt" in refusal(cluster, "publish", f"{table}{step}", out)
+
+
+@pytest.mark.parametrize("flags", [[], ["--sort-by=x"]])
+def test_a_merged_export_is_left_out_only_where_all_its_parts_are(cluster, table, tmp_path, flags):
+    files = [hour(tmp_path / f"{number}.parquet", number) for number in (1, 2, 3)]
+    for name, count in ((table, 3), (f"{table}all", 3), (f"{table}some", 2)):
+        cluster.publish(name, *files[:count])
+    cluster.run("compact", table, *flags)
+    cluster.publish(table, hour(tmp_path / "z.parquet", 4))
+    out = exported(cluster, table, tmp_path / "out")
+    cluster.publish(f"{table}all", out)
+    assert values(cluster, f"{table}all") == rows_of(1, 2, 3, 4)
+    assert "an export wrote it from" in refusal(cluster, "publish", f"{table}some", out)
+
+
+@pytest.mark.parametrize("change", ["deletion", "correction"])
+@pytest.mark.parametrize("later", ["a", "c"])
+def test_a_file_that_has_changed_is_not_taken_for_its_earlier_export(
+    cluster, table, tmp_path, change, later
+):
+    cluster.publish(table, hour(tmp_path / "b.parquet", 1), "--sort-by=x")
+    cluster.publish(f"{table}2", exported(cluster, table, tmp_path / "first"))
+    if change == "deletion":
+        cluster.publish(table, "--delete-where=x = 11")
+    else:
+        cluster.publish(table, hour(tmp_path / "b.parquet", 1, 12), "--remove=b.parquet")
+    cluster.publish(table, hour(tmp_path / f"{later}.parquet", 2))
+    message = refusal(
+        cluster, "publish", f"{table}2", exported(cluster, table, tmp_path / "second")
+    )
+    assert "b.parquet" in message
+
+
+def test_exports_of_two_tables_with_the_same_names_both_go_in(cluster, table, tmp_path):
+    for side, x in (("left", 98), ("right", 99)):
+        for number, name in enumerate("ba"):
+            cluster.publish(f"{table}{side}", hour(tmp_path / f"{name}.parquet", number, x))
+        out = exported(cluster, f"{table}{side}", tmp_path / "all" / side)
+        cluster.publish(table, out, "--base", tmp_path / "all")
+    assert values(cluster, table) == [0, 0, 10, 10, 98, 98, 99, 99]
+
+
+def test_other_rows_that_carry_an_exports_list_are_other_data(cluster, table, tmp_path):
+    cluster.publish(table, hour(tmp_path / "a.parquet", 1), "--sort-by=x")
+    path = exported(cluster, table, tmp_path / "out") / "a.parquet"
+    entries = {k: v for k, v in pq.read_metadata(path).metadata.items() if k.startswith(b"lacuna")}
+    assert b"lacuna.provenance" in entries
+    other = pq.read_table(hour(tmp_path / "b.parquet", 1, 12)).replace_schema_metadata(entries)
+    pq.write_table(other, tmp_path / "b.parquet")
+    cluster.publish(table, tmp_path / "b.parquet")
+    assert values(cluster, table) == [10, 10, 11, 12]
+
+
+def test_a_file_that_an_earlier_release_took_out_of_its_folder_is_not_doubled(
+    cluster, table, tmp_path
+):
+    write(tmp_path / "lake/n=1.5/a.parquet", x=[1])
+    write(tmp_path / "out/n-1.5/a.parquet", x=[1], n=[1.5])
+    cluster.publish(table, tmp_path / "out")
+    assert "--remove n-1.5/a.parquet" in refusal(cluster, "publish", table, tmp_path / "lake")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_copy_follows_its_table_by_exports_and_then_by_its_folder(cluster, table, tmp_path, seed):
+    draw, lake, copy = random.Random(seed), tmp_path / "lake", f"{table}2"
+    folder = ["", "day=2027-01-0{}", "n=1{}", "n={}"][seed % 4]
+    flags = ["--sort-by=x"] if seed % 3 else []
+    for number, name in enumerate(draw.sample("abcdefg", 5)):
+        hour(lake / folder.format(9 - number // 2) / f"{name}.parquet", number)
+        cluster.publish(table, lake, *flags)
+        out = exported(cluster, table, tmp_path / f"out{number}")
+        cluster.publish(copy, out)
+        assert values(cluster, copy) == rows_of(*range(number + 1))
+        compacted = draw.choice([None, table, copy])
+        if compacted:
+            cluster.run("compact", compacted)
+    token = cluster.publish(table, lake)
+    assert cluster.publish(table, exported(cluster, table, tmp_path / "own")) == token
+    shutil.rmtree(out)
+    cluster.publish(f"{table}3", exported(cluster, copy, out))
+    hour(lake / folder.format(1) / "z.parquet", 5)
+    for name in (copy, f"{table}3"):
+        cluster.publish(name, lake)
+        assert values(cluster, name) == rows_of(*range(6))
+        assert listing(cluster, "check", name)["findings"] == []
