@@ -16,5 +16,5 @@ apart.
 **What failed.** The engine can number the outer rows instead, but that needs a window, which stops filters from
 reaching the outer scan. The extra column comes from an `UNNEST` of one value, which lets them through.
 
-**Cost and limits.** A sort by a float carries that column twice. Inside a list or struct, `max` and `any_value` still
-turn -0.0 into 0.0.
+**Cost and limits.** A sort by a float carries that column twice. A subquery with `random()` runs once for each outer
+row, so its time grows with the product of the two sides.

@@ -1,16 +1,23 @@
-# Some functions still confuse equal values with same ones
+# Some functions confused equal values with same ones
 
 **Found.** We tried more functions after [the fix for months and days](bug-equal-is-not-same.md). `list_distinct`,
-`list_unique`, `histogram` and a nested `list_contains` take `1 day` and `24 hours` for two values. `max` or `any_value`
-of a list or struct turns a -0.0 in it into 0.0.
+`list_unique`, `histogram` and a nested `list_contains` took `1 day` and `24 hours` for two values, and so did a sort by
+a list or struct, which then ignored its next key. `max`, `any_value` or a scalar subquery of a list or struct turned a
+-0.0 in it into 0.0.
 
-**Cause.** These functions keep a value only as its sort key, which they compare and later decode. One string of bytes
+**Cause.** These functions kept a value only as its sort key, which they compared and later decoded. One string of bytes
 can't be the same for equal values and still decode to each of them.
 
-**Fix.** None. It is open.
+**Fix.** The patch `value-keys` has two kinds of key. A sort key is the same for equal values, and serves whatever only
+compares. A value key adds an interval's fields and a zero's sign after the whole sort key. `min`, `max`, `first`,
+`arg_min`, `least`, the quantiles, `mode`, `entropy`, `approx_top_k`, the histograms and `list_distinct` keep that one,
+and count by the sort key in it.
 
-**Test.** tests/e2e/test_open_engine.py, as expected failures.
+**Test.** tests/e2e/test_equal_values.py tries seven pairs in 30 functions that give a value back, and in 28 forms that
+must count the two as one.
 
-**What failed.** We changed an interval's key so that it [sorts by length](bug-interval-sort-keys.md), with its fields
-behind that. Without the fields, equal intervals would be one value, but `min(x, n)` would give 1 month for 30 days,
-which is the worse fault. A real fix stores the value beside its key in each of these functions.
+**What failed.** The first fix put each interval's fields right behind its length, inside the key. That sorted single
+intervals well, but let the fields decide before the next member of a struct.
+
+**Cost.** Those functions copy each key once more, and keep four more bytes with it. An interval's sort key is back to
+16 bytes.

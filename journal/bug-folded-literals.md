@@ -14,10 +14,6 @@ row by SQL's own comparison. `pivot-keys` joins keys in hexadecimal.
 **Cost and limits.** Text in the list that the column's type can't read is now an error, and not an empty column. A time
 names its column in the query's zone.
 
-**Still open.** SQL's comparison casts text to the column's type, so `IN ('2.4', '2')` on integers puts the rows of 2
-under `2.4`. 0.2.0 had that right. It was found too late to build the engine again, and tests/e2e/test_open_engine.py
-shows it.
-
 **What the fix broke.** A second independent tester (a model) saw that `'2.4'` in a `PIVOT` list then matched the integer
 2, since text is rounded to the key's type. Text that reads as a number must now equal the key as a number too:
 `test_a_pivot_does_not_round_text_in_its_list`.

@@ -126,7 +126,7 @@ CASES = {
         ("SELECT INTERVAL 1 DAY - INTERVAL 1 HOUR = INTERVAL 23 HOUR", ["true"]),
         ("SELECT v FROM unnest([INTERVAL '1 day -2 hours', INTERVAL 23 HOUR, INTERVAL '-1 hour']) t(v) ORDER BY t.v", ["-01:00:00", "1 day -02:00:00", "23:00:00"]),
     ],
-    "interval-sort-keys": [
+    "value-keys": [
         (f"SELECT {call} FROM {SPANS}", [right])
         for call, right in {
             "list(least(v, INTERVAL 30 HOUR) ORDER BY k)": "['1 day 02:00:00', '30:00:00', '30:00:00', -1 month]",
@@ -137,6 +137,24 @@ CASES = {
         }.items()
     ] + [(f"SELECT k FROM {SPANS} ORDER BY (v, k)", ["4", "1", "2", "3"])],
     "join-alias-with-using": [("SELECT y FROM ((SELECT 1 AS id) a JOIN (SELECT 1 AS id, 2 AS v) b USING (id)) j(x, y)", ["2"])],
+    "json-digits": [
+        (f"SELECT {form.format(number)}", [number])
+        for number in ("883406386745030.3", "0.123456789012345678901", "-12345678901234567.5", "0.30000000000000004")
+        for form in (
+            "'[1, {0}, {0}]'->>1",
+            "json('{{\"a\": {}}}')->'a'",
+            "json_merge_patch('{{}}', '{{\"a\": {}}}')->>'a'",
+            "json_transform('[{}]', '[\"VARCHAR\"]')[1]",
+            "rtrim('{}'::JSON::DECIMAL(38, 21)::VARCHAR, '0')",
+        )
+    ] + [
+        ("SELECT '1.005'::JSON::DECIMAL(3, 2)", ["1.01"]),
+        ("SELECT v::JSON::HUGEINT FROM unnest(['9007199254740993.0', '1e23', '2.50000000000000000001']) t(v)", ["9007199254740993", str(10**23), "3"]),
+        ("SELECT json_transform_strict('[0.10000000000000001]', '[\"' || 'BOOL\"]')", ["[true]"]),
+        ("SELECT '0.10000000000000001'::JSON::DOUBLE", ["0.1"]),
+        ("SELECT json('[1e-400, 1.50, 0.0, 1e2, 1.5000000000000000000]')", ["[1e-400,1.5,0.0,100.0,1.5]"]),
+        ("SELECT json_structure('[0.123456789012345678901, 1.5]')", ['["DOUBLE"]']),
+    ],
     "json-keys-and-depth": [
         ("SELECT json_object(NULL::VARCHAR, 1)", Refused("coalesce")),
         (r"""SELECT to_json(json_transform('{"a\u0000b":7}', '{"a\u0000b":"INT"}')) LIKE '%7%'""", ["true"]),
@@ -227,6 +245,10 @@ CASES = {
         ("SELECT lag(range, 1, (SELECT 0.5)) OVER () FROM range(2)", Refused("would be rounded")),
         ("SELECT lag(range, 1, (SELECT 7)) OVER () FROM range(2)", ["7", "0"]),
         ("SELECT lag(range, 1, 7.0) OVER () FROM range(2)", ["7", "0"]),
+        ("SELECT lag(range, 1, (SELECT avg(n) FROM range(3) r(n))) OVER () FROM range(2)", ["1", "0"]),
+        ("SELECT lead(range, 1, (SELECT range * 1.0)) OVER (ORDER BY range) FROM range(2)", ["1", "1"]),
+        ("SELECT lag(range, 1, NULL::DOUBLE) OVER () FROM range(2)", [None, "0"]),
+        ("SELECT list_reduce([0, 0], (a, b) -> 0.25 + random() / 2)", Refused("would be rounded")),
     ],
     "unsound-rewrites": [
         ("SELECT count(*) FROM unnest([1::TINYINT]) t(x) WHERE x * -1::TINYINT > (-128)::TINYINT", ["1"]),
@@ -240,10 +262,20 @@ CASES = {
         ("SELECT count(DISTINCT a) FROM range(50) l(a), range(2000) r(b) WHERE random() < 0.1 + 0 * a", ["50"]),
         ("SELECT count(*) % 2000 FROM (FROM range(50) l(a) WHERE random() < 0.5) JOIN (SELECT range % 50 AS a FROM range(100000)) USING (a)", ["0"]),
         ("SELECT count(*) FROM range(500000) a(x), range(500000) b(y) WHERE coalesce(x, error('null')) = y", ["500000"]),
+        ("SELECT count(DISTINCT a) FROM range(50) l(a) JOIN range(2000) r(b) ON random() < 0.1 + 0 * a", ["50"]),
+        ("SELECT count(*) FROM range(900001) a(x), range(3), range(900000) b(y) WHERE x = y + floor(random() * 2)::INT AND range = 1", ["900000"]),
+        ("SELECT min(n) FROM (SELECT *, count(*) OVER (PARTITION BY x, y) AS n FROM (SELECT range % 2 AS x, range % 2 AS y FROM range(9000))), range(1) WHERE x = y + floor(random() * 2)", ["4500"]),
         ("WITH c AS MATERIALIZED (FROM range(9000)) SELECT count(*) > 3500 FROM c WHERE random() < 0.5", ["true"]),
     ],
     "window-copies": [
         ("SELECT count(*) OVER w FROM range(2) WINDOW w AS (later), later AS (ORDER BY range)", Refused("does not exist")),
+    ],
+    "window-drawn-keys": [
+        (f"SELECT count(*) FROM (FROM range(9000) QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY {order}) = 1)", ["2"])
+        for key, order in itertools.product(["floor(random() * 2)", "uuid()::VARCHAR < '8', range < 0"], ["range", "random()"])
+    ] + [
+        ("SELECT max(n) FROM (SELECT count(*) OVER (ORDER BY range + random() / 2 RANGE BETWEEN 0.4 PRECEDING AND 0.4 FOLLOWING) AS n FROM range(9000))", ["1"]),
+        ("SELECT count(*) FROM (SELECT range, row_number() OVER () AS n, rank() OVER (w ORDER BY range) AS a, count(*) OVER (w ORDER BY range) AS b FROM range(9000) WINDOW w AS (PARTITION BY floor(random() * 2))) WHERE a = b AND n = range + 1", ["9000"]),
     ],
     "window-exclusions": [
         (f"SELECT {call} OVER (ORDER BY i ROWS BETWEEN 3 PRECEDING AND 3 FOLLOWING EXCLUDE CURRENT ROW) FROM {PRICES} ORDER BY i", right)
@@ -320,6 +352,7 @@ TESTED_ELSEWHERE = {
     "equal-is-not-same": "test_equal_values.py",
     "literal-times": "test_time_literals.py",
     "macro-arguments": "test_macro_arguments.py",
+    "pasted-draws": "test_draws.py",
     "mean-of-intervals": "test_statistics.py",
     "nanoseconds-meet-zones": "test_time_literals.py",
     "zone-rules-version": "test_zone_rules.py",

@@ -98,7 +98,8 @@ def test_a_column_of_text_is_cut_only_by_a_cast_that_is_written(shared_cluster, 
     assert rows(shared_cluster, f"{join} text::{kind}") == [[2]]
     assert rows(shared_cluster, f"{join} text[:10]") == [[2 if kind == "DATE" else 1]]
     if kind == "DATE":
-        assert rows(shared_cluster, f"{join} text[:10] || '  '") == [[2]]
+        for blank in ("  ", "\t", "\r\n"):
+            assert rows(shared_cluster, f"{join} '{blank}' || text[:10] || '{blank}'") == [[2]]
     with pytest.raises(QueryFailed, match="is finer than"):
         rows(shared_cluster, f"{join} text")
 

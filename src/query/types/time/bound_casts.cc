@@ -1,12 +1,14 @@
 #include "query/types/time/bound_casts.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 #include <vector>
 
 #include "duckdb/common/exception/conversion_exception.hpp"
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/common/vector_operations/binary_executor.hpp"
+#include "duckdb/function/drawn_once.hpp"
 #include "duckdb/planner/expression/bound_cast_expression.hpp"
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
@@ -138,13 +140,25 @@ class Mender : public duck::LogicalOperatorVisitor {
     return BoundCastExpression::AddCastToType(context_, std::move(value), type);
   }
 
-  // Whether the cast drops a part of its text. Only a date may have spaces after it.
+  // Copies of the result give a row one value.
+  ExpressionPtr DrawnOnce(ExpressionPtr value) {
+    // The binder's own numbers count up from zero.
+    static std::atomic<uint64_t> number = UINT64_MAX;
+    duck::vector<ExpressionPtr> arguments;
+    arguments.push_back(std::move(value));
+    arguments.push_back(Constant(duck::Value::UBIGINT(number--)));
+    arguments.push_back(Constant(duck::Value::UBIGINT(0)));
+    return Call(context_, duck::DrawnOnce::NAME, std::move(arguments));
+  }
+
+  // Whether the cast drops a part of its text. Only a date may have white space after it.
   ExpressionPtr Cuts(const BoundCastExpression& cast) {
     const LogicalType& type = cast.return_type;
     const auto differs_as = [&](const LogicalType& finer) {
       return duck::make_uniq<duck::BoundComparisonExpression>(
           duck::ExpressionType::COMPARE_NOTEQUAL, CastTo(cast.Copy(), finer),
-          CastTo(Call(context_, "rtrim", cast.child->Copy()), finer));
+          CastTo(Call(context_, "rtrim", cast.child->Copy(), Constant(duck::Value(" \t\n\v\f\r"))),
+                 finer));
     };
     if (!IsCoarse(type)) return differs_as(*NanoType(type));
     // Nanoseconds end in 2262.
@@ -168,6 +182,7 @@ class Mender : public duck::LogicalOperatorVisitor {
       BoundCastExpression* cast = AsAddedCastOfText(**side);
       if (cast == nullptr || HasPostgresMeaning(*cast)) continue;
       if (cast->child->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
+        if (cast->child->IsVolatile()) cast->child = DrawnOnce(std::move(cast->child));
         cast->child = Call(context_, kUncutText, cast->child->Copy(), Cuts(*cast));
       } else if (IsCoarse(cast->return_type)) {
         const auto cuts = ConstantValue(context_, *Cuts(*cast));
