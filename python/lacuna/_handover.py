@@ -1,7 +1,7 @@
 """Makes work carry the snapshots of the place where it was handed out.
 
-Python has no hook for that, so the first snapshot that is opened wraps the methods that start a
-thread or a program, or give a pool a task.
+Python has no hook for that, so the methods that start a thread or a program, or give a pool a task,
+are wrapped. The wrappers do nothing until the first snapshot is opened.
 """
 
 import concurrent.futures
@@ -27,6 +27,7 @@ _POOL_METHODS = (
 _LOKY = ("loky.process_executor", "joblib.externals.loky.process_executor")
 
 _wrapped: set[tuple[type, str]] = set()
+_in_use = threading.Event()
 
 
 class _Task:
@@ -144,7 +145,7 @@ def _wrap(owner: type, name: str, wrapper: Function) -> None:
 
     @functools.wraps(method)
     def wrapped(*args: Any, **kwargs: Any) -> Any:
-        return wrapper(method, *args, **kwargs)
+        return wrapper(method, *args, **kwargs) if _in_use.is_set() else method(*args, **kwargs)
 
     setattr(owner, name, wrapped)
 
@@ -155,12 +156,16 @@ def install() -> None:
         multiprocessing.current_process()._config["lacuna"] = _ForNewProcess()  # type: ignore[attr-defined]
         _wrap(threading.Thread, "start", _start_thread)
         _wrap(subprocess.Popen, "__init__", _start_program)
-        _wrap(concurrent.futures.ThreadPoolExecutor, "submit", _submit)
-        _wrap(concurrent.futures.ProcessPoolExecutor, "submit", _submit)
         # joblib hands out its later tasks from callbacks.
         _wrap(concurrent.futures.Future, "add_done_callback", _submit)
-        for name in _POOL_METHODS:
-            _wrap(multiprocessing.pool.Pool, name, _give_to_pool)
         for module in _LOKY:
             if executor := getattr(sys.modules.get(module), "ProcessPoolExecutor", None):
                 _wrap(executor, "submit", _submit)
+        _in_use.set()
+
+
+# Now, since a program may keep `pool.map` in a variable long before it opens a snapshot.
+_wrap(concurrent.futures.ThreadPoolExecutor, "submit", _submit)
+_wrap(concurrent.futures.ProcessPoolExecutor, "submit", _submit)
+for _name in _POOL_METHODS:
+    _wrap(multiprocessing.pool.Pool, _name, _give_to_pool)

@@ -87,6 +87,21 @@ def test_a_process_keeps_its_snapshot_and_a_pool_follows_each_block(config, tmp_
     assert done.stdout.splitlines() == ["3", "1 1 1", "2 2 2", "1 2 3", "3 1", "1 1 1 2 2 2 3"]
 
 
+def test_a_pools_method_that_was_looked_up_before_the_first_block_follows_it(config):
+    program = f"""
+import multiprocessing, lacuna
+def count(host): return host.sql({COUNT!r}).to_arrow()[0][0].as_py()
+host = lacuna.connect({str(config)!r})
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    mapper, start = pool.map, pool.apply_async
+    print(mapper(count, [host]))
+    with host.snapshot("t", at="t@1"):
+        print(mapper(count, [host]), start(count, [host]).get())
+"""
+    printed = subprocess.check_output([sys.executable, "-c", program], cwd=ROOT / "python")
+    assert printed == b"[3]\n[1] 1\n"
+
+
 def test_programs_that_are_started_inside_read_it(config, shared_cluster, tmp_path, make_cluster):
     host, node, elsewhere = lacuna.connect(config), shared_cluster.host, make_cluster()
     elsewhere.publish("t", write(tmp_path / "other.parquet", x=range(7)))
