@@ -11,5 +11,4 @@ other tables too. A restore refuses tables that would show half of a commit.
 **Test.** `test_a_table_in_its_grace_is_kept_up_with_its_partner` and the tests after it in
 tests/e2e/test_restored_state.py.
 
-**Cost and limits.** Other versions of the dropped table since the last backup count as expired, since the tier does not
-say which had.
+**Cost and limits.** Other versions of the dropped table since the last backup count as expired.

@@ -105,6 +105,15 @@ std::string UsageError(const CLI::App& app, const CLI::ParseError& error) {
                      Printable(complaint));
 }
 
+// It is most likely a shell variable that is not set, and must not pass for the default.
+void RefuseEmptyValues(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    if (std::ranges::count(option->results(), "") > 0 &&
+        !option->get_type_name().ends_with(kOrEmpty))
+      throw CLI::ValidationError(option->get_name(), "must not be empty");
+  }
+}
+
 Status RunWithConfig(const Path& file, CLI::App& command, const std::function<Status()>& run) {
   if (!file.empty()) LACUNA_TRY(ApplyConfigFile(file, command));
   Status status = run();
@@ -121,7 +130,10 @@ CLI::App& AddPlainCommand(CLI::App& parent, const std::string& name, const std::
                           const std::string& examples, std::function<Status()> run) {
   return *parent.add_subcommand(name, summary)
               ->footer("Examples:\n" + examples)
-              ->callback([run = std::move(run)] { ExitOnError(run()); });
+              ->callback([&parent, name, run = std::move(run)] {
+                RefuseEmptyValues(*parent.get_subcommand(name));
+                ExitOnError(run());
+              });
 }
 
 CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& summary,

@@ -31,6 +31,9 @@ inline constexpr int kExitInterrupted = 130;
 // The help group of the options that are also config keys.
 inline constexpr const char* kSettingsGroup = "Settings (also config keys, with _ for -)";
 
+// Ends the type name of an option whose value may be empty. No other's may, on the command line.
+inline constexpr const char* kOrEmpty = "|''";
+
 // Adds a command with --config. Settings that no flag gave are read from the config file before
 // `run` is called. Its error goes to standard error and decides the exit code. `examples` has one
 // command line per line.

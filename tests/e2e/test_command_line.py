@@ -47,6 +47,40 @@ def test_a_mistyped_command_or_flag_names_the_nearest(arguments, meant):
     assert done.returncode == 2 and f"did you mean '{meant}'?" in done.stderr
 
 
+def test_no_command_takes_an_empty_value_for_the_default():
+    tried = 0
+    for command, page in help_pages():
+        usage, _, rest = page.partition("OPTIONS:")
+        required = re.findall(r"^  [A-Z_]+ .*REQUIRED", usage, re.M)
+        given = [f"{flag}=host" for flag in re.findall(r"^ +(--[\w-]+) .*REQUIRED", rest, re.M)]
+        if "--config FILE" not in rest:
+            continue
+        # Were the empty value taken, this config would stop the command before it did anything.
+        start = [*command, *["x"] * len(required), *given, "--config=/no/such/file"]
+        for flag in re.findall(r"^ +(--[\w-]+) (?:TEXT|PATH|VERSION|SQL)\b", rest, re.M):
+            done = run(*start, flag, "", check=False)
+            assert done.returncode == 2, (command, flag, done.stderr)
+            tried += 1
+    assert tried > 100
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ["export", "t", "out", "--at", ""],
+        ["export", "t", "out", "--where="],
+        ["export", "t", ""],
+        ["files", "t", "--prefix", ""],
+        ["tables", "--config", ""],
+        ["query", "FROM t", "--at", ""],
+        ["evict", ""],
+    ],
+)
+def test_an_empty_value_is_named(words, tmp_path):
+    done = run(*words, check=False, cwd=tmp_path)
+    assert done.returncode == 2 and "must not be empty" in done.stderr
+
+
 def test_a_mistyped_table_or_column_names_the_nearest(cluster, tmp_path):
     cluster.publish("ticks", write(tmp_path / "a.parquet", price=[1], size=[2]))
     for node, arguments, meant in [

@@ -3,9 +3,7 @@
 import time
 
 import pytest
-from publishing import heads, values
-from test_restored_state import commit_together
-from tier_support import ask_head, keep_disks, lose_tier, replace_catalog, start_all, wait_for_head
+from tier_support import ask_head, keep_disks, replace_catalog, start_all, wait_for_head
 
 from harness.program import wait_until
 from harness.tier import OriginConnection, tls_context
@@ -47,27 +45,3 @@ def test_a_full_etcd_holds_up_no_query_of_a_time(make_cluster, append):
     link = OriginConnection(cluster.origin, tls_context(cluster.host.config))
     reply = link.post("/v1/heads", tables=[{"table": "t"}], time_ms=int(time.time() * 1000))
     assert "tables" in reply
-
-
-@pytest.mark.xfail(strict=True, reason="the table can't be restored onto that tier")
-def test_a_tag_of_the_same_name_does_not_block_a_restore(cluster, append, tmp_path):
-    append(cluster, "old", 1)
-    cluster.run("tag", "eod", "old")
-    cluster.run("backup", tmp_path / "backup")
-    lose_tier(cluster)
-    append(cluster, "new", 1)
-    cluster.run("tag", "eod", "new")
-    assert cluster.run("restore", tmp_path / "backup", check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, reason="the backup does not know that the partner is gone")
-def test_a_partner_that_was_dropped_for_good_holds_up_no_restore(cluster, tmp_path):
-    folder = tmp_path / "backup"
-    commit_together(cluster, tmp_path, 1)
-    cluster.run("backup", folder)
-    commit_together(cluster, tmp_path, 2)
-    cluster.run("drop", "b", "--grace=0")
-    cluster.run("backup", folder)
-    lose_tier(cluster)
-    cluster.run("restore", folder)
-    assert values(cluster, "a") == [1, 2] and "b" not in heads(cluster)

@@ -95,7 +95,7 @@ void AddWatch(CLI::App& app) {
       [arguments] { return RunWatch(*arguments); });
   command.add_option("TABLE", arguments->table, "The table")->required();
   command.add_option("--after", arguments->after, "Print nothing while this token is the latest")
-      ->type_name("TOKEN");
+      ->type_name(std::string("TOKEN") + kOrEmpty);
   command.add_option("--count", arguments->count, "Stop after this many tokens (default: never)");
   arguments->link.AddSettings(command);
 }

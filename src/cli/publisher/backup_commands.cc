@@ -97,8 +97,7 @@ void AddBackupCommands(CLI::App& app) {
       [arguments](PublisherSession& session) { return RunRestore(session, *arguments); });
   for (CLI::App* command : {&backup, &restore}) {
     command->add_option("DIR", arguments->folder, "The backup's folder, on disk or at s3://")
-        ->required()
-        ->check(NotEmpty());
+        ->required();
     command->add_option("TABLE", request.tables, "Only these (default: all)");
     AddJobsSetting(*command, *arguments);
     AddTempDirSetting(*command, *arguments);

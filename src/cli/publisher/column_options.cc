@@ -19,8 +19,7 @@ void AddColumnChangeOptions(CLI::App& command, publish::ColumnEdits& edits) {
       .add_option_function<std::vector<std::string>>(
           "--rename-column", read, "Rename a column; files may go on using either name")
       ->type_name("OLD=NEW")
-      ->allow_extra_args(false)
-      ->check(NotEmpty());
+      ->allow_extra_args(false);
   command.add_flag("--allow-column-changes", edits.allow_changes,
                    "Take a file that lacks a column and brings a new one, as two changes");
 }

@@ -135,10 +135,7 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
 template <typename T>
 CLI::Option* AddValue(CLI::App& command, const std::string& flag, const std::string& type_name,
                       T& value, const std::string& help) {
-  return command.add_option(flag, value, help)
-      ->type_name(type_name)
-      ->allow_extra_args(false)
-      ->check(NotEmpty());
+  return command.add_option(flag, value, help)->type_name(type_name)->allow_extra_args(false);
 }
 
 void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
@@ -189,8 +186,7 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   command
       .add_option<Path, std::string>("--base", request.base,
                                      "Name files by their paths below this folder")
-      ->type_name("DIR")
-      ->check(NotEmpty());
+      ->type_name("DIR");
   AddValue(command, "--partition-type", "COLUMN=TYPE", arguments.partition_types,
            "Choose or change the type of a column from folders");
   CLI::Option* dry_run = command.add_flag(
@@ -233,9 +229,7 @@ void AddRollback(CLI::App& app) {
                                                         arguments->commit_id, session.workspace()));
                         return Deliver(session, receipt, arguments->json);
                       });
-  command.add_option("VERSION", arguments->version, "A token, TABLE@NUMBER or NUMBER")
-      ->required()
-      ->check(NotEmpty());
+  command.add_option("VERSION", arguments->version, "A token, TABLE@NUMBER or NUMBER")->required();
   AddIdOption(command, arguments->commit_id);
   AddStateDirSetting(command, *arguments);
 }

@@ -119,15 +119,10 @@ CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::str
   return command;
 }
 
-CLI::Validator NotEmpty() {
-  return {[](const std::string& text) { return text.empty() ? "must not be empty" : ""; }, ""};
-}
-
 CLI::Option* AddIdOption(CLI::App& command, std::string& id) {
   return command
       .add_option("--id", id, "Name the commit, so that no retry from any machine applies it twice")
-      ->type_name("ID")
-      ->check(NotEmpty());
+      ->type_name("ID");
 }
 
 void AddJobsSetting(CLI::App& command, TableArguments& arguments) {
@@ -153,12 +148,10 @@ void AddSortMemorySetting(CLI::App& command, TableArguments& arguments) {
 }
 
 CLI::Option* AddSortOptions(CLI::App& command, publish::SortOrder& order, const std::string& help) {
-  CLI::Option* keys =
-      command
-          .add_option("--sort-by", order.keys,
-                      help + ". A key is a column or an expression, as in ORDER BY")
-          ->type_name("KEY,KEY")
-          ->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; });
+  CLI::Option* keys = command
+                          .add_option("--sort-by", order.keys,
+                                      help + ". A key is a column or an expression, as in ORDER BY")
+                          ->type_name("KEY,KEY");
   command
       .add_option("--row-group-rows", order.row_group_rows,
                   "In a sorted file (default: chosen for each file)")

@@ -73,8 +73,6 @@ CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::str
 CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::string& summary,
                          const std::string& examples, TableArguments& arguments,
                          std::function<Status(PublisherSession&)> run);
-// An empty value is most likely an unset shell variable, and must not switch a safeguard off.
-CLI::Validator NotEmpty();
 CLI::Option* AddIdOption(CLI::App& command, std::string& id);
 void AddJobsSetting(CLI::App& command, TableArguments& arguments);
 void AddStateDirSetting(CLI::App& command, TableArguments& arguments);

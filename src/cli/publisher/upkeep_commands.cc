@@ -207,9 +207,7 @@ void AddKeep(CLI::App& app) {
       app, "keep", "Keep a version for good, whatever `expire` is told",
       "lacuna keep ticks 41\nlacuna keep ticks 41 --release", *arguments,
       [arguments](PublisherSession& session) { return RunKeep(session, *arguments); });
-  command.add_option("VERSION", arguments->version, "A token, TABLE@NUMBER or NUMBER")
-      ->required()
-      ->check(NotEmpty());
+  command.add_option("VERSION", arguments->version, "A token, TABLE@NUMBER or NUMBER")->required();
   command.add_flag("--release", arguments->release, "Let it expire like any other");
 }
 

@@ -81,6 +81,15 @@ Status LeaveOutWhatIsThere(const Ledger& ledger, const Contents& catalog, Summar
     // Its other tables may have been restored by an earlier command.
     const Tag ours = ledger.TagOf(name);
     if (ours.revision == 0) continue;
+    const auto is_absent = [&](const auto& named) {
+      return ledger.Of(named.first).state().head == 0;
+    };
+    // An earlier restore kept the name for tables that it left out.
+    if (ours.removed && !tag.removed && tag.time_ms == ours.time_ms &&
+        std::ranges::all_of(ours.versions, is_absent)) {
+      tag.revision = ours.revision + 1;
+      continue;
+    }
     if (tag.removed) tag = ours;  // The name is taken already.
     for (const auto& [table, tip] : ours.versions) {
       if (tag.versions.try_emplace(table, tip).first->second != tip ||

@@ -33,6 +33,12 @@ bool IsListed(const History& history, const net::Identity& reader) {
          reader.MayRead(history.table());
 }
 
+bool CanComeBack(const History& history, const net::Identity& reader) {
+  const TableState& state = history.state();
+  return state.dropped() && state.retention.LastInGrace() != nullptr && state.rivals.empty() &&
+         reader.MayRead(history.table());
+}
+
 Result<bool> Descends(const History& history, const std::optional<format::Token>& floor) {
   if (!floor) return true;
   return history.Contains({floor->number, floor->root});
@@ -93,12 +99,14 @@ class HeadsReader {
       const size_t index = reply.tables.size();
       const bool asked_for = index < named.size();
       if (reader_.MayRead(history.table())) LACUNA_TRY(history.current());
-      if (!asked_for && !IsListed(history, reader_)) continue;
+      // A backup copies a dropped table too, until its grace ends.
+      const bool for_backup = request_.with_state && CanComeBack(history, reader_);
+      if (!asked_for && !for_backup && !IsListed(history, reader_)) continue;
       LACUNA_ASSIGN(Found found, Find(history, asked_for));
       if (asked_for) {
         LACUNA_ASSIGN(found.descends, Descends(history, request_.tables[index].floor));
       }
-      if (asked_for || found.version) reply.tables.push_back(std::move(found));
+      if (asked_for || for_backup || found.version) reply.tables.push_back(std::move(found));
     }
     return reply;
   }

@@ -6,6 +6,8 @@
 
 #include "base/parallel.h"
 #include "format/file_check.h"
+#include "net/wire_json.h"
+#include "publish/backup/partners.h"
 #include "publish/head/download.h"
 
 namespace lacuna::publish {
@@ -23,13 +25,48 @@ Result<bool> IsSound(const BackupFolder& folder, const std::string& table, const
   return bytes && format::CheckFile(*bytes, id);
 }
 
-// The tier does not say which versions of a dropped table had expired, but some can't have.
-void ShowAgain(const net::HeadsReply::Found& table, net::Version& version) {
-  const uint64_t number = version.token.number;
-  const auto has_it = [&](const auto& run) { return run.first <= number && number <= run.second; };
-  version.dropped = number <= table.freed_through || std::ranges::any_of(table.freed, has_it);
-  version.expired =
-      version.dropped || (number != table.undoable && !version.kept && version.tags.empty());
+using Found = net::HeadsReply::Found;
+using Versions = std::vector<net::Version>;
+
+// Parts of Found::state.
+struct Drop {
+  uint64_t through = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Drop, through)
+struct Retention {
+  std::vector<Drop> drops;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Retention, drops)
+struct State {
+  Retention retention;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(State, retention)
+
+// Of each dropped table in its grace, the last version and the tagged and kept ones are to be
+// copied. Returns whether there is any such that `versions` did not show.
+Result<bool> ShowDropsInGrace(const Found& table, Versions& versions) {
+  if (table.undoable == 0 || table.state.empty()) return false;
+  LACUNA_ASSIGN(const State state, net::FromJson<State>(table.state));
+  bool shows_more = false;
+  for (net::Version& version : versions) {
+    const uint64_t number = version.token.number;
+    const auto has_it = [&](const auto& run) {
+      return run.first <= number && number <= run.second;
+    };
+    if (!version.dropped || number <= table.freed_through ||
+        std::ranges::any_of(table.freed, has_it))
+      continue;
+    const bool is_last = std::ranges::count(state.retention.drops, number, &Drop::through) > 0;
+    version.dropped = false;
+    version.expired = !is_last && !version.kept && version.tags.empty();
+    shows_more = shows_more || !version.expired;
+  }
+  return shows_more;
+}
+
+// A table may have been dropped for having lost a file, which must not stop every backup.
+bool IsBeyondCopying(const Error& error) {
+  return error.code == Code::kMissing || error.code == Code::kCorrupt;
 }
 
 class Backer {
@@ -42,19 +79,16 @@ class Backer {
     Result<BackupIndex> earlier = folder_.ReadIndex();
     if (!earlier && earlier.error().reason != Reason::kNotABackup) return earlier.error();
     BackupIndex index = earlier ? *std::move(earlier) : BackupIndex();
-    LACUNA_ASSIGN(const std::vector<format::Token> heads, Heads(index));
+    LACUNA_ASSIGN(const std::vector<Found> tables, Heads(index));
     std::vector<BackupTally> tallies;
     std::map<std::string, Blobs> needed;
-    for (const format::Token& head : heads) {
-      std::vector<net::Version>& versions = index.tables[head.table];
-      LACUNA_ASSIGN(versions, History(head, versions));
-      if (versions.back().expired) {
-        return Fail(Code::kMissing, Reason::kNotHere, "{} expired as the backup began",
-                    head.ToString());
+    for (const Found& found : tables) {
+      if (found.version) {
+        LACUNA_ASSIGN(tallies.emplace_back(), CopyListed(found, index, needed[found.table]));
+      } else {
+        LACUNA_TRY(CopyDropped(found, index, needed));
       }
-      LACUNA_ASSIGN(tallies.emplace_back(), Copy(versions, needed[head.table]));
     }
-    if (request_.tables.empty()) LACUNA_TRY(CopyDropped(index, needed));
     LACUNA_TRY(UpdateTags(needed, index));
     LACUNA_TRY(folder_.WriteIndex(index));
     for (const auto& [table, blobs] : needed) {
@@ -65,23 +99,48 @@ class Backer {
         LACUNA_TRY(VerifyAlone(versions));
       }
     }
+    LACUNA_TRY(NoteHalfCommits(std::move(index)));
     return tallies;
   }
 
  private:
-  Result<std::vector<format::Token>> Heads(BackupIndex& index) {
+  // Those to copy, and the folder's that have been dropped.
+  Result<std::vector<Found>> Heads(const BackupIndex& index) {
     net::HeadsRequest request{.all = request_.tables.empty(), .with_state = true};
     for (const std::string& table : std::set(request_.tables.begin(), request_.tables.end())) {
       request.tables.push_back({table});
     }
-    LACUNA_ASSIGN(const net::HeadsReply reply, tier_.Heads(request, {After(kHeadPatience)}));
-    std::vector<format::Token> heads;
-    for (const net::HeadsReply::Found& found : reply.tables) {
-      if (!found.version) return Table(tier_, found.table, "").Resolve("").error();
-      heads.push_back(found.version->token);
-      index.states[found.table] = found.state;
+    LACUNA_ASSIGN(net::HeadsReply reply, tier_.Heads(request, {After(kHeadPatience)}));
+    std::set<std::string> seen;
+    for (const Found& found : reply.tables) {
+      if (!found.version && !request.all) return Table(tier_, found.table, "").Resolve("").error();
+      if (found.version || !index.tables.contains(found.table)) seen.insert(found.table);
     }
-    if (!request.all) return heads;
+    std::erase_if(reply.tables, [&](const Found& found) { return !seen.contains(found.table); });
+    if (request.all) LACUNA_TRY(CheckNoneIsStopped());
+    LACUNA_TRY(AddDropped(index, seen, reply.tables));
+    return std::move(reply.tables);
+  }
+
+  Status AddDropped(const BackupIndex& index, const std::set<std::string>& seen,
+                    std::vector<Found>& tables) {
+    net::HeadsRequest request{.with_state = true};
+    const net::Identity identity = tier_.options().tls->identity();
+    for (const auto& [table, versions] : index.tables) {
+      if (seen.contains(table) || !identity.MayRead(table)) continue;
+      request.tables.push_back({table, versions.back().token});
+    }
+    if (request.tables.empty()) return {};
+    Result<net::HeadsReply> reply = tier_.Heads(request, {After(kHeadPatience)});
+    // Naming the tables is the way past one that is stopped.
+    if (!reply) return request_.tables.empty() ? reply.status() : Status();
+    for (Found& found : reply->tables) {
+      if (found.dropped && found.descends) tables.push_back(std::move(found));
+    }
+    return {};
+  }
+
+  Status CheckNoneIsStopped() {
     // A table that is stopped is left out of every list, which must not pass for a whole backup.
     LACUNA_ASSIGN(const net::ClusterStatus status, tier_.GetClusterStatus());
     for (const net::OriginStatus& origin : status.origins) {
@@ -90,7 +149,7 @@ class Backer {
                   "a table is stopped, as `lacuna cluster status` shows; name the others to back "
                   "them up without it");
     }
-    return heads;
+    return {};
   }
 
   Result<std::vector<net::Version>> History(const format::Token& head,
@@ -153,36 +212,68 @@ class Backer {
     return tally;
   }
 
-  // Until its grace ends, a dropped table of the folder's is kept up with those that share its
-  // commits.
-  Status CopyDropped(BackupIndex& index, std::map<std::string, Blobs>& needed) {
-    net::HeadsRequest request{.with_state = true};
-    const net::Identity identity = tier_.options().tls->identity();
-    for (const auto& [table, versions] : index.tables) {
-      if (needed.contains(table) || !identity.MayRead(table)) continue;
-      request.tables.push_back({table, versions.back().token});
+  Result<BackupTally> CopyListed(const Found& found, BackupIndex& index, Blobs& blobs) {
+    const format::Token& head = found.version->token;
+    Versions& versions = index.tables[head.table];
+    LACUNA_ASSIGN(versions, History(head, versions));
+    if (versions.back().expired) {
+      return Fail(Code::kMissing, Reason::kNotHere, "{} expired as the backup began",
+                  head.ToString());
     }
-    if (request.tables.empty()) return {};
-    LACUNA_ASSIGN(const net::HeadsReply reply, tier_.Heads(request, {After(kHeadPatience)}));
-    for (const net::HeadsReply::Found& found : reply.tables) {
-      std::vector<net::Version>& versions = index.tables[found.table];
-      if (!found.dropped || !found.descends || found.undoable < versions.size()) continue;
-      LACUNA_ASSIGN(const auto newest, tier_.History(found.table, {.limit = 1}));
-      if (newest.front().token.number != found.undoable) continue;
-      LACUNA_ASSIGN(std::vector<net::Version> later, History(newest.front().token, versions));
-      std::ranges::copy(versions, later.begin());
-      for (net::Version& version : std::span(later).subspan(versions.size()))
-        ShowAgain(found, version);
-      Blobs blobs;
-      const Status copied = Copy(later, blobs).status();
-      // It may have been dropped for having lost a file. It then stays as it was.
-      if (!copied &&
-          (copied.error().code == Code::kMissing || copied.error().code == Code::kCorrupt))
-        continue;
-      LACUNA_TRY(copied);
-      versions = std::move(later);
-      index.states[found.table] = found.state;
-      needed[found.table] = std::move(blobs);
+    index.states[head.table] = found.state;
+    index.dropped.erase(head.table);
+    index.never_listed.erase(head.table);
+    if (found.undoable == 0) return Copy(versions, blobs);
+    Versions with_dropped = versions;
+    LACUNA_ASSIGN(const bool shows_more, ShowDropsInGrace(found, with_dropped));
+    Result<BackupTally> tally = Copy(with_dropped, blobs);
+    if (tally) versions = std::move(with_dropped);
+    if (tally || !shows_more || !IsBeyondCopying(tally.error())) return tally;
+    LACUNA_ASSIGN(BackupTally without, Copy(versions, blobs));
+    NoteNotCopied(head.table, tally.error());
+    return without;
+  }
+
+  // Until its grace ends, a dropped table is kept up with those that share its commits.
+  Status CopyDropped(const Found& found, BackupIndex& index, std::map<std::string, Blobs>& needed) {
+    const auto known = index.tables.find(found.table);
+    const Versions earlier = known == index.tables.end() ? Versions() : known->second;
+    if (!earlier.empty()) index.dropped.insert(found.table);
+    if (!request_.tables.empty() || found.undoable == 0 || found.undoable < earlier.size())
+      return {};
+    LACUNA_ASSIGN(Versions versions, History({found.table, found.undoable}, earlier));
+    LACUNA_TRY(ShowDropsInGrace(found, versions));
+    if (versions.back().expired) return {};
+    Blobs blobs;
+    if (Status copied = Copy(versions, blobs).status(); !copied) {
+      if (!IsBeyondCopying(copied.error())) return copied;
+      NoteNotCopied(found.table, copied.error());
+      return {};
+    }
+    // The state is that of the name's last table, whose grace may be over.
+    const bool is_last = found.freed.empty() || found.freed.rbegin()->second < found.undoable;
+    index.states[found.table] = is_last ? found.state : "";
+    index.tables[found.table] = std::move(versions);
+    index.dropped.insert(found.table);
+    if (earlier.empty()) index.never_listed.insert(found.table);
+    needed[found.table] = std::move(blobs);
+    return {};
+  }
+
+  void NoteNotCopied(const std::string& table, const Error& cause) const {
+    workspace_.note(std::format(
+        "the dropped table {} can't be copied, so the backup has only what it had of it: {}", table,
+        cause.message));
+  }
+
+  Status NoteHalfCommits(BackupIndex index) const {
+    LACUNA_TRY(LeaveOutDropped(index));
+    LACUNA_ASSIGN(const std::vector<HalfCommit> halves, FindHalfCommits(index));
+    for (const HalfCommit& half : halves) {
+      workspace_.note(std::format(
+          "the backup has {0} only from before a commit that it shares with {1}; back up {0} too, "
+          "or they can be restored only one by one",
+          half.partner, half.table));
     }
     return {};
   }

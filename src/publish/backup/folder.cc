@@ -44,8 +44,10 @@ Result<Got> UnderAnyName(BackupPlace& place, Result<Got> (BackupPlace::*get)(con
 // Shares the index's second line with the tags.
 struct States {
   std::map<std::string, std::string> states;
+  std::set<std::string> dropped;
+  std::set<std::string> never_listed;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(States, states)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(States, states, dropped, never_listed)
 
 Result<std::string> ReadWhole(const File& file) {
   LACUNA_ASSIGN(const FileInfo info, file.Stat());
@@ -66,7 +68,9 @@ Result<BackupIndex> ParseIndex(std::string_view text) {
   const std::string_view line = next_line();
   LACUNA_ASSIGN(const auto tags, net::Decode<net::TagList>(line));
   LACUNA_ASSIGN(States saved, net::FromJson<States>(line));
-  BackupIndex index{.states = std::move(saved.states)};
+  BackupIndex index{.states = std::move(saved.states),
+                    .dropped = std::move(saved.dropped),
+                    .never_listed = std::move(saved.never_listed)};
   for (const net::Tag& tag : tags.tags) index.tags[tag.name] = tag;
   for (const net::Tag& tag : tags.removed) index.removed_tags[tag.name] = tag;
   while (!text.empty()) {
@@ -115,7 +119,7 @@ Status BackupFolder::WriteIndex(const BackupIndex& index) const {
   for (const auto& [name, tag] : index.tags) tags.tags.push_back(tag);
   for (const auto& [name, tag] : index.removed_tags) tags.removed.push_back(tag);
   nlohmann::json line = net::ParseMessage(net::Encode(tags));
-  line.update(States{index.states});
+  line.update(States{index.states, index.dropped, index.never_listed});
   std::string body = net::ToJson(line) + '\n';
   for (const auto& [table, versions] : index.tables) {
     for (const net::Version& version : versions) body += net::Encode(version) + '\n';

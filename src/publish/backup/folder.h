@@ -22,6 +22,8 @@ struct BackupIndex {
   std::map<std::string, std::vector<net::Version>> tables;  // Each has all its versions, in order.
   // net::HeadsReply::Found::state, by table. Earlier releases did not keep it.
   std::map<std::string, std::string> states;
+  std::set<std::string> dropped;       // on the tier, when a backup last looked
+  std::set<std::string> never_listed;  // those of them that every backup has found so
   std::map<std::string, net::Tag> tags;
   // Names that were given out, to be given to no other versions after a restore.
   std::map<std::string, net::Tag> removed_tags;

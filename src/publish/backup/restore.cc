@@ -1,28 +1,27 @@
 #include <algorithm>
 #include <atomic>
 #include <set>
+#include <utility>
 
 #include "base/parallel.h"
 #include "base/text.h"
+#include "format/tree/tree.h"
 #include "net/restore_wire.h"
 #include "net/wire_json.h"
 #include "publish/backup/backup.h"
+#include "publish/backup/partners.h"
+#include "publish/head/table.h"
 
 namespace lacuna::publish {
 namespace {
 
 constexpr auto kHeadPatience = std::chrono::seconds(10);
 constexpr size_t kPagesAtOnce = 256;
+constexpr int kAttemptsMax = 3;
 
 using Versions = std::vector<net::Version>;
 
 using Partners = std::map<std::string, uint64_t>;
-
-// A part of net::HeadsReply::Found::state.
-struct Shared {
-  Partners partners;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shared, partners)
 
 net::RestoreRequest::Table Describe(const Versions& versions) {
   net::RestoreRequest::Table table{.head = versions.back().token};
@@ -61,48 +60,76 @@ std::map<std::string, Partners> PartnersByIds(const BackupIndex& index) {
   return partners;
 }
 
-// A folder keeps a table as it was when it was last backed up, which the others may have passed.
-Status CheckNoHalfCommit(const std::string& table, const std::string& state,
-                         const BackupIndex& index) {
-  LACUNA_ASSIGN(const Shared shared, net::FromJson<Shared>(state));
-  for (const auto& [partner, number] : shared.partners) {
-    const auto found = index.tables.find(partner);
-    if (found == index.tables.end() || found->second.size() >= number) continue;
-    return Fail(
-        Code::kConflict, Reason::kOtherHistory,
-        "the backup has {0} only up to version {1}, and {2} has a commit that it shares with "
-        "{0}@{3}, so nothing was restored; name the tables without {0}, and restore that one "
-        "afterwards if half of that commit will do",
-        partner, found->second.size(), table, number);
-  }
-  return {};
+Status CheckNoHalfCommit(const BackupIndex& index) {
+  LACUNA_ASSIGN(const std::vector<HalfCommit> halves, FindHalfCommits(index));
+  if (halves.empty()) return {};
+  const auto& [table, partner, number] = halves.front();
+  return Fail(Code::kConflict, Reason::kOtherHistory,
+              "the backup has {0} only up to version {1}, and {2} has a commit that it shares with "
+              "{0}@{3}, so nothing was restored; name the tables without {0}, and restore that one "
+              "afterwards if half of that commit will do",
+              partner, index.tables.at(partner).size(), table, number);
 }
 
-Result<net::RestoreRequest> RequestFor(BackupIndex& index, const std::vector<std::string>& tables) {
+// Leaves in `index` only the tables that it is for.
+Result<net::RestoreRequest> RequestFor(BackupIndex& index, const std::vector<std::string>& tables,
+                                       std::vector<std::string>& notes) {
   const bool lacks_states = std::ranges::any_of(
       index.tables, [&](const auto& table) { return index.states[table.first].empty(); });
   std::map<std::string, Partners> partners;
   if (lacks_states) partners = PartnersByIds(index);
-  std::erase_if(index.tables, [&](const auto& table) {
-    return !tables.empty() && std::ranges::count(tables, table.first) == 0;
-  });
+  if (tables.empty()) {
+    LACUNA_ASSIGN(notes, LeaveOutDropped(index));
+  } else {
+    std::erase_if(index.tables,
+                  [&](const auto& table) { return std::ranges::count(tables, table.first) == 0; });
+  }
+  LACUNA_TRY(CheckNoHalfCommit(index));
   net::RestoreRequest request;
   for (const auto& [name, versions] : index.tables) {
     net::RestoreRequest::Table& table = request.tables.emplace_back(Describe(versions));
     table.state = index.states[name];
-    if (table.state.empty()) {
-      table.partners = partners[name];
-    } else {
-      LACUNA_TRY(CheckNoHalfCommit(name, table.state, index));
-    }
+    if (table.state.empty()) table.partners = partners[name];
   }
-  for (auto& [name, tag] : index.tags) {
+  for (const auto& [name, whole] : index.tags) {
+    net::Tag tag = whole;
     std::erase_if(tag.versions,
                   [&](const auto& token) { return !index.tables.contains(token.table); });
-    request.tags.push_back(tag);
+    if (!tag.versions.empty()) {
+      request.tags.push_back(std::move(tag));
+    } else if (tables.empty()) {
+      request.removed_tags.push_back(whole);  // Its name stays taken for the tables left out.
+    }
   }
   for (const auto& [name, tag] : index.removed_tags) request.removed_tags.push_back(tag);
   return request;
+}
+
+// A name is never given to other versions. So a tag whose name the tier has given out anew gets
+// another, which is the same each time.
+Status RenameTakenTags(net::Tier& tier, net::RestoreRequest& request,
+                       std::vector<std::string>& notes) {
+  LACUNA_ASSIGN(const net::TagList theirs, tier.Tags());
+  std::map<std::string, int64_t> made_at;
+  for (const auto* tags : {&theirs.tags, &theirs.removed}) {
+    for (const net::Tag& tag : *tags) made_at.emplace(tag.name, tag.time_ms);
+  }
+  for (const auto* tags : {&request.tags, &request.removed_tags}) {
+    for (const net::Tag& tag : *tags) made_at.emplace(tag.name, tag.time_ms);
+  }
+  for (net::Tag& tag : request.tags) {
+    if (made_at.at(tag.name) == tag.time_ms) continue;
+    const std::string first = tag.name;
+    for (int count = 1; made_at.try_emplace(tag.name, tag.time_ms).first->second != tag.time_ms;
+         ++count) {
+      const std::string end = count == 1 ? ".restored" : std::format(".restored{}", count);
+      tag.name = first.substr(0, format::kTagBytesMax - end.size()) + end;
+    }
+    notes.push_back(std::format(
+        "the tier has given the name {} to other versions, so the backup's tag is named {}", first,
+        tag.name));
+  }
+  return {};
 }
 
 Status UploadPages(net::Tier& tier, const BackupFolder& folder, const std::string& table,
@@ -115,10 +142,9 @@ Status UploadPages(net::Tier& tier, const BackupFolder& folder, const std::strin
   return {};
 }
 
-Status Upload(net::Tier& tier, const BackupFolder& folder, const Versions& versions,
+Status Upload(net::Tier& tier, const BackupFolder& folder, const Blobs& blobs,
               const Workspace& workspace, BackupTally& tally) {
   const std::string& table = tally.head.table;
-  LACUNA_ASSIGN(const Blobs blobs, folder.Walk(versions));
   std::vector<net::BlobId> files;
   files.reserve(blobs.files.size());
   for (const Digest& id : blobs.files) files.push_back({net::BlobKind::kFile, id});
@@ -149,9 +175,14 @@ Status StageHistory(net::Tier& tier, const Versions& versions) {
   return {};
 }
 
-// The number of the table's head on the tier, or 0. Fails unless the tier has every version that
-// the backup has, as after an earlier run, or none.
-Result<uint64_t> HeadOnTier(net::Tier& tier, const Versions& versions) {
+// What the tier has under the name of one of a backup's tables.
+struct Counterpart {
+  uint64_t head = 0;  // 0 unless it has the backup's history
+  Versions shared;    // the backup's, of which those have expired that have on either side
+  Status verdict;     // A failure unless it has every version that the backup has, or none.
+};
+
+Result<Counterpart> FindCounterpart(net::Tier& tier, const Versions& versions) {
   const format::Token& head = versions.back().token;
   const auto ask = [&] {
     return tier.Heads({.tables = {{head.table, head}}}, {After(kHeadPatience)});
@@ -164,23 +195,69 @@ Result<uint64_t> HeadOnTier(net::Tier& tier, const Versions& versions) {
   }
   LACUNA_TRY(reply);
   const net::HeadsReply::Found& found = reply->tables.front();
-  if (!found.version && !found.dropped) return 0;
+  if (!found.version && !found.dropped) return Counterpart();
   if (!found.version || !found.descends) {
-    return Fail(Code::kConflict, Reason::kTableExists,
-                "the tier has {} table {}, so nothing was restored; restore onto an empty tier, or "
-                "name the other tables",
-                found.dropped ? "dropped a" : "another", head.table);
+    return Counterpart{
+        .verdict = Fail(Code::kConflict, Reason::kTableExists,
+                        "the tier has {} table {}, so no table was restored; restore onto an empty "
+                        "tier, or name the other tables",
+                        found.dropped ? "dropped a" : "another", head.table)};
   }
+  Counterpart counterpart{found.version->token.number, versions};
   LACUNA_ASSIGN(const Versions theirs, tier.History(head.table, {head.number, head.number}));
   for (const net::Version& version : theirs) {
-    if (!version.expired || versions.at(version.token.number - 1).expired) continue;
-    return Fail(Code::kConflict, Reason::kTableExists,
-                "the tier has a table {0}, whose version {1} has {2}, so nothing was restored; to "
-                "get it back, restore onto a cluster from `lacuna cluster up`, export it, and "
-                "publish the export",
-                head.table, version.token.number, version.dropped ? "been dropped" : "expired");
+    net::Version& ours = counterpart.shared.at(version.token.number - 1);
+    if (!version.expired || std::exchange(ours.expired, true) || !counterpart.verdict) continue;
+    counterpart.verdict =
+        Fail(Code::kConflict, Reason::kTableExists,
+             "the tier has a table {0}, whose version {1} has {2}, so no table was restored; to "
+             "get that version back, restore onto a cluster from `lacuna cluster up`, export it, "
+             "and publish the export with --replace-all or as a new table",
+             head.table, version.token.number, version.dropped ? "been dropped" : "expired");
   }
-  return found.version->token.number;
+  return counterpart;
+}
+
+Result<std::vector<format::FileEntry>> FilesOfLatest(net::Tier& tier, const std::string& name) {
+  Table table(tier, name, "");
+  LACUNA_ASSIGN(const Snapshot latest, table.Open(""));
+  return format::ListFiles(latest.root.tree, table);
+}
+
+// Puts back what the origins have lost of a table, though the restore is to be refused.
+Status Mend(net::Tier& tier, const BackupFolder& folder, const Versions& versions,
+            const Counterpart& counterpart, const Workspace& workspace) {
+  BackupTally tally{versions.back().token};
+  LACUNA_ASSIGN(Blobs blobs, folder.Walk(counterpart.shared));
+  if (counterpart.shared.back().expired) {
+    // Later versions have some of the pages and files of the backup's last.
+    LACUNA_ASSIGN(const Blobs last, folder.Walk({versions.back()}));
+    LACUNA_TRY(UploadPages(tier, folder, tally.head.table, last.pages));
+    std::set<Digest> spare(last.files.begin(), last.files.end());
+    for (const Digest& id : blobs.files) spare.erase(id);
+    const auto latest = FilesOfLatest(tier, tally.head.table);
+    if (!latest && latest.error().code != Code::kMissing) return latest.error();
+    for (const format::FileEntry& file : latest ? *latest : std::span<const format::FileEntry>()) {
+      if (spare.erase(file.id) > 0) blobs.files.push_back(file.id);
+    }
+  }
+  LACUNA_TRY(Upload(tier, folder, blobs, workspace, tally));
+  if (tally.files_copied > 0) {
+    workspace.note(std::format("put back {} that the origins had lost of {}",
+                               Count(tally.files_copied, "file"), tally.head.table));
+  }
+  return {};
+}
+
+// No commit can follow a version whose list of files is lost, not even a rollback.
+Status CheckLatestIsThere(net::Tier& tier, const format::Token& restored, uint64_t latest) {
+  const auto files = FilesOfLatest(tier, restored.table);
+  if (files || files.error().code != Code::kMissing) return files.status();
+  return Fail(Code::kConflict, Reason::kOtherHistory,
+              "the backup's versions are on the tier, but {0} can't be used, since the origins "
+              "have lost the later {0}@{1}. Stop all origins and the catalog, empty them all, and "
+              "restore again; or export {0} --at {2}, drop it, and publish the export",
+              restored.table, latest, restored.number);
 }
 
 }  // namespace
@@ -195,12 +272,23 @@ Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
     return Fail(Code::kNotFound, Reason::kNoSuchTable, "{} has no table '{}'", place.where(),
                 Printable(table));
   }
-  LACUNA_ASSIGN(const net::RestoreRequest request, RequestFor(index, tables));
+  std::vector<std::string> notes;
+  LACUNA_ASSIGN(net::RestoreRequest request, RequestFor(index, tables, notes));
   // Before any long upload: an empty request needs the same right as the real one.
   LACUNA_TRY(tier.PostInTurn(net::kRestorePath, net::Encode(net::RestoreRequest())));
-  std::map<std::string, uint64_t> heads;
+  LACUNA_TRY(RenameTakenTags(tier, request, notes));
+  std::map<std::string, Counterpart> theirs;
+  Status verdict;
   for (const auto& [table, versions] : index.tables) {
-    LACUNA_ASSIGN(heads[table], HeadOnTier(tier, versions));
+    LACUNA_ASSIGN(theirs[table], FindCounterpart(tier, versions));
+    if (verdict) verdict = theirs[table].verdict;
+  }
+  if (!verdict) {
+    for (const auto& [table, counterpart] : theirs) {
+      if (counterpart.head > 0)
+        LACUNA_TRY(Mend(tier, folder, index.tables[table], counterpart, workspace));
+    }
+    return verdict.error();
   }
 
   // Also of a table that the tier has, since the origins may have lost its files.
@@ -208,13 +296,25 @@ Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
   for (const auto& [table, versions] : index.tables) {
     BackupTally& tally = tallies.emplace_back(versions.back().token);
     tally.versions = std::ranges::count(versions, false, &net::Version::expired);
-    tally.followed = heads[table] > versions.size();
-    LACUNA_TRY(Upload(tier, folder, versions, workspace, tally));
+    tally.followed = theirs[table].head > versions.size();
+    LACUNA_ASSIGN(const Blobs blobs, folder.Walk(versions));
+    LACUNA_TRY(Upload(tier, folder, blobs, workspace, tally));
   }
-  for (const auto& [table, versions] : index.tables) {
-    if (heads[table] == 0) LACUNA_TRY(StageHistory(tier, versions));
+  // Both calls must reach one origin, and the client may turn to another between them.
+  for (int attempt = 1;; ++attempt) {
+    for (const auto& [table, versions] : index.tables) {
+      if (theirs[table].head == 0) LACUNA_TRY(StageHistory(tier, versions));
+    }
+    const Status restored = tier.PostInTurn(net::kRestorePath, net::Encode(request));
+    if (restored) break;
+    if (restored.error().reason != Reason::kHistoryNotStaged || attempt == kAttemptsMax)
+      return restored.error();
   }
-  LACUNA_TRY(tier.PostInTurn(net::kRestorePath, net::Encode(request)));
+  std::ranges::for_each(notes, workspace.note);
+  for (const BackupTally& tally : tallies) {
+    if (tally.followed)
+      LACUNA_TRY(CheckLatestIsThere(tier, tally.head, theirs[tally.head.table].head));
+  }
   return tallies;
 }
 

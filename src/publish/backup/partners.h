@@ -1,0 +1,28 @@
+// Which of a backup's tables can be restored together. A folder keeps each as it was when it was
+// last backed up, which the tables that share its commits may have passed.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/backup/folder.h"
+
+namespace lacuna::publish {
+
+// The backup has `table`'s part of a commit, and `partner` only from before it.
+struct HalfCommit {
+  std::string table;
+  std::string partner;
+  uint64_t number = 0;  // of the partner's version in that commit
+};
+
+// A table whose state the backup lacks is not judged. Fails if a state is malformed.
+Result<std::vector<HalfCommit>> FindHalfCommits(const BackupIndex& index);
+
+// Takes out the dropped tables that are restored only by name: those that the folder has only from
+// after their drop, and those that would show half of a commit. Gives a note on each.
+Result<std::vector<std::string>> LeaveOutDropped(BackupIndex& index);
+
+}  // namespace lacuna::publish
