@@ -1,6 +1,7 @@
 """Origins free what has expired, and nothing else."""
 
 import pytest
+from tier_support import replace_catalog, start_all, wait_for_head
 from tier_table import SQL, Repeating, Ticks
 
 from harness.program import wait_until
@@ -114,3 +115,81 @@ def test_a_lapsed_stage_frees_nothing_of_a_commit_that_the_databases_have_lost(c
     cluster.run("publish", "unfinished", ticks.new_file(), "--stage", tmp_path / "other")
     wait_until(lambda: stored_files(cluster) <= before, "a later stage to lapse")
     assert stored_files(cluster) == before
+
+
+def swap_databases(cluster, contents=None, **settings):
+    """Restarts the tier with these files and an empty catalog. Returns the files that it had."""
+    for origin in cluster.origins:
+        origin.stop()
+    had = {path: path.read_bytes() for each in cluster.origins for path in each.data.glob("*.db")}
+    for path, content in (contents or {}).items():
+        path.write_bytes(content)
+    for origin in cluster.origins:
+        origin.configure(**settings)
+    replace_catalog(cluster)
+    start_all(cluster.origins)
+    return had
+
+
+def wait_for_sweeps(cluster, ticks, folder):
+    """Until each origin has freed a stage that began after this call."""
+    before = stored_files(cluster)
+    files = [ticks.new_file() for _ in range(12)]
+    cluster.run("publish", "unfinished", *files, "--stage", folder / "unfinished")
+    wait_until(lambda: stored_files(cluster) <= before, "a later stage to lapse")
+
+
+@pytest.mark.parametrize("origins", [3, 5])
+def test_no_origin_of_a_tier_frees_the_files_of_a_commit_that_all_have_lost(
+    make_tier, tmp_path, origins
+):
+    cluster, ticks = make_tier(origins)
+    first = ticks.append()
+    files = [ticks.new_file() for _ in range(12)]
+    cluster.run("publish", "ticks", *files, "--stage", tmp_path / "list")
+    earlier = swap_databases(cluster)
+    wait_for_head(cluster, first)
+    cluster.run("commit", tmp_path / "list")
+    second = cluster.host.query(SQL)["versions"]["ticks"]
+    ticks.record(second, files)
+    wait_settled(cluster)
+    before = holders(cluster.origins, "*.file")
+
+    later = swap_databases(cluster, earlier, staging_grace="2s")
+    wait_for_head(cluster, first)
+    wait_for_sweeps(cluster, ticks, tmp_path)
+    assert holders(cluster.origins, "*.file") == before
+    swap_databases(cluster, later)
+    wait_for_head(cluster, second)
+    ticks.assert_reads_whole()
+
+
+def test_an_earlier_expiry_frees_no_copy_of_a_commit_that_the_tier_has_lost(make_tier, tmp_path):
+    cluster, ticks = make_tier(5)
+    ticks.append()
+    kept = ticks.append()
+    expire_all(cluster)
+    wait_settled(cluster)
+    earlier = swap_databases(cluster)
+    wait_for_head(cluster, kept)
+    ticks.append(files=12)
+    wait_settled(cluster)
+    before = holders(cluster.origins, "*.file")
+
+    swap_databases(cluster, earlier, staging_grace="2s")
+    wait_for_head(cluster, kept)
+    wait_for_sweeps(cluster, ticks, tmp_path)
+    assert holders(cluster.origins, "*.file") == before
+    assert "has version 3 of table ticks" in cluster.run("cluster", "status", check=False).stdout
+
+
+def test_a_stage_from_before_a_restart_is_freed_while_two_origins_are_down(make_tier, tmp_path):
+    cluster, ticks = make_tier(5)
+    ticks.append()
+    before = stored_files(cluster)
+    cluster.run("publish", "ticks", ticks.new_file(), "--stage", tmp_path / "list")
+    for origin in cluster.origins[3:]:
+        origin.kill()
+    for origin in cluster.origins[:3]:
+        origin.restart(staging_grace="1s")
+    wait_until(lambda: set(holders(cluster.origins[:3], "*.file")) <= before, "the stage to lapse")

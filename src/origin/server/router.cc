@@ -17,6 +17,7 @@
 #include "origin/server/operations.h"
 #include "origin/server/own_tier.h"
 #include "origin/server/replies.h"
+#include "origin/upkeep/later_roots.h"
 
 namespace lacuna::origin {
 namespace {
@@ -29,6 +30,7 @@ using net::Task;
 
 constexpr size_t kTurns = 32;         // For each kind of work but reads.
 constexpr size_t kSettlingTurns = 4;  // One turn settles the time for all who wait.
+constexpr size_t kSearchTurns = 8;    // Each other origin asks for one at a time.
 constexpr size_t kQueueMax = 1024;
 constexpr Duration kQueueWaitMax = std::chrono::seconds(2);
 constexpr auto kStallTimeout = std::chrono::seconds(10);
@@ -99,7 +101,8 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       holds_(kTurns, kQueueMax),
       witnessing_(kTurns, kQueueMax),
       settling_(kSettlingTurns, kQueueMax),
-      reports_(kTurns, kQueueMax) {}
+      reports_(kTurns, kQueueMax),
+      searches_(kSearchTurns, kQueueMax) {}
 
 TurnQueue::Load Router::read_load() const {
   const TurnQueue::Load usual = reads_.load();
@@ -111,7 +114,7 @@ size_t Router::blocking_threads_needed() const {
   size_t threads = 0;
   for (const TurnQueue* turns :
        {&reads_, &spare_reads_, &tier_reads_, &uploads_, &copies_in_, &copies_out_, &commits_,
-        &holds_, &witnessing_, &settling_, &reports_}) {
+        &holds_, &witnessing_, &settling_, &reports_, &searches_}) {
     threads += turns->turns();
   }
   return threads;
@@ -355,6 +358,9 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
   }
   if (path == kStagesPath) {
     return InTurn(exchange, reports_, [this](auto) { return ReportStages(core_); });
+  }
+  if (path == kLaterRootsPath) {
+    return InTurn(exchange, searches_, [this](auto body) { return ReportLaterRoots(core_, body); });
   }
   if (path == kLedgerPath) {
     return InTurn(exchange, reports_, [this](std::string_view body) -> Reply {

@@ -94,6 +94,7 @@ class Router {
   TurnQueue witnessing_;
   TurnQueue settling_;
   TurnQueue reports_;
+  TurnQueue searches_;  // For later roots, which takes long in a large table.
 
   std::atomic<uint64_t> head_checks_ = 0;
   Counts requests_;

@@ -46,7 +46,8 @@ Status Leases::Add(const std::string& table, const std::string& stage,
                    std::span<const BlobId> blobs) {
   const MutexLock lock(mutex_);
   const int64_t now_us = WallMicros();
-  renewals_[{table, stage}] = {now_us, After(grace_)};
+  Renewal& renewal = renewals_[{table, stage}];
+  renewal = {now_us, After(grace_), renewal.inherited};
   return database_->Transaction([&]() LACUNA_REQUIRES(mutex_) -> Status {
     for (const BlobId& blob : blobs) {
       LACUNA_TRY(database_->Run("INSERT OR REPLACE INTO leases VALUES (?, ?, ?, ?, ?)", table,
@@ -76,7 +77,9 @@ Status Leases::Adopt(const std::string& table, const std::string& stage,
     }
     return {};
   }));
-  if (extends) renewals_[{table, stage}] = {time_us, lapses};
+  if (!extends) return {};
+  Renewal& renewal = renewals_[{table, stage}];
+  renewal = {time_us, lapses, renewal.inherited || lapses - grace_ < opened_};
   return {};
 }
 

@@ -26,7 +26,7 @@ class Leases {
     bool lapsed = false;  // Silent for longer than the grace.
     Deadline lapses;
     std::vector<BlobId> blobs;
-    bool inherited = false;  // It was last renewed before this process began.
+    bool inherited = false;  // It is older than this process.
   };
 
   static Result<std::unique_ptr<Leases>> Open(FileSystem& file_system, const Path& path,
@@ -58,6 +58,7 @@ class Leases {
   Mutex mutex_;
   const std::unique_ptr<Database> database_ LACUNA_PT_GUARDED_BY(mutex_);
   const Duration grace_;
+  const Deadline opened_ = Clock::now();
   // By table and stage.
   std::map<std::pair<std::string, std::string>, Renewal> renewals_ LACUNA_GUARDED_BY(mutex_);
 };

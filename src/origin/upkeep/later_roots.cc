@@ -1,0 +1,90 @@
+#include "origin/upkeep/later_roots.h"
+
+#include <algorithm>
+#include <set>
+
+#include "format/new_table.h"
+#include "format/root.h"
+#include "origin/catalog/messages.h"
+#include "origin/upkeep/inventory.h"
+
+namespace lacuna::origin {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaterRoot, id, number, leased)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaterRoots, head, roots)
+
+namespace {
+
+struct LaterRootsRequest {
+  std::string table;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaterRootsRequest, table)
+
+Result<LaterRoots> OnThisDisk(Core& core, const std::string& table, const BlobSet& needed) {
+  // A publish takes its lease, stores its root, moves the head and loses its lease. Read in this
+  // order, its root is never seen with neither the lease nor the head.
+  LACUNA_ASSIGN(const auto stored, core.store().List(table));
+  LACUNA_ASSIGN(const auto stages, core.leases().List(table));
+  const TableState state = core.ledger().Of(table).state();
+  BlobSet watched;
+  BlobSet inherited;
+  for (const Leases::Stage& stage : stages) {
+    (stage.inherited ? inherited : watched).insert(stage.blobs.begin(), stage.blobs.end());
+  }
+  const bool is_gone = state.head > 0 && state.retention.Freed(state.head);
+  LaterRoots later{.head = state.head};
+  for (const BlobStore::Stored& blob : stored) {
+    if (blob.id.kind != BlobKind::kPage || needed.contains(blob.id)) continue;
+    const bool leased = inherited.contains(blob.id);
+    if (!leased && watched.contains(blob.id)) continue;
+    const auto bytes = core.store().ReadMetadata(table, blob.id);
+    const auto root = bytes ? format::Root::Parse(*bytes) : bytes.error();
+    if (!root || root->number <= state.head) continue;
+    if (leased && is_gone && root->number == state.head + 1 && !format::FollowsADrop(*root)) {
+      continue;
+    }
+    later.roots.push_back({blob.id.digest, root->number, leased});
+  }
+  return later;
+}
+
+}  // namespace
+
+Result<std::string> ReportLaterRoots(Core& core, std::string_view request) {
+  LACUNA_ASSIGN(const auto asked, net::FromJson<LaterRootsRequest>(request));
+  LACUNA_TRY(format::CheckTableName(asked.table));
+  LACUNA_ASSIGN(const Inventory inventory, TakeInventory(core, asked.table));
+  LACUNA_ASSIGN(const LaterRoots later, OnThisDisk(core, asked.table, inventory.needed.blobs));
+  return net::ToJson(later);
+}
+
+Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table, const BlobSet& needed) {
+  LACUNA_ASSIGN(LaterRoots later, OnThisDisk(core, table, needed));
+  Peers& peers = core.peers();
+  if (peers.lone()) return later;
+  std::set<std::string> up;
+  size_t silent = 0;
+  for (const net::Member& member : peers.membership().members) {
+    if (peers.IsUp(member.address)) {
+      up.insert(member.address);
+    } else {
+      ++silent;
+    }
+  }
+  const auto questions = peers.ToOthers(up, kLaterRootsPath, net::ToJson(LaterRootsRequest{table}));
+  for (const auto& answer : peers.Ask(questions, {})) {
+    if (const Result<LaterRoots> theirs = ParseReply<LaterRoots>(answer)) {
+      later.head = std::max(later.head, theirs->head);
+      later.roots.insert(later.roots.end(), theirs->roots.begin(), theirs->roots.end());
+    } else if (theirs.error().reason != Reason::kNoSuchCall) {  // An earlier release never says.
+      ++silent;
+    }
+  }
+  if (silent < net::kCopies) return later;
+  return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
+              "{} origins do not answer, and may have later versions of table {}; start them, or "
+              "`lacuna cluster forget` those that are gone for good",
+              silent, table);
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,36 @@
+// Roots beyond a table's head. They are the only trace of commits that the catalog and every ledger
+// have lost, and need not be on the origins that hold those commits' files.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "origin/core.h"
+
+namespace lacuna::origin {
+
+inline constexpr std::string_view kLaterRootsPath = "/v1/tier/later-roots";  // For origins only.
+
+struct LaterRoot {
+  Digest id;
+  uint64_t number = 0;
+  // A publish that stopped just before its commit would have left the same.
+  bool leased = false;
+};
+
+struct LaterRoots {
+  uint64_t head = 0;  // The highest of any ledger that was asked.
+  // Without those of publishes that their origin has watched from the start.
+  std::vector<LaterRoot> roots;
+};
+
+// The reply to kLaterRootsPath.
+Result<std::string> ReportLaterRoots(Core& core, std::string_view request);
+
+// Asks every member. Fails if so many are silent that they may have all copies of a root. `needed`
+// are blobs of the ledger's versions, which are then not read.
+Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table, const BlobSet& needed);
+
+}  // namespace lacuna::origin
