@@ -11,5 +11,9 @@ a verdict would have been shorter, but would also have overruled ledgers, which 
 **Test.** `test_a_snapshot_of_the_lost_tiers_catalog_does_not_bring_back_lost_heads` in
 tests/e2e/test_restored_state.py.
 
-**Cost and limits.** An origin that starts on an empty disk beside that snapshot still believes it. Tables that 0.2.0
-restored have no mark.
+**An empty disk.** An origin that did not have the table still took the snapshot's versions, and the others then took
+them from it. Now a check that finds a new table in the catalog hears the other ledgers first, and leaves out a table
+which one of them has with a later mark. The test is `test_an_origin_on_an_empty_disk_does_not_believe_that_snapshot`.
+The rule of whom to wait for has not changed, and nor has its model, which has no restores.
+
+**Cost and limits.** Such a check asks the ledgers twice. Tables that 0.2.0 restored have no mark.

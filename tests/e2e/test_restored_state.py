@@ -286,3 +286,29 @@ def test_a_snapshot_of_the_lost_tiers_catalog_does_not_bring_back_lost_heads(
     wait_for_head(cluster, first)
     append(cluster, "t", 3)
     assert values(cluster, "t") == [1, 3]
+
+
+@pytest.mark.parametrize("went_on", [False, True])
+def test_an_origin_on_an_empty_disk_does_not_believe_that_snapshot(
+    make_cluster, append, folder, tmp_path, went_on
+):
+    cluster = make_cluster(origins=3)
+    head = append(cluster, "t", 1)
+    cluster.run("backup", folder)
+    append(cluster, "t", 2)
+    etcdctl(cluster.catalogs[0], "snapshot", "save", tmp_path / "snapshot")
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    if went_on:
+        head = append(cluster, "t", 3)
+    empty, *others = cluster.origins
+    for origin in others:
+        origin.stop()
+    empty.destroy()
+    replace_catalog(cluster, tmp_path / "snapshot")
+    empty.start()
+    wait_until(lambda: tier_status(cluster)[empty.address].get("awaited"), "its first check")
+    start_all(others)
+    wait_for_head(cluster, head)
+    append(cluster, "t", 4)
+    assert values(cluster, "t") == [1, *[3] * went_on, 4]

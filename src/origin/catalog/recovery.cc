@@ -30,10 +30,7 @@ Recovery::Recovery(const Parts& parts, StoreSession session, Roster vouched)
 
 Status Recovery::Run(bool has_moved) {
   evidence_.has_moved = has_moved;
-  LACUNA_TRY(ReadCatalog());
-  LACUNA_ASSIGN(const std::string process, store_.Process(session_));
-  evidence_.catalog_unbroken =
-      catalog_.vouched && std::ranges::count(catalog_.vouched->processes, process) > 0;
+  LACUNA_TRY(FirstReading());
   for (bool heard_enough = false;;) {
     LACUNA_TRY(FileRivals());
     // A hearing that ended before the loss was known, or under another roster, does not count.
@@ -56,10 +53,43 @@ Status Recovery::Run(bool has_moved) {
   return RollForward();
 }
 
+// Only a ledger that has a table can tell that the catalog's is from before a restore. So the
+// others are heard before a table that is new to this one is taken in, and passed on to them.
+Status Recovery::FirstReading() {
+  MutexLock lock(reading_);
+  LACUNA_ASSIGN(catalog_, ReadContents(store_, session_));
+  const auto is_new = [&](const auto& table) {
+    return table.second.head > 0 && ledger_.Of(table.first).state().head == 0;
+  };
+  const bool has_news = std::ranges::any_of(catalog_.summary.tables, is_new);
+  if (has_news) {
+    ledger_.Apply({{.roster = catalog_.summary.roster}});
+    peers_.SetRoster(ledger_.roster());
+  } else {
+    LACUNA_TRY(MergeCatalog(ledger_, peers_, store_, session_, catalog_));
+  }
+  lock.unlock();
+  LACUNA_ASSIGN(const std::string process, store_.Process(session_));
+  evidence_.catalog_unbroken =
+      catalog_.vouched && std::ranges::count(catalog_.vouched->processes, process) > 0;
+  if (!has_news) return {};
+  Hear();
+  LACUNA_TRY(Judge());
+  for (const auto& [address, summary] : summaries_) {
+    for (const auto& [table, state] : summary.tables) {
+      if (state.restored > catalog_.summary.StateOf(table).restored) outdated_.insert(table);
+    }
+  }
+  return ReadCatalog();
+}
+
 Status Recovery::ReadCatalog() {
   const MutexLock lock(reading_);
   LACUNA_ASSIGN(catalog_, ReadContents(store_, session_));
-  return MergeCatalog(ledger_, peers_, store_, session_, catalog_);
+  if (outdated_.empty()) return MergeCatalog(ledger_, peers_, store_, session_, catalog_);
+  Contents believed = catalog_;
+  believed.withheld.insert(outdated_.begin(), outdated_.end());
+  return MergeCatalog(ledger_, peers_, store_, session_, believed);
 }
 
 void Recovery::Hear() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,7 @@ class Recovery {
   uint64_t versions_restored() const { return restored_; }
 
  private:
+  Status FirstReading();
   Status ReadCatalog();
   void Hear();
   Status MergeHeard();
@@ -71,6 +73,7 @@ class Recovery {
   Evidence evidence_;
   Roster told_;                               // With which the last hearing began.
   std::map<std::string, Summary> summaries_;  // Of the other origins that were heard.
+  std::set<std::string> outdated_;            // Tables that the catalog has from before a restore.
   std::vector<std::string> awaited_;
   uint64_t restored_ = 0;
 };
