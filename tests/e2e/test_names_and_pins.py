@@ -286,6 +286,17 @@ def test_a_fetch_into_a_pin_waits_for_silent_origins_only_once(cluster):
     assert time.monotonic() - began < 9.5
 
 
+@pytest.mark.parametrize("name", ["trip", "t@1"])
+def test_queries_that_time_out_sooner_also_learn_that_the_origins_are_silent(cluster, name):
+    host, data = cluster.host, numbers(1)
+    publish(cluster, data)
+    host.run("fetch", SUM, "--pin=trip")
+    cluster.origin.pause()
+    wait_until(
+        lambda: host.query(SUM, "--timeout=3s", at=name).get("rows") == sum_of(data), "an answer"
+    )
+
+
 def test_a_pin_remembers_every_tag_of_its_version(cluster):
     token = publish(cluster, numbers(1))
     for name in ("one", "two"):

@@ -1,5 +1,7 @@
 #include "host/freshness/brief_asks.h"
 
+#include <algorithm>
+
 namespace lacuna::host {
 namespace {
 
@@ -13,38 +15,47 @@ constexpr Duration kListenPause = std::chrono::seconds(1);
 
 void BriefAsks::NoteAnswer() {
   hasty_until_ = Deadline::min();
-  offline_ = false;
+  offline_from_ = Deadline::max();
 }
 
-void BriefAsks::ListenForOrigins() {
+void BriefAsks::ListenForOrigins(Deadline offline_from) {
   const MutexLock lock(mutex_);
-  if (offline_) return;
+  if (offline_from_.load() <= offline_from) return;
   listening_.reset();
-  offline_ = true;
+  offline_from_ = offline_from;
   listening_ = std::make_unique<BackgroundJob>([this](const std::stop_token& stop) {
     do {
       if (tier_.Tables({.stop = stop}).ok()) NoteAnswer();
-    } while (offline_ && SleepFor(Jitter(kListenPause), stop));
+    } while (offline_from_.load() != Deadline::max() && SleepFor(Jitter(kListenPause), stop));
   });
 }
 
 Status BriefAsks::Run(const std::stop_token& stop,
                       const std::function<Status(const net::Limit&)>& ask, Stake stake) {
   const bool decides = stake == Stake::kVersion;
-  const bool hasty = offline_ || (!decides && Clock::now() < hasty_until_.load());
-  const Duration patience = decides ? kConfirmTimeout : kPatience;
+  const Deadline began = Clock::now();
+  const bool hasty = began >= offline_from_.load() || (!decides && began < hasty_until_.load());
+  const Deadline patience_ends = began + (decides ? kConfirmTimeout : kPatience);
   // Given a deadline, the tier would go on trying origins that refuse connections until then.
   std::stop_source give_up;
   const std::stop_callback cancel(stop, [&give_up] { give_up.request_stop(); });
   const BackgroundJob timer([&](const std::stop_token& answered) {
-    if (SleepFor(hasty ? kHastyPatience : patience, answered)) give_up.request_stop();
+    while (SleepFor(kHastyPatience, answered)) {
+      if (hasty || Clock::now() >= std::min(patience_ends, offline_from_.load())) {
+        give_up.request_stop();
+        return;
+      }
+    }
   });
   Status status = ask({.stop = give_up.get_token()});
   if (status.ok()) NoteAnswer();
-  if (status.ok() || status.error().code != Code::kCancelled || stop.stop_requested())
+  if (status.ok() || status.error().code != Code::kCancelled) return status;
+  if (stop.stop_requested()) {
+    if (decides) ListenForOrigins(After(kConfirmTimeout));
     return status;
+  }
   if (!hasty) hasty_until_ = After(kHastyFor);
-  if (!hasty && decides) ListenForOrigins();
+  if (!hasty && decides) ListenForOrigins(Clock::now());
   return Fail(Code::kUnavailable, Reason::kTimeout, "no origin answered in time");
 }
 

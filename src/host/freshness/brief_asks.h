@@ -28,7 +28,8 @@ class BriefAsks {
     // origins have just been silent.
     kDetail,
     // It can, so it waits as long as a head check. After that much silence it is hasty, but only
-    // until a question that it keeps asking in the background has been answered.
+    // until a question that it keeps asking in the background has been answered. If a query gives
+    // up sooner, the silence of that question counts.
     kVersion,
   };
 
@@ -50,11 +51,11 @@ class BriefAsks {
  private:
   Status Run(const std::stop_token& stop, const std::function<Status(const net::Limit&)>& ask,
              Stake stake);
-  void ListenForOrigins();
+  void ListenForOrigins(Deadline offline_from);
 
   net::Tier& tier_;
   std::atomic<Deadline> hasty_until_ = Deadline::min();
-  std::atomic<bool> offline_ = false;
+  std::atomic<Deadline> offline_from_ = Deadline::max();  // Unless an origin answers first.
   Mutex mutex_;
   std::unique_ptr<BackgroundJob> listening_ LACUNA_GUARDED_BY(mutex_);
 };
