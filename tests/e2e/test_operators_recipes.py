@@ -95,7 +95,10 @@ def replace_a_dead_machine(site):
     for name in ("origin-3", "etcd-3"):
         site.nodes.pop(name).destroy()
     assert site.years() == [2025]
+    machines, neighbour = site.folder / "machines.txt", f"# desk-3 host {NETWORK}.30\n"
+    machines.write_text(machines.read_text() + neighbour)
     site.shell(recipe("docs/origins.md", "Replace a dead machine"))
+    assert machines.read_text().endswith(neighbour)
     site.start("etcd-4")
     site.start("origin-4")
     page = (ROOT / "docs/origins.md").read_text()
@@ -105,6 +108,8 @@ def replace_a_dead_machine(site):
         site.nodes[f"origin-{number}"].stop()
         site.start(f"origin-{number}")
         site.wait_until_ok()
+    site.shell(re.search(r"Take the flag out again with `(.*?)`", page)[1])
+    site.copy_bundle("etcd-4", "catalog")
     assert "3 of 3 etcd members up" in site.shell("lacuna cluster status")
     site.publish(2026)
 
@@ -116,6 +121,16 @@ def replace_a_dead_machine(site):
     site.start("etcd-1")
     site.start("origin-1")
     site.wait_until_ok()
+
+
+def lose_the_catalog(site):
+    members = [name for name in site.nodes if name.startswith("etcd")]
+    for name in members:
+        site.nodes[name].destroy()
+    for name in members:
+        site.start(name)
+    site.wait_until_ok()
+    wait_until(lambda: site.years() == [2025, 2026], "an answer")
 
 
 def keep_only_recent_rows(site):
@@ -168,5 +183,6 @@ def test_a_cluster_from_the_archive_through_each_recipe(tmp_path, minio):
         )
 
         replace_a_dead_machine(site)
+        lose_the_catalog(site)
         keep_only_recent_rows(site)
         restore_from_a_bucket(site, minio)
