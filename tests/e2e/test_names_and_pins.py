@@ -292,9 +292,9 @@ def test_queries_that_time_out_sooner_also_learn_that_the_origins_are_silent(clu
     publish(cluster, data)
     host.run("fetch", SUM, "--pin=trip")
     cluster.origin.pause()
-    wait_until(
-        lambda: host.query(SUM, "--timeout=3s", at=name).get("rows") == sum_of(data), "an answer"
-    )
+    line = ("query", SUM, "--timeout=3s", f"--at={name}")
+    wait_until(lambda: host.run(*line, check=False).returncode == 0, "an answer in time")
+    assert host.rows(SUM, at=name) == sum_of(data)
 
 
 def test_a_pin_remembers_every_tag_of_its_version(cluster):
