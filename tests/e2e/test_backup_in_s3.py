@@ -238,6 +238,18 @@ def test_a_delete_that_arrives_late_harms_no_later_backup(cluster, vault, append
         assert values(cluster, "t") == [1, 2]
 
 
+def test_the_leftover_of_a_prune_that_was_cut_short_is_not_read(cluster, vault, append):
+    append("t", 1)
+    vault.run("backup")
+    (leftover,) = vault.names(".file")
+    vault.put("backup.doomed", f"{leftover}\n".encode())
+    vault.put(leftover, bytes(len(vault.read(leftover))))
+    assert [vault.copied("backup", "--verify") for _ in range(2)] == [{"t": 1}, {"t": 0}]
+    lose_tier(cluster)
+    vault.run("restore")
+    assert values(cluster, "t") == [1]
+
+
 def test_an_index_that_arrives_late_replaces_no_later_one(cluster, vault, append):
     append("t", 1)
     late = []

@@ -13,7 +13,7 @@
 
 namespace lacuna::publish {
 
-// The place must be locked. Only the const methods are thread-safe.
+// To remove, the place must be locked. Only the const methods are thread-safe.
 class Deletions {
  public:
   // Reads which names earlier backups have doomed.

@@ -29,9 +29,10 @@ std::string NameOf(const std::string& table, const net::BlobId& blob) {
 
 // See deletions.h.
 template <typename Got>
-Result<Got> UnderAnyName(BackupPlace& place, Result<Got> (BackupPlace::*get)(const std::string&),
+Result<Got> UnderAnyName(BackupPlace& place, const Deletions& deletions,
+                         Result<Got> (BackupPlace::*get)(const std::string&),
                          const std::string& table, const net::BlobId& blob) {
-  Result<Got> got = (place.*get)(NameOf(table, blob));
+  Result<Got> got = (place.*get)(deletions.NameToWrite(NameOf(table, blob)));
   if (got || got.error().code != Code::kNotFound) return got;
   LACUNA_ASSIGN(std::vector<std::string> names, place.List(FolderOf(table)));
   std::erase_if(names, [first = BaseName(blob)](const std::string& name) {
@@ -93,10 +94,12 @@ Result<BackupFolder> BackupFolder::OpenToWrite(BackupPlace& place) {
                 place.where());
   }
   LACUNA_TRY(place.Lock());
+  return OpenToRead(place);
+}
+
+Result<BackupFolder> BackupFolder::OpenToRead(BackupPlace& place) {
   LACUNA_ASSIGN(Deletions deletions, Deletions::Load(place));
-  BackupFolder folder(place);
-  folder.deletions_ = std::make_shared<Deletions>(std::move(deletions));
-  return folder;
+  return BackupFolder(place, std::make_shared<Deletions>(std::move(deletions)));
 }
 
 Result<BackupIndex> BackupFolder::ReadIndex() const {
@@ -135,7 +138,7 @@ Result<std::set<net::BlobId>> BackupFolder::ListBlobs(const std::string& table) 
   LACUNA_ASSIGN(const std::vector<std::string> names, place_->List(FolderOf(table)));
   std::set<net::BlobId> blobs;
   for (const std::string& name : names) {
-    if (deletions_ && deletions_->IsDoomed(FolderOf(table) + "/" + name)) continue;
+    if (deletions_->IsDoomed(FolderOf(table) + "/" + name)) continue;
     const auto digest = Digest::FromHex(name.substr(0, name.find('.')));
     for (const net::BlobKind kind : {net::BlobKind::kPage, net::BlobKind::kFile}) {
       if (digest && FirstNameOf(name) == BaseName({kind, *digest})) blobs.insert({kind, *digest});
@@ -146,7 +149,8 @@ Result<std::set<net::BlobId>> BackupFolder::ListBlobs(const std::string& table) 
 
 Result<std::string> BackupFolder::ReadPage(const std::string& table, const Digest& id) const {
   const net::BlobId blob{net::BlobKind::kPage, id};
-  LACUNA_ASSIGN(std::string bytes, UnderAnyName(*place_, &BackupPlace::Read, table, blob));
+  LACUNA_ASSIGN(std::string bytes,
+                UnderAnyName(*place_, *deletions_, &BackupPlace::Read, table, blob));
   if (Sha256(bytes) == id) return bytes;
   return Fail(Code::kCorrupt, Reason::kDamagedBackup, "{} is damaged", PathOf(table, blob));
 }
@@ -189,7 +193,7 @@ Result<std::vector<std::string>> BackupFolder::MendPages(
 }
 
 Result<FetchedFile> BackupFolder::OpenFile(const std::string& table, const Digest& id) const {
-  return UnderAnyName(*place_, &BackupPlace::Open, table, {net::BlobKind::kFile, id});
+  return UnderAnyName(*place_, *deletions_, &BackupPlace::Open, table, {net::BlobKind::kFile, id});
 }
 
 Status BackupFolder::WriteBlob(const std::string& table, const net::BlobId& blob, uint64_t size,

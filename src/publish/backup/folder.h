@@ -53,7 +53,7 @@ class BackupFolder {
   // Makes the folder if need be, and locks it. Refuses one that holds other things.
   static Result<BackupFolder> OpenToWrite(BackupPlace& place);
   // Needs no right to write.
-  static BackupFolder OpenToRead(BackupPlace& place) { return BackupFolder(place); }
+  static Result<BackupFolder> OpenToRead(BackupPlace& place);
 
   // Fails with kNotFound (not_a_backup) if no backup to it has finished.
   Result<BackupIndex> ReadIndex() const;
@@ -78,7 +78,8 @@ class BackupFolder {
   Status Prune(const std::string& table, const Blobs& needed) const;
 
  private:
-  explicit BackupFolder(BackupPlace& place) : place_(&place) {}
+  BackupFolder(BackupPlace& place, std::shared_ptr<Deletions> deletions)
+      : place_(&place), deletions_(std::move(deletions)) {}
 
   Result<std::string> ReadPage(const std::string& table, const Digest& id) const;
   Result<std::vector<std::string>> MendPages(const std::string& table, std::span<const Digest> ids,
@@ -86,7 +87,7 @@ class BackupFolder {
                                              const std::set<net::BlobId>& present) const;
 
   BackupPlace* place_;
-  std::shared_ptr<Deletions> deletions_;  // If it is open to write.
+  std::shared_ptr<Deletions> deletions_;
 };
 
 // Whether the error says that a blob is absent or damaged, and not that it can't be reached.

@@ -265,7 +265,7 @@ Status CheckLatestIsThere(net::Tier& tier, const format::Token& restored, uint64
 Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
                                          const std::vector<std::string>& tables,
                                          const Workspace& workspace) {
-  const BackupFolder folder = BackupFolder::OpenToRead(place);
+  LACUNA_ASSIGN(const BackupFolder folder, BackupFolder::OpenToRead(place));
   LACUNA_ASSIGN(BackupIndex index, folder.ReadIndex());
   for (const std::string& table : tables) {
     if (index.tables.contains(table)) continue;
