@@ -101,3 +101,18 @@ def test_a_query_whose_chunks_leave_no_room_to_spill_reads_them_in_parts(make_cl
     sql = "SELECT count(*) FROM (SELECT v, count(*) FROM t WHERE v % 8 = 0 GROUP BY v)"
     values = pq.read_table(tmp_path / "t.parquet")["v"].to_numpy()
     assert cluster.host.rows(sql) == [[len(np.unique(values[values % 8 == 0]))]]
+
+
+def test_a_query_does_not_wait_for_the_room_that_its_own_spill_has(make_cluster, tmp_path):
+    cluster = make_cluster(memory_limit="400M", threads=2, reuse=False, disk_budget="200M")
+    noise_table(cluster, tmp_path, 12_000_000)
+    cluster.host.run("fetch", "FROM t", "--pin=half")
+    columns = np.random.default_rng(1).integers(0, 1 << 60, (3, 4_400_000))
+    path = tmp_path / "u.parquet"
+    pq.write_table(pa.table(dict(zip("abc", columns, strict=True))), path, row_group_size=50_000)
+    cluster.publish("u", path)
+    sql = "SELECT count(*) FROM (SELECT a, b, c, count(*) FROM u GROUP BY ALL)"
+    assert cluster.host.query(sql)["reason"] in ("out_of_memory", "over_budget")
+    # A vain wait takes 5 s. Only the first wave that finds no room may make one.
+    ended = json.loads(cluster.host.run("ps", "--ended=1", "--json").stdout)["ended"]
+    assert ended[0]["time"]["room"] < 15

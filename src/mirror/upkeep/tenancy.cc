@@ -122,7 +122,9 @@ Tenancy::Outcome Tenancy::AwaitRoom(Seat& seat, Error refusal) {
                           : Attempt(seat);
     if (!LacksRoom(outcome)) return outcome;
     refusal = outcome.error();
-    const bool hopeless = !others.own_in_use && (reservations_ == 0 || overdue) &&
+    // The query's own spill can't end before the query does.
+    const bool others_reserve = reservations_ > spillers_.count(seat.tenant_.number);
+    const bool hopeless = !others.own_in_use && (!others_reserve || overdue) &&
                           !(seat.tenant_.waits_for_spill && SpillWillEndLocked());
     if (take_all && others.staying == 0 && alone && hopeless) return refusal;
 

@@ -138,6 +138,12 @@ TEST_F(TenancyTest, WaitCanBeCancelledAndFootersNeverWait) {
   EXPECT_EQ(began.get().error().code, Code::kCancelled);
 }
 
+TEST_F(TenancyTest, QueryIsRefusedAtOnceIfOnlyItsOwnSpillIsInTheWay) {
+  const Tenant tenant;
+  const auto spill = mirror_->Reserve(kBudget - mirror_->usage().used_bytes, tenant.number).value();
+  EXPECT_EQ(Fill(0).Begin(*mirror_, tenant).error().reason, Reason::kOverBudget);
+}
+
 TEST_F(TenancyTest, FetchWaitsForAnotherQuerysSpillButNotForItsOwn) {
   options_.room_wait = {};
   Restart();

@@ -116,13 +116,15 @@ void WaveQueue::StartFirst() {
   while (waits_for_laggards_ && !waiting_.empty() && !HasStarted() && !HasShareLeft()) {
     waits_for_laggards_ = FinishOne(0) || AwaitRelease(kLagWaitMax);
   }
-  for (uint64_t bytes_max = query_.series_fill_bytes(); !waiting_.empty() && !HasStarted();) {
+  // Or else the next wave would wait for the room of one that only this queue can let go of.
+  if (tight_bytes_max_) FinishAll();
+  while (!waiting_.empty() && !HasStarted()) {
+    const uint64_t bytes_max = tight_bytes_max_.value_or(query_.series_fill_bytes());
     const Status status = StartOne(bytes_max);
-    if (!IsOverBudget(status)) query_.Check(status);
-    // Otherwise the query's other fills have the room.
+    // Otherwise the query's other fills, or its spill, have the room.
     if (status.ok() || FinishOne(0)) continue;
     if (bytes_max > BytesOf(waiting_.front())) {
-      bytes_max /= 2;
+      tight_bytes_max_ = bytes_max / 2;
     } else if (!AwaitRelease(kReleaseWaitMax)) {
       query_.Check(status);
     }
@@ -132,7 +134,7 @@ void WaveQueue::StartFirst() {
 // It starts one at most, since Next may be waiting for that.
 bool WaveQueue::StartAhead() {
   const MutexLock starting(starting_);
-  if (waiting_.empty() || !HasShareLeft()) return false;
+  if (waiting_.empty() || tight_bytes_max_ || !HasShareLeft()) return false;
   const uint64_t bytes_max = query_.series_fill_bytes();
   uint64_t bytes = BytesOf(waiting_.front());
   {
@@ -140,9 +142,7 @@ bool WaveQueue::StartAhead() {
     for (const Started& started : started_) bytes += started.bytes;
     if (started_.size() >= kWavesAhead || bytes > kWavesAhead * bytes_max) return false;
   }
-  const Status status = StartOne(bytes_max);
-  if (!IsOverBudget(status)) query_.Check(status);
-  return status.ok();
+  return StartOne(bytes_max).ok();
 }
 
 Status WaveQueue::StartOne(uint64_t bytes_max) {
@@ -154,7 +154,13 @@ Status WaveQueue::StartOne(uint64_t bytes_max) {
     bytes += more;
     row_groups.push_back(row_group);
   }
-  LACUNA_ASSIGN(auto fill, query_.TryStartFill(ListNeeds(shape_, row_groups)));
+  auto outcome = query_.TryStartFill(ListNeeds(shape_, row_groups));
+  if (IsOverBudget(outcome.status())) {
+    tight_bytes_max_ = bytes_max;
+    return outcome.status();
+  }
+  query_.Check(outcome.status());
+  std::shared_ptr<SharedFill> fill = *std::move(outcome);
   waiting_.erase(waiting_.begin(), waiting_.begin() + std::ssize(row_groups));
   on_disk_.push_back({fill, bytes});
   const MutexLock lock(mutex_);

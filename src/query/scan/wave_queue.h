@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/clock.h"
@@ -52,6 +53,7 @@ class WaveQueue {
   bool HasStarted();
   void StartFirst() LACUNA_REQUIRES(starting_);
   bool StartAhead();
+  // Fails only for lack of room, and throws any other error.
   Status StartOne(uint64_t bytes_max) LACUNA_REQUIRES(starting_);
   bool FinishOne(size_t waves_left);
   bool ForgetReleased() LACUNA_REQUIRES(starting_);
@@ -68,6 +70,8 @@ class WaveQueue {
   std::deque<RowGroup> waiting_ LACUNA_GUARDED_BY(starting_);
   std::vector<OnDisk> on_disk_ LACUNA_GUARDED_BY(starting_);
   bool waits_for_laggards_ LACUNA_GUARDED_BY(starting_) = true;
+  // Set once a wave has found no room. From then on none is larger, and none is started ahead.
+  std::optional<uint64_t> tight_bytes_max_ LACUNA_GUARDED_BY(starting_);
 
   Mutex mutex_;  // Taken after `starting_`, and never held across a call of the source.
   std::deque<Started> started_ LACUNA_GUARDED_BY(mutex_);
