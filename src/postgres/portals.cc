@@ -17,6 +17,7 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "host/output/formats.h"
+#include "postgres/arrows.h"
 #include "postgres/catalog.h"
 #include "postgres/spelling.h"
 #include "query/postgres/zone_names.h"
@@ -150,7 +151,7 @@ Result<Json> Portals::RequestFor(const std::string& sql) {
   Json request = {{"dialect", "postgres"},
                   {"integer_division", settings.Get("lacuna.integer_division")},
                   {"now_micros", start.time_since_epoch().count()}};
-  LACUNA_ASSIGN(request["sql"], RespellTypes(sql));
+  LACUNA_ASSIGN(request["sql"], RespellTypes(RespellArrows(std::string(sql))));
   LACUNA_ASSIGN(request["time_zone"], query::postgres::EngineZone(settings.Get("timezone")));
   if (const std::string limit = settings.Get("lacuna.fetch_limit"); !limit.empty())
     request["fetch_limit"] = limit;

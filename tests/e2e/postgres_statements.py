@@ -221,6 +221,9 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT day, day::text, (day - DATE '2027-03-01')::text FROM t JOIN (SELECT TIMESTAMP '2027-03-14' AS day) d USING (day)
     WITH s AS (SELECT * FROM t JOIN (SELECT 3.0 AS id) v USING (id)) SELECT id / 2 FROM s
     SELECT id, grouping(id), count(*) FROM t JOIN (VALUES (1::int8), (2)) v (id) USING (id) GROUP BY ROLLUP (id) ORDER BY id
+    SELECT j->'a' IS NULL, j->'z' IS NOT NULL AND true, true AND j->>'s' = 'A', NOT j->>'s' = 'B', 'A' = j->>'s', j->>'a' || 'x', j->'l'->>-1, j->'l'->>0 + 1, '->' FROM (SELECT '{"a": 4, "s": "A", "l": [7, 8]}'::json AS j) s WHERE 1 = 1 AND j -> 'a' IS NOT NULL
+    SELECT DISTINCT substring('abc', floor(random() * 3)::int, 2), upper(CASE WHEN random() < .5 THEN 'ß' ELSE 'a' END) FROM generate_series(1, 5000) ORDER BY 1, 2
+    SELECT floor(random() * 2) FROM generate_series(1, 500) GROUP BY floor(random() * 2) ORDER BY 1
     SELECT * FROM (SELECT 1 AS id, 2 AS id, 3 AS id_1) s
     SELECT s.*, 0 FROM (SELECT * FROM (SELECT count(*), count(size), 1, 2 FROM t) u) s
     WITH s AS (SELECT * FROM t a JOIN t b ON a.id = b.id + 1) SELECT * FROM s, (SELECT 1 AS id) u ORDER BY 1

@@ -45,6 +45,22 @@ std::optional<LogicalType> Wider(const std::optional<LogicalType>& own,
   return common.id() != own->id() ? std::optional(common) : std::nullopt;
 }
 
+// The engine gives a table macro no name, and it can't be told from a function until it is bound.
+bool IsKnownByName(duck::TableRef& table) {
+  const std::string name = NameInQuery(table);
+  if (!table.alias.empty() || table.type != TableReferenceType::TABLE_FUNCTION)
+    return !name.empty();
+  return name == "generate_series" || name == "range" || name == "unnest";
+}
+
+// That of a struct gives a column for each field.
+bool HasUnnest(duck::QueryNode& query) {
+  bool found = false;
+  const auto look = [&](Parsed& part) { found = found || AsCall(*part, "unnest") != nullptr; };
+  Visitor{.before = look}.Visit(query);
+  return found;
+}
+
 bool KeepsOnlyLeft(const duck::JoinRef& join) {
   return join.type == JoinType::SEMI || join.type == JoinType::ANTI;
 }
@@ -97,6 +113,11 @@ bool Merges(const duck::JoinRef& join) {
           (join.ref_type == JoinRefType::REGULAR && !join.using_columns.empty()));
 }
 
+bool KeepsAllColumns(const duck::JoinRef& join) {
+  return !KeepsOnlyLeft(join) && join.ref_type != JoinRefType::NATURAL &&
+         join.using_columns.empty();
+}
+
 const OfferedColumn* FindColumn(const OfferedColumns& columns, const std::string& name) {
   const auto found = std::ranges::find_if(
       columns, [&](const OfferedColumn& one) { return StringUtil::CIEquals(one.name, name); });
@@ -119,12 +140,15 @@ const std::optional<OfferedColumns>& Relations::ColumnsOf(duck::TableRef& from,
   return known_[&from] = std::move(columns);
 }
 
+std::string Relations::NameFor(duck::TableRef& table) {
+  if (!IsKnownByName(table)) table.alias = std::format("__from_{}", ++names_given_);
+  return NameInQuery(table);
+}
+
 Parsed Relations::ReferenceTo(const OfferedColumn& column) {
   duck::vector<Parsed> parts;
-  for (duck::TableRef* table : column.tables) {
-    if (NameInQuery(*table).empty()) table->alias = std::format("__from_{}", ++names_given_);
-    parts.push_back(duck::make_uniq<duck::ColumnRefExpression>(column.name, NameInQuery(*table)));
-  }
+  for (duck::TableRef* table : column.tables)
+    parts.push_back(duck::make_uniq<duck::ColumnRefExpression>(column.name, NameFor(*table)));
   Parsed value = parts.size() == 1 ? std::move(parts[0])
                                    : duck::make_uniq<duck::OperatorExpression>(
                                          duck::ExpressionType::OPERATOR_COALESCE, std::move(parts));
@@ -139,7 +163,7 @@ std::optional<LogicalType> Relations::TypeOf(const OfferedColumn& column, const 
   for (duck::TableRef* table : column.tables) {
     const std::optional<OfferedColumns>& own = ColumnsOf(*table, with);
     const std::optional<Bound>& bound = AskBinder(*table, with);
-    if (!own || !bound) return std::nullopt;
+    if (!own || !bound || own->size() != bound->types.size()) return std::nullopt;
     const LogicalType& one = bound->types[FindColumn(*own, column.name) - own->data()];
     type = type ? Wider(type, one).value_or(*type) : one;
   }
@@ -154,11 +178,14 @@ std::optional<OfferedColumns> Relations::Join(duck::JoinRef& join, const WithIte
   OfferedColumns columns;
   for (const std::string& name : SharedNames(join, *left, *right)) {
     OfferedColumn other = TakeShared(*right, name);
-    // An ASOF join is Lacuna's own, and leaves the left side's column in its place.
-    if (!Merges(join)) continue;
-    OfferedColumn& merged = columns.emplace_back(TakeShared(*left, name));
+    const OfferedColumn* own = FindColumn(*left, name);
+    // An ASOF join is Lacuna's own, and leaves the column in its place on the left side.
+    OfferedColumn& merged = Merges(join) || own == nullptr
+                                ? columns.emplace_back(TakeShared(*left, name))
+                                : (*left)[own - left->data()];
     if (join.type == JoinType::RIGHT) std::swap(merged, other);
-    if (auto wider = Wider(TypeOf(merged, with), TypeOf(other, with))) merged.widened = wider;
+    if (auto wider = Merges(join) ? Wider(TypeOf(merged, with), TypeOf(other, with)) : std::nullopt)
+      merged.widened = wider;
     if (join.type == JoinType::OUTER)
       std::ranges::copy(other.tables, std::back_inserter(merged.tables));
   }
@@ -172,13 +199,16 @@ Relations::Names Relations::NamesOf(duck::TableRef& table, const WithItem* with)
   if (table.type == TableReferenceType::EXPRESSION_LIST)
     return table.Cast<duck::ExpressionListRef>().expected_names;
   if (table.type == TableReferenceType::SUBQUERY) {
-    Names names = NamesOf(*table.Cast<duck::SubqueryRef>().subquery->node, with);
+    duck::QueryNode& query = *table.Cast<duck::SubqueryRef>().subquery->node;
+    if (HasUnnest(query) && AskBinder(table, with)) return BoundNames(table, with);
+    Names names = NamesOf(query, with);
     if (names) return Renamed(std::move(names), table.column_name_alias);
   } else if (table.type == TableReferenceType::BASE_TABLE) {
     const auto& named = table.Cast<duck::BaseTableRef>();
     for (const WithItem* one = with; one != nullptr && named.schema_name.empty();
          one = one->outer) {
       if (!StringUtil::CIEquals(one->item.ctename, named.table_name)) continue;
+      if (HasUnnest(*one->item.query) && AskBinder(table, with)) return BoundNames(table, with);
       Names names = Renamed(NamesOf(*one->item.query, one->outer), one->item.aliases);
       return names ? Renamed(std::move(names), table.column_name_alias) : BoundNames(table, with);
     }

@@ -36,6 +36,8 @@ std::string NameInQuery(duck::TableRef& table);
 std::vector<duck::TableRef*> TablesIn(duck::TableRef& from);
 // Whether it merges columns, as PostgreSQL's joins with USING or NATURAL do.
 bool Merges(const duck::JoinRef& join);
+// Whether its columns are just those of its left side, and then those of its right.
+bool KeepsAllColumns(const duck::JoinRef& join);
 const OfferedColumn* FindColumn(const OfferedColumns& columns, const std::string& name);
 
 // It remembers its answers, so the statement's tables must outlive it.
@@ -46,8 +48,9 @@ class Relations {
   // Empty if only the binder could tell, and it would need the query around them.
   const std::optional<OfferedColumns>& ColumnsOf(duck::TableRef& from, const WithItem* with);
 
-  // An expression that means this column whatever aliases the query has. It gives a table without a
-  // name one.
+  // The name by which the engine knows a table that is no join. It gives it one if need be.
+  std::string NameFor(duck::TableRef& table);
+  // An expression that means this column whatever aliases the query has.
   Parsed ReferenceTo(const OfferedColumn& column);
 
  private:

@@ -12,6 +12,7 @@
 #include "duckdb/parser/parser.hpp"
 #include "duckdb/parser/query_node/select_node.hpp"
 #include "duckdb/parser/tableref/table_function_ref.hpp"
+#include "query/postgres/draws.h"
 #include "query/postgres/estimates.h"
 #include "query/postgres/formulas.h"
 #include "query/postgres/numeric.h"
@@ -238,17 +239,11 @@ class Rewriter {
     if (IsSubscript(expression)) NoteInnerSubscript(expression.Cast<duck::OperatorExpression>());
     if (expression.GetExpressionClass() == ExpressionClass::CAST)
       CheckCastOfByte(expression.Cast<duck::CastExpression>());
-    if (expression.GetExpressionClass() == ExpressionClass::STAR)
-      inner_.insert(expression.Cast<duck::StarExpression>().expr.get());
     if (expression.GetExpressionClass() != ExpressionClass::FUNCTION) return;
     auto& call = expression.Cast<duck::FunctionExpression>();
     if (call.children.empty()) return;
     if (call.function_name == "round" || call.function_name == "unnest")
       wrapped_.emplace(call.children[0].get(), call.function_name);
-    if (call.children.size() > 1 && TakesLambda(call.function_name) &&
-        call.children[1]->GetExpressionClass() == ExpressionClass::LAMBDA) {
-      inner_.insert(call.children[1].get());
-    }
   }
 
   void NoteInnerSubscript(const duck::OperatorExpression& outer) {
@@ -320,11 +315,6 @@ class Rewriter {
         if (window.function_name == "ntile") return RuleCall("as count", ListOf(window.Copy()));
         return Aggregate(window, window.function_name);
       }
-      case ExpressionClass::LAMBDA: {  // as which JSON's -> is parsed
-        auto& arrow = expression.Cast<duck::LambdaExpression>();
-        if (is_inner || arrow.syntax_type == duck::LambdaSyntaxType::LAMBDA_KEYWORD) return nullptr;
-        return RuleCall("json ->", ListOf(std::move(arrow.lhs), std::move(arrow.expr)));
-      }
       case ExpressionClass::FUNCTION:
         return Function(expression.Cast<duck::FunctionExpression>(), in_unnest);
       default:
@@ -390,7 +380,8 @@ class Rewriter {
     if (name == "string_agg" && call.children.size() == 2) ApplyRule("as joiner", call.children[1]);
     if (word == "percentile_disc" && NeedsFloatRank(call)) return DiscretePercentile(call);
     if (word == "unnest" && call.children.size() == 1) ApplyRule("as flat", call.children[0]);
-    if (name == "->>") name = "json ->>";
+    // See postgres/arrows.h.
+    if (name == "*>" || name == "*>>") name = "json -" + name.substr(1);
     if (word == "extract") name = word;
     if (name == "regexp_full_match" && word != name)
       name = word == "~" || word == "!" ? "regex match" : "similar to";
@@ -407,12 +398,16 @@ class Rewriter {
   const std::string_view sql_;
   // The first arguments of round and unnest, until they are rewritten.
   std::map<const duck::ParsedExpression*, std::string> wrapped_;
-  // Likewise, subscripts that another follows, and lambdas.
+  // Likewise, subscripts that another follows.
   std::set<const duck::ParsedExpression*> inner_;
 };
 
 }  // namespace
 
-void Rewrite(duck::QueryNode& query, std::string_view sql) { Rewriter(sql).Run(query); }
+void Rewrite(duck::QueryNode& query, std::string_view sql) {
+  MarkDraws(query);
+  Rewriter(sql).Run(query);
+  UnmarkLoneDraws(query);
+}
 
 }  // namespace lacuna::query::postgres

@@ -156,38 +156,56 @@ class Resolver {
     }
   }
 
-  // Null if the engine would give the star the same columns and names.
-  const OfferedColumns* ColumnsOfStar(const duck::ParsedExpression& item, const Scope& scope,
-                                      bool has_marks) {
+  // Empty if the engine would give the star the same columns and names.
+  duck::vector<Parsed> SpelledOut(const duck::ParsedExpression& item, const Scope& scope,
+                                  bool has_marks) {
     const duck::StarExpression* star = AsPlainStar(item);
     if (star == nullptr && has_marks && HasStar(item))
       throw duck::NotImplementedException("beside an outer join's whole row, write a plain *");
-    if (star == nullptr) return nullptr;
+    if (star == nullptr) return {};
     duck::TableRef* source =
         star->relation_name.empty() ? &scope.from : FindTable(scope.from, star->relation_name);
-    if (source == nullptr) return nullptr;
-    if (has_marks || HasMergingJoin(*source)) return &MustKnow(*source, scope.with);
-    if (!MayRepeatNames(*source, scope.with)) return nullptr;
-    const auto& columns = relations_.ColumnsOf(*source, scope.with);
-    const auto is_renamed = [](const OfferedColumn& column) { return column.name != column.label; };
-    return columns && std::ranges::any_of(*columns, is_renamed) ? &*columns : nullptr;
+    duck::vector<Parsed> items;
+    if (source != nullptr &&
+        (has_marks || HasMergingJoin(*source) || RepeatsNames(*source, scope.with))) {
+      AddColumns(*source, scope.with, items);
+    }
+    return items;
   }
 
-  void SpellOutStars(duck::SelectNode& select, const Scope& scope, bool has_marks) {
-    // All are looked up first, since that may copy this very query, if it is recursive.
-    std::vector<const OfferedColumns*> columns;
-    for (const Parsed& item : select.select_list)
-      columns.push_back(ColumnsOfStar(*item, scope, has_marks));
-    duck::vector<Parsed> items;
-    for (size_t i = 0; i < columns.size(); ++i) {
-      if (columns[i] == nullptr) {
-        items.push_back(std::move(select.select_list[i]));
-        continue;
-      }
-      for (const OfferedColumn& column : *columns[i]) {
+  bool RepeatsNames(duck::TableRef& from, const WithItem* with) {
+    if (!MayRepeatNames(from, with)) return false;
+    const auto& columns = relations_.ColumnsOf(from, with);
+    const auto is_renamed = [](const OfferedColumn& column) { return column.name != column.label; };
+    return columns && std::ranges::any_of(*columns, is_renamed);
+  }
+
+  // A table that reads the query around it may have unknown columns, and then keeps a star.
+  void AddColumns(duck::TableRef& from, const WithItem* with, duck::vector<Parsed>& items) {
+    const bool is_known = relations_.ColumnsOf(from, with).has_value();
+    auto* join = from.type == TableReferenceType::JOIN ? &from.Cast<duck::JoinRef>() : nullptr;
+    if (!is_known && join == nullptr && !marks_.contains(&from)) {
+      items.push_back(duck::make_uniq<duck::StarExpression>(relations_.NameFor(from)));
+    } else if (!is_known && join != nullptr && KeepsAllColumns(*join)) {
+      AddColumns(*join->left, with, items);
+      AddColumns(*join->right, with, items);
+    } else {
+      for (const OfferedColumn& column : MustKnow(from, with)) {
         items.push_back(relations_.ReferenceTo(column));
         if (items.back()->GetName() != column.label) items.back()->SetAlias(column.label);
       }
+    }
+  }
+
+  void SpellOutStars(duck::SelectNode& select, const Scope& scope, bool has_marks) {
+    // The list stays whole meanwhile, since looking up columns copies a recursive query.
+    std::vector<duck::vector<Parsed>> spelled;
+    for (const Parsed& item : select.select_list)
+      spelled.push_back(SpelledOut(*item, scope, has_marks));
+    duck::vector<Parsed> items;
+    for (size_t i = 0; i < spelled.size(); ++i) {
+      if (spelled[i].empty()) items.push_back(std::move(select.select_list[i]));
+      std::ranges::move(spelled[i], std::back_inserter(items));
     }
     select.select_list = std::move(items);
   }
@@ -213,12 +231,9 @@ class Resolver {
         return;
       }
     }
-    const bool takes_lambda = place->GetExpressionClass() == ExpressionClass::FUNCTION &&
-                              TakesLambda(place->Cast<duck::FunctionExpression>().function_name);
     Walk::EnumerateChildren(*place, [&](Parsed& part) {
       // A lambda is Lacuna's own, and its parameters hide other names.
-      if (!takes_lambda || part->GetExpressionClass() != ExpressionClass::LAMBDA)
-        Expression(part, scope);
+      if (part->GetExpressionClass() != ExpressionClass::LAMBDA) Expression(part, scope);
     });
     if (place->GetExpressionClass() == ExpressionClass::SUBQUERY)
       Query(*place->Cast<duck::SubqueryExpression>().subquery->node, &scope, scope.with);

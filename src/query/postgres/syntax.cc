@@ -1,7 +1,6 @@
 #include "query/postgres/syntax.h"
 
 #include <algorithm>
-#include <array>
 #include <cctype>
 #include <utility>
 
@@ -98,11 +97,6 @@ duck::Value* UntypedValue(duck::ParsedExpression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::CONSTANT) return nullptr;
   duck::Value& value = expression.Cast<duck::ConstantExpression>().value;
   return value.type() == duck::LogicalType::VARCHAR ? &value : nullptr;
-}
-
-bool TakesLambda(const std::string& function) {
-  return std::ranges::any_of(std::array{"apply", "filter", "invoke", "reduce", "transform"},
-                             [&](const char* end) { return function.ends_with(end); });
 }
 
 bool HasStar(const duck::ParsedExpression& expression) {

@@ -36,8 +36,6 @@ duck::FunctionExpression* AsCall(duck::ParsedExpression& expression, std::string
 Parsed* ArrayOfAny(duck::ParsedExpression& expression);
 // Null unless it is quoted text, or a parameter's.
 duck::Value* UntypedValue(duck::ParsedExpression& expression);
-// In any other call, an arrow is JSON's.
-bool TakesLambda(const std::string& function);
 bool HasStar(const duck::ParsedExpression& expression);
 // Null unless it is `*` or `t.*`, with none of Lacuna's additions.
 const duck::StarExpression* AsPlainStar(const duck::ParsedExpression& expression);
