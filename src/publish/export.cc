@@ -11,6 +11,7 @@
 #include <parquet/properties.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <fstream>
 #include <set>
@@ -18,6 +19,8 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/thrift.h"
 #include "mend/reencode.h"
 #include "publish/ancestry.h"
 #include "publish/export_paths.h"
@@ -36,23 +39,51 @@ constexpr std::string_view kUnfinishedFolder = ".lacuna-export";
 constexpr std::string_view kWarningFile = "0-unfinished-export.parquet";
 constexpr std::string_view kEmptyFile = "empty.parquet";
 
-// Polars takes such a column for a time, and Arrow's own reader for a date.
-bool DeclaresDate64(const parquet::FileMetaData& metadata) {
+// Polars takes a date64 for a time, and the milliseconds that stand for seconds for seconds. It
+// fails on a list view, and on a zone that is no whole number of hours.
+bool DeclaresWhatPolarsMisreads(const parquet::FileMetaData& metadata) {
   const auto& notes = metadata.key_value_metadata();
   if (!notes || !notes->Contains("ARROW:schema")) return false;
   arrow::io::BufferReader declared(
       arrow::Buffer::FromString(Base64Decode(*notes->Get("ARROW:schema")).value_or("")));
   arrow::ipc::DictionaryMemo dictionaries;
   const auto schema = arrow::ipc::ReadSchema(&declared, &dictionaries);
-  return schema.ok() && (*schema)->ToString().find("date64[ms]") != std::string::npos;
+  if (!schema.ok()) return false;
+  const std::string types = (*schema)->ToString();
+  constexpr std::array kMarks = {"date64[ms]", "time32[s]", "list_view<", ":30]", ":45]"};
+  return std::ranges::any_of(
+      kMarks, [&](const char* mark) { return types.find(mark) != std::string::npos; });
+}
+
+// Arrow's readers take INT96 as nanoseconds, which end in 2262. Nested columns have no bounds.
+bool MayHaveFarInt96(const format::Footer& footer) {
+  const auto is_near = [](const std::optional<format::Value>& end) {
+    const auto* nanos = end ? std::get_if<format::Int128>(&*end) : nullptr;
+    return nanos != nullptr && *nanos > INT64_MIN && *nanos < INT64_MAX;
+  };
+  const auto is_int96 = [](std::string_view element) {
+    return std::ranges::any_of(format::thrift::Fields(element), [](const auto& field) {
+      return field.id == format::schema_element::kType &&
+             format::thrift::Integer(field) == parquet::Type::INT96;
+    });
+  };
+  for (uint32_t column = 0; column < footer.columns().size(); ++column) {
+    if (std::ranges::none_of(footer.column_schema_thrift(column), is_int96)) continue;
+    for (const format::Bounds& bounds : footer.bounds(column)) {
+      if (bounds.may_have_value && (!is_near(bounds.min) || !is_near(bounds.max))) return true;
+    }
+  }
+  return false;
 }
 
 // The columns' types as Arrow's readers see them. They tell apart what Lacuna's types don't, such
-// as units of time, and they take one file's types for all. Empty if they can't read the footer.
-std::string TypesForOthers(std::string_view file_metadata) {
+// as units of time, and they take one file's types for all. Empty if they can't read the footer,
+// and nothing if one of them may get other values from the file.
+std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
   try {
     auto length = static_cast<uint32_t>(file_metadata.size());
     const auto metadata = parquet::FileMetaData::Make(file_metadata.data(), &length);
+    if (DeclaresWhatPolarsMisreads(*metadata)) return std::nullopt;
     std::shared_ptr<arrow::Schema> schema;
     const arrow::Status read =
         parquet::arrow::FromParquetSchema(metadata->schema(), parquet::ArrowReaderProperties(),
@@ -63,7 +94,7 @@ std::string TypesForOthers(std::string_view file_metadata) {
       for (size_t at = 0; (at = types.find(layout, at)) != std::string::npos;)
         types.erase(at, layout.size());
     }
-    return DeclaresDate64(*metadata) ? types + " as date64" : types;
+    return types;
   } catch (const std::exception&) {
     return "";
   }
@@ -129,8 +160,9 @@ class Exporter {
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
       LACUNA_ASSIGN(const auto footers, table_.Footers(files_.subspan(i, 1)));
       const format::Footer& footer = *footers.front();
-      if (AreTheFilesOwn(ColumnsOf(files_[i], &footer), footer))
-        types[i] = Sha256(TypesForOthers(footer.file_metadata_thrift()));
+      if (!AreTheFilesOwn(ColumnsOf(files_[i], &footer), footer) || MayHaveFarInt96(footer))
+        return {};
+      if (const auto seen = TypesForOthers(footer.file_metadata_thrift())) types[i] = Sha256(*seen);
       return {};
     }));
     std::optional<Digest> common = types.front();
@@ -150,7 +182,7 @@ class Exporter {
     LACUNA_TRY(PosixFileSystem().Remove(folder_ / kEmptyFile));
     const std::string_view whole = bytes;
     const uint32_t length = ByteReader(whole.substr(whole.size() - 8)).U32();
-    return Sha256(TypesForOthers(whole.substr(whole.size() - 8 - length, length)));
+    return Sha256(TypesForOthers(whole.substr(whole.size() - 8 - length, length)).value_or(""));
   }
 
   Status Write(const FileEntry& file, const std::string& name, bool as_it_is,

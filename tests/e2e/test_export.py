@@ -205,6 +205,34 @@ def test_files_of_two_writers_are_both_copied(shared_cluster, tmp_path, first):
         assert len(writers) == 1
 
 
+@pytest.mark.parametrize(
+    ("name", "value", "kind"),
+    [
+        ("int96", dt.datetime(9999, 12, 31), pa.timestamp("us")),
+        ("seconds", dt.time(0, 0, 1), pa.time32("s")),
+        ("date64", dt.date(2027, 1, 5), pa.date64()),
+        ("view", [1], pa.list_view(pa.int32())),
+        ("zone", dt.datetime(2027, 1, 5, tzinfo=dt.UTC), pa.timestamp("us", "+05:30")),
+    ],
+)
+def test_a_file_that_others_misread_is_not_copied(shared_cluster, tmp_path, name, value, kind):
+    old = (
+        {"use_deprecated_int96_timestamps": True, "store_schema": False} if name == "int96" else {}
+    )
+    pq.write_table(pa.table({"t": pa.array([value], kind)}), tmp_path / "a.parquet", **old)
+    shared_cluster.publish(name, tmp_path / "a.parquet")
+    shared_cluster.run("export", name, tmp_path / "out")
+    assert pq.read_table(tmp_path / "out")["t"].to_pylist() == [value]
+    assert pl.read_parquet(tmp_path / "out")["t"].to_list() == [value]
+
+
+def test_json_that_is_written_again_is_text_to_polars(shared_cluster, tmp_path):
+    write(tmp_path / "in/day=2027-01-05/a.parquet", j=pa.array(["[1]"], pa.json_()))
+    shared_cluster.publish("texts", tmp_path / "in")
+    assert_exported(shared_cluster, "texts", tmp_path / "out")
+    assert columns(shared_cluster, "texts_again") == columns(shared_cluster, "texts")
+
+
 def test_dates_that_arrow_calls_date64_match_those_written_again(shared_cluster, tmp_path):
     write(tmp_path / "in/1.parquet", x=[1], day=pa.array([0], pa.date64()))
     write(tmp_path / "in/2.parquet", day=pa.array([0], pa.date64()), x=[2])

@@ -1,5 +1,8 @@
 """Seeded files of every type are re-encoded, and every reader finds the same bits in them."""
 
+import shutil
+from pathlib import Path
+
 import numpy as np
 import polars
 import pyarrow as pa
@@ -138,6 +141,9 @@ def stored_file(cluster, table, source, folder, *flags):
     assert "re-encoding failed" not in done.stderr
     cluster.run("export", table, folder / table)
     (path,) = (folder / table).rglob("*.parquet")
+    if any(chunk.physical_type == "INT96" for chunk in chunks_of(source)):  # It is written again.
+        (path,) = (cluster.origin.data / "blobs" / table).glob("*.file")
+        path = Path(shutil.copy(path, folder / f"{table}.parquet"))
     return path
 
 

@@ -51,6 +51,7 @@ class Rows {
       types_.push_back(duckdb::TypeVisitor::VisitReplace(type, Writable));
       for (const LogicalType& leaf : LeavesOf(type)) {
         has_floats_ = has_floats_ || leaf.IsFloating();
+        has_json_ = has_json_ || leaf.IsJSONType();
         if (leaf.id() == LogicalTypeId::SQLNULL) null_leaves_.push_back(leaves);
         if (leaf == DurationType()) duration_leaves_.push_back(leaves);
         if (Disguised(leaf).id() == LogicalTypeId::TIMESTAMP_NS) nano_types_.push_back(leaf);
@@ -94,6 +95,7 @@ class Rows {
   const std::vector<LogicalType>& nano_types() const { return nano_types_; }
   const std::vector<int>& duration_leaves() const { return duration_leaves_; }
   const std::vector<int>& null_leaves() const { return null_leaves_; }
+  bool has_json() const { return has_json_; }
   bool has_floats() const { return has_floats_; }
 
  private:
@@ -106,6 +108,7 @@ class Rows {
   std::vector<LogicalType> nano_types_;
   std::vector<int> duration_leaves_;
   std::vector<int> null_leaves_;
+  bool has_json_ = false;
   bool has_floats_ = false;
   std::optional<InputScan> scan_;
 };
@@ -238,7 +241,8 @@ Status RewriteFile(const format::ByteSource* input, std::span<const publish::Exp
     LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(output, OpenMode::kWrite));
     LACUNA_TRY(MarkNanoseconds(*file, rows.nano_types()));
     if (!rows.null_leaves().empty()) LACUNA_TRY(MarkNulls(*file, rows.null_leaves()));
-    if (!rows.duration_leaves().empty()) {
+    // Without Arrow's key, Polars takes JSON for bytes.
+    if (!rows.duration_leaves().empty() || rows.has_json()) {
       LACUNA_TRY(mend::DeclareDurations(*file, rows.duration_leaves()));
     }
     return file->Sync();
