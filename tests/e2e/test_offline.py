@@ -111,6 +111,16 @@ def test_a_pin_that_was_added_to_answers_from_the_version_that_has_the_chunks(cl
     assert host.query("SELECT sum(id) FROM t", at="week")["refused"] == "missing"
 
 
+@pytest.mark.release_only
+def test_a_query_that_runs_out_of_memory_does_not_go_back_to_a_pins_older_version(make_cluster):
+    cluster = make_cluster(threads=2, memory_limit="400M")
+    sql = "SELECT len(list(repeat(a::TEXT, 1000))) FROM t"
+    for data in (numbers(1).slice(0, 10), numbers(20)):
+        publish(cluster, data)
+        cluster.host.run("fetch", sql, "--pin=week")
+    assert refusal(cluster.host.query(sql, at="week")) == ("missing", "out_of_memory")
+
+
 @pytest.mark.parametrize("flags", [[], ["--replace-all"]], ids=["append", "re-sort"])
 def test_the_picture_shows_what_is_held_of_whichever_version(cluster, flags):
     host = cluster.host

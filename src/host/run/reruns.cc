@@ -48,11 +48,18 @@ bool OvertakenWithMoreTables(const Failure& failure) {
   return Overtaken(failure) && failure.met_more_tables;
 }
 
+// Whether chunks that the host lacks can't be fetched. Other refusals say nothing of the version.
+bool CannotFetch(Reason reason) {
+  constexpr std::array kReasons = {
+      Reason::kOriginsUnreachable, Reason::kHoldersDown,    Reason::kTimeout,
+      Reason::kOverloaded,         Reason::kNotHere,        Reason::kCopiesDamaged,
+      Reason::kBadReply,           Reason::kVersionExpired, Reason::kFetchLimit,
+      Reason::kOverBudget,         Reason::kDiskFull};
+  return std::ranges::any_of(kReasons, [&](Reason::Known known) { return reason == known; });
+}
+
 bool PinnedVersionLacking(const Failure& failure) {
-  const Error& error = failure.error;
-  const bool lacking = error.code == Code::kMissing || error.code == Code::kUnavailable ||
-                       error.reason == Reason::kVersionExpired;
-  return lacking && failure.pin_has_more && !Overtaken(failure);
+  return CannotFetch(failure.error.reason) && failure.pin_has_more && !Overtaken(failure);
 }
 
 bool HoldersDown(const Failure& failure) {

@@ -74,6 +74,14 @@ TEST(Reruns, AFailureThatWouldRecurIsFinal) {
   EXPECT_EQ(RunsUntilRefused({.error = Missing(Reason::kHoldersDown), .query_age = 15s}), 1);
 }
 
+TEST(Reruns, OnlyChunksThatCannotBeFetchedLeadToAPinsOlderVersion) {
+  for (const auto reason : {Reason::kOutOfMemory, Reason::kNoWorker, Reason::kHostBusy,
+                            Reason::kReaderStalled, Reason::kDiskError}) {
+    EXPECT_EQ(RunsUntilRefused({.error = Missing(reason), .pin_has_more = true}), 1);
+  }
+  EXPECT_EQ(RunsUntilRefused({.error = Missing(Reason::kWorkerLost), .pin_has_more = true}), 4);
+}
+
 TEST(Reruns, NothingRunsAgainOnceTheAnswerHasBegun) {
   EXPECT_EQ(RunsUntilRefused({.error = Missing(Reason::kWorkerLost), .answering = true}), 1);
   EXPECT_EQ(RunsUntilRefused({.error = Overtaken(), .answering = true}), 1);
