@@ -163,18 +163,27 @@ class Reservation {
  public:
   Reservation(Parts& parts, uint64_t bytes, uint64_t tenant)
       : counted_(parts.tenancy.CountReservation(tenant)),
-        total_(parts.disk.reserved_bytes),
+        disk_(parts.disk),
         bytes_(static_cast<int64_t>(bytes)) {
-    total_ += bytes_;
+    disk_.reserved_bytes += bytes_;
   }
   Reservation(const Reservation&) = delete;
   Reservation& operator=(const Reservation&) = delete;
-  ~Reservation() { total_ -= bytes_; }
+  ~Reservation() {
+    disk_.reserved_bytes -= bytes_;
+    if (granted_) disk_.spilled_bytes -= bytes_;
+  }
+
+  void Grant() {
+    disk_.spilled_bytes += bytes_;
+    granted_ = true;
+  }
 
  private:
   std::shared_ptr<void> counted_;
-  std::atomic<int64_t>& total_;
+  Disk& disk_;
   const int64_t bytes_;
+  bool granted_ = false;
 };
 
 }  // namespace
@@ -379,6 +388,7 @@ Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes, uint64_t tenant) {
     auto reservation =
         std::make_shared<Reservation>(*parts_, std::min(bytes, kBudgetBytesMax), tenant);
     LACUNA_TRY(parts_->budget.MakeRoom(turn, FormatSize(bytes) + " of a query's working space"));
+    reservation->Grant();
     return reservation;
   });
 }

@@ -254,6 +254,19 @@ TEST_F(MirrorOnDiskTest, DiskThatOthersFillEvictsNothingEvenAtARestart) {
   EXPECT_EQ(mirror::RunQuery(*mirror_, "ticks", {&held, 1}).value().chunks, 0);
 }
 
+TEST_F(MirrorOnDiskTest, ASpillThatHasBeenWrittenCountsOnceAgainstTheDisk) {
+  constexpr uint64_t kStepBytes = 200'000;
+  disk_.SetCapacity(disk_.Snapshot().AllocatedBytes() + (kStepBytes * 9 / 2));
+  std::vector<std::shared_ptr<void>> steps;
+  for (int step = 0; step < 4; ++step) {
+    const auto room = mirror_->Reserve(kStepBytes);
+    ASSERT_OK(room);
+    steps.push_back(*room);
+    ASSERT_OK(disk_.WriteFile(std::format("/spill{}", step), std::string(kStepBytes, 'x')));
+  }
+  EXPECT_EQ(mirror_->Reserve(kStepBytes).error().reason, Reason::kDiskFull);
+}
+
 TEST(PowerCutTest, ADatabaseWhoseCreationWasRolledBackNeverComesBackDamaged) {
   const auto open = [](Disk& disk) { return Database::Open(disk, "/d", 1, "CREATE TABLE t(x)"); };
   for (uint64_t seed = 0; seed < 20; ++seed) {

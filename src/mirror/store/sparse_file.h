@@ -33,6 +33,9 @@ struct Disk {
   std::atomic<int64_t> unrecorded_bytes = 0;
   // Promised to fills and spill, and perhaps not allocated yet.
   std::atomic<int64_t> reserved_bytes = 0;
+  // Of those, what spills have been granted. They ask just before they write, so the disk's free
+  // space is taken to show it.
+  std::atomic<int64_t> spilled_bytes = 0;
   // What the SparseFiles take together.
   std::atomic<int64_t> memory_bytes = 0;
   std::atomic<uint64_t> failed_syncs = 0;

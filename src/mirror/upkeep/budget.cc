@@ -60,7 +60,8 @@ int64_t Budget::DiskSpareBytes() const {
   const Result<DiskSpace> space = disk_.file_system.Space(disk_.folder.parent_path());
   if (!space.ok()) return std::numeric_limits<int64_t>::max();
   const uint64_t margin = std::min(space->total_bytes / kDiskMarginShare, kDiskMarginBytesMax);
-  return static_cast<int64_t>(space->free_bytes - margin) - disk_.reserved_bytes;
+  return static_cast<int64_t>(space->free_bytes - margin) - disk_.reserved_bytes +
+         disk_.spilled_bytes;
 }
 
 int64_t Budget::SpareBytes() const { return std::min(-ExcessBytes(), DiskSpareBytes()); }
