@@ -12,11 +12,24 @@ and a timeout for each dead address.
 
 **Test.** `test_an_address_that_has_gone_to_another_tier_takes_no_publish_or_query` in tests/e2e/test_tier_repair.py.
 
-**Cost and limits.** A header of some 20 bytes for each origin. It can't tell with fewer than three origins in the list,
-or where the list spells them otherwise than the tier does. Clients that already list the tier into which a lone origin
-is to grow are refused by it until it has.
+**Cost.** A header of some 20 bytes for each origin. Clients that already list the tier into which a lone origin is to
+grow are refused by it until it has.
 
 **What the fix broke.** Hosts first sent the origins that they remembered as well. A second independent tester (a model)
 showed that a host which lists origins by name was then refused by all of them after a retirement, and one whose tier was
 restored onto fewer machines even after its config was corrected. Only the configured list is sent now:
 `test_origins_that_a_host_only_remembers_do_not_say_which_tier_it_means`.
+
+**Short lists, and other spellings.** That rule can't tell with two origins in the list, or with names where the tier has
+numbers. Now an origin also turns away a client that names any address which it does not know. The client then asks all of
+its origins who they are, and takes the tier that knows most of them, in that tier's own spelling. A tier still knows an
+address that has left it, so one of its origins outvotes the newcomer. Two tiers that don't know each other are refused,
+and a process that has been served does not change tiers on the word of one origin. The tests are the three after the
+first in tests/e2e/test_tier_repair.py.
+
+A config in the tier's spelling pays one more header. Another pays two round trips as each process starts, and up to 2
+seconds if half or more of its origins are silent.
+
+**Still open.** A new process believes the newcomer if none of its other origins answers, unless the first rule applies.
+It then sees exactly what it sees of a lone origin whose config lists one dead address more, which 0.2.0 serves. Only
+a tier's id in each config could tell them apart. tests/e2e/test_open_origins.py has the test.

@@ -6,6 +6,6 @@ are in `tests/e2e/test_open_sync.py` and `tests/e2e/test_open_origins.py`.
 | What happens | Why it is open |
 |---|---|
 | A folder whose files an Iceberg table took in with `add_files` is synced as plain files, with rows that the table has deleted | No fix is possible: the folder is byte for byte what it was before the table existed. A subfolder in a bucket where nothing above may be listed is the same to its reader. |
-| An address that has gone to another tier is believed by clients that list fewer than three, or spell them otherwise | See [that bug](bug-address-reused-by-another-tier.md). It needs a tier's id in each config. |
+| An address that has gone to another tier is believed by a client that reaches none of its other origins | No fix is possible with today's configs; see [that bug](bug-address-reused-by-another-tier.md). |
 | With peers off, hosts are refused as `overloaded` while others hold the turns | Not tried. A turn would have to end after some bytes; see [slow origins](slow-origins.md). |
 | Latest queries are refused while etcd's leader has a lossy link | Not tried, and it has no short test. `make torture ARGS="--seed 94001 --hosts 10 --far-hosts 5 --seconds 240"` showed it. |

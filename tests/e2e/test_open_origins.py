@@ -23,7 +23,7 @@ def test_a_short_read_gets_a_turn_during_a_long_one(cluster, tmp_path):
         assert second.call("POST", RANGES, ranges_request([(path.stem, 0, 4)]))[0].status == 200
 
 
-@pytest.mark.xfail(strict=True, reason="a config's addresses are all that says which tier is meant")
+@pytest.mark.xfail(strict=True, reason="the only origin that knows better is down")
 def test_one_of_two_listed_addresses_that_has_gone_to_another_tier_is_not_believed(
     make_tier,
 ):

@@ -4,7 +4,8 @@ import contextlib
 import socket
 import time
 
-from tier_support import add_origin
+import pytest
+from tier_support import add_origin, ask_head
 
 from harness.program import wait_until
 from harness.tier import (
@@ -168,6 +169,56 @@ def test_an_address_that_has_gone_to_another_tier_takes_no_publish_or_query(make
     for origin in cluster.origins[1:]:
         origin.kill()
     assert cluster.host.query("FROM ticks")["refused"] == "stale"
+
+
+def by_name(*origins):
+    return [origin.address.replace("127.0.0.1", "localhost") for origin in origins]
+
+
+@pytest.mark.parametrize(("listed", "named"), [(2, False), (2, True), (4, True)])
+def test_a_short_or_respelt_list_does_not_lead_to_the_other_tier(make_tier, listed, named):
+    cluster, ticks = make_tier(4)
+    ticks.append()
+    gone, origins = cluster.origin, cluster.origins[:listed]
+    seeds = by_name(*origins) if named else [origin.address for origin in origins]
+    cluster.host.restart(origins=seeds)
+    ticks.assert_latest()
+    gone.destroy()
+    cluster.run("cluster", "forget", gone.address)
+    gone.restart(catalog=None, origins=None)
+    other = cluster.publish("ticks", ticks.new_file(), f"--origins={gone.address}")
+    for _ in range(12):
+        ticks.append(flags=[f"--origins={','.join(seeds)}"])
+        ticks.assert_reads_whole(ticks.head)
+    assert ask_head(cluster, gone) == other
+    for origin in cluster.origins[1:]:
+        origin.kill()
+    assert cluster.host.query("FROM ticks")["reason"] == "latest_unconfirmed"
+
+
+@pytest.mark.parametrize("stranger", ["alias", "dead", "silent"])
+def test_a_lone_origin_serves_clients_that_list_one_more_address(make_tier, stranger):
+    cluster, ticks = make_tier(1)
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        if stranger == "silent":
+            unused.listen()
+        (alias,) = by_name(cluster.origin)
+        other = alias if stranger == "alias" else f"127.0.0.1:{unused.getsockname()[1]}"
+        seeds = [cluster.origin.address, other]
+        ticks.append(flags=[f"--origins={','.join(seeds)}"])
+        cluster.host.restart(origins=seeds)
+        wait_until(lambda: "rows" in cluster.host.query("SELECT count(*) FROM ticks"), "an answer")
+        ticks.assert_latest()
+
+
+def test_a_list_with_two_lone_origins_is_refused(make_tier):
+    cluster, ticks = make_tier(1)
+    other = add_origin(cluster)
+    seeds = f"--origins={cluster.origin.address},{other.address}"
+    done = cluster.run("publish", "ticks", ticks.new_file(), seeds, check=False)
+    assert done.returncode != 0 and "different tiers" in done.stderr
+    assert {ask_head(cluster, origin) for origin in cluster.origins} == {"no_such_table"}
 
 
 def test_origins_that_a_host_only_remembers_do_not_say_which_tier_it_means(make_tier):

@@ -4,7 +4,6 @@
 #include <functional>
 #include <optional>
 
-#include "net/seeds_wire.h"
 #include "net/transport/race.h"
 #include "net/transport/socket.h"
 
@@ -25,14 +24,6 @@ Outcome Accept(const Question& question, const Address& from, const Response& re
   const Status accepted = question.accept(from, response.body);
   if (accepted.ok()) return {};
   return {Kind::kFailed, WithContext(from.ToString(), accepted.error())};
-}
-
-void NameSeeds(const Origins& origins, Request& request) {
-  const TierOptions& options = origins.options();
-  const auto& seeds = options.configured_seeds.empty() ? options.seeds : options.configured_seeds;
-  std::string list;
-  for (const Address& seed : seeds) list += (list.empty() ? "" : ",") + seed.ToString();
-  request.headers.Add(std::string(kSeedsHeader), std::move(list));
 }
 
 // One call of AskAny().
@@ -138,8 +129,10 @@ class Inquiry {
     if (runner.repeats) options.worked_since = Deadline::max();
     options.stall_timeout =
         question_.persistent ? std::chrono::milliseconds::max() : origins_.options().stall_timeout;
-    Outcome outcome = co_await origins_.Send(runner.address, question_.request,
-                                             SinkFor(runner, response), options);
+    const auto send = [&](Request request) {
+      return origins_.Send(runner.address, std::move(request), SinkFor(runner, response), options);
+    };
+    Outcome outcome = co_await origins_.meant_tier().Send(question_.request, send, options);
     if (tail_ && tail_->runner == &runner) tail_.reset();
     if (!race_.over()) {
       if (outcome.kind == Kind::kDone) outcome = Accept(question_, runner.address, response);
@@ -221,14 +214,12 @@ Error Unknown(const Error& last) {
 }  // namespace
 
 Task<Status> AskAny(Origins& origins, std::vector<Address> order, Question question, Limit limit) {
-  NameSeeds(origins, question.request);
   Inquiry inquiry(origins, order, question, limit, co_await boost::asio::this_coro::executor);
   co_return co_await inquiry.Run();
 }
 
 Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question question,
                        Limit limit) {
-  NameSeeds(origins, question.request);
   const Deadline overload_end = Sooner(limit.deadline, origins.options().overload_patience);
   std::optional<Deadline> doubt_end;
   while (true) {
@@ -236,9 +227,13 @@ Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question qu
     Deadline again = Deadline::max();
     for (const Address& origin : order) {
       Response response;
-      Outcome outcome = co_await origins.SendWatched(origin, question.request,
-                                                     CollectInto(response, kRequestBytesMax), limit,
-                                                     order.size() > 1);
+      const auto send = [&](Request request) {
+        return origins.SendWatched(origin, std::move(request),
+                                   CollectInto(response, kRequestBytesMax), limit,
+                                   order.size() > 1);
+      };
+      const CallOptions options{.deadline = limit.deadline, .stop = limit.stop};
+      Outcome outcome = co_await origins.meant_tier().Send(question.request, send, options);
       if (outcome.kind == Kind::kDone) outcome = Accept(question, origin, response);
       if (outcome.kind == Kind::kDone) co_return Status();
       if (!doubt_end && LeavesDoubt(outcome)) doubt_end = After(kUnknownOutcomePatience);

@@ -13,6 +13,7 @@
 #include "net/outcome.h"
 #include "net/schedule/carrier.h"
 #include "net/tier.h"
+#include "net/tier/meant_tier.h"
 #include "net/transport/task.h"
 
 namespace lacuna::net {
@@ -35,6 +36,7 @@ class Origins {
 
   const TierOptions& options() const { return options_; }
   Counters& counters() { return counters_; }
+  MeantTier& meant_tier() { return meant_tier_; }
 
   // Gives `sink` only a 200. An error from the sink counts against the origin.
   Task<Outcome> Send(Address origin, Request request, ResponseSink sink, CallOptions options);
@@ -90,6 +92,7 @@ class Origins {
   const TierOptions options_;
   HttpClient client_;
   Counters counters_;
+  MeantTier meant_tier_{*this};
   mutable Mutex mutex_;
   std::map<Address, Health> health_ LACUNA_GUARDED_BY(mutex_);
   Address answered_last_ LACUNA_GUARDED_BY(mutex_);

@@ -1,29 +1,48 @@
 #include "origin/server/own_tier.h"
 
 #include <algorithm>
-#include <ranges>
 #include <string>
 #include <vector>
 
-namespace lacuna::origin {
+#include "net/seeds_wire.h"
 
-Status CheckMeansThisTier(Core& core, std::string_view seeds) {
-  const Peers& peers = core.peers();
-  std::vector<std::string> others;
-  for (const auto seed : std::views::split(seeds, ','))
-    others.emplace_back(seed.begin(), seed.end());
-  const size_t listed = others.size();
-  if (std::erase(others, peers.self()) == 0) return {};
-  std::erase_if(others, [&](const std::string& seed) { return peers.seeds().contains(seed); });
-  if (2 * others.size() <= listed) return {};
+namespace lacuna::origin {
+namespace {
+
+std::vector<std::string> Strangers(Core& core, std::vector<std::string> addresses) {
+  const auto& seeds = core.peers().seeds();
+  std::erase_if(addresses, [&](const std::string& address) { return seeds.contains(address); });
+  if (addresses.empty()) return addresses;
   const Roster roster = core.ledger().roster();
-  std::erase_if(others, [&](const std::string& seed) { return roster.seats.contains(seed); });
-  if (2 * others.size() <= listed) return {};
-  return Fail(
-      Code::kUnavailable, Reason::kClusterDiffers,
-      "it is not in one tier with most of the client's other origins, such as {:.100}; list "
-      "only one tier's addresses in `origins`",
-      others.front());
+  std::erase_if(addresses,
+                [&](const std::string& address) { return roster.seats.contains(address); });
+  return addresses;
+}
+
+Error OtherTier(const std::string& stranger) {
+  return Fail(Code::kUnavailable, Reason::kClusterDiffers,
+              "it is not in one tier with the client's other origins, such as {:.100}; list only "
+              "one tier's addresses in `origins`",
+              stranger);
+}
+
+}  // namespace
+
+Status CheckMeansThisTier(Core& core, const net::Headers& headers) {
+  const auto seeds = net::SplitAddresses(headers.Find(net::kSeedsHeader).value_or(""));
+  if (std::ranges::count(seeds, core.peers().self()) > 0) {
+    const std::vector<std::string> strangers = Strangers(core, seeds);
+    if (2 * strangers.size() > seeds.size()) return OtherTier(strangers.front());
+  }
+  const std::vector<std::string> strangers =
+      Strangers(core, net::SplitAddresses(headers.Find(net::kTierHeader).value_or("")));
+  return strangers.empty() ? Status() : OtherTier(strangers.front());
+}
+
+std::string KnownAddresses(Core& core) {
+  std::vector<std::string> known = {core.peers().self()};
+  for (const auto& [address, seat] : core.ledger().roster().seats) known.push_back(address);
+  return net::JoinAddresses(known);
 }
 
 }  // namespace lacuna::origin

@@ -132,6 +132,9 @@ Task<Status> Router::Membership(net::AsyncExchange& exchange) {
   net::Headers headers;
   const auto awaited = exchange.request().headers.Find(net::kAwaitedHeader);
   if (awaited && !named_.Has(*awaited)) headers.Add(std::string(net::kAwaitedHeader), "unknown");
+  if (exchange.request().headers.Find(net::kKnownHeader)) {
+    headers.Add(std::string(net::kKnownHeader), KnownAddresses(core_));
+  }
   const net::Silence silence{core_.peers().DownFor(kSilentAfter)};
   co_return co_await Send(exchange, net::Encode(core_.peers().membership(), silence),
                           std::move(headers));
@@ -143,9 +146,7 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
   const NamedRequests::Entry named(named_,
                                    exchange.request().headers.Find(net::kRequestNameHeader));
   Status served = CheckFitToServe(exchange);
-  if (const auto seeds = exchange.request().headers.Find(net::kSeedsHeader); served && seeds) {
-    served = CheckMeansThisTier(core_, *seeds);
-  }
+  if (served) served = CheckMeansThisTier(core_, exchange.request().headers);
   if (served) served = co_await Dispatch(exchange);
   // A commit reaches each origin as a request: the commit itself, or the call to witness it.
   notices_.LookAtHeads();

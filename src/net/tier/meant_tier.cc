@@ -1,0 +1,150 @@
+#include "net/tier/meant_tier.h"
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "net/seeds_wire.h"
+#include "net/tier/origins.h"
+#include "net/transport/socket.h"
+
+namespace lacuna::net {
+namespace {
+
+// It leaves time for a head check. A seed that takes longer has no say.
+constexpr auto kChoiceWaitMax = std::chrono::seconds(2);
+constexpr Duration kChoicePause = std::chrono::seconds(1);
+
+// What a seed says of itself, in its tier's spelling.
+struct Account {
+  Address seed;
+  std::string self;
+  std::vector<std::string> members;
+  std::set<std::string> known;
+
+  bool Knows(const Account& other) const { return known.contains(other.self); }
+};
+
+Result<Account> AccountOf(const Address& seed, const Response& response) {
+  LACUNA_ASSIGN(const Membership membership, Decode<Membership>(response.body));
+  if (membership.members.empty()) return BadReply("lists no origins");
+  Account account{.seed = seed};
+  for (const Member& member : membership.members) account.members.push_back(member.address);
+  // An earlier release names only its members, one of which then stands for it.
+  std::vector<std::string> known = SplitAddresses(response.headers.Find(kKnownHeader).value_or(""));
+  known.insert(known.end(), account.members.begin(), account.members.end());
+  account.self = known.front();
+  account.known = {known.begin(), known.end()};
+  return account;
+}
+
+// A tier still knows an address that has left it, so it outvotes the one that has that address now.
+size_t Votes(const Account& account, const std::vector<Account>& all) {
+  return std::ranges::count_if(all, [&](const Account& other) { return account.Knows(other); });
+}
+
+Task<std::vector<Account>> Canvass(Origins& origins, std::vector<Address> seeds, Request request,
+                                   CallOptions options) {
+  std::stop_source decided;
+  const std::stop_callback on_stop(options.stop, [&] { decided.request_stop(); });
+  const CallOptions brief{.deadline = Sooner(options.deadline, kChoiceWaitMax),
+                          .stop = decided.get_token()};
+  std::vector<Account> accounts;
+  const auto ask = [&](Address seed) -> Task<> {
+    Response response;
+    const Outcome outcome =
+        co_await origins.Send(seed, request, CollectInto(response, kRequestBytesMax), brief);
+    if (outcome.kind != Outcome::Kind::kDone) co_return;
+    if (auto account = AccountOf(seed, response)) accounts.push_back(*std::move(account));
+    for (const Account& account : accounts) {
+      if (2 * Votes(account, accounts) > seeds.size()) decided.request_stop();
+    }
+  };
+  std::vector<Task<>> asks;
+  asks.reserve(seeds.size());
+  for (const Address& seed : seeds) asks.push_back(ask(seed));
+  co_await All(std::move(asks));
+  co_return accounts;
+}
+
+std::string Listed(const std::vector<Address>& seeds) {
+  std::vector<std::string> addresses;
+  addresses.reserve(seeds.size());
+  for (const Address& seed : seeds) addresses.push_back(seed.ToString());
+  return JoinAddresses(addresses);
+}
+
+const std::vector<Address>& Configured(const TierOptions& options) {
+  return options.configured_seeds.empty() ? options.seeds : options.configured_seeds;
+}
+
+}  // namespace
+
+MeantTier::MeantTier(Origins& origins)
+    : origins_(origins),
+      seeds_(Configured(origins.options())),
+      listed_(Listed(seeds_)),
+      addresses_(listed_) {}
+
+std::string MeantTier::addresses() const {
+  const MutexLock lock(mutex_);
+  return addresses_;
+}
+
+Task<Outcome> MeantTier::Send(Request request, Sender send, CallOptions options) {
+  request.headers.Add(std::string(kSeedsHeader), listed_);
+  if (seeds_.size() < 2) co_return co_await send(std::move(request));
+  bool repeated = false;
+  for (bool first = true;; first = false) {
+    const std::string sent = addresses();
+    Request named = request;
+    named.headers.Add(std::string(kTierHeader), sent);
+    Outcome outcome = co_await send(std::move(named));
+    repeated = repeated || outcome.repeated;
+    outcome.repeated = repeated;
+    if (outcome.kind == Outcome::Kind::kDone) {
+      const MutexLock lock(mutex_);
+      served_ = true;
+    }
+    if (!first || outcome.error.reason != Reason::kClusterDiffers) co_return outcome;
+    if (addresses() == sent) {
+      if (const Status chosen = co_await Choose(options); !chosen) outcome.error = chosen.error();
+    }
+    if (addresses() == sent) co_return outcome;
+  }
+}
+
+Task<Status> MeantTier::Choose(CallOptions options) {
+  {
+    const MutexLock lock(mutex_);
+    if (Clock::now() < next_choice_) co_return Status();
+  }
+  Request request = RequestFor(Call::kMembership);
+  request.headers.Add(std::string(kSeedsHeader), listed_);
+  request.headers.Add(std::string(kKnownHeader), "?");
+  const std::vector<Account> accounts = co_await Canvass(origins_, seeds_, request, options);
+  if (accounts.empty() || options.stop.stop_requested() || Clock::now() >= options.deadline) {
+    co_return Status();
+  }
+  const auto votes = [&](const Account& account) { return Votes(account, accounts); };
+  const Account& best = *std::ranges::max_element(accounts, {}, votes);
+  for (const Account& other : accounts) {
+    if (votes(other) < votes(best) || best.Knows(other) || other.Knows(best)) continue;
+    co_return Fail(Code::kUnavailable, Reason::kClusterDiffers,
+                   "{} and {} are in different tiers; list only one tier's addresses in `origins`",
+                   best.seed.ToString(), other.seed.ToString());
+  }
+  const MutexLock lock(mutex_);
+  // The silent seeds may be the tier that has served this client so far.
+  if (served_ && (votes(best) < 2 || 2 * votes(best) < seeds_.size())) {
+    co_return Fail(Code::kUnavailable, Reason::kClusterDiffers,
+                   "{} is not in the tier that this process has used so far; correct `origins` if "
+                   "need be, and start it again",
+                   best.seed.ToString());
+  }
+  addresses_ = JoinAddresses(best.members);
+  next_choice_ = After(kChoicePause);
+  co_return Status();
+}
+
+}  // namespace lacuna::net
