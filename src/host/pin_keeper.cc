@@ -150,6 +150,7 @@ void PinKeeper::Run(const std::stop_token& stop) {
       // The host may be offline by the time that a pin is first read.
       const Pins names(heads_, stop);
       for (const mirror::PinInfo& pin : mirror_.Pins()) names.Find(format::FoldCase(pin.name));
+      names.LearnTags();
       ask_at = After(Jitter(kAskInterval));
     }
     const uint64_t damage = DamageSeen(mirror_.usage());

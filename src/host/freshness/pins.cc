@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
+
+#include "base/text.h"
 
 namespace lacuna::host {
 namespace {
@@ -65,13 +68,7 @@ PinAndTag Pins::Remember(const mirror::PinRecord& tag) const {
   if (!tag.versions.empty()) learnt.push_back(tag);
   for (const mirror::PinInfo& pin : pins) {
     if (format::FoldCase(pin.name) != name) continue;
-    for (const mirror::PinRecord& record : learnt) {
-      if (std::ranges::count(pin.records, record) > 0) continue;
-      // On a full disk the pin can still be read, and the next query tries again.
-      if (const Status noted = heads_.mirror().AddToPin(pin.name, record); !noted.ok()) {
-        spdlog::warn("can't add to the pin '{}': {}", name, noted.error().message);
-      }
-    }
+    for (const mirror::PinRecord& record : learnt) AddIfNew(pin, record);
   }
   return found;
 }
@@ -118,11 +115,63 @@ std::vector<mirror::PinRecord> Pins::RecordsOf(std::span<const std::vector<Pinne
     }
   }
   if (tags.empty()) return records;
-  const auto ask = [&](const net::Limit& limit) { return heads_.tier().Tags(limit); };
-  const Result<net::TagList> all = heads_.brief_asks().Ask(stop_, ask, BriefAsks::Stake::kVersion);
+  const Result<std::vector<mirror::PinRecord>> all = AskTags();
   if (!all.ok()) return records;
-  for (const net::Tag& tag : all->tags) {
-    if (!tags.contains(tag.name)) continue;
+  for (const mirror::PinRecord& tag : *all) {
+    if (tags.contains(tag.tag)) records.push_back(tag);
+  }
+  return records;
+}
+
+Status Pins::CheckOneHistory(const PinAndTag& pin,
+                             std::span<const std::vector<Pinned>> groups) const {
+  std::map<std::string, format::Token> latest;
+  for (const Pinned& pinned : std::views::join(groups)) {
+    if (pinned.latest) latest.emplace(pinned.token.table, pinned.token);
+  }
+  for (const mirror::PinRecord& record : pin.fetches) {
+    for (const mirror::PinnedVersion& version : record.versions) {
+      const auto head = latest.find(version.token.table);
+      if (head == latest.end() || version.token.number <= head->second.number) continue;
+      return Fail(
+          Code::kInvalid, Reason::kNameConflict,
+          "the pin '{0}' has {1}, from before the origins went back, and would go on reading "
+          "that in place of {2}; run `lacuna unpin {0}` first, or choose another name",
+          Printable(pin.name), version.token.ToString(), head->second.ToString());
+    }
+  }
+  return {};
+}
+
+void Pins::LearnTags() const {
+  const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
+  if (pins.empty()) return;
+  const Result<std::vector<mirror::PinRecord>> all = AskTags();
+  if (!all.ok()) return;
+  for (const mirror::PinInfo& pin : pins) {
+    const auto is_pinned = [&](const mirror::PinnedVersion& version) {
+      return std::ranges::count(pin.versions, version.token) > 0;
+    };
+    for (const mirror::PinRecord& tag : *all) {
+      if (std::ranges::any_of(tag.versions, is_pinned)) AddIfNew(pin, tag);
+    }
+  }
+}
+
+void Pins::AddIfNew(const mirror::PinInfo& pin, const mirror::PinRecord& record) const {
+  if (std::ranges::count(pin.records, record) > 0) return;
+  // On a full disk the pin can still be read, and this is tried again.
+  if (const Status noted = heads_.mirror().AddToPin(pin.name, record); !noted.ok()) {
+    spdlog::warn("can't add to the pin '{}': {}", pin.name, noted.error().message);
+  }
+}
+
+Result<std::vector<mirror::PinRecord>> Pins::AskTags() const {
+  const auto ask = [&](const net::Limit& limit) { return heads_.tier().Tags(limit); };
+  LACUNA_ASSIGN(const net::TagList all,
+                heads_.brief_asks().Ask(stop_, ask, BriefAsks::Stake::kVersion));
+  std::vector<mirror::PinRecord> records;
+  for (const net::Tag& tag : all.tags) {
     mirror::PinRecord& record = records.emplace_back(tag.name);
     for (const format::Token& token : tag.versions) record.versions.push_back({token});
   }

@@ -38,6 +38,10 @@ size_t Hindsight::TableCount() const {
   return count;
 }
 
+void Hindsight::TakeOlderChoices() {
+  for (auto& [name, used] : pins) used.tried += used.may_fall_back ? 1 : 0;
+}
+
 Versions::Versions(Heads& heads, const NamedVersions& named, Hindsight& hindsight,
                    std::stop_token stop)
     : heads_(heads),
@@ -46,7 +50,9 @@ Versions::Versions(Heads& heads, const NamedVersions& named, Hindsight& hindsigh
       pins_(heads, stop_),
       hindsight_(hindsight),
       tables_foreseen_(hindsight.TableCount()),
-      waited_(std::exchange(hindsight.silence, {})) {}
+      waited_(std::exchange(hindsight.silence, {})) {
+  for (auto& [name, used] : hindsight.pins) used.may_fall_back = false;
+}
 
 Result<std::vector<std::string>> Versions::ListTables() {
   const std::optional<format::VersionName>& at = named_.for_others;
@@ -122,6 +128,9 @@ Status Versions::PinAllLocked(std::span<const Wanted> named, bool ask_latest,
   };
   const auto task = [&](size_t i) { return outcomes[i] = pin(i); };
   if (!ParallelFor(outcomes.size(), kVersionsAskedAtOnceMax, task).ok()) {
+    for (size_t i = 0; i < named.size(); ++i) {
+      if (!outcomes[i].ok()) NoteLackingLocked(named[i].name.table);
+    }
     return DecidingFailure(outcomes);
   }
   for (size_t i = 0; i < named.size(); ++i) pinned_.emplace(named[i].key, std::move(found[i]));
@@ -203,7 +212,9 @@ Hindsight::UsedPin* Versions::FindPinLocked(const std::string& name) {
   if (name.empty()) return nullptr;
   if (!hindsight_.pins.contains(name)) {
     if (pins_.Recall(name).fetches.empty()) return nullptr;
-    hindsight_.pins[name].pin = pins_.Find(name);
+    const Clock::time_point start = Clock::now();
+    const PinAndTag& found = hindsight_.pins[name].pin = pins_.Find(name);
+    if (!found.tag_known) waited_ += Clock::now() - start;
   }
   return &hindsight_.pins.at(name);
 }
@@ -241,12 +252,13 @@ Status Versions::ChooseFromPinsLocked(std::span<Wanted> named) {
     hindsight_.pins.at(wanted.name.tag).tables.insert(wanted.name.table);
     chosen.try_emplace(wanted.name.tag);
   }
-  const size_t tried = hindsight_.pinned_versions_tried;
   for (auto& [name, choice] : chosen) {
-    const auto& [pin, tables] = hindsight_.pins.at(name);
-    LACUNA_ASSIGN(const std::vector<TokensByTable> choices, pin.Choices(tables, tried + 2));
+    const Hindsight::UsedPin& used = hindsight_.pins.at(name);
+    const size_t tried = used.tried;
+    LACUNA_ASSIGN(const std::vector<TokensByTable> choices,
+                  used.pin.Choices(used.tables, tried + 2));
     choice = choices[std::min(tried, choices.size() - 1)];
-    pin_has_more_ = pin_has_more_ || choices.size() > tried + 1;
+    if (choices.size() > tried + 1) pins_with_more_.insert(name);
     for (const auto& [table, token] : choices[std::min(tried + 1, choices.size() - 1)]) {
       if (token != choice.at(table)) fallbacks_.push_back(token);
     }
@@ -292,6 +304,22 @@ Status Versions::CheckMayFetch(const std::string& table) {
     }
   }
   return {};
+}
+
+bool Versions::HasOlderChoices() const {
+  const MutexLock lock(mutex_);
+  return !pins_with_more_.empty();
+}
+
+void Versions::NoteLacking(const std::string& table) {
+  const MutexLock lock(mutex_);
+  NoteLackingLocked(table);
+}
+
+void Versions::NoteLackingLocked(const std::string& table) {
+  for (const std::string& name : pins_with_more_) {
+    if (from_pins_[name].contains(table)) hindsight_.pins.at(name).may_fall_back = true;
+  }
 }
 
 void Versions::NoteOnlyMarks(const std::string& key) {
@@ -384,11 +412,13 @@ Versions::Findings Versions::findings() const {
       std::ranges::any_of(pinned_, [&](const auto& entry) LACUNA_REQUIRES(mutex_) {
         return std::ranges::count(fallbacks_, entry.second.token) > 0;
       });
+  const bool may_fall_back = std::ranges::any_of(
+      hindsight_.pins, [](const auto& used) { return used.second.may_fall_back; });
   return {.answering = answering_,
           .guess_wrong = guess_wrong_,
           .latest_expired = latest_expired_,
           .met_more_tables = tables_foreseen_ > 0 && hindsight_.TableCount() > tables_foreseen_,
-          .pin_has_more = pin_has_more_ && !falls_on_named};
+          .pin_has_more = may_fall_back && !falls_on_named};
 }
 
 Json Versions::Tokens() const {

@@ -29,10 +29,11 @@ struct Hindsight {
   struct UsedPin {
     PinAndTag pin;
     std::set<std::string> tables;
+    // How many of its choices of versions, from the newest, have lacked what the query needs.
+    size_t tried = 0;
+    bool may_fall_back = false;  // The last run's choice lacked something, and there is another.
   };
   std::map<std::string, UsedPin> pins;
-  // How many of a pin's choices of versions, from the newest, have lacked what the query needs.
-  size_t pinned_versions_tried = 0;
   // The check that the last run guessed ahead of. The next run uses it, unless it is reset.
   std::unique_ptr<HeadCheck> check;
   // How long the origins were silent before the first run, which has that much less time.
@@ -40,6 +41,7 @@ struct Hindsight {
   std::vector<std::string> names_in_sql;  // See preview_columns.h.
 
   size_t TableCount() const;
+  void TakeOlderChoices();
 };
 
 // All latest versions come from one moment of the catalog. Thread-safe. Its arguments must outlive
@@ -65,6 +67,10 @@ class Versions {
 
   // Call when a fill has to fetch for this table. Fails if a named version of it has expired.
   Status CheckMayFetch(const std::string& table);
+  // Whether a pin has an older choice of versions. It is taken only after NoteLacking(), for a
+  // table of that pin of which the run needs something that the host does not hold.
+  bool HasOlderChoices() const;
+  void NoteLacking(const std::string& table);
   // For a pinned version whose files will not be read, so that it may have expired.
   void NoteOnlyMarks(const std::string& key);
   // For a version that `rows_since` has read on its way from one pinned version to another.
@@ -117,6 +123,7 @@ class Versions {
   Hindsight::UsedPin* FindPinLocked(const std::string& name) LACUNA_REQUIRES(mutex_);
   Status CheckNameLocked(Wanted& wanted) LACUNA_REQUIRES(mutex_);
   Status ChooseFromPinsLocked(std::span<Wanted> named) LACUNA_REQUIRES(mutex_);
+  void NoteLackingLocked(const std::string& table) LACUNA_REQUIRES(mutex_);
   std::vector<Pinned> LatestLocked() const LACUNA_REQUIRES(mutex_);
   Status CheckFallbacksLocked() const LACUNA_REQUIRES(mutex_);
   Status CheckUnusedNamesLocked() LACUNA_REQUIRES(mutex_);
@@ -133,7 +140,7 @@ class Versions {
   std::map<std::string, Pinned> pinned_ LACUNA_GUARDED_BY(mutex_);  // What the query reads, by key.
   // By the name of each pin, the versions that have been taken from it.
   std::map<std::string, TokensByTable> from_pins_ LACUNA_GUARDED_BY(mutex_);
-  bool pin_has_more_ LACUNA_GUARDED_BY(mutex_) = false;
+  std::set<std::string> pins_with_more_ LACUNA_GUARDED_BY(mutex_);
   // The versions to which the pins' next choices would move a table.
   std::vector<format::Token> fallbacks_ LACUNA_GUARDED_BY(mutex_);
   // Those to which this run's choices have moved one.

@@ -129,6 +129,7 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
   const Pins pins(parts.heads, asker.stop);
   const Clock::time_point start = Clock::now();
   PinAndTag target = pin.empty() ? PinAndTag() : pins.Find(format::FoldCase(name));
+  const PinAndTag before = target;
   Run run{"fetch", parts, spec, asker, !pin.empty()};
   if (run.will_pin && !target.tag_known) run.silence = Clock::now() - start;
   bool tag_came_late = false;
@@ -143,6 +144,7 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
     LACUNA_ASSIGN(Json reply, Release(attempt));
     if (run.will_pin) {
       LACUNA_ASSIGN(const auto groups, GroupsToRecord(target, attempt.versions()));
+      LACUNA_TRY(pins.CheckOneHistory(before, groups));
       LACUNA_TRY(attempt.source().Pin(name, pins.RecordsOf(groups)));
     }
     reply["pin"] = run.will_pin ? Json(name) : Json();

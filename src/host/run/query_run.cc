@@ -206,7 +206,7 @@ struct Course {
         hindsight = {};
         return;
       case Step::kOlderPin:
-        ++hindsight.pinned_versions_tried;
+        hindsight.TakeOlderChoices();
         [[fallthrough]];
       case Step::kAskAgain:
         metrics.QueryRanAgain();

@@ -110,6 +110,7 @@ Result<std::shared_ptr<const format::Root>> QuerySource::RowsAddedSince(
     versions_.NoteBetween({table, between->number, id});
     if (options_.will_pin) metadata_to_pin_.Note(std::move(between));
   }
+  if (!root.ok()) versions_.NoteLacking(table);
   LACUNA_TRY(root);
   NoteMetadata(roots);
   NoteRoot(ends[1].root);
@@ -123,7 +124,9 @@ AddedRows::PageLoader QuerySource::LoaderOf(const std::string& table) {
   return [this, &table](std::span<const Digest> ids) -> Result<std::vector<format::PagePtr>> {
     const auto lacking = [&](const Digest& id) { return !parts_.mirror.GetPage(table, id); };
     LACUNA_TRY(AwaitLeaveToFetch([&] { return std::ranges::any_of(ids, lacking); }));
-    LACUNA_ASSIGN(auto pages, filler_.Pages(table, ids, options_.stop));
+    auto pages = filler_.Pages(table, ids, options_.stop);
+    if (!pages.ok()) versions_.NoteLacking(table);
+    LACUNA_TRY(pages);
     NoteMetadata(ids);
     if (options_.will_pin) metadata_to_pin_.Note(table, ids);
     return pages;
@@ -141,9 +144,11 @@ Result<query::LoadedFooters> QuerySource::Footers(const query::FooterRequest& re
     return !parts_.mirror.GetExcerpt(request.table, file.id, request.columns);
   };
   LACUNA_TRY(AwaitLeaveToFetch([&] { return std::ranges::any_of(request.files, lacking); }));
-  LACUNA_ASSIGN(auto loaded, footers_.Load(request));
+  auto loaded = footers_.Load(request);
+  if (!loaded.ok()) versions_.NoteLacking(request.table);
+  LACUNA_TRY(loaded);
   if (options_.will_pin) metadata_to_pin_.Note(request);
-  for (const format::FooterPtr& footer : loaded.footers) {
+  for (const format::FooterPtr& footer : loaded->footers) {
     if (footer) NoteMetadata({&footer->id(), 1});
   }
   return loaded;
@@ -154,6 +159,7 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   parts_.trimmer.TrimIfNearLimit();
   const auto lacks = [&] { return parts_.mirror.Examine(needs).lacking.chunks > 0; };
   LACUNA_ASSIGN(const Standing standing, AwaitLeaveToFetch(lacks));
+  NoteHoles(needs);
   uint64_t bytes_needed = 0;
   for (const format::FileChunks& file : needs) bytes_needed += BytesOf(file);
   const uint64_t budget = parts_.mirror.usage().budget_bytes;
@@ -197,6 +203,12 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
     fills_to_pin_.push_back(fill);
   }
   return counted;
+}
+
+void QuerySource::NoteHoles(std::span<const format::FileChunks> needs) {
+  if (!versions_.HasOlderChoices()) return;
+  for (const std::string& table : TablesOf(parts_.mirror.Holes(needs)))
+    versions_.NoteLacking(table);
 }
 
 // A fill evicts before it asks for a byte, and a host that is offline could not get those back.
@@ -258,6 +270,7 @@ Status QuerySource::CheckFill(std::span<const format::FileChunks> needs) {
 }
 
 Result<uint64_t> QuerySource::MissingBytes(std::span<const format::FileChunks> needs) {
+  NoteHoles(needs);
   return parts_.mirror.Examine(needs).lacking.bytes;
 }
 

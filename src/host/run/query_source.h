@@ -92,6 +92,7 @@ class QuerySource final : public query::Source {
   void Observe(std::vector<format::FileChunks> needs, Standing standing) LACUNA_REQUIRES(mutex_);
   uint64_t BytesLater(const std::string& table) const LACUNA_REQUIRES(mutex_);
   Status CheckFill(std::span<const format::FileChunks> needs);
+  void NoteHoles(std::span<const format::FileChunks> needs);
   Status CheckMayEvictFor(std::span<const format::FileChunks> needs);
 
   const Parts& parts_;

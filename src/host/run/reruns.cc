@@ -85,8 +85,8 @@ constexpr std::array kRules = {
     Rule{CrowdedOut, Step::kAlone, 3},
     Rule{OvertakenWithMoreTables, Step::kAskAgain, kEndsByItself},
     Rule{Overtaken, Step::kAskAgain, 4},
-    Rule{PinnedVersionLacking, Step::kOlderPin, kEndsByItself},
     Rule{HoldersDown, Step::kAfterPause, kEndsByItself},
+    Rule{PinnedVersionLacking, Step::kOlderPin, kEndsByItself},
 };
 using TimesUsed = std::array<int, kRules.size()>;
 

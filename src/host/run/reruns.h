@@ -18,7 +18,7 @@ struct Failure {
   bool guess_wrong = false;              // It ran ahead of its head check, on other versions.
   bool latest_expired = false;           // A version that it read as the latest has expired.
   bool met_more_tables = false;          // Than the run before, which had been overtaken.
-  bool pin_has_more = false;             // A pin that it read has an older choice of versions.
+  bool pin_has_more = false;             // It lacked something of a pin that has an older choice.
   bool worker_was_used = false;          // By an earlier query.
   bool worker_crowded = false;           // Other queries had some of the memory.
   bool spill_refused = false;            // The disk budget had no room for its spill.
