@@ -17,3 +17,9 @@ publish. A job that marks open ends with `Timestamp.max` must change. `lacuna ch
 **What the refusal broke.** A second independent tester (a model) saw that it stopped a folder job for good if the table
 had such a file from 0.2.0. A file that the table already has is now left as it is:
 `test_a_folder_job_goes_on_beside_an_end_of_time_that_the_table_has`.
+
+**What the fix missed.** A third tester (a model) got both ends past it with statistics that count nulls and have no
+bounds, and `Timedelta.max` always. Every count of nanoseconds is now searched unless its bounds rule that out:
+`test_an_end_of_time_is_found_where_statistics_have_no_bounds` and
+`test_the_ends_of_pandas_durations_are_not_taken_for_infinite`. `lacuna check` does not find stored durations of that
+kind, which reach Arrow unchanged. `WHERE d::VARCHAR LIKE '%infinity'` does.

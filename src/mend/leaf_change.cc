@@ -84,6 +84,22 @@ class Judge {
     return std::nullopt;
   }
 
+  // The engine keeps these two values for the infinities, and writes them so itself.
+  void RefuseEndsOfTime() const {
+    const bool by_engine = input_.metadata().created_by().starts_with("DuckDB") ||
+                           input_.metadata().created_by() == kOwnWriter ||
+                           input_.Find(kVersionsKey);
+    if (!CountsNanoseconds() || by_engine || !MayHaveEndsOfTime()) return;
+    input_.ForEachValue(index_, [&](std::string_view bytes) {
+      if (Load<int64_t>(bytes) != kEndOfTime && Load<int64_t>(bytes) != -kEndOfTime) return;
+      Refuse(
+          "the very least or greatest count of nanoseconds, as pandas' Timestamp.min, "
+          "Timestamp.max and Timedelta.max are, which would be read as infinite",
+          "write null there, or a value at least a nanosecond further in",
+          Reason::kTimestampOutOfRange);
+    });
+  }
+
  private:
   bool Is(Physical::type type) const { return leaf_.physical_type() == type; }
 
@@ -189,8 +205,7 @@ class Judge {
   bool MayHaveEndsOfTime() const {
     for (int i = 0; i < input_.metadata().num_row_groups(); ++i) {
       const auto known = input_.metadata().RowGroup(i)->ColumnChunk(index_)->statistics();
-      if (!known) return true;
-      if (!known->HasMinMax()) continue;
+      if (!known || !known->HasMinMax()) return true;
       if (Load<int64_t>(known->EncodeMin()) <= -kEndOfTime ||
           Load<int64_t>(known->EncodeMax()) == kEndOfTime)
         return true;
@@ -198,25 +213,19 @@ class Judge {
     return false;
   }
 
-  // The engine keeps these two values for the infinities, and writes them so itself.
-  void RefuseEndsOfTime() const {
-    const bool by_engine = input_.metadata().created_by().starts_with("DuckDB") ||
-                           input_.metadata().created_by() == kOwnWriter ||
-                           input_.Find(kVersionsKey);
-    if (by_engine || !MayHaveEndsOfTime()) return;
-    input_.ForEachValue(index_, [&](std::string_view bytes) {
-      if (Load<int64_t>(bytes) != kEndOfTime && Load<int64_t>(bytes) != -kEndOfTime) return;
-      Refuse(
-          "the very first or last time of nanoseconds, as pandas' Timestamp.min and Timestamp.max "
-          "are, which would be read as infinite",
-          "write null there, or a time at least a nanosecond further in",
-          Reason::kTimestampOutOfRange);
-    });
+  bool CountsNanoseconds() const {
+    if (!Is(Physical::INT64)) return false;
+    if (logical_.is_timestamp())
+      return As<parquet::TimestampLogicalType>().time_unit() == Unit::NANOS;
+    if (meaning_.kind == Kind::kDuration && logical_.is_time())
+      return As<parquet::TimeLogicalType>().time_unit() == Unit::NANOS;
+    return meaning_.unit_nanos == 1 &&
+           (meaning_.kind == Kind::kDuration || meaning_.kind == Kind::kInstant ||
+            meaning_.kind == Kind::kLocalTimestamp);
   }
 
   std::optional<LeafChange> OfTimestamp() const {
     const auto& type = As<parquet::TimestampLogicalType>();
-    if (type.time_unit() == Unit::NANOS) RefuseEndsOfTime();
     // The engine takes a timestamp that has only the older annotation for a local one.
     const bool zone_lost = type.is_from_converted_type()
                                ? meaning_.kind == Kind::kInstant || BySpark()
@@ -379,6 +388,10 @@ class Judge {
 };
 
 }  // namespace
+
+void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning) {
+  Judge(input, leaf, meaning).RefuseEndsOfTime();
+}
 
 bool HasNotATime(const Input& input, int leaf, const Meaning& meaning) {
   const parquet::ColumnDescriptor& stored = input.leaf(leaf);

@@ -27,6 +27,9 @@ struct LeafChange {
 // holds its values.
 std::optional<LeafChange> ChangeOfLeaf(const Input& input, int leaf, const Meaning& meaning);
 
+// Throws Failure if the leaf has a time or a duration that the engine would take for infinite.
+void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning);
+
 // How pandas holds NaT.
 inline constexpr int64_t kNotATime = std::numeric_limits<int64_t>::min();
 // Whether it is a required leaf of times or durations in which fastparquet has stored that.

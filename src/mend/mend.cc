@@ -47,6 +47,7 @@ Result<Mended> Mend(const format::ByteSource& input, size_t threads_max,
     const Input parquet(input);
     const Plan plan = PlanMending(parquet, edits);
     mended.is_blank = plan.leaves.empty() && parquet.rows() == 0;
+    mended.was_read_otherwise = plan.was_read_otherwise;
     bool rewrite = plan.is_edited;
     for (const Finding& finding : plan.findings) {
       // Our own are in nanoseconds already, and an export must come back as it is.

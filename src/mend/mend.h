@@ -17,9 +17,10 @@
 namespace lacuna::mend {
 
 struct Mended {
-  std::unique_ptr<File> file;      // null if the input is right as it is
-  std::vector<std::string> notes;  // what was done, each to follow the file's name
-  bool is_blank = false;           // it has neither columns nor rows
+  std::unique_ptr<File> file;       // null if the input is right as it is
+  std::vector<std::string> notes;   // what was done, each to follow the file's name
+  bool is_blank = false;            // it has neither columns nor rows
+  bool was_read_otherwise = false;  // see Edits::as_earlier_release
 };
 
 // The same input always gives the same bytes. Chunks that need no change are copied. `input` must

@@ -108,6 +108,7 @@ class Planner {
   Planner(const Input& input, const Edits& edits)
       : input_(input),
         deleted_(edits.deleted_rows),
+        as_earlier_release_(edits.as_earlier_release),
         scope_(edits.columns),
         metadata_(input.metadata()),
         undecodable_(metadata_.num_columns()) {}
@@ -282,14 +283,21 @@ class Planner {
     return std::exchange(leaf_types_, leaf_types_.subspan(1)).front();
   }
 
+  // Whether to follow a rule that applies, and that 0.2.0 lacked.
+  bool FollowsLaterRule(bool applies) {
+    plan_.was_read_otherwise = plan_.was_read_otherwise || applies;
+    return applies && !as_earlier_release_;
+  }
+
   // Writers older than Parquet's variant leave its group without an annotation.
-  bool IsVariant(const GroupNode& group) const {
+  bool IsVariant(const GroupNode& group) {
     if (group.logical_type()->is_variant()) return true;
     if (group.FieldIndex("metadata") < 0) return false;
     if (!leaf_types_.empty()) return leaf_types_.front() == "JSON";
     const Node& first = *group.field(0);
-    return !first.is_group() && group.FieldIndex("value") >= 0 && !KnownType(first) &&
-           meanings_[next_leaf_].kind == Meaning::Kind::kVariant;
+    return FollowsLaterRule(!first.is_group() && group.FieldIndex("value") >= 0 &&
+                            !KnownType(first) &&
+                            meanings_[next_leaf_].kind == Meaning::Kind::kVariant);
   }
 
   NodePtr Rebuild(const Node& node, const std::string& name) {
@@ -346,7 +354,7 @@ class Planner {
   NodePtr RebuildList(const GroupNode& list, const GroupNode& repeated, const std::string& name) {
     NodePtr inner;
     if (repeated.field_count() != 1 || repeated.logical_type()->is_list() ||
-        repeated.logical_type()->is_map()) {
+        FollowsLaterRule(repeated.logical_type()->is_map())) {
       inner = Rebuild(repeated, repeated.name());
     } else if (repeated.name() == "array" || repeated.name() == list.name() + "_tuple" ||
                repeated.field(0)->is_repeated()) {
@@ -397,6 +405,7 @@ class Planner {
         (type.starts_with("TIMESTAMP") && stored.physical_type() == parquet::Type::INT96)) {
       meanings_[leaf] = {Meaning::Kind::kInstant, 1, "", true};
     }
+    if (!as_earlier_release_) RefuseEndsOfTime(input_, leaf, meanings_[leaf]);
     const std::optional<LeafChange> found = ChangeOfLeaf(input_, leaf, meanings_[leaf]);
     if (found) Found(Kind::kMisread, found->what, found->is_duration);
     LeafChange change = found.value_or(
@@ -405,7 +414,7 @@ class Planner {
       change = *std::move(declared);
       plan_.is_edited = true;
     }
-    const bool marks_nulls = HasNotATime(input_, leaf, meanings_[leaf]);
+    const bool marks_nulls = FollowsLaterRule(HasNotATime(input_, leaf, meanings_[leaf]));
     if (marks_nulls) Found(Kind::kMisread, "pandas' NaT stored as a number, now null");
     const bool copied = !change.conversion && !marks_nulls && undecodable_[leaf].empty();
     const auto read = [&input = input_, leaf, marks_nulls,
@@ -443,6 +452,7 @@ class Planner {
 
   const Input& input_;
   const std::span<const uint64_t> deleted_;
+  const bool as_earlier_release_;
   // What the present struct's fields may be; absent for anything.
   std::optional<std::span<const Field>> scope_;
   std::span<const Field> inner_fields_;      // of the present field's structs that are to come

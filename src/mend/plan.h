@@ -44,6 +44,7 @@ struct Plan {
   std::vector<Leaf> leaves;
   std::vector<RowGroup> row_groups;  // for each of the input's
   bool is_edited = false;            // the edits change something
+  bool was_read_otherwise = false;   // see Edits::as_earlier_release
 };
 
 // The arguments must outlive the plan. Throws Failure, and what Arrow throws.

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "format/token.h"
+#include "publish/contents.h"
 #include "publish/merge/deletion.h"
 #include "publish/places.h"
 #include "publish/removals.h"
@@ -139,6 +141,24 @@ Result<bool> HasRowsBack(Table& table, const format::Root& root, const Change& c
   return !thinned;
 }
 
+// The files whose rows the version once had, and --remove or --delete-where has taken out.
+Result<std::set<const StagedFile*>> FindTakenOut(Table& table, const format::Root& root,
+                                                 const Change& change) {
+  LACUNA_ASSIGN(Contents contents, Contents::Open(root, table, {}, change.columns.rename));
+  std::vector<Digest> ids;
+  ids.reserve(change.files.size());
+  for (const StagedFile& file : change.files) ids.push_back(file.published_id());
+  LACUNA_TRY(contents.Load(ids));
+  std::set<const StagedFile*> files;
+  for (const StagedFile& file : change.files) {
+    LACUNA_ASSIGN(const std::optional<Twin> twin,
+                  contents.Find({file.entry.name, file.published_id()},
+                                Place::Of(file.entry.partition, file.source)));
+    if (twin && (twin->removed || twin->emptied) && file.entry.rows > 0) files.insert(&file);
+  }
+  return files;
+}
+
 }  // namespace
 
 bool HasProperties(const format::Root& root, const Change& change) {
@@ -157,10 +177,42 @@ Result<bool> Reflects(Table& table, const format::Root& root, const Change& chan
   return MatchesOnlyOwnRows(table, root, change, made_at, root.number, workspace);
 }
 
+Result<bool> LostFilesSince(Table& table, const format::Root& latest, const Change& change,
+                            const net::Version& earlier) {
+  LACUNA_ASSIGN(const auto now, FindTakenOut(table, latest, change));
+  if (now.empty()) return false;
+  // A folder may have had files that stayed out even then.
+  if (earlier.expired)
+    return now.size() == change.files.size() || !std::ranges::all_of(now, &StagedFile::from_folder);
+  LACUNA_ASSIGN(const Snapshot made, table.Open(earlier));
+  LACUNA_ASSIGN(const auto then, FindTakenOut(table, made.root, change));
+  return !std::ranges::includes(then, now);
+}
+
+Result<Change> WithoutLaterFiles(Table& table, Change change, uint64_t made_at) {
+  if (change.removed_folders.empty() || made_at <= 1) return change;
+  const Result<Snapshot> before = table.Open(std::to_string(made_at - 1));
+  if (!before.ok())
+    return before.error().code == Code::kStale ? Result<Change>(change) : before.error();
+  LACUNA_ASSIGN(const Lookups then,
+                format::FindFiles(before->root.tree, table, NamesOf(change.removals)));
+  const std::vector<Removal> all = std::exchange(change.removals, {});
+  for (size_t i = 0; i < all.size(); ++i) {
+    const auto holds_it = [&](const std::string& folder) {
+      return all[i].name.starts_with(folder);
+    };
+    if (then[i] || std::ranges::none_of(change.removed_folders, holds_it))
+      change.removals.push_back(all[i]);
+  }
+  return change;
+}
+
 // The head has the change's files, and what it removes was there just before they came. Without the
 // second test a mistyped name would pass.
 Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change) {
-  if (change.files.empty() || change.removals.empty()) return false;
+  // A sync has compared each file with the table, and replaces one only for a cause.
+  if (change.files.empty() || change.removals.empty() || change.operation == kSyncOperation)
+    return false;
   LACUNA_ASSIGN(const bool has_files, HasFiles(table, head, change));
   if (!has_files) return false;
   std::vector<std::string> names;

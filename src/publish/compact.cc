@@ -62,6 +62,8 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
     }
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(some));
     for (size_t i = 0; i < some.size(); ++i) {
+      // A correction cuts a re-sorted day into pieces, and nothing may pass one of those.
+      if (options.order.keys.empty() && IsMixed(*footers[i])) continue;
       found.keys[places[first + i]] = CompatibilityKey(some[i], *footers[i], root.columns);
       found.sorted[places[first + i]] = IsSorted(*footers[i], options.order) ? 1 : 0;
     }

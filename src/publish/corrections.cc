@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "publish/columns/bounds_index.h"
 #include "publish/columns/widening.h"
@@ -18,6 +19,9 @@ struct Span {
   Int128 min = 0;
   Int128 max = 0;
 };
+
+bool Overlap(const Span& a, const Span& b) { return a.min <= b.max && b.min <= a.max; }
+Span Hull(const Span& a, const Span& b) { return {std::min(a.min, b.min), std::max(a.max, b.max)}; }
 
 std::optional<Span> SpanOf(const format::Bounds& bounds) {
   const Int128* min = bounds.min ? std::get_if<Int128>(&*bounds.min) : nullptr;
@@ -51,6 +55,9 @@ class Clocks {
   // The head, with only the columns that are compared.
   const format::Root& basis() const { return basis_; }
 
+  // Whether the one column is a timestamp.
+  bool certain() const { return certain_; }
+
   // A file's spans in those columns.
   using Spans = std::vector<std::optional<Span>>;
   static Spans SpansOf(const Extent& extent) {
@@ -66,7 +73,7 @@ class Clocks {
       const std::optional<Span>& ours = fresh[i];
       const std::optional<Span>& theirs = old[i];
       if (!ours || !theirs) continue;
-      const bool overlaps = ours->min <= theirs->max && theirs->min <= ours->max;
+      const bool overlaps = Overlap(*ours, *theirs);
       const bool latest = ours->max >= table_[i].max;
       if (latest && !overlaps) return 0;
       // A column that is no clock has much the same range in every file.
@@ -107,6 +114,7 @@ class Clocks {
 struct Times {
   Clocks clocks;
   std::vector<Clocks::Spans> leaving;
+  std::vector<uint64_t> leaving_rows;
   std::vector<Clocks::Spans> entries;
 
   static Result<Times> Of(Table& table, const format::Root& head,
@@ -115,10 +123,96 @@ struct Times {
     const format::Root& basis = times.clocks.basis();
     LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, basis, leaving));
     std::ranges::transform(extents, std::back_inserter(times.leaving), Clocks::SpansOf);
+    std::ranges::transform(extents, std::back_inserter(times.leaving_rows), &Extent::rows);
     for (const FileEntry& entry : entries)
       times.entries.push_back(Clocks::SpansOf(ExtentOf(entry, basis)));
     return times;
   }
+};
+
+// Where a file's times lie among those of the table's other files, if a timestamp tells them.
+class Neighbours {
+ public:
+  Neighbours(Table& table, const format::Root& head, const Times& times)
+      : table_(table), head_(head), times_(times) {}
+
+  // Whether it only has a late row of the files that leave: it does not start as they do, goes on
+  // for longer after them than they lasted, and another file starts in that time.
+  Result<bool> IsNewDay(size_t entry) {
+    const std::optional<Span> fresh = SpanAt(times_.entries[entry]);
+    std::optional<Span> old;
+    for (const Clocks::Spans& spans : times_.leaving) {
+      const std::optional<Span> each = SpanAt(spans);
+      if (fresh && each && Overlap(*fresh, *each)) old = Hull(old.value_or(*each), *each);
+    }
+    if (!fresh || !old || fresh->min == old->min || fresh->max - old->max <= old->max - old->min)
+      return false;
+    LACUNA_ASSIGN(const std::span<const FileEntry> files, Files());
+    return std::ranges::any_of(files, [&](const FileEntry& file) {
+      const std::optional<Span> other = SpanOf(file.BoundsOf(clock()));
+      return other && other->min > old->max && other->min <= fresh->max;
+    });
+  }
+
+  // Of the files that leave: the first that starts after it, and the last that ends before it.
+  std::vector<size_t> Nearest(size_t entry) const {
+    const std::optional<Span> fresh = SpanAt(times_.entries[entry]);
+    std::map<Int128, size_t> before;
+    std::map<Int128, size_t> after;
+    for (size_t old = 0; old < times_.leaving.size(); ++old) {
+      const std::optional<Span> span = SpanAt(times_.leaving[old]);
+      if (fresh && span && span->max < fresh->min) before[span->max] = old;
+      if (fresh && span && span->min > fresh->max) after[span->min] = old;
+    }
+    std::vector<size_t> nearest;
+    if (!after.empty()) nearest.push_back(after.begin()->second);
+    if (!before.empty()) nearest.push_back(before.rbegin()->second);
+    return nearest;
+  }
+
+  // Whether the table has later rows, and none but those of `old` at or between the two's times.
+  // `holder` is the file that has those.
+  Result<bool> FillsGap(size_t entry, size_t old, const FileEntry& holder) {
+    const std::optional<Span> fresh = SpanAt(times_.entries[entry]);
+    const std::optional<Span> gone = SpanAt(times_.leaving[old]);
+    const std::optional<Span> all = SpanOf(head_.tree.summary.BoundsOf(clock()));
+    if (!fresh || !gone || !all) return false;
+    const Span gap = Hull(*fresh, *gone);
+    const auto is_in_gap = [&](const format::Bounds& bounds) {
+      const std::optional<Span> span = SpanOf(bounds);
+      return span && Overlap(*span, gap);
+    };
+    if (gap.max >= all->max) return false;
+    LACUNA_ASSIGN(const std::span<const FileEntry> files, Files());
+    if (std::ranges::any_of(files, [&](const FileEntry& file) {
+          return file.name != holder.name && is_in_gap(file.BoundsOf(clock()));
+        })) {
+      return false;
+    }
+    if (holder.rows == times_.leaving_rows[old]) return true;
+    LACUNA_ASSIGN(const auto footers, table_.Footers({&holder, 1}));
+    const auto groups = format::RowGroupBounds(holder, *footers.front(), clock());
+    uint64_t rows = 0;
+    for (uint32_t i = 0; i < groups.size(); ++i)
+      rows += is_in_gap(groups[i]) ? footers.front()->rows(i) : 0;
+    return rows <= times_.leaving_rows[old];
+  }
+
+ private:
+  const format::Column& clock() const { return times_.clocks.basis().columns.front(); }
+  static std::optional<Span> SpanAt(const Clocks::Spans& spans) { return spans.front(); }
+
+  Result<std::span<const FileEntry>> Files() {
+    if (!files_) {
+      LACUNA_ASSIGN(files_, format::ListFiles(head_.tree, table_));
+    }
+    return std::span<const FileEntry>(*files_);
+  }
+
+  Table& table_;
+  const format::Root& head_;
+  const Times& times_;
+  std::optional<std::vector<FileEntry>> files_;
 };
 
 Status MatchByTime(Table& table, const format::Root& head, const Times& times,
@@ -127,8 +221,11 @@ Status MatchByTime(Table& table, const format::Root& head, const Times& times,
   std::vector<std::string> names(leaving.size());
   std::ranges::transform(leaving, names.begin(), &Published::name);
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, names));
+  Neighbours neighbours(table, head, times);
   for (size_t i = 0; i < entries.size(); ++i) {
     if (corrected[i]) continue;
+    LACUNA_ASSIGN(const bool is_new_day, times.clocks.certain() ? neighbours.IsNewDay(i) : false);
+    if (is_new_day) continue;
     std::pair<bool, int> best;
     for (size_t old = 0; old < leaving.size(); ++old) {
       const int fit = times.clocks.Fit(times.entries[i], times.leaving[old]);
@@ -137,6 +234,16 @@ Status MatchByTime(Table& table, const format::Root& head, const Times& times,
       if (rank <= best) continue;
       best = rank;
       corrected[i] = old;
+    }
+  }
+  // A correction of the times themselves overlaps nothing. Only the nearest file can be its own.
+  const std::set<std::optional<size_t>> taken(corrected.begin(), corrected.end());
+  for (size_t i = 0; i < entries.size() && times.clocks.certain(); ++i) {
+    for (const size_t old : corrected[i] ? std::vector<size_t>() : neighbours.Nearest(i)) {
+      const std::optional<format::NamedFile>& named = found[old];
+      if (!named || taken.contains(old)) continue;
+      LACUNA_ASSIGN(const bool fills, neighbours.FillsGap(i, old, named->entry));
+      if (fills) corrected[i] = old;
     }
   }
   return {};

@@ -6,12 +6,15 @@
 #include "format/token.h"
 #include "publish/columns/bounds_index.h"
 #include "publish/columns/partition.h"
+#include "publish/columns/widening.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 namespace {
 
 using format::Bounds;
+
+constexpr format::Int128 kEpochMin = 1'000'000'000;  // The year 2001, in seconds.
 
 // Of the `wanted` parts of one merged file, in their order.
 Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& basis,
@@ -76,6 +79,11 @@ std::optional<size_t> ClockOf(const format::Root& root) {
       root.columns, [](const auto& column) { return column.type.starts_with("TIMESTAMP"); });
   if (clock == root.columns.end())
     clock = std::ranges::find(root.columns, "DATE", &format::Column::type);
+  if (clock == root.columns.end()) {
+    clock = std::ranges::find_if(root.columns, [&](const format::Column& column) {
+      return RangeOf(column.type) && IsBelow(kEpochMin, root.tree.summary.BoundsOf(column).min);
+    });
+  }
   if (clock == root.columns.end()) return std::nullopt;
   return clock - root.columns.begin();
 }
@@ -110,6 +118,16 @@ Result<std::vector<Published>> FilesNear(Table& table, const format::Root& root,
       near.push_back(files[i]);
   }
   return near;
+}
+
+Result<bool> RowsAddUp(Table& table, const format::Root& basis, std::span<const Published> inputs,
+                       std::span<const StagedFile* const> outputs) {
+  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, basis, inputs));
+  uint64_t rows_in = 0;
+  uint64_t rows_out = 0;
+  for (const Extent& input : extents) rows_in += input.rows;
+  for (const StagedFile* file : outputs) rows_out += file->entry.rows;
+  return rows_in == rows_out;
 }
 
 bool MayHoldAll(std::span<const Extent> holders, const Extent& file) {

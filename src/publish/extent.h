@@ -22,7 +22,8 @@ bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
 bool MayShareRow(const Extent& a, const Extent& b);
 // False unless both are integers or times, since other bounds may have been rounded.
 bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b);
-// The place of the first timestamp among the columns, or else of the first date.
+// The place of the first timestamp among the columns, or else of the first date, or else of the
+// first integer whose values are all large enough to count seconds since 1970.
 std::optional<size_t> ClockOf(const format::Root& root);
 // `root` with only the columns that say where a row belongs: its partition, and its first time.
 format::Root WithPlacingColumns(format::Root root);
@@ -36,6 +37,10 @@ Extent ExtentOf(const StagedFile& file, const format::Root& basis);
 // Of files of `basis`. Those whose rows were sorted together each get the bounds of them all.
 Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
                                       std::span<const Published> inputs);
+
+// Whether `outputs` have as many rows as `inputs`, which are files of `basis`.
+Result<bool> RowsAddUp(Table& table, const format::Root& basis, std::span<const Published> inputs,
+                       std::span<const StagedFile* const> outputs);
 
 // Those of `files`, which `root` has, that may be of the partition and time of one of `others`.
 Result<std::vector<Published>> FilesNear(Table& table, const format::Root& root,

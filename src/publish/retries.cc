@@ -53,8 +53,14 @@ Status CheckRetry(Table& table, const Change& change, const std::string& request
     if (untouched && HasProperties(latest.root, change)) return {};
     if (untouched && named) return CommitIdInUse(earlier);
   }
-  LACUNA_ASSIGN(const bool holds, Reflects(table, latest.root, change, made_at, workspace));
-  if (holds) return {};
+  // Without an --id, this may be the job's next run, which is to remove the later files too.
+  LACUNA_ASSIGN(const Change asked, named&& recorded == request
+                                        ? WithoutLaterFiles(table, change, made_at)
+                                        : Result<Change>(change));
+  LACUNA_ASSIGN(const bool holds, Reflects(table, latest.root, asked, made_at, workspace));
+  LACUNA_ASSIGN(const bool lost,
+                holds ? LostFilesSince(table, latest.root, change, earlier) : true);
+  if (!lost) return {};
   return recorded.empty() && named ? NoRecordOfRequest(earlier) : RetryUndone(earlier);
 }
 

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "base/text.h"
+#include "publish/columns/partition.h"
 #include "publish/contents.h"
 #include "publish/export_paths.h"
 #include "publish/exported_files.h"
@@ -85,6 +86,21 @@ Error HasRowsOfExport(const std::string& part) {
               part);
 }
 
+// Whether one name ends as the other is. Folders that give values are left to PlaceComparer.
+bool MayNameOneFile(const Path& a, const Path& b) {
+  const auto parts_of = [](const Path& name) {
+    std::vector<Path> parts = {name.filename()};
+    for (Path above = name.parent_path(); above.has_filename(); above = above.parent_path()) {
+      if (!ParsePartitionFolder(above.filename().native())) parts.push_back(above.filename());
+    }
+    return parts;
+  };
+  const std::vector<Path> ours = parts_of(a);
+  const std::vector<Path> theirs = parts_of(b);
+  const auto [our_end, their_end] = std::ranges::mismatch(ours, theirs);
+  return our_end == ours.end() || their_end == theirs.end();
+}
+
 // Of equal files, the one to take comes first: that with most values from its folders, and then
 // one that is not reached through a link such as `latest`.
 std::vector<size_t> ByPreference(std::span<const StagedFile> files) {
@@ -117,7 +133,7 @@ class Sifter {
     std::set<std::string> unmatched = leaving;
     for (const StagedFile& file : change.files) {
       unmatched.erase(file.entry.name);
-      base_names_.emplace(file.published_id(), Path(file.entry.name).filename());
+      by_id_.emplace(file.published_id(), &file);
     }
     leaves_a_gap_ = !unmatched.empty();
   }
@@ -146,8 +162,7 @@ class Sifter {
       LACUNA_ASSIGN(const auto rewritten, contents_.FindWithLeavingHeir(PublishedAs(file), place));
       if (rewritten && !leaves_a_gap_ && IsTheVeryFile(file, *rewritten))
         return KeepOut(file, *rewritten);
-      if (rewritten && !Rewrites(file) && !MayDouble(file))
-        in_place_of_heirs_.emplace(&file, *rewritten);
+      if (rewritten && !MayDouble(file)) in_place_of_heirs_.emplace(&file, *rewritten);
     }
     if (!twin) return SiftNew(file, place);
     if (MayDouble(file) || TakesPlace(file, *twin)) return Take(file, place, true);
@@ -170,7 +185,7 @@ class Sifter {
     LACUNA_TRY(exports_.Finish());
     LACUNA_TRY(CheckInPlaceOfHeirs());
     if (change_.based_on) LACUNA_TRY(FinishRewrite(*change_.based_on));
-    std::vector<const StagedFile*> taken_out;
+    std::vector<const StagedFile*>& taken_out = arrivals_.taken_out;
     for (const auto& [file, twin] : kept_out_) {
       if (twin.removed) {
         taken_out.push_back(file);
@@ -219,8 +234,10 @@ class Sifter {
   // A job publishes its whole folder every hour, and must not undo what was done to a file in it.
   // It may name the file from another base, and the folder may have links to it, or copies.
   bool IsTheVeryFile(const StagedFile& file, const Twin& twin) const {
-    return file.from_folder &&
-           base_names_.contains({file.published_id(), Path(twin.name).filename()});
+    const auto [first, last] = by_id_.equal_range(file.published_id());
+    return file.from_folder && std::any_of(first, last, [&](const auto& equal) {
+             return MayNameOneFile(equal.second->entry.name, twin.name);
+           });
   }
 
   // Whether the command asks for the bytes of a file that was removed.
@@ -328,17 +345,18 @@ class Sifter {
     return {};
   }
 
-  // A folder's file comes back as what replaced it leaves, unless a new file may be meant for that.
+  // A folder's file comes back as what replaced it leaves, unless a new file may be meant for that,
+  // or be the new day of a window. A tool may write it again, and the rows then add up.
   Status CheckInPlaceOfHeirs() {
-    if (in_place_of_heirs_.empty()) return {};
-    const format::Root basis = WithPlacingColumns(root_);
-    std::vector<Extent> fresh;
-    for (const StagedFile* file : arrivals_.files) {
-      if (!in_place_of_heirs_.contains(file)) fresh.push_back(ExtentOf(*file, basis));
-    }
+    const auto is_fresh = [&](const StagedFile* file) {
+      return file->entry.rows > 0 && !in_place_of_heirs_.contains(file);
+    };
+    if (in_place_of_heirs_.empty() || std::ranges::none_of(arrivals_.files, is_fresh)) return {};
+    LACUNA_ASSIGN(const bool adds_up,
+                  RowsAddUp(table_, change_.based_on ? *change_.based_on : root_, replaced_,
+                            arrivals_.files));
     for (const auto& [file, twin] : in_place_of_heirs_) {
-      if (!std::ranges::all_of(fresh, std::bind_front(AreApart, ExtentOf(*file, basis))))
-        LACUNA_TRY(Refuse(*file, RowsInDoubt(twin)));
+      if (!adds_up || !Rewrites(*file)) LACUNA_TRY(Refuse(*file, RowsInDoubt(twin)));
     }
     return {};
   }
@@ -383,8 +401,8 @@ class Sifter {
   PlaceComparer places_{root_.columns, change_.columns.rename};
   const std::set<std::string>& leaving_;
   const std::vector<Published> replaced_;
-  std::set<std::pair<Digest, Path>> base_names_;  // of the change's files, with their ids
-  bool leaves_a_gap_ = false;                     // It removes a name that none of its files has.
+  std::multimap<Digest, const StagedFile*> by_id_;  // the change's files
+  bool leaves_a_gap_ = false;                       // It removes a name that none of its files has.
   std::set<Published> returning_;
   std::map<const StagedFile*, Twin> in_place_of_heirs_;
   Contents& contents_;

@@ -14,8 +14,9 @@
 namespace lacuna::publish {
 
 struct Arrivals {
-  std::vector<const StagedFile*> files;  // the new ones, in the change's order
-  std::set<std::string> present;         // names under which the version has those very files
+  std::vector<const StagedFile*> files;      // the new ones, in the change's order
+  std::set<std::string> present;             // names under which the version has those very files
+  std::vector<const StagedFile*> taken_out;  // found in a folder, and left out as removed
   std::vector<std::pair<const StagedFile*, Error>> refused;
   std::vector<std::string> notes;                  // for the user, on files that are doubles
   std::map<std::string, std::string> index_notes;  // for TreeEdit::notes

@@ -47,6 +47,7 @@ Record Decode(const Json& json) {
                 .position = json.at("position"),
                 .partition_zone = json.at("partition_zone"),
                 .columns_at = json.at("columns_at"),
+                .columns_checked = json.contains("columns_checked"),
                 .stored = json.at("stored")};
   for (const Json& column : json.at("columns")) {
     record.columns.push_back({DecodeField(column), column.at("copied")});
@@ -77,6 +78,7 @@ std::string Record::Encode() const {
                {"columns_at", columns_at},
                {"stored", stored}};
   if (!folders.empty()) json["folders"] = folders;
+  if (columns_checked) json["columns_checked"] = true;
   if (fitted_at != 0) json["fitted_at"] = fitted_at;
   for (const Column& column : columns) {
     json["columns"].push_back(EncodeField(column.field));

@@ -134,6 +134,11 @@ class Attempt {
     return ReadIceberg(store_, url_, options_.iceberg);
   }
 
+  bool MayHaveUnreadValues() const {
+    const auto came_later = [](const format::Column& column) { return column.added_at > 1; };
+    return before_ && !before_->columns_checked && std::ranges::any_of(root_.columns, came_later);
+  }
+
   Result<Target> ReadTarget() {
     std::string zone = options_.partition_zone;
     if (zone.empty() && before_ && !options_.take_over) zone = before_->partition_zone;
@@ -142,8 +147,13 @@ class Attempt {
     const Record* before = Follows(source->identity) ? &*before_ : nullptr;
     if (before != nullptr && before->is_first_format) LACUNA_TRY(MendEarlierSyncs(*before));
     Lineage lineage = TraceColumns(source->columns, root_, before);
+    if (lineage.files_serve && MayHaveUnreadValues()) {
+      LACUNA_ASSIGN(const bool unread, HasUnreadValues(table_, root_));
+      lineage.files_serve = !unread;
+    }
     Target target = TargetOf(store_, *std::move(source), std::move(lineage));
     target.record.partition_zone = zone;
+    target.record.columns_checked = true;
     return target;
   }
 
@@ -254,6 +264,7 @@ class Attempt {
     record.position = before_->position;
     record.columns_at = before_->columns_at;
     record.fitted_at = before_->fitted_at;
+    if (!MayHaveUnreadValues()) record.columns_checked = before_->columns_checked;
     record.stored = before_->stored;
     return record.Encode() != before_->Encode();
   }

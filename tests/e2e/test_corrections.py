@@ -293,3 +293,67 @@ def test_a_compaction_of_some_files_passes_no_correction(cluster, table, tmp_pat
     cluster.run("compact", table, "--prefix=1")
     assert in_order(cluster, table, "hour") == [(10,), (21,), (12,), (13,)]
     assert len(names(cluster, table)) == 3
+
+
+def times(*hours):
+    return [datetime(2027, 1, 1) + timedelta(hours=hour) for hour in hours]
+
+
+@pytest.mark.parametrize("compacted", [False, True])
+@pytest.mark.parametrize(("hour", "order"), [(10, [6, 10, 12]), (7, [6, 7, 12]), (5, [6, 12, 5])])
+def test_a_correction_of_a_files_times_stays_in_place(
+    cluster, table, tmp_path, compacted, hour, order
+):
+    def file(number):
+        return write(tmp_path / f"{number}.parquet", ts=times(number), x=[number])
+
+    cluster.publish(table, file(6), file(9), file(12))
+    if compacted:
+        cluster.run("compact", table)
+    cluster.publish(table, file(hour), "--remove=9.parquet", "--split-compacted")
+    assert in_order(cluster, table, "x") == [(x,) for x in order]
+
+
+@pytest.mark.parametrize("late_row", [16, -8])
+def test_a_new_day_with_a_late_row_goes_last_beside_later_rows(cluster, table, tmp_path, late_row):
+    def day(name, first, last):
+        return write(tmp_path / f"{name}.parquet", ts=times(first, last), x=[name] * 2)
+
+    cluster.publish(table, day("A1", 9, 17), day("B1", 9, 16), day("A2", 33, 41), day("B2", 33, 40))
+    cluster.publish(table, day("A3", 57, 65), "--remove=A1.parquet")
+    cluster.publish(table, day("B3", late_row, 64), "--remove=B1.parquet")
+    assert in_order(cluster, table, "x")[::2] == [("A2",), ("B2",), ("A3",), ("B3",)]
+
+
+@pytest.mark.parametrize("span", [(9, 9.9), (9.1, 11.5), (9.15, 9.9)])
+def test_a_correction_that_lasts_longer_stays_in_place(cluster, table, tmp_path, span):
+    for x, hours in enumerate([(9.1, 9.2), (10, 10.9), (12, 12.9)]):
+        cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
+    fixed = write(tmp_path / "fixed.parquet", ts=times(*span), x=[9] * 2)
+    cluster.publish(table, fixed, "--remove=0.parquet")
+    assert in_order(cluster, table, "x")[::2] == [(9,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("corrected", [[10], [10, 12]])
+def test_a_compaction_carries_nothing_past_a_sorted_piece(cluster, table, tmp_path, corrected):
+    cluster.publish(table, *(hour_file(tmp_path, h) for h in range(9, 14)))
+    cluster.run("compact", table, "--sort-by=hour")
+    for h in corrected:
+        correction = (hour_file(tmp_path, h, 2.0), f"--remove={h}.parquet", "--split-compacted")
+        cluster.publish(table, *correction)
+    cluster.publish(table, *(hour_file(tmp_path, h) for h in (14, 15)))
+    cluster.run("compact", table)
+    assert in_order(cluster, table, "hour") == [(h,) for h in range(9, 16)]
+
+
+@pytest.mark.parametrize("command", ["publish", "sync"])
+def test_a_correction_draws_no_later_file_to_itself(cluster, table, tmp_path, command):
+    for h in range(10, 15):
+        hour_file(tmp_path, h, **({"venue": ["X"]} if h > 12 else {}))
+        cluster.run(command, table, tmp_path)
+    hour_file(tmp_path, 10, venue=["X"])
+    hour_file(tmp_path, 15, venue=["X"])
+    cluster.run(command, table, tmp_path, *["--remove=10.parquet"] * (command == "publish"))
+    cluster.run("compact", table)
+    assert in_order(cluster, table, "hour") == [(h,) for h in range(10, 16)]
+    assert len(names(cluster, table)) == 3

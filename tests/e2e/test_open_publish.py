@@ -1,12 +1,11 @@
 """Known bugs of the publisher's commands. Each test asks for what should happen."""
 
-import subprocess
 from datetime import datetime
 
 import pytest
 from publishing import columns, write
 
-from harness.program import command_line, wait_until
+from harness.program import wait_until
 from harness.tier import blob_paths
 
 
@@ -15,16 +14,6 @@ def test_a_folder_above_the_given_one_is_taken_or_refused(cluster, tmp_path):
     folder = write(tmp_path / "sym=A/raw/1.parquet", x=[1]).parent
     refused = cluster.run("publish", "t", folder, check=False).returncode != 0
     assert refused or ("sym", "VARCHAR") in columns(cluster, "t")
-
-
-@pytest.mark.xfail(strict=True, reason="a correction with another name and other times goes last")
-def test_a_correction_of_a_files_times_stays_in_place(cluster, tmp_path):
-    def hour(number):
-        return write(tmp_path / f"{number}.parquet", ts=[datetime(2027, 1, 5, number)], x=[number])
-
-    cluster.publish("t", hour(9), hour(12))
-    cluster.publish("t", hour(10), "--remove=9.parquet")
-    assert cluster.host.rows("SELECT x FROM t") == [[10], [12]]
 
 
 @pytest.mark.xfail(strict=True, reason="a folder's publish does not look for damage")
@@ -51,11 +40,12 @@ def test_a_drop_frees_the_files_that_a_list_brought(cluster, tmp_path):
     wait_until(lambda: not blob_paths(cluster.origin, "*.file"), "the file's removal", 5)
 
 
-@pytest.mark.xfail(strict=True, reason="a tag's retry after another commit is refused")
-def test_a_tag_can_be_retried_after_another_commit(cluster, tmp_path):
-    cluster.publish("t", write(tmp_path / "1.parquet", x=[1]))
-    with open("/dev/full", "w") as full:
-        line = command_line("tag", "eod", "t", config=cluster.publisher_config)
-        subprocess.run(line, stdout=full, stderr=subprocess.DEVNULL)
-    cluster.publish("t", write(tmp_path / "2.parquet", x=[2]))
-    assert cluster.run("tag", "eod", "t", check=False).returncode == 0
+@pytest.mark.xfail(strict=True, reason="the first timestamp is taken for the time of the rows")
+def test_a_rewritten_name_is_free_for_a_later_day_with_the_same_expiry(cluster, tmp_path):
+    def file(name, day):
+        times = {"expiry": [datetime(2027, 3, 1)], "ts": [datetime(2027, 1, day)]}
+        return write(tmp_path / f"{name}.parquet", **times, of=[name])
+
+    basis = cluster.publish("t", file("09", 1))
+    cluster.publish("t", file("day", 1), "--remove=09.parquet", "--based-on", basis)
+    assert cluster.run("publish", "t", file("09", 2), check=False).returncode == 0

@@ -167,3 +167,56 @@ def test_a_command_that_drops_a_folders_column_is_its_own_retry(cluster, table, 
     cluster.publish(table, write(tmp_path / "run=1/a.parquet", x=[1]))
     job = (write(tmp_path / "run=2/b.parquet", x=[2]), "--drop-column=run", "--id=job")
     assert cluster.publish(table, *job) == cluster.publish(table, *job)
+
+
+@pytest.mark.parametrize("expired", [False, True])
+@pytest.mark.parametrize("undoing", ["--remove=b.parquet", "--delete-where=x = 2"])
+@pytest.mark.parametrize("as_folder", [False, True])
+def test_a_retry_fails_if_its_rows_were_taken_out(
+    cluster, table, file, as_folder, undoing, expired
+):
+    cluster.publish(table, file("a", 1))
+    job = ("publish", table, file("b", 2).parent if as_folder else file("b", 2), "--id=job")
+    cluster.run(*job)
+    cluster.publish(table, undoing)
+    if expired:
+        cluster.run("expire", table, *EXPIRE_ALL)
+    assert "[retry_undone]" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("expired", [False, True])
+def test_a_file_that_stayed_out_of_a_commit_stops_no_retry(cluster, table, file, expired):
+    lake = file("a", 1).parent
+    cluster.publish(table, lake)
+    cluster.publish(table, "--remove=a.parquet")
+    write(lake / "b.parquet", x=[2], y=[2])
+    token = cluster.publish(table, lake, "--id=job")
+    cluster.publish(table, file("c", 3))
+    if expired:
+        cluster.run("expire", table, *EXPIRE_ALL)
+    assert cluster.publish(table, lake, "--id=job") == token
+
+
+@pytest.mark.parametrize("overwrites", [False, True])
+def test_an_append_to_a_removed_folder_undoes_no_named_commit(cluster, table, tmp_path, overwrites):
+    def part(x):
+        return write(tmp_path / f"{x}/day=5/{x}.parquet", x=[x]).parent.parent
+
+    cluster.publish(table, part(1))
+    job = ("publish", table, *[part(2)] * overwrites, "--remove=day=5/", "--id=job")
+    token = cluster.run(*job).stdout
+    cluster.publish(table, part(3))
+    assert cluster.run(*job).stdout == token
+    assert values(cluster, table) == [2] * overwrites + [3]
+    cluster.publish(table, tmp_path / "1/day=5/1.parquet", "--base", tmp_path / "1")
+    assert "[retry_undone]" in refusal(cluster, *job)
+
+
+def test_a_tag_can_be_retried_after_another_commit(cluster, table, file, tmp_path):
+    job = ("tag", "eod-retried", table)
+    token = cluster.publish(table, file("a", 1))
+    lose_token(cluster, *job)
+    cluster.publish(table, file("b", 2))
+    assert "never moved" in refusal(cluster, "tag", "eod-retried", f"{table}@2")
+    assert cluster.run(*job).stdout.strip() == token
+    assert "never moved" in refusal(cluster, *job)

@@ -1,7 +1,9 @@
 """A job that publishes its whole folder does not bring back what --remove took out."""
 
+from datetime import datetime
+
 import pytest
-from publishing import names, values, write
+from publishing import names, refusal, values, write
 
 
 @pytest.fixture
@@ -90,3 +92,100 @@ def test_commands_that_make_the_table_equal_the_folder_take_them(cluster, table,
     cluster.publish(table, "--remove=2.parquet")
     cluster.run(how[0], table, lake, *how[1:])
     assert values(cluster, table) == [1, 2, 3]
+
+
+def day(folder, number, x=None, name=None):
+    return write(
+        folder / f"{name or number}.parquet", ts=[datetime(2027, 1, number)], x=[x or number]
+    )
+
+
+def test_equal_bytes_in_another_folder_are_not_the_removed_file(cluster, table, tmp_path):
+    def snapshot(number, x):
+        return write(tmp_path / f"{number}/day{number}/halted.parquet", x=[x]).parent.parent
+
+    cluster.publish(table, snapshot(5, 1))
+    cluster.publish(table, snapshot(6, 2), "--remove=day5/")
+    job = ("publish", table, snapshot(7, 1), "--remove=day6/")
+    assert "rows_in_doubt" in refusal(cluster, *job)
+    cluster.run(*job, "--allow-duplicates")
+    assert names(cluster, table) == ["day7/halted.parquet"]
+
+
+@pytest.mark.parametrize("whole_lake", [False, True])
+def test_taking_a_correction_back_never_leaves_only_a_gap(cluster, table, tmp_path, whole_lake):
+    lake = tmp_path / "lake"
+    cluster.publish(table, day(lake, 1), day(lake, 2), day(lake, 3))
+    cluster.publish(table, day(tmp_path, 2, 20, "fixed"), "--remove=2.parquet")
+    folder = lake if whole_lake else day(tmp_path / "undo", 2).parent
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, folder, "--remove=fixed.parquet")
+    (lake / "1.parquet").unlink()
+    cluster.publish(table, lake, "--remove=1.parquet")
+    cluster.publish(table, folder / "2.parquet", "--remove=fixed.parquet")
+    assert values(cluster, table) == [2, 3]
+
+
+@pytest.mark.parametrize("compacted", [False, True])
+@pytest.mark.parametrize("guarded", [False, True])
+@pytest.mark.parametrize("number", [1, 3], ids=["correction", "window"])
+def test_a_removed_file_that_the_folder_still_has_does_not_stay_unseen(
+    cluster, table, tmp_path, number, guarded, compacted
+):
+    basis = cluster.publish(table, day(tmp_path, 1), day(tmp_path, 2))
+    if compacted:
+        basis = cluster.run("compact", table).stdout.strip()
+    day(tmp_path, number, 10, "new")
+    job = ("publish", table, tmp_path, "--remove=1.parquet", "--split-compacted")
+    job += ("--based-on", basis) * guarded
+    assert "the folder still has that very file" in refusal(cluster, *job)
+    (tmp_path / "1.parquet").unlink()
+    cluster.run(*job)
+    assert values(cluster, table) == [2, 10]
+
+
+def test_a_job_may_replace_a_file_that_has_not_changed_this_time(cluster, table, tmp_path):
+    job = (tmp_path, "--remove=1.parquet")
+    cluster.publish(table, day(tmp_path, 1))
+    day(tmp_path, 1, 10)
+    for number in (2, 3, 4):
+        day(tmp_path, number)
+        cluster.publish(table, *job)
+    assert values(cluster, table) == [2, 3, 4, 10]
+
+
+def test_a_tool_may_write_one_of_its_inputs_again(cluster, table, tmp_path):
+    basis = cluster.publish(table, day(tmp_path, 1), day(tmp_path, 1, 2, "b"))
+    day(tmp_path / "out", 1)
+    day(tmp_path / "out", 1, 20, "c")
+    removals = ("--remove=1.parquet", "--remove=b.parquet")
+    cluster.publish(table, tmp_path / "out", *removals, "--based-on", basis)
+    assert values(cluster, table) == [1, 20]
+
+
+@pytest.mark.parametrize("guarded", [False, True])
+@pytest.mark.parametrize("number", [1, 3], ids=["rewrite", "window"])
+def test_a_rewrites_inputs_do_not_come_back_beside_a_new_file(
+    cluster, table, tmp_path, number, guarded
+):
+    lake = tmp_path / "lake"
+    basis = cluster.publish(table, day(lake, 1), day(lake, 2))
+    output = day(tmp_path, 1, 10, "first")
+    basis = cluster.publish(table, output, "--remove=1.parquet", "--based-on", basis)
+    new = day(lake, number, 20, "second")
+    flags = ("--remove=first.parquet", *("--based-on", basis) * guarded)
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, lake, *flags)
+    cluster.publish(table, new, *flags)
+    cluster.publish(table, lake)
+    assert values(cluster, table) == [2, 20]
+
+
+def test_a_rewritten_name_is_free_for_a_later_time_that_is_a_number(cluster, table, tmp_path):
+    def hour(name, number, x):
+        return write(tmp_path / f"{name}.parquet", x=[x], epoch=[1_800_000_000 + number * 86400])
+
+    for number in (1, 2):
+        basis = cluster.publish(table, hour("09", number, number))
+        output = hour(f"day{number}", number, number * 10)
+        cluster.publish(table, output, "--remove=09.parquet", "--based-on", basis)
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, hour("09", 2, 200))
+    assert values(cluster, table) == [10, 20]

@@ -2,6 +2,8 @@
 
 import pytest
 from delta_log import Log, field
+from kept_faults import cluster_of, unpack
+from kept_misreadings import narrow_a_column_again
 from publishing import listing, refusal
 from sql_support import ask
 
@@ -90,3 +92,17 @@ def test_a_file_that_is_added_again_under_its_name(log):
     log.commit({"remove": {"path": "0.parquet"}})
     log.commit(log.add("0.parquet", rows, modificationTime=1))
     assert (log.root / "0.parquet").stat().st_size == size and log.synced() == {"a": 7}
+
+
+def test_a_column_that_narrows_again_keeps_its_values(shared_cluster, tmp_path):
+    narrow_a_column_again(shared_cluster, "narrowed", tmp_path)
+    assert shared_cluster.host.rows("FROM narrowed ORDER BY x") == [[1, None], [2, 100]]
+
+
+def test_a_column_that_an_earlier_release_emptied_gets_its_values_back(tmp_path):
+    lake = unpack("4b03eac-misreadings", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        assert cluster.host.rows("FROM narrowed ORDER BY x") == [[1, None], [2, None]]
+        first, second = (cluster.run("sync", "narrowed", lake / "narrowed") for _ in range(2))
+        assert first.stdout == second.stdout
+        assert cluster.host.rows("FROM narrowed ORDER BY x") == [[1, None], [2, 100]]

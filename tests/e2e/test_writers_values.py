@@ -5,13 +5,14 @@ import struct
 
 import odd_files
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from delta_log import Log, field
 from kept_ends_of_time import write_row
 from kept_faults import cluster_of, unpack
-from publishing import columns, refusal, values, write
+from publishing import columns, heads, refusal, values, write
 from sql_support import ask
 from test_mending import SPARK_SCHEMA, write_bare
 
@@ -134,6 +135,32 @@ def test_the_ends_of_pandas_time_are_not_taken_for_infinite(cluster, table, path
     assert "Timestamp.max" in refusal(cluster, "publish", table, path)
     cluster.publish(table, write(path, t=pa.array([2**63 - 2], pa.timestamp("ns"))))
     assert values(cluster, table, "year(t)") == [2262]
+
+
+def test_an_end_of_time_is_found_where_statistics_have_no_bounds(cluster, table, path):
+    frame = pl.DataFrame({"t": pl.Series([pd.Timestamp.max.value, 5]).cast(pl.Datetime("ns"))})
+    counts = {"min": False, "max": False, "null_count": True, "distinct_count": False}
+    frame.write_parquet(path, statistics=counts)
+    assert "Timestamp.max" in refusal(cluster, "publish", table, path)
+
+
+@pytest.mark.parametrize("end", [pd.Timedelta.min, pd.Timedelta.max])
+def test_the_ends_of_pandas_durations_are_not_taken_for_infinite(cluster, table, path, end):
+    write(path, d=pa.array([0, end.value], pa.duration("ns")))
+    assert "Timedelta.max" in refusal(cluster, "publish", table, path)
+
+
+@pytest.mark.parametrize("kind", ["nat", "nat_and_duration", "variant", "maps", "longest"])
+def test_a_file_that_an_earlier_release_read_otherwise_goes_in_once(tmp_path, kind):
+    lake = unpack("4b03eac-misreadings", tmp_path) / "lake" / kind
+    with cluster_of(tmp_path) as cluster:
+        before = heads(cluster), values(cluster, kind, "day")
+        assert set(before[1]) == {3}
+        cluster.publish(kind, lake)
+        cluster.publish(kind, lake / "day=3/a.parquet")
+        cluster.run("publish", kind, lake, "--stage", tmp_path / "list")
+        cluster.run("commit", tmp_path / "list")
+        assert (heads(cluster), values(cluster, kind, "day")) == before
 
 
 def test_a_folder_job_goes_on_beside_an_end_of_time_that_the_table_has(tmp_path):

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/publisher/output.h"
 #include "publish/commit_lists.h"
+#include "publish/input/local_state.h"
 
 namespace lacuna::cli {
 namespace {
@@ -64,6 +65,19 @@ Json TagJson(const net::Tag& tag) {
           {"publisher", tag.publisher}};
 }
 
+Status PrintTag(PublisherSession& session, const net::Tag& tag, bool json) {
+  if (json) return session.Print(JsonText(TagJson(tag)));
+  for (const format::Token& token : tag.versions) LACUNA_TRY(session.Print(token.ToString()));
+  return {};
+}
+
+Digest DigestOf(const net::TagRequest& request) {
+  std::string text = "tag " + request.name;
+  for (const auto& wanted : request.tables)
+    text += std::format(" {}@{}", wanted.table, wanted.number.value_or(0));
+  return Sha256(text);
+}
+
 Status RunTag(PublisherSession& session, const TagArguments& arguments) {
   if (!arguments.remove && arguments.versions.empty()) throw CLI::RequiredError("TABLE");
   net::Tier& tier = session.table().tier();
@@ -81,11 +95,14 @@ Status RunTag(PublisherSession& session, const TagArguments& arguments) {
   const std::vector<net::Tag>& before = arguments.remove ? list.tags : list.removed;
   const auto known = std::ranges::find(before, request.name, &net::Tag::name);
   request.revision = known == before.end() ? 0 : known->revision;
+  // The origins know a retry by its id, and then give the versions that the first run tagged.
+  LACUNA_ASSIGN(auto pending, publish::PendingCommit::Load(session.workspace(), DigestOf(request)));
+  if (!arguments.remove && known == before.end()) request.id = pending.LocalId(session.workspace());
   LACUNA_ASSIGN(const net::Tag tag, tier.SetTag(request));
   if (arguments.remove)
     session.Tell(std::format("removed the tag {}; these can now expire", tag.name));
-  if (arguments.json) return session.Print(JsonText(TagJson(tag)));
-  for (const format::Token& token : tag.versions) LACUNA_TRY(session.Print(token.ToString()));
+  LACUNA_TRY(PrintTag(session, tag, arguments.json));
+  pending.Forget();
   return {};
 }
 

@@ -76,12 +76,7 @@ Result<std::string> PendingCommit::IdFor(std::span<Table* const> tables, const W
   }
   contents_ = contents.Hex();
   id_ = std::move(next.id);
-  Status stored = PosixFileSystem().MakeDirectories(workspace.state_dir);
-  if (stored.ok()) {
-    stored = PosixFileSystem().WriteFile(path_,
-                                         std::format("{} {} {}\n", kPendingMagic, contents_, id_));
-  }
-  if (!stored.ok()) {
+  if (const Status stored = Store(workspace); !stored.ok()) {
     workspace.note(std::format(
         "can't keep a record of this commit ({}); set --state-dir. If this command is interrupted, "
         "add `--id {}` when you retry it",
@@ -90,10 +85,28 @@ Result<std::string> PendingCommit::IdFor(std::span<Table* const> tables, const W
   return id_;
 }
 
-void PendingCommit::Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const {
+std::string PendingCommit::LocalId(const Workspace& workspace) {
+  if (exists()) return id_;
+  contents_ = command_.Hex();
+  id_ = NewCommitId();
+  std::ignore = Store(workspace);  // Without it, a retry may be refused.
+  return id_;
+}
+
+Status PendingCommit::Store(const Workspace& workspace) const {
+  LACUNA_TRY(PosixFileSystem().MakeDirectories(workspace.state_dir));
+  return PosixFileSystem().WriteFile(path_,
+                                     std::format("{} {} {}\n", kPendingMagic, contents_, id_));
+}
+
+void PendingCommit::Forget() const {
   if (exists() && PosixFileSystem().Remove(path_).ok()) {
     std::ignore = PosixFileSystem().SyncDirectory(path_.parent_path());
   }
+}
+
+void PendingCommit::Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const {
+  Forget();
   const auto superseded = std::ranges::find(superseded_, table.name(), &format::Token::table);
   const bool own = !named_ && exists() && outcome.kind != Outcome::Kind::kUnchanged;
   if (!own && superseded == superseded_.end()) return;

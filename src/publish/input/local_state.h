@@ -32,10 +32,16 @@ class PendingCommit {
   // an id it is that, and settling it settles such a run too, so that a job can go on without one.
   Result<std::string> IdFor(std::span<Table* const> tables, const Workspace& workspace,
                             const Digest& contents, const std::string& given);
+  // For a change that makes no version: that run's id, or else a new one, which is stored durably
+  // if it can be. Call Forget() in place of Settle().
+  std::string LocalId(const Workspace& workspace);
+  void Forget() const;
   // Call once the outcome has reached the user. The same command is then a new commit.
   void Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const;
 
  private:
+  Status Store(const Workspace& workspace) const;
+
   Digest command_;
   Path path_;
   std::string contents_;

@@ -167,8 +167,13 @@ class Stager {
     // An earlier release may have taken as it is a file that this one refuses, or writes again.
     const bool rewritten = mended.ok() && mended->file && !mended->notes.empty();
     const bool refused = !mended.ok() && mended.error().reason == Reason::kTimestampOutOfRange;
-    if (options_.has_unmended && (refused || (rewritten && options_.predates_mending))) {
-      LACUNA_ASSIGN(result, FindUnmended(input, original, rewritten));
+    if (options_.has_unmended) {
+      if (refused || (mended.ok() && mended->was_read_otherwise)) {
+        LACUNA_ASSIGN(result, FindAsMendedEarlier(input, original, rewritten));
+      }
+      if (!result && (refused || (rewritten && options_.predates_mending))) {
+        LACUNA_ASSIGN(result, FindUnmended(input, original, rewritten));
+      }
       if (result && accepted({})) return {};
       result.reset();
     }
@@ -252,6 +257,20 @@ class Stager {
     if (!held) return std::nullopt;
     NoteUnmended(input, rewritten);
     return staged;
+  }
+
+  // Likewise, if it has them as 0.2.0 mended the file.
+  Result<std::optional<StagedFile>> FindAsMendedEarlier(const InputFile& input,
+                                                        const format::ByteSource& original,
+                                                        bool rewritten) {
+    const auto create = [this] { return OpenTemporary(workspace_.temp_dir); };
+    const Result<mend::Mended> earlier =
+        mend::Mend(original, ThreadsFor(input, total_bytes_), create, {.as_earlier_release = true});
+    if (!earlier.ok() && earlier.error().code == Code::kInvalid) return std::nullopt;
+    LACUNA_TRY(earlier.status());
+    LACUNA_ASSIGN(const format::ByteSource data,
+                  earlier->file ? format::ByteSource::Of(*earlier->file) : original);
+    return FindUnmended(input, data, rewritten);
   }
 
   void NoteUnmended(const InputFile& input, bool rewritten) {

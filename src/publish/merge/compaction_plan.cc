@@ -25,7 +25,10 @@ struct OpenGroup {
   size_t index = 0;
   uint64_t row_groups = 0;
   uint64_t bytes = 0;
-  uint64_t passed_written_at = 0;  // the latest of the files since, which it would jump over
+  uint64_t written_at = 0;
+  bool has_correction = false;
+  // The latest of the files since, which it would jump over.
+  std::optional<uint64_t> passed_written_at;
 };
 
 }  // namespace
@@ -64,11 +67,15 @@ std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntr
       open.clear();
       continue;
     }
-    if (corrections.contains(file.written_at))
-      std::erase_if(open, [&](const auto& group) { return group.first != *key; });
+    const bool corrects = corrections.contains(file.written_at);
+    std::erase_if(open, [&](const auto& each) {
+      const auto& [other, group] = each;
+      if (other == *key) return corrects && group.passed_written_at;
+      return corrects || group.has_correction || group.written_at > file.written_at;
+    });
     for (auto& [other, passed] : open) {
       if (other != *key)
-        passed.passed_written_at = std::max(passed.passed_written_at, file.written_at);
+        passed.passed_written_at = std::max(passed.passed_written_at.value_or(0), file.written_at);
     }
     const bool first = !open.contains(*key);
     OpenGroup& group = open[*key];
@@ -81,6 +88,8 @@ std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntr
     groups[group.index].push_back(place);
     group.row_groups += file.row_groups;
     group.bytes += file.size;
+    group.written_at = std::max(group.written_at, file.written_at);
+    group.has_correction = group.has_correction || corrects;
   }
   return groups;
 }

@@ -31,8 +31,8 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
 
 // Groups of candidates with equal keys, as ascending places in `files`. A file with no key is no
 // candidate, and no group spans one of its own partition, so that each covers a narrow range of
-// time. Nor does a file jump over a correction: one that was written after it, or by one of the
-// versions in `corrections`.
+// time. Nor does a file jump over a correction: one that was written after a file that follows it,
+// or by one of the versions in `corrections`. A group that has a correction jumps over nothing.
 std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntry> files,
                                                 std::span<const std::optional<Digest>> keys,
                                                 const CompactionLimits& limits,

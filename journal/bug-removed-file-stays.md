@@ -1,0 +1,18 @@
+# A removed file went straight back in from its folder
+
+**Found.** An independent tester (a model). `publish lake --remove 1.parquet` with a rewrite, a correction or a new day
+beside `1.parquet` kept that file, and so doubled rows. A second rewrite brought the first one's inputs back from the
+folder.
+
+**Cause.** A file that was only found in a folder counted as the replacement of the one that the command removed. An
+input came back when its output left, unless a new file was near it and the command had no `--based-on`.
+
+**Fix.** Beside a new file both are refused as `rows_in_doubt`, unless the rows of a rewrite add up. Leaving the file
+out would have lost a day whenever a correction was run again. It still goes back in if that changes it, as when it gets
+deleted rows back, or if it had itself replaced a file of its name, as a growing file does at each run.
+
+**Test.** The tests from `test_a_removed_file_that_the_folder_still_has_does_not_stay_unseen` on, in
+tests/e2e/test_removed_files.py.
+
+**Cost and limits.** Undoing a rewrite from a folder that also has a new file takes two commands. A window that rolls
+over a corrected file which the folder still has keeps that file, since it looks just like the correction run again.

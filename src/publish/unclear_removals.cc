@@ -1,0 +1,135 @@
+#include "publish/unclear_removals.h"
+
+#include <algorithm>
+#include <set>
+
+#include "publish/extent.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::NamedFile;
+
+Error WouldStay(const std::string& name, const std::string& other) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "the command removes '{}', but the folder still has that very file, which would go "
+              "back in beside '{}'. To be rid of it, take it out of the folder or name only the "
+              "new files. To publish it again, name it too",
+              name, other);
+}
+
+Error MayReplace(const std::string& removed) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "--remove took it out of the table, so a folder's publish leaves it out, and nothing "
+              "would take the place of '{}'. Name the file itself to bring it back, or give no "
+              "folder to only remove",
+              removed);
+}
+
+// A job that replaces a growing file at every run may find it unchanged, as may a correction that
+// is run again.
+Result<bool> ReplacedItsName(Table& table, const format::FileEntry& file) {
+  if (file.written_at <= 1) return false;
+  const Result<Snapshot> before = table.Open(std::to_string(file.written_at - 1));
+  if (!before.ok())
+    return before.error().code == Code::kStale ? Result<bool>(false) : before.error();
+  LACUNA_ASSIGN(const auto found, format::FindFiles(before->root.tree, table, {&file.name, 1}));
+  return found.front().has_value();
+}
+
+class Judge {
+ public:
+  Judge(Table& table, const format::Root& head, const Change& change,
+        std::span<const Removal> removals, const Arrivals& arrivals, Problems& problems)
+      : table_(table), head_(head), change_(change), arrivals_(arrivals), problems_(problems) {
+    for (const Removal& removal : removals) {
+      if (removal.id) leaving_.insert({removal.name, *removal.id});
+    }
+  }
+
+  Status CheckFilesThatStay() {
+    std::vector<const StagedFile*> same;
+    std::vector<const StagedFile*> fresh;
+    for (const StagedFile* file : arrivals_.files) {
+      const auto old = leaving_.lower_bound({file->entry.name});
+      if (old == leaving_.end() || old->name != file->entry.name) {
+        if (file->entry.rows > 0) fresh.push_back(file);
+      } else if (old->id == file->published_id() && IsOnlyFound(*file)) {
+        same.push_back(file);
+      }
+    }
+    if (same.empty() || fresh.empty()) return {};
+    // A tool may write one of its inputs again, byte for byte.
+    const std::vector<Published> inputs(leaving_.begin(), leaving_.end());
+    LACUNA_ASSIGN(const bool adds_up,
+                  change_.based_on ? RowsAddUp(table_, head_, inputs, arrivals_.files) : false);
+    for (size_t i = 0; i < same.size() && !adds_up; ++i) {
+      LACUNA_ASSIGN(const bool meant, IsMeantAgain(*same[i], fresh));
+      if (meant) continue;
+      problems_.Check(same[i]->source.native(),
+                      WouldStay(same[i]->entry.name, fresh.front()->entry.name));
+    }
+    return {};
+  }
+
+  Status CheckFilesThatStayOut() {
+    if (arrivals_.taken_out.empty() || !arrivals_.files.empty() || leaving_.empty()) return {};
+    const bool alone = arrivals_.taken_out.size() == change_.files.size();
+    if (!alone && !ClockOf(head_)) return {};
+    const std::vector<Published> removed(leaving_.begin(), leaving_.end());
+    for (const StagedFile* file : arrivals_.taken_out) {
+      if (file->entry.rows == 0) continue;
+      LACUNA_ASSIGN(const auto own, FilesNear(table_, head_, removed, {&file, 1}));
+      if (!own.empty()) problems_.Check(file->source.native(), MayReplace(own.front().name));
+    }
+    return {};
+  }
+
+ private:
+  bool IsOnlyFound(const StagedFile& file) const {
+    const auto has_it = [&](const std::string& folder) {
+      return file.entry.name.starts_with(folder);
+    };
+    return file.from_folder && file.entry.rows > 0 && !file.allow_duplicates &&
+           std::ranges::none_of(change_.removed_folders, has_it);
+  }
+
+  // Whether the command or the history gives a cause to publish the same bytes again.
+  Result<bool> IsMeantAgain(const StagedFile& file,
+                            std::span<const StagedFile* const> fresh) const {
+    if (change_.based_on && !file.apart_from_rewrite) {
+      const Published own{file.entry.name, file.published_id()};
+      LACUNA_ASSIGN(const auto near, FilesNear(table_, head_, {&own, 1}, fresh));
+      if (!near.empty()) return false;
+    }
+    if (!change_.columns.add.empty()) return true;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&file.entry.name, 1}));
+    const std::optional<NamedFile>& named = found.front();
+    if (!named) return true;
+    if (named->absorbed) return false;
+    // It gets rows back, or is stored in another order or encoding.
+    if (named->entry.id != file.entry.id) return true;
+    return ReplacedItsName(table_, named->entry);
+  }
+
+  Table& table_;
+  const format::Root& head_;
+  const Change& change_;
+  const Arrivals& arrivals_;
+  Problems& problems_;
+  std::set<Published> leaving_;
+};
+
+}  // namespace
+
+Status CheckRemovalsAreClear(Table& table, const format::Root& head, const Change& change,
+                             std::span<const Removal> removals, const Arrivals& arrivals,
+                             Problems& problems) {
+  if (change.replace_all || change.operation == kSyncOperation || !change.delete_where.empty())
+    return {};
+  Judge judge(table, head, change, removals, arrivals, problems);
+  LACUNA_TRY(judge.CheckFilesThatStay());
+  return judge.CheckFilesThatStayOut();
+}
+
+}  // namespace lacuna::publish

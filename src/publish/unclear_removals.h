@@ -1,0 +1,21 @@
+// Commands whose folder and whose --remove may each undo what the other asks for. Only a whole
+// command shows that, where sift.h judges each file.
+#pragma once
+
+#include <span>
+
+#include "base/result.h"
+#include "publish/change.h"
+#include "publish/sift.h"
+
+namespace lacuna::publish {
+
+// Adds to `problems`, as rows_in_doubt, each file that was only found in a folder and that
+// - is removed by name and would go straight back in unchanged, beside a new file, or
+// - stays out as a removed one, though it may be meant to replace what the command removes.
+// `head` is a draft of the next version. Fails only if metadata can't be read.
+Status CheckRemovalsAreClear(Table& table, const format::Root& head, const Change& change,
+                             std::span<const Removal> removals, const Arrivals& arrivals,
+                             Problems& problems);
+
+}  // namespace lacuna::publish
