@@ -10,6 +10,7 @@
 #include "sync/folder.h"
 #include "sync/iceberg/committed.h"
 #include "sync/iceberg/iceberg.h"
+#include "sync/places.h"
 #include "sync/rewrites.h"
 #include "sync/takeover.h"
 #include "sync/target.h"
@@ -244,7 +245,9 @@ class Attempt {
       change.replace_all = true;
       change.removals.clear();
     }
-    if (lineage) NotePredecessors(change);
+    // Another source's files are in its order.
+    if (!options_.take_over || some_stay)
+      LACUNA_TRY(KeepPlaces(table_, root_.tree, difference_, lineage.has_value(), change));
     return NoteRewrites(change);
   }
 
@@ -267,16 +270,6 @@ class Attempt {
     if (!MayHaveUnreadValues()) record.columns_checked = before_->columns_checked;
     record.stored = before_->stored;
     return record.Encode() != before_->Encode();
-  }
-
-  // A file that has lost or regained rows has another name, and must keep its place.
-  void NotePredecessors(publish::Change& change) const {
-    std::map<std::string, std::string, std::less<>> leaving;  // by stem
-    for (const auto& [name, id] : difference_.Unwanted()) leaving.emplace(StemOf(name), name);
-    for (const publish::StagedFile& file : change.files) {
-      const auto old = leaving.find(StemOf(file.entry.name));
-      if (old != leaving.end()) change.predecessors[file.entry.name] = old->second;
-    }
   }
 
   Status NoteRewrites(publish::Change& change) const {

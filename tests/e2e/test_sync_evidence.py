@@ -261,6 +261,31 @@ def test_a_file_that_loses_a_row_keeps_its_place(cluster, table, tmp_path):
     assert cluster.host.rows(f"SELECT x FROM {table}") == [[2], [3], [4], [5]]
 
 
+@pytest.mark.parametrize("later", [[], [30]], ids=["all merged", "one stays"])
+def test_merged_files_that_are_read_again_keep_their_order(cluster, table, tmp_path, later):
+    log = Log(tmp_path, field("x"), features=["deletionVectors"])
+    for x, name in [(0, "f3"), (10, "9a"), (20, "1c")]:
+        log.commit(log.add(f"{name}.parquet", {"x": [x, x + 1]}))
+        cluster.run("sync", table, tmp_path)
+    cluster.run("compact", table)
+    for x in later:
+        log.commit(log.add("00.parquet", {"x": [x]}))
+        cluster.run("sync", table, tmp_path)
+    log.commit({"remove": {"path": "9a.parquet"}}, log.add("9a.parquet", deletionVector=vector(0)))
+    cluster.run("sync", table, tmp_path)
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [[x] for x in [0, 1, 11, 20, 21, *later]]
+
+
+def test_a_folders_merged_files_keep_their_order_when_one_leaves(cluster, table, tmp_path):
+    for x, name in enumerate("dcba"):
+        write(tmp_path / f"{name}.parquet", x=[x])
+        cluster.run("sync", table, tmp_path)
+    cluster.run("compact", table)
+    (tmp_path / "c.parquet").unlink()
+    cluster.run("sync", table, tmp_path)
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [[0], [2], [3]]
+
+
 def test_a_sort_key_may_be_renamed_and_dropped_at_the_source(cluster, table, tmp_path):
     k, n = field("k", id=1), field("n", id=3)
     log = Log(
