@@ -6,5 +6,6 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 |---|---|
 | A `column=value` folder above a given folder, or above a nearer value, gets only a note | `sym=A/raw/` and `env=prod/lake/` look the same, and the second is an ordinary home for a lake. We refuse only a named file that would get no value at all. |
 | A file under the name of one that `--based-on` rewrote is refused if the table's first timestamp is not its clock, as with an expiry date | The new day has the first timestamp of the old rows and a later second one. So has a correction whose second timestamp is its time of loading, and taking that would double rows. `--allow-duplicates` decides. |
+| A correction in `hour=09/` goes in beside the file of that name in `hour=9/` | A name is looked up under its columns' other names, but not under its values' other spellings, of which a number has dozens. The table's own folders would have to be listed. |
 | A folder's publish mends only damage that the origin has met | Finding it means reading the whole table at each hourly run. Naming the file mends it. |
 | The files of a staged list, or of a folder's publish with no news, outlast a drop or an expiry by `staging_grace` | No commit ends their leases. That needs a call by which a publisher ends another process's stage, and was not tried. Letting the sweep pass over them would free what a waiting list needs. |

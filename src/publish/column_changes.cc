@@ -77,22 +77,52 @@ Result<Supply> RecentSupply(Table& table, const format::Root& head, const format
   return recent;
 }
 
+bool HasName(const StagedFile& file, const std::string& name) {
+  const auto same = std::bind_front(format::SameColumnName, name);
+  return std::ranges::any_of(file.schema->columns, same, &format::FileFacts::Column::name) ||
+         std::ranges::any_of(file.entry.partition, same, &format::PartitionValue::column);
+}
+
+// The columns of versions, by number. Empty for one that has expired.
+using ColumnsOfVersions = std::map<uint64_t, std::optional<std::vector<format::Column>>>;
+
+// A column that is newer than the file may have the name of one that has been dropped since.
+Status CheckNotReplaced(Table& table, const format::Column& column, uint64_t seen_in,
+                        ColumnsOfVersions& versions) {
+  const auto [known, first] = versions.try_emplace(seen_in);
+  if (first) {
+    const Result<Snapshot> seen = table.Open(std::to_string(seen_in));
+    if (!seen.ok() && seen.error().reason != Reason::kVersionExpired) return seen.error();
+    if (seen.ok()) known->second = seen->root.columns;
+  }
+  const std::optional<std::vector<format::Column>>& then = known->second;
+  if (then && format::FindColumn(*then, column.name) == nullptr) return {};
+  return Fail(Code::kConflict, Reason::kTableChanged,
+              "since it was staged, version {} has started a new column '{}', and the file may "
+              "mean an earlier one of that name; check that, and publish or stage it again",
+              column.added_at, column.name);
+}
+
 // A name that has passed to another column since the file was staged may mean either.
-Status CheckNamesKept(const format::Root& head, const StagedFile& file) {
+Status CheckNamesKept(Table& table, const format::Root& head, const StagedFile& file,
+                      ColumnsOfVersions& versions) {
+  const uint64_t seen_in = file.seen_in.value_or(head.number);
   for (const format::Column& column : head.columns) {
     for (const format::StoredColumnName& stored : column.stored_names) {
-      if (stored.until > head.number || stored.until <= file.seen_in.value_or(head.number))
+      if (stored.until > head.number || stored.until <= seen_in || !HasName(file, stored.name))
         continue;
-      const auto same = std::bind_front(format::SameColumnName, stored.name);
-      if (std::ranges::none_of(file.schema->columns, same, &format::FileFacts::Column::name) &&
-          std::ranges::none_of(file.entry.partition, same, &format::PartitionValue::column)) {
-        continue;
-      }
       return Fail(Code::kConflict, Reason::kTableChanged,
                   "since it was staged, version {} has taken the name '{}' from the column that is "
                   "now '{}'; check which one the file means, and publish or stage it again",
                   stored.until, stored.name, column.name);
     }
+  }
+  const auto is_newer = [&](const format::Column& column) { return column.added_at > seen_in; };
+  // --replace-all starts every column anew, and gives no name another meaning.
+  if (std::ranges::all_of(head.columns, is_newer)) return {};
+  for (const format::Column& column : head.columns) {
+    if (is_newer(column) && HasName(file, column.name))
+      LACUNA_TRY(CheckNotReplaced(table, column, seen_in, versions));
   }
   return {};
 }
@@ -129,9 +159,10 @@ Result<std::vector<std::string>> JudgeColumnChanges(Table& table, const format::
   bool looked_back = !last;
   std::set<std::string> told;
   bool accepted = false;
+  ColumnsOfVersions versions;
   for (const StagedFile* file : files) {
     if (file->entry.written_at != 0) continue;  // It was judged when it first came.
-    problems.Check(file->source.native(), CheckNamesKept(head, *file));
+    problems.Check(file->source.native(), CheckNamesKept(table, head, *file, versions));
     const FileEntry entry{.written_at = draft.number, .partition = file->entry.partition};
     Supply supply = SupplyOf(draft.columns, entry, file->schema->columns);
     // A file that has every known column lacks none, so an hourly job reads no footer.

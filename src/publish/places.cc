@@ -15,6 +15,16 @@ namespace {
 constexpr size_t kZerosMax = 38;
 constexpr size_t kDateLength = 10;
 
+// Notes of 0.2.0 have the hash of no text for both a null and an empty text.
+uint64_t HashOfValue(const std::optional<std::string>& text) {
+  using namespace std::string_view_literals;
+  return FastHash(!text ? "\0null"sv : text->empty() ? "\0empty"sv : std::string_view(*text));
+}
+
+bool MayStandFor(uint64_t noted, uint64_t value) {
+  return noted == FastHash("") && (value == HashOfValue({}) || value == HashOfValue(""));
+}
+
 // `whole`, with its fraction and any zeros after that.
 void AddFractions(const std::string& whole, std::string fraction, size_t digits_max,
                   std::set<uint64_t>& hashes) {
@@ -55,8 +65,8 @@ Place Place::Of(std::span<const format::PartitionValue> values, const Path& sour
   const auto add = [&](const format::PartitionValue& value, bool gives_value) {
     const uint64_t column = HashOf(value.column);
     if (std::ranges::find(place.folders, column, &Folder::column) != place.folders.end()) return;
-    const std::string text = value.text.value_or("");
-    place.folders.push_back({column, FastHash(text), gives_value, text});
+    place.folders.push_back(
+        {column, HashOfValue(value.text), gives_value, value.text.value_or("")});
   };
   for (const format::PartitionValue& value : values) add(value, true);
   for (Path folder = source.parent_path(); folder.has_filename(); folder = folder.parent_path()) {
@@ -100,7 +110,8 @@ bool PlaceComparer::SameColumn(const Place::Folder& a, const Place::Folder& b) {
 }
 
 bool PlaceComparer::SameValue(const Place::Folder& a, const Place::Folder& b) {
-  if (a.value == b.value) return true;
+  if (a.value == b.value || MayStandFor(a.value, b.value) || MayStandFor(b.value, a.value))
+    return true;
   const auto& [spelt, other] = a.text ? std::tie(a, b) : std::tie(b, a);
   if (!spelt.text) return false;
   const auto [known, first] = spellings_.try_emplace({spelt.column, spelt.value});
@@ -131,6 +142,26 @@ bool PlaceComparer::Contradicts(const Place& a, const Place& b) {
 
 bool PlaceComparer::Overlap(const Place& a, const Place& b) {
   return !Contradicts(a, b) && (IsWithin(a, b) || IsWithin(b, a));
+}
+
+std::optional<std::string> PlaceComparer::SpellingOf(std::string_view folder,
+                                                     std::string_view name) {
+  const auto same = [&](std::string_view ours, std::string_view theirs) {
+    if (ours == theirs) return true;
+    const auto a = ParsePartitionFolder(ours);
+    const auto b = ParsePartitionFolder(theirs);
+    return a && b && IsWithin(Place::Of({&*a, 1}), Place::Of({&*b, 1}));
+  };
+  std::string spelling;
+  while (!folder.empty()) {
+    const size_t ours = folder.find('/');
+    const size_t theirs = name.find('/');
+    if (theirs == name.npos || !same(folder.substr(0, ours), name.substr(0, theirs))) return {};
+    spelling += name.substr(0, theirs + 1);
+    folder.remove_prefix(ours + 1);
+    name.remove_prefix(theirs + 1);
+  }
+  return spelling;
 }
 
 std::vector<std::string> PlaceComparer::OtherNames(const std::string& name) {

@@ -48,6 +48,8 @@ class PlaceComparer {
   bool Contradicts(const Place& a, const Place& b);
   // Whether one place is the other, or the other less some of its values.
   bool Overlap(const Place& a, const Place& b);
+  // If a file of this name lies below `folder`, how its name spells that. Both end in '/'.
+  std::optional<std::string> SpellingOf(std::string_view folder, std::string_view name);
   // What else a file of this name would have been named, had its folders its columns' other names.
   std::vector<std::string> OtherNames(const std::string& name);
 

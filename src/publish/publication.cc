@@ -6,8 +6,8 @@
 
 #include "base/bytes.h"
 #include "format/request.h"
-#include "format/tree/name_prefix.h"
 #include "format/tree/tree.h"
+#include "publish/folder_removals.h"
 #include "publish/held_files.h"
 #include "publish/input/reencoding.h"
 #include "publish/input/table_formats.h"
@@ -524,30 +524,13 @@ Status Publication::Include(StagedFile file, const Scoped& given) {
   return {};
 }
 
-Result<std::vector<std::string>> Publication::Expand(const format::Tree& tree,
-                                                     const std::string& name) const {
-  std::vector<std::string> below;
-  if (name.ends_with('/')) {
-    LACUNA_ASSIGN(const auto candidates, format::NamesWithPrefix(tree, table_, name));
-    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, candidates));
-    for (size_t i = 0; i < found.size(); ++i) {
-      if (found[i]) below.push_back(candidates[i]);
-    }
-  }
-  if (below.empty()) below.push_back(name);
-  return below;
-}
-
 Status Publication::ResolveRemovals() {
   const uint64_t basis = change_.based_on ? change_.based_on->number : 0;
   const format::Tree& tree =
       own_.based_on && change_.based_on ? change_.based_on->tree : start_.tree;
-  for (const std::string& name : request_.remove) {
-    LACUNA_ASSIGN(const std::vector<std::string> names, Expand(tree, name));
-    removed_.insert(names.begin(), names.end());
-  }
-  std::ranges::copy_if(asked_removals_, std::back_inserter(change_.removed_folders),
-                       [](const std::string& name) { return name.ends_with('/'); });
+  PlaceComparer places(start_.columns, change_.columns.rename);
+  LACUNA_ASSIGN(auto expanded, ExpandRemovals(tree, table_, places, request_.remove));
+  removed_.merge(expanded);
   const std::vector<std::string> names(removed_.begin(), removed_.end());
   LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, names));
   for (size_t i = 0; i < names.size(); ++i) {
@@ -565,6 +548,8 @@ Status Publication::ResolveRemovals() {
                                 .seen_in = rewritten ? basis : staged_at_[name],
                                 .apart_from_rewrite = !rewritten});
   }
+  const std::vector<std::string> asked(asked_removals_.begin(), asked_removals_.end());
+  change_.removed_folders = RemovedFolders(places, asked, removed_);
   return {};
 }
 

@@ -108,7 +108,6 @@ class Publication {
   Status Include(StagedFile file, const Scoped& given);
 
   // A folder stands for every file published below it, even one that is now merged elsewhere.
-  Result<std::vector<std::string>> Expand(const format::Tree& tree, const std::string& name) const;
   Status ResolveRemovals();
 
   Table& table_;

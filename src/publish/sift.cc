@@ -412,12 +412,22 @@ class Sifter {
   std::vector<std::pair<const StagedFile*, Twin>> kept_out_;  // those that the user took out
 };
 
+// Folders' values are compared in the types that the change gives them.
+format::Root WithPartitionTypes(format::Root root, const Change& change) {
+  for (format::Column& column : root.columns) {
+    const auto chosen = change.partition_types.find(format::FoldCase(column.name));
+    if (chosen != change.partition_types.end()) column.type = chosen->second;
+  }
+  return root;
+}
+
 }  // namespace
 
 Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change& change,
                            std::span<const Removal> removals) {
   const format::Tree& tree = root.tree;
-  PlaceComparer places(root.columns, change.columns.rename);
+  const format::Root typed = WithPartitionTypes(root, change);
+  PlaceComparer places(typed.columns, change.columns.rename);
   std::set<std::string> leaving;
   for (const Removal& removal : removals) leaving.insert(removal.name);
   std::vector<std::string> names;
@@ -438,7 +448,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
   }
   if (ids.empty() && removals.empty()) return arrivals;
 
-  LACUNA_ASSIGN(Contents contents, Contents::Open(root, table, leaving, change.columns.rename));
+  LACUNA_ASSIGN(Contents contents, Contents::Open(typed, table, leaving, change.columns.rename));
   std::vector<Published> replaced;
   if (change.based_on && change.replace_all && tree.summary.files == 0) {
     LACUNA_ASSIGN(replaced, contents.Inherit(*change.based_on));

@@ -49,3 +49,12 @@ def test_a_rewritten_name_is_free_for_a_later_day_with_the_same_expiry(cluster, 
     basis = cluster.publish("t", file("09", 1))
     cluster.publish("t", file("day", 1), "--remove=09.parquet", "--based-on", basis)
     assert cluster.run("publish", "t", file("09", 2), check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a name is looked up only under its folder's own spelling")
+def test_a_correction_is_known_under_another_spelling_of_its_folder(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "old/hour=9/a.parquet", x=[9]).parents[1])
+    again = write(tmp_path / "new/hour=09/a.parquet", x=[90]).parents[1]
+    assert cluster.run(
+        "publish", "t", again, "--partition-type=hour=BIGINT", check=False
+    ).returncode

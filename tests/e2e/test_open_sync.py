@@ -26,3 +26,14 @@ def test_a_folder_whose_files_a_table_has_taken_in_is_not_plain(lake, writer):
     """)
     refused = lake.cluster.run("sync", lake.name, lake.url, check=False).returncode != 0
     assert refused or values(lake.cluster, lake.name) == [2]
+
+
+@open_bug("a new path is recorded only by the next version")
+def test_a_path_that_was_accepted_stays_the_source(lake):
+    for path in ("", "-copy"):
+        lake.url += path
+        for x in range(3):
+            lake.put(f"{x}.parquet", parquet(x=[x]))
+        lake.sync()
+    lake.delete("0.parquet")
+    assert lake.cluster.run("sync", lake.name, lake.url, check=False).returncode == 0
