@@ -67,6 +67,17 @@ def test_each_kind_of_join_takes_the_nearest_row_within_the_tolerance(host, cond
     assert join("LEFT", "t.id", "q.sym IS NULL") == [[n] for n, match in pairs if match is None]
 
 
+@pytest.mark.parametrize("kind", ["TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP_NS", "TIMESTAMPTZ_NS"])
+@pytest.mark.parametrize("start", ["t.ts::DATE", "date(t.ts)", "date_trunc('day', t.ts)"])
+def test_a_span_since_midnight_looks_back(host, kind, start):
+    at = f"(TIMESTAMP '2027-01-05' + to_hours(h))::{kind} AS ts"
+    trades = f"(SELECT h, {at} FROM unnest([12, 25]) u(h)) t"
+    quotes = f"(SELECT h, {at} FROM unnest([9, 10, 11, 13]) u(h)) q"
+    for span in (f"q.ts BETWEEN {start} AND t.ts", f"q.ts >= {start} AND q.ts <= t.ts"):
+        sql = f"SELECT t.h, q.h FROM {trades} ASOF LEFT JOIN {quotes} ON {span} ORDER BY 1"
+        assert rows_of(ask(host, sql)) == [[12, 11], [25, None]]
+
+
 @pytest.mark.parametrize(
     "condition",
     ["t.id <> q.id", "t.ts - q.ts > INTERVAL 1 SECOND", "t.id > q.id", "t.id + q.id = 9"],

@@ -42,6 +42,10 @@ CASES = {
     "asof-nulls": [
         ("SELECT count(b.t) FROM (SELECT 1 AS k, nullif(range, 70) AS t FROM range(99)) a ASOF LEFT JOIN (SELECT 1 AS k, 0 AS t) b ON a.k = b.k AND a.t >= b.t", ["98"]),
     ],
+    "between-of-nested-values": [
+        (f"SELECT range FROM range(5000) WHERE range % 2 = 1 AND {form.format('nullif(range, 2049)')} BETWEEN {form.format(2047)} AND {form.format(2051)}", ["2047", "2051"])
+        for form in ("[{}]", "({}, 'a')")
+    ],
     "bit-order": [("SELECT v::BIT AS b FROM unnest(['1', '00', '0', '10101010']) t(v) ORDER BY b", ["0", "00", "1", "10101010"])],
     "cast-decimal-to-float": [
         ("SELECT count(*) FROM range(1, 3000) WHERE (range / 7)::TEXT::DECIMAL(38, 20)::DOUBLE <> range / 7", ["0"]),
@@ -84,11 +88,24 @@ CASES = {
     "correlated-not-equal": [
         ("SELECT count(*) FROM (VALUES (1), (NULL)) a(x) WHERE EXISTS (FROM (VALUES (1), (1)) b(y) WHERE x IS DISTINCT FROM y)", ["1"]),
     ],
+    "correlated-totals": [
+        (f"SELECT concat_ws(' ', k, g, n) FROM range(2) o(k), LATERAL (SELECT grouping(x, y) AS g, count(*) AS n FROM (SELECT 0 AS x, 0 AS y) WHERE x = k GROUP BY {groups}) ORDER BY 1", right)
+        for groups, right in {
+            "ROLLUP (x, y)": ["0 0 1", "0 1 1", "0 3 1", "1 3 0"],
+            "GROUPING SETS ((x, y), (), ())": ["0 0 1", "0 3 1", "0 3 1", "1 3 0", "1 3 0"],
+        }.items()
+    ] + [
+        ("SELECT (SELECT count(*) FROM (SELECT sum(x) FROM range(1) r(x) WHERE x = k GROUP BY GROUPING SETS ((), (), ()))) FROM range(2) o(k)", ["3", "3"]),
+        ("SELECT (SELECT grouping(x) FROM range(1) r(x) WHERE x = k GROUP BY ROLLUP (x) HAVING grouping(x) = 1) FROM range(2) o(k)", ["1", "1"]),
+    ],
     "cut-fractions": [
         ("SELECT v::BIGNUM FROM unnest(['1.9', '-99.5', '0.4', '.5', '7']) t(v)", ["2", "-100", "0", "1", "7"]),
         ("SELECT v::INTERVAL FROM unnest(['0.0005 century', '-1.55 years']) t(v)", ["1 month", "-1 year -7 months"]),
     ],
     "date-part-of-a-column": [("SELECT date_part(p, now()) FROM unnest(['epoch']) t(p)", Refused("as constants"))],
+    "date-part-of-infinity": [
+        ("SELECT month(if(range = 0, DATE 'infinity', DATE '2027-01-05')) IS NULL FROM range(2)", ["true", "false"]),
+    ],
     "decimal-common-scale": [
         ("SELECT sum(1.2345) UNION ALL SELECT sum(2.5)", ["1.2345", "2.5000"]),
         ("SELECT coalesce(sum(1.2345), sum(2.5))", ["1.2345"]),
@@ -170,11 +187,23 @@ CASES = {
         ("SELECT list_transform(list_select([{'a': range}], [5, 1]), s -> s.a) FROM range(1, 2)", ["[NULL, 1]"]),
         ("SELECT list_select([['a long enough text'], []], [2, 1, 3])", ["[[], [a long enough text], NULL]"]),
     ],
+    "long-patterns": [
+        (f"SELECT repeat('a', 500000) {operator} repeat('{part}', 500000 + range) FROM range(2)", ["true", "false"])
+        for operator, part in (("LIKE", "%_"), ("ILIKE", "%A"), ("GLOB", "*a"))
+    ] + [
+        ("SELECT 'é€x' GLOB p FROM unnest(['???', '????', '[à-ü][!a]x', '*[€-]?', '*[!€]x', '*\\x', '*[x']) t(p)", ["true", "false", "true", "true", "false", "true", "false"]),
+        ("SELECT json_extract('[1]', '$' || repeat('.**', 500000))", Refused("at most 1000")),
+    ],
     "long-in-lists": [
         ("SELECT count(*) FROM (SELECT a, EXISTS (FROM range(3)) FROM (SELECT DISTINCT * FROM (SELECT range AS a, range % 2 AS b FROM range(9)) WHERE NOT (a IN (1, 0, 2, 7, 8) OR a + b IN (2, 1, 3, 4, 9))) ) t(a, e) WHERE e", ["2"]),
         ("WITH s AS (SELECT range % 2 AS a, range % 3 AS b, count(*) AS c FROM range(6) GROUP BY GROUPING SETS ((a, b), (a))) FROM (FROM s WHERE b = a OR c IN (3, 1, 3, 7, 9) EXCEPT SELECT c, c, a - 3 FROM s) WHERE c IN (3, NULL) ORDER BY a LIMIT 1", ["0"]),
     ],
     "moments": [("SELECT skewness(10) FROM range(5)", [None])],
+    "optional-arguments": [
+        ("SELECT parse_filename('a/b.c', trim, s) FROM (VALUES (NULL, NULL), (true, 'backslash'), (NULL, 'backslash')) t(trim, s)", ["b.c", "a/b", "a/b.c"]),
+        ("SELECT len(parse_path('a/b', s)) || parse_dirpath('a/b', s) FROM unnest(['backslash', 'forward_slash', NULL]) t(s)", ["1", "2a", "2a"]),
+        ("SELECT regexp_extract('a', '(a)', NULL::VARCHAR[])", Refused("capture names")),
+    ],
     "pivot-keys": [
         ("SELECT concat(*COLUMNS(*)) FROM (PIVOT (SELECT 'x_y' AS a, 'z' AS b, 7 AS v UNION ALL SELECT 'x', 'y_z', 9 UNION ALL SELECT range::TEXT, 'z', NULL FROM range(20)) ON a, b USING max(v))", ["97"]),
     ],
@@ -265,6 +294,8 @@ CASES = {
         ("SELECT count(DISTINCT a) FROM range(50) l(a) JOIN range(2000) r(b) ON random() < 0.1 + 0 * a", ["50"]),
         ("SELECT count(*) FROM range(900001) a(x), range(3), range(900000) b(y) WHERE x = y + floor(random() * 2)::INT AND range = 1", ["900000"]),
         ("SELECT min(n) FROM (SELECT *, count(*) OVER (PARTITION BY x, y) AS n FROM (SELECT range % 2 AS x, range % 2 AS y FROM range(9000))), range(1) WHERE x = y + floor(random() * 2)", ["4500"]),
+        ("SELECT max(l[1]) < 0.5 FROM (SELECT [random() FOR x IN [range]] AS l FROM range(999)) WHERE l[1] < 0.5", ["true"]),
+        ("SELECT count(*) FROM (SELECT [uuid() FOR x IN [range]] AS a, [uuid() FOR x IN [range]] AS b FROM range(9)) WHERE a = b", ["0"]),
         ("WITH c AS MATERIALIZED (FROM range(9000)) SELECT count(*) > 3500 FROM c WHERE random() < 0.5", ["true"]),
     ],
     "window-copies": [
@@ -315,6 +346,10 @@ CASES = {
         ("SELECT [regexp_matches(s, 'a$b'), regexp_matches(s, '(?:)b'), regexp_matches(s, '^ab$')] FROM unnest(['ab']) t(s)", ["[false, true, true]"]),
     ],
     "zoned-arithmetic": [
+        ("SELECT TIMESTAMPTZ '2027-03-01' + INTERVAL '1 month -1 microsecond'", ["2027-03-31 23:59:59.999999-04"]),
+        ("SELECT TIMESTAMPTZ '2026-03-07 03:00' + INTERVAL '1 day -1 microsecond'", ["2026-03-08 01:59:59.999999-05"]),
+        ("SELECT TIMESTAMPTZ '1966-09-30 23:59:59.999999' + INTERVAL '1 month 1 microsecond'", ["1966-10-31 00:00:00-05"]),
+        ("SELECT date_sub('era', now(), now())", Refused("Count years")),
         ("SELECT TIMESTAMPTZ '2027-03-15 12:00' - TIMESTAMPTZ '2027-03-13 12:00'", ["1 day 23:00:00"]),
         ("SELECT TIMESTAMPTZ '2027-03-01 06:00' - INTERVAL '1 month 12 hours'", ["2027-01-31 18:00:00-05"]),
         ("SELECT TIMESTAMPTZ '2026-10-31 01:00' + INTERVAL '1 day 12 hours'", ["2026-11-01 13:00:00-05"]),
@@ -339,7 +374,11 @@ CASES = {
         (f"SELECT count(*) FROM {left} a POSITIONAL JOIN {right} b WHERE a.n <> b.n", ["0"])
         for left, right in itertools.permutations([UNEVEN, f"(FROM {UNEVEN} ORDER BY n)"])
     ],
-    "window-wide-lead": [
+    "window-reversed-frames": [
+        (f"SELECT DISTINCT count(*) OVER (ORDER BY range {unit} BETWEEN {ends}) FROM range(6)", ["0"])
+        for unit, ends in itertools.product(["ROWS", "RANGE", "GROUPS"], ["1 PRECEDING AND 4 PRECEDING", "4 FOLLOWING AND 1 FOLLOWING EXCLUDE TIES"])
+    ],
+    "window-wide-lead": [(f"SELECT lead(1, {-2**63}) OVER ()", [None])] + [
         (f"SELECT count(*) FROM (SELECT {call} OVER () AS a, {call} OVER (ORDER BY n) AS b FROM {UNEVEN}) WHERE a IS DISTINCT FROM b", ["0"])
         for call in (f"lead({value}, {rows})" for value in ("7", "nullif(n % 5, 0) + 1", "{'a': [n, nullif(n % 3, 0)]}") for rows in (1, 5, 2047))
     ],
@@ -349,6 +388,7 @@ TESTED_ELSEWHERE = {
     "correlated-cte-nested": "test_ctes.py",
     "count-of-grouping-sets": "test_statistics.py",
     "cte-row-order": "test_ctes.py",
+    "places-of-casts": "test_time_literals.py",
     "equal-is-not-same": "test_equal_values.py",
     "literal-times": "test_time_literals.py",
     "macro-arguments": "test_macro_arguments.py",

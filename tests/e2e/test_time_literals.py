@@ -86,10 +86,55 @@ def test_quoted_text_beside_a_date_keeps_its_time_of_day(shared_cluster):
         "DATE '9999-12-31' >= '9999-12-31 10:00'": [False, False],
         "day::TIMESTAMP_S < '2027-01-05 00:00:00.25'": [True, False],
         "day >= '2027-01-05 12:00'::DATE AND day >= DATE '2027-01-05 12:00'": [True, True],
+        "day = date(coalesce(text, text)) AND day >= date((SELECT '2027-01-05 12:00'))": [
+            True,
+            True,
+        ],
+        "len(list_filter([day], x -> x >= '2027-01-05 12:00'))": [0, 1],
+        "[[x >= '2027-01-05 00:00:00.000000001' FOR x IN y] FOR y IN [[day::TIMESTAMP]]][1][1]": [
+            False,
+            True,
+        ],
+        "'2027-01-05 12:00' IN [day] OR list_contains([day], '2027-01-06 00:00')": [False, True],
+        "list_position([day::TIMESTAMP], '2027-01-05 00:00:00.000000001')": [None, None],
     }.items():
         assert rows(shared_cluster, f"SELECT {test} FROM {DAYS}") == [[each] for each in right], (
             test
         )
+
+
+def test_date_cuts_a_parameter(shared_cluster):
+    sql = f"SELECT day = date(?) FROM {DAYS}"
+    assert rows_of(ask(shared_cluster.host, sql, params=["2027-01-05 12:00"])) == [[True], [False]]
+
+
+def test_a_lambda_treats_times_as_the_query_does(shared_cluster):
+    sql = f"SELECT [x::JSON FOR x IN [ts]] = [ts::JSON] FROM {TICKS}"
+    assert rows(shared_cluster, sql) == [[True]] * 3
+    for test in ("[x = text FOR x IN [day]]", "[x = day FOR x IN [text]]"):
+        with pytest.raises(QueryFailed, match="is finer than"):
+            rows(shared_cluster, f"SELECT {test} FROM {DAYS}")
+    assert (
+        rows(shared_cluster, f"SELECT [x::DATE = day FOR x IN [text]] FROM {DAYS}")
+        == [[[True]]] * 2
+    )
+
+
+@pytest.mark.parametrize(
+    ("keys", "listed", "counts"),
+    [
+        ("['b', 'a', 'b', 'B', NULL]", "'b', 'c', 'a'", [2, 0, 1]),
+        ("['b', NULL]", "NULL, 'b'", [1, 1]),
+        ("[2, -1, 2, 7, NULL]", "2, '-1', 3", [2, 1, 0]),
+        ("[2, -1, 2]", "'02', -1.0, 3", [2, 1, 0]),
+        ("[2e0, -1, 2]", "2, -1, 3", [2, 1, 0]),
+        ("[DATE '2027-01-05', '2027-01-06']", "'2027-01-06', DATE '2027-01-05', '2027-01-07'", [1, 1, 0]),
+        ("[TIMESTAMP '2027-01-05']", "'2027-01-06', DATE '2027-01-05'", [0, 1]),
+    ],
+)  # fmt: skip
+def test_a_pivot_finds_each_key_in_its_list(shared_cluster, keys, listed, counts):
+    sql = f"PIVOT (SELECT unnest({keys}) AS k) ON k IN ({listed}) USING count(*)"
+    assert rows(shared_cluster, sql) == [counts]
 
 
 @pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP", "TIMESTAMPTZ"])

@@ -162,17 +162,16 @@ class Trends {
 };
 
 bool IsComputedFrom(const Expression& whole, const Expression& part) {
-  bool found = false;
-  duck::ExpressionIterator::EnumerateChildren(whole, [&](const Expression& child) {
-    found = found || child.Equals(part) || IsComputedFrom(child, part);
-  });
+  bool found = whole.Equals(part);
+  duck::ExpressionIterator::EnumerateChildren(
+      whole, [&](const Expression& child) { found = found || IsComputedFrom(child, part); });
   return found;
 }
 
 // Whether the two say `q.ts BETWEEN f(t.ts) AND t.ts`.
 bool SpanLooksBack(const duck::JoinCondition& start, const duck::JoinCondition& end) {
   return IsLess(start.comparison) && IsGreater(end.comparison) &&
-         IsComputedFrom(Bare(*start.left), Bare(*end.left)) &&
+         IsComputedFrom(*start.left, Bare(*end.left)) &&
          Bare(*start.right).Equals(Bare(*end.right));
 }
 

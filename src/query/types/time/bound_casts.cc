@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <set>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -9,9 +11,11 @@
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/common/vector_operations/binary_executor.hpp"
 #include "duckdb/function/drawn_once.hpp"
+#include "duckdb/function/lambda_functions.hpp"
 #include "duckdb/planner/expression/bound_cast_expression.hpp"
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/logical_operator_visitor.hpp"
@@ -90,6 +94,14 @@ bool Compares(const duck::Expression& expression) {
          expression.GetExpressionType() == duck::ExpressionType::COMPARE_NOT_IN;
 }
 
+bool SearchesList(const duck::BoundFunctionExpression& call) {
+  static const std::set<std::string_view> kNames = {
+      "contains",      "list_contains", "list_has",       "array_contains", "array_has",
+      "list_position", "list_indexof",  "array_position", "array_indexof"};
+  return kNames.contains(call.function.name) &&
+         call.children[0]->return_type.id() == LogicalTypeId::LIST;
+}
+
 class Mender : public duck::LogicalOperatorVisitor {
  public:
   explicit Mender(duck::ClientContext& context) : context_(context) {}
@@ -111,6 +123,8 @@ class Mender : public duck::LogicalOperatorVisitor {
       MendCast(*cast, *place);
     } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_WINDOW) {
       BindAgain(expression.Cast<duck::BoundWindowExpression>().default_expr);
+    } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {
+      MendCall(expression.Cast<duck::BoundFunctionExpression>(), *place);
     } else if (Compares(expression)) {
       std::vector<ExpressionPtr*> sides;
       duck::ExpressionIterator::EnumerateChildren(
@@ -210,6 +224,19 @@ class Mender : public duck::LogicalOperatorVisitor {
       return;
     const LogicalType& nanos = *NanoType((*sides[0])->return_type);
     for (ExpressionPtr* side : sides) CastUp(*side, nanos);
+  }
+
+  void MendCall(duck::BoundFunctionExpression& call, ExpressionPtr& place) {
+    auto* lambda = dynamic_cast<duck::ListLambdaBindData*>(call.bind_info.get());
+    if (lambda != nullptr && lambda->lambda_expr) VisitExpression(&lambda->lambda_expr);
+    if (!SearchesList(call)) return;
+    ExpressionPtr& sought = call.children[1];
+    const LogicalType before = sought->return_type;
+    CompareExactly({&sought});
+    if (sought->return_type == before) return;
+    ExpressionPtr list =
+        CastTo(std::move(call.children[0]), LogicalType::LIST(sought->return_type));
+    place = Call(context_, call.function.name, std::move(list), std::move(sought));
   }
 
   void MendCast(BoundCastExpression& cast, ExpressionPtr& place) {
