@@ -162,3 +162,40 @@ def test_every_table_of_a_disputed_commit_stops(cluster, tmp_path, choice):
         assert cluster.run("cluster", "resolve", token).stdout.strip() == token
         wait_for_head(cluster, token)
     assert [6 in values(cluster, table) for table in "tu"] == [choice == "given up"] * 2
+
+
+@pytest.mark.parametrize("order", ["tu", "ut"])
+def test_the_side_without_a_table_that_a_disputed_commit_made_can_be_chosen(
+    cluster, tmp_path, order
+):
+    given_up = {}
+
+    def change():
+        lists = [tmp_path / f"{table}.staged" for table in "tu"]
+        path = write(tmp_path / "both.parquet", x=[6])
+        for table, staged in zip("tu", lists, strict=True):
+            cluster.run("publish", table, path, "--stage", staged)
+        given_up.update(zip("tu", cluster.run("commit", *lists).stdout.split(), strict=True))
+
+    absent, come_back = lose(cluster, tmp_path, change)
+    chosen = {"t": replace(cluster, tmp_path, 7), "u": "u@0"}
+    come_back()
+    wait_until(lambda: stopped(cluster, "t") and stopped(cluster, "u"), "both tables to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    assert "u@0" in cluster.run("log", "u", check=False).stderr
+    first, second = order
+    cluster.run("cluster", "resolve", chosen[first])
+    refused = cluster.run("cluster", "resolve", given_up[second], check=False).stderr
+    assert "half of a commit" in refused and chosen[second] in refused
+    for _ in range(2):
+        assert cluster.run("cluster", "resolve", chosen[second]).stdout.strip() == chosen[second]
+    assert cluster.run("cluster", "resolve", "t@0", check=False).returncode != 0
+
+    for origin in cluster.origins:
+        origin.stop()
+    replace_catalog(cluster)
+    start_all(cluster.origins)
+    wait_for_head(cluster, chosen["t"])
+    assert {ask_head(cluster, origin, "u") for origin in cluster.origins} == {"no_such_table"}
+    wait_for_head(cluster, replace(cluster, tmp_path, 8, "u"))
+    assert (values(cluster, "t"), values(cluster, "u")) == ([7], [8])

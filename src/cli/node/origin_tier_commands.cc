@@ -178,12 +178,12 @@ Status RunForget(net::Tier& tier, const TierArguments& arguments) {
 }
 
 Status RunResolve(net::Tier& tier, const TierArguments& arguments) {
-  LACUNA_ASSIGN(const format::Token keep, format::Token::Parse(arguments.token));
+  LACUNA_ASSIGN(const format::Token keep, origin::ParseEnd(arguments.token));
   LACUNA_ASSIGN(const std::string reply,
                 Change(tier, origin::kVerdictPath, net::ToJson(origin::Verdict{keep})));
   LACUNA_ASSIGN(const auto verdict, net::FromJson<origin::Verdict>(reply));
   std::cerr << std::format("Table {} has one history. Its head:\n", keep.table);
-  std::cout << verdict.keep.ToString() << '\n';
+  std::cout << origin::NameOfEnd(verdict.keep) << '\n';
   return {};
 }
 

@@ -56,4 +56,25 @@ void from_json(const nlohmann::json& in, Retention& retention) {
   if (retention.seen_through > 0) in.at("unseen").get_to(retention.unseen);
 }
 
+std::string NameOfEnd(const format::Token& end) {
+  return end.number == 0 ? end.table + "@0" : end.ToString();
+}
+
+Result<format::Token> ParseEnd(std::string_view name) {
+  if (!name.ends_with("@0")) return format::Token::Parse(name);
+  name.remove_suffix(2);
+  LACUNA_TRY(format::CheckTableName(name));
+  return format::Token{.table = std::string(name)};
+}
+
+void to_json(nlohmann::json& out, const Verdict& verdict) {
+  out = {{"keep", NameOfEnd(verdict.keep)}};
+}
+
+void from_json(const nlohmann::json& in, Verdict& verdict) {
+  const Result<format::Token> keep = ParseEnd(in.at("keep").get<std::string>());
+  if (!keep) throw std::invalid_argument(keep.error().message);
+  verdict.keep = *keep;
+}
+
 }  // namespace lacuna::origin

@@ -115,6 +115,10 @@ struct AcceptRequest {
   std::optional<int64_t> accepted_ms;
 };
 
+// The end of a history as an operator names it: a token, or TABLE@0 if it has no version.
+std::string NameOfEnd(const format::Token& end);
+Result<format::Token> ParseEnd(std::string_view name);
+
 // Ends a table's conflict.
 struct Verdict {
   format::Token keep;  // Asked: one of the rivals. Answered: the head that follows from it.
@@ -145,7 +149,8 @@ LACUNA_GROWN_JSON(RecordsRequest, (table, first, count), through)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordsReply, records)
 LACUNA_GROWN_JSON(Mark, (table, number, root, retention_revision), roster, settled_ms, tag,
                   tag_revision, accepted_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdict, keep)
+void to_json(nlohmann::json& out, const Verdict& verdict);
+void from_json(const nlohmann::json& in, Verdict& verdict);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldRequest, table, blobs, fetch_for_stage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldReply, instance, present)

@@ -276,9 +276,10 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
   if (ours.state().rivals.empty()) {
     // Perhaps this is the repeat of a request whose answer was lost.
     LACUNA_ASSIGN(const bool kept, ours.Contains({keep.number, keep.root}));
-    if (kept) return format::Token{keep.table, ours.state().head, ours.state().root};
+    if (kept && (keep.number > 0 || ours.state().head == 0))
+      return format::Token{keep.table, ours.state().head, ours.state().root};
     return Fail(Code::kConflict, Reason::kNoConflict,
-                "table {} has one history, and {} is not in it", keep.table, keep.ToString());
+                "table {} has one history, and {} is not in it", keep.table, NameOfEnd(keep));
   }
   Contents chosen;
   const std::vector<Holder> holders = HoldersOf(keep.table);
@@ -322,6 +323,8 @@ std::vector<Holder> Recovery::HoldersOf(const std::string& table) {
                          return FetchRecords(peers_, address, table, tip, number, number);
                        }});
   }
+  // The history with no version needs no holder, and a ledger that had it may have gone on.
+  holders.push_back({{}, [](uint64_t /*number*/) { return std::vector<Record>(); }});
   return holders;
 }
 

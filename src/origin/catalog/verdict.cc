@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "origin/catalog/messages.h"
+
 namespace lacuna::origin {
 namespace {
 
@@ -71,7 +73,7 @@ Result<TableState> StateWith(const TableState& ours, std::span<const Holder> hol
   for (const Holder& holder : holders) {
     LACUNA_ASSIGN(const std::optional<Digest> root,
                   RootAt({&holder, 1}, holder.state.tip(), tip.number));
-    if (root == tip.root) with.push_back(holder.state);
+    if (root == tip.root || holder.state.tip() == tip) with.push_back(holder.state);
   }
   const auto longest = [&] {
     return std::ranges::max(with, {}, [](const TableState& state) {
@@ -89,7 +91,7 @@ Result<TableState> StateWith(const TableState& ours, std::span<const Holder> hol
   if (is_a_rival && !with.empty()) return longest();
   return Fail(Code::kInvalid, Reason::kNoSuchHistory,
               "{} does not end a history that a member has; `lacuna cluster status` lists them",
-              keep.ToString());
+              NameOfEnd(keep));
 }
 
 // Whether the last commit that the two share is the same one to both. Its parts have one time.
@@ -116,11 +118,14 @@ Status CheckChosenAlike(const Ledger& ledger, const History& ours, std::span<con
   std::map<Tip, std::string> at_odds_with;
   for (const Holder& holder : holders) {
     const Tip tip = holder.state.tip();
-    if (tip != chosen && !ours.state().HasRival(tip)) continue;
+    const auto ends_there = [&](const auto& rival) { return rival.second == tip; };
+    if (tip != chosen && std::ranges::none_of(ours.state().rivals, ends_there)) continue;
     std::string& odd = at_odds_with[tip];
     for (const std::string& partner : partners) {
       const History other = ledger.Of(partner);
-      if (other.state().verdicts == 0 || !other.state().rivals.empty()) continue;
+      const TableState& state = other.state();
+      if (state.verdicts == 0 || !state.rivals.empty()) continue;
+      if (state.head > 0 && state.retention.Freed(state.head)) continue;
       LACUNA_ASSIGN(const bool together, GoTogether(ours.table(), holder, other));
       if (!together) odd = partner;
     }
@@ -131,7 +136,7 @@ Status CheckChosenAlike(const Ledger& ledger, const History& ours, std::span<con
     return Fail(Code::kConflict, Reason::kOtherHistory,
                 "with the history that table {} has, that would leave half of a commit; save any "
                 "rows that you need, and choose {}",
-                odd, format::Token{ours.table(), tip.number, tip.root}.ToString());
+                odd, NameOfEnd({ours.table(), tip.number, tip.root}));
   }
   return {};
 }

@@ -217,7 +217,7 @@ Status CheckOneHistory(const History& history) {
   for (const auto& [tip, names] : holders) {
     const format::Token token{history.table(), tip.number, tip.root};
     list += std::format("{}{} (on {})", list.empty() ? "" : " and ",
-                        tip.number == 0 ? "no version" : token.ToString(), names);
+                        NameOfEnd(token) + (tip.number == 0 ? ", which is no version" : ""), names);
   }
   return Fail(Code::kStale, Reason::kTableConflict,
               "table {} is stopped, since it has histories that conflict: {}. An operator must "
