@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 from follow_support import Hours, mirrored_files, rest
 from host_support import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish
+from test_spilling import crowded_host
 
 from harness.program import run, wait_until
 from harness.tier import OriginConnection, tls_context
@@ -108,3 +109,15 @@ def test_a_host_that_restarts_during_a_spread_erases_it_once_it_is_abandoned(clu
     hours.append("--no-spread")
     host.start()
     wait_until(lambda: not abandoned & set(mirrored_files(host)), "the erasure", timeout_s=3)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, reason="the spill begins too late for the query to start again")
+def test_a_long_answer_is_not_cut_because_its_chunks_have_the_room(make_cluster, tmp_path):
+    host, data = crowded_host(make_cluster, tmp_path)
+    sql = "SELECT t.d, u.b, u.c FROM t JOIN t u USING (a)"
+    answer = pa.ipc.open_stream(host.run("query", sql, "--format=arrow", text=False).stdout)
+    assert answer.read_all().sort_by("d").equals(data.select(["d", "b", "c"]).sort_by("d"))
+    sql = "FROM t UNION ALL (FROM t ORDER BY a LIMIT 4000000)"
+    answer = pa.ipc.open_stream(host.run("query", sql, "--format=arrow", text=False).stdout)
+    assert answer.read_all().num_rows == 2 * data.num_rows

@@ -81,6 +81,16 @@ def noise_table(cluster, tmp_path, rows):
     cluster.publish("t", path, "--keep-encoding")
 
 
+def crowded_host(make_cluster, tmp_path):
+    """Its one table, which it returns too, takes four fifths of its budget."""
+    cluster = make_cluster(memory_limit="400M", threads=2, reuse=False, disk_budget="200M")
+    columns = np.random.default_rng(1).integers(0, 1 << 60, (4, 4_000_000))
+    data = pa.table(dict(zip("abcd", columns, strict=True)))
+    pq.write_table(data, tmp_path / "t.parquet", row_group_size=50_000)
+    cluster.publish("t", tmp_path / "t.parquet", "--keep-encoding")
+    return cluster.host, data
+
+
 def test_a_spill_takes_no_room_that_a_pin_has(make_cluster, tmp_path):
     budget = 200_000_000
     cluster = make_cluster(memory_limit="400M", threads=2, reuse=False, disk_budget=budget)
@@ -116,3 +126,10 @@ def test_a_query_does_not_wait_for_the_room_that_its_own_spill_has(make_cluster,
     # A vain wait takes 5 s. Only the first wave that finds no room may make one.
     ended = json.loads(cluster.host.run("ps", "--ended=1", "--json").stdout)["ended"]
     assert ended[0]["time"]["room"] < 15
+
+
+def test_a_query_that_starts_again_counts_its_chunks_once(make_cluster, tmp_path):
+    host, data = crowded_host(make_cluster, tmp_path)
+    sql = "SELECT count(*) FROM (SELECT a, b, c, d, count(*) FROM t WHERE a % 8 > 0 GROUP BY ALL)"
+    reply = host.query(sql, "--fetch-limit=170M")
+    assert reply.get("rows") == [[np.count_nonzero(data["a"].to_numpy() % 8)]], reply

@@ -53,6 +53,7 @@ QuerySource::QuerySource(const Parts& parts, Versions& versions, Activity& activ
       versions_(versions),
       fills_(activity.fills),
       timeline_(activity.timeline),
+      bytes_of_earlier_runs_(fills_.totals().bytes_missing),
       options_(std::move(options)) {}
 
 Result<Standing> QuerySource::Await(Standing least) {
@@ -255,7 +256,7 @@ void QuerySource::StartLaterFill() {
   deferred_observed_ = 0;
   lock.unlock();
   if (later.empty() || in_series_) return;
-  const uint64_t bytes = fills_.totals().bytes_missing + parts_.mirror.Examine(later).lacking.bytes;
+  const uint64_t bytes = BytesCounted() + parts_.mirror.Examine(later).lacking.bytes;
   if (bytes <= options_.fetch_limit_bytes) parts_.later_fills.Add(later);
 }
 
@@ -271,7 +272,14 @@ Status QuerySource::CheckFill(std::span<const format::FileChunks> needs) {
 
 Result<uint64_t> QuerySource::MissingBytes(std::span<const format::FileChunks> needs) {
   NoteHoles(needs);
-  return parts_.mirror.Examine(needs).lacking.bytes;
+  if (fills_.size() == 0) return parts_.mirror.Examine(needs).lacking.bytes;
+  // What a fill that was given up has written is not fetched again.
+  return parts_.mirror.Examine(parts_.mirror.Holes(needs)).lacking.bytes;
+}
+
+// What an earlier run fetched and did not commit is missing again, and must not count twice.
+uint64_t QuerySource::BytesCounted() const {
+  return fills_.totals().bytes_missing - bytes_of_earlier_runs_;
 }
 
 Status QuerySource::CheckSize(const query::ScanSize& size) {
@@ -283,7 +291,7 @@ Status QuerySource::CheckSize(const query::ScanSize& size) {
                 "or raise disk_budget",
                 FormatSize(size.bytes_needed), size.table, FormatSize(budget));
   }
-  const uint64_t to_fetch = fills_.totals().bytes_missing + size.bytes_missing;
+  const uint64_t to_fetch = BytesCounted() + size.bytes_missing;
   if (to_fetch > options_.fetch_limit_bytes) {
     return Fail(Code::kMissing, Reason::kFetchLimit,
                 "this query would fetch {} of {}, and the limit is {}; read fewer rows or columns, "

@@ -92,6 +92,7 @@ class QuerySource final : public query::Source {
   void Observe(std::vector<format::FileChunks> needs, Standing standing) LACUNA_REQUIRES(mutex_);
   uint64_t BytesLater(const std::string& table) const LACUNA_REQUIRES(mutex_);
   Status CheckFill(std::span<const format::FileChunks> needs);
+  uint64_t BytesCounted() const;  // Against the fetch limit.
   void NoteHoles(std::span<const format::FileChunks> needs);
   Status CheckMayEvictFor(std::span<const format::FileChunks> needs);
 
@@ -99,6 +100,7 @@ class QuerySource final : public query::Source {
   Versions& versions_;
   FillLog& fills_;
   Timeline& timeline_;
+  const uint64_t bytes_of_earlier_runs_;
   const SourceOptions options_;
   AddedRows added_rows_{parts_.heads, options_.stop};
   mirror::Tenant tenant_{options_.purpose};
