@@ -31,6 +31,8 @@ class QueryObserver {
   // failure means that nobody is listening any more.
   virtual Status BeginPiece(uint64_t /*bytes*/) { return {}; }
   virtual Status Data(std::string_view /*bytes*/) { return {}; }
+  // It changes as the client reads, though a call of Data() may go on waiting.
+  virtual uint64_t UnreadBytes() const { return 0; }
 };
 
 }  // namespace lacuna::host

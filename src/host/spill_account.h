@@ -31,6 +31,7 @@ class SpillAccount {
   void Unspool(uint64_t bytes);
   uint64_t spool_bytes_max() const { return spool_bytes_max_; }
 
+  uint64_t spooled_bytes() const { return spooled_bytes_; }
   // Spilled and spooled.
   uint64_t bytes() const { return workers_.spill_bytes() + spooled_bytes_; }
 

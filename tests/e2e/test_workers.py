@@ -7,6 +7,7 @@ import json
 import os
 import signal
 import struct
+import time
 from pathlib import Path
 
 import numpy as np
@@ -288,6 +289,36 @@ def test_a_stalled_answer_that_fits_nowhere_makes_way_for_others(make_cluster):
         reasons = {each.get("reason") for each in call(host, "ps", {"ended": 100})["ended"]}
     assert reasons == {None, "reader_stalled"}
     assert peak.bytes <= LIMIT_BYTES
+
+
+def read_steadily(connection, block_bytes=1 << 16):
+    """By default at about 1 MB/s, which takes 3 seconds to drain the socket's buffer."""
+    digest = hashlib.sha256()
+    with contextlib.closing(connection):
+        response = connection.getresponse()
+        while block := response.read(block_bytes):
+            digest.update(block)
+            time.sleep(0.06)
+    return digest.digest()
+
+
+@pytest.mark.release_only
+def test_a_client_that_reads_slowly_has_not_stalled(make_cluster):
+    host = make_cluster(memory_limit="400M", threads=2, disk_budget="200M").host
+    sql, digest = stream_of(300_000)
+    readers = [start(host, sql, format="csv") for _ in range(40)]
+    with concurrent.futures.ThreadPoolExecutor(len(readers)) as pool:
+        assert set(pool.map(read_steadily, readers)) == {digest}
+
+
+@pytest.mark.release_only
+def test_large_batches_wait_for_each_others_room_on_the_disk(make_cluster):
+    host = make_cluster(memory_limit="400M", threads=2, disk_budget="200M").host
+    sql = "SELECT hash(i) AS a, hash(i + 1) AS b FROM range(1600000) t(i)"
+    alone = digest_of(start(host, sql, format="parquet"))
+    readers = [start(host, sql, format="parquet") for _ in range(12)]
+    with concurrent.futures.ThreadPoolExecutor(len(readers)) as pool:
+        assert set(pool.map(lambda each: read_steadily(each, 1 << 19), readers)) == {alone}
 
 
 @pytest.mark.release_only

@@ -27,6 +27,7 @@ constexpr Duration kLookInterval = milliseconds(50);
 constexpr Duration kSpoolForOthersAfter = milliseconds(100);
 constexpr Duration kStalledAfter = milliseconds(1000);
 constexpr Duration kGiveUpAfter = milliseconds(2000);
+constexpr Duration kSpoolRoomWaitMax = std::chrono::seconds(60);
 
 // So that a hole frees all of a block's space.
 uint64_t InWholeFileBlocks(uint64_t bytes) {
@@ -42,7 +43,7 @@ Outbox::~Outbox() {
   closed_ = true;
   changed_.notify_all();
   changed_.wait(lock, [this]() LACUNA_REQUIRES(mutex_) { return !sending_; });
-  parts_.spill.Unspool(spooled_bytes_);
+  parts_.spill.Unspool(spooled_bytes_ + room_for_piece_);
   parts_.board.unsent_bytes() -= counted_bytes_;
 }
 
@@ -69,7 +70,10 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   if (bytes_added_ <= kDirectBytesMax && size == piece_bytes) return Deliver(added);
   bytes_added_ += kDirectBytesMax;
 
+  const uint64_t piece_bytes_max =
+      std::max(kMemoryBytesMax, parts_.workers.memory_bytes_max() / kPiecePartsOfMemory);
   MutexLock lock(mutex_);
+  if (piece_bytes > piece_bytes_max) LACUNA_TRY(AwaitSpoolRoom(lock, waiter, piece_bytes));
   if (status_.ok() && !sending_ && piece_bytes > 0 && !AwaitShare(lock, waiter)) {
     status_ = Fail(Code::kMissing, Reason::kHostBusy,
                    "answers that their clients are not reading fill a quarter of this host's "
@@ -84,9 +88,7 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
     changed_.notify_all();
     if (status_.ok() && !std::exchange(sending_, true)) parts_.helpers.Run([this] { Send(); });
   }
-  const uint64_t piece_bytes_max =
-      std::max(kMemoryBytesMax, parts_.workers.memory_bytes_max() / kPiecePartsOfMemory);
-  return Await(lock, waiter, [&]() LACUNA_REQUIRES(mutex_) {
+  Status status = Await(lock, waiter, [&]() LACUNA_REQUIRES(mutex_) {
     if (memory_bytes_ <= (SharesTaken() == 0 ? kMemoryBytesMax : 0)) return true;
     if (ready_ > 0 || writing_since_) return false;
     if (memory_bytes_ <= piece_bytes_max || SpoolLocked(kSpoolBytesMax)) return true;
@@ -94,6 +96,22 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
                    "one batch of the result fits neither in memory nor on the disk; select smaller "
                    "values, or raise memory_limit or disk_budget");
     return true;
+  });
+  if (piece_bytes_left_ == 0) parts_.spill.Unspool(std::exchange(room_for_piece_, 0));
+  return status;
+}
+
+// It takes the room for the whole piece at once, or large answers could each have a part and wait
+// for the rest. If waiting does not help, the piece may still fit with its end in memory.
+Status Outbox::AwaitSpoolRoom(MutexLock& lock, const Waiter& waiter, uint64_t piece_bytes) {
+  SpillAccount& spill = parts_.spill;
+  const uint64_t bytes = std::min(piece_bytes, spill.spool_bytes_max());
+  const Deadline end = After(kSpoolRoomWaitMax);
+  return Await(lock, waiter, [&]() LACUNA_REQUIRES(mutex_) {
+    const uint64_t spooled_before = spill.spooled_bytes();
+    if (room_for_piece_ == 0 && spill.TrySpool(bytes)) room_for_piece_ = bytes;
+    const bool others_spool = std::max(spooled_before, spill.spooled_bytes()) > spooled_bytes_;
+    return room_for_piece_ > 0 || !others_spool || Clock::now() >= end;
   });
 }
 
@@ -137,20 +155,29 @@ Status Outbox::Await(MutexLock& lock, const Waiter& waiter, const std::function<
   return status_;
 }
 
+// The kernel wakes a writer only once most of the socket's buffer has drained, so a write that
+// takes long does not show that the client has stopped.
+Duration Outbox::SilentFor() {
+  const uint64_t unread = observer_.UnreadBytes();
+  if (std::exchange(unread_bytes_, unread) != unread) unread_since_ = Clock::now();
+  return Clock::now() - unread_since_;
+}
+
 // Fails if the query is in another's way, and can't get out of it.
 Status Outbox::RelieveLocked(Duration stalled_for) {
   if (memory_bytes_ == 0 || stalled_for < kSpoolForOthersAfter) return {};
+  const Duration silent_for = std::min(stalled_for, SilentFor());
   const Duration others_wait = parts_.board.longest_wait();
   if (others_wait < kSpoolForOthersAfter && !parts_.workers.tight() && SharesTaken() == 0) {
     const uint64_t ahead = std::min(kSpoolAheadBytesMax, parts_.spill.spool_bytes_max() / 4);
     if (stalled_for >= kStalledAfter) SpoolLocked(std::max(ahead, spooled_bytes_));
     return {};
   }
-  if (SpoolLocked(kSpoolBytesMax) || std::min(stalled_for, others_wait) < kGiveUpAfter) return {};
+  if (SpoolLocked(kSpoolBytesMax) || std::min(silent_for, others_wait) < kGiveUpAfter) return {};
   return Fail(Code::kMissing, Reason::kReaderStalled,
               "the client read nothing for {} while other queries waited, and the rest of the "
               "answer does not fit on the disk; run it again into a file, or add a LIMIT",
-              FormatDuration(stalled_for));
+              FormatDuration(silent_for));
 }
 
 bool Outbox::OpenSpoolLocked() {
@@ -168,7 +195,9 @@ bool Outbox::SpoolLocked(uint64_t own_bytes_max) {
   if (spooled_bytes_ + memory_bytes_ > own_bytes_max || !OpenSpoolLocked()) return false;
   for (auto block = blocks_.rbegin(); block != blocks_.rend() && memory_bytes_ > 0; ++block) {
     if (block->bytes.empty()) continue;
-    if (!parts_.spill.TrySpool(block->size)) return false;
+    const uint64_t reserved = std::min(room_for_piece_, block->size);
+    if (!parts_.spill.TrySpool(block->size - reserved)) return false;
+    room_for_piece_ -= reserved;
     if (!spool_->Write(spool_end_, block->bytes).ok()) {
       parts_.spill.Unspool(block->size);
       return false;

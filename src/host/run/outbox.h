@@ -58,6 +58,9 @@ class Outbox {
   Status Await(MutexLock& lock, const Waiter& waiter, const std::function<bool()>& done)
       LACUNA_REQUIRES(mutex_);
   bool AwaitShare(MutexLock& lock, const Waiter& waiter) LACUNA_REQUIRES(mutex_);
+  Status AwaitSpoolRoom(MutexLock& lock, const Waiter& waiter, uint64_t piece_bytes)
+      LACUNA_REQUIRES(mutex_);
+  Duration SilentFor();
   void RecountLocked() LACUNA_REQUIRES(mutex_);
   // How many times over all outboxes have their share of the memory.
   uint64_t SharesTaken() const;
@@ -73,6 +76,9 @@ class Outbox {
   QueryObserver& observer_;
   uint64_t bytes_added_ = 0;
   uint64_t piece_bytes_left_ = 0;
+  uint64_t room_for_piece_ = 0;  // In the spool, reserved and not yet used.
+  uint64_t unread_bytes_ = 0;    // As last seen, and since when.
+  Clock::time_point unread_since_;
 
   Mutex mutex_;
   std::condition_variable_any changed_;

@@ -26,6 +26,7 @@ class Reply final : public QueryObserver {
   void BeginAnswer(std::string_view content_type, const Json& head) override;
   Status BeginPiece(uint64_t bytes) override;
   Status Data(std::string_view bytes) override;
+  uint64_t UnreadBytes() const override { return exchange_.UnreadBytes(); }
   Status EndAnswer(const Json& stats);
 
   Status EndWith(const Json& body);

@@ -1,6 +1,8 @@
 #include "net/http/server_connection.h"
 
+#include <linux/sockios.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -55,6 +57,10 @@ class HandledExchange final : public BlockingExchange {
   Status Begin(const ResponseHead& head) override { return Await(inner_.Begin(head)); }
   Status Write(std::string_view bytes) override { return Await(inner_.Write(bytes)); }
   Status Finish() override { return Await(inner_.Finish()); }
+  uint64_t UnreadBytes() const override {
+    int bytes = 0;
+    return ::ioctl(socket_, SIOCOUTQ, &bytes) == 0 ? bytes : 0;
+  }
 
  private:
   template <typename T>
