@@ -8,6 +8,7 @@ import concurrent.futures
 import functools
 import inspect
 import multiprocessing.pool
+import multiprocessing.process
 import os
 import subprocess
 import sys
@@ -122,6 +123,11 @@ def _start_thread(method: Function, /, self: threading.Thread) -> None:
     method(self)
 
 
+def _start_process(method: Function, /, self: Any) -> None:
+    self._config["lacuna"] = _ForNewProcess()
+    method(self)
+
+
 def _start_program(method: Function, /, *args: Any, **kwargs: Any) -> None:
     work = _held.held.get()
     wanted = _held.for_process(work)
@@ -153,7 +159,7 @@ def _wrap(owner: type, name: str, wrapper: Function) -> None:
 def install() -> None:
     """It may be called again, and then finds the libraries that have been imported since."""
     with _held.changing:
-        multiprocessing.current_process()._config["lacuna"] = _ForNewProcess()  # type: ignore[attr-defined]
+        _wrap(multiprocessing.process.BaseProcess, "start", _start_process)
         _wrap(threading.Thread, "start", _start_thread)
         _wrap(subprocess.Popen, "__init__", _start_program)
         # joblib hands out its later tasks from callbacks.

@@ -182,7 +182,9 @@ class Scope:
         # Whether those of every other `Host` on the socket do too.
         self.follows_all = False
         self._serial = next(_serials)
-        self._made_in = held.get().blocks
+        # A library's own thread, such as Polars', can't say whose work it does.
+        is_foreign = isinstance(threading.current_thread(), threading._DummyThread)
+        self._made_in = held.get().blocks or (lenders() if is_foreign else ())
         # Only after pickling: those that held where it came from.
         self._carried: Tokens = {}
 

@@ -9,6 +9,7 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import polars as pl
 import pytest
 from publishing import write
 
@@ -100,6 +101,26 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
 """
     printed = subprocess.check_output([sys.executable, "-c", program], cwd=ROOT / "python")
     assert printed == b"[3]\n[1] 1\n"
+
+
+def test_a_process_that_was_made_before_the_first_block_reads_the_one_that_starts_it(config):
+    ask = f"import lacuna; print(lacuna.connect({str(config)!r}).sql({COUNT!r}).to_arrow()[0][0])"
+    program = f"""
+import multiprocessing, lacuna
+context = multiprocessing.get_context("forkserver")
+early, late = (context.Process(target=exec, args=[{ask!r}]) for _ in range(2))
+early.start(), early.join()
+with lacuna.connect({str(config)!r}).snapshot("t", at="t@1"):
+    late.start(), late.join()
+"""
+    environment = {"PYTHONPATH": str(ROOT / "python")}
+    assert subprocess.check_output([sys.executable, "-c", program], env=environment) == b"3\n1\n"
+
+
+def test_a_function_that_polars_calls_reads_it(config):
+    column = pl.col("a").map_elements(lambda _: count(lacuna.connect(config)), pl.Int64)
+    with lacuna.connect(config).snapshot("t", at="t@1"):
+        assert pl.DataFrame({"a": [0]}).select(column, b=column + 0).row(0) == (1, 1)
 
 
 def test_programs_that_are_started_inside_read_it(config, shared_cluster, tmp_path, make_cluster):
