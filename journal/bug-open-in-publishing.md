@@ -4,7 +4,8 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 
 | What happens | Why it is open |
 |---|---|
-| A `column=value` folder above a given folder, or above a nearer value, gets only a note | `sym=A/raw/` and `env=prod/lake/` look the same, and the second is an ordinary home for a lake. We refuse only a named file that would get no value at all. |
+| A `column=value` folder above a given folder, or above a nearer value, gets only a note | No rule can be right for both `publish t sym=A/raw/` and `publish t env=prod/lake/`: the commands, the files and the empty table can be the same but for those words, and the second is an ordinary home for a lake. A later `sym=B/raw/` does not decide it either, since `run=1/out/` and `run=2/out/` are an ordinary job. We refuse only a named file that would get no value at all. |
+| A day that left a window under `--based-on` comes back only with `--allow-duplicates` | The option declares that the new files were made from the removed ones. A new day has just the bounds of an old one whose times and values a tool has set anew, and adding that again doubles rows. [Two attempts](bug-rewritten-input-left-out.md) to tell them apart did so. A window without `--based-on` needs no flag. |
 | A file under the name of one that `--based-on` rewrote is refused if the table's first timestamp is not its clock, as with an expiry date | The new day has the first timestamp of the old rows and a later second one. So has a correction whose second timestamp is its time of loading, and taking that would double rows. `--allow-duplicates` decides. |
 | A correction in `hour=09/` goes in beside the file of that name in `hour=9/` | A name is looked up under its columns' other names, but not under its values' other spellings, of which a number has dozens. The table's own folders would have to be listed. |
 | A folder's publish mends only damage that the origin has met | Finding it means reading the whole table at each hourly run. Naming the file mends it. |

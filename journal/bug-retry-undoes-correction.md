@@ -13,5 +13,6 @@ monthly job each month.
 A publish that was killed and never retried still looks like its own retry when it is later made on purpose. Nothing
 tells those apart, so it fails as `retry_undone` and names an `--id`.
 
-Test: `test_a_job_that_stages_again_undoes_no_correction`. Cost: a number in the table's state for each commit that is
+Test: `test_a_job_that_stages_again_undoes_no_correction` and `test_a_retry_after_a_month_is_still_applied_once`.
+Cost: a number in the table's state for each commit that is
 never confirmed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "format/token.h"
 #include "publish/columns/bounds_index.h"
@@ -24,7 +25,7 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
   const format::Footer& footer = *footers.front();
   const Result<std::vector<Part>> parts = FindParts(footer, wanted);
   if (!parts.ok() || IsMixed(footer)) {
-    std::vector<Extent> alike(wanted.size(), {0, ExtentOf(merged, basis).columns});
+    std::vector<Extent> alike(wanted.size(), {0, ExtentOf(merged, basis).columns, true});
     alike.front().rows = merged.rows;
     return alike;
   }
@@ -55,6 +56,21 @@ bool MayBeOneNumber(const Bounds& a, const Bounds& b) {
   };
   const std::optional<double> ours = number(a);
   return ours && ours == number(b);
+}
+
+// That version with just the columns of `basis`, unless it has expired or has other bounds for one.
+Result<std::optional<format::Root>> WithColumnsOf(Table& table, uint64_t number,
+                                                  const format::Root& basis) {
+  Result<Snapshot> then = table.Open(std::to_string(number));
+  if (!then.ok() && then.error().code == Code::kStale) return std::nullopt;
+  LACUNA_TRY(then.status());
+  const std::vector<format::Column> all = std::exchange(then->root.columns, {});
+  for (const format::Column& column : basis.columns) {
+    const format::Column* same = format::FindSameColumn(all, column);
+    if (same == nullptr || !format::HoldBoundsAlike(same->type, column.type)) return std::nullopt;
+    then->root.columns.push_back(*same);
+  }
+  return std::move(then->root);
 }
 
 }  // namespace
@@ -201,6 +217,29 @@ Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
   for (const auto& [name, absorber] : merged) {
     LACUNA_ASSIGN(auto parts, ExtentsOfParts(table, basis, *absorber.file, absorber.parts));
     for (size_t i = 0; i < parts.size(); ++i) extents[absorber.places[i]] = std::move(parts[i]);
+  }
+  return extents;
+}
+
+Result<std::vector<Extent>> OwnExtentsOf(Table& table, const format::Root& basis,
+                                         std::span<const Published> inputs) {
+  LACUNA_ASSIGN(std::vector<Extent> extents, ExtentsOf(table, basis, inputs));
+  // A merged file has the date of its newest input, and that version had all of them.
+  std::map<uint64_t, std::vector<size_t>> by_version;
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    if (!extents[i].is_shared) continue;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(basis.tree, table, {&inputs[i].name, 1}));
+    if (const auto& named = found.front()) by_version[named->entry.written_at].push_back(i);
+  }
+  for (const auto& [number, places] : by_version) {
+    LACUNA_ASSIGN(const std::optional<format::Root> then, WithColumnsOf(table, number, basis));
+    if (!then) continue;
+    std::vector<Published> parts;
+    for (const size_t place : places) parts.push_back(inputs[place]);
+    LACUNA_ASSIGN(std::vector<Extent> own, ExtentsOf(table, *then, parts));
+    for (size_t i = 0; i < places.size(); ++i) {
+      if (own[i].rows > 0 && !own[i].is_shared) extents[places[i]] = std::move(own[i]);
+    }
   }
   return extents;
 }

@@ -15,6 +15,7 @@ namespace lacuna::publish {
 struct Extent {
   uint64_t rows = 0;
   std::vector<format::Bounds> columns;  // in the order of the basis
+  bool is_shared = false;  // with the other parts of a merged file, whose rows it also counts
 };
 
 bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
@@ -37,6 +38,11 @@ Extent ExtentOf(const StagedFile& file, const format::Root& basis);
 // Of files of `basis`. Those whose rows were sorted together each get the bounds of them all.
 Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
                                       std::span<const Published> inputs);
+
+// Like ExtentsOf, but takes the bounds of such a file from before the re-sort, unless that version
+// has expired.
+Result<std::vector<Extent>> OwnExtentsOf(Table& table, const format::Root& basis,
+                                         std::span<const Published> inputs);
 
 // Whether `outputs` have as many rows as `inputs`, which are files of `basis`.
 Result<bool> RowsAddUp(Table& table, const format::Root& basis, std::span<const Published> inputs,

@@ -357,3 +357,44 @@ def test_a_correction_draws_no_later_file_to_itself(cluster, table, tmp_path, co
     cluster.run("compact", table)
     assert in_order(cluster, table, "hour") == [(h,) for h in range(10, 16)]
     assert len(names(cluster, table)) == 3
+
+
+@pytest.mark.parametrize("expired", [False, True])
+@pytest.mark.parametrize(
+    ("new", "removed", "order"),
+    [
+        ({4: (16, 89)}, [1], [2, 3, 4]),
+        ({30: (57, 65), 100: (9, 17)}, [1, 3], [100, 2, 30]),
+    ],
+    ids=["new_day", "corrections"],
+)
+def test_places_in_a_table_that_was_sorted_together(
+    cluster, table, tmp_path, new, removed, order, expired
+):
+    def file(x, hours):
+        return write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2)
+
+    cluster.publish(table, *(file(d, (24 * d - 15, 24 * d - 7)) for d in (1, 2, 3)))
+    cluster.run("compact", table, "--sort-by=ts")
+    if expired:
+        cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+    removals = (f"--remove={day}.parquet" for day in removed)
+    cluster.publish(table, *(file(*each) for each in new.items()), *removals, "--split-compacted")
+    assert in_order(cluster, table, "x")[::2] == [(x,) for x in order]
+
+
+@pytest.mark.parametrize("folder", ["day=", "d"])
+@pytest.mark.parametrize("chosen", [(9, 11), (9, 10)])
+def test_each_day_of_a_rewrite_stays_in_place(cluster, table, tmp_path, folder, chosen):
+    for day in (9, 10, 11):
+        for hour in (1, 2):
+            write(
+                tmp_path / f"lake/{folder}{day}/{hour}.parquet", ts=times(day * 24 + hour), x=[day]
+            )
+        basis = cluster.publish(table, tmp_path / "lake")
+    for day in chosen:
+        hours = times(day * 24 + 1, day * 24 + 2)
+        write(tmp_path / f"out/{folder}{day}/sorted.parquet", ts=hours, x=[day] * 2)
+    removals = (f"--remove={folder}{day}/" for day in chosen)
+    cluster.publish(table, tmp_path / "out", *removals, "--based-on", basis)
+    assert in_order(cluster, table, "x")[::2] == [(9,), (10,), (11,)]

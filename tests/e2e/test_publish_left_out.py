@@ -82,14 +82,20 @@ def test_a_link_to_a_removed_file_stops_no_job(cluster, table, tmp_path):
     assert values(cluster, table)[::2] == [1, 3]
 
 
-def test_a_day_that_left_a_guarded_window_can_come_back(cluster, table, tmp_path):
+def test_a_day_that_left_a_guarded_window_comes_back_only_if_that_is_asked_for(
+    cluster, table, tmp_path
+):
     basis = cluster.publish(table, day(tmp_path, 1), day(tmp_path, 2))
     cluster.publish(table, day(tmp_path, 3), "--remove=1.parquet", "--based-on", basis)
     cluster.publish(table, tmp_path)
-    assert in_order(cluster, table)[::2] == [2, 3]
-    assert "--allow-duplicates" in refusal(cluster, "publish", table, tmp_path / "1.parquet")
-    cluster.publish(table, tmp_path / "1.parquet", "--allow-duplicates")
-    assert values(cluster, table)[::2] == [1, 2, 3]
+    assert in_order(cluster, table) == [2, 2, 3, 3]
+    message = refusal(cluster, "publish", table, tmp_path / "1.parquet")
+    assert "rows_in_doubt" in message and "--allow-duplicates" in message
+    for _ in range(2):
+        cluster.publish(table, tmp_path / "1.parquet", "--allow-duplicates")
+        assert in_order(cluster, table) == [2, 2, 3, 3, 1, 1]
+    cluster.publish(table, tmp_path)
+    assert in_order(cluster, table) == [2, 2, 3, 3, 1, 1]
 
 
 def test_a_rewrite_with_a_new_time_and_new_values_is_not_doubled(cluster, table, tmp_path):

@@ -55,6 +55,30 @@ def test_a_table_follows_a_folder(lake):
     assert xs(lake) == [1, 2, 3, 4]
 
 
+@on_disk
+@pytest.mark.parametrize("folder", ["day=", "of"])
+def test_a_link_to_one_of_the_folders_own_files_adds_no_rows(lake, folder):
+    for day in (1, 2):
+        put(lake, f"{folder}{day}/a.parquet", x=[day])
+        for link, target in (
+            ("current", f"{folder}{day}"),
+            ("a.parquet", f"{folder}{day}/a.parquet"),
+        ):
+            Path(lake.url, link).unlink(missing_ok=True)
+            Path(lake.url, link).symlink_to(target)
+        assert lake.sync() == lake.sync()
+    assert names(lake.cluster, lake.name) == [f"{folder}{day}/a.parquet" for day in (1, 2)]
+
+
+@on_disk
+def test_hard_links_and_links_into_other_partitions_count(lake):
+    put(lake, "day=1/a.parquet", x=[1])
+    Path(lake.url, "day=1/b.parquet").hardlink_to(Path(lake.url, "day=1/a.parquet"))
+    Path(lake.url, "day=2").symlink_to("day=1")
+    lake.sync()
+    assert values(lake.cluster, lake.name, "day") == [1, 1, 2, 2]
+
+
 def test_only_what_changed_is_read_from_any_machine_and_after_compactions(lake, tmp_path):
     for i in range(4):
         put(lake, f"{i}.parquet", x=[i])

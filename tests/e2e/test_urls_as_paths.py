@@ -16,6 +16,8 @@ PUBLISHER = [
     ["commit", URL],
     ["publish", "t", URL],
     ["publish", "t", "a.parquet", "--stage", URL],
+    ["publish", "t", "a.parquet", "--base", URL],
+    ["publish", "t", "a.parquet", "--base", "s3:/user:secret@bucket"],
     ["publish", "t", "--staged", URL],
     ["publish", "t", "--remove-list", URL],
     ["publish", "t", "a.parquet", "--temp-dir", URL],
@@ -49,6 +51,14 @@ def assert_refused(done, folder):
 def test_a_url_is_refused(shared_cluster, folder, arguments):
     runner = shared_cluster.run if arguments in PUBLISHER else run
     assert_refused(runner(*arguments, check=False, cwd=folder), folder)
+
+
+def test_a_base_with_credentials_is_not_repeated(shared_cluster, folder):
+    arguments = ("publish", "t", "a.parquet", "--base", "s3://user:secret@bucket")
+    done = shared_cluster.run(*arguments, check=False, cwd=folder)
+    assert (
+        done.returncode == 1 and "give credentials" in done.stderr and "secret" not in done.stderr
+    )
 
 
 def test_a_url_in_a_config_file_is_refused(folder):

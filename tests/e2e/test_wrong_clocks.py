@@ -4,7 +4,8 @@ import os
 import time
 
 import pytest
-from publishing import listing, values
+from publishing import listing, refusal, values, write
+from test_publish_retries import kill_once_committed
 from tier_support import SANITIZED, wait_for_head
 
 from harness.faketime import FAKETIME_VARIABLES, HAS_FAKETIME
@@ -90,3 +91,15 @@ def test_new_origins_with_wrong_clocks_do_not_outvote_an_old_one(make_cluster, a
     for origin in cluster.origins:
         link = OriginConnection(origin, tls_context(cluster.publisher_config))
         assert link.post("/v1/tables/aged/expire", **rule)["expired"] == []
+
+
+def test_a_retry_after_a_month_is_still_applied_once(cluster, tmp_path):
+    files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
+    cluster.publish("t", files[0])
+    kill_once_committed(cluster, "publish", "t", files[1], f"--state-dir={tmp_path}/lost")
+    head = cluster.publish("t", "--remove=2.parquet")
+    restart_with_clock(cluster.origins, "+40d")
+    wait_for_head(cluster, head)
+    cluster.publish("t", files[2])
+    assert "[retry_undone]" in refusal(cluster, "publish", "t", files[1])
+    assert values(cluster, "t") == [1, 3]

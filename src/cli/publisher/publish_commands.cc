@@ -184,8 +184,13 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   AddValue(command, "--if-latest", "VERSION", request.if_latest,
            "Fail if anything at all was committed after this version");
   command
-      .add_option<Path, std::string>("--base", request.base,
-                                     "Name files by their paths below this folder")
+      .add_option_function<std::string>(
+          "--base",
+          [&request](const std::string& text) {
+            // An address is checked as the files' are.
+            request.base = text.find("://") == std::string::npos ? LocalPath(text) : Path(text);
+          },
+          "Name files by their paths below this folder")
       ->type_name("DIR");
   AddValue(command, "--partition-type", "COLUMN=TYPE", arguments.partition_types,
            "Choose or change the type of a column from folders");

@@ -55,7 +55,9 @@ class Change:
         return replace(contents.without(self.hour), removed=contents.removed | {old.key})
 
     def is_in_doubt(self, contents):
-        """A rewritten file that has lost rows may no longer show that it has the original's."""
+        """A rewritten file that has lost rows may no longer show that it has the original's.
+        The original is then refused or left out, and the rows stay as they are either way.
+        """
         old = contents.part(self.hour)
         return bool(self.kind == "add" and old and old.rewritten and old.deleted)
 
@@ -90,8 +92,10 @@ def publish(world, table, kind, hour, revision):
     after = change.applied_to(before, world.now)
     rule = None if after else "a name that has other bytes is refused"
     arguments = ("publish", table, *change.flags(world))
-    works = None if after and change.is_in_doubt(before) else bool(after)
-    world.commit({table: after or before}, *arguments, works=works, rule=rule)
+    expectation = {"works": bool(after), "rule": rule}
+    if after and change.is_in_doubt(before):
+        expectation = {"works": None, "reason": "[name_in_use]"}
+    world.commit({table: after or before}, *arguments, **expectation)
 
 
 @step("stage", 5, kind=("add", "add", "add", "correct", "remove", "delete", "replace"))

@@ -121,13 +121,15 @@ class LakeJob:
 
     def roll_window(self, number):
         """The day that leaves is sometimes wanted back."""
-        # A later day in the place of the latest could be that one with its times set anew.
-        basis = self.basis() if number < max(self.state.held) else []
+        basis = self.basis()
         self.publish(*self.named(self.new_day()), *self.removal(number), *basis)
         self.take_out(number)
         if self.draw.random() < 0.5:
             self.check()
-            self.publish(*self.named(number))
+            if basis:  # It declared the new day to have been made from this one.
+                command = ("publish", self.table, *self.named(number))
+                assert "rows_in_doubt" in refusal(self.cluster, *command)
+            self.publish(*self.named(number), *["--allow-duplicates"] * bool(basis))
             whole = Day(self.state.days[number].revision, self.state.name_of(number))
             self.state = self.state.having(number, whole)
 

@@ -112,8 +112,10 @@ class World:
         only_if(back < len(history))
         return history[-1 - back]
 
-    def run(self, *arguments, rule=None, works=True):
-        """A publisher's command. `works` is None if it may fail. Returns its JSON, or None."""
+    def run(self, *arguments, rule=None, works=True, reason=""):
+        """A publisher's command. `works` is None if it may fail, and a failure must then give
+        `reason`. Returns its JSON, or None.
+        """
         done = self._run_interrupted(arguments) if works else None
         done = done or self.cluster.run(*arguments, "--json", check=False)
         if self.lost_catalog and "retry_undone" in done.stderr:
@@ -122,6 +124,7 @@ class World:
         self.note(f"lacuna {' '.join(map(str, arguments))} -> {done.returncode} {done.stderr!r}")
         self.insist("a command ends by itself", done.returncode in (0, 1, 3, 4), done.stderr)
         worked = done.returncode == 0
+        self.insist(f"a refusal says {reason}", worked or reason in done.stderr, done.stderr)
         if works is not None:
             rule = rule or f"`{arguments[0]}` works when nothing stands against it"
             self.require(rule, worked == works, done.stderr or "it was accepted")
