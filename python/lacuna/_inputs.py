@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
+from enum import Flag
 from typing import Any
 
 import pyarrow as pa
@@ -167,7 +168,7 @@ def _nulls(values: list[Any]) -> pa.Array:
 
 def _is_list(kind: type) -> bool:
     return issubclass(kind, Iterable) and not issubclass(
-        kind, str | bytes | bytearray | memoryview | Mapping | pa.Scalar | pa.MonthDayNano
+        kind, str | bytes | bytearray | memoryview | Mapping | Flag | pa.Scalar | pa.MonthDayNano
     )
 
 

@@ -1,6 +1,7 @@
 """Parameters, the caller's tables and results arrive unchanged, or are refused."""
 
 import datetime as dt
+import enum
 
 import numpy as np
 import pandas as pd
@@ -59,6 +60,11 @@ def test_the_last_day_arrives_beside_a_zone_in_the_east(host):
     mine = pd.DataFrame({"v": pd.Series([first, last], dtype=object)})
     found = host.sql("SELECT epoch(max(v)) FROM mine", tables={"mine": mine}).to_arrow()
     assert found[0].to_pylist() == [last.timestamp()]
+
+
+def test_flags_are_their_number(host):
+    side = enum.IntFlag("Side", ["BUY", "SELL"])
+    assert host.sql("SELECT ? AS n", [side.BUY | side.SELL]).to_arrow()["n"].to_pylist() == [3]
 
 
 def test_numpy_days_are_dates(host):
