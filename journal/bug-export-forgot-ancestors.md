@@ -22,5 +22,15 @@ its source's identity would make a `--replace-all` after a rename look like no c
 **Cost and limits.** An export reads the whole name index. Each output of a rewrite lists every input that it may have
 rows of, at about 90 bytes each. A sorted or renamed file's footer differs from the stored one.
 
-A file that 0.2.0's export wrote again says nothing of its source. Its name stops the job, also where a `column=value`
-folder became `column-value`. If it was merged as well, nothing is left to know it by.
+**What 0.2.0 left.** It did not note the parts of a merged export, so the first publish to each table looks for such
+files and notes them. That reads the name index once. A file that its export wrote again says nothing of its source. Its
+name stops the job, also where a `column=value` folder became `column-value`. If it was merged as well, a file that lies
+within its bounds is refused. In a table without times those bounds would refuse most new files, so there the job still
+doubles the rows: `test_a_merged_file_that_lost_its_parts_is_not_doubled` is expected to fail.
+
+Files of two tables that share a name and a time look like a correction, so a merged export of the other table is
+refused where 0.2.0 took it. Nothing in a copied file says which table it is from.
+
+**Later finds.** A tester showed that a rewritten file with durations lost its list, since the publish converts it again
+under another writer's name. The list is now read from the file as it came. Another doubled a table with two of its
+exports in one command, which is now refused.

@@ -10,3 +10,8 @@ origins to check theirs.
 **Test.** `test_damage_between_the_chunks_of_one_copy_fails_no_download` in tests/e2e/test_damaged_copies.py.
 
 **Cost and limits.** In that case a sound copy is checked needlessly too.
+
+**Two bad copies.** A later independent tester (a model) showed that two copies with such damage still failed most runs.
+A refused copy is set aside once its origin has checked it, so the download now asks again up to four times. A file with
+no good copy takes three seconds longer to fail. The test is
+`test_damage_between_the_chunks_of_two_copies_fails_no_download`.

@@ -65,12 +65,15 @@ struct Change {
   std::map<std::string, std::string> predecessors;
   std::string operation;  // in place of the usual name
 
+  bool is_of_one_file = false;  // It comes from Only().
+
   // The change with only this file, for asking SiftFiles about it. It removes nothing.
   Change Only(StagedFile file) const {
     return {.files = {std::move(file)},
             .removed_folders = removed_folders,
             .allow_duplicates = allow_duplicates,
-            .columns = columns};
+            .columns = columns,
+            .is_of_one_file = true};
   }
 };
 

@@ -84,6 +84,9 @@ class Contents {
 
   // Of every file that the version has or remembers. Reads the whole name index.
   Result<std::map<Published, Descent>> Descents();
+  // See earlier_exports.h. Nothing until it has been set.
+  Result<std::optional<std::vector<Published>>> Untold();
+  void SetUntold(std::span<const Published> files);
   // What Adopt() was last given for the file.
   Result<std::string> FamilyOf(const Published& file);
 

@@ -88,7 +88,9 @@ Result<bool> ExportedFiles::MayHaveRowsOf(const Twin& twin, const Ancestor& ance
   LACUNA_ASSIGN(const std::string family, contents_.FamilyOf(known));
   // The files of one rewrite each have other rows of its inputs.
   if (!family.empty() && family == ancestor.family && !twin.successor.empty()) return false;
-  if (twin.arriving) return twin.name == ancestor.name;
+  // Another export in the same command, or the file's own folder, may have a folder above it.
+  if (twin.arriving)
+    return ('/' + twin.name).ends_with('/' + ancestor.name.substr(FoldersAboveExport(file).size()));
   if (twin.emptied) return true;
   LACUNA_ASSIGN(Heirs heirs, contents_.HeirsOf(known));
   // Two hours with no rows have the same bytes.

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "publish/columns/partition.h"
 #include "publish/contents.h"
+#include "publish/earlier_exports.h"
 #include "publish/export_paths.h"
 #include "publish/exported_files.h"
 #include "publish/extent.h"
@@ -58,7 +59,7 @@ Error MayBeWantedBack(const Twin& twin) {
 
 Error MayBePartlyThere(const Twin& twin) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
-              "it has the same bytes as '{}', which a commit with --based-on replaced. The table "
+              "it has the same bytes as '{}', which was rewritten or exported. The table "
               "may have some of its rows, as in '{}', and lack others; leave it out, remove the "
               "files that have them, or add --allow-duplicates to add all its rows",
               twin.name, twin.successor);
@@ -66,7 +67,7 @@ Error MayBePartlyThere(const Twin& twin) {
 
 Error MayCorrect(const Published& former, const Published& heir) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
-              "the table had another file named '{}', whose rows a commit with --based-on put into "
+              "the table had another file named '{}', whose rows a rewrite or an export put into "
               "files such as '{}'. If this one corrects it, take those rows out with "
               "--delete-where in the same command; otherwise add --allow-duplicates",
               former.name, heir.name);
@@ -77,6 +78,13 @@ Error ExportedTwice(const Twin& twin) {
               "it has the same bytes as '{}', and both come from a table, which may have had those "
               "rows twice; add --allow-duplicates to take both, or leave one out",
               twin.name);
+}
+
+Error MayBeMergedInto(const std::string& merged) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "its rows may be in '{}', a merged file from an export that does not list its parts; "
+              "leave it out, or add --allow-duplicates",
+              merged);
 }
 
 Error HasRowsOfExport(const std::string& part) {
@@ -183,6 +191,7 @@ class Sifter {
   Result<Arrivals> Finish() && {
     std::ranges::sort(arrivals_.files);
     LACUNA_TRY(exports_.Finish());
+    LACUNA_TRY(NoteUntold(arrivals_.files, contents_));
     LACUNA_TRY(CheckInPlaceOfHeirs());
     if (change_.based_on) LACUNA_TRY(FinishRewrite(*change_.based_on));
     std::vector<const StagedFile*>& taken_out = arrivals_.taken_out;
@@ -190,7 +199,7 @@ class Sifter {
       if (twin.removed) {
         taken_out.push_back(file);
       } else {
-        LACUNA_TRY(LeaveOut(*file, twin, "which a commit with --based-on replaced with"));
+        LACUNA_TRY(LeaveOut(*file, twin, "which was rewritten or exported as"));
       }
     }
     if (doubles_ > kDoublesNamedMax) {
@@ -290,6 +299,8 @@ class Sifter {
     LACUNA_ASSIGN(const auto held, exports_.Find(file, place));
     if (held && held->is_whole) return LeaveOutExported(file, held->name);
     if (held) return Refuse(file, HasRowsOfExport(held->name));
+    LACUNA_ASSIGN(const auto holder, FindUntoldHolder(table_, root_, contents_, file));
+    if (holder) return Refuse(file, MayBeMergedInto(*holder));
     LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(file.entry.name));
     if (!former || former->id == file.published_id()) return Take(file, place, false);
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(*former));
@@ -453,6 +464,8 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
   if (change.based_on && change.replace_all && tree.summary.files == 0) {
     LACUNA_ASSIGN(replaced, contents.Inherit(*change.based_on));
   }
+  // It may read the whole index, which is too much for a question about each file.
+  if (!change.is_of_one_file) LACUNA_TRY(LinkEarlierExports(table, root, contents));
   for (const Removal& removal : removals) {
     if (!removal.id) continue;
     if (removal.emptied) {

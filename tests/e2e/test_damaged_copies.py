@@ -31,6 +31,18 @@ def test_three_copies_that_are_damaged_in_different_places_mend_each_other(make_
     ticks.assert_reads_whole()
 
 
+def test_damage_between_the_chunks_of_two_copies_fails_no_download(make_cluster, append, tmp_path):
+    cluster = make_cluster(origins=3)
+    for number in range(6):
+        append(cluster, f"t{number}", number)
+    wait_settled(cluster)
+    for number in range(6):
+        for offset, origin in enumerate(cluster.origins[:2]):
+            flip(next(origin.data.glob(f"blobs/t{number}/*.file")), offset)
+        cluster.run("export", f"t{number}", tmp_path / f"out{number}")
+        assert pq.read_table(tmp_path / f"out{number}")["x"].to_pylist() == [number]
+
+
 @pytest.mark.parametrize("command", [["backup"], ["export", "t"]])
 def test_damage_between_the_chunks_of_one_copy_fails_no_download(make_cluster, tmp_path, command):
     cluster = make_cluster(origins=3)

@@ -2,10 +2,12 @@
 
 import random
 import shutil
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import pyarrow.parquet as pq
 import pytest
+from kept_exports import write_hour
+from kept_faults import cluster_of, unpack
 from publishing import listing, names, refusal, values, write
 
 
@@ -180,3 +182,54 @@ def test_a_copy_follows_its_table_by_exports_and_then_by_its_folder(cluster, tab
         cluster.publish(name, lake)
         assert values(cluster, name) == rows_of(*range(6))
         assert listing(cluster, "check", name)["findings"] == []
+
+
+def test_an_export_with_durations_knows_its_files(cluster, table, tmp_path):
+    for x, day in enumerate((5, 6)):
+        write(tmp_path / f"lake/day=2027-01-0{day}/p.parquet", x=[x], lag=[timedelta(x)])
+    cluster.publish(table, tmp_path / "lake")
+    out = exported(cluster, table, tmp_path / "out")
+    for name in (table, f"{table}2"):
+        for folder in (out, tmp_path / "lake"):
+            cluster.publish(name, folder)
+        assert values(cluster, name) == [0, 1]
+
+
+def test_tables_that_an_earlier_release_made_from_exports_know_the_merged_files(tmp_path):
+    lake = unpack("4b03eac-exports", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        for table in ("flat", "dated", "twice"):
+            for number in (3, 4):
+                write_hour(lake, table, number)
+                cluster.publish(table, lake / table)
+                assert values(cluster, table)[::2] == list(range(1, number + 1))
+
+        # That export wrote its file again, and so lost the list of its parts.
+        cluster.publish("anew", lake / "untold_export")
+        later = write_hour(lake, "untold", 3)
+        for table in ("untold", "anew"):
+            assert "rows_in_doubt" in refusal(cluster, "publish", table, lake / "untold")
+            cluster.publish(table, later, "--base", lake / "untold")
+            assert values(cluster, table)[::2] == [1, 2, 3]
+
+
+def test_a_correction_does_not_go_in_beside_its_hour_when_the_export_numbers_it(
+    cluster, table, tmp_path
+):
+    for number in (8, 9):
+        cluster.publish(table, write(tmp_path / f"{number}.parquet", x=[number]))
+    cluster.publish(f"{table}2", exported(cluster, table, tmp_path / "first"))
+    cluster.publish(table, write(tmp_path / "10.parquet", x=[10]))
+    cluster.publish(table, write(tmp_path / "8.parquet", x=[80]), "--remove=8.parquet")
+    out = exported(cluster, table, tmp_path / "second")
+    assert "'8.parquet'" in refusal(cluster, "publish", f"{table}2", out)
+
+
+@pytest.mark.parametrize("folders", ["ab", "ba"])
+def test_two_exports_of_a_table_in_one_command_double_nothing(cluster, table, tmp_path, folders):
+    cluster.publish(table, *(hour(tmp_path / f"{number}.parquet", number) for number in (1, 2)))
+    exported(cluster, table, tmp_path / "all" / folders[0])
+    cluster.run("compact", table)
+    exported(cluster, table, tmp_path / "all" / folders[1])
+    for paths in ([tmp_path / "all"], [tmp_path / "all/a", tmp_path / "all/b"]):
+        assert "rows_in_doubt" in refusal(cluster, "publish", f"{table}2", *paths)

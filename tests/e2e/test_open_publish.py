@@ -58,3 +58,23 @@ def test_a_correction_is_known_under_another_spelling_of_its_folder(cluster, tmp
     assert cluster.run(
         "publish", "t", again, "--partition-type=hour=BIGINT", check=False
     ).returncode
+
+
+@pytest.mark.xfail(strict=True, reason="0.2.0's export dropped its parts, and no time bounds them")
+def test_a_merged_file_that_lost_its_parts_is_not_doubled(cluster, tmp_path):
+    for x in (1, 2):
+        write(tmp_path / f"lake/{x}.parquet", x=[x])
+    cluster.publish("t", write(tmp_path / "out/compacted-0123456789abcdef.parquet", x=[1, 2]))
+    cluster.run("publish", "t", tmp_path / "lake", check=False)
+    assert cluster.host.rows("SELECT count(*) FROM t") == [[2]]
+
+
+@pytest.mark.xfail(strict=True, reason="another table's files look like corrections of this one's")
+def test_the_merged_export_of_another_table_with_the_same_names_is_taken(cluster, tmp_path):
+    for table, first in (("t", 1), ("other", 3)):
+        for number in (0, 1):
+            write(tmp_path / f"{table}/{number}.parquet", x=[first + number])
+        cluster.publish(table, tmp_path / table)
+    cluster.run("compact", "other")
+    cluster.run("export", "other", tmp_path / "out")
+    assert cluster.run("publish", "t", tmp_path / "out", check=False).returncode == 0

@@ -5,12 +5,19 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
 #include "format/file_check.h"
 
 namespace lacuna::publish {
 namespace {
 
 constexpr uint64_t kGapPieceBytesMax = uint64_t{8} << 20;
+constexpr int kRoundsMax = 4;
+constexpr auto kPauseForChecks = std::chrono::milliseconds(500);
+
+bool IsDamaged(const Status& status) {
+  return !status.ok() && status.error().code == Code::kCorrupt;
+}
 
 // The bytes before the footer that are in no chunk: the magic, page indexes and bloom filters.
 std::vector<net::FileRange> GapsOf(const format::Footer& footer) {
@@ -54,9 +61,13 @@ Status Download(Table& table, const format::FooterPtr& footer, File& out) {
   LACUNA_TRY(out.Write(footer->footer_offset(), footer->bytes()));
   LACUNA_ASSIGN(const format::ByteSource written, format::ByteSource::Of(out));
   Status checked = format::CheckFile(written, footer->id()).status();
-  if (checked.ok() || checked.error().code != Code::kCorrupt) return checked;
-  LACUNA_TRY(WriteWhatCopiesAgreeOn(table, gaps, out));
-  return format::CheckFile(written, footer->id()).status();
+  // Several copies may be bad. Each that was refused is set aside once its origin has checked it.
+  for (int round = 0; round < kRoundsMax && IsDamaged(checked); ++round) {
+    SleepFor(round * kPauseForChecks, {});
+    checked = WriteWhatCopiesAgreeOn(table, gaps, out);
+    if (checked.ok()) checked = format::CheckFile(written, footer->id()).status();
+  }
+  return checked;
 }
 
 }  // namespace lacuna::publish

@@ -1,10 +1,19 @@
 #include "publish/input/provenance.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/thrift.h"
 #include "mend/reencode.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
+namespace {
+
+constexpr std::string_view kEngineWriter = "DuckDB";
+
+}  // namespace
 
 std::string EncodeProvenance(const Provenance& files) {
   ByteWriter out;
@@ -42,12 +51,22 @@ Provenance DecodeProvenance(std::string_view text) {
 // The engine copies no entry, and a source is believed only of the very chunks that it speaks of.
 bool ListsItsProvenance(const format::Footer& footer) {
   return !FindKeyValue(footer, kProvenanceKey).empty() &&
-         (footer.created_by().starts_with("DuckDB") || mend::SourceOf(footer) != footer.id());
+         (footer.created_by().starts_with(kEngineWriter) || mend::SourceOf(footer) != footer.id());
 }
 
 Provenance ProvenanceOf(const format::Footer& footer) {
   return ListsItsProvenance(footer) ? DecodeProvenance(FindKeyValue(footer, kProvenanceKey))
                                     : MergedInto(footer);
+}
+
+Result<Provenance> ProvenanceOfRewritten(const format::ByteSource& file) {
+  LACUNA_ASSIGN(const std::string tail, format::ReadTail(file));
+  LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(tail));
+  const auto pair =
+      std::ranges::find(layout.key_values, kProvenanceKey, &format::Footer::KeyValue::key);
+  if (!layout.created_by.starts_with(kEngineWriter) || pair == layout.key_values.end())
+    return Provenance();
+  return DecodeProvenance(format::thrift::Binary(format::thrift::Fields(pair->thrift).back()));
 }
 
 Provenance MergedInto(const format::Footer& footer) {

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/result.h"
+#include "format/byte_source.h"
 #include "format/footer.h"
 #include "publish/places.h"
 
@@ -43,6 +45,8 @@ Provenance DecodeProvenance(std::string_view text);
 bool ListsItsProvenance(const format::Footer& footer);
 // That list, or else the files that were merged into this one.
 Provenance ProvenanceOf(const format::Footer& footer);
+// The list in a file that an export wrote again, which need not be sealed. Empty for any other.
+Result<Provenance> ProvenanceOfRewritten(const format::ByteSource& file);
 Provenance MergedInto(const format::Footer& footer);
 
 }  // namespace lacuna::publish

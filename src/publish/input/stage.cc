@@ -63,6 +63,20 @@ Result<bool> EndsWith(const format::ByteSource& file, const format::Footer& foot
   return tail == footer.bytes();
 }
 
+// `footer` is that of `original`, or of its mended copy, which has lost the writer's name.
+Status NoteIfExported(const format::ByteSource& original, bool is_mended,
+                      const format::Footer& footer, StagedFile& staged) {
+  if (is_mended) {
+    LACUNA_ASSIGN(staged.parts, ProvenanceOfRewritten(original));
+    staged.exported = !staged.parts.empty();
+    return {};
+  }
+  LACUNA_ASSIGN(const bool came_sealed, EndsWith(original, footer));
+  staged.exported = came_sealed || ListsItsProvenance(footer);
+  if (staged.exported) staged.parts = ProvenanceOf(footer);
+  return {};
+}
+
 struct Inspected {
   format::FooterPtr footer;
   format::FileFacts facts;
@@ -183,10 +197,8 @@ class Stager {
     StagedFile staged;
     const Result<Inspected> inspected = SealAndDescribe(input, data, {}, staged);
     if (!accepted(inspected.status())) return {};
-    const Result<bool> came_sealed = mended->file ? false : EndsWith(data, *inspected->footer);
-    if (!accepted(came_sealed.status())) return {};
-    staged.exported = *came_sealed || ListsItsProvenance(*inspected->footer);
-    if (staged.exported) staged.parts = ProvenanceOf(*inspected->footer);
+    if (!accepted(NoteIfExported(original, mended->file != nullptr, *inspected->footer, staged)))
+      return {};
     const Result<bool> upload = options_.should_upload(staged);
     if (!upload.ok() && upload.error().reason == Reason::kNameInUse && mended->file &&
         IsPublishedUnmended(input, original, staged)) {

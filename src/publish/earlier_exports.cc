@@ -1,0 +1,101 @@
+#include "publish/earlier_exports.h"
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "format/tree/name_prefix.h"
+#include "format/tree/notes.h"
+#include "format/tree/tree.h"
+#include "publish/extent.h"
+#include "publish/merge/merge_files.h"
+#include "publish/rows/parts.h"
+
+namespace lacuna::publish {
+namespace {
+
+// The files with a compaction's name that no compaction of this table made.
+Result<std::vector<Published>> ListMergedElsewhere(Table& table, const format::Tree& tree) {
+  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree, table, ""));
+  std::set<std::string_view> absorbers;
+  std::vector<Published> files;
+  for (const format::Page::Name& record : records) {
+    if (format::IsNoteName(record.name)) continue;
+    absorbers.insert(record.absorber_name);
+    if (IsMergedName(record.name)) files.push_back({record.name, record.id});
+  }
+  std::erase_if(files, [&](const Published& file) { return absorbers.contains(file.name); });
+  return files;
+}
+
+// `holder` is the file itself, or what it has been merged into.
+std::vector<Part> PartsWithin(const Published& file, const format::NamedFile& holder,
+                              const format::Footer& footer) {
+  std::vector<Part> parts = PartsOf(footer);
+  if (!holder.absorbed) return parts;
+  const auto own = std::ranges::find(parts, file.name, &Part::name);
+  if (own == parts.end()) return {};
+  std::vector<Part> within;
+  std::copy_if(own + 1, parts.end(), std::back_inserter(within),
+               [&](const Part& part) { return Contains(*own, part); });
+  return within;
+}
+
+}  // namespace
+
+Status LinkEarlierExports(Table& table, const format::Root& root, Contents& contents) {
+  LACUNA_ASSIGN(const auto noted, contents.Untold());
+  if (noted) return {};
+  LACUNA_ASSIGN(const std::vector<Published> merged, ListMergedElsewhere(table, root.tree));
+  std::vector<Published> untold;
+  for (const Published& file : merged) {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table, {&file.name, 1}));
+    const std::optional<format::NamedFile>& holder = found.front();
+    if (!holder) continue;
+    const Place place = Place::Of(holder->entry.partition);
+    LACUNA_TRY(contents.Load({&file.id, 1}));
+    LACUNA_ASSIGN(const std::optional<Twin> published, contents.Find(file, place));
+    if (!published) continue;
+    LACUNA_ASSIGN(const auto footers, table.Footers({&holder->entry, 1}));
+    const std::vector<Part> parts = PartsWithin(file, *holder, *footers.front());
+    if (parts.empty()) untold.push_back(file);
+    for (const Part& part : parts) {
+      const Published own{part.name, part.id};
+      LACUNA_TRY(contents.Load({&own.id, 1}));
+      LACUNA_ASSIGN(const std::optional<Twin> known, contents.Find(own, place));
+      if (known && !known->removed) continue;
+      contents.Recall(own, place);
+      LACUNA_TRY(contents.Adopt(own, {file}, ""));
+    }
+  }
+  contents.SetUntold(untold);
+  return {};
+}
+
+Status NoteUntold(std::span<const StagedFile* const> files, Contents& contents) {
+  LACUNA_ASSIGN(std::optional<std::vector<Published>> untold, contents.Untold());
+  if (!untold) return {};
+  const size_t before = untold->size();
+  for (const StagedFile* file : files) {
+    if (file->parts.empty() && IsMergedName(file->entry.name))
+      untold->push_back({file->entry.name, file->published_id()});
+  }
+  if (untold->size() > before) contents.SetUntold(*untold);
+  return {};
+}
+
+Result<std::optional<std::string>> FindUntoldHolder(Table& table, const format::Root& root,
+                                                    Contents& contents, const StagedFile& file) {
+  LACUNA_ASSIGN(const auto untold, contents.Untold());
+  if (!untold || !ClockOf(root) || IsMergedName(file.entry.name)) return std::nullopt;
+  for (const Published& merged : *untold) {
+    LACUNA_ASSIGN(const Heirs heirs, contents.HeirsOf(merged));
+    LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, root, heirs.files));
+    if (!extents.empty() && MayHoldAll(extents, ExtentOf(file, root))) return merged.name;
+  }
+  return std::nullopt;
+}
+
+}  // namespace lacuna::publish
