@@ -1,17 +1,18 @@
-# Readers got text for an export's dates, and its hours out of order
+# Open: readers get text for an export's dates, and its folders out of order
 
-**Found.** Independent testers (models). pyarrow read `day=2027-01-05` as text, and all readers took `hour=10` before
-`hour=9`. Their leads also showed that a rewritten column of no type became `INTEGER`, and that a name of 255 bytes
-failed once it got its place before it.
+**Found.** Independent testers (models). pyarrow reads `day=2027-01-05` as text, and all readers take `hour=10` before
+`hour=9`.
 
-**Cause.** The export kept the usual layout although it knew of the first two. The engine can't write Parquet's null type.
+**Cause.** Readers guess a folder's type, and take folders by name. A `column=value` folder can't be given a place before
+its name, and no such folder gives pyarrow a date.
 
-**Fix.** Folders are kept only if no value is a date and the paths sort in the version's order. The null type is put into
-the footer afterwards. A name that is too long gets a hash in place of its end.
+**What we tried.** We moved the values into the files whenever one was a date or the paths did not sort in the version's
+order. pyarrow, Polars and DuckDB then read both rightly.
 
-**Tests.** In `tests/e2e/test_export.py`, from `test_pyarrow_gets_dates_from_an_export` to
-`test_a_column_of_no_type_keeps_none_when_it_is_written_again`.
+**Why we undid it.** It took the usual layout from the most ordinary lakes: those by day, by month, or by symbol with
+hourly appends. A program that follows 0.2.0's manual and opens `day=...` broke. Spark looks into other folders only with
+an option. The layout could change from one export to the next, and every file was written again. Users lost more than
+they gained.
 
-**Cost.** The files of such tables are written again, which is slower than copying and loses the writer's metadata. A
-program that opens `day=...` by name must open `day-...`, and Spark needs `recursiveFileLookup`. No layout that keeps a
-date in a folder's name gives pyarrow a date.
+**Tests.** `test_pyarrow_gets_dates_from_an_export` and the one after it in tests/e2e/test_open_clients.py are expected
+to fail.

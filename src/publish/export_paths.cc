@@ -41,7 +41,8 @@ bool IsOnlyText(std::string_view text) {
 
 bool IsReadAlike(std::string_view type, std::string_view text) {
   if (type == "VARCHAR") return !text.empty() && ToLower(text) != "null";
-  int32_t number = 0;  // pyarrow takes a larger one for text, as it does a date.
+  if (type == "DATE") return KeepsPartitionText(type, text) && text >= "1000";
+  int32_t number = 0;  // pyarrow takes a larger one for text.
   std::from_chars(text.begin(), text.end(), number);
   return type == "BIGINT" && std::to_string(number) == text;
 }
@@ -154,7 +155,7 @@ bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) 
     }
     if (!has_its_type) return false;
   }
-  return std::ranges::is_sorted(ExportPaths(files, true));
+  return true;
 }
 
 std::string WithoutValueFolders(std::string name) {

@@ -11,13 +11,13 @@
 namespace lacuna::publish {
 
 // Whether readers that understand `column=value` folders would get just the version's values from
-// the files' names. That takes the same folders for every file, values that they all read
-// alike, and paths that sort in the files' order.
+// the files' names. That takes the same folders for every file, and values that they all read
+// alike.
 bool FoldersSuffice(const format::Root& root, std::span<const format::FileEntry> files);
 
 // A relative path for each file, which is its name unless a reader would skip or misread that. Each
 // ends in `.parquet`, and none is equal to another or to one's folder. They sort in the files'
-// order.
+// order, except that `column=value` folders stay as they are.
 std::vector<std::string> ExportPaths(std::span<const format::FileEntry> files, bool keep_folders);
 
 // A file's name once the values of its folders have gone into it.

@@ -69,8 +69,7 @@ def test_an_export_reads_as_its_version(shared_cluster, tmp_path, seed):
         write(tmp_path / f"in/{column}={texts[n % 2]}/{name}", rows_of_file(draw, n, n > 2 + seed % 3))
         for n, name in enumerate([first, *draw.sample([name for name in NAMES if name != first], 4)])
     ]  # fmt: skip
-    # In this order the folders are kept, unless their values forbid it.
-    shared_cluster.publish(table, *sorted(files, key=str), "--base", tmp_path / "in")
+    shared_cluster.publish(table, *files, "--base", tmp_path / "in")
     for rename in draw.choice([[], ["bid=spare", "ask=bid", "spare=ask"], ["note=remark"]]):
         shared_cluster.publish(table, "--rename-column", rename)
     assert_exported(shared_cluster, table, tmp_path / "out")
@@ -119,35 +118,13 @@ def test_an_export_that_dies_among_its_last_steps_cannot_be_read(shared_cluster,
 
 
 def test_ordinary_folders_and_files_stay_as_they_are(shared_cluster, tmp_path):
-    names = [f"year=2027/sym=BRK.B/hour={hour}/part.parquet" for hour in (10, 11)]
+    names = [f"day=2027-01-05/sym=BRK.B/hour={hour}/part.parquet" for hour in (9, 10)]
     for x, name in enumerate(names):
         write(tmp_path / "in" / name, x=[x], ts=pa.array([x], TIMES[0]))
     shared_cluster.publish("ordinary", tmp_path / "in")
     shared_cluster.run("export", "ordinary", tmp_path / "out")
     for name in names:
         assert pq.read_schema(tmp_path / "out" / name) == pq.read_schema(tmp_path / "in" / name)
-
-
-def test_pyarrow_gets_dates_from_an_export(shared_cluster, tmp_path):
-    write(tmp_path / "in/day=2027-01-05/a.parquet", x=[1])
-    shared_cluster.publish("dated", tmp_path / "in")
-    assert_exported(shared_cluster, "dated", tmp_path / "out")
-    assert pq.read_table(tmp_path / "out")["day"].to_pylist() == [dt.date(2027, 1, 5)]
-
-
-@pytest.mark.parametrize("folders", ["hour=9 hour=10", "s=B s=A", "s=A s=B s=A", "n=-2 n=-1"])
-def test_an_exports_folders_are_read_in_the_order_of_the_version(shared_cluster, tmp_path, folders):
-    table, out = "o" + "".join(filter(str.isalnum, folders.lower())), tmp_path / "out"
-    for x, folder in enumerate(folders.split()):
-        write(tmp_path / f"in/{folder}/{x}.parquet", x=[x])
-        shared_cluster.publish(table, tmp_path / "in")
-    assert_exported(shared_cluster, table, out)
-    for rows in (
-        pq.read_table(out),
-        pl.read_parquet(out).to_arrow(),
-        duckdb.sql(f"FROM read_parquet('{out}')").fetch_arrow_table(),
-    ):
-        assert rows["x"].to_pylist() == list(range(x + 1))
 
 
 @pytest.mark.parametrize("rewritten", [False, True])
@@ -227,7 +204,7 @@ def test_a_file_that_others_misread_is_not_copied(shared_cluster, tmp_path, name
 
 
 def test_json_that_is_written_again_is_text_to_polars(shared_cluster, tmp_path):
-    write(tmp_path / "in/day=2027-01-05/a.parquet", j=pa.array(["[1]"], pa.json_()))
+    write(tmp_path / "in/v=1.5/a.parquet", j=pa.array(["[1]"], pa.json_()))
     shared_cluster.publish("texts", tmp_path / "in")
     assert_exported(shared_cluster, "texts", tmp_path / "out")
     assert columns(shared_cluster, "texts_again") == columns(shared_cluster, "texts")

@@ -162,7 +162,7 @@ def test_a_file_that_an_earlier_release_took_out_of_its_folder_is_not_doubled(
 @pytest.mark.parametrize("seed", range(12))
 def test_a_copy_follows_its_table_by_exports_and_then_by_its_folder(cluster, table, tmp_path, seed):
     draw, lake, copy = random.Random(seed), tmp_path / "lake", f"{table}2"
-    folder = ["", "day=2027-01-0{}", "n=1{}", "n={}"][seed % 4]
+    folder = ["", "day=2027-01-0{}", "v=1.{}", "n={}"][seed % 4]
     flags = ["--sort-by=x"] if seed % 3 else []
     for number, name in enumerate(draw.sample("abcdefg", 5)):
         hour(lake / folder.format(9 - number // 2) / f"{name}.parquet", number)
@@ -185,8 +185,8 @@ def test_a_copy_follows_its_table_by_exports_and_then_by_its_folder(cluster, tab
 
 
 def test_an_export_with_durations_knows_its_files(cluster, table, tmp_path):
-    for x, day in enumerate((5, 6)):
-        write(tmp_path / f"lake/day=2027-01-0{day}/p.parquet", x=[x], lag=[timedelta(x)])
+    for x, sym in enumerate(("0700", "0005")):
+        write(tmp_path / f"lake/sym={sym}/p.parquet", x=[x], lag=[timedelta(x)])
     cluster.publish(table, tmp_path / "lake")
     out = exported(cluster, table, tmp_path / "out")
     for name in (table, f"{table}2"):

@@ -1,0 +1,40 @@
+// A provenance as footers and staged lists store it. The fuzzers link this alone.
+#include "base/bytes.h"
+#include "publish/input/provenance.h"
+
+namespace lacuna::publish {
+
+std::string EncodeProvenance(const Provenance& files) {
+  ByteWriter out;
+  for (const Ancestor& file : files) {
+    out.String(file.name);
+    out.Hash(file.id);
+    out.U8(static_cast<uint8_t>(file.role));
+    out.String(file.family);
+    out.Varint(file.place.folders.size());
+    for (const Place::Folder& folder : file.place.folders) {
+      out.U64(folder.column);
+      out.U64(folder.value);
+    }
+  }
+  return Base64Encode(out.view());
+}
+
+Provenance DecodeProvenance(std::string_view text) {
+  const std::string bytes = Base64Decode(text).value_or("");
+  Provenance files;
+  ByteReader in(bytes);
+  while (in.ok() && !in.rest().empty()) {
+    Ancestor& file = files.emplace_back();
+    file.name = in.String();
+    file.id = in.Hash();
+    file.role = static_cast<Ancestor::Role>(in.U8());
+    if (file.role > Ancestor::Role::kEarlier) in.Reject();
+    file.family = in.String();
+    file.place.folders.resize(in.Count(2 * sizeof(uint64_t)));
+    for (Place::Folder& folder : file.place.folders) folder = {in.U64(), in.U64(), true};
+  }
+  return in.ok() ? files : Provenance();
+}
+
+}  // namespace lacuna::publish
