@@ -10,3 +10,4 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | A correction in `hour=09/` goes in beside the file of that name in `hour=9/` | A name is looked up under its columns' other names, but not under its values' other spellings, of which a number has dozens. The table's own folders would have to be listed. |
 | A folder's publish mends only damage that the origin has met | Finding it means reading the whole table at each hourly run. Naming the file mends it. |
 | The files of a staged list, or of a folder's publish with no news, outlast a drop or an expiry by `staging_grace` | No commit ends their leases. That needs a call by which a publisher ends another process's stage, and was not tried. Letting the sweep pass over them would free what a waiting list needs. |
+| `--sort-by` refuses the Parquet project's `repeated_no_annotation.parquet` as `unreadable` | The cause was not looked for. No other of those test files is refused only when sorted. |

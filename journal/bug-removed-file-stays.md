@@ -16,3 +16,7 @@ tests/e2e/test_removed_files.py.
 
 **Cost and limits.** Undoing a rewrite from a folder that also has a new file takes two commands. A window that rolls
 over a corrected file which the folder still has keeps that file, since it looks just like the correction run again.
+
+The same tester saw a removed file come back in a job with `--allow-duplicates`, if another file had its bytes. The
+search for those bytes stopped at that other file. The file's own fate now comes first:
+`test_one_of_two_equal_files_stays_out_of_a_job_that_allows_duplicates`.

@@ -160,6 +160,14 @@ Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& p
   return Twin{.name = removed->name, .removed = true};
 }
 
+Result<bool> Contents::WasRemoved(const Published& file, const Place& place) {
+  const std::vector<Copy>& copies = copies_.at(file.id);
+  const auto own = std::ranges::find(copies, file.name, &Copy::name);
+  if (own == copies.end() || !places_.Overlap(place, own->place)) return false;
+  LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
+  return !trail.twin && !trail.some_leave;
+}
+
 Result<Heirs> Contents::HeirsOf(const Published& file) {
   Heirs heirs;
   std::set<Published> seen = {file};

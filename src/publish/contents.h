@@ -68,6 +68,8 @@ class Contents {
   Status Load(std::span<const Digest> ids);
   // The file that has the same rows as `file` would bring, or else one that had them, if any.
   Result<std::optional<Twin>> Find(const Published& file, const Place& place);
+  // Whether the file was removed under its own name, whatever other files have its bytes.
+  Result<bool> WasRemoved(const Published& file, const Place& place);
   Result<Heirs> HeirsOf(const Published& file);
   // The last file of this name that was merged or rewritten, if the name is no longer in use.
   Result<std::optional<Published>> FormerFile(const std::string& name);

@@ -50,7 +50,8 @@ struct Survey {
 
   void Prove(const ColumnValues& given) {
     const bool may_be_integers = given.second && IsFloating(given.type);
-    if (!has_values || (HasValues(given.bounds) && !may_be_integers)) proven.Add(given);
+    if (has_values ? HasValues(given.bounds) && !may_be_integers : given.type == column->type)
+      proven.Add(given);
   }
 
   bool IsSettled() const {

@@ -150,6 +150,13 @@ class Sifter {
   Status Sift(const StagedFile& file, const NamedFile* named) {
     const Place place = Place::Of(file.entry.partition, file.source);
     LACUNA_ASSIGN(std::optional<Twin> twin, contents_.Find(PublishedAs(file), place));
+    const Twin own{.name = file.entry.name, .removed = true};
+    // --allow-duplicates takes it beside an equal file, but not back after it was removed.
+    LACUNA_ASSIGN(const bool was_removed,
+                  twin&& file.from_folder&& MayDouble(file) && !ComesBack(file, own)
+                      ? contents_.WasRemoved(PublishedAs(file), place)
+                      : false);
+    if (was_removed) twin = own;
     if (twin && twin->removed && !ComesBack(file, *twin)) {
       if (!IsInRemovedFolder(file) && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
       if (named == nullptr) return Refuse(file, MayBeWantedBack(*twin));

@@ -78,3 +78,22 @@ def test_the_merged_export_of_another_table_with_the_same_names_is_taken(cluster
     cluster.run("compact", "other")
     cluster.run("export", "other", tmp_path / "out")
     assert cluster.run("publish", "t", tmp_path / "out", check=False).returncode == 0
+
+
+@pytest.mark.xfail(
+    strict=True, reason="--based-on declares the new day to be made from the old one"
+)
+def test_a_day_that_left_a_guarded_window_can_come_back(cluster, tmp_path):
+    def day(number):
+        return write(tmp_path / f"{number}.parquet", ts=[datetime(2027, 1, number)], x=[number])
+
+    basis = cluster.publish("t", day(1), day(2))
+    cluster.publish("t", day(3), "--remove=1.parquet", "--based-on", basis)
+    cluster.run("publish", "t", day(1), check=False)
+    assert cluster.host.rows("SELECT x FROM t ORDER BY x") == [[1], [2], [3]]
+
+
+@pytest.mark.xfail(strict=True, reason="the sorted copy of this file can't be read")
+def test_a_file_with_unannotated_lists_can_be_sorted(cluster, parquet_testing):
+    file = parquet_testing / "repeated_no_annotation.parquet"
+    assert cluster.run("publish", "t", file, "--sort-by=id", check=False).returncode == 0

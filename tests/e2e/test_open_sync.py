@@ -2,7 +2,7 @@
 
 import pytest
 from lakes import on_disk, parquet, writer_fixture
-from publishing import values
+from publishing import columns, values
 
 pytest_plugins = ["lakes"]
 
@@ -37,3 +37,14 @@ def test_a_path_that_was_accepted_stays_the_source(lake):
         lake.sync()
     lake.delete("0.parquet")
     assert lake.cluster.run("sync", lake.name, lake.url, check=False).returncode == 0
+
+
+@on_disk
+@open_bug("a footer does not say that a file's floats are whole")
+def test_whole_floats_become_integers_as_in_a_new_table(lake):
+    for name, x in (("1", 1), ("2", 2.0), ("3", 2.5)):
+        lake.put(f"{name}.parquet", parquet(x=[x]))
+    lake.sync()
+    lake.delete("3.parquet")
+    lake.sync()
+    assert columns(lake.cluster, lake.name) == [("x", "BIGINT")]

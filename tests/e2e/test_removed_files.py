@@ -189,3 +189,14 @@ def test_a_rewritten_name_is_free_for_a_later_time_that_is_a_number(cluster, tab
         cluster.publish(table, output, "--remove=09.parquet", "--based-on", basis)
     assert "rows_in_doubt" in refusal(cluster, "publish", table, hour("09", 2, 200))
     assert values(cluster, table) == [10, 20]
+
+
+def test_one_of_two_equal_files_stays_out_of_a_job_that_allows_duplicates(cluster, table, lake):
+    twin = write(lake / "twin.parquet", x=[1])
+    cluster.publish(table, lake, "--allow-duplicates")
+    cluster.publish(table, "--remove=twin.parquet")
+    write(lake / "4.parquet", x=[2])
+    cluster.publish(table, lake, "--allow-duplicates")
+    assert values(cluster, table) == [1, 2, 2, 3]
+    cluster.publish(table, twin, "--allow-duplicates")
+    assert values(cluster, table) == [1, 1, 2, 2, 3]

@@ -52,6 +52,7 @@ TYPES = {
     "nanos": ([[NOON]], pa.array([1], pa.timestamp("ns")), "x = '2027-01-05 12:00'"),
     "field": ([[{"a": 1}]], [{"a": 2, "b": 3}], "x.a = 1"),
     "element": ([pa.array([[1]], pa.list_(pa.int32()))], [[2**40]], "x[1] = 1"),
+    "guess": ([pa.nulls(1, pa.float64())], ints(1), "x IS NULL"),
     "nulls": ([pa.nulls(1)], ["text"], "x IS NULL"),
 }
 
