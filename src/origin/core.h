@@ -38,6 +38,9 @@ class Core {
   Result<std::vector<bool>> Claim(const std::string& table, const std::string& stage,
                                   const std::vector<BlobId>& blobs);
 
+  // Whether each blob of the version is on some member that answers.
+  bool IsWhole(const format::Token& version);
+
   // Fails with kUnavailable once this origin is retiring or forgotten.
   Status CheckActive() const;
 

@@ -6,6 +6,7 @@ from tier_support import ask_head, keep_disks, replace_catalog, start_all, wait_
 
 from harness.commits import Committer
 from harness.program import wait_until
+from harness.tier import blob_paths
 
 EXPIRE = ("--older-than=0", "--keep-last")
 
@@ -199,3 +200,36 @@ def test_the_side_without_a_table_that_a_disputed_commit_made_can_be_chosen(
     assert {ask_head(cluster, origin, "u") for origin in cluster.origins} == {"no_such_table"}
     wait_for_head(cluster, replace(cluster, tmp_path, 8, "u"))
     assert (values(cluster, "t"), values(cluster, "u")) == ([7], [8])
+
+
+@pytest.mark.parametrize("other_is_whole", [True, False])
+def test_a_history_that_has_lost_files_is_not_chosen_over_a_whole_one(
+    cluster, tmp_path, other_is_whole
+):
+    def files():
+        return {path for origin in cluster.origins for path in blob_paths(origin, "*.file")}
+
+    def change():
+        lost.append(cluster.publish("t", write(tmp_path / "more.parquet", x=[6])))
+
+    lost, early = [], files()
+    absent, come_back = lose(cluster, tmp_path, change)
+    before = files()
+    later = replace(cluster, tmp_path, 7)
+    cluster.run("tag", "old", "--remove")
+    # Of three, the absent origin would have every file. In a larger tier it does not.
+    for path in early | (set() if other_is_whole else files() - before):
+        path.unlink()
+    come_back()
+    wait_until(lambda: stopped(cluster, "t"), "the table to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    for origin in cluster.origins:
+        origin.restart()
+    wait_until(lambda: stopped(cluster, "t"), "the origins to be back")
+    done = cluster.run("cluster", "resolve", *lost, check=False)
+    if other_is_whole:
+        assert done.returncode != 0 and f"choose {later}" in done.stderr
+        cluster.run("cluster", "resolve", later)
+        assert values(cluster, "t") == [7]
+    else:
+        wait_for_head(cluster, *lost)

@@ -50,7 +50,8 @@ class Catalog {
   // long as a roll-forward takes.
   Status Recover();
   // See Recovery::Resolve().
-  Result<format::Token> Resolve(const format::Token& keep);
+  Result<format::Token> Resolve(const format::Token& keep,
+                                const std::function<bool(const format::Token&)>& is_whole);
   // Keeps records for Import(), unless the table has versions.
   Status Stage(const std::string& table, const std::vector<Record>& records);
   // See Recovery::Import().

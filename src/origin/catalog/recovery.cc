@@ -261,7 +261,8 @@ Result<bool> Recovery::RestoreTable(const std::string& table, const TableState& 
   return true;
 }
 
-Result<format::Token> Recovery::Resolve(const format::Token& keep) {
+Result<format::Token> Recovery::Resolve(const format::Token& keep,
+                                        const std::function<bool(const format::Token&)>& is_whole) {
   evidence_.catalog_behind = true;
   LACUNA_TRY(ReadCatalog());
   Hear();
@@ -285,6 +286,19 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
   const std::vector<Holder> holders = HoldersOf(keep.table);
   LACUNA_ASSIGN(TableState state, ChooseHistory(ours, holders, keep));
   LACUNA_TRY(CheckChosenAlike(ledger_, ours, holders, state.tip()));
+  format::Token head{keep.table, state.head, state.root};
+  if (state.head > 0 && !state.retention.Freed(state.head) && !is_whole(head)) {
+    for (const auto& [holder, tip] : ours.state().rivals) {
+      const format::Token other{keep.table, tip.number, tip.root};
+      if (tip.number == 0 || !CheckChosenAlike(ledger_, ours, holders, tip) || !is_whole(other)) {
+        continue;
+      }
+      return Fail(Code::kConflict, Reason::kBlobsMissing,
+                  "no member has some of the files of {}, as after an expiry in the other history, "
+                  "so nothing was changed; save any rows of it that you need, and choose {}",
+                  head.ToString(), other.ToString());
+    }
+  }
   state.rivals.clear();
   state.verdicts = ours.state().verdicts + 1;
   uint64_t revision = 0;
@@ -295,7 +309,7 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep) {
   LACUNA_TRY(MergeCatalog(ledger_, peers_, store_, session_, chosen));
   LACUNA_TRY(ledger_.Of(keep.table).current());
   LACUNA_TRY(RollForward());
-  return format::Token{keep.table, state.head, state.root};
+  return head;
 }
 
 Result<bool> Recovery::Import(Summary summary) {

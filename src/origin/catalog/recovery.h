@@ -2,6 +2,7 @@
 // what it lacks.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -37,8 +38,10 @@ class Recovery {
   // kUnavailable, and awaited() says for whom. `has_moved` is as in Evidence.
   Status Run(bool has_moved);
   // Ends a table's conflict in favour of the history that has `keep`, and returns its head. It
-  // needs every member, since one that is silent may have more of that history.
-  Result<format::Token> Resolve(const format::Token& keep);
+  // needs every member, since one that is silent may have more of that history. It gives up no
+  // history whose head `is_whole` for one whose head is not.
+  Result<format::Token> Resolve(const format::Token& keep,
+                                const std::function<bool(const format::Token&)>& is_whole);
   // Adds tables whose records are staged in the ledger, and their tags, leaving out those that are
   // there already. They go to the catalog, and reach the ledger only from there. Fails with
   // kConflict, having added nothing, if one has other versions. Returns false if another change

@@ -444,7 +444,8 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   if (path == kVerdictPath) {
     return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
       LACUNA_ASSIGN(const auto verdict, net::FromJson<Verdict>(body));
-      LACUNA_ASSIGN(const format::Token head, core_.catalog().Resolve(verdict.keep));
+      const auto is_whole = std::bind_front(&Core::IsWhole, &core_);
+      LACUNA_ASSIGN(const format::Token head, core_.catalog().Resolve(verdict.keep, is_whole));
       return net::ToJson(Verdict{head});
     });
   }
