@@ -11,9 +11,11 @@ tests/e2e/test_open_hosts.py has tests that are expected to fail, for all but th
 - **etcd keeps a revoked origin's open connections** until its members [are restarted](bug-revoked-origin-trusted.md).
 - **A host that reaches its peers and no origin** does not hear of revocations.
 
-These cost a second fetch or a refusal, never an answer, and we had no time for them: a damaged excerpt drops its file's
-chunks; a proven filter's column is not fetched past the fetch limit; an abandoned spread's chunks stay until they are
-evicted if the host restarted meanwhile; and a younger fill can take room before an older one that is queued.
+These cost a second fetch or a refusal, never an answer, and we have not tried them: a damaged excerpt drops its file's
+chunks, and a proven filter's column is not fetched past the fetch limit.
+
+A younger fill that fits can take room while an older one waits. We keep that, or small queries would queue behind a large
+one. The older takes the room back after 5 seconds, as the manual says.
 
 Encryption on disk, a new authority, a newer etcd, confinement without Landlock, a bound on the host's threads and the
 speed of peers are features or matters of speed.

@@ -480,6 +480,10 @@ Result<std::vector<TableUsage>> Mirror::Tables() {
   return parts_->recorder.Healing([&] { return parts_->presence.ListTables(); });
 }
 
+Result<std::vector<std::string>> Mirror::TableNames() {
+  return parts_->recorder.Healing([&] { return parts_->presence.ListTableNames(); });
+}
+
 Result<std::vector<FilePresence>> Mirror::Presence(const std::string& table) {
   return parts_->recorder.Healing([&]() -> Result<std::vector<FilePresence>> {
     LACUNA_ASSIGN(const std::vector<FileRow> rows, parts_->presence.ListMaps(table));

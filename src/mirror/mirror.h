@@ -137,6 +137,8 @@ class Mirror {
   Usage usage();
   // These read no footer.
   Result<std::vector<TableUsage>> Tables();
+  // Also those of which only roots are left.
+  Result<std::vector<std::string>> TableNames();
   // The table's files that have a chunk held, in the order in which they were first seen.
   Result<std::vector<FilePresence>> Presence(const std::string& table);
 

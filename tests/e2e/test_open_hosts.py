@@ -7,7 +7,6 @@ import sqlite3
 import numpy as np
 import pyarrow as pa
 import pytest
-from follow_support import Hours, mirrored_files, rest
 from host_support import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish
 from test_spilling import crowded_host
 
@@ -94,21 +93,6 @@ def test_a_damaged_excerpt_costs_no_chunk(make_cluster):
         database.execute("UPDATE maps SET map = zeroblob(length(map)) WHERE key < 0")
     host.start()
     assert host.query(SUM)["stats"]["bytes_fetched"] == 0
-
-
-@pytest.mark.xfail(strict=True, reason="the list of spread files is only in memory")
-def test_a_host_that_restarts_during_a_spread_erases_it_once_it_is_abandoned(cluster, tmp_path):
-    hours, host = Hours(cluster), cluster.host
-    hours.teach([host])
-    files = mirrored_files(host)
-    staging = ("--stage", tmp_path / "list", "--spread", "--hold=60s")
-    cluster.run("publish", "t", hours.write(hours.next_rows()), *staging)
-    rest(host)
-    abandoned = set(mirrored_files(host)) - set(files)
-    host.stop()
-    hours.append("--no-spread")
-    host.start()
-    wait_until(lambda: not abandoned & set(mirrored_files(host)), "the erasure", timeout_s=3)
 
 
 @pytest.mark.release_only

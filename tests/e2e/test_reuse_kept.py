@@ -95,6 +95,16 @@ def test_evicting_a_table_leaves_nothing_of_it_on_the_disk(asked):
     assert reuse_of(host, afresh, VWAP)["row_groups"] == 0
 
 
+def test_a_drop_erases_the_results_of_a_table_whose_chunks_had_gone(asked):
+    cluster, host, _ = asked
+    host.run("evict", "ticks", "--keep=1")
+    host.restart()
+    assert not list((host.data / "mirror").rglob("ticks.*"))
+    assert b"a symbol with a long name" in (host.data / "partials").read_bytes()
+    cluster.run("drop", "ticks", "--grace=0")
+    wait_until(lambda: not (host.data / "partials").exists(), "the results to be erased")
+
+
 def foreseen(host, sql):
     return json.loads(host.run("explain", sql, "--json").stdout)["reuse"]["row_groups"]
 

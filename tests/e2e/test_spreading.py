@@ -135,3 +135,32 @@ def test_only_a_tables_readers_hear_of_it_and_only_its_publishers_spread(cluster
     ):
         ending = call(config, "/v1/spread", table="t", news=spread, lasts_s=0, left_open=False)
         assert ending["reason"] == "no_grant"
+
+
+def test_a_host_that_restarts_during_a_spread_erases_it_once_it_is_abandoned(cluster, tmp_path):
+    hours, host = Hours(cluster), cluster.host
+    hours.teach([host])
+    files = mirrored_files(host)
+    staging = ("--stage", tmp_path / "list", "--spread", "--hold=60s")
+    cluster.run("publish", "t", hours.write(hour_rows(3, rows=5_000)), *staging)
+    rest(host)
+    abandoned = set(mirrored_files(host)) - set(files)
+    assert abandoned
+    host.stop()
+    hours.append("--no-spread")
+    host.start()
+    wait_until(lambda: not abandoned & set(mirrored_files(host)), "the erasure")
+
+
+def test_it_keeps_a_spread_that_was_committed_while_it_was_off(cluster):
+    hours, host = Hours(cluster), cluster.host
+    hours.teach([host])
+    staged = stage(hours, hours.next_rows(), "--spread", "--hold=60s")
+    assert fetched_ahead(host) > 0
+    files, list_file = set(mirrored_files(host)), host.data / "spread"
+    host.kill()
+    listed_bytes = list_file.stat().st_size
+    cluster.run("commit", staged)
+    host.start()
+    wait_until(lambda: list_file.stat().st_size < listed_bytes, "the host to hear of the commit")
+    assert fetched_ahead(host) == 0 and set(mirrored_files(host)) == files

@@ -55,7 +55,9 @@ class ThreadedFollower final : public Follower {
         options_(std::move(options)),
         means_{mirror, filler, notices, options_, stop_.get_token(), [this] { Wake(); }},
         statements_(std::move(statements)),
-        habit_file_(file_system, options_.habits_file) {}
+        habit_file_(file_system, options_.habits_file, "habits will be learnt again"),
+        spread_file_(file_system, options_.habits_file.parent_path() / "spread",
+                     "a failed publish's files may stay until they are evicted") {}
   ThreadedFollower(const ThreadedFollower&) = delete;
   ThreadedFollower& operator=(const ThreadedFollower&) = delete;
   ~ThreadedFollower() override { Stop(); }
@@ -225,6 +227,7 @@ class ThreadedFollower final : public Follower {
       std::erase_if(tables_, [&](const auto& entry) {
         return entry.second.interest_ends < Clock::now() && !IsStated(entry.first);
       });
+      SaveUncommitted();
       PublishReports();
       if (Clock::now() >= save_at) {
         SaveHabits();
@@ -260,21 +263,31 @@ class ThreadedFollower final : public Follower {
     habit_file_.Save(std::move(habits));
   }
 
+  void SaveUncommitted() {
+    SavedHabits files;
+    for (const auto& [name, table] : tables_) {
+      if (auto saved = table.follower.SaveUncommitted()) files[name] = *std::move(saved);
+    }
+    spread_file_.Save(std::move(files));
+  }
+
   // Even with no habit, what is hot is on the disk, and a rewrite may come tonight.
   void ResumeAfterRestart() {
     const SavedHabits habits = habit_file_.Load();
+    const SavedHabits spread = spread_file_.Load();
     for (const mirror::Head& floor : means_.mirror.floor().List()) {
       const std::chrono::microseconds age(WallMicros() - floor.released_unix_us);
       const RootPtr root = means_.mirror.GetRoot(floor.token.table, floor.token.root);
       if (!root || age > kInterest) continue;
       if (const auto saved = habits.find(root->table); saved != habits.end()) {
         const RootPtr reached = means_.mirror.GetRoot(root->table, saved->second.root);
-        if (reached &&
-            !TableOf(reached).follower.RestoreHabits(saved->second.predictor, After(-age))) {
+        if (reached && !TableOf(reached).follower.RestoreHabits(saved->second.bytes, After(-age))) {
           tables_.erase(root->table);
         }
       }
-      TableOf(root).fills = 1;
+      Table& table = TableOf(root);
+      table.fills = 1;
+      if (spread.contains(root->table)) table.follower.RestoreUncommitted(spread.at(root->table));
       means_.notices.Follow(root->table, After(kInterest - age));
     }
   }
@@ -401,6 +414,7 @@ class ThreadedFollower final : public Follower {
   std::vector<format::FileChunks> stated_fetches_;  // since a run last ended
   std::vector<Statement> running_;
   HabitFile habit_file_;
+  HabitFile spread_file_;
   std::jthread thread_;
 };
 

@@ -1,4 +1,4 @@
-// The file in which what a host has learnt outlasts a restart.
+// The files in which what a follower knows of each table outlasts a restart.
 #pragma once
 
 #include <map>
@@ -11,18 +11,19 @@
 namespace lacuna::host::follow {
 
 struct SavedTable {
-  Digest root;            // of the version that the predictor had reached
-  std::string predictor;  // as Predictor::Save writes it
+  Digest root;        // of the version that it had reached
+  std::string bytes;  // as Predictor::Save writes them, or else the ids of files
 
   bool operator==(const SavedTable&) const = default;
 };
 using SavedHabits = std::map<std::string, SavedTable>;
 
-// Habits can be learnt again, so a failure is only logged. Not thread-safe.
+// No answer rests on it, so a failure is only logged. Not thread-safe.
 class HabitFile {
  public:
-  HabitFile(FileSystem& file_system, Path path)
-      : file_system_(file_system), path_(std::move(path)) {}
+  // `loss` says what follows if it can't be read.
+  HabitFile(FileSystem& file_system, Path path, const char* loss)
+      : file_system_(file_system), path_(std::move(path)), loss_(loss) {}
 
   SavedHabits Load();
   // Writes nothing if the file has these already.
@@ -31,6 +32,7 @@ class HabitFile {
  private:
   FileSystem& file_system_;
   const Path path_;
+  const char* const loss_;
   SavedHabits written_;
 };
 

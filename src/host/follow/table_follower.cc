@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "base/bytes.h"
 #include "format/excerpt.h"
 #include "format/new_table.h"
 #include "net/notice_wire.h"
@@ -108,6 +109,32 @@ bool TableFollower::RestoreHabits(std::string_view saved, Deadline visited_at) {
   return learned_.Restore(saved, pages, visited_at);
 }
 
+std::optional<SavedTable> TableFollower::SaveUncommitted() const {
+  ByteWriter files;
+  for (const Digest& file : inherited_) files.Hash(file);
+  for (const Digest& file : uncommitted_) files.Hash(file);
+  if (files.view().empty()) return std::nullopt;
+  const format::Root& since = inherited_.empty() ? root() : *inherited_at_;
+  return SavedTable{since.token().root, std::string(files.view())};
+}
+
+void TableFollower::RestoreUncommitted(const SavedTable& saved) {
+  inherited_at_ = means_.mirror.GetRoot(table_, saved.root);
+  if (!inherited_at_) return;
+  for (ByteReader in(saved.bytes); !in.rest().empty();) inherited_.insert(in.Hash());
+}
+
+// Call it once an origin has been heard, and lists no spread that may have them.
+Status TableFollower::TakeOverInherited() {
+  std::set<Digest> files = std::exchange(inherited_, {});
+  if (root().number < std::max(heard_number_, inherited_at_->number)) return {};
+  FetchedPages pages(means_, table_);
+  LACUNA_ASSIGN(const TreeDiff diff, DiffTrees(inherited_at_->tree, root().tree, pages));
+  for (const format::FileEntry& file : diff.added) files.erase(file.id);
+  uncommitted_.merge(files);
+  return {};
+}
+
 Deadline TableFollower::Step() {
   const std::optional<format::Token> head = means_.notices.Head(table_);
   const bool behind = head && head->number > heard_number_;
@@ -118,6 +145,8 @@ Deadline TableFollower::Step() {
   } else if (!publishes_.empty()) {
     Log("fetching a publish", FetchPublish(publishes_.front()));
     publishes_.pop_front();
+  } else if (!inherited_.empty() && head && !behind && means_.notices.Spreads(table_).empty()) {
+    Log("looking for an abandoned publish", TakeOverInherited());
   } else if (!StepSpreads()) {
     const Deadline retry_at = behind ? retry_at_ : Deadline::max();
     if (to_rewarm_.empty()) return retry_at;
@@ -132,8 +161,9 @@ Status TableFollower::CatchUp(const format::Token& head) {
   // A new table of the same name is left for the next query to introduce.
   const bool same_table = format::SameTable(root(), fetched);
   const bool appended = fetched.files_removed == 0 && head.number == heard_number_ + 1;
+  const bool has_staged = !uncommitted_.empty() || !inherited_.empty();
   // Most hosts follow nothing, and leave an append's pages to the query that wants them.
-  if (same_table && (!appended || stated_ || learned_.has_habits() || !uncommitted_.empty())) {
+  if (same_table && (!appended || stated_ || learned_.has_habits() || has_staged)) {
     LACUNA_TRY(Advance(std::make_shared<const format::Root>(std::move(fetched))));
   }
   heard_number_ = head.number;

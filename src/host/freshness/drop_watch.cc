@@ -53,11 +53,13 @@ void DropWatch::Hear(std::optional<uint64_t> mark) {
 }
 
 Result<bool> DropWatch::Check(const std::stop_token& stop) {
-  LACUNA_ASSIGN(const std::vector<mirror::TableUsage> held, mirror_.Tables());
+  // A table whose chunks have all gone may still have results among the partials.
+  LACUNA_ASSIGN(const std::vector<std::string> held, mirror_.TableNames());
   const net::Identity self = tls_->identity();
   net::HeadsRequest request;
-  for (const mirror::TableUsage& usage : held) {
-    if (usage.files > 0 && self.MayRead(usage.table)) request.tables.push_back({usage.table});
+  for (const std::string& table : held) {
+    if (format::CheckTableName(table).ok() && self.MayRead(table))
+      request.tables.push_back({table});
   }
   if (request.tables.empty()) return true;
   LACUNA_ASSIGN(const net::HeadsReply reply, tier_.Heads(request, {.stop = stop, .spare = true}));

@@ -291,6 +291,16 @@ Result<std::vector<TableUsage>> Presence::ListTables() {
   return tables;
 }
 
+Result<std::vector<std::string>> Presence::ListTableNames() {
+  std::vector<std::string> names;
+  LACUNA_TRY(Use([&](Database& database) {
+    return database.Query(
+        "SELECT table_name FROM files UNION SELECT table_name FROM pages WHERE number > 0",
+        [&](const SqlRow& row) { names.emplace_back(row.Bytes(0)); });
+  }));
+  return names;
+}
+
 Result<std::optional<std::string>> Presence::FindPage(const FileName& name) {
   std::optional<std::string> bytes;
   LACUNA_TRY(Use([&](Database& database) {

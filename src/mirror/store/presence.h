@@ -130,6 +130,8 @@ class Presence {
   // The rows of the table that have a chunk held, without `heat` and `excerpt`, in order of key.
   Result<std::vector<FileRow>> ListMaps(const std::string& table);
   Result<std::vector<TableUsage>> ListTables();
+  // The tables that have a file or a root.
+  Result<std::vector<std::string>> ListTableNames();
 
   // A few places for each hash.
   Result<std::vector<std::vector<Place>>> FindPlaces(std::span<const Digest> hashes);
