@@ -14,3 +14,6 @@ that a new folder still brings back no table that was dropped on purpose. Its ta
 tests/e2e/test_restore_obstacles.py.
 
 **Cost.** A new folder also holds the tables that are in their grace.
+
+**What the fix broke.** A later tester restored such a folder and used the name again, and every backup to it was then
+refused. The new table now takes the dropped one's place in the folder, with a note.

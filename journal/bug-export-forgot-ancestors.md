@@ -20,7 +20,8 @@ published one at a time.
 its source's identity would make a `--replace-all` after a rename look like no change.
 
 **Cost and limits.** An export reads the whole name index. Each output of a rewrite lists every input that it may have
-rows of, at about 90 bytes each. A sorted or renamed file's footer differs from the stored one.
+rows of, at about 90 bytes each. A tester measured 182 MB for 1,500 into 1,500, so past 16 of both the inputs are shared
+out among the outputs. A table that takes only some outputs may then not know an input. A sorted or renamed file's footer differs from the stored one.
 
 **What 0.2.0 left.** It did not note the parts of a merged export, so the first publish to each table looks for such
 files and notes them. That reads the name index once. A file that its export wrote again says nothing of its source. Its
@@ -34,3 +35,8 @@ refused where 0.2.0 took it. Nothing in a copied file says which table it is fro
 **Later finds.** A tester showed that a rewritten file with durations lost its list, since the publish converts it again
 under another writer's name. The list is now read from the file as it came. Another doubled a table with two of its
 exports in one command, which is now refused.
+
+**What the fix broke.** Another tester showed that a file which had lost other rows than the table's, but as many, was left
+out. A deletion now leaves a note, and a file that has lost rows is the same only as its own bytes. A deletion by 0.2.0
+shows only while the file is neither sorted nor merged. That tester also found merged exports in two folders refused, since
+their parts were noted without the folder.

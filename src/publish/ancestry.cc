@@ -1,9 +1,12 @@
 #include "publish/ancestry.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
 #include "mend/reencode.h"
+#include "publish/rows/parts.h"
+#include "publish/rows/sort_order.h"
 
 namespace lacuna::publish {
 
@@ -33,11 +36,23 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
     std::erase_if(place.folders, [](const Place::Folder& folder) { return !folder.gives_value; });
     found.push_back({one.name, one.id, role, std::move(place), std::move(family)});
   };
-  if (const auto published = published_ids_.find(file.name); published != published_ids_.end())
-    add({file.name, published->second}, Ancestor::Role::kWhole, "");
-  // It differs if the file was sorted or has lost rows, and a copy of the file is known by it.
-  add({file.name, mend::SourceOf(footer)}, Ancestor::Role::kWhole, "");
-  for (const Ancestor& part : MergedInto(footer)) add({part.name, part.id}, part.role, "");
+  const Published stored{file.name, mend::SourceOf(footer)};
+  const auto named = published_ids_.find(file.name);
+  const Published published{file.name, named == published_ids_.end() ? stored.id : named->second};
+  const Provenance parts = MergedInto(footer);
+  const auto is_cut = [&](const Published& one) {
+    const auto known = descents_.find(one);
+    return known != descents_.end() && known->second.is_cut;
+  };
+  // Its sources then don't tell which rows it has. Earlier releases left no note of a deletion.
+  const bool lost_rows =
+      is_cut(published) || (stored != published && FindKeyValue(footer, kOrderKey).empty()) ||
+      std::ranges::any_of(parts,
+                          [&](const Ancestor& part) { return is_cut({part.name, part.id}); });
+  add(stored, Ancestor::Role::kWhole, "");
+  add(published, lost_rows ? Ancestor::Role::kEarlier : Ancestor::Role::kWhole, "");
+  for (const Ancestor& part : parts)
+    add({part.name, part.id}, lost_rows ? Ancestor::Role::kEarlier : part.role, "");
   for (size_t next = 0; next < found.size(); ++next) {
     const auto parents = parents_.find({found[next].name, found[next].id});
     if (parents == parents_.end()) continue;

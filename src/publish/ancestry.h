@@ -19,7 +19,7 @@ class Ancestry {
   // Reads the whole name index.
   static Result<Ancestry> Load(const format::Root& root, format::PageSource& pages);
 
-  // For a file of the version. The first is that file, as it was published. Nothing in it depends
+  // For a file of the version. The first is that file, as it is stored. Nothing in it depends
   // on the version's other files, so every export gives the same.
   Provenance Of(const format::FileEntry& file, const format::Footer& footer) const;
 

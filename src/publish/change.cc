@@ -10,6 +10,7 @@
 #include "publish/already_done.h"
 #include "publish/arrangement.h"
 #include "publish/column_changes.h"
+#include "publish/contents.h"
 #include "publish/input/second_reading.h"
 #include "publish/refit.h"
 #include "publish/removals.h"
@@ -221,6 +222,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   root.files_added = entries.size();
   root.operation = OperationOf(change, !entries.empty());
   LACUNA_ASSIGN(format::TreeEdit edit, BeginEdit(table, before, change, root.number, arrivals));
+  for (const auto& [name, file] : removed.thinned) edit.notes.insert(NoteOnCut(name));
   staying.Update(root, first_new_id, removed, edit);
   LACUNA_TRY(Arrange(table, before, root, change, removed, std::move(entries), edit));
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));

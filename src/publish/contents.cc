@@ -23,6 +23,15 @@ const char* const kNoSuccessors = "-";
 const char* const kEmptied = "x";
 // So much of the key of a list of successors names their family.
 constexpr size_t kFamilyBytes = 12;
+// If a rewrite had more inputs and more outputs than this, an export shares the inputs out.
+constexpr size_t kLinksEachMax = 16;
+
+// The files that one list of successors speaks of.
+struct Succession {
+  size_t inputs = 0;
+  size_t next_input = 0;
+  std::optional<std::vector<Published>> outputs;
+};
 
 std::string CopiesKey(const Digest& id) { return "c" + std::string(id.view()); }
 
@@ -353,12 +362,15 @@ Result<std::map<Published, Descent>> Contents::Descents() {
   LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree_, pages_, ""));
   std::map<Published, Descent> descents;
   std::map<std::string, std::string_view> notes;
+  std::map<std::string, Succession> successions;
   std::vector<Digest> ids;
   for (const format::Page::Name& record : records) {
     if (format::IsNoteName(record.name)) {
       const std::string key = record.name.substr(format::NoteName("").size());
       notes.emplace(key, record.absorber_name);
-      if (key.size() == 1 + Digest::kSize && key.starts_with('c'))
+      const bool has_hash = key.size() == 1 + Digest::kSize;
+      if (has_hash && key.starts_with('s')) ++successions[record.absorber_name].inputs;
+      if (has_hash && key.starts_with('c'))
         ids.push_back(ByteReader(std::string_view(key).substr(1)).Hash());
       continue;
     }
@@ -380,13 +392,21 @@ Result<std::map<Published, Descent>> Contents::Descents() {
     const Published file = std::move(ahead.back());
     ahead.pop_back();
     Descent& descent = descents[file];
+    descent.is_cut = notes.contains(NoteOnCut(file.name).first);
     if (descent.is_present) continue;
     const std::string fate = note(SuccessorsKey(file));
-    LACUNA_ASSIGN(const std::vector<Published> outputs, SuccessorsIn(fate));
-    std::ranges::copy(outputs, std::back_inserter(descent.heirs));
+    Succession& succession = successions[fate];
+    if (!succession.outputs) {
+      LACUNA_ASSIGN(succession.outputs, SuccessorsIn(fate));
+    }
+    const std::vector<Published>& outputs = succession.outputs.value();
+    const size_t fewer = std::min(succession.inputs, outputs.size());
+    const size_t stride = fewer > kLinksEachMax ? fewer : 1;
+    for (size_t i = succession.next_input++ % stride; i < outputs.size(); i += stride)
+      descent.heirs.push_back(outputs[i]);
     descent.family = note(FamilyKey(file));
     if (descent.family == kNoSuccessors) descent.family.clear();
-    if (descent.family.empty() && descent.heirs.size() > 1)
+    if (descent.family.empty() && (descent.heirs.size() > 1 || outputs.size() > 1))
       descent.family = fate.substr(0, kFamilyBytes);
     for (const Published& heir : descent.heirs) {
       if (descents.try_emplace(heir).second) ahead.push_back(heir);
@@ -446,6 +466,8 @@ std::map<std::string, std::string> Contents::Notes() const {
   }
   return notes;
 }
+
+std::pair<std::string, std::string> NoteOnCut(const std::string& name) { return {"d" + name, "1"}; }
 
 Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages) {
   const std::string key = kIndexedKey;

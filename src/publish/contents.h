@@ -50,6 +50,8 @@ struct Heirs {
 // Where the rows of a file went next.
 struct Descent {
   bool is_present = false;  // They went nowhere: it is one of the version's own files.
+  bool is_cut = false;      // A deletion took some rows of a file of this name.
+  // After a rewrite of many files into many, only some: each of those is then some file's heir.
   std::vector<Published> heirs;
   std::optional<Place> place;  // if it was published, and not made by a compaction
   std::string family;          // see Ancestor
@@ -156,6 +158,9 @@ class Contents {
   std::set<Digest> changed_;
   std::map<std::string, std::string> notes_;
 };
+
+// The note that a deletion has taken some rows of the file of this name.
+std::pair<std::string, std::string> NoteOnCut(const std::string& name);
 
 // False for a tree to which only earlier releases have added files.
 Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages);

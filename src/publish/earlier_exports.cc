@@ -61,8 +61,11 @@ Status LinkEarlierExports(Table& table, const format::Root& root, Contents& cont
     LACUNA_ASSIGN(const auto footers, table.Footers({&holder->entry, 1}));
     const std::vector<Part> parts = PartsWithin(file, *holder, *footers.front());
     if (parts.empty()) untold.push_back(file);
+    Provenance ancestors;
+    for (const Part& part : parts) ancestors.push_back({part.name, part.id, Ancestor::Role::kPart});
+    const std::string above = FoldersAboveExport(file.name, ancestors);
     for (const Part& part : parts) {
-      const Published own{part.name, part.id};
+      const Published own{above + part.name, part.id};
       LACUNA_TRY(contents.Load({&own.id, 1}));
       LACUNA_ASSIGN(const std::optional<Twin> known, contents.Find(own, place));
       if (known && !known->removed) continue;

@@ -14,6 +14,7 @@
 #include <array>
 #include <atomic>
 #include <fstream>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -103,8 +104,10 @@ std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
 // Whether a publish would learn just these ancestors from the file as it is, under this name.
 bool TellsAll(const Provenance& provenance, const std::string& name, const format::Footer& footer) {
   const auto with_itself = [&](const Provenance& ancestors) {
-    std::set<Published> files = {{name, mend::SourceOf(footer)}};
-    for (const Ancestor& ancestor : ancestors) files.insert({ancestor.name, ancestor.id});
+    std::map<Published, Ancestor::Role> files = {
+        {{name, mend::SourceOf(footer)}, Ancestor::Role::kWhole}};
+    for (const Ancestor& ancestor : ancestors)
+      files.emplace(Published{ancestor.name, ancestor.id}, ancestor.role);
     return files;
   };
   return with_itself(provenance) == with_itself(ProvenanceOf(footer));

@@ -13,18 +13,6 @@ namespace {
 
 using Role = Ancestor::Role;
 
-// The folders of the file's name that lie above its export.
-std::string FoldersAboveExport(const StagedFile& file) {
-  if (file.parts.empty() || file.parts.front().role != Role::kWhole) return "";
-  const std::string& name = file.entry.name;
-  size_t end = 0;
-  for (auto left = std::ranges::count(name, '/') - std::ranges::count(file.parts.front().name, '/');
-       left > 0; --left) {
-    end = name.find('/', end) + 1;
-  }
-  return name.substr(0, end);
-}
-
 // An export may move the values of folders into the file, and then only the ancestor has them.
 Place Within(Place whole, const Place& own) {
   for (const Place::Folder& folder : own.folders) {
@@ -45,7 +33,7 @@ uint64_t RowsOf(const std::vector<Extent>& extents) {
 }  // namespace
 
 Result<Provenance> ExportedFiles::AncestorsOf(const StagedFile& file, const Place& place) {
-  const std::string above = FoldersAboveExport(file);
+  const std::string above = FoldersAboveExport(file.entry.name, file.parts);
   Provenance ancestors = file.parts;
   std::vector<Digest> ids;
   for (Ancestor& ancestor : ancestors) {
@@ -88,9 +76,11 @@ Result<bool> ExportedFiles::MayHaveRowsOf(const Twin& twin, const Ancestor& ance
   LACUNA_ASSIGN(const std::string family, contents_.FamilyOf(known));
   // The files of one rewrite each have other rows of its inputs.
   if (!family.empty() && family == ancestor.family && !twin.successor.empty()) return false;
-  // Another export in the same command, or the file's own folder, may have a folder above it.
-  if (twin.arriving)
-    return ('/' + twin.name).ends_with('/' + ancestor.name.substr(FoldersAboveExport(file).size()));
+  if (twin.arriving) {
+    // Another export in the same command, or the file's own folder, may have a folder above it.
+    const size_t above = FoldersAboveExport(file.entry.name, file.parts).size();
+    return ('/' + twin.name).ends_with('/' + ancestor.name.substr(above));
+  }
   if (twin.emptied) return true;
   LACUNA_ASSIGN(Heirs heirs, contents_.HeirsOf(known));
   // Two hours with no rows have the same bytes.

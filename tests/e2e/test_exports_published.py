@@ -233,3 +233,45 @@ def test_two_exports_of_a_table_in_one_command_double_nothing(cluster, table, tm
     exported(cluster, table, tmp_path / "all" / folders[1])
     for paths in ([tmp_path / "all"], [tmp_path / "all/a", tmp_path / "all/b"]):
         assert "rows_in_doubt" in refusal(cluster, "publish", f"{table}2", *paths)
+
+
+@pytest.mark.parametrize("how", ["plain", "sorted", "merged"])
+def test_a_file_that_lost_other_rows_is_not_taken_for_its_earlier_export(
+    cluster, table, tmp_path, how
+):
+    files = [write(tmp_path / f"{n}.parquet", x=range(10 * n, 10 * n + 5)) for n in (0, 1)]
+    cluster.publish(table, *files, *(["--sort-by=x"] if how == "sorted" else []))
+    cluster.publish(table, "--delete-where=x = 2")
+    cluster.publish(f"{table}2", exported(cluster, table, tmp_path / "first"))
+    cluster.run("rollback", table, 1)
+    cluster.publish(table, "--delete-where=x = 3")
+    if how == "merged":
+        cluster.run("compact", table)
+    refusal(cluster, "publish", f"{table}2", exported(cluster, table, tmp_path / "second"))
+
+
+def test_merged_exports_in_folders_of_their_own_all_go_in(cluster, table, tmp_path):
+    for day in range(3):
+        for number in range(2):
+            write(tmp_path / f"in/sub/{number}.parquet", x=[10 * day + number])
+        cluster.publish(table, tmp_path / "in", "--replace-all")
+        cluster.run("compact", table)
+        exported(cluster, table, tmp_path / f"archive/d{day}")
+        cluster.publish(f"{table}2", tmp_path / "archive")
+    assert values(cluster, f"{table}2") == [0, 1, 10, 11, 20, 21]
+
+
+def test_the_inputs_of_a_wide_rewrite_are_shared_out_among_its_exports(cluster, table, tmp_path):
+    lake, count = tmp_path / "lake", 60
+    for n in range(count):
+        write(lake / f"{n:02}.parquet", x=[n, 100 + n])
+        write(tmp_path / f"new/s{n:02}.parquet", x=[100 + n, (n + 1) % count])
+    cluster.publish(table, lake)
+    cluster.publish(table, tmp_path / "new", "--replace-all", "--based-on=1")
+    out = exported(cluster, table, tmp_path / "out")
+    assert all(
+        len(pq.read_metadata(path).metadata[b"lacuna.provenance"]) < 500 for path in out.iterdir()
+    )
+    for folder in (out, lake):
+        cluster.publish(f"{table}2", folder)
+        assert values(cluster, f"{table}2") == values(cluster, table)

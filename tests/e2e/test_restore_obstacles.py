@@ -200,3 +200,27 @@ def test_an_index_of_over_a_gibibyte_can_be_read(cluster, append, folder):
     append(cluster, "t", 2)
     cluster.run("backup", folder)
     assert index.stat().st_size < 2**20
+
+
+def test_a_removed_tag_keeps_no_table_out(cluster, append, folder):
+    for table in "tu":
+        append(cluster, table, 1)
+    cluster.run("tag", "eod", "t")
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder, "t")
+    cluster.run("tag", "eod", "--remove")
+    assert "stays so" in cluster.run("restore", folder).stderr
+    assert values(cluster, "u") == [1] and tags(cluster) == {}
+
+
+def test_a_name_that_a_restore_left_free_stops_no_backup(cluster, append, folder):
+    for table in ("t", "scratch"):
+        append(cluster, table, 1)
+    cluster.run("drop", "scratch")
+    for value in (2, 3):
+        cluster.run("backup", folder)
+        lose_tier(cluster)
+        cluster.run("restore", folder)
+        append(cluster, "scratch", value)
+    assert values(cluster, "scratch") == [2, 3]

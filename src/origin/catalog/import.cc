@@ -97,7 +97,13 @@ Status LeaveOutWhatIsThere(const Ledger& ledger, const Contents& catalog, Summar
         return InUse("tag", name);
       }
     }
-    if (ours.removed && !tag.removed && tag.versions == ours.versions) return InUse("tag", name);
+    if (ours.removed && !tag.removed && tag.versions == ours.versions) {
+      return Fail(
+          Code::kConflict, Reason::kTableExists,
+          "the tier has removed the tag {0}, which a restore does not bring back; give it to "
+          "the same versions again with `lacuna tag {0}`",
+          name);
+    }
     tag.removed = ours.removed;
     tag.revision = ours.revision + (tag.versions == ours.versions ? 0 : 1);
   }

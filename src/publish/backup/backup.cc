@@ -215,7 +215,16 @@ class Backer {
   Result<BackupTally> CopyListed(const Found& found, BackupIndex& index, Blobs& blobs) {
     const format::Token& head = found.version->token;
     Versions& versions = index.tables[head.table];
-    LACUNA_ASSIGN(versions, History(head, versions));
+    Result<Versions> history = History(head, versions);
+    // A restore leaves such a table out, and so frees its name.
+    if (!history && history.error().reason == Reason::kOtherHistory &&
+        index.never_listed.contains(head.table)) {
+      workspace_.note(std::format(
+          "{} takes the place of a table of that name, which was dropped before its first backup",
+          head.table));
+      history = History(head, {});
+    }
+    LACUNA_ASSIGN(versions, std::move(history));
     if (versions.back().expired) {
       return Fail(Code::kMissing, Reason::kNotHere, "{} expired as the backup began",
                   head.ToString());

@@ -41,7 +41,8 @@ Result<std::vector<std::string>> LeaveOutDropped(BackupIndex& index) {
     if (!index.dropped.contains(half.partner) || index.tables.erase(half.partner) == 0) continue;
     notes.push_back(std::format(
         "leaving out {}, which was dropped, and which the backup has only from before a commit "
-        "that it shares with {}; name it to restore it as it was then",
+        "that it shares with {}; name it to restore it as it was then, or back up to a new folder "
+        "before the name is used again",
         half.partner, half.table));
   }
   return notes;

@@ -107,9 +107,8 @@ Result<net::RestoreRequest> RequestFor(BackupIndex& index, const std::vector<std
 
 // A name is never given to other versions. So a tag whose name the tier has given out anew gets
 // another, which is the same each time.
-Status RenameTakenTags(net::Tier& tier, net::RestoreRequest& request,
-                       std::vector<std::string>& notes) {
-  LACUNA_ASSIGN(const net::TagList theirs, tier.Tags());
+void RenameTakenTags(const net::TagList& theirs, net::RestoreRequest& request,
+                     std::vector<std::string>& notes) {
   std::map<std::string, int64_t> made_at;
   for (const auto* tags : {&theirs.tags, &theirs.removed}) {
     for (const net::Tag& tag : *tags) made_at.emplace(tag.name, tag.time_ms);
@@ -129,7 +128,6 @@ Status RenameTakenTags(net::Tier& tier, net::RestoreRequest& request,
         "the tier has given the name {} to other versions, so the backup's tag is named {}", first,
         tag.name));
   }
-  return {};
 }
 
 Status UploadPages(net::Tier& tier, const BackupFolder& folder, const std::string& table,
@@ -218,6 +216,20 @@ Result<Counterpart> FindCounterpart(net::Tier& tier, const Versions& versions) {
   return counterpart;
 }
 
+// A tag that was removed from tables which the tier has must not keep the others out.
+void LeaveOutRemovedTags(const net::TagList& tags, const std::map<std::string, Counterpart>& theirs,
+                         net::RestoreRequest& request, std::vector<std::string>& notes) {
+  if (std::ranges::all_of(theirs, [](const auto& table) { return table.second.head > 0; })) return;
+  const auto is_there = [&](const format::Token& token) { return theirs.at(token.table).head > 0; };
+  std::erase_if(request.tags, [&](const net::Tag& tag) {
+    if (std::ranges::count(tags.removed, tag.name, &net::Tag::name) == 0 ||
+        std::ranges::none_of(tag.versions, is_there))
+      return false;
+    notes.push_back(std::format("the tag {} has since been removed, and stays so", tag.name));
+    return true;
+  });
+}
+
 Result<std::vector<format::FileEntry>> FilesOfLatest(net::Tier& tier, const std::string& name) {
   Table table(tier, name, "");
   LACUNA_ASSIGN(const Snapshot latest, table.Open(""));
@@ -276,7 +288,8 @@ Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
   LACUNA_ASSIGN(net::RestoreRequest request, RequestFor(index, tables, notes));
   // Before any long upload: an empty request needs the same right as the real one.
   LACUNA_TRY(tier.PostInTurn(net::kRestorePath, net::Encode(net::RestoreRequest())));
-  LACUNA_TRY(RenameTakenTags(tier, request, notes));
+  LACUNA_ASSIGN(const net::TagList their_tags, tier.Tags());
+  RenameTakenTags(their_tags, request, notes);
   std::map<std::string, Counterpart> theirs;
   Status verdict;
   for (const auto& [table, versions] : index.tables) {
@@ -290,6 +303,8 @@ Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
     }
     return verdict.error();
   }
+
+  LeaveOutRemovedTags(their_tags, theirs, request, notes);
 
   // Also of a table that the tier has, since the origins may have lost its files.
   std::vector<BackupTally> tallies;

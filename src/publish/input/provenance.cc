@@ -45,4 +45,19 @@ Provenance MergedInto(const format::Footer& footer) {
   return files;
 }
 
+std::string FoldersAboveExport(const std::string& name, const Provenance& ancestors) {
+  if (ancestors.empty()) return "";
+  std::string_view in_export = ancestors.front().name;
+  if (ancestors.front().role != Ancestor::Role::kWhole) {
+    // A merged file lies in the deepest folder that has all its parts.
+    for (const Ancestor& part : ancestors)
+      in_export = {in_export.begin(), std::ranges::mismatch(in_export, part.name).in1};
+  }
+  size_t end = 0;
+  for (auto left = std::ranges::count(name, '/') - std::ranges::count(in_export, '/'); left > 0;
+       --left)
+    end = name.find('/', end) + 1;
+  return name.substr(0, end);
+}
+
 }  // namespace lacuna::publish

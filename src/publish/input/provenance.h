@@ -49,4 +49,7 @@ Provenance ProvenanceOf(const format::Footer& footer);
 Result<Provenance> ProvenanceOfRewritten(const format::ByteSource& file);
 Provenance MergedInto(const format::Footer& footer);
 
+// The folders in `name` that lie above the export which the file of that name came from.
+std::string FoldersAboveExport(const std::string& name, const Provenance& ancestors);
+
 }  // namespace lacuna::publish
