@@ -24,11 +24,16 @@ restored onto fewer machines even after its config was corrected. Only the confi
 numbers. Now an origin also turns away a client that names any address which it does not know. The client then asks all of
 its origins who they are, and takes the tier that knows most of them, in that tier's own spelling. A tier still knows an
 address that has left it, so one of its origins outvotes the newcomer. Two tiers that don't know each other are refused,
-and a process that has been served does not change tiers on the word of one origin. The tests are the three after the
+and a process that has been served does not change tiers lightly. The tests follow the
 first in tests/e2e/test_tier_repair.py.
 
 A config in the tier's spelling pays one more header. Another pays two round trips as each process starts, and up to 2
-seconds if half or more of its origins are silent.
+seconds if one of its origins is silent.
+
+A third independent tester (a model) broke this twice. Two addresses that had gone to one other tier made a majority, and
+ended the vote before the client's own origin had answered. Now only a tier that knows every address ends it, or can win
+over a process that has been served. And a host whose listed origins were all down could not learn the spelling, so it now
+asks those that it remembers.
 
 **Still open.** A new process believes the newcomer if none of its other origins answers, unless the first rule applies.
 It then sees exactly what it sees of a lone origin whose config lists one dead address more, which 0.2.0 serves. Only

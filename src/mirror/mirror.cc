@@ -412,8 +412,8 @@ Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> 
   return parts_->pins.Add(name, lengths, records);
 }
 
-Status Mirror::AddToPin(const std::string& name, const PinRecord& record) {
-  return parts_->pins.Note(name, record);
+Status Mirror::AddToPin(const std::string& name, std::span<const PinRecord> records) {
+  return parts_->pins.Note(name, records);
 }
 
 Status Mirror::Unpin(const std::string& name) {

@@ -115,7 +115,7 @@ class Mirror {
   Status Pin(const std::string& name, std::span<const format::FileChunks> chunks,
              std::span<const Digest> metadata, std::span<const PinRecord> records = {});
   // Does nothing if there is no such pin.
-  Status AddToPin(const std::string& name, const PinRecord& record);
+  Status AddToPin(const std::string& name, std::span<const PinRecord> records);
   // Fails with kNotFound.
   Status Unpin(const std::string& name);
   std::vector<PinInfo> Pins() const;

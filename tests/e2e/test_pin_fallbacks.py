@@ -52,7 +52,8 @@ def test_each_pin_falls_back_only_for_what_it_lacks_itself(make_cluster):
     assert reply["versions"] == {"t": held, "u": older}
 
 
-def test_a_fetch_does_not_hide_behind_a_version_that_the_origins_discarded(cluster, tmp_path):
+@pytest.mark.parametrize("at", [[], ["--at=t@2"]], ids=["latest", "named"])
+def test_a_fetch_does_not_hide_behind_a_version_that_the_origins_discarded(cluster, tmp_path, at):
     host, origin = cluster.host, cluster.origin
     publish(cluster, numbers(1))
     origin.stop()
@@ -65,7 +66,8 @@ def test_a_fetch_does_not_hide_behind_a_version_that_the_origins_discarded(clust
     cluster.run("cluster", "accept-history")
     data = numbers(1, seed=7)
     publish(cluster, data, "--replace-all")
-    done = host.run("fetch", SUM, "--pin=week", check=False)
+    host.run("fetch", SUM, "--pin=week", "--at=week")
+    done = host.run("fetch", SUM, "--pin=week", *at, check=False)
     assert done.returncode == 1 and discarded in done.stderr and "unpin week" in done.stderr
     assert host.status()["pins"][0]["versions"][0] == discarded
     host.run("unpin", "week")
@@ -84,6 +86,18 @@ def test_a_pin_learns_of_a_later_tag_of_its_version(cluster):
     cluster.origin.stop()
     host.restart()
     assert host.query(SUM, at="end-of-day")["versions"] == {"t": token}
+
+
+def test_a_later_tag_is_stored_once_however_many_pins_have_its_version(cluster):
+    host = cluster.host
+    publish(cluster, numbers(1))
+    for number in range(3):
+        host.run("fetch", SUM, f"--pin=trip{number}")
+    cluster.run("tag", "end-of-day", "t")
+    host.restart()
+    wait_until(lambda: b"end-of-day" in (host.data / "pins.a").read_bytes(), "the tag")
+    host.stop()
+    assert (host.data / "pins.a").read_bytes().count(b"end-of-day") == 1
 
 
 @pytest.mark.release_only

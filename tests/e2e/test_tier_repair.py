@@ -212,6 +212,44 @@ def test_a_lone_origin_serves_clients_that_list_one_more_address(make_tier, stra
         ticks.assert_latest()
 
 
+def test_a_host_finds_remembered_origins_while_those_that_it_names_are_down(make_tier):
+    cluster, ticks = make_tier(5)
+    ticks.append()
+    listed = cluster.origins[:2]
+    cluster.host.restart(origins=by_name(*listed))
+    ticks.assert_latest()
+    known = cluster.host.data / "origins"
+    wait_until(lambda: known.exists() and "localhost" in known.read_text(), "it to remember")
+    for origin in listed:
+        origin.kill()
+    cluster.host.restart()
+    ticks.assert_latest()
+
+
+def test_two_addresses_that_have_gone_to_one_tier_do_not_outvote_a_slower_third(
+    make_tier, make_proxy
+):
+    cluster, ticks = make_tier(5)
+    ticks.append()
+    own, gone = cluster.origin, cluster.origins[3:]
+    for origin in gone:
+        origin.destroy()
+        cluster.run("cluster", "forget", origin.address)
+    addresses = [origin.address for origin in gone]
+    with socket.socket() as no_catalog:
+        no_catalog.bind(("127.0.0.1", 0))
+        catalog = [f"127.0.0.1:{no_catalog.getsockname()[1]}"]
+        for origin in gone:
+            origin.configure(origins=addresses, catalog=catalog)
+            origin.start(wait=False)
+        wait_until(lambda: all(origin.listening() for origin in gone), "the other tier")
+        slower = make_proxy(own.address)
+        slower.delay_s = 0.03
+        for _ in range(4):
+            ticks.append(flags=[f"--origins={','.join([slower.address, *addresses])}"])
+    ticks.assert_latest()
+
+
 def test_a_list_with_two_lone_origins_is_refused(make_tier):
     cluster, ticks = make_tier(1)
     other = add_origin(cluster)

@@ -37,6 +37,10 @@ Result<mirror::PinRecord> RecordOfTag(const std::string& tag,
   return record;
 }
 
+bool Reads(std::span<const std::vector<Pinned>> groups, const format::Token& version) {
+  return std::ranges::count(std::views::join(groups), version, &Pinned::token) > 0;
+}
+
 }  // namespace
 
 PinAndTag Pins::Recall(const std::string& name) const {
@@ -68,7 +72,7 @@ PinAndTag Pins::Remember(const mirror::PinRecord& tag) const {
   if (!tag.versions.empty()) learnt.push_back(tag);
   for (const mirror::PinInfo& pin : pins) {
     if (format::FoldCase(pin.name) != name) continue;
-    for (const mirror::PinRecord& record : learnt) AddIfNew(pin, record);
+    AddIfNew(pin, learnt);
   }
   return found;
 }
@@ -123,45 +127,69 @@ std::vector<mirror::PinRecord> Pins::RecordsOf(std::span<const std::vector<Pinne
   return records;
 }
 
+std::optional<bool> Pins::IsInHistory(const format::Token& version) const {
+  const Result<net::Version> theirs = heads_.AskBriefly(version, stop_, BriefAsks::Stake::kVersion);
+  if (theirs.ok()) return theirs->token == version;
+  return theirs.error().reason == Reason::kNoSuchVersion ? std::optional(false) : std::nullopt;
+}
+
 Status Pins::CheckOneHistory(const PinAndTag& pin,
                              std::span<const std::vector<Pinned>> groups) const {
-  std::map<std::string, format::Token> latest;
-  for (const Pinned& pinned : std::views::join(groups)) {
-    if (pinned.latest) latest.emplace(pinned.token.table, pinned.token);
-  }
+  TokensByTable highest;
   for (const mirror::PinRecord& record : pin.fetches) {
     for (const mirror::PinnedVersion& version : record.versions) {
-      const auto head = latest.find(version.token.table);
-      if (head == latest.end() || version.token.number <= head->second.number) continue;
-      return Fail(
-          Code::kInvalid, Reason::kNameConflict,
-          "the pin '{0}' has {1}, from before the origins went back, and would go on reading "
-          "that in place of {2}; run `lacuna unpin {0}` first, or choose another name",
-          Printable(pin.name), version.token.ToString(), head->second.ToString());
+      format::Token& known = highest[version.token.table];
+      if (version.token.number > known.number) known = version.token;
+    }
+  }
+  for (const Pinned& fetched : std::views::join(groups)) {
+    const format::Token& ahead = highest[fetched.token.table];
+    if (ahead.number <= fetched.token.number) continue;
+    if (fetched.latest || (IsInHistory(ahead) == false && IsInHistory(fetched.token) == true &&
+                           !Reads(groups, ahead))) {
+      return Fail(Code::kInvalid, Reason::kNameConflict,
+                  "the pin '{0}' has {1}, from before the origins went back, and would go on "
+                  "reading that in place of {2}; run `lacuna unpin {0}` first, or choose another "
+                  "name",
+                  Printable(pin.name), ahead.ToString(), fetched.token.ToString());
     }
   }
   return {};
 }
 
+// One pin's record of a tag serves all, and each change rewrites all pins.
 void Pins::LearnTags() const {
   const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
   if (pins.empty()) return;
-  const Result<std::vector<mirror::PinRecord>> all = AskTags();
-  if (!all.ok()) return;
+  const Result<std::vector<mirror::PinRecord>> tags = AskTags();
+  if (!tags.ok()) return;
+  std::map<std::string, mirror::PinRecord> unknown;
+  for (const mirror::PinRecord& tag : *tags) unknown.emplace(tag.tag, tag);
   for (const mirror::PinInfo& pin : pins) {
+    for (const mirror::PinRecord& record : pin.records) {
+      if (const auto tag = unknown.find(record.tag); tag != unknown.end() && tag->second == record)
+        unknown.erase(tag);
+    }
+  }
+  for (const mirror::PinInfo& pin : pins) {
+    if (stop_.stop_requested()) return;
     const auto is_pinned = [&](const mirror::PinnedVersion& version) {
       return std::ranges::count(pin.versions, version.token) > 0;
     };
-    for (const mirror::PinRecord& tag : *all) {
-      if (std::ranges::any_of(tag.versions, is_pinned)) AddIfNew(pin, tag);
+    std::vector<mirror::PinRecord> learnt;
+    for (const auto& [name, tag] : unknown) {
+      if (std::ranges::any_of(tag.versions, is_pinned)) learnt.push_back(tag);
     }
+    for (const mirror::PinRecord& tag : learnt) unknown.erase(tag.tag);
+    AddIfNew(pin, std::move(learnt));
   }
 }
 
-void Pins::AddIfNew(const mirror::PinInfo& pin, const mirror::PinRecord& record) const {
-  if (std::ranges::count(pin.records, record) > 0) return;
+void Pins::AddIfNew(const mirror::PinInfo& pin, std::vector<mirror::PinRecord> records) const {
+  std::erase_if(records, [&](const auto& one) { return std::ranges::count(pin.records, one) > 0; });
+  if (records.empty()) return;
   // On a full disk the pin can still be read, and this is tried again.
-  if (const Status noted = heads_.mirror().AddToPin(pin.name, record); !noted.ok()) {
+  if (const Status noted = heads_.mirror().AddToPin(pin.name, records); !noted.ok()) {
     spdlog::warn("can't add to the pin '{}': {}", pin.name, noted.error().message);
   }
 }

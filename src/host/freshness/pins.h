@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -32,11 +33,11 @@ class Pins {
   // and one for each tag that any of them has.
   std::vector<mirror::PinRecord> RecordsOf(std::span<const std::vector<Pinned>> groups) const;
 
-  // Fails if the pin has a higher number than a latest version among these, from a history that the
+  // Fails if the pin has a higher number than these versions, from a history that the
   // origins have discarded. It would go on standing for that one. `pin` must be from before those
   // versions were confirmed.
   Status CheckOneHistory(const PinAndTag& pin, std::span<const std::vector<Pinned>> groups) const;
-  // Adds to each pin the tags that its versions have been given since. Best effort.
+  // Adds to the pins the tags that their versions have been given since. Best effort.
   void LearnTags() const;
 
   // By the name of each pin that has a version of the table, the newest.
@@ -46,7 +47,9 @@ class Pins {
   // Empty if there is no such tag. Fails if no origin says.
   Result<mirror::PinRecord> AskTag(const std::string& tag) const;
   Result<std::vector<mirror::PinRecord>> AskTags() const;
-  void AddIfNew(const mirror::PinInfo& pin, const mirror::PinRecord& record) const;
+  void AddIfNew(const mirror::PinInfo& pin, std::vector<mirror::PinRecord> records) const;
+  // Absent if no origin says.
+  std::optional<bool> IsInHistory(const format::Token& version) const;
   PinAndTag Remember(const mirror::PinRecord& tag) const;
   std::vector<mirror::PinRecord> AskLackingPartners(const PinAndTag& pin) const;
   Result<std::map<std::string, uint64_t>> AskPartners(const net::Version& version) const;

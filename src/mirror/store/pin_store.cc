@@ -114,11 +114,11 @@ Status PinStore::Add(const std::string& name, const std::map<Digest, uint64_t>& 
   return SaveLocked(std::move(pins));
 }
 
-Status PinStore::Note(const std::string& name, const PinRecord& record) {
+Status PinStore::Note(const std::string& name, std::span<const PinRecord> records) {
   const MutexLock lock(change_mutex_);
   PinSet pins = *Current();
   if (!pins.contains(name)) return {};
-  pins[name].Note(record);
+  for (const PinRecord& record : records) pins[name].Note(record);
   return SaveLocked(std::move(pins));
 }
 

@@ -33,7 +33,7 @@ class PinStore {
   Status Add(const std::string& name, const std::map<Digest, uint64_t>& lengths,
              std::span<const PinRecord> records);
   // Does nothing if there is no such pin.
-  Status Note(const std::string& name, const PinRecord& record);
+  Status Note(const std::string& name, std::span<const PinRecord> records);
   // Returns whether there was such a pin.
   Result<bool> Remove(const std::string& name);
   // Writes both copies again from memory, if there are any.

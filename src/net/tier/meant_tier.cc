@@ -38,9 +38,14 @@ Result<Account> AccountOf(const Address& seed, const Response& response) {
   return account;
 }
 
-// A tier still knows an address that has left it, so it outvotes the one that has that address now.
-size_t Votes(const Account& account, const std::vector<Account>& all) {
-  return std::ranges::count_if(all, [&](const Account& other) { return account.Knows(other); });
+// How many of the seeds were ever in its tier. A tier still knows an address that has left it, so
+// it outvotes the one that has that address now.
+size_t Votes(const Account& account, const std::vector<Address>& seeds,
+             const std::vector<Account>& all) {
+  return std::ranges::count_if(seeds, [&](const Address& seed) {
+    const auto other = std::ranges::find(all, seed, &Account::seed);
+    return other == all.end() ? account.known.contains(seed.ToString()) : account.Knows(*other);
+  });
 }
 
 Task<std::vector<Account>> Canvass(Origins& origins, std::vector<Address> seeds, Request request,
@@ -57,7 +62,7 @@ Task<std::vector<Account>> Canvass(Origins& origins, std::vector<Address> seeds,
     if (outcome.kind != Outcome::Kind::kDone) co_return;
     if (auto account = AccountOf(seed, response)) accounts.push_back(*std::move(account));
     for (const Account& account : accounts) {
-      if (2 * Votes(account, accounts) > seeds.size()) decided.request_stop();
+      if (Votes(account, seeds, accounts) == seeds.size()) decided.request_stop();
     }
   };
   std::vector<Task<>> asks;
@@ -122,11 +127,18 @@ Task<Status> MeantTier::Choose(CallOptions options) {
   Request request = RequestFor(Call::kMembership);
   request.headers.Add(std::string(kSeedsHeader), listed_);
   request.headers.Add(std::string(kKnownHeader), "?");
-  const std::vector<Account> accounts = co_await Canvass(origins_, seeds_, request, options);
+  std::vector<Address> asked = seeds_;
+  std::vector<Account> accounts = co_await Canvass(origins_, asked, request, options);
+  if (accounts.empty()) {
+    // A host also remembers origins. They have no say while one that its config lists answers.
+    asked = origins_.options().seeds;
+    std::erase_if(asked, [&](const Address& seed) { return std::ranges::count(seeds_, seed) > 0; });
+    if (!asked.empty()) accounts = co_await Canvass(origins_, asked, request, options);
+  }
   if (accounts.empty() || options.stop.stop_requested() || Clock::now() >= options.deadline) {
     co_return Status();
   }
-  const auto votes = [&](const Account& account) { return Votes(account, accounts); };
+  const auto votes = [&](const Account& account) { return Votes(account, asked, accounts); };
   const Account& best = *std::ranges::max_element(accounts, {}, votes);
   for (const Account& other : accounts) {
     if (votes(other) < votes(best) || best.Knows(other) || other.Knows(best)) continue;
@@ -136,7 +148,7 @@ Task<Status> MeantTier::Choose(CallOptions options) {
   }
   const MutexLock lock(mutex_);
   // The silent seeds may be the tier that has served this client so far.
-  if (served_ && (votes(best) < 2 || 2 * votes(best) < seeds_.size())) {
+  if (served_ && (asked != seeds_ || votes(best) < seeds_.size())) {
     co_return Fail(Code::kUnavailable, Reason::kClusterDiffers,
                    "{} is not in the tier that this process has used so far; correct `origins` if "
                    "need be, and start it again",
