@@ -13,3 +13,7 @@ Casts to decimals, and to integers past 2^53, go by the text.
 
 **Cost and limits.** A number of over 16 characters is formatted once as it is read. `json_contains` compares numbers
 that stay text by their spelling, so `0.10000000000000001` no longer matches `0.1`.
+
+**What the fix broke.** A second independent tester (a model) saw `0.00008` refused as a `DECIMAL(4, 4)`. The engine's own cast
+of text with an exponent was faulty: it could also cut digits, or pass the type's width. `cast-text-to-decimal` now
+writes such text without its exponent first.

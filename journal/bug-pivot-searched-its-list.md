@@ -4,9 +4,12 @@
 
 **Cause.** [Comparing by value](bug-folded-literals.md) made the key a `CASE` with a branch for each listed value.
 
-**Fix.** One key of text, integers or dates is looked up by its text, where that gives the same answer. The tester's query
+**Fix.** One key of text, integers or dates is first looked up by its text. The tester's query
 then took 0.27 s on a busy machine, and one with 5 symbols 0.24 s.
 
 **Test.** `test_a_pivot_finds_each_key_in_its_list` in tests/e2e/test_time_literals.py checks the answers of both ways.
 
-**Cost and limits.** Other keys, a pair of keys, and a list with a null are still searched.
+**What the fix broke.** A second independent tester (a model) saw a key with `COLLATE NOCASE` lose rows. A key that the lookup
+misses is now searched for.
+
+**Cost and limits.** So are other types of key, a pair of keys, and a list with a null.

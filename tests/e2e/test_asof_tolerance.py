@@ -78,6 +78,16 @@ def test_a_span_since_midnight_looks_back(host, kind, start):
         assert rows_of(ask(host, sql)) == [[12, 11], [25, None]]
 
 
+@pytest.mark.parametrize("start", ["t.ts", "t.ts + INTERVAL 1 MINUTE"])
+def test_a_span_until_the_days_end_looks_ahead(host, start):
+    at = "TIMESTAMP '2027-01-05' + to_hours(h) AS ts"
+    trades = f"(SELECT h, {at} FROM unnest([10, 17]) u(h)) t"
+    quotes = f"(SELECT h, {at} FROM unnest([9, 12, 13, 16, 25]) u(h)) q"
+    span = f"q.ts >= {start} AND q.ts::DATE <= t.ts::DATE"
+    sql = f"SELECT t.h, q.h FROM {trades} ASOF LEFT JOIN {quotes} ON {span} ORDER BY 1"
+    assert rows_of(ask(host, sql)) == [[10, 12], [17, None]]
+
+
 @pytest.mark.parametrize(
     "condition",
     ["t.id <> q.id", "t.ts - q.ts > INTERVAL 1 SECOND", "t.id > q.id", "t.id + q.id = 9"],

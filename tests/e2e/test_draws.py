@@ -19,6 +19,10 @@ CREATE MACRO matches(a, b, x) AS a + x = b + x;
 CREATE MACRO near(a, b, x) AS a + x >= 1 AND b + x <= 1;
 CREATE MACRO centred(x) AS x - avg(x) OVER ();
 CREATE MACRO looked_up(x) AS (SELECT x + 1);
+CREATE MACRO if_listed(x) AS CASE WHEN x IN (1, 3, 5, 7, 9, 11) THEN x END;
+CREATE MACRO if_selected(x) AS CASE WHEN x IN (SELECT 1) THEN x END;
+CREATE MACRO gaps(x) AS unnest([x, x]) - x;
+CREATE MACRO nothing_left(x) AS unnest([x - x]);
 CREATE MACRO twice(x) AS TABLE SELECT x AS a, x AS b;
 """
 # More than two batches.
@@ -53,6 +57,7 @@ ALWAYS = [
     "list_transform([1, 2], k -> deep(k + random())) = [true, true]",
     "list_unique(list_transform([1, 2, 3], k -> nullif(uuid(), NULL))) = 3",
     "side() IS NOT NULL",
+    "if_listed(coin()) IS DISTINCT FROM 0",
     "DATE '2027-01-01' <> (DATE '2027-01-02' + coin())::VARCHAR",
     "CASE coin() WHEN 0 THEN true WHEN 1 THEN true ELSE error('never') END",
     "CASE uuid()::VARCHAR < '8' WHEN true THEN true WHEN false THEN true END",
@@ -85,6 +90,10 @@ CASES = {
     "SELECT count(y) FROM range(99) a(x) LEFT JOIN range(99) b(y) ON matches(x, y, coin())": 99,
     "SELECT count(*) FROM range(99) a(x) JOIN range(99) b(y) ON near(0 * x, 1 + 0 * y, coin())": 0,
     "SELECT count(*) FROM range(900001) a(x) JOIN range(900000) b(y) ON x = y + coalesce(nullif(coin(), 0), 0)": 900000,
+    f"SELECT max(abs(gap)) FROM (SELECT nothing_left(coin()) AS gap FROM {ROWS})": 0,
+    f"SELECT count(*) FROM (SELECT CASE ntile(2) OVER (ORDER BY random()) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END AS part FROM {ROWS} QUALIFY part = 'b') WHERE part = 'b'": 2500,
+    f"SELECT b - a FROM (SELECT list_first(list(n ORDER BY random())) AS a, a + 1 AS b FROM {ROWS})": 1,
+    f"SELECT count(*) FROM (SELECT uuid()::VARCHAR, random(), n % 2, nullif(sum(random()), 0) FROM {ROWS} GROUP BY ALL)": 2,
     "SELECT looked_up((SELECT k FROM range(1) s(k) ORDER BY random() LIMIT 1))": 1,
     "WITH c AS (SELECT random() AS v) SELECT a = b FROM c, twice(c.v)": True,
     f"SELECT abs(sum(c)) < 1e-6 FROM (SELECT centred(v) AS c FROM (SELECT random() AS v FROM {ROWS}))": True,
@@ -96,7 +105,20 @@ def test_each_draw_is_made_where_it_is_written(host, sql):
     assert rows_of(ask(host, sql)) == [[CASES[sql]]]
 
 
-@pytest.mark.parametrize("sql", ["FROM twice(random())", f"SELECT centred(coin()) FROM {ROWS}"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM twice(random())",
+        f"SELECT centred(coin()) FROM {ROWS}",
+        "SELECT if_selected(coin())",
+        "SELECT gaps(coin())",
+    ],
+)
 def test_a_draw_that_cannot_be_shared_is_refused(host, sql):
     with pytest.raises(QueryFailed, match="Select the value in a subquery"):
         ask(host, sql)
+
+
+def test_an_alias_does_not_draw_its_aggregate_again(host):
+    with pytest.raises(QueryFailed, match="side effects"):
+        ask(host, f"SELECT sum(nullif(coin(), 0)) AS a, a + 1 FROM {ROWS}")

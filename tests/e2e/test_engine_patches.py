@@ -65,7 +65,15 @@ CASES = {
             [None, *["2020-01-01"] * 4],
         ),
     ],
-    "cast-text-to-decimal": [("SELECT v::DECIMAL(18, 4) FROM unnest(['5.5e-11', '5.5e-5', '5.5e-6']) t(v)", ["0.0000", "0.0001", "0.0000"])],
+    "cast-text-to-decimal": [
+        (f"SELECT TRY_CAST('{text}'::{kind} AS DECIMAL({digits}))", [right])
+        for kind in ("VARCHAR", "JSON")
+        for text, digits, right in [
+            ("8e-05", "4, 4", ".0001"), ("0.00008", "4, 4", ".0001"), ("-6.223783478829456328e+01", "4, 2", "-62.24"),
+            ("1.133286987698118947e+07", "9, 2", None), ("1234e-2", "4, 2", "12.34"), ("0.005E3", "1, 0", "5"),
+            ("1e-300", "4, 2", "0.00"), ("1e300", "38, 0", None), ("0e300", "1, 0", "0"),
+        ]
+    ] + [("SELECT v::DECIMAL(18, 4) FROM unnest(['5.5e-11', '5.5e-5', '5.5e-6']) t(v)", ["0.0000", "0.0001", "0.0000"])],
     "collations-in-functions": [
         ("SELECT count(DISTINCT s COLLATE NOCASE) FROM unnest(['a', 'A']) t(s)", ["1"]),
         ("SELECT min(s COLLATE NOCASE, 1) FROM unnest(['a', 'B']) t(s)", Refused("collation")),
@@ -208,6 +216,13 @@ CASES = {
         ("SELECT concat(*COLUMNS(*)) FROM (PIVOT (SELECT 'x_y' AS a, 'z' AS b, 7 AS v UNION ALL SELECT 'x', 'y_z', 9 UNION ALL SELECT range::TEXT, 'z', NULL FROM range(20)) ON a, b USING max(v))", ["97"]),
     ],
     "printf-negative": [("SELECT printf('%,.0f', -5)", ["-5"])],
+    "projection-maps": [
+        (f"WITH b AS (FROM range(4) r(k)), c AS NOT MATERIALIZED (SELECT x.k FROM b o, LATERAL ({left} EXCEPT (FROM b WHERE k >= o.k ORDER BY k DESC LIMIT 2)) x) SELECT (SELECT count(*) FROM c) || ' ' || (SELECT sum(k) FROM c)", [right])
+        for left, right in {"FROM b": "9 6", "(FROM b WHERE k >= o.k ORDER BY k LIMIT 2)": "3 2"}.items()
+    ] + [
+        ("SELECT count(*) FROM (SELECT range AS k, range + 1 AS j FROM range(3)), LATERAL (WITH c AS (FROM range(3) r(n) WHERE k > 0) FROM (SELECT max(n) AS m FROM c HAVING count(*) > 0) WHERE m IN (2, 4, 5, 6, 7) OR m = j)", ["2"]),
+    ],
+    "random-key-of-group-by-all": [("SELECT random() < 0.5, count(*) FROM range(99) GROUP BY ALL", Refused("List the keys"))],
     "quantiles": [
         ("SELECT percentile_cont([0, 0.5]) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["[4.0, 2.0]"]),
         ("SELECT percentile_disc(0) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["4"]),
@@ -377,6 +392,13 @@ CASES = {
     "window-reversed-frames": [
         (f"SELECT DISTINCT count(*) OVER (ORDER BY range {unit} BETWEEN {ends}) FROM range(6)", ["0"])
         for unit, ends in itertools.product(["ROWS", "RANGE", "GROUPS"], ["1 PRECEDING AND 4 PRECEDING", "4 FOLLOWING AND 1 FOLLOWING EXCLUDE TIES"])
+    ] + [
+        (f"SELECT {call} OVER (ORDER BY range ROWS BETWEEN {ends}) FROM range(4) ORDER BY range", right)
+        for call, ends, right in [
+            ("ntile(2 ORDER BY range + 1)", "3 PRECEDING AND 1 PRECEDING", ["1", "1", "2", "2"]),
+            ("ntile(2 ORDER BY range)", "1 FOLLOWING AND 3 FOLLOWING", ["1"] * 4),
+            ("percent_rank(ORDER BY -range)", "3 PRECEDING AND 1 PRECEDING", ["0.0"] * 4),
+        ]
     ],
     "window-wide-lead": [(f"SELECT lead(1, {-2**63}) OVER ()", [None])] + [
         (f"SELECT count(*) FROM (SELECT {call} OVER () AS a, {call} OVER (ORDER BY n) AS b FROM {UNEVEN}) WHERE a IS DISTINCT FROM b", ["0"])

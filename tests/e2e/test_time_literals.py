@@ -124,6 +124,7 @@ def test_a_lambda_treats_times_as_the_query_does(shared_cluster):
     ("keys", "listed", "counts"),
     [
         ("['b', 'a', 'b', 'B', NULL]", "'b', 'c', 'a'", [2, 0, 1]),
+        ("['b' COLLATE nocase, 'B', 'A', 'x']", "'b', 'c', 'a'", [2, 0, 1]),
         ("['b', NULL]", "NULL, 'b'", [1, 1]),
         ("[2, -1, 2, 7, NULL]", "2, '-1', 3", [2, 1, 0]),
         ("[2, -1, 2]", "'02', -1.0, 3", [2, 1, 0]),

@@ -168,11 +168,24 @@ bool IsComputedFrom(const Expression& whole, const Expression& part) {
   return found;
 }
 
+// That one of its outer casts which makes a day of a time, or a whole number of a fraction. Or
+// null.
+const Expression* CutIn(const Expression& value) {
+  if (value.GetExpressionClass() != ExpressionClass::BOUND_CAST) return nullptr;
+  const Expression& child = *value.Cast<duck::BoundCastExpression>().child;
+  const duck::LogicalType& from = child.return_type;
+  if (from.id() == duck::LogicalTypeId::VARCHAR) return nullptr;
+  const bool cuts = value.return_type.id() == duck::LogicalTypeId::DATE ||
+                    (value.return_type.IsIntegral() && from.IsNumeric() && !from.IsIntegral());
+  return cuts ? &value : CutIn(child);
+}
+
 // Whether the two say `q.ts BETWEEN f(t.ts) AND t.ts`.
 bool SpanLooksBack(const duck::JoinCondition& start, const duck::JoinCondition& end) {
-  return IsLess(start.comparison) && IsGreater(end.comparison) &&
-         IsComputedFrom(*start.left, Bare(*end.left)) &&
-         Bare(*start.right).Equals(Bare(*end.right));
+  const Expression* cut = CutIn(*end.left);
+  const Expression& time = cut != nullptr ? *cut : Bare(*end.left);
+  return IsLess(start.comparison) && IsGreater(end.comparison) && !start.left->Equals(time) &&
+         IsComputedFrom(*start.left, time) && Bare(*start.right).Equals(Bare(*end.right));
 }
 
 // The first inequality chooses the row, unless it is the start of a span that looks back.
