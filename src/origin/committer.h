@@ -24,8 +24,7 @@ Status CheckTablesTogether(const std::vector<std::string>& tables);
 // only once the change would survive the loss of the catalog. net/wire.h gives their meanings.
 class Committer {
  public:
-  Committer(Catalog& catalog, const Ledger& ledger, const Peers& peers, Graph& graph,
-            Copies& copies)
+  Committer(Catalog& catalog, const Ledger& ledger, Peers& peers, Graph& graph, Copies& copies)
       : catalog_(catalog), ledger_(ledger), peers_(peers), graph_(graph), copies_(copies) {}
 
   Result<net::JointCommitReply> CommitJointly(const net::JointCommitRequest& request,
@@ -43,7 +42,7 @@ class Committer {
 
   Catalog& catalog_;
   const Ledger& ledger_;
-  const Peers& peers_;
+  Peers& peers_;
   Graph& graph_;
   Copies& copies_;
 };

@@ -357,6 +357,7 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
 }
 
 Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRequest& request) {
+  peers_.BreakTieOfClocks();
   net::DropReply reply;
   uint64_t last = 0;
   LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {

@@ -171,6 +171,10 @@ std::pair<int64_t, int64_t> Peers::EarlyAndLateMs() const {
   return {or_own(clocks[(clocks.size() - 1) / 2]), or_own(clocks[clocks.size() / 2])};
 }
 
+void Peers::BreakTieOfClocks() {
+  if (const auto [early_ms, late_ms] = EarlyAndLateMs(); early_ms != late_ms) Ping();
+}
+
 std::optional<int64_t> Peers::SurelyAgoMs(int64_t span_ms) const {
   const ClockReading own = clock_.Read();
   std::vector<int64_t> times;

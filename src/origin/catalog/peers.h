@@ -86,6 +86,9 @@ class Peers {
   int64_t NowMs() const;
   // The same, unless half of the clocks disagree with the other half. Then the time of each half.
   std::pair<int64_t, int64_t> EarlyAndLateMs() const;
+  // Call it before dating anything for good. Half may disagree with half only because an origin has
+  // just come back, and its clock is not known yet.
+  void BreakTieOfClocks();
   // What was dated then or earlier is at least `span_ms` old, by real time on most members, or on
   // all that were heard if most have not been there so long. Absent while too few have answered a
   // ping.
