@@ -33,7 +33,8 @@ seconds if one of its origins is silent.
 A third independent tester (a model) broke this twice. Two addresses that had gone to one other tier made a majority, and
 ended the vote before the client's own origin had answered. Now only a tier that knows every address ends it, or can win
 over a process that has been served. And a host whose listed origins were all down could not learn the spelling, so it now
-asks those that it remembers.
+asks those that it remembers. A host that lists one origin and remembers others names its tier too, since a remembered
+address may have gone. Until its first restart it does not.
 
 **Still open.** A new process believes the newcomer if none of its other origins answers, unless the first rule applies.
 It then sees exactly what it sees of a lone origin whose config lists one dead address more, which 0.2.0 serves. Only

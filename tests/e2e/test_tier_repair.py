@@ -226,6 +226,27 @@ def test_a_host_finds_remembered_origins_while_those_that_it_names_are_down(make
     ticks.assert_latest()
 
 
+def test_a_host_that_lists_one_origin_does_not_believe_a_remembered_address(make_tier):
+    cluster, ticks = make_tier(4)
+    ticks.append()
+    host, own, gone = cluster.host, cluster.origin, cluster.origins[3]
+    host.restart(origins=[own.address])
+    ticks.assert_latest()
+    known = host.data / "origins"
+    wait_until(lambda: known.exists() and gone.address in known.read_text(), "it to remember")
+    host.stop()
+    remembered = known.read_text()
+    gone.destroy()
+    cluster.run("cluster", "forget", gone.address)
+    gone.restart(catalog=None, origins=None)
+    cluster.publish("other", ticks.new_file(), f"--origins={gone.address}")
+    for _ in range(12):
+        known.write_text(remembered)
+        host.start()
+        assert "no table 'other'" in host.run("query", "FROM other", check=False).stderr
+        host.stop()
+
+
 def test_two_addresses_that_have_gone_to_one_tier_do_not_outvote_a_slower_third(
     make_tier, make_proxy
 ):

@@ -98,7 +98,7 @@ std::string MeantTier::addresses() const {
 
 Task<Outcome> MeantTier::Send(Request request, Sender send, CallOptions options) {
   request.headers.Add(std::string(kSeedsHeader), listed_);
-  if (seeds_.size() < 2) co_return co_await send(std::move(request));
+  if (origins_.options().seeds.size() < 2) co_return co_await send(std::move(request));
   bool repeated = false;
   for (bool first = true;; first = false) {
     const std::string sent = addresses();
