@@ -16,8 +16,9 @@ bool IsName(const Word& word) {
 }
 
 // Whether `before` ends with `x` or `(x, y)` as the start of an argument that may be a lambda.
-// `bracket` is where the call's list opens.
-bool EndsWithParameters(Words before, size_t bracket) {
+// `open` has the places of the brackets that are open.
+bool EndsWithParameters(Words before, std::span<const size_t> open) {
+  size_t bracket = open.back();
   size_t start = before.size() - 1;
   if (before[start].Is(")")) {
     do --start;
@@ -25,6 +26,12 @@ bool EndsWithParameters(Words before, size_t bracket) {
     if (!before[start].Is("(")) return false;
   } else if (!IsName(before[start])) {
     return false;
+  }
+  // The whole lambda may stand in brackets.
+  while (open.size() > 1 && start == bracket + 1 && !IsName(before[bracket - 1])) {
+    start = bracket;
+    open = open.first(open.size() - 1);
+    bracket = open.back();
   }
   if (bracket == 0 || start <= bracket) return false;
   const std::string function = before[bracket - 1].Meaning();
@@ -49,7 +56,7 @@ std::string RespellArrows(std::string sql) {
     const bool is_distance = words[i - 1].Is("<") && Touch(words[i - 1], words[i]);
     const bool is_double = i + 2 < words.size() && words[i + 2].Is(">");
     const bool is_lambda = !is_double && !brackets.empty() &&
-                           EndsWithParameters(Words(words).first(i), brackets.back());
+                           EndsWithParameters(Words(words).first(i), brackets);
     if (!is_distance && !is_lambda) sql[words[i].text.data() - sql.data()] = '*';
   }
   return sql;

@@ -130,7 +130,7 @@ ANSWERED = selects(r"""
 DOUBTFUL = selects(r"""
     size / 2 ¦ sum(size) OVER () / 2 ¦ px / 0 ¦ f8 / size ¦ size % 0 ¦ px / px ¦ INTERVAL '1 day' / 0 ¦ size * '0.4' ¦ id = '1.4' ¦ id = ANY('{1.4}') ¦ '1.5'::int ¦ px::text::int
     'NaN'::numeric ¦ (f8 / 1e30)::numeric ¦ 0.1234567890123456789012345678901234567890123 ¦ 0x1F ¦ B'101' ¦ X'1F' ¦ 5::bit ¦ (px / 3)::text ¦ 1e-30 / 7
-    round(coalesce(NULL::numeric(38, 2), px / 7), 15) ¦ lag(size, 1, 0.5) OVER (ORDER BY id) ¦ ARRAY[f8]::numeric[] ¦ '{{1,2}}'::int[] ¦ nums::text ¦ nums[-1] ¦ (id, size)::text
+    round(coalesce(NULL::numeric(38, 2), px / 7), 15) ¦ coalesce(NULL::numeric(38, 2), px / 8) ¦ coalesce(NULL::numeric(38, 2), px / 7) = px / 7 ¦ lag(size, 1, 0.5) OVER (ORDER BY id) ¦ ARRAY[f8]::numeric[] ¦ '{{1,2}}'::int[] ¦ nums::text ¦ nums[-1] ¦ (id, size)::text
     '01/02/03'::date ¦ '1/2/2027'::date ¦ '2027-01-05 03:00 PM'::timestamp ¦ '10:30.5'::time ¦ INTERVAL '1-2' ¦ INTERVAL '1 2:03' ¦ ts::timestamp(1) ¦ '1.5 days'::interval day
     date_trunc('century', ts) ¦ tz AT TIME ZONE '+05:45' ¦ tz AT TIME ZONE 'IST' ¦ day + '1' ¦ sym::char(9) ¦ format('%s', id) ¦ pg_typeof(f8)::text ¦ json_object('{a,1}')::text
     '{"$a": 1, "a": 2}'::json ->> '$.a' ¦ '{"a": 2}'::json -> '/a' ¦ '{"a": 2}'::json ->> ('/' || 'a') ¦ '{"": 2}'::json -> ''
@@ -160,6 +160,10 @@ DOUBTFUL = selects(r"""
     SELECT id FROM t UNION SELECT '10' ORDER BY 1
     SELECT id FROM t WHERE sym IN '{ES_H7x}'
     SELECT * FROM query('SELECT 7 / 2')
+    SELECT percentile_disc(ARRAY[0.07, NULL]) WITHIN GROUP (ORDER BY id) FROM t
+    SELECT percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY id) FROM t
+    WITH j AS (SELECT * FROM t a JOIN t b USING (id)) SELECT * FROM j ORDER BY ts
+    SELECT DISTINCT ON (n) * FROM (SELECT id AS n, size AS n FROM t) s
     WITH s AS (SELECT stddev(size) AS d FROM t UNION ALL SELECT 1) SELECT max(d)::numeric FROM s
     SELECT d::numeric FROM (SELECT stddev(size) AS d FROM t) s
 """)
@@ -212,8 +216,8 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT string_agg(sym, NULL ORDER BY id), sum(f8), avg(f8), sum(f8 * 'Infinity'::float8) FILTER (WHERE f8 > 0) FROM t
     SELECT lower(sym) AS sym FROM t ORDER BY sym COLLATE "C"
     SELECT percentile_disc(0.07) WITHIN GROUP (ORDER BY g), percentile_disc(0.3) WITHIN GROUP (ORDER BY nullif(g, 2) DESC), percentile_disc(0.3) WITHIN GROUP (ORDER BY g) FILTER (WHERE false) FROM generate_series(1, 100) g
-    SELECT percentile_disc(ARRAY[0.07, NULL, 0.55, 1, 0]) WITHIN GROUP (ORDER BY g), percentile_disc('{0.07}'::float8[]) WITHIN GROUP (ORDER BY g DESC), percentile_disc(0.07::float8) WITHIN GROUP (ORDER BY g::text), percentile_disc(0.14 / 2) WITHIN GROUP (ORDER BY g), percentile_disc('0.07') WITHIN GROUP (ORDER BY g) FROM generate_series(1, 100) g
-    SELECT ok, percentile_disc(ARRAY[0.3]) WITHIN GROUP (ORDER BY NULL::int), percentile_disc(ARRAY[0.3, 0.9]) WITHIN GROUP (ORDER BY px) FILTER (WHERE id > 5), percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY id) FROM t GROUP BY ok ORDER BY ok
+    SELECT percentile_disc(ARRAY[0.07, 0.55, 1, 0]) WITHIN GROUP (ORDER BY g), percentile_disc('{0.07}'::float8[]) WITHIN GROUP (ORDER BY g DESC), percentile_disc(0.07::float8) WITHIN GROUP (ORDER BY g::text), percentile_disc(0.14 / 2) WITHIN GROUP (ORDER BY g), percentile_disc('0.07') WITHIN GROUP (ORDER BY g) FROM generate_series(1, 100) g
+    SELECT ok, percentile_disc(ARRAY[0.3]) WITHIN GROUP (ORDER BY NULL::int), percentile_disc(ARRAY[0.3, 0.9]) WITHIN GROUP (ORDER BY px) FILTER (WHERE id > 5) FROM t GROUP BY ok ORDER BY ok
     SELECT id, id / 2, a.id / 2, (SELECT id / 4) FROM (SELECT 3 AS id) a JOIN (SELECT 3.0 AS id) b USING (id) WHERE id / 2 > 1 ORDER BY id
     SELECT id / 2, count(*) FROM t NATURAL LEFT JOIN (VALUES (3::float8)) v (id) GROUP BY id ORDER BY 1
     SELECT * FROM (SELECT id::float8 AS id FROM t) s RIGHT JOIN (VALUES (3), (99)) v (id) USING (id) JOIN (VALUES (3), (99)) w (id) USING (id) ORDER BY 1
@@ -224,6 +228,8 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT j->'a' IS NULL, j->'z' IS NOT NULL AND true, true AND j->>'s' = 'A', NOT j->>'s' = 'B', 'A' = j->>'s', j->>'a' || 'x', j->'l'->>-1, j->'l'->>0 + 1, '->' FROM (SELECT '{"a": 4, "s": "A", "l": [7, 8]}'::json AS j) s WHERE 1 = 1 AND j -> 'a' IS NOT NULL
     SELECT DISTINCT substring('abc', floor(random() * 3)::int, 2), upper(CASE WHEN random() < .5 THEN 'ß' ELSE 'a' END) FROM generate_series(1, 5000) ORDER BY 1, 2
     SELECT floor(random() * 2) FROM generate_series(1, 500) GROUP BY floor(random() * 2) ORDER BY 1
+    SELECT id, count(*), (SELECT max(n) FROM generate_series(1, 3) n WHERE n = id) FROM t JOIN (VALUES (1::int8), (2)) v (id) USING (id) GROUP BY id HAVING EXISTS (SELECT 1 WHERE id > 1)
+    SELECT id / 2 FROM (SELECT id FROM t WHERE id = ANY('{5,1}')) a JOIN (VALUES (5::float8)) v (id) USING (id)
     SELECT * FROM (SELECT 1 AS id, 2 AS id, 3 AS id_1) s
     SELECT s.*, 0 FROM (SELECT * FROM (SELECT count(*), count(size), 1, 2 FROM t) u) s
     WITH s AS (SELECT * FROM t a JOIN t b ON a.id = b.id + 1) SELECT * FROM s, (SELECT 1 AS id) u ORDER BY 1

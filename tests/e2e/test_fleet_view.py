@@ -47,7 +47,8 @@ def test_any_origin_shows_every_host_and_each_sites_waits(make_cluster, tmp_path
 
         def has_all():
             seen = hosts(cluster).values()
-            return [host["answered"] + host["missing"] for host in seen] == [1, 1, 1]
+            # A host is listed before its first summary has come.
+            return [host.get("answered", 0) + host.get("missing", 0) for host in seen] == [1, 1, 1]
 
         wait_until(has_all, "the summaries")
         query = "query?query=sum(lacuna_origin_publish_hosts)==3"

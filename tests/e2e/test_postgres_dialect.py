@@ -111,10 +111,11 @@ def test_parameters_inside_the_sides_of_a_merging_join_are_described_and_answere
     side = "SELECT id, date_trunc(%s, ts) AS hour FROM t WHERE size = ANY(%s) AND px > %s LIMIT %s"
     sql = f"SELECT id, hour FROM ({side}) s JOIN t USING (id) ORDER BY id"
     assert_alike(pair, sql, ["hour", "{100,7}", "0.00041", "20"])
-    numbered = (sql % ("$1", "$2", "$3", "$4")).encode()
+    typed = "$2) AND day >= $5::date AND clock > $6::time AND id = ANY($7::int8[]"
+    numbered = (sql % ("$1", typed, "$3", "$4")).encode()
     for db in pair:
         db.pgconn.prepare(b"", numbered)
-        assert db.pgconn.describe_prepared(b"").nparams == 4
+        assert db.pgconn.describe_prepared(b"").nparams == 7
 
 
 def test_days_are_added_alike_where_clocks_change(pair):
@@ -309,6 +310,8 @@ def test_lacunas_additions_keep_working(pair):
         "SELECT * FROM (SELECT size, id FROM t WHERE id = 2) a ASOF JOIN (SELECT 1 AS id) b USING (id)": [(100, 2)],
         "WITH s AS (SELECT COLUMNS('^(size|id)$'), 3 AS n FROM t) SELECT * FROM s JOIN (SELECT 7 AS size) u USING (size)": [(7, 1, 3)],
         "SELECT list_transform(['[1]'::JSON], j -> j->>0), list_reduce([1, 2], (a, b) -> a + b), ([1]).list_apply(x -> -x), [0] <-> [2]": [(["1"], 3, [-1], 2)],
+        "SELECT list_transform([1], (x -> x + 1)), list_reduce([1, 2], ((a, b) -> a + b))": [([2], 3)],
+        "SELECT json_tree.key, * FROM (SELECT 1 AS id) a JOIN json_tree('1') USING (id)": [],
         "SELECT COLUMNS(c -> c = 'id') FROM t WHERE id = 1": [(1,)],
         "SELECT list_distinct(list_transform(range(500), x -> substr('ab', floor(random() * 2)::INT, 2))).list_sort()": [(["a", "ab"],)],
         "SELECT * FROM query_table('t') JOIN query_table('t') USING (id) WHERE id < 0": [],

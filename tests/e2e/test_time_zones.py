@@ -39,6 +39,7 @@ def test_an_offset_is_kept_against_a_column_without_a_zone(ids, column):
             assert ids(f"{column} = {constant}", params=params) == [2], constant
         assert ids(f"{column} IN ('{text}', '2000-01-01')", time_zone="Etc/GMT-3") == [3]
     assert ids(f"{column}::DATE = '2026-01-04 23:00:00-05'::DATE") == [0, 1, 2, 3]
+    assert ids(f"{column}::DATE = '2026-01-04 23:00:00-05'") == []
     assert ids(f"{column}::DATE = '2026-01-04 19:00:00-05'") == [0, 1, 2, 3]
     with pytest.raises(QueryFailed, match="more than a time of day"):
         ids(f"{column}::TIME > '10:00:00-05'")

@@ -110,16 +110,21 @@ void RespellInterval(Parsed& place) {
     *text = Value(Respell(text->ToString(), cast.cast_type));
 }
 
+// To describe a statement, the gateway gives each parameter some text that means nothing.
+enum class Values : uint8_t { kReal, kStandIns };
+
 class Translation {
  public:
   Translation(duck::ClientContext& context, duck::SQLStatement& statement, const std::string& sql,
-              Parameters parameters)
+              Parameters parameters, Values values)
       : context_(context), statement_(statement), sql_(sql), parameters_(std::move(parameters)) {
     NameColumns(query(), sql_);
     Visitor{.after = [this](Parsed& place) { PutInParameter(place); }}.Visit(query());
     CastCounts(query());
     Visitor{.before = RespellInterval}.Visit(query());
     KeepDigitsOfLiterals(query());
+    if (values == Values::kStandIns)
+      Visitor{.before = [this](Parsed& place) { PutInExample(*place); }}.Visit(query());
     ResolveScopes(context_, query(), sql_);
     Visitor{.before = [this](Parsed& place) { Survey(*place); }}.Visit(query());
   }
@@ -134,7 +139,6 @@ class Translation {
   }
 
   Description Describe() {
-    Visitor{.before = [this](Parsed& place) { PutInExample(*place); }}.Visit(query());
     TypesByPlace types = Trial();
     for (const auto& [place, type] : written_types_) types[place] = type;
     Description description = std::move(result_);
@@ -217,18 +221,10 @@ class Translation {
     return text != nullptr ? *text : Value();
   }
 
-  // Binds a copy, in which `x = ANY(text)` is `x = text`.
+  // Binds a copy.
   TypesByPlace Trial() {
     duck::unique_ptr<duck::SQLStatement> copy = statement_.Copy();
-    const auto simplify = [](Parsed& place) {
-      Parsed* array = ArrayOfAny(*place);
-      if (array == nullptr || !PlaceOfUntyped(**array)) return;
-      auto& any = place->Cast<duck::SubqueryExpression>();
-      *UntypedValue(**array) = Value("1");
-      Replace(place, duck::make_uniq<duck::ComparisonExpression>(
-                         any.comparison_type, std::move(any.child), std::move(*array)));
-    };
-    Visitor{.after = simplify}.Visit(*QueryOf(*copy));
+    SimplifyUntypedAny(*QueryOf(*copy));
     Rewrite(*QueryOf(*copy), sql_);
     TypesByPlace types;
     context_.RunFunctionInTransaction([&] {
@@ -349,12 +345,12 @@ void RegisterDialect(duck::DatabaseInstance& database) {
 
 void Translate(duck::ClientContext& context, duck::SQLStatement& statement, const std::string& sql,
                const Parameters& parameters) {
-  if (QueryOf(statement) != nullptr) Translation(context, statement, sql, parameters).Finish();
+  if (QueryOf(statement) != nullptr) Translation(context, statement, sql, parameters, Values::kReal).Finish();
 }
 
 Description Describe(duck::ClientContext& context, duck::SQLStatement& statement,
                      const std::string& sql, const Parameters& parameters) {
-  return Translation(context, statement, sql, parameters).Describe();
+  return Translation(context, statement, sql, parameters, Values::kStandIns).Describe();
 }
 
 void MarkJson(const duck::vector<LogicalType>& types, ArrowSchema& schema) {

@@ -8,8 +8,4 @@ namespace lacuna::query::postgres {
 // In place of percentile_cont. It leaves `call` changed.
 Parsed Percentile(duck::FunctionExpression& call);
 
-// Whether DiscretePercentile must take the place of this percentile_disc.
-bool NeedsFloatRank(const duck::FunctionExpression& call);
-Parsed DiscretePercentile(const duck::FunctionExpression& call);
-
 }  // namespace lacuna::query::postgres

@@ -45,14 +45,6 @@ std::optional<LogicalType> Wider(const std::optional<LogicalType>& own,
   return common.id() != own->id() ? std::optional(common) : std::nullopt;
 }
 
-// The engine gives a table macro no name, and it can't be told from a function until it is bound.
-bool IsKnownByName(duck::TableRef& table) {
-  const std::string name = NameInQuery(table);
-  if (!table.alias.empty() || table.type != TableReferenceType::TABLE_FUNCTION)
-    return !name.empty();
-  return name == "generate_series" || name == "range" || name == "unnest";
-}
-
 // That of a struct gives a column for each field.
 bool HasUnnest(duck::QueryNode& query) {
   bool found = false;
@@ -141,7 +133,12 @@ const std::optional<OfferedColumns>& Relations::ColumnsOf(duck::TableRef& from,
 }
 
 std::string Relations::NameFor(duck::TableRef& table) {
-  if (!IsKnownByName(table)) table.alias = std::format("__from_{}", ++names_given_);
+  // The engine gives a table macro no name, and it can't be told from a function until it is bound.
+  if (table.alias.empty() && table.type == TableReferenceType::TABLE_FUNCTION) {
+    const std::string function = NameInQuery(table);
+    table.alias = functions_named_.insert(function).second ? function : std::format("__from_{}", ++names_given_);
+  }
+  if (NameInQuery(table).empty()) table.alias = std::format("__from_{}", ++names_given_);
   return NameInQuery(table);
 }
 
@@ -152,13 +149,13 @@ Parsed Relations::ReferenceTo(const OfferedColumn& column) {
   Parsed value = parts.size() == 1 ? std::move(parts[0])
                                    : duck::make_uniq<duck::OperatorExpression>(
                                          duck::ExpressionType::OPERATOR_COALESCE, std::move(parts));
-  if (!column.widened) return value;
-  return duck::make_uniq<duck::CastExpression>(*column.widened, std::move(value));
+  if (!column.cast) return value;
+  return duck::make_uniq<duck::CastExpression>(*column.cast, std::move(value));
 }
 
 // Empty if it is not known.
 std::optional<LogicalType> Relations::TypeOf(const OfferedColumn& column, const WithItem* with) {
-  if (column.widened) return column.widened;
+  if (column.cast) return column.cast;
   std::optional<LogicalType> type;
   for (duck::TableRef* table : column.tables) {
     const std::optional<OfferedColumns>& own = ColumnsOf(*table, with);
@@ -168,6 +165,20 @@ std::optional<LogicalType> Relations::TypeOf(const OfferedColumn& column, const 
     type = type ? Wider(type, one).value_or(*type) : one;
   }
   return type;
+}
+
+void Relations::Widen(OfferedColumn& merged, const OfferedColumn& other, bool is_inner,
+                      const WithItem* with) {
+  const std::optional<LogicalType> theirs = TypeOf(other, with);
+  const std::optional<LogicalType> wider = Wider(TypeOf(merged, with), theirs);
+  if (!wider) return;
+  // As in PostgreSQL, an inner join takes the side that needs no cast.
+  if (is_inner && theirs && theirs->id() == wider->id()) {
+    merged = other;
+  } else {
+    merged.cast = wider;
+  }
+  merged.is_widened = true;
 }
 
 std::optional<OfferedColumns> Relations::Join(duck::JoinRef& join, const WithItem* with) {
@@ -184,8 +195,7 @@ std::optional<OfferedColumns> Relations::Join(duck::JoinRef& join, const WithIte
                                 ? columns.emplace_back(TakeShared(*left, name))
                                 : (*left)[own - left->data()];
     if (join.type == JoinType::RIGHT) std::swap(merged, other);
-    if (auto wider = Merges(join) ? Wider(TypeOf(merged, with), TypeOf(other, with)) : std::nullopt)
-      merged.widened = wider;
+    if (Merges(join)) Widen(merged, other, join.type == JoinType::INNER, with);
     if (join.type == JoinType::OUTER)
       std::ranges::copy(other.tables, std::back_inserter(merged.tables));
   }
@@ -284,6 +294,7 @@ const std::optional<Relations::Bound>& Relations::AskBinder(duck::TableRef& tabl
     around->child = std::move(query);
     query = std::move(around);
   }
+  SimplifyUntypedAny(*query);
   Rewrite(*query, sql_);
   std::optional<Bound> bound;
   context_.RunFunctionInTransaction([&] {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,8 +26,9 @@ struct OfferedColumn {
   std::vector<duck::TableRef*> tables;
   // What a star calls it. The engine's `name` differs for the second of two that are named alike.
   std::string label;
-  // The type that a join gave it, if that is wider than its table's.
-  std::optional<duck::LogicalType> widened;
+  // Whether a join gave it a wider type than that of the column which the engine would take.
+  bool is_widened = false;
+  std::optional<duck::LogicalType> cast;  // to that type, unless its tables have it
 };
 using OfferedColumns = std::vector<OfferedColumn>;
 
@@ -57,6 +59,8 @@ class Relations {
   using Names = std::optional<duck::vector<std::string>>;
 
   std::optional<OfferedColumns> Join(duck::JoinRef& join, const WithItem* with);
+  void Widen(OfferedColumn& merged, const OfferedColumn& other, bool is_inner,
+             const WithItem* with);
   Names NamesOf(duck::TableRef& table, const WithItem* with);
   Names NamesOf(duck::QueryNode& query, const WithItem* with);
   std::optional<duck::LogicalType> TypeOf(const OfferedColumn& column, const WithItem* with);
@@ -72,6 +76,7 @@ class Relations {
   const std::string_view sql_;
   std::map<const duck::TableRef*, std::optional<OfferedColumns>> known_;
   std::map<const duck::TableRef*, std::optional<Bound>> bound_;
+  std::set<std::string> functions_named_;
   int names_given_ = 0;
 };
 

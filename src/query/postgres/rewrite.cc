@@ -378,7 +378,8 @@ class Rewriter {
     if (word == "percentile_cont" && !call.order_bys->orders.empty()) return Percentile(call);
     if (name == "string_agg" && !call.children.empty()) ApplyRule("joined parts", call.children[0]);
     if (name == "string_agg" && call.children.size() == 2) ApplyRule("as joiner", call.children[1]);
-    if (word == "percentile_disc" && NeedsFloatRank(call)) return DiscretePercentile(call);
+    if (word == "percentile_disc" && !call.order_bys->orders.empty() && call.children.size() == 1)
+      ApplyRule("as fractions", call.children[0]);
     if (word == "unnest" && call.children.size() == 1) ApplyRule("as flat", call.children[0]);
     // See postgres/arrows.h.
     if (name == "*>" || name == "*>>") name = "json -" + name.substr(1);

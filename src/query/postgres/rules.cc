@@ -310,7 +310,7 @@ const std::map<std::string, Rule>& Rules() {
       {"as compared", Compared},
       {"as only span", OnlySpan},
       {"as percentile", Percentile},
-      {"as ranked", Ranked},
+      {"as fractions", Fractions},
       {"joined parts", NotBytes},
       {"json parts", Printable},
       {"text parts", Printable},
@@ -407,12 +407,6 @@ void RegisterRules(duck::ExtensionLoader& loader) {
   add({"__pg_within", {whole, whole, whole, text}, whole, RunWithin});
   add({"__pg_byte", {text}, text, RunByte});
   add({"__pg_quarter", {LogicalType::INTERVAL}, whole, RunQuarter});
-  duck::ScalarFunctionSet ranks("__pg_rank");
-  ranks.AddFunction({{whole, LogicalType::DOUBLE}, whole, RunRank});
-  ranks.AddFunction(
-      {{whole, LogicalType::LIST(LogicalType::DOUBLE)}, LogicalType::LIST(whole), RunRank});
-  for (auto& rank : ranks.functions) rank.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
-  loader.RegisterFunction(std::move(ranks));
 }
 
 }  // namespace lacuna::query::postgres

@@ -68,6 +68,15 @@ bool MayRepeatNames(duck::TableRef& from, const WithItem* with) {
          });
 }
 
+// A star's column that is the second of its name gets an alias, which ORDER BY would prefer.
+void RefuseAsKey(duck::SelectNode& select, const duck::ParsedExpression& column) {
+  if (column.GetExpressionClass() != ExpressionClass::COLUMN_REF || !column.HasAlias()) return;
+  Walk::EnumerateQueryNodeModifiers(select, [&](const Parsed& key) {
+    if (AsBareName(*key) != nullptr && StringUtil::CIEquals(key->GetName(), column.GetAlias()))
+      throw duck::BinderException("\"%s\" is ambiguous; give its column's number", key->GetName());
+  });
+}
+
 // Whether a join can give rows in which `table` has no part.
 bool MayBeAbsent(duck::TableRef& from, const duck::TableRef& table) {
   if (from.type != TableReferenceType::JOIN) return false;
@@ -204,6 +213,7 @@ class Resolver {
       spelled.push_back(SpelledOut(*item, scope, has_marks));
     duck::vector<Parsed> items;
     for (size_t i = 0; i < spelled.size(); ++i) {
+      for (const Parsed& column : spelled[i]) RefuseAsKey(select, *column);
       if (spelled[i].empty()) items.push_back(std::move(select.select_list[i]));
       std::ranges::move(spelled[i], std::back_inserter(items));
     }
@@ -277,7 +287,7 @@ class Resolver {
       const auto& columns = relations_.ColumnsOf(level->from, level->with);
       if (!columns) break;
       if (const OfferedColumn* column = FindColumn(*columns, name))
-        return column->widened ? column : nullptr;
+        return column->is_widened ? column : nullptr;
     }
     return nullptr;
   }

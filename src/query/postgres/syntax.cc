@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "duckdb/parser/expression/comparison_expression.hpp"
 #include "duckdb/parser/expression/constant_expression.hpp"
 #include "duckdb/parser/expression/subquery_expression.hpp"
 #include "duckdb/parser/parsed_expression_iterator.hpp"
@@ -97,6 +98,21 @@ duck::Value* UntypedValue(duck::ParsedExpression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::CONSTANT) return nullptr;
   duck::Value& value = expression.Cast<duck::ConstantExpression>().value;
   return value.type() == duck::LogicalType::VARCHAR ? &value : nullptr;
+}
+
+void SimplifyUntypedAny(duck::QueryNode& query) {
+  const auto simplify = [](Parsed& place) {
+    Parsed* array = ArrayOfAny(*place);
+    if (array == nullptr || UntypedValue(**array) == nullptr ||
+        !(*array)->GetQueryLocation().IsValid()) {
+      return;
+    }
+    auto& any = place->Cast<duck::SubqueryExpression>();
+    *UntypedValue(**array) = duck::Value("1");
+    Replace(place, duck::make_uniq<duck::ComparisonExpression>(
+                       any.comparison_type, std::move(any.child), std::move(*array)));
+  };
+  Visitor{.after = simplify}.Visit(query);
 }
 
 bool HasStar(const duck::ParsedExpression& expression) {

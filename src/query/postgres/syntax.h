@@ -36,6 +36,8 @@ duck::FunctionExpression* AsCall(duck::ParsedExpression& expression, std::string
 Parsed* ArrayOfAny(duck::ParsedExpression& expression);
 // Null unless it is quoted text, or a parameter's.
 duck::Value* UntypedValue(duck::ParsedExpression& expression);
+// Makes `x = '1'` of each `x = ANY(text)`, which can't be bound before its text has a type.
+void SimplifyUntypedAny(duck::QueryNode& query);
 bool HasStar(const duck::ParsedExpression& expression);
 // Null unless it is `*` or `t.*`, with none of Lacuna's additions.
 const duck::StarExpression* AsPlainStar(const duck::ParsedExpression& expression);

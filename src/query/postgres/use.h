@@ -48,10 +48,8 @@ ExpressionPtr OfYear(Use& use);
 void RunQuarter(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result);
 void RunZone(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result);
 
-// percentiles.cc. Ranked takes the sorted values, the count of those that are not null, and the
-// fraction or an array of them.
-ExpressionPtr Ranked(Use& use);
-void RunRank(duck::DataChunk& rows, duck::ExpressionState& state, duck::Vector& result);
+// percentiles.cc. PostgreSQL finds a rank in floats, where 0.07 * 100 is over 7.
+ExpressionPtr Fractions(Use& use);
 
 // pattern_rules.cc
 ExpressionPtr Like(Use& use);
