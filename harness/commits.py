@@ -11,7 +11,6 @@ from harness.cluster import Cluster
 from harness.node import Node
 from harness.tier import OriginConnection, tls_context
 
-RESTART_PATIENCE_S = 30
 
 
 def _varint(number: int) -> bytes:
@@ -31,9 +30,13 @@ def empty_root(table: str, number: int, parent: bytes | None) -> bytes:
 
 
 class Committer:
-    """Not thread-safe. It must be the only one to commit to its tables."""
+    """Not thread-safe. It must be the only one to commit to its tables.
 
-    def __init__(self, cluster: Cluster, origin: Node | None = None) -> None:
+    `patience_s` is how long it waits, as a publisher does, for origins that were just restarted.
+    """
+
+    def __init__(self, cluster: Cluster, origin: Node | None = None, patience_s: float = 0) -> None:
+        self._patience_s = patience_s
         self._link = OriginConnection(
             origin or cluster.origin, tls_context(cluster.publisher_config)
         )
@@ -51,8 +54,7 @@ class Committer:
             ("pages", b"LMI1\x01" + struct.pack("<I", len(packed)) + packed),
             ("commit", f'{{"token": "{token}", "commit_id": "id-{number + 1}"}}'.encode()),
         ):
-            # As a publisher does, it waits for origins that have only just been restarted.
-            deadline = time.monotonic() + RESTART_PATIENCE_S
+            deadline = time.monotonic() + self._patience_s
             path = f"/v1/tables/{table}/{call}"
             response, text = self._link.call("POST", path, body, **stage)
             while b'"code":"unavailable"' in text and time.monotonic() < deadline:

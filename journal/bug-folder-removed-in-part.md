@@ -5,9 +5,12 @@ left the files from before the rename. It also left an hour that had been publis
 
 **Cause.** The folder was a plain prefix of names.
 
-**Fix.** `publish/folder_removals.cc` compares each `column=value` part by column and typed value. A file whose name has
-no folder, but that has the removed folder's values, may or may not be meant, so the command is refused and names it.
+**Fix.** A folder that no name spells so is found by column and typed value. The command is refused, and names what to
+add, if the folder also has files under its column's former name, or files whose names have no folder.
+
+**What failed.** We first removed every spelling. A second tester showed that this loses a day that was written again in a
+new layout, when its old folder is removed, and that it took the files of a column that had been given the old name.
 
 **Cost.** Removing a `column=value` folder reads all the names beside it.
 
-**Tests.** The two on removal in tests/e2e/test_publish_places.py.
+**Tests.** Those on removal in tests/e2e/test_publish_places.py.

@@ -13,3 +13,6 @@ We did not cap a spill below the unpinned room, which would also refuse queries 
 
 **Tests.** `QueryIsRefusedAtOnceIfOnlyItsOwnSpillIsInTheWay`, and
 `test_a_query_does_not_wait_for_the_room_that_its_own_spill_has` in tests/e2e/test_spilling.py.
+
+**Two queries.** A second tester saw a scan wait 30 s beside such a query. The scan waited for the spill to end, and the spill
+waited 10 s at each step for the scan to leave room. A query that is itself waiting for room is no longer waited for.

@@ -26,7 +26,9 @@ Result<std::shared_ptr<void>> SpillAccount::ReserveStep(const mirror::Tenant& te
                                                         const std::stop_token& stop) {
   for (const Clock::time_point start = Clock::now();;) {
     Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_, tenant.number);
-    const Duration patience = workers_.busy() > 1 ? kRoomWaitMax : kRoomWaitMin;
+    // A query that waits for room itself will leave none.
+    const bool others_run = workers_.busy() > 1 + mirror_.usage().fills_waiting;
+    const Duration patience = others_run ? kRoomWaitMax : kRoomWaitMin;
     if (step.ok() || Clock::now() - start > patience || !SleepFor(kRetryPause, stop)) return step;
   }
 }

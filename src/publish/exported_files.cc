@@ -70,6 +70,20 @@ Result<std::optional<ExportedFiles::Held>> ExportedFiles::Find(const StagedFile&
   return held;
 }
 
+Result<std::optional<ExportedFiles::Removed>> ExportedFiles::FindRemoved(const StagedFile& file,
+                                                                         const Place& place) {
+  LACUNA_ASSIGN(const Provenance ancestors, AncestorsOf(file, place));
+  std::optional<Removed> removed;
+  for (const Ancestor& ancestor : ancestors) {
+    if (ancestor.role == Role::kEarlier) continue;
+    LACUNA_ASSIGN(const auto twin, contents_.Find({ancestor.name, ancestor.id}, ancestor.place));
+    if (!twin || !twin->removed || twin->name != ancestor.name) continue;
+    removed = {*twin, ancestor.role == Role::kWhole};
+    if (removed->is_whole) break;
+  }
+  return removed;
+}
+
 Result<bool> ExportedFiles::MayHaveRowsOf(const Twin& twin, const Ancestor& ancestor,
                                           const StagedFile& file) {
   const Published known{twin.name, ancestor.id};

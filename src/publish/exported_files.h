@@ -26,6 +26,13 @@ class ExportedFiles {
   // Nothing if the table has no row of the file, as far as its provenance tells.
   Result<std::optional<Held>> Find(const StagedFile& file, const Place& place);
 
+  struct Removed {
+    Twin twin;
+    bool is_whole = false;  // The file has no other rows than that one's.
+  };
+  // An ancestor of the file's that was removed from the table, if there is one.
+  Result<std::optional<Removed>> FindRemoved(const StagedFile& file, const Place& place);
+
   // The table takes the file, and so has the rows of its ancestors.
   Status Link(const StagedFile& file, const Place& place);
   // Call it after the last Link().

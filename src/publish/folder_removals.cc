@@ -1,6 +1,7 @@
 #include "publish/folder_removals.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/text.h"
 #include "format/tree/name_prefix.h"
@@ -10,14 +11,58 @@
 namespace lacuna::publish {
 namespace {
 
+using Files = std::vector<std::pair<std::string, format::NamedFile>>;
+
 // Those of `names` that stand for a file of the tree, with it.
-Result<std::vector<std::pair<std::string, format::NamedFile>>> Present(
-    const format::Tree& tree, format::PageSource& pages, std::vector<std::string> names) {
+Result<Files> Present(const format::Tree& tree, format::PageSource& pages,
+                      std::vector<std::string> names) {
   LACUNA_ASSIGN(auto found, format::FindFiles(tree, pages, names));
-  std::vector<std::pair<std::string, format::NamedFile>> files;
+  Files files;
   for (size_t i = 0; i < names.size(); ++i) {
     if (auto& file = found[i]) files.emplace_back(std::move(names[i]), *std::move(file));
   }
+  return files;
+}
+
+// For each `column=value` part of `folder`, the column that a file of that version gives it to.
+std::vector<const format::Column*> ColumnsOf(const format::Root& draft, const std::string& folder,
+                                             uint64_t version) {
+  std::vector<const format::Column*> columns;
+  for (const Path& part : Path(folder)) {
+    const auto value = ParsePartitionFolder(part.native());
+    if (!value) continue;
+    const auto column = std::ranges::find_if(draft.columns, [&](const format::Column& known) {
+      return known.IsStoredAs(value->column, version);
+    });
+    columns.push_back(column == draft.columns.end() ? nullptr : &*column);
+  }
+  return columns;
+}
+
+bool HasFormerName(const format::Root& draft, const std::string& folder) {
+  return std::ranges::any_of(Path(folder), [&](const Path& part) {
+    const auto value = ParsePartitionFolder(part.native());
+    return value && format::FindColumn(draft.columns, value->column) == nullptr;
+  });
+}
+
+// Under any spelling of the folder.
+Result<Files> FilesBelow(const format::Tree& tree, format::PageSource& pages,
+                         const format::Root& draft, PlaceComparer& places,
+                         const std::string& folder) {
+  const size_t value = folder.find('=');
+  const size_t plain = value == folder.npos ? folder.size() : folder.rfind('/', value) + 1;
+  LACUNA_ASSIGN(auto names, format::NamesWithPrefix(tree, pages, folder.substr(0, plain)));
+  std::erase_if(names, [&](const auto& name) { return !places.SpellingOf(folder, name); });
+  LACUNA_ASSIGN(Files files, Present(tree, pages, std::move(names)));
+  // A name may have passed to another column.
+  const auto meant = ColumnsOf(draft, folder, draft.number);
+  const auto agree = [](const auto* a, const auto* b) { return !a || !b || a == b; };
+  std::erase_if(files, [&](const auto& file) {
+    const std::string spelling = places.SpellingOf(folder, file.first).value_or(folder);
+    return spelling != folder &&
+           !std::ranges::equal(meant, ColumnsOf(draft, spelling, file.second.entry.written_at), agree);
+  });
   return files;
 }
 
@@ -47,29 +92,40 @@ Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages, Place
 }  // namespace
 
 Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::PageSource& pages,
-                                             PlaceComparer& places,
+                                             const format::Root& draft, PlaceComparer& places,
                                              std::span<const std::string> asked) {
   std::set<std::string> removed;
   std::set<std::string> holders;
   std::vector<std::string> matched;
+  std::map<std::string, std::string> in_doubt;  // by name, the folder that may mean it
   for (const std::string& folder : asked) {
-    std::vector<std::string> names;
+    Files files;
     if (folder.ends_with('/')) {
-      const size_t value = folder.find('=');
-      const size_t plain = value == folder.npos ? folder.size() : folder.rfind('/', value) + 1;
-      LACUNA_ASSIGN(names, format::NamesWithPrefix(tree, pages, folder.substr(0, plain)));
-      std::erase_if(names, [&](const auto& name) { return !places.SpellingOf(folder, name); });
+      LACUNA_ASSIGN(files, FilesBelow(tree, pages, draft, places, folder));
     }
-    LACUNA_ASSIGN(const auto files, Present(tree, pages, std::move(names)));
+    const auto is_spelt_so = [&](const auto& file) { return file.first.starts_with(folder); };
+    const bool some_are_spelt_so = std::ranges::any_of(files, is_spelt_so);
     for (const auto& [name, file] : files) {
-      removed.insert(name);
-      holders.insert(file.entry.name);
+      if (name.starts_with(folder) || !some_are_spelt_so) {
+        removed.insert(name);
+        holders.insert(file.entry.name);
+      } else if (HasFormerName(draft, places.SpellingOf(folder, name).value_or(folder)) &&
+                 !HasFormerName(draft, folder)) {
+        in_doubt.emplace(name, folder);
+      }
     }
     if (files.empty()) {
       removed.insert(folder);
     } else {
       matched.push_back(folder);
     }
+  }
+  for (const auto& [name, folder] : in_doubt) {
+    if (removed.contains(name)) continue;
+    return Fail(Code::kConflict, Reason::kRowsInDoubt,
+                "{} also has files from before its column was renamed; add --remove {} to take "
+                "those too, or name the files that are to leave",
+                Printable(folder), Printable(places.SpellingOf(folder, name).value_or(folder)));
   }
   holders.insert(removed.begin(), removed.end());
   for (const std::string& folder : matched)

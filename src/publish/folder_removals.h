@@ -7,15 +7,17 @@
 #include <vector>
 
 #include "base/result.h"
+#include "format/root.h"
 #include "format/tree/tree.h"
 #include "publish/places.h"
 
 namespace lacuna::publish {
 
-// The names that `asked` removes. One that matches nothing stands for itself. Fails with kConflict
-// if a file that would stay has a removed folder's values, though its name has no such folders.
+// The names that `asked` removes. A folder stands for the files that spell it so, or if there are
+// none, for those that spell it otherwise. One that matches nothing stands for itself. Fails with
+// kConflict if a file that would stay may be meant too. `draft` is that of the next version.
 Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::PageSource& pages,
-                                             PlaceComparer& places,
+                                             const format::Root& draft, PlaceComparer& places,
                                              std::span<const std::string> asked);
 
 // The folders among `asked`, and their other spellings among `removed`.

@@ -529,7 +529,7 @@ Status Publication::ResolveRemovals() {
   const format::Tree& tree =
       own_.based_on && change_.based_on ? change_.based_on->tree : start_.tree;
   PlaceComparer places(start_.columns, change_.columns.rename);
-  LACUNA_ASSIGN(auto expanded, ExpandRemovals(tree, table_, places, request_.remove));
+  LACUNA_ASSIGN(auto expanded, ExpandRemovals(tree, table_, start_, places, request_.remove));
   removed_.merge(expanded);
   const std::vector<std::string> names(removed_.begin(), removed_.end());
   LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, names));

@@ -57,6 +57,13 @@ Error MayBeWantedBack(const Twin& twin) {
               twin.emptied || !twin.successor.empty() ? " and add --allow-duplicates" : "");
 }
 
+Error HasRemovedRows(const Twin& twin) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "an export merged '{}' into it, which --remove took out of the table; to take those "
+              "rows back with the others, name the file itself",
+              twin.name);
+}
+
 Error MayBePartlyThere(const Twin& twin) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "it has the same bytes as '{}', which was rewritten or exported. The table "
@@ -306,6 +313,11 @@ class Sifter {
     LACUNA_ASSIGN(const auto held, exports_.Find(file, place));
     if (held && held->is_whole) return LeaveOutExported(file, held->name);
     if (held) return Refuse(file, HasRowsOfExport(held->name));
+    if (file.from_folder && leaving_.empty()) {
+      LACUNA_ASSIGN(const auto removed, exports_.FindRemoved(file, place));
+      if (removed && removed->is_whole) return KeepOut(file, removed->twin);
+      if (removed) return Refuse(file, HasRemovedRows(removed->twin));
+    }
     LACUNA_ASSIGN(const auto holder, FindUntoldHolder(table_, root_, contents_, file));
     if (holder) return Refuse(file, MayBeMergedInto(*holder));
     LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(file.entry.name));

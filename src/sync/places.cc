@@ -12,10 +12,10 @@ namespace lacuna::sync {
 namespace {
 
 // For each file, the name under which the table may have its rows.
-std::vector<std::string> FormerNames(const Difference& difference, bool by_stem,
+std::vector<std::string> FormerNames(const Difference& difference, bool is_lake,
                                      const publish::Change& change) {
   std::map<std::string, std::string, std::less<>> leaving;  // by stem
-  if (by_stem) {
+  if (is_lake) {
     for (const auto& [name, id] : difference.Unwanted()) leaving.emplace(StemOf(name), name);
   }
   std::vector<std::string> names;
@@ -61,11 +61,11 @@ Result<std::map<std::string, Holder>> FindHolders(
 }  // namespace
 
 Status KeepPlaces(publish::Table& table, const format::Tree& tree, const Difference& difference,
-                  bool by_stem, publish::Change& change) {
-  const std::vector<std::string> names = FormerNames(difference, by_stem, change);
+                  bool is_lake, publish::Change& change) {
+  const std::vector<std::string> names = FormerNames(difference, is_lake, change);
   LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, names));
   LACUNA_ASSIGN(auto holders, FindHolders(table, tree, found));
-  // New files keep their turn among the others.
+  // A folder's new files keep their turn among the others, since its names are in order.
   std::vector<size_t> turns;
   std::multimap<std::pair<uint64_t, size_t>, publish::StagedFile> again;
   for (size_t i = 0; i < names.size(); ++i) {
@@ -78,6 +78,12 @@ Status KeepPlaces(publish::Table& table, const format::Tree& tree, const Differe
   }
   auto turn = turns.begin();
   for (auto& [place, file] : again) change.files[*turn++] = std::move(file);
+  // A lake's names are drawn at random.
+  if (is_lake) {
+    std::ranges::stable_partition(change.files, [&](const publish::StagedFile& file) {
+      return change.predecessors.contains(file.entry.name);
+    });
+  }
   return {};
 }
 

@@ -6,9 +6,9 @@
 namespace lacuna::sync {
 
 // Call after Difference::Complete. Names the leaving file whose place each such file takes, and
-// puts those files in the order that their rows had, which need not be the source's. With
-// `by_stem`, a file that has lost or regained rows under another name counts as read again.
+// puts those files in the order that their rows had, which need not be the source's. In a
+// lake, a file that has lost or regained rows under another name counts as read again.
 Status KeepPlaces(publish::Table& table, const format::Tree& tree, const Difference& difference,
-                  bool by_stem, publish::Change& change);
+                  bool is_lake, publish::Change& change);
 
 }  // namespace lacuna::sync

@@ -245,8 +245,8 @@ class Attempt {
       change.replace_all = true;
       change.removals.clear();
     }
-    // Another source's files are in its order.
-    if (!options_.take_over || some_stay)
+    // Another source's files are in its order, and so are those of a folder that is all new.
+    if (some_stay || (!options_.take_over && (lineage || difference_.CountEqual() > 0)))
       LACUNA_TRY(KeepPlaces(table_, root_.tree, difference_, lineage.has_value(), change));
     return NoteRewrites(change);
   }

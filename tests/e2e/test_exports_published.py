@@ -275,3 +275,21 @@ def test_the_inputs_of_a_wide_rewrite_are_shared_out_among_its_exports(cluster, 
     for folder in (out, lake):
         cluster.publish(f"{table}2", folder)
         assert values(cluster, f"{table}2") == values(cluster, table)
+
+
+@pytest.mark.parametrize("merges", [False, True])
+def test_a_file_that_was_removed_from_a_copy_stays_out_when_it_is_written_again(cluster, table, tmp_path, merges):
+    copy = f"{table}_copy"
+    cluster.publish(table, *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2)))
+    cluster.run("export", table, tmp_path / "first")
+    cluster.publish(copy, tmp_path / "first")
+    cluster.publish(copy, "--remove=1.parquet", *["--remove=2.parquet"] * merges)
+    if merges:
+        cluster.run("compact", table)
+    cluster.publish(table, write(tmp_path / "3.parquet", x=[3], added=[0]))
+    cluster.run("export", table, tmp_path / "second")
+    if merges:
+        assert "--remove took out" in refusal(cluster, "publish", copy, tmp_path / "second")
+    else:
+        cluster.publish(copy, tmp_path / "second")
+    assert values(cluster, copy) == ([] if merges else [2, 3])

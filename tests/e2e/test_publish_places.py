@@ -62,9 +62,9 @@ def test_numbers_differ_by_their_zeros_as_their_column_becomes_text(cluster, tab
     assert cluster.host.rows(f"SELECT k FROM {table}") == [["7"], ["007"]]
 
 
-@pytest.mark.parametrize("folder", ["day=2/", "dt=2/", "day=02/"])
-@pytest.mark.parametrize("overwrites", [False, True])
-def test_a_folder_is_removed_under_all_its_names(cluster, table, tmp_path, folder, overwrites):
+@pytest.fixture
+def renamed(cluster, table, tmp_path):
+    """Days 1 and 2 came as `dt`, and then more of day 2 and day 20 as `day`."""
     for day in (1, 2):
         write(tmp_path / f"dt={day}/a.parquet", x=[day])
     cluster.publish(table, tmp_path)
@@ -74,10 +74,31 @@ def test_a_folder_is_removed_under_all_its_names(cluster, table, tmp_path, folde
     write(tmp_path / "day=2/b.parquet", x=[22])
     write(tmp_path / "day=20/b.parquet", x=[20])
     cluster.publish(table, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "folder, left", [("day=1/", [2, 20, 22]), ("day=02/", [1, 20]), ("dt=2/", [1, 20, 22])]
+)
+def test_a_folder_is_removed_as_it_is_spelt_or_else_by_its_meaning(cluster, table, renamed, folder, left):
+    cluster.publish(table, "--remove", folder)
+    assert values(cluster, table) == left
+
+
+def test_an_overwritten_folder_keeps_no_files_of_its_former_name(cluster, table, renamed, tmp_path):
     shutil.rmtree(tmp_path / "day=2")
     write(tmp_path / "day=2/c.parquet", x=[200])
-    cluster.publish(table, *[tmp_path] * overwrites, "--remove", folder)
-    assert values(cluster, table) == [1, 20] + [200] * overwrites
+    assert "--remove dt=2/" in refusal(cluster, "publish", table, tmp_path, "--remove=day=2/")
+    cluster.publish(table, tmp_path, "--remove=day=2/", "--remove=dt=2/")
+    assert values(cluster, table) == [1, 20, 200]
+
+
+def test_a_removed_folder_takes_no_file_of_the_column_that_has_its_old_name(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "a/date=3/a.parquet", x=[1]).parents[1])
+    cluster.publish(table, "--rename-column=date=loaded")
+    later = write(tmp_path / "b/date=3/b.parquet", x=[2], loaded=[7]).parents[1]
+    cluster.publish(table, later, "--add-column=date")
+    cluster.publish(table, "--remove=loaded=3/")
+    assert values(cluster, table) == [2]
 
 
 def test_a_folder_does_not_leave_without_its_file_that_came_by_itself(cluster, table, tmp_path):

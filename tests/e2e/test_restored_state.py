@@ -257,7 +257,7 @@ def test_other_origins_have_a_long_history_before_the_catalog_names_it(make_clus
         member.kill()
         member.argv.append("--quota-backend-bytes=4000000")
     start_all(cluster.catalogs)
-    other = Committer(cluster).commit("other")
+    other = Committer(cluster, patience_s=30).commit("other")
     etcd = OriginConnection(cluster.catalogs[0], tls_context(cluster.origin.config))
     junk = {"key": "anVuaw==", "value": "eHh4" * 60_000}
     wait_until(lambda: "space exceeded" in str(etcd.post("/v3/kv/put", **junk)), "the alarm")

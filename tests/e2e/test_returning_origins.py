@@ -111,7 +111,7 @@ def test_more_commits_than_etcd_keeps_return(cluster, tmp_path):
     tokens = []
 
     def change():
-        committer = Committer(cluster)
+        committer = Committer(cluster, patience_s=30)
         tokens.extend(committer.commit("long") for _ in range(70))
 
     _, come_back = lose(cluster, tmp_path, change)

@@ -30,6 +30,7 @@ struct SqlArguments {
 
   void AddOptions(CLI::App& command) {
     command.add_option("SQL", sql, "One read-only statement, or - to read it from standard input")
+        ->type_name(std::string("TEXT") + kOrEmpty)  // The host refuses it as bad SQL.
         ->required();
     command
         .add_option(
