@@ -12,7 +12,6 @@ from harness.node import Node
 from harness.tier import OriginConnection, tls_context
 
 
-
 def _varint(number: int) -> bytes:
     return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + _varint(number >> 7)
 

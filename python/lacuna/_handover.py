@@ -159,8 +159,6 @@ def _wrap(owner: type, name: str, wrapper: Function) -> None:
 def install() -> None:
     """It may be called again, and then finds the libraries that have been imported since."""
     with _held.changing:
-        _wrap(multiprocessing.process.BaseProcess, "start", _start_process)
-        _wrap(threading.Thread, "start", _start_thread)
         _wrap(subprocess.Popen, "__init__", _start_program)
         # joblib hands out its later tasks from callbacks.
         _wrap(concurrent.futures.Future, "add_done_callback", _submit)
@@ -171,6 +169,8 @@ def install() -> None:
 
 
 # Now, since a program may keep `pool.map` in a variable long before it opens a snapshot.
+_wrap(threading.Thread, "start", _start_thread)
+_wrap(multiprocessing.process.BaseProcess, "start", _start_process)
 _wrap(concurrent.futures.ThreadPoolExecutor, "submit", _submit)
 _wrap(concurrent.futures.ProcessPoolExecutor, "submit", _submit)
 for _name in _POOL_METHODS:

@@ -55,8 +55,8 @@ std::string RespellArrows(std::string sql) {
       continue;
     const bool is_distance = words[i - 1].Is("<") && Touch(words[i - 1], words[i]);
     const bool is_double = i + 2 < words.size() && words[i + 2].Is(">");
-    const bool is_lambda = !is_double && !brackets.empty() &&
-                           EndsWithParameters(Words(words).first(i), brackets);
+    const bool is_lambda =
+        !is_double && !brackets.empty() && EndsWithParameters(Words(words).first(i), brackets);
     if (!is_distance && !is_lambda) sql[words[i].text.data() - sql.data()] = '*';
   }
   return sql;

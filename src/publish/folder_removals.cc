@@ -61,7 +61,8 @@ Result<Files> FilesBelow(const format::Tree& tree, format::PageSource& pages,
   std::erase_if(files, [&](const auto& file) {
     const std::string spelling = places.SpellingOf(folder, file.first).value_or(folder);
     return spelling != folder &&
-           !std::ranges::equal(meant, ColumnsOf(draft, spelling, file.second.entry.written_at), agree);
+           !std::ranges::equal(meant, ColumnsOf(draft, spelling, file.second.entry.written_at),
+                               agree);
   });
   return files;
 }

@@ -46,6 +46,10 @@ CASES = {
         (f"SELECT range FROM range(5000) WHERE range % 2 = 1 AND {form.format('nullif(range, 2049)')} BETWEEN {form.format(2047)} AND {form.format(2051)}", ["2047", "2051"])
         for form in ("[{}]", "({}, 'a')")
     ],
+    "quantile-rank": [
+        ("SELECT unnest(quantile_disc(range, [0.07, 0.5, 0, 1]::DOUBLE[])) FROM range(1, 101)", ["8", "50", "1", "100"]),
+        ("SELECT quantile_disc(range, 0.07) FROM range(1, 101)", ["7"]),
+    ],
     "bit-order": [("SELECT v::BIT AS b FROM unnest(['1', '00', '0', '10101010']) t(v) ORDER BY b", ["0", "00", "1", "10101010"])],
     "cast-decimal-to-float": [
         ("SELECT count(*) FROM range(1, 3000) WHERE (range / 7)::TEXT::DECIMAL(38, 20)::DOUBLE <> range / 7", ["0"]),

@@ -278,7 +278,9 @@ def test_the_inputs_of_a_wide_rewrite_are_shared_out_among_its_exports(cluster, 
 
 
 @pytest.mark.parametrize("merges", [False, True])
-def test_a_file_that_was_removed_from_a_copy_stays_out_when_it_is_written_again(cluster, table, tmp_path, merges):
+def test_a_file_that_was_removed_from_a_copy_stays_out_when_it_is_written_again(
+    cluster, table, tmp_path, merges
+):
     copy = f"{table}_copy"
     cluster.publish(table, *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2)))
     cluster.run("export", table, tmp_path / "first")

@@ -79,7 +79,9 @@ def renamed(cluster, table, tmp_path):
 @pytest.mark.parametrize(
     "folder, left", [("day=1/", [2, 20, 22]), ("day=02/", [1, 20]), ("dt=2/", [1, 20, 22])]
 )
-def test_a_folder_is_removed_as_it_is_spelt_or_else_by_its_meaning(cluster, table, renamed, folder, left):
+def test_a_folder_is_removed_as_it_is_spelt_or_else_by_its_meaning(
+    cluster, table, renamed, folder, left
+):
     cluster.publish(table, "--remove", folder)
     assert values(cluster, table) == left
 
@@ -92,7 +94,9 @@ def test_an_overwritten_folder_keeps_no_files_of_its_former_name(cluster, table,
     assert values(cluster, table) == [1, 20, 200]
 
 
-def test_a_removed_folder_takes_no_file_of_the_column_that_has_its_old_name(cluster, table, tmp_path):
+def test_a_removed_folder_takes_no_file_of_the_column_that_has_its_old_name(
+    cluster, table, tmp_path
+):
     cluster.publish(table, write(tmp_path / "a/date=3/a.parquet", x=[1]).parents[1])
     cluster.publish(table, "--rename-column=date=loaded")
     later = write(tmp_path / "b/date=3/b.parquet", x=[2], loaded=[7]).parents[1]

@@ -110,8 +110,9 @@ import multiprocessing, lacuna
 context = multiprocessing.get_context("forkserver")
 early, late = (context.Process(target=exec, args=[{ask!r}]) for _ in range(2))
 early.start(), early.join()
+start = late.start
 with lacuna.connect({str(config)!r}).snapshot("t", at="t@1"):
-    late.start(), late.join()
+    start(), late.join()
 """
     environment = {"PYTHONPATH": str(ROOT / "python")}
     assert subprocess.check_output([sys.executable, "-c", program], env=environment) == b"3\n1\n"

@@ -345,7 +345,8 @@ void RegisterDialect(duck::DatabaseInstance& database) {
 
 void Translate(duck::ClientContext& context, duck::SQLStatement& statement, const std::string& sql,
                const Parameters& parameters) {
-  if (QueryOf(statement) != nullptr) Translation(context, statement, sql, parameters, Values::kReal).Finish();
+  if (QueryOf(statement) != nullptr)
+    Translation(context, statement, sql, parameters, Values::kReal).Finish();
 }
 
 Description Describe(duck::ClientContext& context, duck::SQLStatement& statement,

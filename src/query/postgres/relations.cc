@@ -136,7 +136,9 @@ std::string Relations::NameFor(duck::TableRef& table) {
   // The engine gives a table macro no name, and it can't be told from a function until it is bound.
   if (table.alias.empty() && table.type == TableReferenceType::TABLE_FUNCTION) {
     const std::string function = NameInQuery(table);
-    table.alias = functions_named_.insert(function).second ? function : std::format("__from_{}", ++names_given_);
+    table.alias = functions_named_.insert(function).second
+                      ? function
+                      : std::format("__from_{}", ++names_given_);
   }
   if (NameInQuery(table).empty()) table.alias = std::format("__from_{}", ++names_given_);
   return NameInQuery(table);
