@@ -19,5 +19,10 @@ must count the two as one.
 **What failed.** The first fix put each interval's fields right behind its length, inside the key. That sorted single
 intervals well, but let the fields decide before the next member of a struct.
 
-**Cost.** Those functions copy each key once more, and keep four more bytes with it. An interval's sort key is back to
+**What the fix broke.** A value key first ended in four bytes of size. That made the key of an 8-byte value too long to
+lie in an aggregate's state, which a host keeps as plain bytes for reuse. So `arg_min` of a nanosecond time read freed
+memory, and the differential test failed in some runs. The size now takes one byte:
+`test_a_kept_partial_holds_the_value_of_arg_min_itself`.
+
+**Cost.** Those functions copy each key once more, and keep one more byte with it. An interval's sort key is back to
 16 bytes.

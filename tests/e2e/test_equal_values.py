@@ -1,7 +1,8 @@
 """1 month equals 30 days, and 0.0 equals -0.0. They count as one, but neither may replace the other."""
 
+import pyarrow as pa
 import pytest
-from sql_support import ask, rows_of
+from sql_support import ask, publish_rows, rows_of
 
 DAY = "DATE '2027-01-05'"
 # Two equal values, an expression of {v} that tells them apart, and its text for each.
@@ -109,3 +110,24 @@ def test_a_nested_zero_keeps_its_sign(shared_cluster):
 def test_a_correlated_subquery_draws_for_each_outer_row(shared_cluster):
     sql = "SELECT count(DISTINCT (SELECT random() + k)) FROM (SELECT range % 2 AS k FROM range(50))"
     assert rows_of(ask(shared_cluster.host, sql)) == [[50]]
+
+
+@pytest.mark.parametrize("size", [254, 255, 256, 3000])
+def test_a_long_list_of_zeros_keeps_its_signs(shared_cluster, size):
+    lists = (
+        f"SELECT [if((i + n) % 2 = 0, 0e0, -0e0) FOR i IN range({size})] AS v FROM range(2) r(n)"
+    )
+    sql = f"SELECT list_unique(list(v)), first(v)::VARCHAR = first(v::VARCHAR) FROM ({lists})"
+    assert rows_of(ask(shared_cluster.host, sql)) == [[1, True]]
+
+
+def test_a_kept_partial_holds_the_value_of_arg_min_itself(cluster, tmp_path):
+    """A key that is too long for the state would be kept as a pointer."""
+    for day in range(4):
+        ids = range(day * 100_000, (day + 1) * 100_000)
+        table = pa.table({"id": ids, "ns": pa.array(ids, pa.timestamp("ns", "UTC"))})
+        publish_rows(cluster, tmp_path, "t", table, row_group_size=20_000)
+        sql = "SELECT count(*), arg_min(ns, id), arg_max(ns, id) FROM t WHERE id % 7 <> 0"
+        kept = [n for n in range(ids.stop) if n % 7]
+        assert rows_of(ask(cluster.host, sql)) == [[len(kept), 1, kept[-1]]]
+        cluster.host.restart()
