@@ -12,7 +12,9 @@ watched its publish from the start. A root with no lease at all stops an expiry'
 
 **What failed on the way.** A first version kept the whole table, and a second tester showed that one dropped for good
 was then never freed. The next looked only at the origin's own disk, so in a tier of five the two origins without the
-root freed their copies. It also forgot that a lease was from before a restart once another origin's lease extended it.
+root freed their copies. It also forgot that a lease was from before a restart once another origin's lease extended it. A third
+tester showed that the roots of a longer history which an operator had rejected stopped all freeing, so their numbers are
+now passed over.
 
 **Tests.** The three tests of lost commits in tests/e2e/test_tier_collection.py.
 

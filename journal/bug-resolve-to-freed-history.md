@@ -7,7 +7,8 @@ could be read.
 **Cause.** A verdict looked only at records.
 
 **Fix.** It is refused if no member has some blob of the chosen head, while another head is whole and may be chosen. If none
-is, the table must still be able to go on.
+is, the table must still be able to go on. We first refused this without an expiry too, and a test showed that the files may
+then be on a forgotten origin that will return.
 
 **Test.** `test_a_history_that_has_lost_files_is_not_chosen_over_a_whole_one` in tests/e2e/test_returning_origins.py.
 

@@ -11,4 +11,4 @@ for good no longer binds the choice.
 
 **Test.** `test_the_side_without_a_table_that_a_disputed_commit_made_can_be_chosen` in tests/e2e/test_returning_origins.py.
 
-**Limit.** The rejected version's files stay on the origins until a table of that name has passed it and expired a version.
+**Limit.** The rejected version's files stay on the origins until a table of that name has expired a version.

@@ -217,9 +217,10 @@ def test_a_history_that_has_lost_files_is_not_chosen_over_a_whole_one(
     before = files()
     later = replace(cluster, tmp_path, 7)
     cluster.run("tag", "old", "--remove")
+    cluster.run("expire", "t", *EXPIRE, 1)
     # Of three, the absent origin would have every file. In a larger tier it does not.
     for path in early | (set() if other_is_whole else files() - before):
-        path.unlink()
+        path.unlink(missing_ok=True)
     come_back()
     wait_until(lambda: stopped(cluster, "t"), "the table to stop")
     cluster.run("cluster", "retire", "--undo", absent.address)
@@ -233,3 +234,18 @@ def test_a_history_that_has_lost_files_is_not_chosen_over_a_whole_one(
         assert values(cluster, "t") == [7]
     else:
         wait_for_head(cluster, *lost)
+
+
+def test_a_longer_history_that_was_rejected_holds_up_no_freeing(cluster, tmp_path):
+    absent, come_back = lose(
+        cluster, tmp_path, lambda: [replace(cluster, tmp_path, value) for value in (6, 7, 8)]
+    )
+    later = replace(cluster, tmp_path, 9)
+    come_back()
+    wait_until(lambda: stopped(cluster, "t"), "the table to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    cluster.run("cluster", "resolve", later)
+    cluster.run("tag", "old", "--remove")
+    cluster.run("drop", "t", "--grace=0")
+    folders = [origin.data / "blobs/t" for origin in cluster.origins]
+    wait_until(lambda: not any(any(each.glob("*.file")) for each in folders), "the files to go")

@@ -287,7 +287,11 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep,
   LACUNA_ASSIGN(TableState state, ChooseHistory(ours, holders, keep));
   LACUNA_TRY(CheckChosenAlike(ledger_, ours, holders, state.tip()));
   format::Token head{keep.table, state.head, state.root};
-  if (state.head > 0 && !state.retention.Freed(state.head) && !is_whole(head)) {
+  // Files that nobody has freed may yet return with an origin that was forgotten.
+  const bool some_freed = std::ranges::any_of(holders, [&](const Holder& holder) {
+    return holder.state.tip() != state.tip() && holder.state.retention.expired_below > 0;
+  });
+  if (some_freed && state.head > 0 && !state.retention.Freed(state.head) && !is_whole(head)) {
     for (const auto& [holder, tip] : ours.state().rivals) {
       const format::Token other{keep.table, tip.number, tip.root};
       if (tip.number == 0 || !CheckChosenAlike(ledger_, ours, holders, tip) || !is_whole(other)) {

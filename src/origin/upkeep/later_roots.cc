@@ -20,6 +20,13 @@ struct LaterRootsRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaterRootsRequest, table)
 
+// A verdict for a shorter history leaves roots beyond the head, which are not lost.
+bool WasRejected(const TableState& state, uint64_t number) {
+  return state.rejected && std::ranges::any_of(*state.rejected, [&](const Branch& branch) {
+           return number >= branch.first.number && number <= branch.last.number;
+         });
+}
+
 Result<LaterRoots> OnThisDisk(Core& core, const std::string& table, const BlobSet& needed) {
   // A publish takes its lease, stores its root, moves the head and loses its lease. Read in this
   // order, its root is never seen with neither the lease nor the head.
@@ -43,6 +50,7 @@ Result<LaterRoots> OnThisDisk(Core& core, const std::string& table, const BlobSe
     if (leased && is_gone && root->number == state.head + 1 && !format::FollowsADrop(*root)) {
       continue;
     }
+    if (!leased && WasRejected(state, root->number)) continue;
     later.roots.push_back({blob.id.digest, root->number, leased});
   }
   return later;
