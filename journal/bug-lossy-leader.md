@@ -1,7 +1,7 @@
 # Open: latest queries are refused while etcd's leader has a lossy link
 
 **Found.** The history checker, with `make torture ARGS="--seed 94001 --hosts 10 --far-hosts 5 --seconds 240"`. The seed does
-not fix which member leads, and that run can pass.
+not fix which member leads. Of two later runs one passed, and one had a single refusal, again during such a fault.
 
 **Shown.** With 30% of the leader's packets dropped each way for 9 seconds, on a busy machine, the slowest query took 1.6 to
 5 seconds in ten rounds, and one round had two refusals. In that round etcd's own log has reads that waited 3.8 seconds,
