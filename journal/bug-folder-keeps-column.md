@@ -20,3 +20,9 @@ later change but a compaction, or a record without it, has the next sync look ag
 its type, and otherwise about two. It reads all of them when a column changes, and each time if only files in the middle
 of the table explain a type. A footer does not say whether floats are whole, so a `DOUBLE` stays while floats do. A
 column that the command renames stays, or a job with that option would fail from then on.
+
+**What the fix broke.** A second independent tester (a model) showed that a file like one that had left was then
+refused at every run. A column from folders is now inferred in both directions. The table remembers the columns and
+fields that have left, so one that returns is no possible rename. And whole floats no longer turn integers into floats,
+though a new table of them would have floats: `test_a_file_like_one_that_left_is_taken_again`. A sync that only adds
+files now lists the table's entries too.

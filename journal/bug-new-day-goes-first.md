@@ -5,11 +5,17 @@ later, or with one time in the future.
 
 **Cause.** Only a file with the table's very latest time could be a new day.
 
-**Fix.** A file is also a new day if it does not start as the removed rows do, goes on for longer after them than they
-lasted, and another file starts in that time.
+**Fix.** A file is also a new day if it starts after the removed rows do, goes on for longer after them than they
+lasted, and another file lies wholly in that time. Our first rule took any other first time, and any file that started
+in that time. A second tester showed that it sent the whole hour to the end when it replaced one that was cut short.
 
 **Test.** `test_a_new_day_with_a_late_row_goes_last_beside_later_rows` and
 `test_a_correction_that_lasts_longer_stays_in_place`, in tests/e2e/test_corrections.py.
 
-**Cost and limits.** Such a command lists the table's files. A late row at the very first instant of the removed file
+**Cost and limits.** Such a command lists the table's files. A late row at or before the start of the removed file
 still makes a correction of it, unless the file is the latest: a correction with one stray time has the same bounds.
+
+Since 0.2.0, every new day also went first if the table's first timestamp was an expiry. A file that reaches the table's
+latest in that column is now new if it wholly follows the table in another timestamp, date or partition column:
+`test_a_new_day_goes_last_though_the_first_timestamp_is_an_expiry`. A new day that lacks the table's latest expiry
+still takes the old day's place, since it has the bounds of a correction with a later time of loading.

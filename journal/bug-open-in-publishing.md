@@ -11,3 +11,5 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | A folder's publish mends only damage that the origin has met | Finding it means reading the whole table at each hourly run. Naming the file mends it. |
 | The files of a staged list, or of a folder's publish with no news, outlast a drop or an expiry by `staging_grace` | No commit ends their leases. That needs a call by which a publisher ends another process's stage, and was not tried. Letting the sweep pass over them would free what a waiting list needs. |
 | `--sort-by` refuses the Parquet project's `repeated_no_annotation.parquet` as `unreadable` | The cause was not looked for. No other of those test files is refused only when sorted. |
+| A window that rolls over a file which was corrected under its name, and which the folder still has, keeps it with a note | It is [the same command](bug-removed-file-stays.md) as that correction run again, or a job that replaces a growing file. |
+| A new day takes the old one's place if the table's first timestamp is an expiry, and the day lacks the latest one | It has [the bounds of a correction](bug-new-day-goes-first.md) with a later time of loading. |

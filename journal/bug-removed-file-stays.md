@@ -8,8 +8,9 @@ folder.
 input came back when its output left, unless a new file was near it and the command had no `--based-on`.
 
 **Fix.** Beside a new file both are refused as `rows_in_doubt`, unless the rows of a rewrite add up. Leaving the file
-out would have lost a day whenever a correction was run again. It still goes back in if that changes it, as when it gets
-deleted rows back, or if it had itself replaced a file of its name, as a growing file does at each run.
+out would have lost a day whenever a correction was run again. It goes back in, with a note, if the command gives
+it another order or encoding, or if it had itself replaced a file of its name, as a growing file does at each run. At
+first any change to the stored file was cause enough, and a second tester got erased rows back that way.
 
 **Test.** The tests from `test_a_removed_file_that_the_folder_still_has_does_not_stay_unseen` on, in
 tests/e2e/test_removed_files.py.

@@ -75,7 +75,7 @@ Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& ro
     schema.Declare(*change.declared_columns);
   } else if (change.replace_all && !files.empty()) {
     schema.Clear(change.columns);
-  } else if (change.refit_columns) {
+  } else if (change.refit_columns || (change.operation == kSyncOperation && !files.empty())) {
     LACUNA_ASSIGN(const std::span<format::FileEntry> others, staying.List());
     LACUNA_TRY(schema.Refit([&] { return RefitColumns(table, root, change, files, others); }));
   }

@@ -59,7 +59,7 @@ struct Change {
 
   // For a sync.
   std::optional<std::vector<DeclaredColumn>> declared_columns;
-  bool refit_columns = false;                      // see refit.h
+  bool refit_columns = false;                      // not only those from folders: see refit.h
   std::map<std::string, std::string> index_notes;  // written only if a version is made
   // By the name of a new file: the leaving one that it is known to be another state of.
   std::map<std::string, std::string> predecessors;

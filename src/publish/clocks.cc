@@ -51,8 +51,15 @@ Result<Clocks> Clocks::Of(Table& table, const format::Root& head,
   Clocks clocks(table, head);
   LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table, clocks.basis_, leaving));
   std::ranges::transform(extents, std::back_inserter(clocks.leaving_), File::Of);
-  for (const FileEntry& entry : entries)
+  const BoundsIndex whole(head.tree.summary);
+  for (const FileEntry& entry : entries) {
+    const auto follows = [&](const format::Column& column) {
+      return (column.partition || column.type == "DATE" || column.type.starts_with("TIMESTAMP")) &&
+             IsBelow(whole.Of(column).max, entry.BoundsOf(column).min);
+    };
     clocks.entries_.push_back(File::Of(ExtentOf(entry, clocks.basis_)));
+    clocks.entries_.back().follows_table = std::ranges::any_of(head.columns, follows);
+  }
   return clocks;
 }
 
@@ -66,6 +73,8 @@ int Clocks::Fit(size_t entry, size_t old) const {
     const bool overlaps = ours->Overlaps(*theirs);
     const bool latest = ours->max >= all.max;
     if ((latest && !overlaps) || (IsShared(old) && ours->max > all.max)) return 0;
+    // The first timestamp may be an expiry, which is the table's latest in every day.
+    if (latest && entries_[entry].follows_table) return 0;
     // A column that is no clock has much the same range in every file.
     const bool narrow = certain_ || 2 * (ours->max - ours->min) <= all.max - all.min;
     if (!overlaps || !narrow) continue;
@@ -115,12 +124,12 @@ Result<bool> Clocks::IsNewDay(size_t entry) {
     const std::optional<Span> each = TimeOf(file);
     if (fresh && each && fresh->Overlaps(*each)) old = each->With(old.value_or(*each));
   }
-  if (!fresh || !old || fresh->min == old->min || fresh->max - old->max <= old->max - old->min)
+  if (!fresh || !old || fresh->min <= old->min || fresh->max - old->max <= old->max - old->min)
     return false;
   LACUNA_ASSIGN(const std::span<const FileEntry> files, Files());
   return std::ranges::any_of(files, [&](const FileEntry& file) {
     const std::optional<Span> other = Span::Of(file.BoundsOf(basis_.columns.front()));
-    return other && other->min > old->max && other->min <= fresh->max;
+    return other && other->min > old->max && other->max < fresh->max;
   });
 }
 

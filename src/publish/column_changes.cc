@@ -5,6 +5,7 @@
 
 #include "publish/columns/drift.h"
 #include "publish/columns/widening.h"
+#include "publish/refit.h"
 
 namespace lacuna::publish {
 namespace {
@@ -40,6 +41,9 @@ Supply KnownColumns(const format::Root& head, const format::Root& draft, const C
     const format::Column* old = format::FindSameColumn(head.columns, column);
     const bool asked = std::ranges::any_of(change.columns.add,
                                            std::bind_front(format::SameColumnName, column.name));
+    for (const std::string& path : PathsIn(column.name, column.type)) {
+      if (HasLeftWithItsFiles(head, path)) known[format::FoldCase(path)] = path;
+    }
     if (old == nullptr && !asked) continue;
     for (const std::string& path : PathsIn(column.name, asked ? column.type : old->type))
       known[format::FoldCase(path)] = path;

@@ -50,8 +50,13 @@ struct Survey {
 
   void Prove(const ColumnValues& given) {
     const bool may_be_integers = given.second && IsFloating(given.type);
-    if (has_values ? HasValues(given.bounds) && !may_be_integers : given.type == column->type)
+    if (may_be_integers && HasValues(given.bounds) &&
+        (RangeOf(column->type) || column->type.starts_with("DECIMAL"))) {
+      proven.Add({column->type});  // Whole floats never turn a column of integers into floats.
+    } else if (has_values ? HasValues(given.bounds) && !may_be_integers
+                          : given.type == column->type) {
       proven.Add(given);
+    }
   }
 
   bool IsSettled() const {
@@ -171,7 +176,21 @@ bool Names(const Change& change, const Column& column) {
   return std::ranges::any_of(change.columns.rename | std::views::values, is_it);
 }
 
+std::string LeftKey(const std::string& path) { return "left_column/" + format::FoldCase(path); }
+
+void NoteLeavingPaths(const Column& before, const Column* after, format::Root& draft) {
+  const auto staying =
+      after == nullptr ? std::vector<std::string>() : PathsIn(after->name, after->type);
+  for (const std::string& path : PathsIn(before.name, before.type)) {
+    if (std::ranges::count(staying, path) == 0) draft.properties[LeftKey(path)] = "true";
+  }
+}
+
 }  // namespace
+
+bool HasLeftWithItsFiles(const format::Root& root, const std::string& path) {
+  return root.properties.contains(LeftKey(path));
+}
 
 Result<std::vector<std::string>> RefitColumns(Table& table, format::Root& draft,
                                               const Change& change,
@@ -183,7 +202,8 @@ Result<std::vector<std::string>> RefitColumns(Table& table, format::Root& draft,
   for (Column& column : draft.columns) surveys.push_back({&column});
   for (const StagedFile* file : arriving) AddArriving(*file, draft.number, surveys);
   for (Survey& survey : surveys) AddEntries(staying, survey);
-  LACUNA_ASSIGN(const std::vector<Survey*> open, Complete(table, surveys, staying));
+  LACUNA_ASSIGN(const std::vector<Survey*> open,
+                Complete(table, change.refit_columns ? surveys : std::span<Survey>(), staying));
   std::vector<std::string> notes;
   std::set<uint32_t> gone;
   for (const Survey* survey : open) {
@@ -200,10 +220,10 @@ Result<std::vector<std::string>> RefitColumns(Table& table, format::Root& draft,
     Column& column = draft.columns[i];
     if (surveys[i].from_folders && surveys[i].arriving.empty())
       LACUNA_TRY(InferFolderType(draft, column, surveys[i].arriving_texts, staying));
+    NoteLeavingPaths(before[i], gone.contains(column.id) ? nullptr : &column, draft);
     if (column.type == before[i].type) continue;
-    notes.push_back(
-        std::format("the column '{}' was {}, and is now {} to suit the files that remain",
-                    column.name, before[i].type, column.type));
+    notes.push_back(std::format("the column '{}' was {}, and is now {} to suit the folder's files",
+                                column.name, before[i].type, column.type));
   }
   std::erase_if(draft.columns, [&](const Column& column) { return gone.contains(column.id); });
   return notes;

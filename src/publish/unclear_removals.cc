@@ -40,7 +40,7 @@ Result<bool> ReplacedItsName(Table& table, const format::FileEntry& file) {
 class Judge {
  public:
   Judge(Table& table, const format::Root& head, const Change& change,
-        std::span<const Removal> removals, const Arrivals& arrivals, Problems& problems)
+        std::span<const Removal> removals, Arrivals& arrivals, Problems& problems)
       : table_(table), head_(head), change_(change), arrivals_(arrivals), problems_(problems) {
     for (const Removal& removal : removals) {
       if (removal.id) leaving_.insert({removal.name, *removal.id});
@@ -65,7 +65,12 @@ class Judge {
                   change_.based_on ? RowsAddUp(table_, head_, inputs, arrivals_.files) : false);
     for (size_t i = 0; i < same.size() && !adds_up; ++i) {
       LACUNA_ASSIGN(const bool meant, IsMeantAgain(*same[i], fresh));
-      if (meant) continue;
+      if (meant) {
+        arrivals_.notes.push_back(
+            std::format("'{}' is removed, and published again from the folder, which still has it",
+                        same[i]->entry.name));
+        continue;
+      }
       problems_.Check(same[i]->source.native(),
                       WouldStay(same[i]->entry.name, fresh.front()->entry.name));
     }
@@ -106,16 +111,16 @@ class Judge {
     LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&file.entry.name, 1}));
     const std::optional<NamedFile>& named = found.front();
     if (!named) return true;
-    if (named->absorbed) return false;
-    // It gets rows back, or is stored in another order or encoding.
-    if (named->entry.id != file.entry.id) return true;
+    if (named->absorbed || named->entry.rows != file.entry.rows) return false;
+    // The command stores it in another order or encoding.
+    if (named->entry.id != file.entry.id && !change_.properties.empty()) return true;
     return ReplacedItsName(table_, named->entry);
   }
 
   Table& table_;
   const format::Root& head_;
   const Change& change_;
-  const Arrivals& arrivals_;
+  Arrivals& arrivals_;
   Problems& problems_;
   std::set<Published> leaving_;
 };
@@ -123,7 +128,7 @@ class Judge {
 }  // namespace
 
 Status CheckRemovalsAreClear(Table& table, const format::Root& head, const Change& change,
-                             std::span<const Removal> removals, const Arrivals& arrivals,
+                             std::span<const Removal> removals, Arrivals& arrivals,
                              Problems& problems) {
   if (change.replace_all || change.operation == kSyncOperation || !change.delete_where.empty())
     return {};

@@ -13,9 +13,10 @@ namespace lacuna::publish {
 // Adds to `problems`, as rows_in_doubt, each file that was only found in a folder and that
 // - is removed by name and would go straight back in unchanged, beside a new file, or
 // - stays out as a removed one, though it may be meant to replace what the command removes.
+// One of the first kind that has a cause to go back in gets a note in `arrivals` instead.
 // `head` is a draft of the next version. Fails only if metadata can't be read.
 Status CheckRemovalsAreClear(Table& table, const format::Root& head, const Change& change,
-                             std::span<const Removal> removals, const Arrivals& arrivals,
+                             std::span<const Removal> removals, Arrivals& arrivals,
                              Problems& problems);
 
 }  // namespace lacuna::publish

@@ -314,7 +314,7 @@ def test_a_correction_of_a_files_times_stays_in_place(
     assert in_order(cluster, table, "x") == [(x,) for x in order]
 
 
-@pytest.mark.parametrize("late_row", [16, -8])
+@pytest.mark.parametrize("late_row", [10, 16])
 def test_a_new_day_with_a_late_row_goes_last_beside_later_rows(cluster, table, tmp_path, late_row):
     def day(name, first, last):
         return write(tmp_path / f"{name}.parquet", ts=times(first, last), x=[name] * 2)
@@ -325,7 +325,7 @@ def test_a_new_day_with_a_late_row_goes_last_beside_later_rows(cluster, table, t
     assert in_order(cluster, table, "x")[::2] == [("A2",), ("B2",), ("A3",), ("B3",)]
 
 
-@pytest.mark.parametrize("span", [(9, 9.9), (9.1, 11.5), (9.15, 9.9)])
+@pytest.mark.parametrize("span", [(9, 9.9), (9, 10), (9, 11.5), (9.1, 11.5), (9.15, 10)])
 def test_a_correction_that_lasts_longer_stays_in_place(cluster, table, tmp_path, span):
     for x, hours in enumerate([(9.1, 9.2), (10, 10.9), (12, 12.9)]):
         cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
@@ -398,3 +398,16 @@ def test_each_day_of_a_rewrite_stays_in_place(cluster, table, tmp_path, folder, 
     removals = (f"--remove={folder}{day}/" for day in chosen)
     cluster.publish(table, tmp_path / "out", *removals, "--based-on", basis)
     assert in_order(cluster, table, "x")[::2] == [(9,), (10,), (11,)]
+
+
+@pytest.mark.parametrize("command", ["publish", "sync"])
+def test_a_new_day_goes_last_though_the_first_timestamp_is_an_expiry(
+    cluster, table, tmp_path, command
+):
+    for day in range(1, 6):
+        hours = times(24 * day + 9, 24 * day + 17)
+        write(tmp_path / f"{day}.parquet", expiry=times(900, 1800), ts=hours, x=[day] * 2)
+        (tmp_path / f"{day - 3}.parquet").unlink(missing_ok=True)
+        removal = [f"--remove={day - 3}.parquet"] * (day > 3 and command == "publish")
+        cluster.run(command, table, tmp_path, *removal)
+    assert in_order(cluster, table, "x")[::2] == [(3,), (4,), (5,)]

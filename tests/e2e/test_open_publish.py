@@ -97,3 +97,25 @@ def test_a_day_that_left_a_guarded_window_can_come_back(cluster, tmp_path):
 def test_a_file_with_unannotated_lists_can_be_sorted(cluster, parquet_testing):
     file = parquet_testing / "repeated_no_annotation.parquet"
     assert cluster.run("publish", "t", file, "--sort-by=id", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like the file's correction, run again")
+def test_a_corrected_file_leaves_a_window_though_the_folder_has_it(cluster, tmp_path):
+    lake = write(tmp_path / "lake/1.parquet", x=[0]).parent
+    cluster.publish("t", lake)
+    write(lake / "1.parquet", x=[1])
+    cluster.publish("t", lake, "--remove=1.parquet")
+    write(lake / "2.parquet", x=[2])
+    refused = cluster.run("publish", "t", lake, "--remove=1.parquet", check=False).returncode != 0
+    assert refused or cluster.host.rows("FROM t") == [[2]]
+
+
+@pytest.mark.xfail(strict=True, reason="the first timestamp is taken for the time of the rows")
+def test_a_new_day_without_the_latest_expiry_goes_last(cluster, tmp_path):
+    def day(number, month):
+        times = {"expiry": [datetime(2027, month, 1)], "ts": [datetime(2027, 1, number)]}
+        return write(tmp_path / f"{number}.parquet", **times, x=[number])
+
+    cluster.publish("t", day(1, 3), day(2, 4))
+    cluster.publish("t", day(3, 3), "--remove=1.parquet")
+    assert cluster.host.rows("SELECT x FROM t") == [[2], [3]]

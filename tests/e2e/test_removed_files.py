@@ -200,3 +200,19 @@ def test_one_of_two_equal_files_stays_out_of_a_job_that_allows_duplicates(cluste
     assert values(cluster, table) == [1, 2, 2, 3]
     cluster.publish(table, twin, "--allow-duplicates")
     assert values(cluster, table) == [1, 1, 2, 2, 3]
+
+
+@pytest.mark.parametrize("history", ["--delete-where=x = -1", "--sort-by=x", "correction"])
+def test_a_files_history_does_not_keep_it_in_silence(cluster, table, tmp_path, history):
+    cluster.publish(table, write(tmp_path / "1.parquet", x=[1, -1]))
+    job = ("publish", table, tmp_path, "--remove=1.parquet")
+    if history == "correction":
+        write(tmp_path / "1.parquet", x=[1])
+        cluster.run(*job)
+    else:
+        cluster.publish(table, history)
+    write(tmp_path / "2.parquet", x=[2])
+    if history == "correction":
+        assert "published again from the folder" in cluster.run(*job).stderr
+    else:
+        assert "the folder still has that very file" in refusal(cluster, *job)

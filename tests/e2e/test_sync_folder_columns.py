@@ -46,7 +46,6 @@ TYPES = {
     "integer": ([ints(1), ints(7)], [2**40], "x = 7"),
     "double": ([[1], [2**53 - 1]], [1.5], f"x = {2**53 - 1}"),
     "float": ([pa.array([0.1], pa.float32())], [1.5], "x = 0.1::FLOAT"),
-    "gaps": ([[1.0, None], [7.0]], [3], "x = 7"),
     "both": ([pa.array([1], pa.int8()), pa.array([200], pa.uint8())], [2**40], "x > 127"),
     "decimal": ([[Decimal("1.5")], [Decimal("7.5")]], [Decimal("0.125")], "x = 7.5"),
     "nanos": ([[NOON]], pa.array([1], pa.timestamp("ns")), "x = '2027-01-05 12:00'"),
@@ -147,3 +146,30 @@ def test_a_column_that_was_left_behind_goes_at_the_next_sync(lake):
     lake.sync()
     assert columns(lake.cluster, lake.name) == [("x", "INTEGER")]
     assert values(lake.cluster, lake.name) == [1]
+
+
+@pytest.mark.parametrize(
+    ("staying", "name", "first", "again"),
+    [
+        ("day=2027-01-05/2.parquet", "day=unknown/{}.parquet", {}, {}),
+        ("2.parquet", "{}.parquet", {"a": [1]}, {"a": [1], "b": None}),
+        ("2.parquet", "{}.parquet", {"s": [{"p": 1, "q": 1}]}, {"s": [{"q": 1}]}),
+        ("2.parquet", "{}.parquet", {"x": [2]}, {"x": [2**60 + 1]}),
+    ],
+    ids=["folder", "column", "field", "integers"],
+)
+def test_a_file_like_one_that_left_is_taken_again(lake, staying, name, first, again):
+    def file(changes):
+        usual = {"x": [2.0], "b": [1], "s": [{"p": 1}]}
+        return parquet({key: value for key, value in (usual | changes).items() if value})
+
+    lake.put(name.format(1), file(first))
+    lake.put(staying, file({}))
+    lake.sync()
+    before = dict(columns(lake.cluster, lake.name))
+    lake.delete(name.format(1))
+    lake.sync()
+    lake.put(name.format(3), file(again))
+    lake.sync()
+    assert dict(columns(lake.cluster, lake.name)) == before
+    assert values(lake.cluster, lake.name) == [2, *again.get("x", [2])]

@@ -134,8 +134,9 @@ Status InferFolderType(format::Root& root, Column& column, std::span<const std::
                        std::span<FileEntry> staying) {
   if (!column.partition || column.type_chosen || SomeFileStores(staying, column)) return {};
   std::vector<std::string_view> texts = TextsOf(staying, column);
-  texts.insert(texts.end(), arriving.begin(), arriving.end());
+  // An earlier release may have read them as a type that does not keep their spelling.
   if (!std::ranges::all_of(texts, std::bind_front(KeepsPartitionText, column.type))) return {};
+  texts.insert(texts.end(), arriving.begin(), arriving.end());
   const std::string type = InferPartitionType(texts);
   return type == column.type ? Status() : Retype(root, column, type, staying);
 }

@@ -29,7 +29,7 @@ Result<std::string> FitFolderType(format::Root& root, format::Column& column,
                                   const FolderValues& values, const StayingFiles& staying);
 
 // Gives a column that only folders supply the type of its present values and of `arriving`, unless
-// its type was chosen, or can't keep those. A change is made as above.
+// its type was chosen. A change is made as above.
 Status InferFolderType(format::Root& root, format::Column& column,
                        std::span<const std::string> arriving, std::span<format::FileEntry> staying);
 
