@@ -19,7 +19,7 @@ later change but a compaction, or a record without it, has the next sync look ag
 **Cost and limits.** Such a sync lists the table's entries, and reads no footer if its new files have every column in
 its type, and otherwise about two. It reads all of them when a column changes, and each time if only files in the middle
 of the table explain a type. A footer does not say whether floats are whole, so a `DOUBLE` stays while floats do. A
-column that the command renames stays, or a job with that option would fail from then on.
+column that was renamed stays, or its name would be forgotten. One whose files have only nulls keeps its type.
 
 **What the fix broke.** A second independent tester (a model) showed that a file like one that had left was then
 refused at every run. A column from folders is now inferred in both directions. The table remembers the columns and

@@ -13,3 +13,6 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | `--sort-by` refuses the Parquet project's `repeated_no_annotation.parquet` as `unreadable` | The cause was not looked for. No other of those test files is refused only when sorted. |
 | A window that rolls over a file which was corrected under its name, and which the folder still has, keeps it with a note | It is [the same command](bug-removed-file-stays.md) as that correction run again, or a job that replaces a growing file. |
 | A new day takes the old one's place if the table's first timestamp is an expiry, and the day lacks the latest one | It has [the bounds of a correction](bug-new-day-goes-first.md) with a later time of loading. |
+| A folder's job is refused once a removed file has moved to another plain subfolder | 0.2.0 ran it. It is just like a file that was moved to its right folder in order to be published, which [was left out](bug-removal-without-its-replacement.md). |
+| A job that always gives `--remove NAME` with its folder is refused if that file has never changed, or the version before its last change has expired | 0.2.0 ran it. It is just like a window that rolls over that file, which [kept it](bug-removed-file-stays.md). Naming the file decides. |
+| A new day with a late row takes the old one's place if that had late rows too, and another feed closes later | Not tried. The old day's own late rows stretch the span that the new one is measured by. |

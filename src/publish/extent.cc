@@ -7,15 +7,12 @@
 #include "format/token.h"
 #include "publish/columns/bounds_index.h"
 #include "publish/columns/partition.h"
-#include "publish/columns/widening.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 namespace {
 
 using format::Bounds;
-
-constexpr format::Int128 kEpochMin = 1'000'000'000;  // The year 2001, in seconds.
 
 // Of the `wanted` parts of one merged file, in their order.
 Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& basis,
@@ -95,11 +92,6 @@ std::optional<size_t> ClockOf(const format::Root& root) {
       root.columns, [](const auto& column) { return column.type.starts_with("TIMESTAMP"); });
   if (clock == root.columns.end())
     clock = std::ranges::find(root.columns, "DATE", &format::Column::type);
-  if (clock == root.columns.end()) {
-    clock = std::ranges::find_if(root.columns, [&](const format::Column& column) {
-      return RangeOf(column.type) && IsBelow(kEpochMin, root.tree.summary.BoundsOf(column).min);
-    });
-  }
   if (clock == root.columns.end()) return std::nullopt;
   return clock - root.columns.begin();
 }

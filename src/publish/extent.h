@@ -23,8 +23,7 @@ bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
 bool MayShareRow(const Extent& a, const Extent& b);
 // False unless both are integers or times, since other bounds may have been rounded.
 bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b);
-// The place of the first timestamp among the columns, or else of the first date, or else of the
-// first integer whose values are all large enough to count seconds since 1970.
+// The place of the first timestamp among the columns, or else of the first date.
 std::optional<size_t> ClockOf(const format::Root& root);
 // `root` with only the columns that say where a row belongs: its partition, and its first time.
 format::Root WithPlacingColumns(format::Root root);

@@ -50,11 +50,11 @@ struct Survey {
 
   void Prove(const ColumnValues& given) {
     const bool may_be_integers = given.second && IsFloating(given.type);
-    if (may_be_integers && HasValues(given.bounds) &&
-        (RangeOf(column->type) || column->type.starts_with("DECIMAL"))) {
-      proven.Add({column->type});  // Whole floats never turn a column of integers into floats.
-    } else if (has_values ? HasValues(given.bounds) && !may_be_integers
-                          : given.type == column->type) {
+    // The type of a file with no values is its writer's guess, and whole floats may be integers.
+    if (!has_values || (may_be_integers && HasValues(given.bounds) &&
+                        (RangeOf(column->type) || column->type.starts_with("DECIMAL")))) {
+      proven.Add({column->type});
+    } else if (HasValues(given.bounds) && !may_be_integers) {
       proven.Add(given);
     }
   }
@@ -168,14 +168,6 @@ void Retype(format::Root& draft, const Survey& survey, const std::string& type,
   column.type = type;
 }
 
-// A job that gives the option at every run must find its column each time.
-bool Names(const Change& change, const Column& column) {
-  const auto is_it = [&](const std::string& name) {
-    return column.IsStoredAs(name, format::kVersionNumberMax);
-  };
-  return std::ranges::any_of(change.columns.rename | std::views::values, is_it);
-}
-
 std::string LeftKey(const std::string& path) { return "left_column/" + format::FoldCase(path); }
 
 void NoteLeavingPaths(const Column& before, const Column* after, format::Root& draft) {
@@ -209,8 +201,8 @@ Result<std::vector<std::string>> RefitColumns(Table& table, format::Root& draft,
   for (const Survey* survey : open) {
     const Column& column = *survey->column;
     if (const std::optional<ColumnValues>& common = survey->all.values) {
-      if (!survey->all.failed) Retype(draft, *survey, common->type, staying);
-    } else if (!Names(change, column)) {
+      if (!survey->all.failed && survey->has_values) Retype(draft, *survey, common->type, staying);
+    } else if (column.stored_names.empty() && !column.type_chosen) {
       gone.insert(column.id);
       KeepAsNullKey(column, draft);
       notes.push_back(std::format("the column '{}' has left with its last file", column.name));

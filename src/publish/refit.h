@@ -11,8 +11,8 @@
 
 namespace lacuna::publish {
 
-// Takes out of `draft` each column that no file gives, unless `change` names it, and gives the
-// others the types that a new table of these files would have, where theirs are wider. It comes
+// Takes out of `draft` each column that no file gives, unless it was renamed or typed, and gives
+// the others the types that a new table of these files would have, where theirs are wider. It comes
 // after the edits of columns, and before the `arriving` files are admitted. A type whose bounds
 // differ takes a new id, in the `staying` entries too. Returns notes for the user.
 // Without Change::refit_columns it only infers the types of the columns from folders again.

@@ -119,3 +119,41 @@ def test_a_new_day_without_the_latest_expiry_goes_last(cluster, tmp_path):
     cluster.publish("t", day(1, 3), day(2, 4))
     cluster.publish("t", day(3, 3), "--remove=1.parquet")
     assert cluster.host.rows("SELECT x FROM t") == [[2], [3]]
+
+
+@pytest.mark.xfail(strict=True, reason="an integer may be a time or the id of a load")
+def test_a_rewritten_name_is_free_for_a_later_time_that_is_a_number(cluster, tmp_path):
+    def file(name, day):
+        return write(tmp_path / f"{name}.parquet", epoch=[1_800_000_000 + day * 86400], of=[name])
+
+    basis = cluster.publish("t", file("09", 1))
+    cluster.publish("t", file("day", 1), "--remove=09.parquet", "--based-on", basis)
+    assert cluster.run("publish", "t", file("09", 2), check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a moved file looks like another with the same bytes")
+def test_a_removed_file_may_move_to_another_subfolder(cluster, tmp_path):
+    lake = write(tmp_path / "lake/new/a.parquet", x=[1]).parent.parent
+    cluster.publish("t", lake)
+    cluster.publish("t", "--remove=new/a.parquet")
+    (lake / "new").rename(lake / "done")
+    assert cluster.run("publish", "t", lake, check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a window that rolls over that file")
+def test_a_job_may_replace_a_file_that_has_never_changed(cluster, tmp_path):
+    lake = write(tmp_path / "lake/open.parquet", x=[0]).parent
+    cluster.publish("t", lake)
+    write(lake / "1.parquet", x=[1])
+    assert cluster.run("publish", "t", lake, "--remove=open.parquet", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="its own late rows stretch the old day's span")
+def test_a_new_day_goes_last_in_a_feed_that_always_has_late_rows(cluster, tmp_path):
+    def day(number, first, last):
+        times = [datetime(2027, 1, first), datetime(2027, 1, last)]
+        return write(tmp_path / f"{number}.parquet", ts=times, x=[number] * 2)
+
+    cluster.publish("t", day(5, 2, 5), day(6, 3, 6), day(7, 4, 9))
+    cluster.publish("t", day(8, 4, 8), "--remove=5.parquet")
+    assert cluster.host.rows("SELECT x FROM t")[::2] == [[6], [7], [8]]

@@ -171,8 +171,9 @@ def test_an_hourly_job_replayed_after_resorts(cluster, table, tmp_path):
     replay()
     cluster.publish(table, "--remove=1.parquet")
     assert "rows_in_doubt" in refusal(cluster, "publish", table, *hours)
+    assert values(cluster, table) == [1, 2]
     cluster.publish(table, "--remove=rest.parquet")
-    assert "leaving out" not in replay()
+    assert replay() == "lacuna: resuming: 2 of 2 files are on the origins already\n"
 
 
 def test_a_rollback_forgets_what_came_after(cluster, table, tmp_path):

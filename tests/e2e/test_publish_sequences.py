@@ -33,6 +33,7 @@ class Walk:
         self.cluster, self.folder, self.random = cluster, folder, random.Random(seed)
         self.table = f"walk{seed}"
         self.log = []
+        self.inputs = set()  # the names that a re-sort has ever replaced
         self.begin()
 
     def begin(self):
@@ -73,6 +74,10 @@ class Walk:
         self.files[name] = File(tuple(rows_of(hour)), frozenset([hour]))
         self.emptied -= {hour}
         self.deleted -= {hour}
+        self.unsure -= {hour}
+
+    def lose_rows_of(self, files):
+        self.unsure = self.unsure.union(*(file.hours for file in files if file.resorted))
 
     def rows(self):
         return sorted(row for file in self.files.values() for row in file.rows)
@@ -87,6 +92,10 @@ class Walk:
             taken = [(h, self.files[name]) for h, name in named.items() if name in self.files]
             if "name_in_use" in str(error):
                 assert any(f.rows != tuple(rows_of(h)) for h, f in taken)
+            elif "the table had another file named" in str(error):
+                assert any(
+                    f"named '{name}'" in str(error) for name in self.inputs & {*named.values()}
+                )
             else:
                 assert "rows_in_doubt" in str(error) and self.unsure & set(hours)
             return
@@ -101,7 +110,7 @@ class Walk:
     def remove(self):
         gone = self.some(self.files)[:2]
         self.change(*(f"--remove={name}" for name in gone), "--split-compacted")
-        self.unsure |= self.resorted
+        self.lose_rows_of(self.files[name] for name in gone)
         self.files = {name: file for name, file in self.files.items() if name not in gone}
 
     def replace_all(self):
@@ -118,6 +127,7 @@ class Walk:
             gone = names(self.cluster, self.table) if how == "files" else inputs
             flags = [*(f"--remove={name}" for name in gone), "--split-compacted"]
         taken = [self.files.pop(name) for name in inputs]
+        self.inputs.update(inputs)
         hours = frozenset().union(*(file.hours for file in taken))
         self.resorted |= hours
         self.unsure |= hours if hours & (self.thinned | self.unsure) else set()
@@ -158,7 +168,7 @@ class Walk:
         high = low + self.random.choice([0, 1, 12])
         self.change(f"--delete-where=id BETWEEN {low} AND {high}")
         self.thinned |= {row // 10 for row in self.rows() if low <= row <= high}
-        self.unsure |= self.resorted
+        self.lose_rows_of(f for f in self.files.values() if any(low <= r <= high for r in f.rows))
         left = {n: tuple(r for r in f.rows if not low <= r <= high) for n, f in self.files.items()}
         self.emptied = self.emptied.union(*(self.files[n].hours for n in left if not left[n]))
         own = (self.files[n] for n in left if not left[n] and not self.files[n].resorted)
@@ -186,6 +196,7 @@ class Walk:
         self.synced = True
         held = {row // 10 for row in self.rows()}
         self.emptied, self.deleted = self.emptied - held, self.deleted - held
+        self.unsure -= held
 
     def step(self):
         steps = {self.publish: 5, self.replace_all: 0.5, self.drop: 0.3, self.sync: 0.7}

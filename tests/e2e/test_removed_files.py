@@ -179,16 +179,13 @@ def test_a_rewrites_inputs_do_not_come_back_beside_a_new_file(
     assert values(cluster, table) == [2, 20]
 
 
-def test_a_rewritten_name_is_free_for_a_later_time_that_is_a_number(cluster, table, tmp_path):
-    def hour(name, number, x):
-        return write(tmp_path / f"{name}.parquet", x=[x], epoch=[1_800_000_000 + number * 86400])
+def test_a_large_integer_is_not_taken_for_the_time(cluster, table, tmp_path):
+    def file(name, load, x):
+        return write(tmp_path / f"{name}.parquet", load_id=[1_800_000_000 + load], x=[x])
 
-    for number in (1, 2):
-        basis = cluster.publish(table, hour("09", number, number))
-        output = hour(f"day{number}", number, number * 10)
-        cluster.publish(table, output, "--remove=09.parquet", "--based-on", basis)
-    assert "rows_in_doubt" in refusal(cluster, "publish", table, hour("09", 2, 200))
-    assert values(cluster, table) == [10, 20]
+    basis = cluster.publish(table, file("09", 1, 1))
+    cluster.publish(table, file("day", 1, 10), "--remove=09.parquet", "--based-on", basis)
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, file("09", 900, 11))
 
 
 def test_one_of_two_equal_files_stays_out_of_a_job_that_allows_duplicates(cluster, table, lake):

@@ -51,8 +51,6 @@ TYPES = {
     "nanos": ([[NOON]], pa.array([1], pa.timestamp("ns")), "x = '2027-01-05 12:00'"),
     "field": ([[{"a": 1}]], [{"a": 2, "b": 3}], "x.a = 1"),
     "element": ([pa.array([[1]], pa.list_(pa.int32()))], [[2**40]], "x[1] = 1"),
-    "guess": ([pa.nulls(1, pa.float64())], ints(1), "x IS NULL"),
-    "nulls": ([pa.nulls(1)], ["text"], "x IS NULL"),
 }
 
 
@@ -173,3 +171,15 @@ def test_a_file_like_one_that_left_is_taken_again(lake, staying, name, first, ag
     lake.sync()
     assert dict(columns(lake.cluster, lake.name)) == before
     assert values(lake.cluster, lake.name) == [2, *again.get("x", [2])]
+
+
+def test_a_rename_and_a_type_outlast_the_last_values(lake):
+    lake.put("1.parquet", parquet(x=[1], px=[5], note=["halt"]))
+    lake.put("2.parquet", parquet(x=[2], note=pa.nulls(1, pa.float64())))
+    lake.sync("--rename-column=px=price")
+    lake.delete("1.parquet")
+    lake.sync()
+    assert lake.cluster.host.rows(f"FROM {lake.name} WHERE note = 'halt'") == []
+    lake.put("3.parquet", parquet(x=[3], px=[6], note=["go"]))
+    lake.sync()
+    assert values(lake.cluster, lake.name, "price") == [6, None]

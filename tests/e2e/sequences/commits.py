@@ -63,7 +63,7 @@ class Change:
 
     def is_sure(self, tier):
         """Whether the manual leaves no cause to refuse it, if its outcome is a sound one."""
-        if self.used or not self.uploaded or self.is_in_doubt(tier.contents(self.table)):
+        if self.used or not self.uploaded:
             return False
         history, head = tier.history(self.table), tier.head(self.table)
         if self.kind in ("add", "walk"):
@@ -115,6 +115,8 @@ def commit(world, tables):
     changes, tier = [world.lists[table] for table in tables], world.tier
     wanted = {c.table: c.applied_to(tier.contents(c.table), world.now) for c in changes}
     expectation = {"works": all(change.is_sure(tier) for change in changes) or None}
+    if expectation["works"] and any(c.is_in_doubt(tier.contents(c.table)) for c in changes):
+        expectation = {"works": None, "reason": "[name_in_use]"}
     if None in wanted.values():
         expectation = {"works": False, "rule": "a list that no longer fits stops its commit"}
     elif any(c.made and tier.find(c.made) for c in changes) and not all(c.used for c in changes):
