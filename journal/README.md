@@ -108,40 +108,51 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 
 ### Open
 
+- [Open: a long answer is cut if its own chunks have the room for its spill](bug-answer-cut-by-own-chunks.md)
 - [Bugs of the clients that are still open](bug-clients-still-open.md)
-- [Open: a partner that was dropped for good holds up a whole restore](bug-dropped-partner-blocks-restore.md)
-- [Some functions still confuse equal values with same ones](bug-equal-values-in-sort-keys.md)
+- [Open: readers get text for an export's dates, and its folders out of order](bug-export-folders-misread.md)
 - [Open: a forgotten majority can offer an old version](bug-forgotten-majority.md)
 - [What a host still gets wrong](bug-host-limits-left-open.md)
+- [Open: latest queries are refused while etcd's leader has a lossy link](bug-lossy-leader.md)
+- [Open: a reused name is refused in a table whose time is a number](bug-number-is-no-clock.md)
 - [Bugs that are still open in publishing](bug-open-in-publishing.md)
 - [Bugs that are still open in syncing and on origins](bug-open-in-syncing-and-origins.md)
-- [Open: two refusals that should be answers](bug-refusals-of-the-catalog.md)
+- [Open: a full etcd refuses a query of a recent time](bug-refusals-of-the-catalog.md)
 
 ### Fixed
 
 - [A retired origin's address, reused by another tier, took publishes and queries](bug-address-reused-by-another-tier.md)
 - [A tier whose addresses all changed never recovered](bug-all-origins-moved.md)
 - [The wrong condition chose the row of an ASOF join](bug-asof-condition.md)
+- [An ASOF join since midnight took the day's first quote](bug-asof-since-midnight.md)
 - [A backup fell behind on a dropped table, and did not verify it](bug-backup-of-dropped-tables.md)
+- [A backup within a drop's grace lacked the dropped table](bug-backup-skips-dropped-table.md)
 - [A backup exited 0 without a file](bug-backup-without-a-file.md)
 - [One bad byte in one ledger failed queries and stopped repair](bug-bad-ledger-record.md)
 - [The example bars closed on the first of tied trades](bug-bars-close-on-a-tie.md)
+- [`--base` repeated a credential](bug-base-repeats-credential.md)
 - [Samples came from the first rows](bug-biased-samples.md)
 - [A first file with both names of a column lost one](bug-both-names-in-first-file.md)
 - [A bucket folder with only a README emptied the table](bug-bucket-with-only-a-readme.md)
 - [A month was taken for a minute](bug-capital-m.md)
+- [Two checks against rounding refused sound queries](bug-checks-that-refused-too-much.md)
 - [Renames and chosen partition types were lost with a table's last old file](bug-choices-lost-with-last-file.md)
 - [A lost expiry overruled a later tag](bug-clock-ordered-retention.md)
 - [A wrong clock freed a dropped table](bug-clocks-freed-data.md)
+- [A compaction carried hours past a sorted day's pieces](bug-compaction-passes-sorted-pieces.md)
 - [`--delete-where` ignored the end of its condition](bug-condition-loses-its-tail.md)
 - [`--delete-where` cut a time of nine digits](bug-condition-rounds-a-time.md)
+- [A file that 0.2.0 had read otherwise came back, or doubled](bug-converted-file-not-known.md)
 - [A correction lost its place](bug-correction-loses-place.md)
 - [A subquery on a correlated CTE failed, or saw other rows](bug-correlated-cte.md)
+- [A correlated ROLLUP lost the total of an outer row without matches](bug-correlated-totals.md)
 - [CSV passed for whole after kill -9](bug-csv-after-kill.md)
 - [A null and an empty text were the same in CSV of one column](bug-csv-null-and-empty.md)
 - [A materialized CTE lost the table's order](bug-cte-row-order.md)
+- [date(?) did not cut its text, and a lambda did](bug-cuts-in-lambdas-and-date.md)
 - [Stalled clients and verify took the daemon past its memory limit](bug-daemon-passes-memory-limit.md)
 - [A publish hung if its connection died behind a proxy](bug-dead-connection-behind-proxy.md)
+- [The recipe for a dead machine spoilt that for a lost catalog](bug-dead-machine-recipe.md)
 - [Decimals lost digits in silence](bug-decimals-lose-digits.md)
 - [Deeply nested JSON crashed a query](bug-deep-json-crash.md)
 - [Deeply nested JSON crashed a sync](bug-deep-metadata-json.md)
@@ -149,17 +160,29 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A deleted row at the source moved its file to the table's end](bug-deletion-vector-moves-file.md)
 - [A Delta log that was left over hid an Iceberg table](bug-delta-log-hides-iceberg.md)
 - [`..` after a link led to another folder](bug-dots-after-a-link.md)
+- [A drop took a wrong clock's date just after an origin came back](bug-drop-dated-in-a-tie.md)
+- [A partner that was dropped for good held up a whole restore](bug-dropped-partner-blocks-restore.md)
 - [count(*) gave one row for two empty grouping sets](bug-empty-grouping-sets.md)
+- [An empty value passed for the default](bug-empty-value-taken-for-default.md)
 - [`--flag=` took the next word for its value](bug-empty-value-takes-next-word.md)
 - [An S3 error without an XML element crashed the program](bug-empty-xml-error-crashes.md)
+- [A month less a microsecond ended up to three days early](bug-end-of-month.md)
 - [Long histories outgrew etcd and the reader of a backup](bug-entries-too-large.md)
 - [A month was taken for 30 days, and 0.0 for -0.0](bug-equal-is-not-same.md)
+- [Some functions confused equal values with same ones](bug-equal-values-in-sort-keys.md)
+- [An export copied files that other readers misread](bug-export-copies-misread-types.md)
 - [An export did not read as its version](bug-export-differs.md)
+- [An export forgot where its rows came from](bug-export-forgot-ancestors.md)
+- [An export gave a column of no type as integers, and failed on the longest names](bug-export-null-type-and-long-names.md)
 - [An export that was published again lost or doubled rows](bug-export-published-again.md)
 - [A folder replaced by its table's export made a version at every sync](bug-export-synced-again.md)
 - [A query that fits was refused, and should have waited](bug-fits-but-refused.md)
+- [An IntFlag parameter raised RecursionError](bug-flag-parameter.md)
 - [Times in a macro's default or a PIVOT list lost their zone and digits](bug-folded-literals.md)
+- [A synced folder's table kept a column after its last file had gone](bug-folder-keeps-column.md)
+- [`--remove` took out only a part of a partition](bug-folder-removed-in-part.md)
 - [A window frame far ahead had every row](bug-frame-overflow.md)
+- [GROUP BY ALL took a random key for a constant](bug-group-by-all-with-chance.md)
 - [One bad byte lost every table as a lone origin became a tier](bug-growth-ignored-catalog.md)
 - [Spark's LZ4 pages of over 256 KiB were refused as corrupt](bug-hadoop-lz4-pieces.md)
 - [A sync took half a copy for its source](bug-half-a-copy-taken-over.md)
@@ -167,11 +190,14 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Iceberg's name mapping was matched without regard to case](bug-iceberg-mapping-case.md)
 - [Parameters and users' tables were changed on their way in](bug-inputs-changed.md)
 - [least and greatest chose the wrong interval](bug-interval-sort-keys.md)
+- [JSON numbers with a fraction lost digits](bug-json-digits.md)
 - [`--keep-last` counted the versions of a table that was gone](bug-keep-last-counted-dropped.md)
 - [A late request of one backup could harm a later one](bug-late-delete-in-bucket.md)
 - [A late or failed request changed newer data](bug-late-requests.md)
 - [lead wrote past the end of a vector](bug-lead-writes-past-its-vector.md)
+- [A failed publish's chunks, and a dropped table's results, stayed on hosts](bug-leftovers-on-hosts.md)
 - [Lists in two levels were misread or refused](bug-legacy-lists.md)
+- [A link in a synced folder doubled rows](bug-link-doubles-synced-rows.md)
 - [list_select crashed on empty lists](bug-list-select.md)
 - [A file that moved during a listing was lost or doubled](bug-listing-not-whole.md)
 - [A time from the log named the version before](bug-log-time-names-earlier-version.md)
@@ -188,7 +214,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A filter on random() changed the rows that it kept](bug-moved-random-filters.md)
 - [A named file lost its folder's value](bug-named-file-loses-folder.md)
 - [Local nanoseconds were compared with instants by the wall clock](bug-nanoseconds-by-the-wall-clock.md)
+- [A new day with a late row went to the table's start](bug-new-day-goes-first.md)
+- [Two partitions were taken for one](bug-null-and-empty-folders.md)
 - [A number that was read again stayed unknown offline](bug-number-forgotten.md)
+- [The manual said that an offline host evicts nothing](bug-offline-spill-evicts.md)
 - [An old accept-history covered a later loss](bug-old-acceptance.md)
 - [A pin of 0.1.2 could show half of a commit](bug-old-pin-torn.md)
 - [An old snapshot of etcd ruined a restored table](bug-old-snapshot-after-restore.md)
@@ -202,32 +231,55 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [pandas' NaT, Timestamp.min and Timestamp.max were misread](bug-pandas-marks-of-time.md)
 - [Parallel scans passed the fetch limit](bug-parallel-scans-pass-fetch-limit.md)
 - [One query left partials that lacked groups](bug-partials-lose-groups.md)
+- [A macro drew its random argument anew for each use](bug-pasted-draws.md)
+- [Another table's trouble moved a pin to an older version](bug-pin-falls-back-for-another.md)
 - [A pinned rows_since gave no rows in place of a refusal](bug-pin-falls-back-on-its-mark.md)
+- [A query that ran out of memory was answered from a pin's older version](bug-pin-falls-back-on-memory.md)
+- [A pin went on reading a discarded history after a new fetch](bug-pin-keeps-discarded-history.md)
 - [A pin that exited 0 did not work offline](bug-pin-loses-metadata.md)
 - [A pin could have a name that reads as a version](bug-pin-named-like-a-version.md)
 - [A pin outlasted its chunks](bug-pin-not-refilled.md)
+- [A join with a pin waited twice, and a pin did not learn of later tags](bug-pin-waits-twice.md)
+- [A PIVOT searched its list for each row](bug-pivot-searched-its-list.md)
+- [Files lost their places after a re-sort, or in a rewrite of several days](bug-places-after-a-re-sort.md)
 - [`cluster plan` let two nodes listen on one port](bug-plan-port-twice.md)
 - [A date filter for Polars lost rows](bug-polars-zone-rules.md)
+- [A pool's method that was kept in a variable left the snapshot](bug-pool-method-looked-up-early.md)
+- [On the port, random() was drawn twice](bug-postgres-draws-twice.md)
+- [On the port, JSON's arrows bound too loosely](bug-postgres-json-arrows.md)
 - [The PostgreSQL port's limits and codes differed from the manual](bug-postgres-limits-and-codes.md)
+- [The port gave a merged column the wrong type, a twin another name, and a percentile the wrong row](bug-postgres-merged-columns.md)
 - [Rarer differences from PostgreSQL](bug-postgres-rarer-differences.md)
 - [Names and stars meant other columns on the PostgreSQL port](bug-postgres-scopes.md)
 - [A transaction's first query ignored cancels and timeouts](bug-postgres-snapshot-wait.md)
+- [On the port, a star went wrong beside macros and ASOF joins](bug-postgres-stars-beside-additions.md)
 - [Some values had other types on the PostgreSQL port](bug-postgres-types.md)
 - [A prepared statement kept its old column names](bug-prepared-column-names.md)
+- [Some lateral queries with CTEs failed as engine_bug](bug-projection-maps.md)
 - [Publishing a damaged file again mended nothing](bug-publishing-again-mends-nothing.md)
 - [Work inside a Python snapshot read another version](bug-python-snapshot-scope.md)
 - [A query could wait for its metadata for ever](bug-query-waits-for-metadata.md)
+- [A query waited for the room that its own spill had](bug-query-waits-for-own-spill.md)
 - [A refused query evicted what was held](bug-refusal-evicts.md)
+- [A folder's replacement was left out, and its removal applied](bug-removal-without-its-replacement.md)
+- [A file that was removed from a copy came back with the next export](bug-removed-file-returns-by-export.md)
+- [A removed file went straight back in from its folder](bug-removed-file-stays.md)
 - [A rename over two files was not refused](bug-rename-over-two-files.md)
 - [Renamed folders doubled a table](bug-renamed-folders-double.md)
 - [A busy host went on using its old certificate](bug-renewed-certificate-unused.md)
+- [A query that started again was refused for twice its size](bug-rerun-counts-fetch-twice.md)
+- [`resolve` chose a history whose files were gone](bug-resolve-to-freed-history.md)
+- [`resolve` could not choose the side without a new table](bug-resolve-without-a-table.md)
+- [A restore did not mend a tier that had expired versions, and gave advice that failed](bug-restore-does-not-mend.md)
 - [An origin of 0.1.2 showed a part of a restore](bug-restore-during-upgrade.md)
 - [A restore forgot joint commits, retries and which table an id belonged to](bug-restore-forgot-state.md)
 - [A restore exited 0 and restored nothing](bug-restore-said-done.md)
 - [Some results lost values in Python and JSON](bug-results-changed-in-clients.md)
 - [One of three origins dropped its copies as it retired](bug-retirement-drops-third-copy.md)
+- [A retry misjudged what later commits had done](bug-retry-and-later-commits.md)
 - [A retry undid a correction](bug-retry-undoes-correction.md)
 - [A returning origin showed half a commit, undid a drop, or lost its commits](bug-returning-histories.md)
+- [A frame that ends before it starts had a negative count](bug-reversed-frames.md)
 - [A revoked origin still got new files, and vouched for the latest](bug-revoked-origin-trusted.md)
 - [A rewritten file was left out, though its rows were gone](bug-rewritten-input-left-out.md)
 - [`rows_since` missed a row that a Delta RESTORE brought back](bug-rows-since-after-delta-restore.md)
@@ -235,28 +287,39 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [rows_since missed rows that a rollback restored](bug-rows-since-misses-restored-rows.md)
 - [rows_since reported an expiry as a loss](bug-rows-since-not-here.md)
 - [A slow origin made a tag or a number give another version](bug-slow-origin-changes-name.md)
+- [Polars' threads and an early process left the snapshot](bug-snapshot-misses-foreign-threads.md)
 - [A sort key that the source renamed or dropped broke a sync](bug-sort-key-changed-at-source.md)
 - [Any local user could read a sort's spilled values](bug-sort-spill-readable.md)
 - [Spark 4.0's variants came as two blobs](bug-spark-40-variants.md)
+- [A spill counted twice against the disk](bug-spill-counted-twice.md)
 - [One damaged block of a spill changed a sum](bug-spill-damage.md)
 - [A spill took the host past its disk budget](bug-spill-passes-budget.md)
 - [A staged list lost or outlived its options](bug-staged-options-lost.md)
+- [A waiting list gave a dropped column's values to its successor](bug-staged-values-in-new-column.md)
 - [An Iceberg hint that was one commit behind was believed](bug-stale-iceberg-hint.md)
 - [cluster status named tables to any certificate](bug-status-names-tables.md)
+- [Clients that never stopped reading were refused](bug-steady-readers-refused.md)
+- [Small faults that sweeps of the engine found](bug-sweeps-of-the-engine.md)
 - [Sync stopped for good after 1,000 merges of one file](bug-sync-after-many-merges.md)
+- [A sync turned a column to null when the source narrowed it again](bug-sync-empties-narrowed-column.md)
 - [A sync lost the values of folders at or above its source](bug-sync-loses-folder-value.md)
+- [A sync put merged files back in the source's order](bug-sync-reorders-merged-files.md)
+- [A tag's name blocked a restore](bug-tag-blocks-restore.md)
 - [A change was taken for already done](bug-taken-for-done.md)
 - [A test ran three commands inside the head check's five seconds](bug-test-raced-head-check.md)
 - [Text was cut to the date or time that it was compared with](bug-text-cut-in-comparisons.md)
 - [A file with three damaged copies was never mended](bug-three-damaged-copies.md)
+- [With a short timeout, a pin was never answered while the origins were silent](bug-timeout-hides-silence.md)
 - [An origin on a new etcd offered an old version](bug-two-catalogs.md)
 - [lag and POSITIONAL JOIN went wrong after a short batch](bug-uneven-batches.md)
 - [A log that could not be examined was taken for none](bug-unreadable-log-is-no-log.md)
 - [Several of the engine's shortcuts changed answers](bug-unsound-shortcuts.md)
 - [A used id swallowed another change](bug-used-id-swallows-change.md)
+- [`backup --verify` mended a file under a name that the restore did not read](bug-verify-mends-other-name.md)
 - [Setting the clock back lengthened timeouts](bug-waits-on-wall-clock.md)
 - [`sync --watch` sometimes died of SIGTERM in place of exiting 0](bug-watch-dies-of-sigterm.md)
 - [`sync --watch` reported a standing fault again and again](bug-watch-repeats-fault.md)
+- [A window on two random values had four partitions](bug-window-drawn-keys.md)
 - [Workers together passed the memory limit](bug-workers-pass-memory-limit.md)
 - [A zone in one row's text applied to the next rows](bug-zone-outlives-its-row.md)
 - [Arithmetic on zoned times was off by an hour or by days](bug-zoned-arithmetic.md)
