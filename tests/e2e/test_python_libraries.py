@@ -224,7 +224,7 @@ def test_a_lazy_frame_gives_its_top_rows(host, source):
     assert_frame_equal(top, source.tail(2).reverse())
 
 
-def test_an_old_polars_is_refused_by_name(host, monkeypatch):
+def test_an_old_polars_is_refused_by_name(host, source, monkeypatch):
     monkeypatch.setattr(pl, "__version__", "1.43.2")
     with pytest.raises(ImportError, match=r"1\.44\.\d or later"):
         host.scan_polars("mixed")
