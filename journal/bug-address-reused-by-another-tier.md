@@ -36,6 +36,10 @@ over a process that has been served. And a host whose listed origins were all do
 asks those that it remembers. A host that lists one origin and remembers others names its tier too, since a remembered
 address may have gone. Until its first restart it does not.
 
+That stopped running hosts after a restore onto a new tier, if their configs still listed a machine that had been replaced
+before. The test of the operator's recipes showed it. A tier that has just the members which a process last knew now counts
+as its own.
+
 **Still open.** A new process believes the newcomer if none of its other origins answers, unless the first rule applies.
 It then sees exactly what it sees of a lone origin whose config lists one dead address more, which 0.2.0 serves. Only
 a tier's id in each config could tell them apart. tests/e2e/test_open_origins.py has the test.

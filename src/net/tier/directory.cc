@@ -65,6 +65,7 @@ Task<Result<Membership>> Directory::Fetch(Limit limit) {
 Status Directory::Adopt(const Address& from, Membership membership, std::set<std::string> silent) {
   if (membership.lone) membership.members = {{.address = from.ToString()}};
   if (membership.members.empty()) return BadReply("lists no origins");
+  origins_.meant_tier().NoteMembers(membership);
   Roster roster{
       membership.revision, Placement(std::move(membership.members)), {}, std::move(silent)};
   for (const Member& member : roster.placement.members()) {

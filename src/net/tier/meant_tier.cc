@@ -96,6 +96,12 @@ std::string MeantTier::addresses() const {
   return addresses_;
 }
 
+void MeantTier::NoteMembers(const Membership& membership) {
+  const MutexLock lock(mutex_);
+  members_.clear();
+  for (const Member& member : membership.members) members_.insert(member.address);
+}
+
 Task<Outcome> MeantTier::Send(Request request, Sender send, CallOptions options) {
   request.headers.Add(std::string(kSeedsHeader), listed_);
   if (origins_.options().seeds.size() < 2) co_return co_await send(std::move(request));
@@ -147,8 +153,9 @@ Task<Status> MeantTier::Choose(CallOptions options) {
                    best.seed.ToString(), other.seed.ToString());
   }
   const MutexLock lock(mutex_);
+  const bool is_made_anew = members_ == std::set(best.members.begin(), best.members.end());
   // The silent seeds may be the tier that has served this client so far.
-  if (served_ && (asked != seeds_ || votes(best) < seeds_.size())) {
+  if (served_ && !is_made_anew && (asked != seeds_ || votes(best) < seeds_.size())) {
     co_return Fail(Code::kUnavailable, Reason::kClusterDiffers,
                    "{} is not in the tier that this process has used so far; correct `origins` if "
                    "need be, and start it again",

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "base/clock.h"
@@ -26,6 +27,8 @@ class MeantTier {
 
   // Sends a request that any origin may answer, and once more if the addresses have changed.
   Task<Outcome> Send(Request request, Sender send, CallOptions options);
+  // The members of the tier that serves this client. It may be made anew on those very addresses.
+  void NoteMembers(const Membership& membership);
 
  private:
   Task<Status> Choose(CallOptions options);
@@ -38,6 +41,7 @@ class MeantTier {
   mutable Mutex mutex_;
   std::string addresses_ LACUNA_GUARDED_BY(mutex_);
   bool served_ LACUNA_GUARDED_BY(mutex_) = false;  // Some origin has known them.
+  std::set<std::string> members_ LACUNA_GUARDED_BY(mutex_);
   Deadline next_choice_ LACUNA_GUARDED_BY(mutex_);
 };
 
