@@ -4,9 +4,12 @@ No link leads out of these namespaces. A router, unlike a bridge, needs no neigh
 pair of machines, and has no limit of 1,024 ports.
 """
 
+import fcntl
 import ipaddress
 import json
 import os
+import socket
+import struct
 import subprocess
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +20,7 @@ from harness.program import LACUNA
 FIRST_ADDRESS = ipaddress.IPv4Address("10.200.0.0")
 FIRST_FAR_ADDRESS = ipaddress.IPv4Address("10.201.0.0")
 QUEUE_LATENCY_MS = 50
+SIOCSIFFLAGS, IFF_UP = 0x8914, 1
 
 
 @dataclass(frozen=True)
@@ -57,6 +61,13 @@ def _cap(device: str, mbit_s: float) -> str:
         f"qdisc replace dev {device} root tbf rate {int(mbit_s * 1e6)}bit "
         f"burst {burst_bytes} latency {QUEUE_LATENCY_MS}ms"
     )
+
+
+def use_own_loopback() -> None:
+    """From now on, this thread and what it starts share no port with the rest of the machine."""
+    os.unshare(os.CLONE_NEWNET)
+    with socket.socket() as any_socket:
+        fcntl.ioctl(any_socket, SIOCSIFFLAGS, struct.pack("16sh22x", b"lo", IFF_UP))
 
 
 def cap_loopback(mbit_s: float) -> None:

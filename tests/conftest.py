@@ -9,11 +9,19 @@ from publishing import write
 from tier_table import Ticks
 
 from harness.cluster import Cluster
+from harness.network import use_own_loopback
 from harness.program import ROOT
 from harness.proxy import Proxy
 
 # A shell starts a background job with SIGINT ignored, and the tests of Ctrl-C would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def pytest_configure():
+    """A port that one test leaves free, as between two starts of a cluster, must not go to a test
+    in another process. Without the right to make a network namespace, that can still happen."""
+    with contextlib.suppress(PermissionError):
+        use_own_loopback()
 
 
 # What `.ci/run` does not install, and what a sanitizer or an absent ../shared rules out.
