@@ -37,7 +37,7 @@ class _Task:
     def __init__(self, function: Function, *, by_thread: bool = False) -> None:
         self._function = function
         self._lenders = None if by_thread else _held.lenders()
-        self._work = _held.Held(_held.held.get().blocks, by_thread=by_thread)
+        self._work = _held.Held(_held.to_hand_out().blocks, by_thread=by_thread)
         # Now, since a pool pickles later, when this process may have gone on to another task.
         self._inherited = _held.for_process(_held.Held())
 
@@ -75,7 +75,7 @@ class _ForNewProcess:
     """
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _take_over, (_held.for_process(_held.held.get()),)
+        return _take_over, (_held.for_process(_held.to_hand_out()),)
 
 
 def _take_over(snapshots: BySocket) -> _ForNewProcess:
@@ -112,7 +112,7 @@ def _items(iterable: Iterable[Any]) -> Iterator[Any]:
 
 
 def _start_thread(method: Function, /, self: threading.Thread) -> None:
-    if _held.held.get().blocks and self.ident is None:
+    if _held.to_hand_out().blocks and self.ident is None:
         task = _Task(self.run, by_thread=True)
 
         def run() -> None:
@@ -129,7 +129,7 @@ def _start_process(method: Function, /, self: Any) -> None:
 
 
 def _start_program(method: Function, /, *args: Any, **kwargs: Any) -> None:
-    work = _held.held.get()
+    work = _held.to_hand_out()
     wanted = _held.for_process(work)
     # Another thread must not change the environment while the new program reads it.
     with _held.changing:

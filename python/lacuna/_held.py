@@ -27,7 +27,7 @@ _serials = itertools.count()
 class Block:
     """One use of `with snapshot`."""
 
-    versions: Mapping[str, str]
+    versions: Mapping[str, str | None]
     scope: "Scope | None"  # None if the snapshot has left its `Host` behind.
     inside: "Held"
     serial: int = field(default_factory=lambda: next(_serials))
@@ -110,6 +110,25 @@ def lenders() -> tuple[Block, ...]:
     return () if getattr(target, "__module__", "") in _POOLS else _process.open
 
 
+def _is_foreign() -> bool:
+    """A library's own thread, such as Polars', can't say whose work it does."""
+    return isinstance(threading.current_thread(), threading._DummyThread)
+
+
+def _as_one(blocks: tuple[Block, ...]) -> Iterator[Block]:
+    """For each socket, one block with what those agree on. The one for every host comes first."""
+    scopes = {block.socket: block.scope for block in blocks}
+    for socket in sorted(scopes, key=lambda socket: socket != EVERY_HOST):
+        rivals = [block for block in blocks if block.socket in (socket, EVERY_HOST)]
+        yield Block(_agreed(rivals), scopes[socket], _NONE)
+
+
+def to_hand_out() -> Held:
+    """The blocks of the work that the running code hands out."""
+    work = held.get()
+    return Held(tuple(_as_one(lenders()))) if _is_foreign() and not work.blocks else work
+
+
 def for_process(work: Held) -> BySocket:
     """What another process must read to do that work."""
     return over(_process.inherited, work.blocks)
@@ -120,9 +139,8 @@ def _change(**changes: Any) -> None:
     with changing:
         vars(_process).update(changes)
         snapshots = over(_process.inherited, ())
-        for socket in {block.socket for block in _process.open}:
-            blocks = [block for block in _process.open if block.socket in (socket, EVERY_HOST)]
-            snapshots[socket] = snapshots.get(socket, {}) | _agreed(blocks)
+        for block in _as_one(_process.open):
+            snapshots[block.socket] = {**snapshots.get(block.socket, {}), **block.versions}
         _environment.write(os.environ, snapshots)
 
 
@@ -166,7 +184,7 @@ def opened(versions: Mapping[str, str], scope: "Scope | None") -> Iterator[Block
 
 def _after_fork() -> None:
     changing.release()
-    become(for_process(held.get()))
+    become(for_process(to_hand_out()))
 
 
 os.register_at_fork(
@@ -182,9 +200,7 @@ class Scope:
         # Whether those of every other `Host` on the socket do too.
         self.follows_all = False
         self._serial = next(_serials)
-        # A library's own thread, such as Polars', can't say whose work it does.
-        is_foreign = isinstance(threading.current_thread(), threading._DummyThread)
-        self._made_in = held.get().blocks or (lenders() if is_foreign else ())
+        self._made_in = held.get().blocks or (lenders() if _is_foreign() else ())
         # Only after pickling: those that held where it came from.
         self._carried: Tokens = {}
 

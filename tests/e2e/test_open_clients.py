@@ -4,9 +4,7 @@ import csv
 import datetime as dt
 import io
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
-import polars as pl
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -98,17 +96,3 @@ def test_an_exports_folders_are_read_in_the_order_of_the_version(shared_cluster,
         shared_cluster.publish("hourly", tmp_path / "in")
     shared_cluster.run("export", "hourly", tmp_path / "out")
     assert pq.read_table(tmp_path / "out")["x"].to_pylist() == [9, 10]
-
-
-@pytest.mark.xfail(strict=True, reason="what Polars' threads hand out is in no block")
-def test_a_task_that_a_function_of_polars_hands_out_reads_the_snapshot(shared_cluster, tmp_path):
-    for number in range(2):
-        shared_cluster.publish("handed", write(tmp_path / f"{number}.parquet", x=[number]))
-    config = shared_cluster.host.config
-
-    def count():
-        return lacuna.connect(config).sql("FROM handed").to_arrow().num_rows
-
-    with ThreadPoolExecutor(1) as pool, lacuna.connect(config).snapshot("handed", at="handed@1"):
-        column = pl.col("a").map_elements(lambda _: pool.submit(count).result(), pl.Int64)
-        assert pl.DataFrame({"a": [0]}).select(column, b=column + 0).row(0) == (1, 1)

@@ -124,6 +124,56 @@ def test_a_function_that_polars_calls_reads_it(config):
         assert pl.DataFrame({"a": [0]}).select(column, b=column + 0).row(0) == (1, 1)
 
 
+def by_task(config, pool):
+    return pool.submit(lambda: count(lacuna.connect(config))).result()
+
+
+def by_thread(config, _):
+    counts = []
+    thread = threading.Thread(target=lambda: counts.append(count(lacuna.connect(config))))
+    thread.start()
+    thread.join()
+    return counts[0]
+
+
+def by_program(config, _):
+    line = command_line("query", COUNT, "--format=csv", "--config", config)
+    return int(subprocess.check_output(line).split()[-1])
+
+
+def count_in_polars(counter):
+    column = pl.col("a").map_elements(lambda _: counter(), pl.Int64)
+    return pl.DataFrame({"a": [0]}).select(column, b=column + 0).row(0)
+
+
+@pytest.mark.parametrize("counter", [by_task, by_thread, by_program])
+def test_work_that_a_function_of_polars_hands_out_reads_it(config, counter):
+    with ThreadPoolExecutor(1) as pool:
+        for number in (1, 2):
+            with lacuna.connect(config).snapshot("t", at=f"t@{number}"):
+                assert count_in_polars(lambda: counter(config, pool)) == (number, number)
+        assert count_in_polars(lambda: counter(config, pool)) == (3, 3)
+
+
+def test_work_that_a_function_of_polars_hands_out_raises_between_two_snapshots(config):
+    other = lacuna.connect(config).snapshot("t", at="t@2")
+    with ThreadPoolExecutor(1) as pool, ThreadPoolExecutor(1) as holder:
+        opened, done = threading.Event(), threading.Event()
+
+        def hold():
+            with other:
+                opened.set()
+                done.wait()
+
+        holder.submit(hold)
+        opened.wait()
+        try:
+            with lacuna.connect(config).snapshot("t", at="t@1"), pytest.raises(lacuna.QueryError):
+                count_in_polars(lambda: by_task(config, pool))
+        finally:
+            done.set()
+
+
 def test_programs_that_are_started_inside_read_it(config, shared_cluster, tmp_path, make_cluster):
     host, node, elsewhere = lacuna.connect(config), shared_cluster.host, make_cluster()
     elsewhere.publish("t", write(tmp_path / "other.parquet", x=range(7)))
