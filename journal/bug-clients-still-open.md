@@ -11,5 +11,4 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | A lone null in CSV looks like empty text | [A blank line made pandas drop rows](bug-csv-null-and-empty.md). |
 | Python's `csv` takes the mark of a cut for a row | [A longer mark stops it](bug-csv-after-kill.md), but is used only after a kill, since programs may look for the present one. |
 | An infinite time in nanoseconds arrives as one in 2262 | Nothing yet. Raising would refuse every table that uses it for "still valid". |
-| pyarrow can't read a null fixed-size list from Parquet output | Nothing yet. Writing plain lists would change that column's type for every reader. |
 | pyarrow gives an export's date folders as text, and readers take its `hour=10` before its `hour=9` | [Moving those values into the files](bug-export-folders-misread.md) mended both, and was undone. |

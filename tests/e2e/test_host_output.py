@@ -68,6 +68,25 @@ def test_binary_formats_keep_types_values_and_versions(host, token, format):
     assert table.schema.field("zoned").type == pa.timestamp("ns", "UTC")
 
 
+@pytest.mark.parametrize(
+    ("values", "wanted"),
+    [
+        ("[[1, 2], NULL]::INT[2][]", [[1, 2], None]),
+        ("[NULL, {p: [1, 2]}]::STRUCT(p INT[2])[]", [None, {"p": [1, 2]}]),
+        ("[[[1, 2], NULL], NULL]::INT[2][][]", [[[1, 2], None], None]),
+        ("[[[1, 2], NULL], NULL]::INT[2][2][]", [[[1, 2], None], None]),
+        ("[MAP {1: NULL, 2: [1, 2]}]::MAP(INT, INT[2])[]", [[(1, None), (2, [1, 2])]]),
+        ("[if(i < 9999, [1, 2], NULL) FOR i IN range(10000)]::INT[2][]", [[1, 2]] * 9999 + [None]),
+    ],
+)
+def test_parquet_with_a_null_array_can_be_read(host, token, values, wanted):
+    sql = f"SELECT unnest({values}) AS a, [1, NULL]::INT[2] AS whole, (FROM v SELECT count(*))"
+    table = READERS["parquet"](output(host, sql, "parquet").stdout)
+    assert table["a"].to_pylist() == wanted
+    assert table["whole"].type.list_size == 2
+    assert json.loads(table.schema.metadata[b"lacuna.versions"]) == {"v": token}
+
+
 def test_json_is_exact(host, token):
     reply = json.loads(output(host, "FROM v", "json").stdout, parse_float=Decimal)
     assert (reply["versions"], reply["columns"]) == ({"v": token}, VALUES.column_names)

@@ -6,7 +6,6 @@ import io
 import subprocess
 
 import psycopg
-import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from host_support import started
@@ -70,15 +69,6 @@ def test_an_infinite_time_is_not_given_as_a_real_one(shared_cluster):
         lacuna.connect(shared_cluster.host.config).sql(
             "SELECT 'infinity'::TIMESTAMP_NS"
         ).to_pandas()
-
-
-@pytest.mark.xfail(strict=True, reason="pyarrow can't read a null fixed-size list from Parquet")
-def test_parquet_with_a_null_array_can_be_read(shared_cluster):
-    sql = "SELECT unnest([[1, 2]::INT[2], NULL]) AS a"
-    arguments = ("query", sql, "--format=parquet")
-    with started(shared_cluster.host, *arguments, stdout=subprocess.PIPE) as query:
-        output = query.stdout.read()
-    assert pq.read_table(pa.BufferReader(output))["a"].to_pylist() == [[1, 2], None]
 
 
 @pytest.mark.xfail(strict=True, reason="pyarrow gives the dates of an export's folders as text")

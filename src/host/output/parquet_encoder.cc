@@ -1,11 +1,16 @@
 #include <arrow/array/builder_binary.h>
+#include <arrow/buffer.h>
+#include <arrow/ipc/writer.h>
 #include <arrow/record_batch.h>
 #include <arrow/type.h>
+#include <arrow/util/base64.h>
 #include <arrow/util/byte_size.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/writer.h>
 #include <parquet/properties.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "host/arrow_status.h"
@@ -36,6 +41,31 @@ Result<std::shared_ptr<arrow::Array>> AsText(const arrow::Array& array) {
     LACUNA_TRY(FromArrow(array.IsNull(row) ? builder.AppendNull() : builder.Append(text)));
   }
   return FromArrow(builder.Finish());
+}
+
+// Whether a list of fixed size is null, or lies in a struct that is.
+bool LacksFixedList(const arrow::ArrayData& data, bool in_null_struct = false) {
+  const bool lacks_values = in_null_struct || data.GetNullCount() > 0;
+  if (data.type->id() == arrow::Type::FIXED_SIZE_LIST && lacks_values) return true;
+  return std::ranges::any_of(data.child_data, [&](const auto& child) {
+    return LacksFixedList(*child, lacks_values && data.type->id() == arrow::Type::STRUCT);
+  });
+}
+
+std::shared_ptr<arrow::Field> WithPlainLists(const std::shared_ptr<arrow::Field>& field) {
+  arrow::FieldVector parts = field->type()->fields();
+  std::ranges::transform(parts, parts.begin(), WithPlainLists);
+  switch (field->type()->id()) {
+    case arrow::Type::STRUCT:
+      return field->WithType(arrow::struct_(parts));
+    case arrow::Type::MAP:
+      return field->WithType(std::make_shared<arrow::MapType>(parts[0]));
+    case arrow::Type::LIST:
+    case arrow::Type::FIXED_SIZE_LIST:
+      return field->WithType(arrow::list(parts[0]));
+    default:
+      return field;
+  }
 }
 
 class ParquetEncoder final : public Encoder {
@@ -70,6 +100,9 @@ class ParquetEncoder final : public Encoder {
       if (FitsParquet(*column->type())) continue;
       LACUNA_ASSIGN(column, AsText(*column));
     }
+    for (size_t index = 0; index < columns.size(); ++index) {
+      if (LacksFixedList(*columns[index]->data())) lacking_lists_.insert(index);
+    }
     const auto storable = arrow::RecordBatch::Make(schema_, batch.num_rows(), std::move(columns));
     LACUNA_TRY(FromArrow(writer_->WriteRecordBatch(*storable)));
     row_group_bytes_ += arrow::util::TotalBufferSize(*storable);
@@ -77,16 +110,29 @@ class ParquetEncoder final : public Encoder {
   }
 
   Status Finish(const Json& /*stats*/) override {
+    if (!lacking_lists_.empty()) LACUNA_TRY(DeclarePlainLists());
     LACUNA_TRY(FromArrow(writer_->Close()));
     return buffer_.Send();
   }
 
  private:
+  // Parquet stores both kinds of list alike, but Arrow can't read a null one as of fixed size.
+  Status DeclarePlainLists() {
+    arrow::FieldVector fields = schema_->fields();
+    for (const size_t index : lacking_lists_) fields[index] = WithPlainLists(fields[index]);
+    LACUNA_ASSIGN(
+        const auto schema,
+        FromArrow(arrow::ipc::SerializeSchema(arrow::Schema(fields, schema_->metadata()))));
+    return FromArrow(writer_->AddKeyValueMetadata(arrow::key_value_metadata(
+        {"ARROW:schema"}, {arrow::util::base64_encode(schema->ToString())})));
+  }
+
   // If the query fails, the writer's destructor adds a footer here, where it is never sent.
   PieceBuffer buffer_;
   std::shared_ptr<arrow::Schema> schema_;
   std::unique_ptr<parquet::arrow::FileWriter> writer_;
   int64_t row_group_bytes_ = 0;
+  std::set<size_t> lacking_lists_;  // columns
 };
 
 }  // namespace
