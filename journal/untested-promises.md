@@ -45,3 +45,9 @@ manual's order, all of 69 publishes, 8 compactions and 1,032 queries succeeded, 
 
 Trying the wrong order showed a fault. A new publisher kept an INT96 timestamp's nanoseconds, and an old host answered
 with them cut off, so one token had two answers. Such files now get seal format 2, which old nodes refuse.
+
+## Alerts
+
+tests/e2e/test_alerts.py makes seven more of the example alerts fire in a real Prometheus, among them every critical one
+about the catalog. All were right. Those that need hours of history, or many hosts, are still only checked to parse and to
+name real metrics.
