@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "publish/columns/partition.h"
+#include "publish/input/table_formats.h"
 
 namespace lacuna::publish {
 namespace {
@@ -77,7 +78,9 @@ std::string Plain(std::string_view name, bool keeps_value) {
   const std::string_view special = keeps_value ? "*?[]\\" : "*?[]\\=";
   std::ranges::replace_if(
       part, [&](char c) { return special.find(c) != std::string_view::npos; }, '-');
-  return part.starts_with('_') || part.starts_with('.') ? 'x' + part : part;
+  const bool misleads =
+      part.starts_with('_') || part.starts_with('.') || IsNamedByTableFormat(part);
+  return misleads ? 'x' + part : part;
 }
 
 // A name that is too long gets a hash in place of its end.

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "format/token.h"
+#include "publish/columns/choices.h"
 #include "publish/columns/partition.h"
 #include "publish/input/second_reading.h"
 
@@ -94,22 +95,16 @@ void SchemaChange::Add(std::string name, std::string type, bool partition) {
   root_.columns.push_back(
       {root_.next_column_id++, std::move(name), std::move(type), root_.number, partition});
   Column& column = root_.columns.back();
-  const auto choice = std::ranges::find_if(to_come_, [&](const Choice& made) {
-    return std::ranges::any_of(made.stored_names,
-                               std::bind_front(format::SameColumnName, column.name));
-  });
-  if (choice == to_come_.end()) return;
-  if (choice->stored_names.size() > 1) {
-    for (const std::string& stored : choice->stored_names) {
+  const ColumnChoice choice = FindChoice(root_, column.name);
+  ForgetChoice(root_, choice);
+  if (choice.stored_names.size() > 1) {
+    for (const std::string& stored : choice.stored_names) {
       column.stored_names.push_back({stored, root_.number});
       places_[FoldCase(stored)] = root_.columns.size() - 1;
     }
-    column.name = choice->name;
+    column.name = choice.name;
   }
-  if (partition && column.type.empty()) {
-    column.type = choice->partition_type;
-  }
-  to_come_.erase(choice);
+  if (partition && column.type.empty()) column.type = choice.partition_type;
 }
 
 void SchemaChange::Edit(const ColumnEdits& edits, std::span<const StagedFile> incoming,
@@ -155,8 +150,20 @@ bool SchemaChange::Release(const std::string& name) {
       released = true;
     }
   }
+  if (ColumnChoice choice = FindChoice(root_, name); !format::SameColumnName(choice.name, name)) {
+    ForgetChoice(root_, choice);
+    std::erase_if(choice.stored_names, std::bind_front(format::SameColumnName, name));
+    KeepChoice(root_, choice);
+    released = true;
+  }
   Index();
   return released;
+}
+
+// Makes a name free for another column.
+void SchemaChange::Vacate(const std::string& name) {
+  Release(name);
+  ForgetChoice(root_, FindChoice(root_, name));
 }
 
 Status SchemaChange::Rename(const std::string& from, const std::string& to,
@@ -166,10 +173,14 @@ Status SchemaChange::Rename(const std::string& from, const std::string& to,
   }
   const Column* known = Find(from);
   if (known != nullptr && known->name == to) return {};
+  ColumnChoice choice = FindChoice(root_, from);
   if (known == nullptr && Find(to) == nullptr && !dropped_.contains(FoldCase(from)) &&
-      SomeFileHas(incoming, from)) {
-    Release(to);
-    to_come_.push_back({to, {from, to}});
+      (SomeFileHas(incoming, from) || !choice.stored_names.empty())) {
+    ForgetChoice(root_, choice);
+    Vacate(to);
+    choice.name = to;
+    choice.stored_names.insert(choice.stored_names.end(), {from, to});
+    KeepChoice(root_, choice);
     return {};
   }
   LACUNA_TRY(RequireColumn(root_.columns, from));
@@ -180,7 +191,7 @@ Status SchemaChange::Rename(const std::string& from, const std::string& to,
                 "the table already has a column '{}'; rename or drop that one first", other->name);
   }
   if (Find(to) != &column) {
-    Release(to);
+    Vacate(to);
     if (column.stored_names.empty()) column.stored_names.push_back({column.name, column.added_at});
     column.stored_names.push_back({to, root_.number});
   }
@@ -217,11 +228,12 @@ std::vector<std::string> SchemaChange::Notes() const { return {notes_.begin(), n
 
 void SchemaChange::Clear(const ColumnEdits& edits) {
   for (const Column& column : root_.columns) {
-    if (column.stored_names.empty() && !column.type_chosen) continue;
-    to_come_.push_back({column.name, OpenNames(column), column.type_chosen ? column.type : ""});
+    std::vector<std::string> names = OpenNames(column);
+    if (names.size() == 1) names.clear();
+    KeepChoice(root_, {column.name, std::move(names), column.type_chosen ? column.type : ""});
   }
   for (const auto& [from, to] : edits.rename) {
-    if (format::SameColumnName(from, to)) to_come_.push_back({to, {from, to}});
+    if (format::SameColumnName(from, to)) KeepChoice(root_, {to, {from, to}});
   }
   root_.columns.clear();
   Index();
@@ -237,6 +249,7 @@ Status SchemaChange::Refit(const std::function<Result<std::vector<std::string>>(
 // Names may be swapped, and an old one used for a new column, all at once.
 void SchemaChange::Declare(std::span<const DeclaredColumn> columns) {
   const std::vector<Column> before = std::exchange(root_.columns, {});
+  ForgetAllChoices(root_);
   std::vector<std::string> types;
   for (const DeclaredColumn& declared : columns) {
     const auto same = std::bind_front(format::SameColumnName, declared.name);
@@ -300,7 +313,7 @@ Status SchemaChange::CheckNames(const StagedFile& file) {
 Status SchemaChange::Admit(const StagedFile& file) {
   const bool is_new = file.entry.written_at == 0;
   if (is_new) LACUNA_TRY(CheckNames(file));
-  const size_t to_come = to_come_.size();
+  const size_t known_columns = root_.columns.size();
   const auto& columns = file.schema->columns;
   const std::vector<ColumnValues> given = ValuesOf(file);
   for (size_t i = 0; i < columns.size(); ++i) {
@@ -311,7 +324,7 @@ Status SchemaChange::Admit(const StagedFile& file) {
     LACUNA_TRY(AdmitColumn(name, given[i]));
   }
   // The first file of a renamed column has only now made its names one.
-  return is_new && to_come_.size() < to_come ? CheckNames(file) : Status();
+  return is_new && root_.columns.size() > known_columns ? CheckNames(file) : Status();
 }
 
 // Of published files, only the footers tell whether they have a second reading, and only for INT96.

@@ -56,7 +56,7 @@ class SchemaChange {
   // the command's files, whose columns may be named too.
   void Edit(const ColumnEdits& edits, std::span<const StagedFile> incoming, Problems& problems);
   // Starts afresh, for a version that keeps none of the old files. What was dropped stays so,
-  // and a column that comes back has the names and the type that were chosen for it.
+  // and a column that comes back, now or later, has the names and the type that were chosen for it.
   void Clear(const ColumnEdits& edits);
   // Lets `refit` change the root's columns, and keeps its notes: see refit.h.
   Status Refit(const std::function<Result<std::vector<std::string>>()>& refit);
@@ -86,18 +86,12 @@ class SchemaChange {
     ColumnValues values;  // whose second reading is that of the admitted files alone
   };
 
-  // What was chosen for a column that the files have yet to bring.
-  struct Choice {
-    std::string name;
-    std::vector<std::string> stored_names;
-    std::string partition_type;
-  };
-
   Status Drop(const std::string& name, std::span<const StagedFile> incoming);
   Status Rename(const std::string& from, const std::string& to,
                 std::span<const StagedFile> incoming);
   Status Revive(const std::string& name, std::span<const StagedFile> incoming);
   bool Release(const std::string& name);
+  void Vacate(const std::string& name);
   Status CheckNames(const StagedFile& file);
   bool IsLeftOut(const std::string& name);
   void Index();
@@ -115,7 +109,6 @@ class SchemaChange {
   std::unordered_map<std::string, size_t> places_;  // by each folded name that new files may use
   std::unordered_set<std::string> dropped_;         // folded
   std::unordered_set<std::string> asked_to_drop_;   // folded
-  std::vector<Choice> to_come_;
   bool declared_ = false;
   std::set<std::string> notes_;
   std::unordered_map<size_t, Tally> tallies_;  // by place

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 #include <iterator>
-#include <map>
-#include <set>
 
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "base/text.h"
-#include "publish/columns/partition.h"
 #include "publish/input/table_formats.h"
+#include "sync/links.h"
 #include "sync/spark/sink.h"
 
 namespace lacuna::sync {
@@ -134,47 +132,6 @@ Status NameBelow(const Path& base, std::vector<publish::InputFile>& files) {
     }
     file.name = FileNameOfKey(file.path.native().substr(top.size() + 1));
   }
-  return {};
-}
-
-// A link such as `latest` gives a file a second name, and no more rows. Under other folder values
-// it does give more.
-Status LeaveOutSecondNames(std::vector<publish::InputFile>& files) {
-  std::map<uint64_t, std::vector<size_t>> by_inode;
-  for (size_t i = 0; i < files.size(); ++i) by_inode[files[i].stamp.inode].push_back(i);
-  struct Name {
-    std::vector<format::PartitionValue> values;
-    int64_t links = 0;  // on its path
-    Path target;
-    size_t place = 0;
-  };
-  std::set<std::string> second;
-  for (const auto& [inode, places] : by_inode) {
-    if (places.size() < 2) continue;
-    std::vector<Name> names;
-    for (const size_t place : places) {
-      std::error_code error;
-      Name name{.target = std::filesystem::canonical(files[place].path, error), .place = place};
-      if (error) return SystemError(error.value(), "read", files[place].path);
-      LACUNA_ASSIGN(name.values, publish::PartitionOf(files[place].name));
-      for (Path part = files[place].absolute_path; part.has_filename(); part = part.parent_path())
-        name.links += std::filesystem::is_symlink(part, error) ? 1 : 0;
-      names.push_back(std::move(name));
-    }
-    std::ranges::stable_sort(names, {}, [](const Name& name) {
-      return std::pair(-std::ssize(name.values), name.links);
-    });
-    for (auto name = names.begin(); name != names.end(); ++name) {
-      const auto covers_it = [&](const Name& other) {
-        return other.target == name->target &&
-               std::ranges::all_of(name->values, [&](const format::PartitionValue& value) {
-                 return std::ranges::count(other.values, value) > 0;
-               });
-      };
-      if (std::any_of(names.begin(), name, covers_it)) second.insert(files[name->place].name);
-    }
-  }
-  std::erase_if(files, [&](const publish::InputFile& file) { return second.contains(file.name); });
   return {};
 }
 

@@ -215,3 +215,23 @@ def test_dates_that_arrow_calls_date64_match_those_written_again(shared_cluster,
     write(tmp_path / "in/2.parquet", day=pa.array([0], pa.date64()), x=[2])
     shared_cluster.publish("wide_dates", tmp_path / "in")
     assert_exported(shared_cluster, "wide_dates", tmp_path / "out")
+
+
+UUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
+
+
+@pytest.mark.parametrize(
+    "name", [f"00000-0-{UUID}.parquet", f"ducklake-{UUID}.parquet", "base_0000001/a.parquet"]
+)
+def test_an_export_has_no_name_that_only_a_table_format_gives(cluster, tmp_path, name):
+    write(tmp_path / "in" / name, x=[1])
+    cluster.publish("t", tmp_path / "in", "--plain-files")
+    cluster.run("export", "t", tmp_path / "out")
+    for command in ("publish", "sync"):
+        cluster.run(command, f"by_{command}", tmp_path / "out")
+        assert cluster.host.rows(f"FROM by_{command}") == [[1]]
+
+
+def test_a_name_that_starts_with_a_date_is_not_icebergs(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / f"20270105-09-{UUID}.parquet", x=[1]))
+    assert cluster.host.rows("FROM t") == [[1]]

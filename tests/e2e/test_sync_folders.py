@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from follow_support import rest
 from lakes import both, on_disk, parquet
-from publishing import columns, heads, listing, names, values
+from publishing import columns, heads, listing, names, values, write
 
 from harness.program import command_line, wait_until
 
@@ -68,6 +68,28 @@ def test_a_link_to_one_of_the_folders_own_files_adds_no_rows(lake, folder):
             Path(lake.url, link).symlink_to(target)
         assert lake.sync() == lake.sync()
     assert names(lake.cluster, lake.name) == [f"{folder}{day}/a.parquet" for day in (1, 2)]
+
+
+@on_disk
+@pytest.mark.parametrize("store", ["../cache", ".git/annex"])
+def test_links_that_meet_outside_the_folders_own_files_all_count(lake, store):
+    """As equal files do in a checkout of DVC or git-annex."""
+    put(lake, "c.parquet", x=[2])
+    write(Path(lake.url, store, lake.name), x=[1])
+    for name in ("a.parquet", "b.parquet"):
+        Path(lake.url, name).symlink_to(f"{store}/{lake.name}")
+    Path(lake.url, "0-latest.parquet").symlink_to("b.parquet")
+    lake.sync()
+    assert names(lake.cluster, lake.name) == ["a.parquet", "b.parquet", "c.parquet"]
+
+
+@on_disk
+def test_a_link_gives_no_value_for_a_column_that_the_file_stores(lake):
+    put(lake, "day=1/a.parquet", x=[1], day=[1])
+    for link in ("day=0", "day=latest"):
+        Path(lake.url, link).symlink_to("day=1")
+    lake.sync()
+    assert names(lake.cluster, lake.name) == ["day=1/a.parquet"]
 
 
 @on_disk

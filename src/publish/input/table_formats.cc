@@ -41,7 +41,7 @@ constexpr auto kIcebergNames = std::to_array<Sign>({{kIceberg, "#####+-@*.metada
                                                     {kIceberg, "@-m#+.avro"}});
 // Of Iceberg's writers, the first form is Spark's, Flink's and PyIceberg's, and the second Trino's.
 constexpr auto kDataFiles =
-    std::to_array<Sign>({{kIceberg, "#####+-#+-@*.parquet"},
+    std::to_array<Sign>({{kIceberg, "#####-#+-@*.parquet"},
                          {kIceberg, "########_######_#####_^^^^^-@.parquet"},
                          {kHudi, "@*_#+-#+-#+_##############+.parquet"},
                          {"a DuckLake table", "ducklake-*"}});
@@ -173,6 +173,11 @@ Status RefuseSignOfTableFormat(std::string_view url) {
   }
   LACUNA_TRY(RefuseNamed(url, kIcebergNames));
   return RefuseNamed(url, kMarks);
+}
+
+bool IsNamedByTableFormat(std::string_view name) {
+  const auto matches = [&](const Sign& sign) { return Matches(name, sign.pattern); };
+  return std::ranges::any_of(kDataFiles, matches) || std::ranges::any_of(kDataFolders, matches);
 }
 
 Status RefuseFileOfTableFormat(std::string_view url) {

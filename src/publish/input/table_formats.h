@@ -20,6 +20,9 @@ inline constexpr auto kMarkPrefixes = std::to_array<std::string_view>(
 // Whether a file of this name shows that a folder called `metadata` is an Iceberg table's.
 bool IsIcebergSign(std::string_view name);
 
+// Whether only a table format gives this name to a data file, or to a folder of them.
+bool IsNamedByTableFormat(std::string_view name);
+
 // The rest fail with kInvalid (table_format).
 
 // If this file or object is part of a log, or a mark, and so shows that a folder above it is a

@@ -1,0 +1,11 @@
+# A rename or a chosen type was forgotten with its column
+
+**Found.** An independent tester (a model). One `--replace-all` whose files lacked the column, such as Spark's output for
+an empty frame, made `price` come back as `px`, and `zip=10002` as a number. So did a sync that left no old file.
+
+**Cause.** An earlier fix kept those choices only in memory, for one command.
+
+**Fix.** They are properties of the root until a file brings the column. A later edit of either name replaces them.
+Choices that are already forgotten can't be told from ones that were never made, so give them again.
+
+**Test.** tests/e2e/test_column_choices.py.

@@ -1,0 +1,63 @@
+"""A rename and a chosen type outlast versions whose files all lack the column."""
+
+import pytest
+from publishing import columns, listing, values, write
+
+
+@pytest.fixture
+def replace(cluster, tmp_path):
+    def replace(*flags, name="now.parquet", **given):
+        folder = tmp_path / str(len(list(tmp_path.iterdir())))
+        write(folder / name, **given)
+        cluster.publish("t", folder, "--replace-all", *flags)
+
+    return replace
+
+
+@pytest.fixture
+def renamed(cluster, replace):
+    replace(x=[1], px=[1.5])
+    cluster.publish("t", "--rename-column=px=price")
+    replace(x=[2])
+    assert columns(cluster, "t") == [("x", "BIGINT")]
+    return cluster
+
+
+@pytest.mark.parametrize("flags", [[], ["--rename-column=px=price"]])
+def test_a_rename_waits_for_its_column(renamed, replace, tmp_path, flags):
+    replace(*flags, x=[3])
+    renamed.publish("t", write(tmp_path / "a.parquet", x=[4], px=[4.5]), *flags)
+    renamed.publish("t", write(tmp_path / "b.parquet", x=[5], price=[5.5]))
+    assert renamed.host.rows("FROM t") == [[3, None], [4, 4.5], [5, 5.5]]
+    assert columns(renamed, "t") == [("x", "BIGINT"), ("price", "DOUBLE")]
+    assert not [key for key in listing(renamed, "schema", "t")["properties"] if "chosen" in key]
+
+
+@pytest.mark.parametrize(
+    ("edit", "wanted"),
+    [
+        ("--rename-column=price=cost", ["x", "cost"]),
+        ("--add-column=px", ["x", "px"]),
+        ("--rename-column=x=price", ["price", "px"]),
+    ],
+)
+def test_a_waiting_rename_gives_way_to_a_later_edit(renamed, tmp_path, edit, wanted):
+    renamed.publish("t", edit)
+    renamed.publish("t", write(tmp_path / "a.parquet", x=[4], px=[4.5]))
+    assert [name for name, _ in columns(renamed, "t")] == wanted
+    assert renamed.host.rows("FROM t") == [[2, None], [4, 4.5]]
+
+
+def test_a_chosen_type_waits_for_its_column(cluster, replace):
+    replace("--partition-type=zip=VARCHAR", name="zip=10001/a.parquet", x=[1])
+    replace(x=[2])
+    replace(name="zip=10002/a.parquet", x=[3])
+    assert values(cluster, "t", "zip") == ["10002"]
+
+
+def test_a_rename_outlasts_a_sync_that_leaves_no_file(cluster, tmp_path):
+    cluster.run("sync", "t", write(tmp_path / "lake/now.parquet", x=[1], px=[1.5]).parent)
+    cluster.publish("t", "--rename-column=px=price")
+    for given in ({"x": [2]}, {"x": [3], "px": [3.5]}):
+        cluster.run("sync", "t", write(tmp_path / "lake/now.parquet", **given).parent)
+    assert values(cluster, "t", "price") == [3.5]
