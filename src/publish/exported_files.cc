@@ -107,7 +107,6 @@ Result<bool> ExportedFiles::MayHaveRowsOf(const Twin& twin, const Ancestor& ance
 
 // One of the two may correct the other, or an earlier release's export gave it other bytes.
 Result<bool> ExportedFiles::HasOtherFileNamed(const Ancestor& ancestor, const StagedFile& file) {
-  if (ancestor.role == Role::kEarlier) return false;
   for (const std::string& name : std::set{ancestor.name, WithoutValueFolders(ancestor.name)}) {
     LACUNA_ASSIGN(const std::optional<Published> other, contents_.FormerFile(name));
     if (!other || std::ranges::count(file.parts, other->id, &Ancestor::id) > 0) continue;

@@ -1,0 +1,12 @@
+# A copy took a corrected hour beside the old one
+
+**Found.** An independent tester (a model), with a copy that follows a table by its exports.
+
+**Cause.** An exported file names the files that it came from. If the copy has another file under one of those names, near
+the same times, the publish is refused, since one may correct the other. That check skipped ancestors of which the file may
+have only some rows, and every ancestor is one after a deletion, a rewrite or a second export.
+
+**Fix.** The check covers all ancestors. The times already keep a reused name from counting. A copy that has both hours
+keeps them: publish the export with `--replace-all`.
+
+**Test.** tests/e2e/test_exports_of_corrections.py.

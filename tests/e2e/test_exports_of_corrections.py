@@ -1,0 +1,44 @@
+"""A copy that follows a table by exports never takes a corrected hour beside the old one."""
+
+import pytest
+from publishing import refusal, values
+from test_exports_published import exported, hour, rows_of
+
+
+def cut(cluster, tmp_path):
+    cluster.run("compact", "a")
+    cluster.publish("a", "--delete-where=x = 21")
+    return "a"
+
+
+def rewritten(cluster, tmp_path):
+    token = cluster.host.query("FROM a")["versions"]["a"]
+    other = hour(tmp_path / "rewrite/other.parquet", 1, x=12)
+    cluster.publish("a", other, "--remove=1.parquet", f"--based-on={token}")
+    return "a"
+
+
+def passed_on(cluster, tmp_path):
+    cluster.run("compact", "a", "--sort-by=x")
+    cluster.publish("b", exported(cluster, "a", tmp_path / "hop"))
+    cluster.run("compact", "b")
+    return "b"
+
+
+@pytest.mark.parametrize("step", [cut, rewritten, passed_on])
+def test_a_correction_is_known_whatever_became_of_its_file(cluster, tmp_path, step):
+    cluster.publish("a", hour(tmp_path / "1.parquet", 1))
+    cluster.publish("copy", exported(cluster, "a", tmp_path / "first"))
+    cluster.publish("a", hour(tmp_path / "1.parquet", 1, x=12), "--remove=1.parquet")
+    cluster.publish("a", hour(tmp_path / "2.parquet", 2))
+    later = exported(cluster, step(cluster, tmp_path), tmp_path / "later")
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", "copy", later)
+    assert values(cluster, "copy") == rows_of(1)
+
+
+def test_a_name_that_another_hour_had_is_no_correction(cluster, tmp_path):
+    cluster.publish("copy", hour(tmp_path / "1.parquet", 5))
+    for number in (1, 2):
+        cluster.publish("a", hour(tmp_path / f"{number}.parquet", number))
+    cluster.publish("copy", exported(cluster, cut(cluster, tmp_path), tmp_path / "later"))
+    assert values(cluster, "copy") == [10, 11, 20, 50, 51]
