@@ -40,6 +40,9 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
   const auto named = published_ids_.find(file.name);
   const Published published{file.name, named == published_ids_.end() ? stored.id : named->second};
   const Provenance parts = MergedInto(footer);
+  for (const Part& part : PartsOf(footer)) {
+    if (HasNoRows(footer, part)) seen.insert({part.name, part.id});
+  }
   const auto is_cut = [&](const Published& one) {
     const auto known = descents_.find(one);
     return known != descents_.end() && known->second.is_cut;

@@ -1,7 +1,8 @@
-"""A copy that follows a table by exports never takes a corrected hour beside the old one."""
+"""A copy that follows a table by exports tells a corrected hour from a new one of the same name."""
 
+import pyarrow.parquet as pq
 import pytest
-from publishing import refusal, values
+from publishing import names, refusal, values
 from test_exports_published import exported, hour, rows_of
 
 
@@ -42,3 +43,20 @@ def test_a_name_that_another_hour_had_is_no_correction(cluster, tmp_path):
         cluster.publish("a", hour(tmp_path / f"{number}.parquet", number))
     cluster.publish("copy", exported(cluster, cut(cluster, tmp_path), tmp_path / "later"))
     assert values(cluster, "copy") == [10, 11, 20, 50, 51]
+
+
+@pytest.mark.parametrize("flags", [[], ["--sort-by=x"]])
+def test_an_hour_that_is_empty_each_day_holds_up_no_archive(cluster, tmp_path, flags):
+    for day in (1, 2, 3):
+        lake = tmp_path / f"day{day}"
+        morning = hour(lake / "a.parquet", 2 * day)
+        pq.write_table(pq.read_table(morning)[:0], lake / "b.parquet")
+        hour(lake / "c.parquet", 2 * day + 1)
+        cluster.publish("today", lake, "--replace-all")
+        cluster.run("compact", "today", *flags)
+        if day == 2:
+            cluster.publish("today", "--delete-where=x = 51")
+        if day == 3:
+            cluster.publish("archive", "--remove", names(cluster, "archive")[0])
+        cluster.publish("archive", exported(cluster, "today", tmp_path / f"out{day}"))
+    assert values(cluster, "archive") == [40, 41, 50, *rows_of(6, 7)]

@@ -39,6 +39,8 @@ Provenance MergedInto(const format::Footer& footer) {
   const std::vector<Part> parts = PartsOf(footer);
   Provenance files;
   for (size_t i = 0; i < parts.size(); ++i) {
+    // Each day's empty hour has the same name and bytes, and no row came from it.
+    if (HasNoRows(footer, parts[i])) continue;
     files.push_back({parts[i].name, parts[i].id,
                      WasMerged(parts, i) ? Ancestor::Role::kEarlier : Ancestor::Role::kPart});
   }

@@ -75,6 +75,14 @@ std::vector<Part> PartsOf(const format::Footer& footer) {
   return in.done() ? parts : std::vector<Part>();
 }
 
+bool HasNoRows(const format::Footer& merged, const Part& part) {
+  if (IsMixed(merged)) return part.row_groups == 0;
+  for (uint32_t group = 0; group < part.row_groups; ++group) {
+    if (merged.rows(part.first_row_group + group) > 0) return false;
+  }
+  return true;
+}
+
 format::MergeOptions JoinParts(std::span<const format::FileEntry> files,
                                std::span<const format::FooterPtr> footers) {
   std::vector<Part> parts;

@@ -42,6 +42,7 @@ bool Contains(const Part& outer, const Part& inner);
 bool WasMerged(std::span<const Part> parts, size_t place);
 
 bool IsMixed(const format::Footer& footer);
+bool HasNoRows(const format::Footer& merged, const Part& part);
 // The value for kPartsKey.
 std::string EncodeParts(std::span<const Part> parts, PartLayout layout);
 // Empty if the footer has no such key.
