@@ -1,16 +1,21 @@
-# Open: a long answer is cut if its own chunks have the room for its spill
+# A long answer was cut if its own chunks had the room for its spill
 
-**Found.** An independent tester (a model). A join whose chunks take four fifths of the budget ends as `out_of_memory` after
-22 of its 96 MB. 0.2.0 answered it, by passing the budget. The answer is reported as failed, and nothing is wrong or lost.
+**Found.** An independent tester (a model). A join whose chunks take four fifths of the budget ended as `out_of_memory` after
+22 of its 96 MB. 0.2.0 answered it, by passing the budget.
 
-**Cause.** One fill keeps its room until the query ends. The cure is to [start again as a series](bug-spill-passes-budget.md),
+**Cause.** One fill kept its room until the query ended. The cure was to [start again as a series](bug-spill-passes-budget.md),
 which can't be done after the first byte.
 
-**Tried.** We started such a query again just before its first byte, if it had spilled by then. But this join spills
-nothing until it has sent 9 MB. Starting every long answer of a large fill as a series would leave less held after
-ordinary exports, against promise 8. Letting the spill take its own fill's room fails at the next read, which needs
-all of that room back.
+**Fix.** If a run that can't start again finds no room, for its spill or for a later scan, its fills give theirs up. Their
+chunks stay held like any others. A worker checks each chunk that it reads by its hash, so it notices one that was evicted
+and asks the daemon, which fetches that and the next few in a brief fill. Offline it gives up nothing.
 
-**What is left to try.** A fill that gives up its chunks one by one, and fetches one again if it is read twice.
+**What failed on the way.** Starting again just before the first byte missed this join, which spills nothing until it has
+sent 9 MB. Starting every long answer as a series would leave less held after ordinary exports. Letting the spill take over
+its own fill's seat failed at the next read, which needed all of that room back.
 
-**Test.** `test_a_long_answer_is_not_cut_because_its_chunks_have_the_room` in tests/e2e/test_open_hosts.py.
+**Tests.** `test_a_long_answer_is_not_cut_because_its_chunks_have_the_room` and
+`test_a_long_answer_fetches_again_what_its_spill_has_evicted` in tests/e2e/test_spilling.py.
+
+**Cost.** The answer pauses for a second, or ten beside other queries, before it gives way. What is fetched again counts
+towards the fetch limit.

@@ -11,8 +11,11 @@ tests/e2e/test_open_hosts.py has tests that are expected to fail, for all but th
 - **etcd keeps a revoked origin's open connections** until its members [are restarted](bug-revoked-origin-trusted.md).
 - **A host that reaches its peers and no origin** does not hear of revocations.
 
-These cost a second fetch or a refusal, never an answer, and we have not tried them: a damaged excerpt drops its file's
-chunks, and a proven filter's column is not fetched past the fetch limit.
+**A proven filter's column is not fetched past the fetch limit**, so a narrower query may be refused offline. No fix keeps
+both promises. A narrower query may cut the range in any row group, so every chunk of that column must be held, and the
+case is that these pass the limit. The host must then break the limit, or refuse a query that fits it and that 0.2.0
+answers. Fetching as much as the limit leaves would pass the test, whose cut is in the first row group, and few other
+cuts. `lacuna fetch` counts the column, and so is refused or complete.
 
 A younger fill that fits can take room while an older one waits. We keep that, or small queries would queue behind a large
 one. The older takes the room back after 5 seconds, as the manual says.

@@ -1,10 +1,16 @@
-# The manual said that an offline host evicts nothing
+# An offline host evicted for a spill
 
 **Found.** An independent tester (a model). A query that spilled on a full host evicted another table's chunks, which
-could not be fetched again.
+could not be fetched again, and was then refused.
 
-**Cause.** The sentence came with [the fix for refused fills](bug-refusal-evicts.md), and claimed more than that did.
+**Cause.** [The fix for refused fills](bug-refusal-evicts.md) guarded only fills. Spills and spools took room with no check.
+We first changed only the manual, which was no fix.
 
-**Fix.** We corrected the sentence, which no release had. A fill that can't be fetched is known to be useless before it
-evicts, but a spill is not. Refusing it offline would refuse large queries of a pin on a full host, which 0.2.0 answers
-and which pins promise. Promise 8 lets the budget take what is not pinned.
+**Fix.** Both take free room first. They evict only if the query's latest versions are confirmed, an origin answers, or every
+version that it reads is pinned. Otherwise the query is refused with the way on, and a spool waits for its reader.
+
+**Tests.** The four after `full_host_offline` in tests/e2e/test_spilling.py.
+
+**Cost and limits.** On a full host that is offline, a large query of unpinned versions is refused where 0.2.0 answered it by
+evicting. A query of a pin still evicts there, even if it is then refused: a pin must work on a full host, and nothing says
+beforehand how much a query will spill.

@@ -16,3 +16,4 @@ We did not cap a spill below the unpinned room, which would also refuse queries 
 
 **Two queries.** A second tester saw a scan wait 30 s beside such a query. The scan waited for the spill to end, and the spill
 waited 10 s at each step for the scan to leave room. A query that is itself waiting for room is no longer waited for.
+`ASpillDoesNotWaitLongForAScanThatWaitsForIt` in src/host/spill_account_test.cc shows that.

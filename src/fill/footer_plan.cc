@@ -39,7 +39,8 @@ std::vector<Piece> FooterPlan::Pieces() const {
   for (const size_t i : lacking_) {
     const format::FileEntry& file = files_[i];
     // An origin may send the whole in place of a proof, so that must be within a page's limit.
-    if (file.outline && can_ask && file.footer_size <= format::kPageBytesMax / 2) {
+    if (file.outline && can_ask && file.footer_size <= format::kPageBytesMax / 2 &&
+        !mirror_.NeedsWholeFooter(table_, file.id)) {
       pieces.push_back({.hash = format::ProofName(file.id, *names),
                         .columns = std::make_shared<WantedColumns>(file.id, *file.outline, names)});
     } else {

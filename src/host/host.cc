@@ -97,7 +97,8 @@ class RunningHost final : public Host {
     pin_keeper_.emplace(*mirror_, *filler_, *heads_);
     LACUNA_TRY(OpenFollower(file_system, options));
     LACUNA_TRY(StartWorkers(options, memory));
-    spill_.emplace(*mirror_, *workers_);
+    spill_.emplace(*mirror_, SpillAccount::Workers{[this] { return workers_->busy(); },
+                                                   [this] { return workers_->spill_bytes(); }});
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
     shelf_.emplace(std::min(memory / 32, kShelfBytesMax));
     OpenDefinitions(file_system, options);

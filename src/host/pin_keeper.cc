@@ -145,12 +145,14 @@ void PinKeeper::Run(const std::stop_token& stop) {
   std::optional<uint64_t> mended_at;
   Duration pause = kLookInterval;
   Deadline ask_at;
+  uint64_t tags_learnt_at = 0;
   do {
-    if (Clock::now() >= ask_at) {
+    const uint64_t histories = heads_.histories_accepted();
+    if (Clock::now() >= ask_at || histories != tags_learnt_at) {
       // The host may be offline by the time that a pin is first read.
       const Pins names(heads_, stop);
       for (const mirror::PinInfo& pin : mirror_.Pins()) names.Find(format::FoldCase(pin.name));
-      names.LearnTags();
+      if (names.LearnTags()) tags_learnt_at = histories;
       ask_at = After(Jitter(kAskInterval));
     }
     const uint64_t damage = DamageSeen(mirror_.usage());

@@ -8,6 +8,8 @@
 namespace lacuna::host {
 namespace {
 
+using Evicting = mirror::Mirror::Evicting;
+
 constexpr uint64_t kStepBytesMax = uint64_t{64} << 20;
 constexpr Duration kRetryPause = std::chrono::milliseconds(100);
 // Even with no other query, one that has just ended may not have freed its spill yet.
@@ -16,28 +18,37 @@ constexpr Duration kRoomWaitMax = std::chrono::seconds(10);
 
 }  // namespace
 
-SpillAccount::SpillAccount(mirror::Mirror& mirror, const WorkerPool& workers)
+SpillAccount::SpillAccount(mirror::Mirror& mirror, Workers workers)
     : mirror_(mirror),
-      workers_(workers),
+      workers_(std::move(workers)),
       step_bytes_(std::clamp<uint64_t>(mirror.usage().budget_bytes / 32, 1, kStepBytesMax)),
       spool_bytes_max_(mirror.usage().budget_bytes / 4) {}
 
 Result<std::shared_ptr<void>> SpillAccount::ReserveStep(const mirror::Tenant& tenant,
+                                                        const EvictionCheck& may_evict,
                                                         const std::stop_token& stop) {
+  if (auto free = mirror_.Reserve(step_bytes_, tenant.number, Evicting::kNever); free.ok()) {
+    return free;
+  }
+  const Status leave = may_evict();
+  const Evicting evicting = leave.ok() ? Evicting::kIfItMust : Evicting::kNever;
   for (const Clock::time_point start = Clock::now();;) {
-    Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_, tenant.number);
+    Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_, tenant.number, evicting);
+    if (step.ok()) return step;
     // A query that waits for room itself will leave none.
     const bool others_run = workers_.busy() > 1 + mirror_.usage().fills_waiting;
     const Duration patience = others_run ? kRoomWaitMax : kRoomWaitMin;
-    if (step.ok() || Clock::now() - start > patience || !SleepFor(kRetryPause, stop)) return step;
+    if (Clock::now() - start > patience || !SleepFor(kRetryPause, stop)) {
+      return leave.ok() ? step.error() : leave.error();
+    }
   }
 }
 
-bool SpillAccount::TrySpool(uint64_t bytes) {
+bool SpillAccount::TrySpool(uint64_t bytes, Evicting evicting) {
   const MutexLock lock(mutex_);
   if (spooled_bytes_ + bytes > spool_bytes_max_) return false;
   while (spool_steps_.size() < StepsFor(spooled_bytes_ + bytes)) {
-    Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_);
+    Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_, 0, evicting);
     if (!step.ok()) {
       spool_steps_.resize(StepsFor(spooled_bytes_));
       return false;

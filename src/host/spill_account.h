@@ -1,16 +1,16 @@
-// Counts what queries put on the disk against its budget, evicting chunks to make room: what the
-// engine spills, and the answers that are spooled for clients that have stopped reading. Room is
-// reserved in steps, before any of it is written.
+// Counts what queries put on the disk against its budget: what the engine spills, and the answers
+// that are spooled for clients that have stopped reading. Room is reserved in steps, before any of
+// it is written.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <stop_token>
 #include <vector>
 
 #include "base/mutex.h"
-#include "host/pool/pool.h"
 #include "mirror/mirror.h"
 
 namespace lacuna::host {
@@ -18,16 +18,25 @@ namespace lacuna::host {
 // Thread-safe.
 class SpillAccount {
  public:
-  SpillAccount(mirror::Mirror& mirror, const WorkerPool& workers);
+  struct Workers {
+    std::function<size_t()> busy;
+    std::function<uint64_t()> spill_bytes;
+  };
+
+  SpillAccount(mirror::Mirror& mirror, Workers workers);
+
+  // Is asked if the budget has too little free, and fails if no chunk may be evicted for more.
+  using EvictionCheck = std::function<Status()>;
 
   // Room for step_bytes() of a query's spill, until the result is destroyed. It waits some seconds
-  // for other queries to leave it, and then fails with kNoSpace.
+  // for other queries to leave it, and then fails with kNoSpace, or as `may_evict` did.
   Result<std::shared_ptr<void>> ReserveStep(const mirror::Tenant& tenant,
+                                            const EvictionCheck& may_evict,
                                             const std::stop_token& stop);
   uint64_t step_bytes() const { return step_bytes_; }
 
   // False if all spools together would pass spool_bytes_max(), or the budget has no room.
-  bool TrySpool(uint64_t bytes);
+  bool TrySpool(uint64_t bytes, mirror::Mirror::Evicting evicting);
   void Unspool(uint64_t bytes);
   uint64_t spool_bytes_max() const { return spool_bytes_max_; }
 
@@ -39,7 +48,7 @@ class SpillAccount {
   size_t StepsFor(uint64_t bytes) const { return (bytes + step_bytes_ - 1) / step_bytes_; }
 
   mirror::Mirror& mirror_;
-  const WorkerPool& workers_;
+  const Workers workers_;
   const uint64_t step_bytes_;
   const uint64_t spool_bytes_max_;
   std::atomic<uint64_t> spooled_bytes_ = 0;  // It changes under the mutex.

@@ -253,6 +253,10 @@ format::FooterPtr Mirror::GetExcerpt(const std::string& table, const Digest& id,
               : nullptr;
 }
 
+bool Mirror::NeedsWholeFooter(const std::string& table, const Digest& id) {
+  return parts_->files.IsUnplaced({table, id});
+}
+
 Status Mirror::PutRoot(const format::Root& root) {
   if (parts_->pages.Put(root)) parts_->janitor.NoteNewVersion(root.table);
   return AfterPuttingPages(*parts_);
@@ -382,11 +386,17 @@ void Mirror::Revive(const std::string& table, const Digest& id) {
   parts_->recorder.TrimCache();
 }
 
-Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes, uint64_t tenant) {
+Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes, uint64_t tenant, Evicting evicting) {
   return parts_->recorder.Healing([&]() -> Result<std::shared_ptr<void>> {
-    const Budget::Turn turn = parts_->budget.TakeTurn(bytes, Budget::Dead::kFindBriefly);
+    const bool evicts = evicting == Evicting::kIfItMust;
+    const Budget::Turn turn = parts_->budget.TakeTurn(
+        bytes, evicts ? Budget::Dead::kFindBriefly : Budget::Dead::kAsKnown);
     auto reservation =
         std::make_shared<Reservation>(*parts_, std::min(bytes, kBudgetBytesMax), tenant);
+    if (!evicts && parts_->budget.used_bytes() > parts_->budget.bytes()) {
+      return Fail(Code::kNoSpace, Reason::kOverBudget, "the disk budget has no {} free",
+                  FormatSize(bytes));
+    }
     LACUNA_TRY(parts_->budget.MakeRoom(turn, FormatSize(bytes) + " of a query's working space"));
     reservation->Grant();
     return reservation;
@@ -415,6 +425,8 @@ Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> 
 Status Mirror::AddToPin(const std::string& name, std::span<const PinRecord> records) {
   return parts_->pins.Note(name, records);
 }
+
+Status Mirror::NoteTags(std::span<const PinRecord> tags) { return parts_->pins.NoteTags(tags); }
 
 Status Mirror::Unpin(const std::string& name) {
   LACUNA_ASSIGN(const bool existed, parts_->pins.Remove(name));

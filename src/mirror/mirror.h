@@ -54,6 +54,9 @@ class Mirror {
   // with the file's row.
   format::FooterPtr GetExcerpt(const std::string& table, const Digest& id,
                                std::span<const std::string> columns);
+  // Whether GetExcerpt has found the file's excerpt damaged, so that only its whole footer can
+  // place its chunks. A Put of less may lose them, and so does an eviction or Verify.
+  bool NeedsWholeFooter(const std::string& table, const Digest& id);
   Status PutRoot(const format::Root& root);
   Status PutPages(const std::string& table, std::span<const format::PagePtr> pages);
   // Whole ones, or excerpts, which add to what is known of their files.
@@ -98,10 +101,11 @@ class Mirror {
   // The newest version has this file, so none of it is dead. Eviction would find that out later.
   void Revive(const std::string& table, const Digest& id);
 
-  // Counts `bytes` against the budget, evicting if it must, until the result is destroyed. For
-  // the spill of the query with that Tenant::number, or else 0. It never waits, and fails with
-  // kNoSpace.
-  Result<std::shared_ptr<void>> Reserve(uint64_t bytes, uint64_t tenant = 0);
+  // Counts `bytes` against the budget until the result is destroyed. For the spill of the query
+  // with that Tenant::number, or else 0. It never waits, and fails with kNoSpace.
+  enum class Evicting : uint8_t { kIfItMust, kNever };
+  Result<std::shared_ptr<void>> Reserve(uint64_t bytes, uint64_t tenant = 0,
+                                        Evicting evicting = Evicting::kIfItMust);
 
   // It counts against the budget. It is removed if a fill can't fit beside it, and erased when a
   // table or some files are evicted outright.
@@ -116,6 +120,9 @@ class Mirror {
              std::span<const Digest> metadata, std::span<const PinRecord> records = {});
   // Does nothing if there is no such pin.
   Status AddToPin(const std::string& name, std::span<const PinRecord> records);
+  // What each tag means now, in place of what any pin knew of it. One without versions is
+  // forgotten. It writes nothing if that is no news.
+  Status NoteTags(std::span<const PinRecord> tags);
   // Fails with kNotFound.
   Status Unpin(const std::string& name);
   std::vector<PinInfo> Pins() const;

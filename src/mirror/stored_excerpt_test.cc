@@ -7,6 +7,8 @@
 namespace lacuna::mirror {
 namespace {
 
+constexpr const char* kDamageExcerpts = "UPDATE maps SET map = zeroblob(length(map)) WHERE key < 0";
+
 class StoredExcerptTest : public MirrorFixture {
  protected:
   format::FooterPtr Excerpt(const std::vector<std::string>& columns) {
@@ -58,8 +60,7 @@ TEST_F(StoredExcerptTest, TheFooterIsReadOnlyForANewColumn) {
 
 TEST_F(StoredExcerptTest, OneThatIsAbsentOrDamagedIsCutAgainAndNothingIsLost) {
   ASSERT_EQ(Fetches(file_, {1, 6}), 2);
-  for (const char* harm : {"DELETE FROM maps WHERE key < 0",
-                           "UPDATE maps SET map = zeroblob(length(map)) WHERE key < 0"}) {
+  for (const char* harm : {"DELETE FROM maps WHERE key < 0", kDamageExcerpts}) {
     ASSERT_EQ(ChangeDatabase(harm), 1);
     const format::FooterPtr excerpt = Excerpt({});
     ASSERT_NE(excerpt, nullptr);
@@ -107,14 +108,35 @@ TEST_F(StoredExcerptTest, AFileWithoutItsFooterGainsColumnsAndLosesNothing) {
   EXPECT_EQ(FetchesByColumn(file_, {1, 5}), 0);
 }
 
-TEST_F(StoredExcerptTest, DamageToItsMarkOrItsExcerptCostsARefetch) {
+TEST_F(StoredExcerptTest, DamageToItsMarkCostsARefetch) {
   ASSERT_EQ(FetchesByColumn(file_, {1, 5}), 2);
   Overwrite(PathOf(file_), file_.bytes.size() - 20, "damage");
   EXPECT_EQ(mirror_->Verify().value().damaged_files, 1);
-  ASSERT_EQ(FetchesByColumn(file_, {1, 5}), 2);
-  ASSERT_EQ(ChangeDatabase("UPDATE maps SET map = zeroblob(length(map)) WHERE key < 0"), 1);
-  EXPECT_EQ(Excerpt({}), nullptr);
   EXPECT_EQ(FetchesByColumn(file_, {1, 5}), 2);
+}
+
+TEST_F(StoredExcerptTest, TheChunksOfADamagedOneWaitForTheWholeFooter) {
+  ASSERT_EQ(FetchesByColumn(file_, {1, 6}), 2);
+  ASSERT_EQ(ChangeDatabase(kDamageExcerpts), 1);
+  EXPECT_EQ(Excerpt({}), nullptr);
+  ASSERT_OK(mirror_->Tidy());
+  EXPECT_TRUE(mirror_->NeedsWholeFooter(kTable, file_.footer->id()));
+  ASSERT_OK(mirror_->PutFooters(kTable, {&file_.footer, 1}));
+  ASSERT_OK(mirror_->Flush({&file_.footer->id(), 1}));
+  Restart();
+  EXPECT_FALSE(mirror_->NeedsWholeFooter(kTable, file_.footer->id()));
+  EXPECT_EQ(FetchesByColumn(file_, {1, 6}), 0);
+  EXPECT_EQ(mirror_->Verify().value().damaged_files, 0);
+}
+
+TEST_F(StoredExcerptTest, TheChunksOfADamagedOneGoWithAnEvictionOrANarrowerExcerpt) {
+  for (const bool evicts : {true, false}) {
+    ASSERT_OK(mirror_->Evict({}));
+    ASSERT_EQ(FetchesByColumn(file_, {1, 6}), 2);
+    ASSERT_EQ(ChangeDatabase(kDamageExcerpts), 1);
+    ASSERT_OK(evicts ? mirror_->Evict({}).status() : Put(file_, {"c1"}));
+    EXPECT_EQ(HeldChunks(), 0);
+  }
 }
 
 TEST_F(StoredExcerptTest, ExcerptsThatFillTheBudgetMakeRoomForChunks) {

@@ -1,13 +1,15 @@
 """Hosts fetch and store only the columns of a footer that they read."""
 
+import contextlib
 import json
+import sqlite3
 from datetime import datetime, timedelta
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from host_support import relay_for, sparse_files
+from host_support import GROUP_ROWS, SUM, publish, relay_for, sparse_files
 from kept_faults import cluster_of, unpack
 from kept_wide import GROUPS, write_wide
 from test_round_trips import bytes_read_from
@@ -162,3 +164,36 @@ def test_index_converts_what_an_earlier_release_sealed_and_no_chunk_moves(tmp_pa
         cluster.publish("t", write_wide(lake / "300.parquet", 300))
         cluster.run("rollback", "t", 1)
         assert host.rows("SELECT sum(c3) FROM t") == [[GROUPS * 306]]
+
+
+def test_a_damaged_excerpt_costs_no_chunk(make_cluster):
+    cluster = make_cluster(reuse=False, follow=False)
+    host, random = cluster.host, np.random.default_rng(0)
+    names = ["a", *(f"c{number}" for number in range(60))]
+    publish(cluster, pa.table({name: random.integers(0, 9, 40 * GROUP_ROWS) for name in names}))
+    host.rows(SUM)
+    host.stop()
+    with contextlib.closing(sqlite3.connect(host.data / "presence.db")) as database, database:
+        database.execute("UPDATE maps SET map = zeroblob(length(map)) WHERE key < 0")
+    host.start()
+    assert host.query(SUM)["stats"]["bytes_fetched"] == 0
+
+
+def test_a_damaged_excerpt_costs_no_chunk_of_another_column_or_of_a_pin(make_cluster):
+    cluster = make_cluster(reuse=False, follow=False)
+    host = cluster.host
+    append(cluster, 0)
+    token = append(cluster, 1)
+    check(host, [0, 1], 3, 4)
+    host.run("fetch", "SELECT c5 FROM t WHERE ts >= '2027-01-04 01:00'", "--pin=late")
+    host.stop()
+    with contextlib.closing(sqlite3.connect(host.data / "presence.db")) as database, database:
+        database.execute("UPDATE maps SET map = zeroblob(length(map)) WHERE key < 0")
+    host.start()
+    check(host, [0, 1], 3)
+    assert host.chunk_bytes_fetched() == 0
+    cluster.origin.stop()
+    host.kill()
+    host.start()
+    check(host, [0, 1], 4, at=token)
+    check(host, [1], 5, at="late")

@@ -16,7 +16,7 @@ from host_support import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish, refusal
 from publishing import write
 
 from harness.host_client import HostConnection
-from harness.program import wait_until
+from harness.program import run, wait_until
 from harness.tier import blob_paths
 
 
@@ -336,3 +336,92 @@ def test_a_pin_that_has_lost_its_later_root_gives_no_rows_since_nothing(make_clu
         assert database.execute("DELETE FROM pages WHERE number = 2").rowcount == 1
     host.start()
     assert host.query(sql, at="week").get("refused") == "missing"
+
+
+def knows_offline(cluster, name):
+    """The version that the name has for a host that starts with no origin, or the refusal."""
+    cluster.origin.stop()
+    cluster.host.restart()
+    reply = cluster.host.query(SUM, at=name)
+    return reply["versions"]["t"] if "rows" in reply else reply["reason"]
+
+
+@pytest.mark.parametrize("removed", ["alpha", "beta"])
+def test_a_tag_is_known_while_any_pin_has_its_version(cluster, removed):
+    host = cluster.host
+    token = publish(cluster, numbers(1))
+    for pin in ("alpha", "beta"):
+        host.run("fetch", SUM, f"--pin={pin}")
+    cluster.run("tag", "eod", "t")
+    host.restart()
+    wait_until(lambda: b"eod" in (host.data / "pins.a").read_bytes(), "the host to learn the tag")
+    cluster.origin.stop()
+    host.run("unpin", removed)
+    assert knows_offline(cluster, "eod") == token
+
+
+def tag_a_version_that_is_then_lost(cluster, tmp_path):
+    """The pin `trip` has that version. Returns the token of the one before, which is tagged too."""
+    first = publish(cluster, numbers(1))
+    cluster.run("tag", "first", "t")
+    cluster.host.run("fetch", SUM, "--pin=early")
+    copy = copy_of(cluster.origin, tmp_path / "copy")
+    publish(cluster, numbers(1, seed=1))
+    cluster.run("tag", "eod", "t")
+    cluster.host.run("fetch", SUM, "--pin=trip")
+    put_back(cluster.origin, copy)
+    cluster.run("cluster", "accept-history")
+    return first
+
+
+@pytest.mark.parametrize("seen_by", ["a latest query", "a query of the tag", "a fetch of the tag"])
+def test_a_tag_of_a_discarded_history_is_forgotten(cluster, tmp_path, seen_by):
+    host = cluster.host
+    tag_a_version_that_is_then_lost(cluster, tmp_path)
+    token = publish(cluster, numbers(1, seed=2))
+    cluster.run("tag", "eod", "t")
+    if seen_by == "a fetch of the tag":
+        host.run("fetch", SUM, "--at=eod", "--pin=new")
+        assert knows_offline(cluster, "eod") == token
+    else:
+        assert host.query(SUM, at="eod" if "tag" in seen_by else ())["versions"] == {"t": token}
+        assert knows_offline(cluster, "eod") == "origins_unreachable"
+
+
+def test_a_tag_that_outlasted_a_loss_is_learnt_again(cluster, tmp_path):
+    first = tag_a_version_that_is_then_lost(cluster, tmp_path)
+    cluster.host.rows(SUM)
+    wait_until(lambda: b"first" in (cluster.host.data / "pins.a").read_bytes(), "the tag")
+    assert knows_offline(cluster, "first") == first
+    assert knows_offline(cluster, "eod") == "origins_unreachable"
+
+
+def test_a_tag_means_what_a_slow_origin_says(cluster, tmp_path):
+    tag_a_version_that_is_then_lost(cluster, tmp_path)
+    token = publish(cluster, numbers(1, seed=2))
+    cluster.run("tag", "eod", "t")
+    os.kill(cluster.origin.pid, signal.SIGSTOP)
+    with later(1.5, lambda: os.kill(cluster.origin.pid, signal.SIGCONT)):
+        assert cluster.host.query(SUM, at="eod")["versions"] == {"t": token}
+
+
+def test_a_host_that_is_shut_out_answers_the_tag_of_a_pin(cluster):
+    host, authority = cluster.host, cluster.directory / "authority"
+    token = publish(cluster, numbers(1))
+    cluster.run("tag", "eod", "t")
+    host.run("fetch", SUM, "--pin=trip")
+    run("cert", "revoke", host.name, "--authority", authority)
+    shutil.copy(authority / "revoked.pem", cluster.origin.config.parent)
+    wait_until(lambda: host.run("query", SUM, check=False).returncode != 0, "the revocation")
+    assert host.query(SUM, at="eod")["versions"] == {"t": token}
+
+
+def test_logins_that_differ_only_in_case_share_no_pin(cluster):
+    host = cluster.host
+    token = publish(cluster, numbers(1))
+    host.run("fetch", SUM, "--pin=Bob/week")
+    publish(cluster, numbers(1, seed=1))
+    assert "pins of two users" in host.run("fetch", SUM, "--pin=bob/week", check=False).stderr
+    assert host.query(SUM, at="Bob/week")["versions"] == {"t": token}
+    for pin in ("bob/day", "Bob/Week"):
+        host.run("fetch", SUM, f"--pin={pin}")

@@ -2,13 +2,9 @@
 
 import contextlib
 import shutil
-import sqlite3
 
-import numpy as np
-import pyarrow as pa
 import pytest
 from host_support import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish
-from test_spilling import crowded_host
 
 from harness.program import run, wait_until
 from harness.tier import OriginConnection, tls_context
@@ -79,29 +75,3 @@ def test_an_answer_at_the_fetch_limit_leaves_what_a_narrower_query_needs(make_cl
     wait_until(lambda: cluster.host.status()["chunks_to_fetch_later"] == 0, "the later fill")
     cluster.origin.stop()
     assert "rows" in cluster.host.query(f"{SUM} WHERE id >= {GROUP_ROWS // 2}", at=token)
-
-
-@pytest.mark.xfail(strict=True, reason="a damaged excerpt drops all of its file's chunks")
-def test_a_damaged_excerpt_costs_no_chunk(make_cluster):
-    cluster = make_cluster(reuse=False, follow=False)
-    host, random = cluster.host, np.random.default_rng(0)
-    names = ["a", *(f"c{number}" for number in range(60))]
-    publish(cluster, pa.table({name: random.integers(0, 9, 40 * GROUP_ROWS) for name in names}))
-    host.rows(SUM)
-    host.stop()
-    with contextlib.closing(sqlite3.connect(host.data / "presence.db")) as database, database:
-        database.execute("UPDATE maps SET map = zeroblob(length(map)) WHERE key < 0")
-    host.start()
-    assert host.query(SUM)["stats"]["bytes_fetched"] == 0
-
-
-@pytest.mark.release_only
-@pytest.mark.xfail(strict=True, reason="the spill begins too late for the query to start again")
-def test_a_long_answer_is_not_cut_because_its_chunks_have_the_room(make_cluster, tmp_path):
-    host, data = crowded_host(make_cluster, tmp_path)
-    sql = "SELECT t.d, u.b, u.c FROM t JOIN t u USING (a)"
-    answer = pa.ipc.open_stream(host.run("query", sql, "--format=arrow", text=False).stdout)
-    assert answer.read_all().sort_by("d").equals(data.select(["d", "b", "c"]).sort_by("d"))
-    sql = "FROM t UNION ALL (FROM t ORDER BY a LIMIT 4000000)"
-    answer = pa.ipc.open_stream(host.run("query", sql, "--format=arrow", text=False).stdout)
-    assert answer.read_all().num_rows == 2 * data.num_rows

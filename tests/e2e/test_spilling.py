@@ -133,3 +133,78 @@ def test_a_query_that_starts_again_counts_its_chunks_once(make_cluster, tmp_path
     sql = "SELECT count(*) FROM (SELECT a, b, c, d, count(*) FROM t WHERE a % 8 > 0 GROUP BY ALL)"
     reply = host.query(sql, "--fetch-limit=170M")
     assert reply.get("rows") == [[np.count_nonzero(data["a"].to_numpy() % 8)]], reply
+
+
+def test_a_long_answer_is_not_cut_because_its_chunks_have_the_room(make_cluster, tmp_path):
+    host, data = crowded_host(make_cluster, tmp_path)
+    sql = "SELECT t.d, u.b, u.c FROM t JOIN t u USING (a)"
+    answer = pa.ipc.open_stream(host.run("query", sql, "--format=arrow", text=False).stdout)
+    assert answer.read_all().sort_by("d").equals(data.select(["d", "b", "c"]).sort_by("d"))
+    sql = "FROM t UNION ALL (FROM t ORDER BY a LIMIT 4000000)"
+    answer = pa.ipc.open_stream(host.run("query", sql, "--format=arrow", text=False).stdout)
+    assert answer.read_all().num_rows == 2 * data.num_rows
+
+
+def test_a_long_answer_fetches_again_what_its_spill_has_evicted(make_cluster, tmp_path):
+    host, data = crowded_host(make_cluster, tmp_path)
+    sql = "FROM t UNION ALL (FROM t ORDER BY a LIMIT 4000000) UNION ALL FROM t"
+    answer = host.arrow(sql)
+    assert answer.sort_by("a").equals(pa.concat_tables([data] * 3).sort_by("a"))
+    assert host.chunk_bytes_fetched() > 1.1 * data.nbytes
+    assert host.status()["disk_bytes"] <= 200_000_000 * 1.02
+
+
+def full_host_offline(make_cluster, tmp_path, *flags):
+    """It holds all of t, with those flags, and of u. They leave a twentieth of its budget free."""
+    cluster = make_cluster(memory_limit="400M", threads=2, reuse=False, disk_budget="150M")
+    for table, rows in (("t", 1_800_000), ("u", 16_000_000)):
+        values = np.random.default_rng(rows).integers(0, 1 << 62, rows)
+        path = tmp_path / f"{table}.parquet"
+        pq.write_table(pa.table({"v": values}), path, row_group_size=100_000, use_dictionary=False)
+        cluster.publish(table, path, "--keep-encoding")
+    cluster.host.run("fetch", "FROM t", *flags)
+    cluster.host.run("fetch", "FROM u")
+    cluster.origin.stop()
+    return cluster
+
+
+# It spills about 40 MB.
+LARGE_SORT = "SELECT count(*) FROM (SELECT v, k FROM t, range(5) r(k) ORDER BY ALL OFFSET 1)"
+
+
+def test_a_spill_evicts_nothing_that_the_host_could_not_fetch_again(make_cluster, tmp_path):
+    cluster = full_host_offline(make_cluster, tmp_path)
+    host = cluster.host
+    held = host.status()["held_chunks"]
+    for at in ("t@1", ()):
+        assert "refused" in host.query(LARGE_SORT, at=at)
+        assert host.status()["held_chunks"] == held
+    assert "no origin can be reached" in host.query(LARGE_SORT, at="t@1")["message"]
+    cluster.origin.start()
+    assert host.rows(LARGE_SORT, at="t@1") == [[8_999_999]]
+    assert host.status()["held_chunks"] < held
+
+
+def test_an_offline_query_spills_into_the_room_that_is_free(make_cluster, tmp_path):
+    host = full_host_offline(make_cluster, tmp_path).host
+    host.run("evict", "u")
+    assert host.rows(LARGE_SORT, at="t@1") == [[8_999_999]]
+
+
+def test_a_query_of_a_pin_spills_offline_on_a_full_host(make_cluster, tmp_path):
+    host = full_host_offline(make_cluster, tmp_path, "--pin=kept").host
+    assert host.rows(LARGE_SORT, at="kept") == [[8_999_999]]
+
+
+def test_a_spool_evicts_nothing_that_the_host_could_not_fetch_again(make_cluster, tmp_path):
+    host = full_host_offline(make_cluster, tmp_path).host
+    held = host.status()["held_chunks"]
+    with started(host, "query", "FROM u", "--at=u@1", "--format=arrow") as query:
+
+        def stalled():
+            running = json.loads(host.run("ps", "--json").stdout)["running"]
+            return running and running[0]["time"]["client"] > 2
+
+        wait_until(stalled, "the answer to wait for its reader")
+        assert pa.ipc.open_stream(query.stdout).read_all().num_rows == 16_000_000
+    assert host.status()["held_chunks"] == held

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
 #include <utility>
 
@@ -327,16 +328,27 @@ Result<format::Token> Heads::AskTagOrTime(const format::VersionName& name,
                                           std::optional<format::Token> known,
                                           const net::Limit& limit) {
   const std::string text = name.ToString();
+  const std::optional<format::Token> of_pins = known;
   MutexLock lock(heard_mutex_);
   if (resolved_.contains(text)) known = resolved_.at(text);
   lock.unlock();
   net::HeadsRequest request = RequestAt(name);
   request.tables.push_back({name.table});
-  // It can't have come to mean another version, but it may have been removed, or have expired.
+  // It may have been removed or have expired, or be of a history that was discarded.
   const auto ask = [&](const net::Limit& within) { return tier_.Heads(request, within); };
   const Result<net::HeadsReply> reply =
-      known ? brief_asks_.Ask(limit.stop, ask) : AskAt(tier_, request, limit);
+      known ? brief_asks_.Ask(limit.stop, ask, BriefAsks::Stake::kVersion)
+            : AskAt(tier_, request, limit);
+  if (reply.ok() || reply.error().reason == Reason::kNoSuchTag) {
+    const bool names_one = reply.ok() && reply->tables.front().version;
+    const auto now = names_one ? std::optional(reply->tables.front().version->token) : std::nullopt;
+    if (of_pins && now != of_pins) NoteTags(std::array{mirror::PinRecord{.tag = name.tag}});
+    const MutexLock forgetting(heard_mutex_);
+    if (now != known) resolved_.erase(text);
+  }
   if (!reply.ok()) {
+    // A host that is shut out still answers from what it holds.
+    if (known && reply.error().code == Code::kDenied) return *known;
     if (IsAnswer(reply.error())) return reply.error();
     if (known) return *known;
     return Fail(Code::kMissing, Reason::kOriginsUnreachable,
@@ -411,6 +423,27 @@ Status Heads::ForgetNumbers(const std::string& table) {
   std::erase_if(resolved_, [&](const auto& entry) { return entry.second.table == table; });
   heard_[table].named.reset();
   heard_[table].numbered.reset();
+  return {};
+}
+
+void Heads::NoteTags(std::span<const mirror::PinRecord> tags) {
+  if (const Status noted = mirror_.NoteTags(tags); !noted.ok()) {
+    spdlog::warn("can't save what the pins' tags mean: {}", noted.error().message);
+  }
+}
+
+Status Heads::ForgetTags(const std::string& table) {
+  std::vector<mirror::PinRecord> tags;
+  const auto of_table = [&](const auto& version) { return version.token.table == table; };
+  for (const mirror::PinInfo& pin : mirror_.Pins()) {
+    for (const mirror::PinRecord& record : pin.records) {
+      if (!record.tag.empty() && std::ranges::any_of(record.versions, of_table)) {
+        tags.emplace_back(record.tag);
+      }
+    }
+  }
+  LACUNA_TRY(mirror_.NoteTags(tags));
+  ++histories_accepted_;
   return {};
 }
 
@@ -617,8 +650,9 @@ Result<std::optional<format::Token>> Heads::AcceptHistory(const std::string& tab
   const MutexLock releasing(release_mutex_);
   const MutexLock lock(heard_mutex_);
   resolved_.clear();
-  // Numbers go first: a crash after that leaves the old floor, and the command can be repeated.
+  // Names go first: a crash after that leaves the old floor, and the command can be repeated.
   LACUNA_TRY(mirror_.ForgetNumbers(table));
+  LACUNA_TRY(ForgetTags(table));
   LACUNA_TRY(mirror_.floor().AcceptLoss());
   LACUNA_TRY(mirror_.floor().Forget(table, reply.accepted_ms));
   heard_.erase(table);

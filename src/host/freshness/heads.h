@@ -51,6 +51,10 @@ class Heads final : public mirror::VersionSource {
   net::Tier& tier() const { return tier_; }
   mirror::Mirror& mirror() const { return mirror_; }
   BriefAsks& brief_asks() { return brief_asks_; }
+  // As Mirror::NoteTags. A failure is only logged, since the pins can still be read on a full disk.
+  void NoteTags(std::span<const mirror::PinRecord> tags);
+  // Each has made the pins forget some tags, of which an origin may confirm most.
+  uint64_t histories_accepted() const { return histories_accepted_; }
 
   // Asks an origin, every time, for the heads of one moment. Refuses as stale without a reply by
   // the deadline, or if a head is not the floor or one of its descendants. The deadline does not
@@ -149,6 +153,7 @@ class Heads final : public mirror::VersionSource {
   Result<format::Token> AskNumber(const format::VersionName& name, const net::Limit& limit);
   Result<format::Token> CheckNumber(const format::Token& known, const net::Limit& limit);
   Status ForgetNumbers(const std::string& table);
+  Status ForgetTags(const std::string& table);
   Result<std::shared_ptr<const format::Root>> LoadRoot(const format::Token& token,
                                                        const std::stop_token& stop);
   Error NoSuchTable(const std::string& table, const std::stop_token& stop);
@@ -164,6 +169,7 @@ class Heads final : public mirror::VersionSource {
   BriefAsks brief_asks_{tier_};
   std::function<void(const std::string&)> tell_ = [](const std::string&) {};
   std::stop_source stopping_;
+  std::atomic<uint64_t> histories_accepted_ = 0;
   std::atomic<Duration> usual_check_time_{};
   // Held from the last look at the floors until they are raised. Never held over the network.
   Mutex release_mutex_;

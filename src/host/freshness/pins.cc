@@ -16,14 +16,26 @@ constexpr uint64_t kVersionsComparedMax = 256;
 
 PinAndTag Gather(std::span<const mirror::PinInfo> pins, const std::string& name) {
   PinAndTag found{name};
+  bool disagree = false;
   for (const mirror::PinInfo& pin : pins) {
     const bool is_named = format::FoldCase(pin.name) == name;
     for (const mirror::PinRecord& record : pin.records) {
       if (is_named && record.tag.empty()) found.fetches.push_back(record);
-      if (record.tag == name) found.AddTag(record);
+      if (record.tag != name) continue;
+      for (const mirror::PinnedVersion& version : record.versions) {
+        const auto known = found.tagged.try_emplace(version.token.table, version.token).first;
+        disagree = disagree || known->second != version.token;
+      }
     }
   }
+  // Release 0.2.0 kept what a tag had meant in a history that was discarded.
+  if (disagree) found.tagged.clear();
   return found;
+}
+
+std::string_view LoginOf(std::string_view pin) {
+  const size_t slash = pin.find('/');
+  return slash == std::string_view::npos ? "" : pin.substr(0, slash);
 }
 
 Result<mirror::PinRecord> RecordOfTag(const std::string& tag,
@@ -65,11 +77,12 @@ PinAndTag Pins::Remember(const mirror::PinRecord& tag) const {
   const std::string& name = tag.tag;
   const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
   PinAndTag found = Gather(pins, name);
+  if (!tag.versions.empty() || !found.tagged.empty()) heads_.NoteTags({&tag, 1});
+  found.tagged.clear();
   found.tag_known = true;
-  std::vector<mirror::PinRecord> learnt = AskLackingPartners(found);
+  const std::vector<mirror::PinRecord> learnt = AskLackingPartners(found);
   found.fetches.insert(found.fetches.end(), learnt.begin(), learnt.end());
   found.AddTag(tag);
-  if (!tag.versions.empty()) learnt.push_back(tag);
   for (const mirror::PinInfo& pin : pins) {
     if (format::FoldCase(pin.name) != name) continue;
     AddIfNew(pin, learnt);
@@ -157,32 +170,41 @@ Status Pins::CheckOneHistory(const PinAndTag& pin,
   return {};
 }
 
-// One pin's record of a tag serves all, and each change rewrites all pins.
-void Pins::LearnTags() const {
+bool Pins::LearnTags() const {
   const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
-  if (pins.empty()) return;
-  const Result<std::vector<mirror::PinRecord>> tags = AskTags();
-  if (!tags.ok()) return;
-  std::map<std::string, mirror::PinRecord> unknown;
-  for (const mirror::PinRecord& tag : *tags) unknown.emplace(tag.tag, tag);
+  if (pins.empty()) return true;
+  Result<std::vector<mirror::PinRecord>> tags = AskTags();
+  if (!tags.ok()) return false;
+  std::set<std::string> listed;
+  for (const mirror::PinRecord& tag : *tags) listed.insert(tag.tag);
+  // Only those that were known before the question, since a fetch may have recorded a newer one.
   for (const mirror::PinInfo& pin : pins) {
     for (const mirror::PinRecord& record : pin.records) {
-      if (const auto tag = unknown.find(record.tag); tag != unknown.end() && tag->second == record)
-        unknown.erase(tag);
+      if (!record.tag.empty() && listed.insert(record.tag).second) tags->emplace_back(record.tag);
     }
   }
-  for (const mirror::PinInfo& pin : pins) {
-    if (stop_.stop_requested()) return;
-    const auto is_pinned = [&](const mirror::PinnedVersion& version) {
-      return std::ranges::count(pin.versions, version.token) > 0;
-    };
-    std::vector<mirror::PinRecord> learnt;
-    for (const auto& [name, tag] : unknown) {
-      if (std::ranges::any_of(tag.versions, is_pinned)) learnt.push_back(tag);
-    }
-    for (const mirror::PinRecord& tag : learnt) unknown.erase(tag.tag);
-    AddIfNew(pin, std::move(learnt));
+  heads_.NoteTags(*tags);
+  return true;
+}
+
+Status Pins::CheckOneOwner(const std::string& pin) const {
+  for (const mirror::PinInfo& other : heads_.mirror().Pins()) {
+    if (LoginOf(other.name) == LoginOf(pin)) continue;
+    if (format::FoldCase(other.name) != format::FoldCase(pin)) continue;
+    return Fail(Code::kInvalid, Reason::kNameConflict,
+                "'{}' and '{}' would be pins of two users, and --at ignores case; pin under "
+                "another name, or give a token from `lacuna status`",
+                Printable(pin), Printable(other.name));
   }
+  return {};
+}
+
+Status Pins::CheckNamesOneOwner(const std::string& name) const {
+  if (LoginOf(name).empty()) return {};
+  for (const mirror::PinInfo& pin : heads_.mirror().Pins()) {
+    if (format::FoldCase(pin.name) == name) return CheckOneOwner(pin.name);
+  }
+  return {};
 }
 
 void Pins::AddIfNew(const mirror::PinInfo& pin, std::vector<mirror::PinRecord> records) const {

@@ -37,8 +37,12 @@ class Pins {
   // origins have discarded. It would go on standing for that one. `pin` must be from before those
   // versions were confirmed.
   Status CheckOneHistory(const PinAndTag& pin, std::span<const std::vector<Pinned>> groups) const;
-  // Adds to the pins the tags that their versions have been given since. Best effort.
-  void LearnTags() const;
+  // Brings the tags that the pins know up to date. Returns whether an origin answered.
+  bool LearnTags() const;
+  // Logins have case and names do not. These fail if another user has a pin that differs only so
+  // from `pin`, which is not folded, and if two such pins have the name.
+  Status CheckOneOwner(const std::string& pin) const;
+  Status CheckNamesOneOwner(const std::string& name) const;
 
   // By the name of each pin that has a version of the table, the newest.
   std::map<std::string, format::Token> Of(const std::string& table) const;

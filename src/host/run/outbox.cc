@@ -109,7 +109,7 @@ Status Outbox::AwaitSpoolRoom(MutexLock& lock, const Waiter& waiter, uint64_t pi
   const Deadline end = After(kSpoolRoomWaitMax);
   return Await(lock, waiter, [&]() LACUNA_REQUIRES(mutex_) {
     const uint64_t spooled_before = spill.spooled_bytes();
-    if (room_for_piece_ == 0 && spill.TrySpool(bytes)) room_for_piece_ = bytes;
+    if (room_for_piece_ == 0 && TakeSpoolRoom(bytes)) room_for_piece_ = bytes;
     const bool others_spool = std::max(spooled_before, spill.spooled_bytes()) > spooled_bytes_;
     return room_for_piece_ > 0 || !others_spool || Clock::now() >= end;
   });
@@ -190,13 +190,20 @@ bool Outbox::OpenSpoolLocked() {
   return true;
 }
 
+bool Outbox::TakeSpoolRoom(uint64_t bytes) {
+  using Evicting = mirror::Mirror::Evicting;
+  if (parts_.spill.TrySpool(bytes, Evicting::kNever)) return true;
+  if (!may_evict_) may_evict_ = check_may_evict_().ok();
+  return *may_evict_ && parts_.spill.TrySpool(bytes, Evicting::kIfItMust);
+}
+
 // Returns whether no block is left in memory.
 bool Outbox::SpoolLocked(uint64_t own_bytes_max) {
   if (spooled_bytes_ + memory_bytes_ > own_bytes_max || !OpenSpoolLocked()) return false;
   for (auto block = blocks_.rbegin(); block != blocks_.rend() && memory_bytes_ > 0; ++block) {
     if (block->bytes.empty()) continue;
     const uint64_t reserved = std::min(room_for_piece_, block->size);
-    if (!parts_.spill.TrySpool(block->size - reserved)) return false;
+    if (!TakeSpoolRoom(block->size - reserved)) return false;
     room_for_piece_ -= reserved;
     if (!spool_->Write(spool_end_, block->bytes).ok()) {
       parts_.spill.Unspool(block->size);

@@ -41,6 +41,8 @@ class Outbox {
   // Drops the pieces that have not begun to leave, and waits for one that has.
   ~Outbox();
 
+  // Call it before the first Add. `check` is asked at most once, if a spool finds no room free.
+  void EvictOnlyIf(std::function<Status()> check) { check_may_evict_ = std::move(check); }
   // `piece_bytes` is the size of the piece that this block starts, or 0 if it continues one.
   Status Add(std::string block, uint64_t piece_bytes, const Waiter& waiter);
   // Waits until the observer has had every whole piece.
@@ -66,6 +68,7 @@ class Outbox {
   uint64_t SharesTaken() const;
   Status RelieveLocked(Duration stalled_for) LACUNA_REQUIRES(mutex_);
   bool SpoolLocked(uint64_t own_bytes_max) LACUNA_REQUIRES(mutex_);
+  bool TakeSpoolRoom(uint64_t bytes);
   bool OpenSpoolLocked() LACUNA_REQUIRES(mutex_);
   void DropUnbegunLocked() LACUNA_REQUIRES(mutex_);
   void Send();
@@ -74,6 +77,8 @@ class Outbox {
 
   const Parts& parts_;
   QueryObserver& observer_;
+  std::function<Status()> check_may_evict_;
+  std::optional<bool> may_evict_;
   uint64_t bytes_added_ = 0;
   uint64_t piece_bytes_left_ = 0;
   uint64_t room_for_piece_ = 0;  // In the spool, reserved and not yet used.

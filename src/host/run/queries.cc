@@ -85,6 +85,7 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
     const auto release = [&] { return Release(attempt); };
     const auto begin = [&](const Json& head) -> Status {
       LACUNA_TRY(attempt.versions().BeginAnswer());
+      outbox.EvictOnlyIf([&attempt] { return attempt.source().CheckMayEvictForSpill(); });
       asker.observer.BeginAnswer(found->content_type, head);
       return {};
     };
@@ -127,6 +128,7 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
                         const Asker& asker) {
   const std::string name = asker.user.PinName(pin);
   const Pins pins(parts.heads, asker.stop);
+  if (!pin.empty()) LACUNA_TRY(pins.CheckOneOwner(name));
   const Clock::time_point start = Clock::now();
   PinAndTag target = pin.empty() ? PinAndTag() : pins.Find(format::FoldCase(name));
   const PinAndTag before = target;

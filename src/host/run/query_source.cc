@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <ranges>
 #include <set>
 
 #include "base/text.h"
@@ -18,6 +19,9 @@ namespace {
 constexpr uint64_t kSeriesFillsPerBudget = 12;
 // Larger fills would be no faster, and would evict more.
 constexpr uint64_t kSeriesFillBytesMax = 256'000'000;
+// Each of the engine's threads may have a brief fill, beside a spill of half the budget.
+constexpr uint64_t kBriefFillsPerBudget = 64;
+constexpr uint64_t kBriefFillBytesMax = 32'000'000;
 // The disk's blocks at each end of a chunk, and its file's mark and row.
 constexpr uint64_t kChunkOverheadBytesMax = 16 << 10;
 
@@ -173,18 +177,36 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   }
   LACUNA_TRY(CheckFill(needs));
   LACUNA_TRY(CheckMayEvictFor(needs));
-  const std::set<std::string> tables = TablesOf(needs);
   {
     const MutexLock lock(mutex_);
     if (options_.will_pin) chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
     if (!in_series_ && !hidden_from_follower_) Observe(needs, standing);
   }
+  const bool passing = in_series_;
+  auto fill = StartCounted(needs, stop, passing);
+  // A fill that is not yet of a series is tried again as one.
+  if (passing && !fill.ok() && YieldRoom(fill.error())) fill = StartCounted(needs, stop, passing);
+  if (fill.ok() && large) had_large_fill_ = true;
+  if (!fill.ok() || passing || options_.will_pin) return fill;
+  return yielding_.Add(*std::move(fill), std::move(needs),
+                       std::min(budget / kBriefFillsPerBudget, kBriefFillBytesMax));
+}
+
+Result<std::unique_ptr<fill::Fill>> QuerySource::StartBriefFill(format::FileChunks part) {
+  std::vector needs = {std::move(part)};
+  LACUNA_TRY(CheckFill(needs));
+  LACUNA_TRY(CheckMayEvictFor(needs));
+  return StartCounted(std::move(needs), options_.stop, /*passing=*/true);
+}
+
+Result<std::unique_ptr<fill::Fill>> QuerySource::StartCounted(std::vector<format::FileChunks> needs,
+                                                              std::stop_token stop, bool passing) {
+  const std::set<std::string> tables = TablesOf(needs);
   mirror::Tenant tenant = tenant_;
-  tenant.passing = in_series_;
-  tenant.waits_for_spill = tenant.waits_for_spill || in_series_;
+  tenant.passing = passing;
+  tenant.waits_for_spill = tenant.waits_for_spill || passing;
   LACUNA_ASSIGN(std::shared_ptr<fill::Fill> fill,
                 filler_.Start(std::move(needs), std::move(stop), tenant));
-  if (large) had_large_fill_ = true;
   // The mirror may find damage as it opens the files, and whenever it reads them.
   const auto may_fetch = [this, names = Listed(tables)](uint64_t bytes) {
     return CheckSize({.table = names, .bytes_missing = bytes});
@@ -227,6 +249,35 @@ Status QuerySource::CheckMayEvictFor(std::span<const format::FileChunks> needs) 
   LACUNA_TRY(parts_.heads.CheckOnline(options_.stop));
   for (const std::string& table : TablesOf(needs)) LACUNA_TRY(versions_.CheckMayFetch(table));
   return {};
+}
+
+Status QuerySource::CheckMayEvictForSpill() {
+  if (versions_.ReadsLatest()) return Await(Standing::kVouched).status();
+  if (ReadsOnlyPins() || parts_.heads.CheckOnline(options_.stop).ok()) return {};
+  return Fail(Code::kMissing, Reason::kOriginsUnreachable,
+              "the disk budget has no more room free, and while no origin can be reached only a "
+              "query of pinned versions may evict; run `lacuna evict`, or pin the query first");
+}
+
+bool QuerySource::ReadsOnlyPins() const {
+  const std::vector<mirror::PinInfo> pins = parts_.mirror.Pins();
+  const auto is_pinned = [&](const Pinned& read) {
+    return std::ranges::any_of(pins, [&](const mirror::PinInfo& pin) {
+      return std::ranges::count(pin.versions, read.token) > 0;
+    });
+  };
+  const std::vector<std::vector<Pinned>> groups = versions_.Groups();
+  auto read = std::views::join(groups);
+  return read.begin() != read.end() && std::ranges::all_of(read, is_pinned);
+}
+
+bool QuerySource::YieldRoom(const Error& refusal) {
+  if (refusal.reason != Reason::kOverBudget || !yielding_.HaveRoom()) return false;
+  // A series keeps what the host holds for other queries, and needs no chunk twice.
+  if (had_large_fill_ && !versions_.findings().answering) return false;
+  // The query would evict chunks that it has yet to read.
+  if (!parts_.heads.CheckOnline(options_.stop).ok()) return false;
+  return yielding_.Yield().ok();
 }
 
 void QuerySource::Observe(std::vector<format::FileChunks> needs, Standing standing) {

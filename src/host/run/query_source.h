@@ -19,6 +19,7 @@
 #include "host/run/fill_log.h"
 #include "host/run/footer_loader.h"
 #include "host/run/pinned_metadata.h"
+#include "host/run/yielding_fill.h"
 #include "query/source.h"
 
 namespace lacuna::host {
@@ -65,6 +66,12 @@ class QuerySource final : public query::Source {
   Status Pin(const std::string& name, std::span<const mirror::PinRecord> records);
   // By table, what Explain() was told, and an estimate for the files that its sample left out.
   Json Explanation() const;
+  // Fails if the host could not fetch again what a spill or a spool would evict. The exception is a
+  // query of pinned versions, which must work offline on a full host too.
+  Status CheckMayEvictForSpill();
+  // For when something has found no room. If the run can't start again as a series, its fills give
+  // up theirs. Returns whether any did.
+  bool YieldRoom(const Error& refusal);
   const mirror::Tenant& tenant() const { return tenant_; }
   // Whether it has started a fill that a series would have split.
   bool had_large_fill() const { return had_large_fill_; }
@@ -95,6 +102,10 @@ class QuerySource final : public query::Source {
   uint64_t BytesCounted() const;  // Against the fetch limit.
   void NoteHoles(std::span<const format::FileChunks> needs);
   Status CheckMayEvictFor(std::span<const format::FileChunks> needs);
+  Result<std::unique_ptr<fill::Fill>> StartCounted(std::vector<format::FileChunks> needs,
+                                                   std::stop_token stop, bool passing);
+  Result<std::unique_ptr<fill::Fill>> StartBriefFill(format::FileChunks part);
+  bool ReadsOnlyPins() const;
 
   const Parts& parts_;
   Versions& versions_;
@@ -110,6 +121,8 @@ class QuerySource final : public query::Source {
 
   std::atomic<bool> in_series_ = false;
   std::atomic<bool> had_large_fill_ = false;
+  YieldingFills yielding_{
+      [this](format::FileChunks part) { return StartBriefFill(std::move(part)); }};
   PinnedMetadata metadata_to_pin_;
   // Held from the check of a fill's size until it is counted. Taken before mutex_.
   Mutex counting_mutex_;

@@ -142,11 +142,17 @@ class WorkerSession {
   Status MakeSpillRoom(uint64_t bytes, ByteWriter& out) {
     SpillAccount& account = parts_.parts.spill;
     const Timeline::Wait wait(parts_.activity.timeline, Phase::kRoom);
+    QuerySource& source = parts_.source;
+    const auto reserve = [&] {
+      return account.ReserveStep(
+          source.tenant(), [&] { return source.CheckMayEvictForSpill(); }, stop_.get_token());
+    };
     const MutexLock lock(spill_mutex_);
     while (worker_.spill_room.size() * account.step_bytes() < bytes) {
       // Each of the engine's threads would wait in turn.
       LACUNA_TRY(worker_.spill_refusal);
-      auto step = account.ReserveStep(parts_.source.tenant(), stop_.get_token());
+      auto step = reserve();
+      if (!step.ok() && source.YieldRoom(step.error())) continue;
       LACUNA_TRY(worker_.spill_refusal = step.status());
       worker_.spill_room.push_back(*std::move(step));
     }

@@ -59,6 +59,7 @@ SparseFilePtr FileSet::Insert(SparseFilePtr file) {
   // With two maps of one file, each would punch what the other holds.
   LACUNA_CHECK(!Peek(file->name()));
   const MutexLock lock(mutex_);
+  unplaced_.erase(file->name());
   by_id_.emplace(file->name().id, Entry{files_.insert(files_.end(), file)});
   return file;
 }
@@ -101,7 +102,10 @@ Status FileSet::RemoveDamaged(const FileRow& row, const Error& cause) {
   Update update;
   update.removed_files.push_back(row.key);
   LACUNA_TRY(presence_.Write(update));
-  ++disk_.damaged_files;
+  {
+    const MutexLock lock(mutex_);
+    if (unplaced_.erase(row.name) == 0) ++disk_.damaged_files;
+  }
   disk_.damaged_chunks += row.held.chunks;
   return disk_.file_system.Remove(disk_.folder / row.name.ToString());
 }
@@ -116,13 +120,38 @@ format::FooterPtr FileSet::StoredExcerpt(const FileRow& row) const {
   return sound ? *stored : nullptr;
 }
 
-Result<SparseFilePtr> FileSet::LoadLocked(const FileName& name, format::FooterPtr whole) {
+bool FileSet::EndsInMark(const FileRow& row) const {
+  const auto file = disk_.file_system.Open(disk_.folder / row.name.ToString(), OpenMode::kRead);
+  const std::string mark = MarkOf(row.name.id);
+  if (!file.ok() || row.file_size < mark.size()) return false;
+  const Result<std::string> end = (*file)->ReadString(row.file_size - mark.size(), mark.size());
+  return end.ok() && *end == mark;
+}
+
+bool FileSet::IsUnplaced(const FileName& name) {
+  const MutexLock lock(mutex_);
+  return unplaced_.contains(name);
+}
+
+Result<SparseFilePtr> FileSet::LoadLocked(const FileName& name, format::FooterPtr given,
+                                          Unplaced unplaced) {
   if (SparseFilePtr file = Peek(name)) return file;
   LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(name));
   if (!row) return nullptr;
   LACUNA_TRY(format::CheckTableName(name.table));
   if (format::FooterPtr stored = StoredExcerpt(*row)) {
     return Insert(std::make_shared<SparseFile>(disk_, name, row->key, std::move(stored), &*row));
+  }
+  format::FooterPtr whole = given && given->whole() ? given : nullptr;
+  if (!whole && EndsInMark(*row)) {
+    if (given && format::CoversChunks(*given, row->HeldChunks(given->chunk_count()))) {
+      return Insert(std::make_shared<SparseFile>(disk_, name, row->key, std::move(given), &*row));
+    }
+    if (unplaced == Unplaced::kKeep) {
+      const MutexLock lock(mutex_);
+      if (unplaced_.insert(name).second) ++disk_.damaged_files;
+      return nullptr;
+    }
   }
   if (!whole) {
     Result<format::FooterPtr> read = ReadFooter(name, row->file_size, row->footer_size);
@@ -140,10 +169,10 @@ Result<SparseFilePtr> FileSet::LoadLocked(const FileName& name, format::FooterPt
   return Insert(std::move(file));
 }
 
-Result<SparseFilePtr> FileSet::Find(const FileName& name) {
+Result<SparseFilePtr> FileSet::Find(const FileName& name, Unplaced unplaced) {
   if (SparseFilePtr file = Peek(name)) return file;
   const MutexLock loading(LoadMutex(name));
-  return LoadLocked(name, nullptr);
+  return LoadLocked(name, nullptr, unplaced);
 }
 
 Result<SparseFilePtr> FileSet::Obtain(const std::string& table, const format::FooterPtr& footer,
@@ -153,7 +182,7 @@ Result<SparseFilePtr> FileSet::Obtain(const std::string& table, const format::Fo
   if (!file) {
     LACUNA_TRY(format::CheckTableName(table));
     const MutexLock loading(LoadMutex(name));
-    LACUNA_ASSIGN(file, LoadLocked(name, footer->whole() ? footer : nullptr));
+    LACUNA_ASSIGN(file, LoadLocked(name, footer, Unplaced::kRemove));
     if (!file) {
       LACUNA_ASSIGN(file, MakeLocked(name, footer));
     }

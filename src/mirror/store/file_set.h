@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <set>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -30,8 +31,12 @@ class FileSet {
   SparseFilePtr Peek(const FileName& name);
   std::vector<SparseFilePtr> PeekAll(std::span<const Digest> ids);
   // Loads the file if need be. Null if it is not held. If it has no sound excerpt, its footer is
-  // read, and the file is removed if that is damaged.
-  Result<SparseFilePtr> Find(const FileName& name);
+  // read, and the file is removed if that is damaged. With a mark in place of a footer it is then
+  // *unplaced*: nothing says where its chunks are, until Obtain is given the whole footer.
+  enum class Unplaced : uint8_t { kKeep, kRemove };
+  Result<SparseFilePtr> Find(const FileName& name, Unplaced unplaced = Unplaced::kKeep);
+  // Whether a Find has found it so.
+  bool IsUnplaced(const FileName& name);
   // Never null: a file that is not held starts as all holes. `footer` may be an excerpt, and covers
   // `chunks`, as the result's then does.
   Result<SparseFilePtr> Obtain(const std::string& table, const format::FooterPtr& footer,
@@ -65,9 +70,11 @@ class FileSet {
   Result<format::FooterPtr> ReadFooter(const FileName& name, uint64_t file_size,
                                        uint64_t footer_size);
   format::FooterPtr StoredExcerpt(const FileRow& row) const;
+  bool EndsInMark(const FileRow& row) const;
   void Remember(const format::FooterPtr& whole);
-  // These two need the LoadMutex of the name. `whole` may be null.
-  Result<SparseFilePtr> LoadLocked(const FileName& name, format::FooterPtr whole);
+  // These two need the LoadMutex of the name. `given` may be null, or an excerpt.
+  Result<SparseFilePtr> LoadLocked(const FileName& name, format::FooterPtr given,
+                                   Unplaced unplaced);
   Result<SparseFilePtr> MakeLocked(const FileName& name, const format::FooterPtr& footer);
   Status RemoveDamaged(const FileRow& row, const Error& cause);
   SparseFilePtr Insert(SparseFilePtr file);
@@ -82,6 +89,7 @@ class FileSet {
   Mutex mutex_;
   std::list<SparseFilePtr> files_ LACUNA_GUARDED_BY(mutex_);  // least recently used first
   std::unordered_multimap<Digest, Entry> by_id_ LACUNA_GUARDED_BY(mutex_);
+  std::set<FileName> unplaced_ LACUNA_GUARDED_BY(mutex_);
   std::atomic<uint64_t> next_look_bytes_ = 0;
   // Those last fetched or read, for peers, the follower and the next column that a query asks for.
   LruMap<Digest, format::FooterPtr> whole_footers_ LACUNA_GUARDED_BY(mutex_);

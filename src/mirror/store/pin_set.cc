@@ -30,6 +30,13 @@ std::string EncodePinRecord(const PinRecord& record) {
   return out.Take();
 }
 
+bool HasFetched(const StoredPin& pin, const format::Token& version) {
+  return std::ranges::any_of(pin.records, [&](const PinRecord& record) {
+    return record.tag.empty() &&
+           std::ranges::count(record.versions, version, &PinnedVersion::token) > 0;
+  });
+}
+
 }  // namespace
 
 bool StoredPin::Keeps(const Digest& hash) const {
@@ -47,6 +54,29 @@ void StoredPin::Keep(std::vector<uint64_t> more_prefixes) {
 void StoredPin::Note(const PinRecord& record) {
   std::erase(records, record);
   records.insert(records.begin(), record);
+}
+
+bool NoteTag(const PinRecord& tag, PinSet& pins) {
+  bool changed = false;
+  bool kept = false;
+  const auto outdated = [&](const PinRecord& other) {
+    return other.tag == tag.tag && other != tag;
+  };
+  for (auto& [name, pin] : pins) {
+    changed = std::erase_if(pin.records, outdated) > 0 || changed;
+    kept = kept || std::ranges::count(pin.records, tag) > 0;
+  }
+  if (kept) return changed;
+  for (auto& [name, pin] : pins) {
+    const bool named = format::FoldCase(name) == tag.tag;
+    const auto concerns = [&](const PinnedVersion& version) {
+      return named || HasFetched(pin, version.token);
+    };
+    if (std::ranges::none_of(tag.versions, concerns)) continue;
+    pin.Note(tag);
+    return true;
+  }
+  return changed;
 }
 
 std::string EncodePins(const PinSet& pins) {

@@ -28,6 +28,11 @@ struct StoredPin {
 
 using PinSet = std::map<std::string, StoredPin>;
 
+// A tag has one meaning on a host, and one record serves all pins. This removes any other, and
+// keeps it with a pin that has one of its versions or its name, if any has. Returns whether that is
+// a change.
+bool NoteTag(const PinRecord& tag, PinSet& pins);
+
 std::string EncodePins(const PinSet& pins);
 // These are empty if the bytes are malformed.
 std::optional<PinSet> DecodePins(std::string_view bytes);

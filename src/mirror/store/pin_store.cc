@@ -109,7 +109,12 @@ Status PinStore::Add(const std::string& name, const std::map<Digest, uint64_t>& 
     prefixes.push_back(hash.Prefix());
   }
   pin.Keep(std::move(prefixes));
-  for (const PinRecord& record : records) pin.Note(record);
+  for (const PinRecord& record : records) {
+    if (record.tag.empty()) pin.Note(record);
+  }
+  for (const PinRecord& record : records) {
+    if (!record.tag.empty()) NoteTag(record, pins);
+  }
   pin.made_unix_us = WallMicros();
   return SaveLocked(std::move(pins));
 }
@@ -122,10 +127,25 @@ Status PinStore::Note(const std::string& name, std::span<const PinRecord> record
   return SaveLocked(std::move(pins));
 }
 
+Status PinStore::NoteTags(std::span<const PinRecord> tags) {
+  const MutexLock lock(change_mutex_);
+  PinSet pins = *Current();
+  bool changed = false;
+  for (const PinRecord& tag : tags) changed = NoteTag(tag, pins) || changed;
+  return changed ? SaveLocked(std::move(pins)) : Status();
+}
+
 Result<bool> PinStore::Remove(const std::string& name) {
   const MutexLock lock(change_mutex_);
   PinSet pins = *Current();
-  if (pins.erase(name) == 0) return false;
+  const auto removed = pins.extract(name);
+  if (!removed) return false;
+  for (const PinRecord& record : removed.mapped().records) {
+    const auto knows_tag = [&](const auto& pin) {
+      return std::ranges::count(pin.second.records, record.tag, &PinRecord::tag) > 0;
+    };
+    if (!record.tag.empty() && std::ranges::none_of(pins, knows_tag)) NoteTag(record, pins);
+  }
   LACUNA_TRY(SaveLocked(std::move(pins)));
   return true;
 }

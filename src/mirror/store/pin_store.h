@@ -34,6 +34,7 @@ class PinStore {
              std::span<const PinRecord> records);
   // Does nothing if there is no such pin.
   Status Note(const std::string& name, std::span<const PinRecord> records);
+  Status NoteTags(std::span<const PinRecord> tags);
   // Returns whether there was such a pin.
   Result<bool> Remove(const std::string& name);
   // Writes both copies again from memory, if there are any.

@@ -25,6 +25,8 @@ void Charge(std::atomic<int64_t>& total, int64_t& charged, uint64_t now) {
 
 }  // namespace
 
+std::string MarkOf(const Digest& id) { return std::string(id.view()).append(kMarkTag); }
+
 SparseFile::SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr excerpt,
                        const FileRow* row)
     : disk_(disk),
@@ -103,9 +105,7 @@ bool SparseFile::marked() const {
   return MarkedLocked();
 }
 
-std::string SparseFile::Mark() const {
-  return std::string(name_.id.view()).append(kMarkTag).substr(0, footer_range_.length);
-}
+std::string SparseFile::Mark() const { return MarkOf(name_.id).substr(0, footer_range_.length); }
 
 uint64_t SparseFile::allocated_bytes() const {
   const MutexLock lock(mutex_);

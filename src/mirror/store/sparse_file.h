@@ -61,6 +61,9 @@ struct HeldSlot {
   float used_at = 0;  // by the heat clock; 0 if not since the file was loaded
 };
 
+// What a file ends in if it lacks its footer.
+std::string MarkOf(const Digest& id);
+
 // A slot is a chunk, or the footer, which comes after the last chunk. Thread-safe.
 //
 // Its memory follows the columns that are used. It has an excerpt of the footer, which only grows,

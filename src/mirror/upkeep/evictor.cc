@@ -66,7 +66,7 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     if (enough || row.coldest >= scope.rank_below) break;
     if (scope.files != nullptr && !scope.files->contains(row.name.id)) continue;
     recorder_.TrimCache();
-    LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name));
+    LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name, FileSet::Unplaced::kRemove));
     if (!file) continue;
     const std::vector<HeldSlot> candidates = Candidates(*file, scope.used_before);
     const auto place = static_cast<uint32_t>(plan.files.size());

@@ -147,7 +147,7 @@ Status Janitor::Inspect(const FileName& name) {
 
 Result<ChunkCount> Janitor::VerifyFile(const FileName& name, const std::stop_token& stop) {
   ChunkCount checked;
-  LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(name));
+  LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(name, FileSet::Unplaced::kRemove));
   if (!file) return checked;
   {
     // Unheld bytes too: a running fill keeps them from being freed, and will then hold them.
