@@ -112,7 +112,15 @@ void SchemaChange::Edit(const ColumnEdits& edits, std::span<const StagedFile> in
   for (const std::string& name : edits.drop) {
     problems.Check("--drop-column " + name, Drop(name, incoming));
   }
-  for (const auto& [from, to] : edits.rename) {
+  for (auto rename = edits.rename.begin(); rename != edits.rename.end(); ++rename) {
+    const auto& [from, to] = *rename;
+    // An earlier run has taken the column through this name to that of a later rename.
+    const Column* known = Find(from);
+    const auto leads_there = [&](const auto& later) { return later.second == known->name; };
+    if (known != nullptr && known == Find(to) && !format::SameColumnName(known->name, from) &&
+        std::any_of(rename + 1, edits.rename.end(), leads_there)) {
+      continue;
+    }
     problems.Check(std::format("--rename-column {}={}", from, to), Rename(from, to, incoming));
   }
   for (const std::string& name : edits.add) {

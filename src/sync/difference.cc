@@ -172,4 +172,30 @@ Result<bool> Difference::Complete(publish::Table& table, publish::Change& change
   return std::ranges::any_of(files_, [&](const auto& known) { return is_kept(known.second); });
 }
 
+Result<Difference::Moves> Difference::FindMoves(publish::Table& table,
+                                                publish::Change& change) const {
+  std::map<Digest, std::string> gone;
+  for (const auto& [name, file] : files_) {
+    if (file.stays) continue;
+    std::string& first = gone.try_emplace(file.id, name).first->second;
+    first = std::min(first, name);
+  }
+  std::vector<std::string> names;
+  std::vector<publish::StagedFile*> copies;
+  for (publish::StagedFile& file : change.files) {
+    const auto before = gone.find(file.published_id());
+    const auto own = files_.find(file.entry.name);
+    if (before == gone.end() || (own != files_.end() && own->second.id == before->first)) continue;
+    names.push_back(before->second);
+    copies.push_back(&file);
+  }
+  LACUNA_ASSIGN(const auto held, format::FindFiles(tree_, table, names));
+  Moves moves;
+  for (size_t i = 0; i < held.size(); ++i) {
+    if (const std::optional<format::NamedFile>& named = held[i])
+      moves.emplace_back(*named, copies[i]);
+  }
+  return moves;
+}
+
 }  // namespace lacuna::sync

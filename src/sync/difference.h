@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -32,6 +33,11 @@ class Difference {
   // Gives `change`, whose files are those, its removals and notes, and takes out of it those that
   // turn out to be as the table has them. Returns whether any file stays.
   Result<bool> Complete(publish::Table& table, publish::Change& change, const KeepTest& may_keep);
+
+  // After Complete: for each of the change's files that has the bytes of one that leaves under
+  // another name, that one.
+  using Moves = std::vector<std::pair<format::NamedFile, publish::StagedFile*>>;
+  Result<Moves> FindMoves(publish::Table& table, publish::Change& change) const;
 
   // Of the table's files, counting a merged one's parts.
   size_t size() const { return files_.size(); }

@@ -226,6 +226,7 @@ class Attempt {
     LACUNA_ASSIGN(const bool some_stay, difference_.Complete(table_, change, may_keep));
     LACUNA_TRY(takeover_.Check(difference_.CountEqual()));
     LACUNA_TRY(values_stay);
+    LACUNA_ASSIGN(const bool some_moved, lineage || had_schema ? false : FollowMoves(change));
     for (const publish::Removal& removal : change.removals) removed_.push_back(removal.name);
     if (some_stay && before_ && lineage && lineage->files_serve) {
       AddStoredFields(before_->stored, record.stored);
@@ -241,7 +242,8 @@ class Attempt {
       change.properties[kRecordProperty] = record.Encode();
     }
     // With no file left of the old, neither are a folder's columns and their types.
-    if (!some_stay && !removed_.empty() && (lineage || difference_.CountEqual() == 0)) {
+    if (!some_stay && !removed_.empty() && (lineage || difference_.CountEqual() == 0) &&
+        !some_moved) {
       change.replace_all = true;
       change.removals.clear();
     }
@@ -249,6 +251,18 @@ class Attempt {
     if (some_stay || (!options_.take_over && (lineage || difference_.CountEqual() > 0)))
       LACUNA_TRY(KeepPlaces(table_, root_.tree, difference_, lineage.has_value(), change));
     return NoteRewrites(change);
+  }
+
+  // Returns whether a file that was moved has to be read by the columns of an earlier version.
+  Result<bool> FollowMoves(publish::Change& change) const {
+    LACUNA_ASSIGN(const Difference::Moves moves, difference_.FindMoves(table_, change));
+    bool is_old = false;
+    for (const auto& [held, copy] : moves) {
+      const Status kept = KeepColumnsOfMoved(root_, held.entry, *copy);
+      if (!options_.take_over) LACUNA_TRY(kept);
+      is_old = is_old || copy->entry.written_at != 0;
+    }
+    return is_old;
   }
 
   // An earlier release left a folder's columns as they were when files went, and `publish` does.

@@ -33,6 +33,21 @@ Error Refusal(const format::Root& head, std::string_view history, const Record& 
               Count(head.tree.summary.rows, "row"));
 }
 
+// Whether a file of that version and a new one give a name's values to the same column.
+bool MeansTheSame(const format::Root& head, const std::string& name, uint64_t written_at) {
+  const auto column_at = [&](uint64_t version) {
+    return std::ranges::find_if(head.columns, [&](const format::Column& column) {
+      return column.IsStoredAs(name, version);
+    });
+  };
+  const auto now = column_at(head.number + 1);
+  // A name that no column has, and that is not left out, starts a column.
+  const bool starts =
+      now == head.columns.end() &&
+      std::ranges::none_of(head.dropped_columns, std::bind_front(format::SameColumnName, name));
+  return !starts && now == column_at(written_at);
+}
+
 }  // namespace
 
 Takeover JudgeTakeover(const format::Root& head, const Difference& files,
@@ -69,24 +84,24 @@ Takeover JudgeTakeover(const format::Root& head, const Difference& files,
 Status CheckValuesStay(const format::Root& head, const format::FileEntry& held,
                        const publish::StagedFile& copy) {
   for (const auto& stored : copy.schema->columns) {
-    const auto column_at = [&](uint64_t version) {
-      return std::ranges::find_if(head.columns, [&](const format::Column& column) {
-        return column.IsStoredAs(stored.name, version);
-      });
-    };
-    const auto now = column_at(head.number + 1);
-    // A name that no column has, and that is not left out, starts a column.
-    const bool starts = now == head.columns.end() &&
-                        std::ranges::none_of(head.dropped_columns,
-                                             std::bind_front(format::SameColumnName, stored.name));
-    if (starts || now != column_at(held.written_at)) {
-      return Fail(Code::kInvalid, Reason::kOtherSource,
-                  "'{}' must read its files again to take the column=value folders above them, "
-                  "which would give the old values of '{}' in {} to a later column of that name; "
-                  "add --take-over if that will do, or sync into a new table",
-                  head.table, Printable(stored.name), Printable(copy.entry.name));
-    }
+    if (MeansTheSame(head, stored.name, held.written_at)) continue;
+    return Fail(Code::kInvalid, Reason::kOtherSource,
+                "'{}' must read its files again to take the column=value folders above them, "
+                "which would give the old values of '{}' in {} to a later column of that name; "
+                "add --take-over if that will do, or sync into a new table",
+                head.table, Printable(stored.name), Printable(copy.entry.name));
   }
+  return {};
+}
+
+Status KeepColumnsOfMoved(const format::Root& head, const format::FileEntry& held,
+                          publish::StagedFile& copy) {
+  Status stay = CheckValuesStay(head, held, copy);
+  const auto suits_then = [&](const format::PartitionValue& value) {
+    return MeansTheSame(head, value.column, held.written_at);
+  };
+  if (stay.ok() || !std::ranges::all_of(copy.entry.partition, suits_then)) return stay;
+  copy.entry.written_at = held.written_at;
   return {};
 }
 

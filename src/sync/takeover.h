@@ -31,4 +31,9 @@ Takeover JudgeTakeover(const format::Root& head, const Difference& files,
 Status CheckValuesStay(const format::Root& head, const format::FileEntry& held,
                        const publish::StagedFile& copy);
 
+// Likewise for a copy under another name, which is made to give its values to the columns that
+// `held` gave them to. It fails only if its folders need today's columns.
+Status KeepColumnsOfMoved(const format::Root& head, const format::FileEntry& held,
+                          publish::StagedFile& copy);
+
 }  // namespace lacuna::sync

@@ -1,0 +1,77 @@
+"""In a synced folder, neither a move nor a watch gives a file's values to another column."""
+
+import pytest
+from publishing import listing, refusal, start, write
+
+from harness.program import wait_until
+
+SWAP = ["--rename-column=bid=tmp", "--rename-column=ask=bid", "--rename-column=tmp=ask"]
+
+
+@pytest.fixture
+def lake(cluster, tmp_path):
+    for k in (0, 1):
+        write(tmp_path / f"lake/{k}.parquet", k=[k], bid=[k + 20], ask=[k + 10])
+    cluster.run("sync", "t", tmp_path / "lake")
+    return tmp_path / "lake"
+
+
+def move(lake, folder, numbers):
+    (lake / folder).mkdir()
+    for k in numbers:
+        (lake / f"{k}.parquet").rename(lake / f"{folder}/{k}.parquet")
+
+
+def quotes(cluster):
+    return cluster.host.rows("SELECT bid, ask FROM t ORDER BY k")
+
+
+@pytest.mark.parametrize("numbers", [[1], [0, 1]])
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_a_moved_file_keeps_a_swap(cluster, lake, numbers, is_compacted):
+    if is_compacted:
+        cluster.run("compact", "t")
+    cluster.publish("t", *SWAP)
+    move(lake, "2026", numbers)
+    token = cluster.run("sync", "t", lake).stdout
+    assert quotes(cluster) == [[10, 20], [11, 21]]
+    assert cluster.run("sync", "t", lake).stdout == token
+
+
+def test_a_moved_file_brings_no_dropped_value_back(cluster, lake):
+    for flag in ("--drop-column=bid", "--add-column=bid"):
+        cluster.publish("t", flag)
+    write(lake / "2.parquet", k=[2], bid=[5], ask=[12])
+    cluster.run("sync", "t", lake)
+    move(lake, "2026", [1, 2])
+    cluster.run("sync", "t", lake)
+    assert quotes(cluster) == [[None, 10], [None, 11], [5, 12]]
+
+
+def test_a_move_into_a_new_partition_is_refused_only_after_a_swap(cluster, lake):
+    move(lake, "year=2026", [0])
+    cluster.run("sync", "t", lake)
+    assert cluster.host.rows("SELECT year FROM t ORDER BY k") == [[2026], [None]]
+    cluster.publish("t", *SWAP)
+    move(lake, "desk=a", [1])
+    assert "old values of 'bid'" in refusal(cluster, "sync", "t", lake)
+    assert quotes(cluster) == [[10, 20], [11, 21]]
+
+
+def test_a_watch_renames_once(cluster, lake, tmp_path):
+    with start(cluster, "sync", "t", lake, "--watch", "--interval=50ms", *SWAP) as watch:
+        try:
+            assert watch.stdout.readline().startswith("t@2-")
+            write(tmp_path / "2.parquet", k=[2], bid=[12], ask=[22]).rename(lake / "2.parquet")
+            wait_until(lambda: len(quotes(cluster)) == 3, "the next file")
+        finally:
+            watch.terminate()
+    assert quotes(cluster) == [[10, 20], [11, 21], [12, 22]]
+    assert len(listing(cluster, "log", "t")) == 3
+
+
+def test_a_job_may_repeat_a_chain_of_renames(cluster, tmp_path):
+    for k in (1, 2):
+        hour = write(tmp_path / f"{k}.parquet", a=[k])
+        cluster.publish("t", hour, "--rename-column=a=b", "--rename-column=b=c")
+    assert cluster.host.rows("SELECT c FROM t") == [[1], [2]]
