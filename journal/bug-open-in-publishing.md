@@ -4,15 +4,15 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 
 | What happens | Why it is open |
 |---|---|
-| A `column=value` folder above a given folder, or above a nearer value, gets only a note | No rule can be right for both `publish t sym=A/raw/` and `publish t env=prod/lake/`: the commands, the files and the empty table can be the same but for those words, and the second is an ordinary home for a lake. A later `sym=B/raw/` does not decide it either, since `run=1/out/` and `run=2/out/` are an ordinary job. We refuse only a named file that would get no value at all. |
 | A day that left a window under `--based-on` comes back only with `--allow-duplicates` | The option declares that the new files were made from the removed ones. A new day has just the bounds of an old one whose times and values a tool has set anew, and adding that again doubles rows. [Two attempts](bug-rewritten-input-left-out.md) to tell them apart did so. A window without `--based-on` needs no flag. |
-| A file under the name of one that `--based-on` rewrote is refused if the table's first timestamp is not its clock, as with an expiry date | The new day has the first timestamp of the old rows and a later second one. So has a correction whose second timestamp is its time of loading, and taking that would double rows. `--allow-duplicates` decides. |
-| A correction in `hour=09/` goes in beside the file of that name in `hour=9/` | A name is looked up under its columns' other names, but not under its values' other spellings, of which a number has dozens. The table's own folders would have to be listed. |
 | A folder's publish mends only damage that the origin has met | Finding it means reading the whole table at each hourly run. Naming the file mends it. |
 | The files of a staged list, or of a folder's publish with no news, outlast a drop or an expiry by `staging_grace` | No commit ends their leases. That needs a call by which a publisher ends another process's stage, and was not tried. Letting the sweep pass over them would free what a waiting list needs. |
-| `--sort-by` refuses the Parquet project's `repeated_no_annotation.parquet` as `unreadable` | The cause was not looked for. No other of those test files is refused only when sorted. |
-| A window that rolls over a file which was corrected under its name, and which the folder still has, keeps it with a note | It is [the same command](bug-removed-file-stays.md) as that correction run again, or a job that replaces a growing file. |
-| A new day takes the old one's place if the table's first timestamp is an expiry, and the day lacks the latest one | It has [the bounds of a correction](bug-new-day-goes-first.md) with a later time of loading. |
-| A folder's job is refused once a removed file has moved to another plain subfolder | 0.2.0 ran it. It is just like a file that was moved to its right folder in order to be published, which [was left out](bug-removal-without-its-replacement.md). |
-| A job that always gives `--remove NAME` with its folder is refused if that file has never changed, or the version before its last change has expired | 0.2.0 ran it. It is just like a window that rolls over that file, which [kept it](bug-removed-file-stays.md). Naming the file decides. |
-| A new day with a late row takes the old one's place if that had late rows too, and another feed closes later | Not tried. The old day's own late rows stretch the span that the new one is measured by. |
+| A `column=value` folder above the given one gives no column while all files have one value there | `publish t sym=A/raw/` and `publish t env=prod/lake/` can be the same but for those words. [A second value](bug-second-value-above-is-lost.md) is refused. |
+| A file under the name of one that `--based-on` rewrote is refused if the table has no column of times | An integer that is later may be a time, or the id of the load that corrects the file. `test_a_large_integer_is_not_taken_for_the_time` has the same bounds, and taking that file would double rows. |
+| The merged export of another table is refused if its parts have this one's names and times | It is just like an export of this table after those files were corrected. |
+| A folder's job is refused once a removed file has moved alone to another plain subfolder | [It is just like](bug-moved-folder-stops-job.md) a new day's list with the bytes of a removed one. |
+| A job that always gives `--remove NAME` with its folder must name that file once, if it is unchanged at the first run with a new file | [It is just like](bug-window-keeps-corrected-file.md) the first step of a window whose folder still has the old day. |
+| Only some parts of a merged file that 0.2.0's export wrote again go in twice, in a table without times | [Nothing is left](bug-untold-merge-without-times.md) that tells them from new files. |
+| A correction under another name goes at the end if it shares no time with its file, and other rows lie between | It is just like a late day that comes while another is removed. Under the file's own name it keeps the place. |
+| A publish that lost its token and was then undone fails as `retry_undone` when it is made again on purpose | Its retry is the same command in the same state, and [must not undo the undoing](bug-retry-undoes-correction.md). |
+| Without `--id`, so does the retry of `--remove DIR/` after an append to that folder | The job's next run is the same command, and must take the appended file out, which the retry must not. An exit of 0 would be wrong for one of them. |

@@ -13,5 +13,5 @@ what such a command then came to as a whole.
 **Test.** `test_equal_bytes_in_another_folder_are_not_the_removed_file` and
 `test_taking_a_correction_back_never_leaves_only_a_gap`, in tests/e2e/test_removed_files.py.
 
-**Cost and limits.** A job whose plain subfolder is renamed with a removed file in it is refused until that file is
-taken out. In a table with no time, the second check applies only if every file of the command stays out.
+**Cost and limits.** A job is refused if a removed file [moves alone](bug-moved-folder-stops-job.md) to another plain
+subfolder. In a table with no time, the second check applies only if every file of the command stays out.

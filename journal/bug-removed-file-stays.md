@@ -9,14 +9,13 @@ input came back when its output left, unless a new file was near it and the comm
 
 **Fix.** Beside a new file both are refused as `rows_in_doubt`, unless the rows of a rewrite add up. Leaving the file
 out would have lost a day whenever a correction was run again. It goes back in, with a note, if the command gives
-it another order or encoding, or if it had itself replaced a file of its name, as a growing file does at each run. At
+it another order or encoding, or if [a job replaces it at every run](bug-window-keeps-corrected-file.md). At
 first any change to the stored file was cause enough, and a second tester got erased rows back that way.
 
 **Test.** The tests from `test_a_removed_file_that_the_folder_still_has_does_not_stay_unseen` on, in
 tests/e2e/test_removed_files.py.
 
-**Cost and limits.** Undoing a rewrite from a folder that also has a new file takes two commands. A window that rolls
-over a corrected file which the folder still has keeps that file, since it looks just like the correction run again.
+**Cost and limits.** Undoing a rewrite from a folder that also has a new file takes two commands.
 
 The same tester saw a removed file come back in a job with `--allow-duplicates`, if another file had its bytes. The
 search for those bytes stopped at that other file. The file's own fate now comes first:

@@ -11,6 +11,7 @@
 #include "publish/arrangement.h"
 #include "publish/column_changes.h"
 #include "publish/contents.h"
+#include "publish/folders_above.h"
 #include "publish/input/second_reading.h"
 #include "publish/refit.h"
 #include "publish/removals.h"
@@ -208,6 +209,10 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   LACUNA_ASSIGN(auto entries,
                 AdmitFiles(table, root, schema, change, arrivals.files, staying, problems));
   SetProperties(change, root);
+  if (problems.empty() && change.operation != kSyncOperation) {
+    const format::Tree edited = change.replace_all ? format::Tree() : before.tree;
+    LACUNA_TRY(CheckFoldersAbove(table, edited, root, arrivals, problems));
+  }
   LACUNA_ASSIGN(const auto changes,
                 JudgeColumnChanges(table, before, root, change, removed, arrivals.files, problems));
   LACUNA_TRY(problems.ToStatus());

@@ -51,6 +51,13 @@ Result<Clocks> Clocks::Of(Table& table, const format::Root& head,
   Clocks clocks(table, head);
   LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table, clocks.basis_, leaving));
   std::ranges::transform(extents, std::back_inserter(clocks.leaving_), File::Of);
+  const format::Root times = WithTimestamps(head);
+  std::vector<Extent> old_times;
+  if (times.columns.size() > 1) {
+    LACUNA_ASSIGN(old_times, OwnExtentsOf(table, times, leaving));
+  }
+  for (size_t old = 0; old < old_times.size(); ++old)
+    clocks.leaving_[old].times = std::move(old_times[old]);
   const BoundsIndex whole(head.tree.summary);
   for (const FileEntry& entry : entries) {
     const auto follows = [&](const format::Column& column) {
@@ -58,12 +65,14 @@ Result<Clocks> Clocks::Of(Table& table, const format::Root& head,
              IsBelow(whole.Of(column).max, entry.BoundsOf(column).min);
     };
     clocks.entries_.push_back(File::Of(ExtentOf(entry, clocks.basis_)));
+    clocks.entries_.back().times = ExtentOf(entry, times);
     clocks.entries_.back().follows_table = std::ranges::any_of(head.columns, follows);
   }
   return clocks;
 }
 
 int Clocks::Fit(size_t entry, size_t old) const {
+  if (FollowsBeforeExpiry(entries_[entry].times, leaving_[old].times)) return 0;
   int fit = 0;
   for (size_t i = 0; i < whole_.size(); ++i) {
     const std::optional<Span>& ours = entries_[entry].spans[i];
@@ -91,6 +100,10 @@ int Clocks::Fit(size_t entry, size_t old) const {
 }
 
 bool Clocks::FollowsAll(size_t entry) const {
+  const auto is_earlier = [&](const File& old) {
+    return FollowsBeforeExpiry(entries_[entry].times, old.times);
+  };
+  if (std::ranges::all_of(leaving_, is_earlier)) return true;
   for (size_t i = 0; i < whole_.size(); ++i) {
     const std::optional<Span>& ours = entries_[entry].spans[i];
     const auto precedes = [&](const File& old) {
@@ -124,13 +137,20 @@ Result<bool> Clocks::IsNewDay(size_t entry) {
     const std::optional<Span> each = TimeOf(file);
     if (fresh && each && fresh->Overlaps(*each)) old = each->With(old.value_or(*each));
   }
-  if (!fresh || !old || fresh->min <= old->min || fresh->max - old->max <= old->max - old->min)
-    return false;
+  if (!fresh || !old || fresh->max - old->max <= old->max - fresh->min) return false;
+  // One that starts no later may also be the whole of a file that was cut short.
+  const bool starts_later = fresh->min > old->min;
+  size_t later = 0;
+  size_t passed = 0;
   LACUNA_ASSIGN(const std::span<const FileEntry> files, Files());
-  return std::ranges::any_of(files, [&](const FileEntry& file) {
+  for (const FileEntry& file : files) {
     const std::optional<Span> other = Span::Of(file.BoundsOf(basis_.columns.front()));
-    return other && other->min > old->max && other->max < fresh->max;
-  });
+    if (!other || other->max <= old->max || other->min <= (starts_later ? old->min : old->max))
+      continue;
+    ++later;
+    passed += other->max < fresh->max ? 1 : 0;
+  }
+  return passed > (starts_later ? 0 : later / 2);
 }
 
 std::vector<size_t> Clocks::Nearest(size_t entry) const {
@@ -152,6 +172,7 @@ Result<bool> Clocks::FillsGap(size_t entry, size_t old, const FileEntry& holder)
   const std::optional<Span> fresh = TimeOf(entries_[entry]);
   const std::optional<Span> gone = TimeOf(leaving_[old]);
   if (!fresh || !gone || IsShared(old)) return false;
+  if (FollowsBeforeExpiry(entries_[entry].times, leaving_[old].times)) return false;
   const Span gap = fresh->With(*gone);
   if (gap.max >= whole_.front().max) return false;
   const format::Column& clock = basis_.columns.front();

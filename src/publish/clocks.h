@@ -30,8 +30,8 @@ class Clocks {
   // The rest go only by a timestamp.
   bool AreApart(size_t entry, size_t old) const;
   bool StartsBefore(size_t entry, size_t other_entry) const;
-  // Whether it only has a late row of the files that leave: it starts after they do, goes on
-  // for longer after them than they lasted, and another file lies wholly in that time.
+  // Whether it only has late rows of the files that leave: most of its span comes after their end,
+  // and a later file ends in that part. If it starts no later than they do, most later files must.
   Result<bool> IsNewDay(size_t entry);
   // Of the files that leave: the first that starts after it, and the last that ends before it.
   std::vector<size_t> Nearest(size_t entry) const;
@@ -50,6 +50,7 @@ class Clocks {
   };
   struct File {
     std::vector<std::optional<Span>> spans;  // in the columns of `basis_`
+    Extent times;                            // in all the timestamps, if there are several
     uint64_t rows = 0;
     bool is_shared = false;
     bool follows_table = false;  // wholly, in some timestamp, date or partition column

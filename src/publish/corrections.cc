@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "publish/clocks.h"
+#include "publish/namesakes.h"
 
 namespace lacuna::publish {
 namespace {
@@ -145,6 +146,19 @@ Result<std::vector<std::optional<size_t>>> FindCorrected(Table& table, const for
   if (std::ranges::all_of(std::views::iota(size_t{0}, entries.size()), is_reused)) return corrected;
   LACUNA_ASSIGN(Clocks clocks, Clocks::Of(table, head, leaving, entries));
   LACUNA_ASSIGN(std::vector<FileEntry> holders, HoldersOf(table, head, leaving));
+  // A name may have other `column=value` folders, for the same values.
+  std::multimap<std::string, size_t> by_plain_name;
+  for (size_t old = 0; old < leaving.size(); ++old)
+    by_plain_name.emplace(PlainNameOf(leaving[old].name), old);
+  PlaceComparer places(head.columns, change.columns.rename);
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const Place place = Place::Of(entries[i].partition);
+    auto [same, end] = by_plain_name.equal_range(PlainNameOf(names[i]));
+    for (; same != end && !corrected[i]; ++same) {
+      if (places.Equal(place, Place::Of(holders[same->second].partition)))
+        corrected[i] = same->second;
+    }
+  }
   Placer placer(clocks, std::move(holders), entries, corrected);
   // Another tool's outputs are in its order, unless each is one input written again.
   const bool all_corrected = std::ranges::count_if(names, [&](const auto& name) {

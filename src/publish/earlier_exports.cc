@@ -89,16 +89,27 @@ Status NoteUntold(std::span<const StagedFile* const> files, Contents& contents) 
   return {};
 }
 
-Result<std::optional<std::string>> FindUntoldHolder(Table& table, const format::Root& root,
-                                                    Contents& contents, const StagedFile& file) {
+Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
+    Table& table, const format::Root& root, Contents& contents,
+    std::span<const StagedFile* const> files) {
+  std::map<const StagedFile*, std::string> holders;
+  if (files.empty()) return holders;
   LACUNA_ASSIGN(const auto untold, contents.Untold());
-  if (!untold || !ClockOf(root) || IsMergedName(file.entry.name)) return std::nullopt;
-  for (const Published& merged : *untold) {
+  for (const Published& merged : untold.value_or(std::vector<Published>())) {
     LACUNA_ASSIGN(const Heirs heirs, contents.HeirsOf(merged));
     LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, root, heirs.files));
-    if (!extents.empty() && MayHoldAll(extents, ExtentOf(file, root))) return merged.name;
+    std::map<const StagedFile*, std::string> within;
+    uint64_t rows_within = 0;
+    for (const StagedFile* file : files) {
+      if (IsMergedName(file->entry.name) || !MayHoldAll(extents, ExtentOf(*file, root))) continue;
+      within.emplace(file, merged.name);
+      rows_within += file->entry.rows;
+    }
+    uint64_t rows = 0;
+    for (const Extent& extent : extents) rows += extent.rows;
+    if (ClockOf(root) || rows_within >= rows) holders.merge(within);
   }
-  return std::nullopt;
+  return holders;
 }
 
 }  // namespace lacuna::publish

@@ -2,7 +2,7 @@
 // look for those, and its export left them out of a file that it wrote again.
 #pragma once
 
-#include <optional>
+#include <map>
 #include <span>
 #include <string>
 
@@ -20,9 +20,10 @@ Status LinkEarlierExports(Table& table, const format::Root& root, Contents& cont
 // Notes those of a commit's new files that are untold.
 Status NoteUntold(std::span<const StagedFile* const> files, Contents& contents);
 
-// The name of an untold file that may have all the rows of this one. Only a table with times can
-// tell that from a new file, so in any other there is none.
-Result<std::optional<std::string>> FindUntoldHolder(Table& table, const format::Root& root,
-                                                    Contents& contents, const StagedFile& file);
+// Those of a commit's new files whose rows may all be in an untold file, with its name. Without
+// times most files lie within its bounds, so they count only if together they could fill it.
+Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
+    Table& table, const format::Root& root, Contents& contents,
+    std::span<const StagedFile* const> files);
 
 }  // namespace lacuna::publish

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "format/token.h"
+#include "net/percent.h"
 #include "publish/columns/partition.h"
 #include "publish/columns/widening.h"
 
@@ -27,17 +28,16 @@ bool MayStandFor(uint64_t noted, uint64_t value) {
 
 // `whole`, with its fraction and any zeros after that.
 void AddFractions(const std::string& whole, std::string fraction, size_t digits_max,
-                  std::set<uint64_t>& hashes) {
+                  std::set<std::string>& texts) {
   fraction.erase(fraction.find_last_not_of('0') + 1);
-  if (fraction.empty()) hashes.insert(FastHash(whole));
-  for (; fraction.size() <= digits_max; fraction += '0')
-    hashes.insert(FastHash(whole + '.' += fraction));
+  if (fraction.empty()) texts.insert(whole);
+  for (; fraction.size() <= digits_max; fraction += '0') texts.insert(whole + '.' += fraction);
 }
 
-// The hashes of other texts that have this one's value. Only hashes are kept of earlier files'.
-std::set<uint64_t> SpellingsOf(const std::string& text, std::string_view type) {
-  std::set<uint64_t> hashes;
-  if (text.empty() || !ReadPartitionValue({"", text}, type).ok()) return hashes;
+// The texts that have this one's value.
+std::set<std::string> TextsOf(const std::string& text, std::string_view type) {
+  std::set<std::string> texts = {text};
+  if (text.empty() || !ReadPartitionValue({"", text}, type).ok()) return texts;
   const size_t point = std::min(text.find('.'), text.size());
   std::string whole = text.substr(0, point);
   const std::string fraction = text.substr(std::min(point + 1, text.size()));
@@ -45,17 +45,25 @@ std::set<uint64_t> SpellingsOf(const std::string& text, std::string_view type) {
   if (type == "TIMESTAMP") {
     const std::string date = whole.substr(0, kDateLength);
     const std::string time = whole == date ? "00:00:00" : whole.substr(kDateLength + 1);
-    for (const char between : {' ', 'T'}) AddFractions(date + between += time, fraction, 6, hashes);
-    if (hashes.contains(FastHash(date + " 00:00:00"))) hashes.insert(FastHash(date));
+    for (const char between : {' ', 'T'}) AddFractions(date + between += time, fraction, 6, texts);
+    if (texts.contains(date + " 00:00:00")) texts.insert(date);
   } else if ((fractions || RangeOf(type)) &&
              text.find_first_not_of("-.0123456789") == std::string::npos) {
     const std::string sign = whole.starts_with('-') ? "-" : "";
     whole.erase(0, whole.find_first_not_of("-0"));
     for (; whole.size() <= kZerosMax; whole.insert(0, "0")) {
-      if (!whole.empty()) AddFractions(sign + whole, fraction, fractions ? kZerosMax : 0, hashes);
+      if (!whole.empty()) AddFractions(sign + whole, fraction, fractions ? kZerosMax : 0, texts);
     }
   }
-  return hashes;
+  return texts;
+}
+
+std::string EscapedAsHiveDoes(std::string_view text) {
+  constexpr std::string_view kEscaped = R"("#%'*/:=?\{[]^)";
+  std::string escaped;
+  for (const char c : text)
+    escaped += kEscaped.find(c) == kEscaped.npos ? std::string(1, c) : net::PercentEncode({&c, 1});
+  return escaped;
 }
 
 }  // namespace
@@ -115,7 +123,12 @@ bool PlaceComparer::SameValue(const Place::Folder& a, const Place::Folder& b) {
   const auto& [spelt, other] = a.text ? std::tie(a, b) : std::tie(b, a);
   if (!spelt.text) return false;
   const auto [known, first] = spellings_.try_emplace({spelt.column, spelt.value});
-  if (first) known->second = SpellingsOf(*spelt.text, MeaningOf(spelt.column).type);
+  if (first) {
+    // Only hashes are kept of earlier files' values.
+    for (const std::string& text : TextsOf(*spelt.text, MeaningOf(spelt.column).type)) {
+      if (!text.empty()) known->second.insert(FastHash(text));
+    }
+  }
   return known->second.contains(other.value);
 }
 
@@ -164,21 +177,30 @@ std::optional<std::string> PlaceComparer::SpellingOf(std::string_view folder,
   return spelling;
 }
 
-std::vector<std::string> PlaceComparer::OtherNames(const std::string& name) {
-  std::vector<std::string> names = {""};
-  for (const Path& folder : Path(name).parent_path()) {
-    std::set<std::string> spellings = {folder};
-    if (const auto value = ParsePartitionFolder(folder.native())) {
-      for (const std::string& column : MeaningOf(Place::HashOf(value->column)).spelt)
-        spellings.insert(column + folder.native().substr(folder.native().find('=')));
-    }
-    for (const std::string& start : std::exchange(names, {})) {
-      for (const std::string& spelling : spellings) names.push_back(start + spelling += '/');
-    }
+std::set<std::string> PlaceComparer::SpellingsOf(const std::string& folder) {
+  const std::optional<format::PartitionValue> value = ParsePartitionFolder(folder);
+  if (!value) return {folder};
+  const Meaning& meaning = MeaningOf(Place::HashOf(value->column));
+  const size_t equals = folder.find('=');
+  std::set<std::string> columns = meaning.spelt;
+  columns.insert(folder.substr(0, equals));
+  std::set<std::string> texts = {"NULL", "__HIVE_DEFAULT_PARTITION__"};
+  if (value->text) {
+    texts = TextsOf(*value->text, meaning.type);
+    for (const std::string& text : std::set(texts))
+      texts.insert({EscapedAsHiveDoes(text), net::PercentEncode(text)});
+    // Unescaped, a text may read as another.
+    std::erase_if(texts, [&](const std::string& text) {
+      return text == *value->text &&
+             ParsePartitionFolder("c=" + text).value_or(*value).text != text;
+    });
   }
-  for (std::string& each : names) each += Path(name).filename();
-  std::erase(names, name);
-  return names;
+  texts.insert(folder.substr(equals + 1));
+  std::set<std::string> spellings;
+  for (const std::string& column : columns) {
+    for (const std::string& text : texts) spellings.insert(column + '=' += text);
+  }
+  return spellings;
 }
 
 }  // namespace lacuna::publish

@@ -45,13 +45,15 @@ class PlaceComparer {
 
   // Whether each value that `narrow` gives is in `wide`.
   bool IsWithin(const Place& narrow, const Place& wide);
+  bool Equal(const Place& a, const Place& b) { return IsWithin(a, b) && IsWithin(b, a); }
   bool Contradicts(const Place& a, const Place& b);
   // Whether one place is the other, or the other less some of its values.
   bool Overlap(const Place& a, const Place& b);
   // If a file of this name lies below `folder`, how its name spells that. Both end in '/'.
   std::optional<std::string> SpellingOf(std::string_view folder, std::string_view name);
-  // What else a file of this name would have been named, had its folders its columns' other names.
-  std::vector<std::string> OtherNames(const std::string& name);
+  // The ways to write one folder's name, by its column's other names, its value's other texts and
+  // the escapes of common writers. They include the given one.
+  std::set<std::string> SpellingsOf(const std::string& folder);
 
  private:
   struct Meaning {

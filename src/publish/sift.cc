@@ -7,13 +7,12 @@
 #include <unordered_map>
 
 #include "base/text.h"
-#include "publish/columns/partition.h"
 #include "publish/contents.h"
 #include "publish/earlier_exports.h"
-#include "publish/export_paths.h"
 #include "publish/exported_files.h"
 #include "publish/extent.h"
 #include "publish/families.h"
+#include "publish/namesakes.h"
 
 namespace lacuna::publish {
 namespace {
@@ -101,19 +100,29 @@ Error HasRowsOfExport(const std::string& part) {
               part);
 }
 
+// The folders in which two names differ, each empty or ending in '/'. Nothing if their last parts
+// do.
+std::optional<std::pair<std::string, std::string>> FoldersApart(const std::string& a,
+                                                                const std::string& b) {
+  std::vector<Path> ours;
+  std::vector<Path> theirs;
+  std::ranges::copy(Path(a), std::back_inserter(ours));
+  std::ranges::copy(Path(b), std::back_inserter(theirs));
+  if (ours.back() != theirs.back()) return std::nullopt;
+  while (!ours.empty() && !theirs.empty() && ours.back() == theirs.back()) {
+    ours.pop_back();
+    theirs.pop_back();
+  }
+  std::pair<std::string, std::string> folders;
+  for (const Path& part : ours) folders.first += part.native() + '/';
+  for (const Path& part : theirs) folders.second += part.native() + '/';
+  return folders;
+}
+
 // Whether one name ends as the other is. Folders that give values are left to PlaceComparer.
-bool MayNameOneFile(const Path& a, const Path& b) {
-  const auto parts_of = [](const Path& name) {
-    std::vector<Path> parts = {name.filename()};
-    for (Path above = name.parent_path(); above.has_filename(); above = above.parent_path()) {
-      if (!ParsePartitionFolder(above.filename().native())) parts.push_back(above.filename());
-    }
-    return parts;
-  };
-  const std::vector<Path> ours = parts_of(a);
-  const std::vector<Path> theirs = parts_of(b);
-  const auto [our_end, their_end] = std::ranges::mismatch(ours, theirs);
-  return our_end == ours.end() || their_end == theirs.end();
+bool MayNameOneFile(const std::string& a, const std::string& b) {
+  const auto folders = FoldersApart(PlainNameOf(a), PlainNameOf(b));
+  return folders && (folders->first.empty() || folders->second.empty());
 }
 
 // Of equal files, the one to take comes first: that with most values from its folders, and then
@@ -137,11 +146,12 @@ std::vector<size_t> ByPreference(std::span<const StagedFile> files) {
 class Sifter {
  public:
   // `replaced` has the files whose rows the change's files take over, if it is a re-sort.
-  Sifter(Table& table, const format::Root& root, const Change& change,
+  Sifter(Table& table, const format::Root& root, PlaceComparer& places, const Change& change,
          const std::set<std::string>& leaving, std::vector<Published> replaced, Contents& contents)
       : table_(table),
         root_(root),
         change_(change),
+        places_(places),
         leaving_(leaving),
         replaced_(std::move(replaced)),
         contents_(contents) {
@@ -165,7 +175,8 @@ class Sifter {
                       : false);
     if (was_removed) twin = own;
     if (twin && twin->removed && !ComesBack(file, *twin)) {
-      if (!IsInRemovedFolder(file) && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
+      LACUNA_ASSIGN(const bool is_it, IsTheVeryFile(file, *twin) ? true : HasMoved(file, *twin));
+      if (is_it && !IsInRemovedFolder(file)) return KeepOut(file, *twin);
       if (named == nullptr) return Refuse(file, MayBeWantedBack(*twin));
     }
     // Two hours with no rows have the same bytes, and double nothing.
@@ -205,6 +216,10 @@ class Sifter {
   Result<Arrivals> Finish() && {
     std::ranges::sort(arrivals_.files);
     LACUNA_TRY(exports_.Finish());
+    LACUNA_ASSIGN(const auto holders, FindUntoldHolders(table_, root_, contents_, unvouched_));
+    for (const auto& [file, holder] : holders) {
+      if (std::erase(arrivals_.files, file) > 0) LACUNA_TRY(Refuse(*file, MayBeMergedInto(holder)));
+    }
     LACUNA_TRY(NoteUntold(arrivals_.files, contents_));
     LACUNA_TRY(CheckInPlaceOfHeirs());
     if (change_.based_on) LACUNA_TRY(FinishRewrite(*change_.based_on));
@@ -263,6 +278,34 @@ class Sifter {
            });
   }
 
+  // Whether it has come from the removed file's folder along with one that the table still has, as
+  // when a job moves what it has published from new/ to done/.
+  Result<bool> HasMoved(const StagedFile& file, const Twin& removed) {
+    const auto folders = FoldersApart(file.entry.name, removed.name);
+    if (!folders) return false;
+    if (const auto known = moves_.find(*folders); known != moves_.end()) return known->second;
+    const auto& [now, then] = *folders;
+    std::vector<std::string> names;
+    std::vector<Digest> ids;
+    for (const StagedFile& other : change_.files) {
+      if (other.entry.rows == 0 || !other.entry.name.starts_with(now)) continue;
+      std::string name = then + other.entry.name.substr(now.size());
+      const auto [first, last] = by_id_.equal_range(other.published_id());
+      if (std::any_of(first, last,
+                      [&](const auto& same) { return same.second->entry.name == name; }))
+        continue;
+      names.push_back(std::move(name));
+      ids.push_back(other.published_id());
+    }
+    LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, names));
+    bool& moved = moves_[*folders];
+    for (size_t i = 0; i < names.size(); ++i) {
+      const std::optional<NamedFile>& named = found[i];
+      moved = moved || (named && named->id == ids[i] && !leaving_.contains(names[i]));
+    }
+    return moved;
+  }
+
   // Whether the command asks for the bytes of a file that was removed.
   bool ComesBack(const StagedFile& file, const Twin& removed) const {
     if (!file.from_folder || change_.operation == kSyncOperation || IsReplaced(file)) return true;
@@ -293,33 +336,30 @@ class Sifter {
                   named != nullptr ? NameInUse(file.entry.name, *named) : MayBePartlyThere(twin));
   }
 
-  // A correction must not go in beside the old rows because its folder has since been renamed, or a
+  // A correction must not go in beside the old rows because its folder is spelt otherwise, or a
   // re-sort has freed its name.
   Status SiftNew(const StagedFile& file, const Place& place) {
     if (MayDouble(file) || IsReplaced(file)) return Take(file, place, false);
-    std::vector<std::string> names = places_.OtherNames(file.entry.name);
-    // What an earlier release's export wrote from it has only this name to be known by.
-    if (std::string exported = WithoutValueFolders(file.entry.name); exported != file.entry.name)
-      names.push_back(std::move(exported));
-    LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, names));
-    for (size_t i = 0; i < names.size(); ++i) {
-      const std::optional<NamedFile>& named = found[i];
-      if (!named || leaving_.contains(names[i]) || leaving_.contains(named->entry.name)) continue;
-      if (file.entry.rows == 0 && named->id == file.published_id()) return {};
-      return Refuse(file, NameInUse(names[i], *named));
+    const bool replaces_rows = Rewrites(file) || !change_.delete_where.empty();
+    std::optional<ExportedFiles::Held> held;
+    if (!replaces_rows && file.entry.rows > 0) {
+      LACUNA_ASSIGN(held, exports_.Find(file, place));
     }
-    if (Rewrites(file) || file.entry.rows == 0 || !change_.delete_where.empty())
-      return Take(file, place, false);
-    LACUNA_ASSIGN(const auto held, exports_.Find(file, place));
     if (held && held->is_whole) return LeaveOutExported(file, held->name);
+    LACUNA_ASSIGN(const auto namesakes, namesakes_.Of(file));
+    for (const auto& [name, named] : namesakes) {
+      if (leaving_.contains(name) || leaving_.contains(named.entry.name)) continue;
+      if (file.entry.rows == 0 && named.id == file.published_id()) return {};
+      return Refuse(file, NameInUse(name, named));
+    }
+    if (replaces_rows || file.entry.rows == 0) return Take(file, place, false);
     if (held) return Refuse(file, HasRowsOfExport(held->name));
     if (file.from_folder && leaving_.empty()) {
       LACUNA_ASSIGN(const auto removed, exports_.FindRemoved(file, place));
       if (removed && removed->is_whole) return KeepOut(file, removed->twin);
       if (removed) return Refuse(file, HasRemovedRows(removed->twin));
     }
-    LACUNA_ASSIGN(const auto holder, FindUntoldHolder(table_, root_, contents_, file));
-    if (holder) return Refuse(file, MayBeMergedInto(*holder));
+    unvouched_.push_back(&file);
     LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(file.entry.name));
     if (!former || former->id == file.published_id()) return Take(file, place, false);
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(*former));
@@ -428,12 +468,15 @@ class Sifter {
   Table& table_;
   const format::Root& root_;
   const Change& change_;
-  PlaceComparer places_{root_.columns, change_.columns.rename};
+  PlaceComparer& places_;
+  Namesakes namesakes_{root_.tree, table_, places_};
   const std::set<std::string>& leaving_;
   const std::vector<Published> replaced_;
   std::multimap<Digest, const StagedFile*> by_id_;  // the change's files
   bool leaves_a_gap_ = false;                       // It removes a name that none of its files has.
   std::set<Published> returning_;
+  std::map<std::pair<std::string, std::string>, bool> moves_;  // what HasMoved has found
+  std::vector<const StagedFile*> unvouched_;  // new ones, which no option speaks for
   std::map<const StagedFile*, Twin> in_place_of_heirs_;
   Contents& contents_;
   ExportedFiles exports_{table_, root_, contents_};
@@ -494,7 +537,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
     }
   }
   LACUNA_TRY(contents.Load(ids));
-  Sifter sifter(table, root, change, leaving, std::move(replaced), contents);
+  Sifter sifter(table, root, places, change, leaving, std::move(replaced), contents);
   for (const size_t i : ByPreference(change.files)) {
     const std::optional<NamedFile>& named = found[i];
     if (arrivals.present.contains(names[i])) continue;

@@ -1,8 +1,11 @@
 #include "publish/unclear_removals.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
+#include "base/bytes.h"
+#include "format/tree/notes.h"
 #include "publish/extent.h"
 
 namespace lacuna::publish {
@@ -10,11 +13,13 @@ namespace {
 
 using format::NamedFile;
 
+constexpr const char* kStandingKey = "job";
+
 Error WouldStay(const std::string& name, const std::string& other) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "the command removes '{}', but the folder still has that very file, which would go "
               "back in beside '{}'. To be rid of it, take it out of the folder or name only the "
-              "new files. To publish it again, name it too",
+              "new files. To replace it at every run, name it too, once",
               name, other);
 }
 
@@ -26,15 +31,24 @@ Error MayReplace(const std::string& removed) {
               removed);
 }
 
-// A job that replaces a growing file at every run may find it unchanged, as may a correction that
-// is run again.
-Result<bool> ReplacedItsName(Table& table, const format::FileEntry& file) {
-  if (file.written_at <= 1) return false;
-  const Result<Snapshot> before = table.Open(std::to_string(file.written_at - 1));
-  if (!before.ok())
-    return before.error().code == Code::kStale ? Result<bool>(false) : before.error();
-  LACUNA_ASSIGN(const auto found, format::FindFiles(before->root.tree, table, {&file.name, 1}));
-  return found.front().has_value();
+// The names that a job replaces at every run, as it does a growing file's: a commit has replaced
+// each beside a new file, and none has since been given it without --remove.
+Result<std::set<std::string>> FindStanding(Table& table, const format::Tree& tree) {
+  const std::string key = kStandingKey;
+  LACUNA_ASSIGN(const auto notes, format::FindNotes(tree, table, {&key, 1}));
+  std::set<std::string> names;
+  if (notes.front().empty()) return names;
+  ByteReader in(notes.front());
+  for (size_t left = in.Count(1); left > 0; --left) names.emplace(in.String());
+  if (!in.done()) return format::BadTree("the note on the names that a job replaces is malformed");
+  return names;
+}
+
+std::string EncodeStanding(const std::set<std::string>& names) {
+  ByteWriter out;
+  out.Varint(names.size());
+  for (const std::string& name : names) out.String(name);
+  return out.Take();
 }
 
 class Judge {
@@ -48,16 +62,19 @@ class Judge {
   }
 
   Status CheckFilesThatStay() {
+    if (arrivals_.files.empty()) return {};
+    LACUNA_ASSIGN(standing_, FindStanding(table_, head_.tree));
     std::vector<const StagedFile*> same;
     std::vector<const StagedFile*> fresh;
     for (const StagedFile* file : arrivals_.files) {
-      const auto old = leaving_.lower_bound({file->entry.name});
-      if (old == leaving_.end() || old->name != file->entry.name) {
+      const Published* old = LeavingAs(file->entry.name);
+      if (old == nullptr) {
         if (file->entry.rows > 0) fresh.push_back(file);
       } else if (old->id == file->published_id() && IsOnlyFound(*file)) {
         same.push_back(file);
       }
     }
+    NoteStanding(!fresh.empty());
     if (same.empty() || fresh.empty()) return {};
     // A tool may write one of its inputs again, byte for byte.
     const std::vector<Published> inputs(leaving_.begin(), leaving_.end());
@@ -91,6 +108,23 @@ class Judge {
   }
 
  private:
+  const Published* LeavingAs(const std::string& name) const {
+    const auto old = leaving_.lower_bound({name});
+    return old == leaving_.end() || old->name != name ? nullptr : &*old;
+  }
+
+  void NoteStanding(bool beside_new_file) {
+    std::set<std::string> names = standing_;
+    for (const StagedFile& file : change_.files) {
+      if (LeavingAs(file.entry.name) == nullptr) {
+        names.erase(file.entry.name);
+      } else if (beside_new_file) {
+        names.insert(file.entry.name);
+      }
+    }
+    if (names != standing_) arrivals_.index_notes[kStandingKey] = EncodeStanding(names);
+  }
+
   bool IsOnlyFound(const StagedFile& file) const {
     const auto has_it = [&](const std::string& folder) {
       return file.entry.name.starts_with(folder);
@@ -102,8 +136,8 @@ class Judge {
   // Whether the command or the history gives a cause to publish the same bytes again.
   Result<bool> IsMeantAgain(const StagedFile& file,
                             std::span<const StagedFile* const> fresh) const {
+    const Published own{file.entry.name, file.published_id()};
     if (change_.based_on && !file.apart_from_rewrite) {
-      const Published own{file.entry.name, file.published_id()};
       LACUNA_ASSIGN(const auto near, FilesNear(table_, head_, {&own, 1}, fresh));
       if (!near.empty()) return false;
     }
@@ -111,10 +145,11 @@ class Judge {
     LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&file.entry.name, 1}));
     const std::optional<NamedFile>& named = found.front();
     if (!named) return true;
-    if (named->absorbed || named->entry.rows != file.entry.rows) return false;
+    LACUNA_ASSIGN(const bool is_whole, RowsAddUp(table_, head_, {&own, 1}, std::array{&file}));
     // The command stores it in another order or encoding.
-    if (named->entry.id != file.entry.id && !change_.properties.empty()) return true;
-    return ReplacedItsName(table_, named->entry);
+    const bool changes =
+        !named->absorbed && named->entry.id != file.entry.id && !change_.properties.empty();
+    return is_whole && (changes || standing_.contains(file.entry.name));
   }
 
   Table& table_;
@@ -123,6 +158,7 @@ class Judge {
   Arrivals& arrivals_;
   Problems& problems_;
   std::set<Published> leaving_;
+  std::set<std::string> standing_;
 };
 
 }  // namespace

@@ -69,3 +69,10 @@ def assert_same_rows(cluster, table, path, **options):
     found = cluster.host.arrow(as_text(table), **options)
     assert found.column_names == expected.column_names
     assert found.to_pylist() == expected.to_pylist()
+
+
+def lose_token(cluster, *arguments):
+    """The command commits, and then can't print."""
+    with open("/dev/full", "w") as full:
+        line = command_line(*arguments, config=cluster.publisher_config)
+        assert subprocess.run(line, stdout=full, stderr=subprocess.DEVNULL).returncode != 0

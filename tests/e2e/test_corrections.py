@@ -314,7 +314,7 @@ def test_a_correction_of_a_files_times_stays_in_place(
     assert in_order(cluster, table, "x") == [(x,) for x in order]
 
 
-@pytest.mark.parametrize("late_row", [10, 16])
+@pytest.mark.parametrize("late_row", [-8, 9, 10, 16])
 def test_a_new_day_with_a_late_row_goes_last_beside_later_rows(cluster, table, tmp_path, late_row):
     def day(name, first, last):
         return write(tmp_path / f"{name}.parquet", ts=times(first, last), x=[name] * 2)
@@ -325,7 +325,9 @@ def test_a_new_day_with_a_late_row_goes_last_beside_later_rows(cluster, table, t
     assert in_order(cluster, table, "x")[::2] == [("A2",), ("B2",), ("A3",), ("B3",)]
 
 
-@pytest.mark.parametrize("span", [(9, 9.9), (9, 10), (9, 11.5), (9.1, 11.5), (9.15, 10)])
+@pytest.mark.parametrize(
+    "span", [(9, 9.9), (9, 10), (9, 11.5), (9.1, 11.5), (9.15, 9.9), (9.15, 10)]
+)
 def test_a_correction_that_lasts_longer_stays_in_place(cluster, table, tmp_path, span):
     for x, hours in enumerate([(9.1, 9.2), (10, 10.9), (12, 12.9)]):
         cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
@@ -411,3 +413,49 @@ def test_a_new_day_goes_last_though_the_first_timestamp_is_an_expiry(
         removal = [f"--remove={day - 3}.parquet"] * (day > 3 and command == "publish")
         cluster.run(command, table, tmp_path, *removal)
     assert in_order(cluster, table, "x")[::2] == [(3,), (4,), (5,)]
+
+
+def test_a_new_day_without_the_latest_expiry_goes_last(cluster, table, tmp_path):
+    def day(number, month):
+        times = {"expiry": [datetime(2027, month, 1)], "ts": [datetime(2027, 1, number)]}
+        return write(tmp_path / f"{number}.parquet", **times, x=[number])
+
+    cluster.publish(table, day(1, 3), day(2, 4))
+    cluster.publish(table, day(3, 3), "--remove=1.parquet")
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [[2], [3]]
+
+
+def test_a_new_day_goes_last_in_a_feed_that_always_has_late_rows(cluster, table, tmp_path):
+    def day(number, first, last):
+        times = [datetime(2027, 1, first), datetime(2027, 1, last)]
+        return write(tmp_path / f"{number}.parquet", ts=times, x=[number] * 2)
+
+    cluster.publish(table, day(5, 2, 5), day(6, 3, 6), day(7, 4, 9))
+    cluster.publish(table, day(8, 4, 8), "--remove=5.parquet")
+    assert cluster.host.rows(f"SELECT x FROM {table}")[::2] == [[6], [7], [8]]
+
+
+@pytest.mark.parametrize("second", [(1, 2, 3), (-90, -90, -90)], ids=["loaded", "listed"])
+def test_a_second_timestamp_moves_no_correction(cluster, table, tmp_path, second):
+    def file(x, day, other):
+        return write(tmp_path / f"{x}.parquet", ts=times(24 * day), other=times(24 * other), x=[x])
+
+    cluster.publish(table, file(1, 1, second[0]), file(2, 2, second[1]))
+    cluster.publish(table, file(10, 1, second[2]), "--remove=1.parquet")
+    assert in_order(cluster, table, "x") == [(10,), (2,)]
+
+
+def test_a_correction_that_is_a_little_later_passes_no_other_feed(cluster, table, tmp_path):
+    for x, hours in enumerate([(9, 16), (9.1, 16.1), (33, 40)]):
+        cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
+    fixed = write(tmp_path / "fixed.parquet", ts=times(9.2, 16.5), x=[9] * 2)
+    cluster.publish(table, fixed, "--remove=0.parquet")
+    assert in_order(cluster, table, "x")[::2] == [(9,), (1,), (2,)]
+
+
+def test_an_hour_that_was_cut_short_stays_before_the_other_feeds(cluster, table, tmp_path):
+    for x, hours in enumerate([(9, 9.2), (9.01, 9.8), (9.01, 9.85), (9.01, 9.95)]):
+        cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
+    fixed = write(tmp_path / "fixed.parquet", ts=times(9, 9.9), x=[9] * 2)
+    cluster.publish(table, fixed, "--remove=0.parquet")
+    assert in_order(cluster, table, "x")[::2] == [(9,), (1,), (2,), (3,)]

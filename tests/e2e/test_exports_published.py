@@ -295,3 +295,18 @@ def test_a_file_that_was_removed_from_a_copy_stays_out_when_it_is_written_again(
     else:
         cluster.publish(copy, tmp_path / "second")
     assert values(cluster, copy) == ([] if merges else [2, 3])
+
+
+def test_a_merged_file_that_lost_its_parts_is_not_doubled(cluster, table, tmp_path):
+    for x in (1, 2):
+        write(tmp_path / f"lake/{x}.parquet", x=[x])
+    cluster.publish(table, write(tmp_path / "out/compacted-0123456789abcdef.parquet", x=[1, 2]))
+    cluster.run("publish", table, tmp_path / "lake", check=False)
+    assert cluster.host.rows(f"SELECT count(*) FROM {table}") == [[2]]
+
+
+def test_a_merged_file_that_lost_its_parts_stops_no_smaller_file(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "compacted-0123456789abcdef.parquet", x=[1, 4, 9]))
+    for x in (2, 3, 5):
+        cluster.publish(table, write(tmp_path / f"lake/{x}.parquet", x=[x]).parent)
+    assert values(cluster, table) == [1, 2, 3, 4, 5, 9]

@@ -3,7 +3,7 @@
 from datetime import datetime
 
 import pytest
-from publishing import columns, write
+from publishing import columns, lose_token, write
 
 from harness.program import wait_until
 from harness.tier import blob_paths
@@ -40,35 +40,6 @@ def test_a_drop_frees_the_files_that_a_list_brought(cluster, tmp_path):
     wait_until(lambda: not blob_paths(cluster.origin, "*.file"), "the file's removal", 5)
 
 
-@pytest.mark.xfail(strict=True, reason="the first timestamp is taken for the time of the rows")
-def test_a_rewritten_name_is_free_for_a_later_day_with_the_same_expiry(cluster, tmp_path):
-    def file(name, day):
-        times = {"expiry": [datetime(2027, 3, 1)], "ts": [datetime(2027, 1, day)]}
-        return write(tmp_path / f"{name}.parquet", **times, of=[name])
-
-    basis = cluster.publish("t", file("09", 1))
-    cluster.publish("t", file("day", 1), "--remove=09.parquet", "--based-on", basis)
-    assert cluster.run("publish", "t", file("09", 2), check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, reason="a name is looked up only under its folder's own spelling")
-def test_a_correction_is_known_under_another_spelling_of_its_folder(cluster, tmp_path):
-    cluster.publish("t", write(tmp_path / "old/hour=9/a.parquet", x=[9]).parents[1])
-    again = write(tmp_path / "new/hour=09/a.parquet", x=[90]).parents[1]
-    assert cluster.run(
-        "publish", "t", again, "--partition-type=hour=BIGINT", check=False
-    ).returncode
-
-
-@pytest.mark.xfail(strict=True, reason="0.2.0's export dropped its parts, and no time bounds them")
-def test_a_merged_file_that_lost_its_parts_is_not_doubled(cluster, tmp_path):
-    for x in (1, 2):
-        write(tmp_path / f"lake/{x}.parquet", x=[x])
-    cluster.publish("t", write(tmp_path / "out/compacted-0123456789abcdef.parquet", x=[1, 2]))
-    cluster.run("publish", "t", tmp_path / "lake", check=False)
-    assert cluster.host.rows("SELECT count(*) FROM t") == [[2]]
-
-
 @pytest.mark.xfail(strict=True, reason="another table's files look like corrections of this one's")
 def test_the_merged_export_of_another_table_with_the_same_names_is_taken(cluster, tmp_path):
     for table, first in (("t", 1), ("other", 3)):
@@ -91,34 +62,6 @@ def test_a_day_that_left_a_guarded_window_can_come_back(cluster, tmp_path):
     cluster.publish("t", day(3), "--remove=1.parquet", "--based-on", basis)
     cluster.run("publish", "t", day(1), check=False)
     assert cluster.host.rows("SELECT x FROM t ORDER BY x") == [[1], [2], [3]]
-
-
-@pytest.mark.xfail(strict=True, reason="the sorted copy of this file can't be read")
-def test_a_file_with_unannotated_lists_can_be_sorted(cluster, parquet_testing):
-    file = parquet_testing / "repeated_no_annotation.parquet"
-    assert cluster.run("publish", "t", file, "--sort-by=id", check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like the file's correction, run again")
-def test_a_corrected_file_leaves_a_window_though_the_folder_has_it(cluster, tmp_path):
-    lake = write(tmp_path / "lake/1.parquet", x=[0]).parent
-    cluster.publish("t", lake)
-    write(lake / "1.parquet", x=[1])
-    cluster.publish("t", lake, "--remove=1.parquet")
-    write(lake / "2.parquet", x=[2])
-    refused = cluster.run("publish", "t", lake, "--remove=1.parquet", check=False).returncode != 0
-    assert refused or cluster.host.rows("FROM t") == [[2]]
-
-
-@pytest.mark.xfail(strict=True, reason="the first timestamp is taken for the time of the rows")
-def test_a_new_day_without_the_latest_expiry_goes_last(cluster, tmp_path):
-    def day(number, month):
-        times = {"expiry": [datetime(2027, month, 1)], "ts": [datetime(2027, 1, number)]}
-        return write(tmp_path / f"{number}.parquet", **times, x=[number])
-
-    cluster.publish("t", day(1, 3), day(2, 4))
-    cluster.publish("t", day(3, 3), "--remove=1.parquet")
-    assert cluster.host.rows("SELECT x FROM t") == [[2], [3]]
 
 
 @pytest.mark.xfail(strict=True, reason="an integer may be a time or the id of a load")
@@ -148,12 +91,36 @@ def test_a_job_may_replace_a_file_that_has_never_changed(cluster, tmp_path):
     assert cluster.run("publish", "t", lake, "--remove=open.parquet", check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, reason="its own late rows stretch the old day's span")
-def test_a_new_day_goes_last_in_a_feed_that_always_has_late_rows(cluster, tmp_path):
-    def day(number, first, last):
-        times = [datetime(2027, 1, first), datetime(2027, 1, last)]
-        return write(tmp_path / f"{number}.parquet", ts=times, x=[number] * 2)
+@pytest.mark.xfail(strict=True, reason="nothing tells some of its parts from new files")
+def test_one_part_of_a_merged_file_that_lost_its_parts_is_not_doubled(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "out/compacted-0123456789abcdef.parquet", x=[1, 2]))
+    cluster.run("publish", "t", write(tmp_path / "1.parquet", x=[1]), check=False)
+    assert cluster.host.rows("SELECT count(*) FROM t") == [[2]]
 
-    cluster.publish("t", day(5, 2, 5), day(6, 3, 6), day(7, 4, 9))
-    cluster.publish("t", day(8, 4, 8), "--remove=5.parquet")
-    assert cluster.host.rows("SELECT x FROM t")[::2] == [[6], [7], [8]]
+
+@pytest.mark.xfail(strict=True, reason="it looks like a late day that comes as another leaves")
+def test_a_correction_whose_times_pass_another_file_keeps_its_place(cluster, tmp_path):
+    def day(number):
+        return write(tmp_path / f"{number}.parquet", ts=[datetime(2027, 1, number)], x=[number])
+
+    cluster.publish("t", day(6), day(9), day(12))
+    cluster.publish("t", day(5), "--remove=9.parquet")
+    assert cluster.host.rows("SELECT x FROM t") == [[6], [5], [12]]
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like the retry of the first publish")
+def test_a_publish_that_lost_its_token_and_was_undone_can_be_made_again(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
+    job = ("publish", "t", write(tmp_path / "b.parquet", x=[2]))
+    lose_token(cluster, *job)
+    cluster.run("rollback", "t", 1)
+    assert cluster.run(*job, check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like the next run, which is to remove that too")
+def test_the_removal_of_a_folder_can_be_retried_after_an_append(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "old/day=5/a.parquet", x=[1]).parents[1])
+    lose_token(cluster, "publish", "t", "--remove=day=5/")
+    cluster.publish("t", write(tmp_path / "new/day=5/b.parquet", x=[2]).parents[1])
+    assert cluster.run("publish", "t", "--remove=day=5/", check=False).returncode == 0
+    assert cluster.host.rows("SELECT x FROM t") == [[2]]

@@ -1,12 +1,10 @@
 """A retry is known by a record of its request, and succeeds only while its change holds."""
 
 import re
-import subprocess
 
 import pytest
-from publishing import listing, refusal, values, write
+from publishing import listing, lose_token, refusal, values, write
 
-from harness.program import command_line
 from harness.tokens import number_of
 
 EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
@@ -26,13 +24,6 @@ def cluster(shared_cluster):
 def file(tmp_path):
     """file("a", 1, 2) makes a.parquet, in a folder of its own."""
     return lambda name, *xs: write(tmp_path / f"{name}{xs}/{name}.parquet", x=list(xs), y=list(xs))
-
-
-def lose_token(cluster, *arguments):
-    """The command commits, and then can't print."""
-    with open("/dev/full", "w") as full:
-        line = command_line(*arguments, config=cluster.publisher_config)
-        assert subprocess.run(line, stdout=full, stderr=subprocess.DEVNULL).returncode != 0
 
 
 @pytest.mark.parametrize("expired", [False, True])

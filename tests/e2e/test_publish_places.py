@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from publishing import refusal, values, write
+from publishing import columns, refusal, values, write
 
 
 @pytest.fixture
@@ -16,9 +16,9 @@ def cluster(shared_cluster):
     return shared_cluster
 
 
-def stage(cluster, table, tmp_path, **columns):
+def stage(cluster, table, tmp_path, **named):
     cluster.run(
-        "publish", table, write(tmp_path / "b.parquet", **columns), "--stage", tmp_path / "list"
+        "publish", table, write(tmp_path / "b.parquet", **named), "--stage", tmp_path / "list"
     )
     return tmp_path / "list"
 
@@ -114,3 +114,92 @@ def test_a_folder_does_not_leave_without_its_file_that_came_by_itself(cluster, t
     assert "'09.parquet'" in refusal(cluster, "publish", table, "--remove=day=2/")
     cluster.publish(table, "--remove=day=2/", "--remove=09.parquet")
     assert values(cluster, table) == [1]
+
+
+def test_a_correction_is_known_under_another_spelling_of_its_folder(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "old/hour=9/a.parquet", x=[9]).parents[1])
+    again = write(tmp_path / "new/hour=09/a.parquet", x=[90]).parents[1]
+    assert cluster.run(
+        "publish", table, again, "--partition-type=hour=BIGINT", check=False
+    ).returncode
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("m=1/h=9", "m=01/h=09"),
+        ("raw/h=9/a", "raw/H=009/a"),
+        ("k=97.5", "k=97.50"),
+        ("t=2027-01-05 09%3A00%3A00", "t=2027-01-05T09:00:00.000"),
+        ("s=A%20B%3A", "s=A B%3A"),
+        ("s=NULL", "s=__HIVE_DEFAULT_PARTITION__"),
+    ],
+)
+def test_a_correction_in_a_respelt_folder_replaces_its_file(
+    cluster, table, tmp_path, first, second
+):
+    write(tmp_path / f"old/{first}/a.parquet", x=["old"])
+    write(tmp_path / f"old/{first}/b.parquet", x=["other"])
+    cluster.publish(table, tmp_path / "old")
+    write(tmp_path / f"new/{second}/a.parquet", x=["new"])
+    types = [f"--partition-type={name}={kind}" for name, kind in columns(cluster, table)[1:]]
+    job = ("publish", table, tmp_path / "new")
+    assert f"--remove {first}/a.parquet" in refusal(cluster, *job)
+    cluster.run(*job, *types, f"--remove={first}/a.parquet")
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [["new"], ["other"]]
+
+
+@pytest.mark.parametrize("others", [["h=90", "h=19", "h=9.5"], ["h=A", "h=09"]])
+def test_a_name_is_free_in_a_folder_of_another_value(cluster, table, tmp_path, others):
+    for x, folder in enumerate([*others, "h=9"]):
+        write(tmp_path / f"{folder}/a.parquet", x=[x])
+        cluster.publish(table, tmp_path)
+    assert values(cluster, table) == list(range(len(others) + 1))
+
+
+@pytest.mark.parametrize("first_alone", [False, True])
+def test_a_correction_is_known_from_another_base(cluster, table, tmp_path, first_alone):
+    file = write(tmp_path / "day=5/a.parquet", x=["old"])
+    first, second = (file, tmp_path) if first_alone else (tmp_path, file)
+    cluster.publish(table, first)
+    cluster.publish(table, write(tmp_path / "day=6/b.parquet", x=["other"]))
+    write(file, x=["new"])
+    name = "a.parquet" if first_alone else "day=5/a.parquet"
+    assert f"--remove {name}" in refusal(cluster, "publish", table, second)
+    cluster.publish(table, second, "--remove", name)
+    write(tmp_path / "day=7/b.parquet", x=["later"])
+    cluster.publish(table, tmp_path)
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [["new"], ["other"], ["later"]]
+
+
+@pytest.mark.parametrize("how", ["together", "in turn", "staged"])
+def test_a_second_value_above_the_given_folders_is_not_lost(cluster, table, tmp_path, how):
+    a, b = (write(tmp_path / f"sym={s}/raw/{s}.parquet", x=[s]).parent for s in "AB")
+    job = ("publish", table, a, b)
+    if how == "in turn":
+        cluster.publish(table, a)
+        job = ("publish", table, b)
+    if how == "staged":
+        for number, folder in enumerate((a, b)):
+            cluster.run("publish", table, folder, "--stage", tmp_path / str(number))
+        job = ("commit", tmp_path / "0", tmp_path / "1")
+    assert f"`--base {tmp_path}`" in refusal(cluster, *job)
+    cluster.publish(table, a, b, "--base", tmp_path, *["--replace-all"] * (how == "in turn"))
+    cluster.publish(table, write(tmp_path / "sym=C/raw/C.parquet", x=["C"]).parent)
+    assert values(cluster, table, "sym") == ["A", "B", "C"]
+
+
+@pytest.mark.parametrize("staged", [False, True])
+def test_a_job_is_asked_once_about_the_folders_of_its_runs(cluster, table, tmp_path, staged):
+    def run(number, x):
+        return write(tmp_path / f"env=prod/run={number}/out/{x}.parquet", x=[x]).parent
+
+    cluster.publish(table, run(1, 1))
+    cluster.publish(table, run(1, 2))
+    out = run(2, 3)
+    assert f"`--base {out}` once" in refusal(cluster, "publish", table, out)
+    cluster.run("publish", table, out, "--base", out, *["--stage", tmp_path / "list"] * staged)
+    if staged:
+        cluster.run("commit", tmp_path / "list")
+    cluster.publish(table, run(3, 4))
+    assert cluster.host.rows(f"FROM {table}") == [[1], [2], [3], [4]]

@@ -33,7 +33,6 @@ class Walk:
         self.cluster, self.folder, self.random = cluster, folder, random.Random(seed)
         self.table = f"walk{seed}"
         self.log = []
-        self.inputs = set()  # the names that a re-sort has ever replaced
         self.begin()
 
     def begin(self):
@@ -44,6 +43,7 @@ class Walk:
         self.thinned = frozenset()  # the hours that a deletion has ever taken a row from
         self.unsure = frozenset()  # those that a re-sort has ever had, with rows since taken out
         self.resorted = frozenset()
+        self.inputs = frozenset()  # the name and rows of each file that a re-sort has replaced
         self.history = []
         self.change(*self.hours_as_files(self.some(HOURS)))
 
@@ -93,8 +93,11 @@ class Walk:
             if "name_in_use" in str(error):
                 assert any(f.rows != tuple(rows_of(h)) for h, f in taken)
             elif "the table had another file named" in str(error):
-                assert any(
-                    f"named '{name}'" in str(error) for name in self.inputs & {*named.values()}
+                assert "rows_in_doubt" in str(error) and any(
+                    f"named '{name}'" in str(error) and rows != tuple(rows_of(hour))
+                    for hour, name in named.items()
+                    for former, rows in self.inputs
+                    if former == name
                 )
             else:
                 assert "rows_in_doubt" in str(error) and self.unsure & set(hours)
@@ -116,7 +119,7 @@ class Walk:
     def replace_all(self):
         self.change(*self.hours_as_files(self.some(HOURS)), "--replace-all")
         self.synced, self.emptied, self.deleted = False, frozenset(), frozenset()
-        self.thinned = self.unsure = self.resorted = frozenset()
+        self.thinned = self.unsure = self.resorted = self.inputs = frozenset()
 
     def resort(self):
         how = self.random.choice(["published names", "published names", "files", "all"])
@@ -127,7 +130,7 @@ class Walk:
             gone = names(self.cluster, self.table) if how == "files" else inputs
             flags = [*(f"--remove={name}" for name in gone), "--split-compacted"]
         taken = [self.files.pop(name) for name in inputs]
-        self.inputs.update(inputs)
+        self.inputs |= {(name, file.rows) for name, file in zip(inputs, taken, strict=True)}
         hours = frozenset().union(*(file.hours for file in taken))
         self.resorted |= hours
         self.unsure |= hours if hours & (self.thinned | self.unsure) else set()
@@ -177,7 +180,7 @@ class Walk:
 
     def rollback(self):
         token, files, self.synced, hours = self.random.choice(self.history)
-        self.emptied, self.deleted, self.thinned, self.unsure, self.resorted = hours
+        self.emptied, self.deleted, self.thinned, self.unsure, self.resorted, self.inputs = hours
         self.run("rollback", token)
         self.files = dict(files)
 
@@ -213,7 +216,7 @@ class Walk:
                 answer["versions"][self.table],
                 dict(self.files),
                 self.synced,
-                (self.emptied, self.deleted, self.thinned, self.unsure, self.resorted),
+                (self.emptied, self.deleted, self.thinned, self.unsure, self.resorted, self.inputs),
             )
         )
 

@@ -1,5 +1,6 @@
 """A job that publishes its whole folder does not bring back what --remove took out."""
 
+import shutil
 from datetime import datetime
 
 import pytest
@@ -209,7 +210,78 @@ def test_a_files_history_does_not_keep_it_in_silence(cluster, table, tmp_path, h
     else:
         cluster.publish(table, history)
     write(tmp_path / "2.parquet", x=[2])
-    if history == "correction":
-        assert "published again from the folder" in cluster.run(*job).stderr
-    else:
-        assert "the folder still has that very file" in refusal(cluster, *job)
+    assert "the folder still has that very file" in refusal(cluster, *job)
+
+
+def test_a_corrected_file_leaves_a_window_though_the_folder_has_it(cluster, table, tmp_path):
+    lake = write(tmp_path / "lake/1.parquet", x=[0]).parent
+    cluster.publish(table, lake)
+    write(lake / "1.parquet", x=[1])
+    cluster.publish(table, lake, "--remove=1.parquet")
+    write(lake / "2.parquet", x=[2])
+    refused = cluster.run("publish", table, lake, "--remove=1.parquet", check=False).returncode != 0
+    assert refused or cluster.host.rows(f"FROM {table}") == [[2]]
+
+
+def test_a_file_that_was_corrected_beside_a_new_day_still_leaves_a_window(cluster, table, tmp_path):
+    cluster.publish(table, day(tmp_path, 1))
+    job = ("publish", table, tmp_path, "--remove=1.parquet")
+    day(tmp_path, 1, 10), day(tmp_path, 2)
+    cluster.run(*job)
+    day(tmp_path, 3)
+    cluster.publish(table, tmp_path)
+    day(tmp_path, 4)
+    assert "the folder still has that very file" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("upkeep", [("expire", "--older-than=0", "--keep-last=1"), ("compact",)])
+@pytest.mark.parametrize("changes", [False, True])
+def test_a_job_that_always_replaces_a_file_outlasts_upkeep(
+    cluster, table, tmp_path, upkeep, changes
+):
+    growing = day(tmp_path, 9, name="open")
+    cluster.publish(table, tmp_path)
+    job = (tmp_path, "--remove=open.parquet", "--split-compacted")
+    day(tmp_path, 1), day(tmp_path, 9, 9 + changes, "open")
+    cluster.publish(table, *job, *[growing] * (not changes))
+    for number in (2, 3, 4):
+        cluster.run(upkeep[0], table, *upkeep[1:])
+        day(tmp_path, number)
+        cluster.publish(table, *job)
+    assert values(cluster, table) == [1, 2, 3, 4, 9 + changes]
+
+
+def test_a_job_that_always_replaces_a_file_brings_no_deleted_rows_back(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "open.parquet", x=[0]))
+    write(tmp_path / "open.parquet", x=[0, -1]), write(tmp_path / "1.parquet", x=[1])
+    job = ("publish", table, tmp_path, "--remove=open.parquet", "--split-compacted")
+    cluster.run(*job)
+    cluster.run("compact", table)
+    cluster.publish(table, "--delete-where=x < 0")
+    write(tmp_path / "2.parquet", x=[2])
+    assert "the folder still has that very file" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("below", ["", "2027/day=5/"])
+def test_a_removed_file_stays_out_when_its_folder_is_moved(cluster, table, tmp_path, below):
+    for x in (1, 2):
+        write(tmp_path / f"new/{below}{x}.parquet", x=[x])
+    cluster.publish(table, tmp_path)
+    cluster.publish(table, f"--remove=new/{below}1.parquet")
+    (tmp_path / "new").rename(tmp_path / "done")
+    for x in (3, 4):
+        write(tmp_path / f"new/{below}{x}.parquet", x=[x])
+        assert "which --remove took out" in cluster.run("publish", table, tmp_path).stderr
+    assert values(cluster, table) == [2, 3, 4]
+
+
+def test_a_days_list_is_not_taken_for_a_moved_one_by_a_file_that_is_copied(
+    cluster, table, tmp_path
+):
+    for name, x in (("halted", 1), ("venues", 2)):
+        write(tmp_path / f"day5/{name}.parquet", x=[x])
+    cluster.publish(table, tmp_path)
+    cluster.publish(table, "--remove=day5/halted.parquet")
+    shutil.copytree(tmp_path / "day5", tmp_path / "day7")
+    (tmp_path / "day5/halted.parquet").unlink()
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, tmp_path)

@@ -398,3 +398,12 @@ def test_the_examples_in_the_manual_run(make_cluster, tmp_path):
     run_script(script, tmp_path, LACUNA_CONFIG=str(cluster.publisher_config))
     operations = [version["operation"] for version in listing(cluster, "log", "ticks")[::-1]]
     assert operations == ["append", "append", "compact", "replace"]
+
+
+@pytest.mark.parametrize("keys", ["id", "id DESC"])
+def test_a_file_whose_footer_counts_no_rows_can_be_sorted(cluster, table, parquet_testing, keys):
+    file = parquet_testing / "repeated_no_annotation.parquet"
+    cluster.publish(table, file, f"--sort-by={keys}")
+    cluster.publish(f"{table}2", file)
+    rows = cluster.host.rows(f"FROM {table}")
+    assert len(rows) == 6 and rows == cluster.host.rows(f"FROM {table}2 ORDER BY {keys}")

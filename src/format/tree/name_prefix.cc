@@ -1,5 +1,7 @@
 #include "format/tree/name_prefix.h"
 
+#include <algorithm>
+
 #include "format/tree/page_search.h"
 
 namespace lacuna::format {
@@ -35,6 +37,31 @@ Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& s
   names.reserve(records.size());
   for (Page::Name& record : records) names.push_back(std::move(record.name));
   return names;
+}
+
+Result<std::vector<std::string>> PrefixesInUse(const Tree& tree, PageSource& source,
+                                               std::vector<std::string> prefixes) {
+  std::vector<std::string> used;
+  if (!tree.names) return used;
+  std::ranges::sort(prefixes);
+  PageSearch search(source);
+  for (std::string& prefix : prefixes) {
+    const std::string* next = nullptr;  // the first name that is not below the prefix
+    for (std::optional<Digest> id = tree.names; id;) {
+      if (!search.IsLoaded(*id)) LACUNA_TRY(search.Load({*id}));
+      const Page& page = search.Loaded(*id);
+      const auto record = std::ranges::lower_bound(page.names(), prefix, {}, &Page::Name::name);
+      if (record != page.names().end()) next = &record->name;
+      const std::vector<Page::Child>& children = page.children();
+      id.reset();
+      if (children.empty()) continue;
+      const size_t child = ChildFor(children, prefix);
+      if (child + 1 < children.size()) next = &children[child + 1].first_key;
+      id = children[child].page;
+    }
+    if (next != nullptr && next->starts_with(prefix)) used.push_back(std::move(prefix));
+  }
+  return used;
 }
 
 }  // namespace lacuna::format

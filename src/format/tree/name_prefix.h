@@ -19,4 +19,8 @@ Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& s
 Result<std::vector<Page::Name>> RecordsWithPrefix(const Tree& tree, PageSource& source,
                                                   const std::string& prefix);
 
+// Those of `prefixes` that some name starts with, in order. It loads a page a level for each.
+Result<std::vector<std::string>> PrefixesInUse(const Tree& tree, PageSource& source,
+                                               std::vector<std::string> prefixes);
+
 }  // namespace lacuna::format

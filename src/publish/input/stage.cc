@@ -369,6 +369,7 @@ class Stager {
     LACUNA_TRY(format::CheckFileName(input.name));
     file.entry.name = input.name;
     file.from_folder = input.from_folder;
+    file.lacks_base = !options_.has_base;
     LACUNA_ASSIGN(InputFolders folders,
                   FolderValuesOf(input, *file.schema, *options_.root, options_.first_files));
     file.entry.partition = std::move(folders.values);

@@ -108,6 +108,8 @@ class Decoder {
     if (in.rest().empty()) return in.ok();
     std::set<std::string>& asked = list_.asked_removals.emplace();
     for (size_t left = in.Count(1); left > 0; --left) asked.emplace(in.String());
+    if (in.rest().empty()) return in.ok();
+    for (StagedFile& file : list_.files) file.lacks_base = in.U8() != 0;
     return in.ok();
   }
 
@@ -193,6 +195,7 @@ std::string StagedListEncoder::End(std::string_view id, uint64_t staged_at,
   for (const StagedFile& file : files) out.U8(file.from_folder ? 1 : 0);
   out.Varint(asked_removals.size());
   for (const std::string& name : asked_removals) out.String(name);
+  for (const StagedFile& file : files) out.U8(file.lacks_base ? 1 : 0);
   return Frame(Record::kEnd, out.view());
 }
 

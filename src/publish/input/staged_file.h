@@ -50,6 +50,7 @@ struct StagedFile {
   // If it was sorted or re-encoded: the id that the user's file would have had as it was.
   std::optional<Digest> source_id;
   bool from_folder = false;  // see InputFile
+  bool lacks_base = false;   // Nothing said whether the folders above its name give columns.
   bool exported = false;
   Provenance parts;  // if so
 

@@ -181,7 +181,12 @@ InputParquet::InputParquet(const format::ByteSource& bytes) : info_(kPath) {
     batch_rows_.push_back(BatchRowsOf(bytes, row_group));
   RefuseMisreadColumns(metadata().schema);
   // The engine hands out the footer as const, but this is its only owner.
-  KeepNanoseconds(const_cast<duckdb_parquet::FileMetaData&>(metadata()).schema);
+  auto& footer = const_cast<duckdb_parquet::FileMetaData&>(metadata());
+  KeepNanoseconds(footer.schema);
+  // Some writers get the total wrong, and readers go by the row groups.
+  uint64_t rows = 0;
+  for (const auto& row_group : footer.row_groups) rows += static_cast<uint64_t>(row_group.num_rows);
+  footer.num_rows = static_cast<int64_t>(rows);
 }
 
 std::unique_ptr<duckdb::ParquetReader> InputParquet::NewReader() const {

@@ -17,6 +17,7 @@ class Day:
     revision: int
     name: str | None  # In the table, unless it has been taken out.
     deleted: frozenset = frozenset()
+    returned: int = 0  # The step that last published the same bytes again.
 
 
 @dataclass(frozen=True)
@@ -52,6 +53,7 @@ class LakeJob:
         self.ids, self.log = [], []
         self.serial = self.revisions = 0
         self.has_deleted = False
+        self.mixed = set()  # The versions since which rows were deleted, or may have come back.
 
     def path(self, number):
         return self.lake / self.state.name_of(number)
@@ -112,6 +114,10 @@ class LakeJob:
         files = self.draw.choice([[self.lake], self.named(number)])
         self.publish(*files, *removal, *self.basis())
 
+    def returned(self, number):
+        revision = self.state.days[number].revision
+        return Day(revision, self.state.name_of(number), returned=len(self.log))
+
     def take_out(self, number):
         self.state = self.state.having(number, replace(self.state.days[number], name=None))
 
@@ -126,11 +132,11 @@ class LakeJob:
         self.take_out(number)
         if self.draw.random() < 0.5:
             self.check()
-            if basis:  # It declared the new day to have been made from this one.
+            if basis:  # A rewrite that sets times and values anew looks the same.
                 command = ("publish", self.table, *self.named(number))
                 assert "rows_in_doubt" in refusal(self.cluster, *command)
             self.publish(*self.named(number), *["--allow-duplicates"] * bool(basis))
-            whole = Day(self.state.days[number].revision, self.state.name_of(number))
+            whole = self.returned(number)
             self.state = self.state.having(number, whole)
 
     def delete(self, number):
@@ -138,6 +144,7 @@ class LakeJob:
         gone = self.draw.sample(ids, self.draw.choice([1, 1, 3]))
         self.publish(f"--delete-where=id IN ({', '.join(map(str, gone))})")
         self.has_deleted = True
+        self.mixed |= set(self.history)
         self.state = self.state.having(number, replace(day, deleted=day.deleted | set(gone)))
         if self.state.days[number].deleted == set(ids):
             self.take_out(number)
@@ -149,7 +156,7 @@ class LakeJob:
             command = ("publish", self.table, *self.named(number), removal)
             assert "file_compacted" in refusal(self.cluster, *command)
         self.publish(*self.named(number), removal, split)
-        self.state = self.state.having(number, Day(day.revision, self.state.name_of(number)))
+        self.state = self.state.having(number, self.returned(number))
 
     def commit_two_lists(self, number):
         """Only the new day's may double rows."""
@@ -180,6 +187,7 @@ class LakeJob:
         token = self.draw.choice(list(self.history))
         self.run("rollback", self.table, token)
         self.become(self.history[token])
+        self.mixed |= set(self.history) if self.has_deleted else set()
 
     def expire(self):
         self.run("expire", self.table, "--older-than=0", "--keep-last=1")
@@ -205,6 +213,9 @@ class LakeJob:
                     f"SELECT {columns} FROM rows_since('{self.table}', '{token}')"
                 )
                 assert all(row in earlier.rows or row in added for row in self.state.rows)
+                assert all(row in self.state.rows for row in added)
+                changed = {n for n, day in self.state.days.items() if earlier.days.get(n) != day}
+                assert token in self.mixed or {id // 1000 for _, id in added} <= changed
             except RuntimeError as error:
-                assert "can no longer be told" in str(error) and self.has_deleted, error
+                assert "can no longer be told" in str(error) and token in self.mixed, error
         self.history[reply["versions"][self.table]] = self.state

@@ -1,0 +1,81 @@
+#include "publish/namesakes.h"
+
+#include <algorithm>
+
+#include "format/tree/name_prefix.h"
+#include "publish/columns/partition.h"
+#include "publish/export_paths.h"
+
+namespace lacuna::publish {
+namespace {
+
+bool IsValueFolder(const Path& folder) { return ParsePartitionFolder(folder.native()).has_value(); }
+
+// The names that the file would have had from a base at or among its first `column=value` folders.
+std::vector<std::string> NamesFromOtherBases(const StagedFile& file) {
+  std::vector<std::string> names;
+  for (std::string name = file.entry.name;
+       name.find('/') != name.npos && IsValueFolder(name.substr(0, name.find('/')));) {
+    name.erase(0, name.find('/') + 1);
+    names.push_back(name);
+  }
+  Path above = file.source;
+  for ([[maybe_unused]] const Path& part : Path(file.entry.name)) above = above.parent_path();
+  for (Path name = file.entry.name; IsValueFolder(above.filename()); above = above.parent_path()) {
+    name = above.filename() / name;
+    names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace
+
+Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile& file) {
+  std::vector<std::string> names;
+  const auto add_spellings = [&](const std::string& name) -> Status {
+    const size_t last = name.rfind('/') + 1;
+    LACUNA_ASSIGN(const auto folders, SpellingsInUse(name.substr(0, last)));
+    for (const std::string& folder : folders) names.push_back(folder + name.substr(last));
+    return {};
+  };
+  // What an earlier release's export wrote from it has only this name to be known by.
+  names.push_back(WithoutValueFolders(file.entry.name));
+  LACUNA_TRY(add_spellings(file.entry.name));
+  std::erase(names, file.entry.name);
+  const size_t from_own_base = names.size();
+  for (const std::string& name : NamesFromOtherBases(file)) LACUNA_TRY(add_spellings(name));
+
+  LACUNA_ASSIGN(auto found, format::FindFiles(tree_, pages_, names));
+  const Place place = Place::Of(file.entry.partition);
+  std::map<std::string, format::NamedFile> files;
+  for (size_t i = 0; i < names.size(); ++i) {
+    std::optional<format::NamedFile>& named = found[i];
+    if (named && (i < from_own_base || places_.Equal(place, Place::Of(named->entry.partition))))
+      files.emplace(names[i], *std::move(named));
+  }
+  return files;
+}
+
+Result<std::vector<std::string>> Namesakes::SpellingsInUse(const std::string& folder) {
+  if (const auto known = in_use_.find(folder); known != in_use_.end()) return known->second;
+  const std::string path = folder.substr(0, folder.size() - 1);
+  const size_t last = path.rfind('/') + 1;
+  LACUNA_ASSIGN(const auto parents, SpellingsInUse(path.substr(0, last)));
+  std::vector<std::string> prefixes;
+  for (const std::string& parent : parents) {
+    for (const std::string& spelling : places_.SpellingsOf(path.substr(last)))
+      prefixes.push_back(parent + spelling += '/');
+  }
+  LACUNA_ASSIGN(prefixes, format::PrefixesInUse(tree_, pages_, std::move(prefixes)));
+  return in_use_[folder] = std::move(prefixes);
+}
+
+std::string PlainNameOf(const std::string& name) {
+  Path plain;
+  for (const Path& folder : Path(name).parent_path()) {
+    if (!IsValueFolder(folder)) plain /= folder;
+  }
+  return plain / Path(name).filename();
+}
+
+}  // namespace lacuna::publish
