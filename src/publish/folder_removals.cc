@@ -67,25 +67,28 @@ Result<Files> FilesBelow(const format::Tree& tree, format::PageSource& pages,
   return files;
 }
 
-// A file that was published by itself has its folders' values, but only its last name.
+// A file that was published from further down has its folders' values, but not in its name.
 Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages, PlaceComparer& places,
                       const std::string& folder, const std::set<std::string>& going) {
   const auto values = PartitionOf(folder + "file");
   if (!values.ok() || std::ssize(*values) != std::ranges::count(folder, '/')) return {};
+  const Place place = Place::Of(*values);
   LACUNA_ASSIGN(std::vector<std::string> names, format::NamesWithPrefix(tree, pages, ""));
   std::erase_if(names, [&](const std::string& name) {
-    return name.find('/') != name.npos || format::IsNoteName(name) || going.contains(name);
+    if (format::IsNoteName(name) || going.contains(name)) return true;
+    const auto own = PartitionOf(name);
+    return own.ok() && places.HasColumnsOf(Place::Of(*own), place);
   });
   LACUNA_ASSIGN(const auto files, Present(tree, pages, std::move(names)));
   for (const auto& [name, file] : files) {
-    if (file.entry.rows == 0 ||
-        !places.IsWithin(Place::Of(*values), Place::Of(file.entry.partition))) {
+    if (file.entry.rows == 0 || !places.IsWithin(place, Place::Of(file.entry.partition))) {
       continue;
     }
-    return Fail(Code::kConflict, Reason::kRowsInDoubt,
-                "'{}' has the values of {} too, but its name has no folder; give it a --remove of "
-                "its own, or name the files that are to leave",
-                Printable(name), Printable(folder));
+    return Fail(
+        Code::kConflict, Reason::kRowsInDoubt,
+        "'{}' has the values of {} too, but its name lacks that folder; give it a --remove of "
+        "its own, or name the files that are to leave",
+        Printable(name), Printable(folder));
   }
   return {};
 }

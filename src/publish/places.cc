@@ -140,6 +140,13 @@ bool PlaceComparer::IsWithin(const Place& narrow, const Place& wide) {
   });
 }
 
+bool PlaceComparer::HasColumnsOf(const Place& wide, const Place& narrow) {
+  return std::ranges::all_of(narrow.folders, [&](const Place::Folder& ours) {
+    return std::ranges::any_of(
+        wide.folders, [&](const Place::Folder& theirs) { return SameColumn(ours, theirs); });
+  });
+}
+
 // A name that has passed from one column to another may be that of two folders.
 bool PlaceComparer::Contradicts(const Place& a, const Place& b) {
   return std::ranges::any_of(a.folders, [&](const Place::Folder& ours) {

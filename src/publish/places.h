@@ -46,6 +46,8 @@ class PlaceComparer {
   // Whether each value that `narrow` gives is in `wide`.
   bool IsWithin(const Place& narrow, const Place& wide);
   bool Equal(const Place& a, const Place& b) { return IsWithin(a, b) && IsWithin(b, a); }
+  // Whether `wide` has a folder for each column of `narrow`.
+  bool HasColumnsOf(const Place& wide, const Place& narrow);
   bool Contradicts(const Place& a, const Place& b);
   // Whether one place is the other, or the other less some of its values.
   bool Overlap(const Place& a, const Place& b);

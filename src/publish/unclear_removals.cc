@@ -2,16 +2,19 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 
 #include "base/bytes.h"
 #include "format/tree/notes.h"
 #include "publish/extent.h"
+#include "publish/merge/merge_files.h"
 
 namespace lacuna::publish {
 namespace {
 
 using format::NamedFile;
+using Files = std::vector<const StagedFile*>;
 
 constexpr const char* kStandingKey = "job";
 
@@ -21,6 +24,14 @@ Error WouldStay(const std::string& name, const std::string& other) {
               "back in beside '{}'. To be rid of it, take it out of the folder or name only the "
               "new files. To replace it at every run, name it too, once",
               name, other);
+}
+
+Error FolderWouldStay(const std::string& folder, const std::string& other) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "the command removes {}, but the folder still has just those files, which would go "
+              "back in beside '{}'. To be rid of them, take them out of the folder or name only "
+              "the new files. To publish them again, add --allow-duplicates",
+              folder, other);
 }
 
 Error MayReplace(const std::string& removed) {
@@ -51,6 +62,42 @@ std::string EncodeStanding(const std::set<std::string>& names) {
   return out.Take();
 }
 
+// The longest of `folders` that has the name below it, or nothing.
+std::string FolderOf(const std::string& name, const std::set<std::string>& folders) {
+  for (size_t end = name.rfind('/'); end != name.npos && end > 0; end = name.rfind('/', end - 1)) {
+    if (folders.contains(name.substr(0, end + 1))) return name.substr(0, end + 1);
+  }
+  return "";
+}
+
+// The files that are removed, and only found in a folder as they were. They are kept by the removed
+// folder that they lie in, if any. One that gains, loses or changes a file is left out, since the
+// command overwrites it.
+std::map<std::string, Files> FindUnchanged(const Change& change) {
+  std::set<Published> unmatched;
+  for (const Removal& removal : change.removals) {
+    if (removal.id) unmatched.insert({removal.name, *removal.id});
+  }
+  const std::set<std::string> folders(change.removed_folders.begin(), change.removed_folders.end());
+  std::map<std::string, Files> unchanged;
+  std::set<std::string> overwritten;
+  for (const StagedFile& file : change.files) {
+    const std::string folder = FolderOf(file.entry.name, folders);
+    if (unmatched.erase({file.entry.name, file.published_id()}) == 0) {
+      overwritten.insert(folder);
+    } else if (file.from_folder && file.entry.rows > 0 && !file.allow_duplicates) {
+      unchanged[folder].push_back(&file);
+    }
+  }
+  for (const Published& file : unmatched) {
+    // A merged file stands for its parts, which a removed folder lists too.
+    if (!IsMergedName(file.name)) overwritten.insert(FolderOf(file.name, folders));
+  }
+  overwritten.erase("");
+  for (const std::string& folder : overwritten) unchanged.erase(folder);
+  return unchanged;
+}
+
 class Judge {
  public:
   Judge(Table& table, const format::Root& head, const Change& change,
@@ -62,35 +109,36 @@ class Judge {
   }
 
   Status CheckFilesThatStay() {
-    if (arrivals_.files.empty()) return {};
-    LACUNA_ASSIGN(standing_, FindStanding(table_, head_.tree));
-    std::vector<const StagedFile*> same;
-    std::vector<const StagedFile*> fresh;
-    for (const StagedFile* file : arrivals_.files) {
-      const Published* old = LeavingAs(file->entry.name);
-      if (old == nullptr) {
-        if (file->entry.rows > 0) fresh.push_back(file);
-      } else if (old->id == file->published_id() && IsOnlyFound(*file)) {
-        same.push_back(file);
-      }
-    }
-    NoteStanding(!fresh.empty());
-    if (same.empty() || fresh.empty()) return {};
+    std::vector<const StagedFile*> fresh = arrivals_.files;
+    std::erase_if(fresh, [&](const StagedFile* file) {
+      return file->entry.rows == 0 || LeavingAs(file->entry.name) != nullptr;
+    });
+    if (!arrivals_.files.empty()) LACUNA_TRY(NoteStanding(!fresh.empty()));
+    const auto unchanged = FindUnchanged(change_);
+    if (unchanged.empty()) return {};
     // A tool may write one of its inputs again, byte for byte.
     const std::vector<Published> inputs(leaving_.begin(), leaving_.end());
     LACUNA_ASSIGN(const bool adds_up,
                   change_.based_on ? RowsAddUp(table_, head_, inputs, arrivals_.files) : false);
-    for (size_t i = 0; i < same.size() && !adds_up; ++i) {
-      LACUNA_ASSIGN(const bool meant, IsMeantAgain(*same[i], fresh));
-      if (meant) {
-        arrivals_.notes.push_back(
-            std::format("'{}' is removed, and published again from the folder, which still has it",
-                        same[i]->entry.name));
-        continue;
-      }
-      problems_.Check(same[i]->source.native(),
-                      WouldStay(same[i]->entry.name, fresh.front()->entry.name));
+    if (adds_up) return {};
+    LACUNA_ASSIGN(const std::string window_start, FindWindowStart());
+    std::vector<std::string> kept;
+    for (const auto& [folder, files] : unchanged) {
+      if (folder.empty()) continue;
+      LACUNA_ASSIGN(const bool meant, fresh.empty() ? true : IsMeantAgain(files, window_start));
+      if (!meant) problems_.Check("--remove " + folder, FolderWouldStay(folder, NameOf(fresh)));
+      kept.push_back(folder);
     }
+    for (const StagedFile* file : unchanged.contains("") ? unchanged.at("") : Files()) {
+      LACUNA_ASSIGN(const bool meant, fresh.empty() ? true : IsMeantAgain(*file, fresh));
+      if (!meant)
+        problems_.Check(file->source.native(), WouldStay(file->entry.name, NameOf(fresh)));
+      kept.push_back(file->entry.name);
+    }
+    const size_t more = kept.size() - 1;
+    arrivals_.notes.push_back(
+        std::format("'{}' is removed, and published again from the folder, which still has it{}",
+                    kept.front(), more == 0 ? "" : std::format("; so are {} more", more)));
     return {};
   }
 
@@ -113,24 +161,65 @@ class Judge {
     return old == leaving_.end() || old->name != name ? nullptr : &*old;
   }
 
-  void NoteStanding(bool beside_new_file) {
+  static const std::string& NameOf(const Files& files) { return files.front()->entry.name; }
+
+  Status NoteStanding(bool beside_new_file) {
+    LACUNA_ASSIGN(standing_, FindStanding(table_, head_.tree));
+    const std::set<std::string> folders(change_.removed_folders.begin(),
+                                        change_.removed_folders.end());
+    const bool is_job =
+        beside_new_file && std::ranges::any_of(change_.files, &StagedFile::from_folder);
     std::set<std::string> names = standing_;
     for (const StagedFile& file : change_.files) {
       if (LeavingAs(file.entry.name) == nullptr) {
         names.erase(file.entry.name);
-      } else if (beside_new_file) {
+      } else if (is_job && FolderOf(file.entry.name, folders).empty()) {
         names.insert(file.entry.name);
       }
     }
     if (names != standing_) arrivals_.index_notes[kStandingKey] = EncodeStanding(names);
+    return {};
   }
 
-  bool IsOnlyFound(const StagedFile& file) const {
-    const auto has_it = [&](const std::string& folder) {
-      return file.entry.name.starts_with(folder);
+  // For the files of a removed folder. A job may overwrite a partition that has not changed. But a
+  // window removes the table's first rows and keeps others, and deleted rows must not slip back.
+  Result<bool> IsMeantAgain(const Files& files, const std::string& window_start) const {
+    std::vector<Published> old;
+    std::vector<std::string> names;
+    for (const StagedFile* file : files) {
+      old.push_back({file->entry.name, file->published_id()});
+      names.push_back(file->entry.name);
+    }
+    LACUNA_ASSIGN(const bool is_whole, RowsAddUp(table_, head_, old, files));
+    if (!is_whole) return false;
+    LACUNA_ASSIGN(const std::set<std::string> own, HoldersOf(names));
+    return !change_.columns.add.empty() || !own.contains(window_start);
+  }
+
+  // The name of the table's first file, unless all its files leave.
+  Result<std::string> FindWindowStart() const {
+    std::string first;
+    if (!head_.tree.files) return first;
+    bool others_stay = false;
+    std::vector<std::string> all(leaving_.size());
+    std::ranges::transform(leaving_, all.begin(), &Published::name);
+    LACUNA_ASSIGN(const std::set<std::string> holders, HoldersOf(all));
+    const auto visit = [&](const format::Page::File& file) {
+      if (first.empty()) first = file.entry.name;
+      others_stay = !holders.contains(file.entry.name);
+      return !others_stay;
     };
-    return file.from_folder && file.entry.rows > 0 && !file.allow_duplicates &&
-           std::ranges::none_of(change_.removed_folders, has_it);
+    LACUNA_TRY(format::PageSearch(table_).VisitFilesAfter(*head_.tree.files, "", visit));
+    return others_stay ? first : "";
+  }
+
+  Result<std::set<std::string>> HoldersOf(std::span<const std::string> names) const {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, names));
+    std::set<std::string> holders;
+    for (const std::optional<NamedFile>& named : found) {
+      if (named) holders.insert(named->entry.name);
+    }
+    return holders;
   }
 
   // Whether the command or the history gives a cause to publish the same bytes again.

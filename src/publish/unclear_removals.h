@@ -11,7 +11,7 @@
 namespace lacuna::publish {
 
 // Adds to `problems`, as rows_in_doubt, each file that was only found in a folder and that
-// - is removed by name and would go straight back in unchanged, beside a new file, or
+// - is removed and would go straight back in unchanged, beside a new file, or
 // - stays out as a removed one, though it may be meant to replace what the command removes.
 // One of the first kind that has a cause to go back in gets a note in `arrivals` instead. One
 // cause is that a job replaces it at every run, of which this keeps a record in the index's notes.

@@ -203,3 +203,18 @@ def test_a_job_is_asked_once_about_the_folders_of_its_runs(cluster, table, tmp_p
         cluster.run("commit", tmp_path / "list")
     cluster.publish(table, run(3, 4))
     assert cluster.host.rows(f"FROM {table}") == [[1], [2], [3], [4]]
+
+
+@pytest.mark.parametrize(("below", "removed"), [("hr=2/", ""), ("raw/", ""), ("hr=1/", "hr=1/")])
+def test_a_folder_does_not_leave_without_files_that_were_named_from_within_it(
+    cluster, table, tmp_path, below, removed
+):
+    write(tmp_path / "day=1/hr=1/a.parquet", x=[1])
+    cluster.publish(table, tmp_path)
+    for day in (1, 2):
+        write(tmp_path / f"day={day}/{below}{day}.parquet", x=[10 * day])
+        cluster.publish(table, tmp_path / f"day={day}")
+    job = ("publish", table, f"--remove=day=1/{removed}")
+    assert f"'{below}1.parquet'" in refusal(cluster, *job)
+    cluster.run(*job, f"--remove={below}1.parquet")
+    assert values(cluster, table) == [20]

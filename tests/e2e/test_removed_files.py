@@ -285,3 +285,62 @@ def test_a_days_list_is_not_taken_for_a_moved_one_by_a_file_that_is_copied(
     shutil.copytree(tmp_path / "day5", tmp_path / "day7")
     (tmp_path / "day5/halted.parquet").unlink()
     assert "rows_in_doubt" in refusal(cluster, "publish", table, tmp_path)
+
+
+@pytest.fixture
+def days(cluster, table, tmp_path):
+    """A table of three partitions, and their folder with a fourth."""
+    for number in (1, 2, 3, 4):
+        for part in "ab":
+            write(tmp_path / f"day={number}/{part}.parquet", x=[number, 10 * number], of=[part] * 2)
+        if number == 3:
+            cluster.publish(table, tmp_path)
+    return ("publish", table, tmp_path)
+
+
+@pytest.mark.parametrize("compacted", [False, True])
+@pytest.mark.parametrize("also", [[], ["--remove=day=3/"]])
+def test_a_window_does_not_keep_a_partition_that_the_folder_still_has(
+    cluster, table, tmp_path, days, compacted, also
+):
+    if compacted:
+        cluster.run("compact", table)
+    job = (*days, "--remove=day=1/", *also, "--split-compacted")
+    assert "removes day=1/, but the folder still has" in refusal(cluster, *job)
+    shutil.rmtree(tmp_path / "day=1")
+    cluster.run(*job)
+    assert values(cluster, table, "day")[::4] == [2, 3, 4]
+
+
+@pytest.mark.parametrize("overwritten", ["3", "23", "123"])
+def test_a_job_may_overwrite_its_last_days_though_they_are_unchanged(
+    cluster, table, days, overwritten
+):
+    done = cluster.run(*days, *(f"--remove=day={number}/" for number in overwritten))
+    assert "published again from the folder" in done.stderr
+    assert values(cluster, table, "day")[::4] == [1, 2, 3, 4]
+
+
+def test_the_first_partition_may_be_overwritten_beside_a_new_one(cluster, table, tmp_path, days):
+    (tmp_path / "day=1/b.parquet").unlink()
+    cluster.run(*days, "--remove=day=1/")
+    assert values(cluster, table, "day")[:3] == [1, 1, 2]
+
+
+def test_an_unchanged_partition_brings_no_deleted_rows_back_unasked(cluster, table, days):
+    cluster.publish(table, "--delete-where=x = 30")
+    assert "--allow-duplicates" in refusal(cluster, *days, "--remove=day=3/")
+    cluster.run(*days, "--remove=day=3/", "--allow-duplicates")
+    assert values(cluster, table).count(30) == 2
+
+
+@pytest.mark.parametrize("removal", ["day=1/", "day=1/a.parquet"])
+@pytest.mark.parametrize("thinned", [False, True])
+def test_a_removal_that_the_folder_undoes_gets_a_note(cluster, table, days, removal, thinned):
+    cluster.run(*days)
+    if thinned:
+        cluster.publish(table, "--delete-where=x = 10")
+    assert (
+        f"'{removal}' is removed, and published again"
+        in cluster.run(*days, "--remove", removal).stderr
+    )

@@ -1,0 +1,12 @@
+# An overwritten partition kept files that were named from within it
+
+**Found.** An independent tester (a model). `publish t lake/day=1` had named a file `hr=2/b.parquet`. A later
+`--remove day=1/` left it in, beside the new edition.
+
+**Cause.** The search for such files passed over every name with a folder.
+
+**Fix.** It passes over only names that have a folder for each of the removed one's columns. The command is refused, and
+names the file.
+
+**Test.** `test_a_folder_does_not_leave_without_files_that_were_named_from_within_it`, in
+tests/e2e/test_publish_places.py.

@@ -1,0 +1,18 @@
+# A window kept the partition that it removed
+
+**Found.** An independent tester (a model). `publish t lake --remove day=1/` beside a new day exited with 0 and no note if
+the lake still had that day. The day stayed, and its deleted rows came back.
+
+**Cause.** Every file in a removed folder counted as its overwrite, even if none had changed. And a command with no new
+file got no note at all.
+
+**Fix.** A removed folder that comes back with just its own files, beside a new file elsewhere, is refused if it has lost
+rows, or if it has the table's first file and others stay. Refusing every unchanged folder would have stopped the job that
+overwrites its last few days each night. Whatever is removed and comes straight back gets a note.
+
+**Test.** The tests from `test_a_window_does_not_keep_a_partition_that_the_folder_still_has` on, in
+tests/e2e/test_removed_files.py.
+
+**Cost and limits.** An overwrite of the first partition with the same bytes, beside a new one, needs
+`--allow-duplicates`. On a night with no new file a window keeps the day, with the note, since that is how deleted rows
+are asked back and how an overwrite is retried.
