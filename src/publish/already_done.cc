@@ -247,7 +247,12 @@ Result<bool> WasApplied(Table& table, const format::Root& head, const Change& ch
 Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Change& change,
                                 const Workspace& workspace) {
   LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, head, change, {}));
-  if (arrivals.files.size() + arrivals.refused.size() == change.files.size()) return false;
+  std::set<const StagedFile*> not_left_out(arrivals.files.begin(), arrivals.files.end());
+  for (const auto& [file, error] : arrivals.refused) not_left_out.insert(file);
+  const auto is_safe = [&](const StagedFile& file) {
+    return file.entry.rows == 0 || not_left_out.contains(&file);
+  };
+  if (std::ranges::all_of(change.files, is_safe)) return false;
   if (arrivals.present.size() == change.files.size()) {
     LACUNA_ASSIGN(const Lookups found,
                   format::FindFiles(head.tree, table, {&*arrivals.present.begin(), 1}));

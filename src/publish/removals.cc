@@ -107,6 +107,15 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
                 root.table);
   }
   LACUNA_ASSIGN(Deletion deletion, change.remover->DeleteWhere(root, change.delete_where));
+  // No condition matches a file with no rows, which must not keep its name from a new one.
+  std::vector<std::string> arriving;
+  arriving.reserve(change.files.size());
+  for (const StagedFile& file : change.files) arriving.push_back(file.entry.name);
+  LACUNA_ASSIGN(const Lookups namesakes, format::FindFiles(root.tree, table, arriving));
+  for (const std::optional<format::NamedFile>& named : namesakes) {
+    if (named && !named->absorbed && named->entry.rows == 0)
+      deletion.emptied.push_back(named->entry.name);
+  }
   Removed removed{.whole = std::move(deletion.emptied),
                   .emptied_parts = std::move(deletion.emptied_parts),
                   .rows = deletion.rows};

@@ -105,6 +105,7 @@ void SchemaChange::Add(std::string name, std::string type, bool partition) {
     column.name = choice.name;
   }
   if (partition && column.type.empty()) column.type = choice.partition_type;
+  ForgetNullKey(column, root_);
 }
 
 void SchemaChange::Edit(const ColumnEdits& edits, std::span<const StagedFile> incoming,
@@ -236,6 +237,7 @@ std::vector<std::string> SchemaChange::Notes() const { return {notes_.begin(), n
 
 void SchemaChange::Clear(const ColumnEdits& edits) {
   for (const Column& column : root_.columns) {
+    KeepAsNullKey(column, root_);
     std::vector<std::string> names = OpenNames(column);
     if (names.size() == 1) names.clear();
     KeepChoice(root_, {column.name, std::move(names), column.type_chosen ? column.type : ""});

@@ -61,3 +61,11 @@ def test_a_rename_outlasts_a_sync_that_leaves_no_file(cluster, tmp_path):
     for given in ({"x": [2]}, {"x": [3], "px": [3.5]}):
         cluster.run("sync", "t", write(tmp_path / "lake/now.parquet", **given).parent)
     assert values(cluster, "t", "price") == [3.5]
+
+
+def test_a_sort_key_waits_for_its_column(cluster, replace, tmp_path):
+    replace("--sort-by=a", x=[2, 1], a=[2, 1])
+    replace(x=[3])
+    cluster.publish("t", write(tmp_path / "4.parquet", x=[4]))
+    cluster.publish("t", write(tmp_path / "5.parquet", x=[6, 5], a=[2, 1]))
+    assert cluster.host.rows("SELECT x FROM t") == [[3], [4], [5], [6]]

@@ -51,6 +51,12 @@ void KeepAsNullKey(const format::Column& column, format::Root& root) {
   }
 }
 
+void ForgetNullKey(const format::Column& column, format::Root& root) {
+  root.properties.erase(kNullKeyPrefix + format::FoldCase(column.name));
+  for (const format::StoredColumnName& stored : column.stored_names)
+    root.properties.erase(kNullKeyPrefix + format::FoldCase(stored.name));
+}
+
 std::vector<ExportColumn> KeyColumns(const format::Root& root,
                                      std::span<const format::FileColumn> own,
                                      std::span<const format::PartitionValue> folders) {

@@ -28,6 +28,8 @@ struct SortOrder {
 
 // For a column that the table loses without a drop. Its order may go on naming it.
 void KeepAsNullKey(const format::Column& column, format::Root& root);
+// For a column that has come back.
+void ForgetNullKey(const format::Column& column, format::Root& root);
 
 // What keys may name in a file that is not in the table yet: its own columns, and the table's under
 // any name that they have had. One that the file lacks is null.

@@ -1,0 +1,11 @@
+# An empty hour kept a day from being replaced
+
+**Found.** An independent tester (a model), with `publish DAY --delete-where "d = 1"`.
+
+**Cause.** No condition matches a file that has no rows, so it kept its name, and the new file of that name was refused. If
+the hour was empty again, it counted as a file that was published already, whose rows the deletion might take.
+
+**Fix.** With `--delete-where`, a file with no rows gives way to a new one of its name, and a new file with no rows has
+none to lose.
+
+**Test.** tests/e2e/test_replacing_empty_hours.py.
