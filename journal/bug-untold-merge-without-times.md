@@ -9,7 +9,9 @@ new files lie within them.
 **Fix.** Without times, such files are refused if the command has enough of them to fill the merged file. The folder
 that they came from has, and an hourly job's one new file has not.
 
-**Test.** `test_a_merged_file_that_lost_its_parts_is_not_doubled` and
-`test_a_merged_file_that_lost_its_parts_stops_no_smaller_file`, in tests/e2e/test_exports_published.py.
+Another tester saw that any merged file passed the check, even with times, as a later export's does once its table has
+split or sorted that file again. Now only one that lists no parts itself does.
+
+**Test.** The three that start with `test_a_merged_file_that_lost_its_parts`, in tests/e2e/test_exports_published.py.
 
 **Limits.** Only some of the parts still go in, since nothing is left that tells them from new files.

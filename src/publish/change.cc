@@ -179,6 +179,10 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   const bool deletes = !change.delete_where.empty();
   LACUNA_ASSIGN(const bool applied, deletes ? DeletionWasApplied(table, root, change, workspace)
                                             : WasApplied(table, root, change));
+  if (!applied &&
+      !problems.Check("the command", CheckOptionsKeepColumns(table, before, change, workspace))) {
+    return problems.ToStatus().error();
+  }
   std::vector<Removal> removals = applied ? std::vector<Removal>() : change.removals;
   const Status basis = applied ? Status() : CheckBasedOn(table, root, change);
   if (basis.ok()) LACUNA_TRY(CheckNotPublishedAgain(table, before, removals, problems));

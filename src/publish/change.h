@@ -51,6 +51,8 @@ struct Change {
   bool allow_duplicates = false;  // add a file even if the table has its bytes under another name
   ColumnEdits columns;
   std::map<std::string, std::string> partition_types;  // by folded name
+  // The version whose column names those two and `delete_where` go by, if that is known.
+  std::optional<uint64_t> options_seen_in;
   // The version from which the new files were made. What they replace must not have changed since.
   std::optional<format::Root> based_on;
   std::map<std::string, std::string> properties;  // to set in the root; an empty value unsets one

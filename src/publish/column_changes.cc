@@ -6,6 +6,7 @@
 #include "publish/columns/drift.h"
 #include "publish/columns/widening.h"
 #include "publish/refit.h"
+#include "publish/rows/evaluator.h"
 
 namespace lacuna::publish {
 namespace {
@@ -102,22 +103,21 @@ Status CheckNotReplaced(Table& table, const format::Column& column, uint64_t see
   const std::optional<std::vector<format::Column>>& then = known->second;
   if (then && format::FindColumn(*then, column.name) == nullptr) return {};
   return Fail(Code::kConflict, Reason::kTableChanged,
-              "since it was staged, version {} has started a new column '{}', and the file may "
+              "since it was staged, version {} has started a new column '{}', and it may "
               "mean an earlier one of that name; check that, and publish or stage it again",
               column.added_at, column.name);
 }
 
-// A name that has passed to another column since the file was staged may mean either.
-Status CheckNamesKept(Table& table, const format::Root& head, const StagedFile& file,
+// A name that has passed to another column since it was given may mean either.
+Status CheckNamesKept(Table& table, const format::Root& head, uint64_t seen_in,
+                      const std::function<bool(const std::string&)>& uses,
                       ColumnsOfVersions& versions) {
-  const uint64_t seen_in = file.seen_in.value_or(head.number);
   for (const format::Column& column : head.columns) {
     for (const format::StoredColumnName& stored : column.stored_names) {
-      if (stored.until > head.number || stored.until <= seen_in || !HasName(file, stored.name))
-        continue;
+      if (stored.until > head.number || stored.until <= seen_in || !uses(stored.name)) continue;
       return Fail(Code::kConflict, Reason::kTableChanged,
                   "since it was staged, version {} has taken the name '{}' from the column that is "
-                  "now '{}'; check which one the file means, and publish or stage it again",
+                  "now '{}'; check which one it means, and publish or stage it again",
                   stored.until, stored.name, column.name);
     }
   }
@@ -125,7 +125,7 @@ Status CheckNamesKept(Table& table, const format::Root& head, const StagedFile& 
   // --replace-all starts every column anew, and gives no name another meaning.
   if (std::ranges::all_of(head.columns, is_newer)) return {};
   for (const format::Column& column : head.columns) {
-    if (is_newer(column) && HasName(file, column.name))
+    if (is_newer(column) && uses(column.name))
       LACUNA_TRY(CheckNotReplaced(table, column, seen_in, versions));
   }
   return {};
@@ -143,6 +143,25 @@ Error MayBeRenamed(const format::Root& draft, const Drift& drift) {
 }
 
 }  // namespace
+
+Status CheckOptionsKeepColumns(Table& table, const format::Root& head, const Change& change,
+                               const Workspace& workspace) {
+  const uint64_t seen_in = change.options_seen_in.value_or(head.number);
+  if (seen_in >= head.number) return {};
+  std::vector<std::string> names = change.columns.drop;
+  for (const auto& [from, to] : change.columns.rename) names.push_back(from);
+  for (const auto& [name, type] : change.partition_types) names.push_back(name);
+  if (!change.delete_where.empty()) {
+    const Clause condition{Clause::Kind::kCondition, change.delete_where, KeyColumns(head, {}, {})};
+    LACUNA_ASSIGN(const auto used, workspace.evaluator->ColumnsUsed(condition));
+    for (const size_t place : used) names.push_back(condition.columns[place].name);
+  }
+  const auto uses = [&](const std::string& name) {
+    return std::ranges::any_of(names, std::bind_front(format::SameColumnName, name));
+  };
+  ColumnsOfVersions versions;
+  return CheckNamesKept(table, head, seen_in, uses, versions);
+}
 
 Result<std::vector<std::string>> JudgeColumnChanges(Table& table, const format::Root& head,
                                                     format::Root& draft, const Change& change,
@@ -166,7 +185,9 @@ Result<std::vector<std::string>> JudgeColumnChanges(Table& table, const format::
   ColumnsOfVersions versions;
   for (const StagedFile* file : files) {
     if (file->entry.written_at != 0) continue;  // It was judged when it first came.
-    problems.Check(file->source.native(), CheckNamesKept(table, head, *file, versions));
+    problems.Check(file->source.native(),
+                   CheckNamesKept(table, head, file->seen_in.value_or(head.number),
+                                  std::bind_front(HasName, std::cref(*file)), versions));
     const FileEntry entry{.written_at = draft.number, .partition = file->entry.partition};
     Supply supply = SupplyOf(draft.columns, entry, file->schema->columns);
     // A file that has every known column lacks none, so an hourly job reads no footer.

@@ -11,6 +11,11 @@
 
 namespace lacuna::publish {
 
+// Fails with kConflict (table_changed) if a name in the change's condition or edits of columns has
+// passed to another column since the options were given.
+Status CheckOptionsKeepColumns(Table& table, const format::Root& head, const Change& change,
+                               const Workspace& workspace);
+
 // Adds to `problems` each of `files` in which a column may have been renamed, unless the change
 // allows that, which the draft then records. Returns notes on the other differences.
 //

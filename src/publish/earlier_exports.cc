@@ -16,6 +16,10 @@
 namespace lacuna::publish {
 namespace {
 
+bool IsUntold(const StagedFile& file) {
+  return file.parts.empty() && IsMergedName(file.entry.name);
+}
+
 // The files with a compaction's name that no compaction of this table made.
 Result<std::vector<Published>> ListMergedElsewhere(Table& table, const format::Tree& tree) {
   LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree, table, ""));
@@ -82,8 +86,7 @@ Status NoteUntold(std::span<const StagedFile* const> files, Contents& contents) 
   if (!untold) return {};
   const size_t before = untold->size();
   for (const StagedFile* file : files) {
-    if (file->parts.empty() && IsMergedName(file->entry.name))
-      untold->push_back({file->entry.name, file->published_id()});
+    if (IsUntold(*file)) untold->push_back({file->entry.name, file->published_id()});
   }
   if (untold->size() > before) contents.SetUntold(*untold);
   return {};
@@ -101,7 +104,7 @@ Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
     std::map<const StagedFile*, std::string> within;
     uint64_t rows_within = 0;
     for (const StagedFile* file : files) {
-      if (IsMergedName(file->entry.name) || !MayHoldAll(extents, ExtentOf(*file, root))) continue;
+      if (IsUntold(*file) || !MayHoldAll(extents, ExtentOf(*file, root))) continue;
       within.emplace(file, merged.name);
       rows_within += file->entry.rows;
     }

@@ -57,6 +57,7 @@ Status Publication::Prepare() {
   if (!head_ && inputs_.empty() && change_.files.empty() && !request_.amend)
     return table_.Resolve("").status();
   start_ = DraftAfter(table_, head_).root;
+  if (!change_.options_seen_in) change_.options_seen_in = start_.number - 1;
   change_.lists.insert(change_.lists.end(), request_.other_lists.begin(),
                        request_.other_lists.end());
   if (request_.split_compacted || !request_.delete_where.empty())
@@ -484,6 +485,11 @@ Status Publication::ReadList(const Path& path) {
   }
   const Scoped given = Scoped::Of(alone);
   change_.lists.push_back({path, list.id});
+  const bool names_columns = !alone.delete_where.empty() || !alone.columns.drop.empty() ||
+                             !alone.columns.rename.empty() || !alone.partition_types.empty();
+  if (names_columns && list.staged_at != 0)
+    change_.options_seen_in =
+        std::min(list.staged_at, change_.options_seen_in.value_or(UINT64_MAX));
   for (const auto& [name, id] : alone.resolved_removals) {
     staged_at_.emplace(name, list.staged_at);
     if (given.based_on) rewritten_.insert(name);

@@ -208,9 +208,8 @@ class Sifter {
     }
     if (Rewrites(file) && !twin->arriving)
       return IsTheVeryFile(file, *twin) ? KeepOut(file, *twin) : Refuse(file, RowsInDoubt(*twin));
-    if (twin->arriving && file.exported && !IsGivenTwice(file))
-      return Refuse(file, ExportedTwice(*twin));
-    return LeaveOut(file, *twin);
+    LACUNA_ASSIGN(const bool twice, file.exported ? IsExportedTwice(file, place, *twin) : false);
+    return twice ? Refuse(file, ExportedTwice(*twin)) : LeaveOut(file, *twin);
   }
 
   Result<Arrivals> Finish() && {
@@ -267,6 +266,19 @@ class Sifter {
     return std::ranges::any_of(arrivals_.files, [&](const StagedFile* other) {
       return other->published_id() == file.published_id() && IsOneFile(*other, file);
     });
+  }
+
+  // A twin that the table has may be this file from an earlier export, unless the two lie together.
+  Result<bool> IsExportedTwice(const StagedFile& file, const Place& place, const Twin& twin) {
+    if (twin.arriving) return !IsGivenTwice(file);
+    const auto [first, last] = by_id_.equal_range(file.published_id());
+    const bool together = std::any_of(first, last, [&](const auto& equal) {
+      const StagedFile& other = *equal.second;
+      return other.entry.name == twin.name && !IsOneFile(other, file) &&
+             other.source.parent_path() == file.source.parent_path();
+    });
+    LACUNA_ASSIGN(const bool removed, contents_.WasRemoved(PublishedAs(file), place));
+    return together && !removed;
   }
 
   // A job publishes its whole folder every hour, and must not undo what was done to a file in it.

@@ -310,3 +310,33 @@ def test_a_merged_file_that_lost_its_parts_stops_no_smaller_file(cluster, table,
     for x in (2, 3, 5):
         cluster.publish(table, write(tmp_path / f"lake/{x}.parquet", x=[x]).parent)
     assert values(cluster, table) == [1, 2, 3, 4, 5, 9]
+
+
+def test_the_second_of_two_equal_files_is_not_lost_from_a_later_export(cluster, table, tmp_path):
+    copy = f"{table}2"
+    cluster.publish(table, write(tmp_path / "1.parquet", x=[1]))
+    for night in ("a", "b"):
+        cluster.publish(copy, exported(cluster, table, tmp_path / "all" / night).parent)
+    cluster.publish(f"{table}3", tmp_path / "all/a")
+    cluster.publish(table, write(tmp_path / "2.parquet", x=[1]), "--allow-duplicates")
+    job = ("publish", f"{table}3", exported(cluster, table, tmp_path / "out"))
+    assert "--allow-duplicates" in refusal(cluster, *job)
+    for flags in (["--allow-duplicates"], []):
+        cluster.run(*job, *flags)
+        assert values(cluster, f"{table}3") == [1, 1]
+    cluster.publish(f"{table}3", "--remove=2.parquet")
+    cluster.run(*job)
+    assert values(cluster, f"{table}3") == values(cluster, copy) == [1]
+
+
+def test_a_merged_file_that_lost_its_parts_is_not_doubled_by_a_later_export(
+    cluster, table, tmp_path
+):
+    copy = f"{table}2"
+    files = [hour(tmp_path / f"{number}.parquet", number) for number in (1, 2, 3)]
+    untold = tmp_path / "compacted-0123456789abcdef.parquet"
+    cluster.publish(copy, write(untold, pq.read_table(files).to_pydict()))
+    cluster.publish(table, *files[:2])
+    cluster.run("compact", table)
+    out = exported(cluster, table, tmp_path / "out")
+    assert "does not list its parts" in refusal(cluster, "publish", copy, out)

@@ -218,3 +218,22 @@ def test_a_folder_does_not_leave_without_files_that_were_named_from_within_it(
     assert f"'{below}1.parquet'" in refusal(cluster, *job)
     cluster.run(*job, f"--remove={below}1.parquet")
     assert values(cluster, table) == [20]
+
+
+@pytest.mark.parametrize(
+    "option", ["--delete-where=a = 1", "--drop-column=a", "--rename-column=a=z"]
+)
+@pytest.mark.parametrize("how", ["renamed", "dropped", "kept"])
+def test_a_lists_options_do_not_meet_another_column(cluster, table, tmp_path, option, how):
+    cluster.publish(table, write(tmp_path / "1.parquet", a=[1, 2], b=[2, 1], c=[0, 0]))
+    cluster.run("publish", table, option, "--stage", tmp_path / "list")
+    if how == "dropped":
+        cluster.publish(table, "--drop-column=a")
+        cluster.publish(table, "--add-column=a", write(tmp_path / "2.parquet", a=[1], b=[3], c=[0]))
+    else:
+        name = "a" if how == "renamed" else "c"
+        cluster.publish(table, f"--rename-column={name}=old", f"--rename-column=b={name}")
+    if how == "kept":
+        assert cluster.run("commit", tmp_path / "list").stdout.startswith(f"{table}@3")
+    else:
+        assert "table_changed" in refusal(cluster, "commit", tmp_path / "list")
