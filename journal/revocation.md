@@ -51,5 +51,5 @@ parts, would otherwise shut machines out for good.
 
 ## What is left
 
-etcd reads only its own `revoked.pem`, so the file must still be copied to the three members. A host that can reach its
-peers but no origin goes on serving the outcast until it can.
+etcd reads only its own `revoked.pem`, so the file must still be copied to the three members.
+Hosts have since come to [pass the list on too](bug-cut-off-host-serves-outcast.md).

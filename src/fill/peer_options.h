@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/result.h"
@@ -19,6 +20,8 @@ struct PeerOptions {
   std::string advertise;
   // Hosts prefer peers with the same label.
   std::string site;
+  // Whether the host has heard lately which certificates are revoked. If not, it trades with none.
+  std::function<bool()> knows_revocations = [] { return true; };
   // Zero is no limit.
   uint64_t upload_bytes_per_second = 0;
   // Pieces read from disk and not yet sent.

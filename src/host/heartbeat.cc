@@ -26,6 +26,8 @@ constexpr auto kSilenceOfSlowLinkMax = 15s;
 constexpr size_t kSilencesOfSlowLink = 3;
 
 constexpr Duration kCompareInterval = 4s;
+// Longer than a beat at an earlier release, which has no pulses.
+constexpr Duration kOutOfTouchAfter = 30s;
 
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kConnectInterval = 10s;
@@ -57,6 +59,8 @@ Heartbeat::Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& noti
                                          .idle_connections_max = 1})),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
+bool Heartbeat::InTouch() const { return Clock::now() - heard_at_.load() < kOutOfTouchAfter; }
+
 void Heartbeat::Run(const std::stop_token& stop) {
   const auto note = [](const Status& status) {
     if (!status.ok()) spdlog::debug("listening to the origins: {}", status.error().message);
@@ -69,6 +73,8 @@ void Heartbeat::Run(const std::stop_token& stop) {
     const Status stayed = StayAt(origin, stop);
     if (stayed.ok()) continue;
     note(stayed);
+    // That is when the origins most need their hosts to serve each other.
+    if (stayed.error().code == Code::kOverloaded) heard_at_ = Clock::now();
     if (stayed.error().reason == Reason::kTimeout) ++silences_;
     SleepFor(Jitter(std::min(kPauseFirst * (1 << std::min<size_t>(failures_, 8)), kPauseMax)),
              stop);
@@ -116,6 +122,7 @@ Result<bool> Heartbeat::Beat(const net::Address& origin, const std::stop_token& 
   const net::HeartbeatRequest request{notices_.Ask(outdated), heard_, TakeSummary()};
   const auto on_pulse = [&] {
     silences_ = 0;
+    heard_at_ = Clock::now();
     // A list that is put on this host has to reach the origins.
     if (tls.revocations_digest() != request.marks.revocations) outdated.request_stop();
   };
@@ -130,6 +137,7 @@ Result<bool> Heartbeat::Beat(const net::Address& origin, const std::stop_token& 
     return outdated.stop_requested() ? Result<bool>(false) : idle;
   }
   notices_.Hear(reply->notices);
+  heard_at_ = Clock::now();
   LACUNA_TRY(CatchUp(origin, reply->marks, stop));
   if (!reply->cut_off) return reply->notices.tables.empty();
   return Fail(Code::kUnavailable, Reason::kCatalogUnavailable, "{} can't reach the catalog",
@@ -141,6 +149,7 @@ Result<bool> Heartbeat::BeatAtEarlierRelease(const net::Address& origin,
                                              const net::NoticeRequest& request,
                                              const std::stop_token& stop) {
   LACUNA_TRY(link_.ExchangeRevocations(origin, stop));
+  heard_at_ = Clock::now();
   LACUNA_ASSIGN(const net::NoticeReply reply, link_.AwaitNews(origin, request, stop));
   notices_.Hear(reply);
   if (!reply.tables.empty()) return false;

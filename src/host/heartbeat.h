@@ -2,6 +2,7 @@
 // and changes to the tier itself. It also brings the origins the host's summary.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -31,6 +32,9 @@ class Heartbeat {
   Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& notices, DropWatch& drops,
             std::function<net::HostSummary()> summarize);
 
+  // Whether an origin has lately had the chance to tell it of revocations. Thread-safe.
+  bool InTouch() const;
+
  private:
   void Run(const std::stop_token& stop);
   Status LearnMembers(const std::stop_token& stop);
@@ -56,6 +60,7 @@ class Heartbeat {
   net::TierMarks heard_;
   size_t failures_ = 0;  // Since the last beat that went well.
   size_t silences_ = 0;  // Origins that were given up as silent since the last pulse.
+  std::atomic<Deadline> heard_at_ = Clock::now();
   Mutex mutex_;
   std::vector<net::Address> others_ LACUNA_GUARDED_BY(mutex_);  // than the one that it listens to
   std::optional<BackgroundJob> connecting_;

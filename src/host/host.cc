@@ -91,6 +91,7 @@ class RunningHost final : public Host {
                        Summarizer{metrics_.recent(), *mirror_, *options.tier.tls, file_system,
                                   options.data, options.filler.peers.site});
     options.filler.tls = options.tier.tls;
+    options.filler.peers.knows_revocations = [this] { return heartbeat_->InTouch(); };
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
     later_fills_.emplace(file_system, options.data / "backlog", *mirror_, *filler_);
     heads_.emplace(*mirror_, *tier_, *filler_);

@@ -425,3 +425,14 @@ def test_logins_that_differ_only_in_case_share_no_pin(cluster):
     assert host.query(SUM, at="Bob/week")["versions"] == {"t": token}
     for pin in ("bob/day", "Bob/Week"):
         host.run("fetch", SUM, f"--pin={pin}")
+
+
+def test_a_pin_that_is_named_like_a_removed_tag_gets_the_latest(cluster):
+    host = cluster.host
+    publish(cluster, numbers(1))
+    cluster.run("tag", "eod", "t")
+    host.run("fetch", SUM, "--pin=other")
+    cluster.run("tag", "eod", "--remove")
+    token = publish(cluster, numbers(1, seed=1))
+    host.run("fetch", SUM, "--pin=eod")
+    assert host.query(SUM, at="eod")["versions"] == {"t": token}

@@ -53,20 +53,6 @@ def test_a_revoked_origin_loses_its_open_connection_to_etcd(make_cluster):
             link.call("GET", "/version")
 
 
-@pytest.mark.xfail(strict=True, reason="hosts hear of revocations only from origins")
-def test_a_host_with_no_origin_hears_of_a_revocation_from_another(make_cluster):
-    cluster = make_cluster(hosts=3)
-    publish(cluster, numbers())
-    for host in cluster.hosts:
-        host.rows(SUM)
-    cluster.origin.stop()
-    told, other, outcast = cluster.hosts
-    authority = cluster.directory / "authority"
-    run("cert", "revoke", outcast.name, "--authority", authority)
-    shutil.copy(authority / "revoked.pem", told.config.parent)
-    wait_until((other.data / "revocations.pem").exists, "the other host to hear", timeout_s=3)
-
-
 @pytest.mark.xfail(strict=True, reason="a proven filter's column is given up at the fetch limit")
 def test_an_answer_at_the_fetch_limit_leaves_what_a_narrower_query_needs(make_cluster):
     cluster = make_cluster(follow=False)

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +12,7 @@ import pyarrow.parquet
 import pytest
 
 from harness.lying_peer import LyingPeer
-from harness.peer_protocol import Message, dial, encode, peer_address, take
+from harness.peer_protocol import Downloader, Message, dial, encode, peer_address, take, want_chunks
 from harness.program import run, wait_until
 from harness.tier import metric
 
@@ -264,3 +265,46 @@ def test_bytes_go_only_to_hosts_that_may_read_the_table(start, tmp_path):
     assert first_slice not in ask_as(outsider, holder, chunk)
     assert first_slice not in ask_as(outsider, holder, chunk, claimed_table=b"other")
     assert first_slice not in ask_as(cluster.origin, holder, chunk)
+
+
+def serves(host, caller, chunk):
+    try:
+        with Downloader(host, caller, "ticks", [hashlib.sha256(chunk).digest()]) as downloader:
+            return downloader.fetch_all(at_once=1)
+    except OSError:
+        return False
+
+
+@pytest.mark.parametrize("told", [0, 1])
+def test_a_host_with_no_origin_hears_of_a_revocation_from_another(start, told):
+    cluster, ticks = start(hosts=3, send_rate="1M")
+    *linked, outcast = cluster.hosts
+    ticks.ask(linked[0], "a")
+    assert ticks.ask(linked[1], "a")["peers_connected"] == 1
+    cluster.origin.stop()
+    authority, other = cluster.directory / "authority", linked[1 - told]
+    run("cert", "revoke", outcast.name, "--authority", authority)
+    shutil.copy(authority / "revoked.pem", linked[told].config.parent)
+    wait_until((other.data / "revocations.pem").exists, "the other host to hear")
+    assert not serves(other, outcast, ticks.first_chunk())
+
+
+def test_a_host_that_hears_no_origin_for_long_serves_no_peer(start):
+    cluster, ticks = start(hosts=2, send_rate="1G")
+    ticks.ask(cluster.host)
+
+    def opens_a_stream():
+        with dial(*cluster.hosts) as link:
+            link.sendall(want_chunks("ticks", [hashlib.sha256(ticks.first_chunk()).digest()]))
+            unread = bytearray()
+            while True:
+                while not (message := take(unread)):
+                    unread += link.recv(1 << 16) or pytest.fail("the host hung up")
+                if message[0] in (Message.OFFER, Message.CLOSED):
+                    return message[0] == Message.OFFER
+
+    assert opens_a_stream()
+    cluster.origin.stop()
+    wait_until(lambda: not opens_a_stream(), "the host to stop serving", timeout_s=120)
+    cluster.origin.start()
+    wait_until(opens_a_stream, "the host to serve again")

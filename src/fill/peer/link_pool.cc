@@ -10,6 +10,7 @@ namespace {
 
 constexpr auto kHandshakeTimeout = std::chrono::seconds(10);
 constexpr auto kIdleTimeout = std::chrono::minutes(2);
+constexpr auto kRevocationLookInterval = std::chrono::milliseconds(500);
 constexpr auto kAvoidFor = std::chrono::minutes(10);
 
 }  // namespace
@@ -45,6 +46,13 @@ void LinkPool::Avoid(const std::string& name, const Error& why) {
   for (const auto& other : links_) {
     if (other->name() == name) other->Close();
   }
+}
+
+void LinkPool::TellOfRevocations(Deadline now) {
+  if (links_.empty() || now < look_for_revocations_at_) return;
+  look_for_revocations_at_ = now + kRevocationLookInterval;
+  const std::string digest = tls_->revocations_digest();
+  for (const auto& link : links_) link->TellOfRevocations(digest);
 }
 
 void LinkPool::CloseIdle(Deadline now) {

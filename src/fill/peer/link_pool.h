@@ -27,6 +27,8 @@ class LinkPool {
   void Listen(net::Socket socket);
   // Calls `then`, perhaps at once, with an open link, or with null if there can't be one.
   void Connect(const net::Contact& contact, std::function<void(const LinkPtr&)> then);
+  // Call it often. It looks for new ones twice a second at most.
+  void TellOfRevocations(Deadline now);
   void CloseIdle(Deadline now);
   // Every task of the pool then ends.
   void Shutdown();
@@ -52,6 +54,7 @@ class LinkPool {
   std::vector<std::shared_ptr<TlsLink>> links_;
   std::atomic<size_t> size_ = 0;
   size_t accepting_ = 0;
+  Deadline look_for_revocations_at_;
   std::map<net::HostId, std::vector<std::function<void(const LinkPtr&)>>> dialling_;
   std::map<std::string, Deadline> avoided_until_;  // By TlsLink::name().
 };

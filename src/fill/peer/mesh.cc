@@ -16,7 +16,7 @@
 namespace lacuna::fill::peer {
 namespace {
 
-constexpr Duration kIdleTick = std::chrono::seconds(10);
+constexpr Duration kIdleTick = std::chrono::seconds(1);
 constexpr Duration kAnnouncementTimeout = std::chrono::seconds(5);
 
 class LoopMesh final : public Mesh, private World {
@@ -29,7 +29,11 @@ class LoopMesh final : public Mesh, private World {
         shelf_(mirror, options.upload_memory_bytes),
         wake_(loop_.executor()),
         trader_(*this, options, std::random_device()()),
-        home_{.trader = trader_, .self = {self.host, options.site}, .wake = [this] { Wake(); }},
+        home_{.trader = trader_,
+              .tls = tls,
+              .knows_revocations = options.knows_revocations,
+              .self = {self.host, options.site},
+              .wake = [this] { Wake(); }},
         links_(loop_.executor(), std::move(tls), home_) {
     if (listening) links_.Listen(*std::move(listening));
     net::Spawn(loop_.executor(), KeepTime());
@@ -80,6 +84,7 @@ class LoopMesh final : public Mesh, private World {
     while (!closing_.stop_requested()) {
       trader_.Tick();
       busy_ = trader_.busy();
+      links_.TellOfRevocations(now());
       links_.CloseIdle(now());
       if (!busy_) FreeSpareBuffers();
       loop_.SetRest(trader_.slack());

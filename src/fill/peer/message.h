@@ -102,9 +102,22 @@ struct Closed {
   bool operator==(const Closed&) const = default;
 };
 
+// From either end.
+
+// Ready for this stream, which is never opened, says that the sender knows of revocations that the
+// other may not. Earlier releases pass that over, but would shun a host for a new type of message.
+inline constexpr uint32_t kRevocationsStream = UINT32_MAX;
+// With no lists, it answers that Ready, and asks for the other's lists if their digest differs.
+struct Revocations {
+  uint32_t stream = kRevocationsStream;
+  std::string digest;
+  std::string lists;
+  bool operator==(const Revocations&) const = default;
+};
+
 // A message's type on the wire is its place here, so add only at the end.
 using Message = std::variant<Hello, Want, List, Request, Done, AskList, Offer, Data, Decline, Ready,
-                             Closed, SiteClaim>;
+                             Closed, SiteClaim, Revocations>;
 
 Digest ListId(std::string_view table, PieceKind kind, const std::vector<Digest>& hashes);
 

@@ -18,7 +18,8 @@ std::vector<Message> OneOfEach() {
           Decline{7, 1, true},
           Ready{7},
           Closed{7},
-          SiteClaim{7, 99, {3, 4, 8}}};
+          SiteClaim{7, 99, {3, 4, 8}},
+          Revocations{.digest = "digest", .lists = "lists"}};
 }
 
 std::string Encoded(const Message& message) {

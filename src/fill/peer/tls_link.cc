@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -27,6 +28,7 @@ constexpr size_t kReadBytesMax = size_t{128} << 10U;
 constexpr size_t kInPlaceBytesMin = size_t{32} << 10U;
 // A host that lets this much pile up, or takes nothing for this long, is cut off.
 constexpr size_t kMessageBacklogBytesMax = size_t{4} << 20U;
+constexpr size_t kRevocationListBytesMax = kMessageBytesMax - 256;
 constexpr auto kWriteStall = std::chrono::seconds(20);
 
 // Best effort: without these the link is only slower.
@@ -49,6 +51,24 @@ TlsLink::TlsLink(const net::Executor& executor, std::unique_ptr<net::Stream> str
   TuneSocket(stream_->socket().fd());
   stream_->SetBetweenHosts();
   Send(home.self);
+  TellOfRevocations(home.tls->revocations_digest());
+}
+
+void TlsLink::TellOfRevocations(const std::string& digest) {
+  if (std::exchange(told_digest_, digest) != digest) Send(Ready{kRevocationsStream});
+}
+
+void TlsLink::Compare(const Revocations& theirs) {
+  net::TlsContext& tls = *home_.tls;
+  if (!theirs.lists.empty()) {
+    if (const Status learnt = tls.LearnRevocations(theirs.lists); !learnt.ok()) {
+      spdlog::warn("can't take the revocations of peer {}: {}", name_, learnt.error().message);
+    }
+    return;
+  }
+  Revocations own{.digest = tls.revocations_digest(), .lists = tls.RevocationLists()};
+  const bool fits = !own.lists.empty() && own.lists.size() <= kRevocationListBytesMax;
+  if (fits && own.digest != theirs.digest) Send(std::move(own));
 }
 
 net::Task<> TlsLink::Run() {
@@ -157,6 +177,10 @@ Status TlsLink::Dispatch(std::string_view& bytes) {
       same_site_ = hello->site == home_.self.site;
     } else if (const auto* data = std::get_if<Data>(&*message)) {
       LACUNA_TRY(Assemble(*data));
+    } else if (const auto* theirs = std::get_if<Revocations>(&*message)) {
+      Compare(*theirs);
+    } else if (*message == Message(Ready{kRevocationsStream})) {
+      Send(Revocations{.digest = home_.tls->revocations_digest()});
     } else {
       LACUNA_TRY(home_.trader.OnMessage(shared_from_this(), *message));
       home_.wake();

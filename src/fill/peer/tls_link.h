@@ -10,6 +10,7 @@
 
 #include "fill/peer/assembler.h"
 #include "fill/peer/trader.h"
+#include "net/tls/tls.h"
 #include "net/transport/round_trip.h"
 #include "net/transport/stream.h"
 #include "net/transport/task.h"
@@ -21,6 +22,8 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
   // What all of a host's links share.
   struct Home {
     Trader& trader;
+    std::shared_ptr<net::TlsContext> tls;
+    std::function<bool()> knows_revocations;
     Hello self;
     std::function<void()> wake;  // The trader may have become busy.
     // Even what was bad or no longer wanted.
@@ -35,6 +38,9 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
   // Returns once the link has closed.
   net::Task<> Run();
 
+  // Has the other host compare its revocations with these, unless it has been told so already.
+  void TellOfRevocations(const std::string& digest);
+
   void Send(Message message) override;
   void SendParcel(uint32_t stream, uint32_t piece, Parcel parcel) override;
   void DropParcels(uint32_t stream) override;
@@ -42,7 +48,9 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
   void Shun(const Error& why) override;
 
   bool closed() const override { return closed_; }
-  bool MayRead(const std::string& table) const override { return stream_->peer()->MayRead(table); }
+  bool MayRead(const std::string& table) const override {
+    return stream_->peer()->MayRead(table) && home_.knows_revocations();
+  }
   net::HostId host() const override { return host_; }
   bool same_site() const override { return same_site_; }
   Duration round_trip() const override { return net::LeastRoundTrip(stream_->socket()); }
@@ -63,6 +71,7 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
   net::Task<> Read();
   net::Task<Status> ReadInPlace(DataStart start);
   Status Dispatch(std::string_view& bytes);
+  void Compare(const Revocations& theirs);
   Status Assemble(const Data& data);
   net::Task<> Write();
   size_t SliceBytes();
@@ -71,6 +80,7 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
   Home& home_;
   const std::string name_;
   net::HostId host_;
+  std::string told_digest_;
   bool same_site_ = false;
   bool greeted_ = false;
   bool closed_ = false;
