@@ -9,6 +9,7 @@
 #include "query/io/arrow_output.h"
 #include "query/io/result_queue.h"
 #include "query/memory_cap.h"
+#include "query/plan/large_tops.h"
 #include "query/postgres/dialect.h"
 #include "query/query_state.h"
 #include "query/statement.h"
@@ -244,6 +245,14 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
   return {.rows = sender.Finish()};
 }
 
+// For the next attempt. Returns false if nothing is left to try.
+bool SpillMore(duck::ClientContext& context) {
+  // The sorts in ASOF and range joins spill only if told to beforehand. That makes them slower,
+  // and leaves other sorts more runs to merge.
+  return SortForLargeTops(context) ||
+         !std::exchange(duck::ClientConfig::GetConfig(context).force_external, true);
+}
+
 }  // namespace
 
 Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink) {
@@ -255,17 +264,16 @@ Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink
   SetTimeZone(context, request.time_zone);
   ReadUserTables(context, request.tables);
   Parameters parameters = ReadParameters(context, request.parameters);
-  try {
-    return Attempt(context, request, parameters, sink);
-  } catch (const std::exception& exception) {
-    if (duck::ErrorData(exception).Type() != duck::ExceptionType::OUT_OF_MEMORY ||
-        query.answering || query.options().spill_folder.empty()) {
-      throw;
+  while (true) {
+    try {
+      return Attempt(context, request, parameters, sink);
+    } catch (const std::exception& exception) {
+      if (duck::ErrorData(exception).Type() != duck::ExceptionType::OUT_OF_MEMORY ||
+          query.answering || query.options().spill_folder.empty() || !SpillMore(context)) {
+        throw;
+      }
     }
   }
-  // The sorts in ASOF and range joins spill only if told to beforehand, which makes them slower.
-  duck::ClientConfig::GetConfig(context).force_external = true;
-  return Attempt(context, request, parameters, sink);
 }
 
 }  // namespace lacuna::query

@@ -31,6 +31,13 @@ def small_host(make_cluster, tmp_path):
 
 
 @pytest.mark.release_only
+@pytest.mark.parametrize("skipped", [150_000, 900_000])
+def test_a_large_offset_spills(small_host, skipped):
+    reply = small_host.query(f"SELECT k FROM {TEXT} ORDER BY k, text LIMIT 3 OFFSET {skipped}")
+    assert reply.get("rows") == [[skipped + n] for n in range(3)], reply
+
+
+@pytest.mark.release_only
 @pytest.mark.parametrize(
     "sql",
     [

@@ -11,6 +11,7 @@
 #include "query/plan/asof_ties.h"
 #include "query/plan/asof_tolerance.h"
 #include "query/plan/exists_join.h"
+#include "query/plan/large_tops.h"
 #include "query/plan/merged_aggregates.h"
 #include "query/plan/order_advice.h"
 #include "query/plan/plain_ctes.h"
@@ -153,7 +154,11 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     InlinePlainCtes(*plan);
     NoteAsofOrders(input.optimizer.binder, *plan);
   };
-  extension.optimize_function = PlanFills;
+  extension.optimize_function = [](duck::OptimizerExtensionInput& input,
+                                   duck::unique_ptr<duck::LogicalOperator>& plan) {
+    PlanFills(input, plan);
+    PlanLargeTops(input.context, plan);
+  };
   duck::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
 }
 

@@ -1,0 +1,12 @@
+# A large OFFSET ran out of memory
+
+**Found.** An independent tester (a model) was refused `ORDER BY ... LIMIT 3 OFFSET 150000` on a small host.
+
+**Cause.** A top-N keeps the skipped rows too, in each thread, and can't spill them.
+
+**Fix.** A query that runs out of memory with a top-N of over 5,000 rows starts again with a sort in its place.
+
+**Test.** `test_a_large_offset_spills` in tests/e2e/test_engine_limits.py.
+
+**What failed.** Making the sort part of the present second attempt, which tells every operator to spill. A sort then
+writes the smallest runs, and has too many to merge.
