@@ -16,9 +16,9 @@ draws in one piece. Our own check that text is not cut to a date copied its oper
 result from a list evaluated every branch, so that `ELSE error(...)` failed.
 
 **Cost and limits.** A query or a window in a macro is computed apart from the rest. So a random argument that is used
-there and a second time is refused. A draw that is hidden in a view, inside a subquery in the argument, is not seen.
+there and a second time is refused.
 
 **What the fix missed, and broke.** A second independent tester (a model) found two draws where one use was left of
 `IN (SELECT ...)` or in `unnest`. Those are now refused too, and a long `IN` list shares its draw. The same tester found
-an alias of a `CASE` around `ntile(2) OVER (ORDER BY random())` refused as having side effects, and it works again. An
-alias of an aggregate that has a shared draw inside it can't be used in another expression, since it would be drawn anew.
+an alias of a `CASE` around `ntile(2) OVER (ORDER BY random())` refused as having side effects, and it works again.
+[Draws in views, and aliases of aggregates](bug-draws-in-views.md) came later.

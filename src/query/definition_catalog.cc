@@ -14,6 +14,7 @@
 #include "duckdb/function/table_macro_function.hpp"
 #include "duckdb/main/attached_database.hpp"
 #include "duckdb/main/client_data.hpp"
+#include "duckdb/main/view_bodies.hpp"
 #include "duckdb/parser/parsed_data/create_macro_info.hpp"
 #include "duckdb/parser/parsed_data/create_view_info.hpp"
 #include "duckdb/parser/tableref/basetableref.hpp"
@@ -87,6 +88,14 @@ class Offer : public duck::ClientContextState {
  private:
   std::map<std::pair<Kind, std::string>, size_t> places_;
   std::map<size_t, duck::unique_ptr<duck::CreateInfo>> parsed_;
+};
+
+// With it the binder sees a random() that a macro's argument reads through a view.
+class Bodies final : public duck::ViewBodies {
+ public:
+  duck::QueryNode* Find(duck::ClientContext& context, const std::string& name) override {
+    return BodyOfView(context, name);
+  }
 };
 
 // Its columns are whatever its tables now give it.
@@ -170,6 +179,7 @@ void RegisterViewLookup(duck::DatabaseInstance& database) {
 
 void OfferDefinitions(duck::ClientContext& context, Definitions& definitions) {
   context.registered_state->Insert(kStateKey, duck::make_shared_ptr<Offer>(definitions));
+  context.registered_state->Insert(Bodies::KEY, duck::make_shared_ptr<Bodies>());
   duck::Catalog& own = duck::ClientData::Get(context).temporary_objects->GetCatalog();
   auto& schema =
       own.GetSchema(duck::CatalogTransaction::GetSystemTransaction(*context.db), DEFAULT_SCHEMA)

@@ -24,6 +24,13 @@ CREATE MACRO if_selected(x) AS CASE WHEN x IN (SELECT 1) THEN x END;
 CREATE MACRO gaps(x) AS unnest([x, x]) - x;
 CREATE MACRO nothing_left(x) AS unnest([x - x]);
 CREATE MACRO twice(x) AS TABLE SELECT x AS a, x AS b;
+CREATE VIEW lottery AS SELECT random() AS v;
+CREATE VIEW next_lottery AS FROM lottery;
+CREATE VIEW picked AS FROM range(99) s(k) USING SAMPLE 1;
+CREATE VIEW settled AS SELECT 1 AS v;
+CREATE MACRO lotteries() AS TABLE FROM lottery;
+CREATE MACRO same_inside(x) AS (SELECT x = x FROM range(1));
+CREATE MACRO around(x) AS TABLE WITH low AS (FROM range(99) s(k) WHERE k <= x) FROM low WHERE k >= x;
 """
 # More than two batches.
 ROWS = "range(5000) r(n)"
@@ -46,6 +53,15 @@ ALWAYS = [
     "same(list_transform(range(n % 4), i -> random()))",
     "same((SELECT random() + n))",
     "same((SELECT k FROM range(99) s(k) USING SAMPLE 1))",
+    "same((SELECT k FROM (FROM range(99) s(k) USING SAMPLE 1)))",
+    "same((FROM lottery))",
+    "same((SELECT v + n FROM next_lottery))",
+    "same((FROM picked))",
+    "same((FROM lotteries()))",
+    "same((FROM query_table('lottery')))",
+    "same_inside((FROM lottery))",
+    "same_inside((SELECT random() + n))",
+    "CASE (SELECT v < 0.5 + 0 * n FROM lottery) WHEN true THEN true WHEN false THEN true END",
     "passed_on(random())",
     "on_some_rows(n, uuid()::VARCHAR)",
     "nullif(coin(), 0) IS DISTINCT FROM 0",
@@ -95,6 +111,15 @@ CASES = {
     f"SELECT b - a FROM (SELECT list_first(list(n ORDER BY random())) AS a, a + 1 AS b FROM {ROWS})": 1,
     f"SELECT count(*) FROM (SELECT uuid()::VARCHAR, random(), n % 2, nullif(sum(random()), 0) FROM {ROWS} GROUP BY ALL)": 2,
     "SELECT looked_up((SELECT k FROM range(1) s(k) ORDER BY random() LIMIT 1))": 1,
+    "SELECT a = b FROM twice((FROM lottery))": True,
+    "SELECT count(*) FROM around((SELECT k FROM range(99) s(k) ORDER BY random() LIMIT 1))": 1,
+    "SELECT count(DISTINCT a) FROM range(99) r(n), twice(n + (SELECT random() + n)) WHERE a = b": 99,
+    "SELECT centred((FROM settled))": 0,
+    "WITH lottery AS (SELECT random() AS v) SELECT centred((FROM lottery))": 0,
+    f"SELECT b - a FROM (SELECT count(nullif(coin(), 0)) AS a, a + 1 AS b FROM {ROWS})": 1,
+    f"SELECT max(a) FROM (SELECT count(nullif(coin(), 0)) AS a FROM {ROWS} GROUP BY n HAVING a = 0)": 0,
+    f"SELECT max(a) FROM (SELECT count(nullif(coin(), 0)) OVER (PARTITION BY n) AS a FROM {ROWS} QUALIFY a = 0)": 0,
+    f"SELECT count(DISTINCT (a, b)) FROM (SELECT max(side()) AS a, max(side()) AS b FROM {ROWS} GROUP BY n)": 4,
     "WITH c AS (SELECT random() AS v) SELECT a = b FROM c, twice(c.v)": True,
     f"SELECT abs(sum(c)) < 1e-6 FROM (SELECT centred(v) AS c FROM (SELECT random() AS v FROM {ROWS}))": True,
 }
@@ -112,13 +137,9 @@ def test_each_draw_is_made_where_it_is_written(host, sql):
         f"SELECT centred(coin()) FROM {ROWS}",
         "SELECT if_selected(coin())",
         "SELECT gaps(coin())",
+        "SELECT centred((FROM lottery))",
     ],
 )
 def test_a_draw_that_cannot_be_shared_is_refused(host, sql):
     with pytest.raises(QueryFailed, match="Select the value in a subquery"):
         ask(host, sql)
-
-
-def test_an_alias_does_not_draw_its_aggregate_again(host):
-    with pytest.raises(QueryFailed, match="side effects"):
-        ask(host, f"SELECT sum(nullif(coin(), 0)) AS a, a + 1 FROM {ROWS}")

@@ -15,6 +15,8 @@ SPANS = "(VALUES (1, INTERVAL '1 day 2 hours'), (2, INTERVAL 36 HOUR), (3, INTER
 PRICES = (
     "(SELECT unnest(range(7)) AS i, unnest([100, 101, 100, NULL, 107, 102, 150]::DOUBLE[]) AS p)"
 )
+# One row for the outer row k = 0, and none for any other.
+OWN_ROWS = "range(1) r(x) WHERE x = k"
 # Its batches have from none to all of their rows.
 UNEVEN = "(FROM range(40000) r(n) WHERE n % 2048 < [3, 0, 2048, 1, 30, 2048, 7][n // 2048 % 7 + 1])"
 
@@ -226,7 +228,55 @@ CASES = {
     ] + [
         ("SELECT count(*) FROM (SELECT range AS k, range + 1 AS j FROM range(3)), LATERAL (WITH c AS (FROM range(3) r(n) WHERE k > 0) FROM (SELECT max(n) AS m FROM c HAVING count(*) > 0) WHERE m IN (2, 4, 5, 6, 7) OR m = j)", ["2"]),
     ],
-    "random-key-of-group-by-all": [("SELECT random() < 0.5, count(*) FROM range(99) GROUP BY ALL", Refused("List the keys"))],
+    "random-key-of-group-by-all": [
+        (f"SELECT {item}, count(*) FROM range(99) GROUP BY ALL", Refused("List the keys"))
+        for item in ("random() < 0.5", "floor(random() * 2) + 1", "(random() * 2)::INT")
+    ] + [
+        ("SELECT count(*), 1 + 100 * random(), 'id-' || uuid() FROM range(99) GROUP BY ALL", ["99"]),
+    ],
+    "list-after-null": [
+        ("SELECT a > ANY (SELECT [1] FROM range(2)) FROM (VALUES ([1]), (NULL), ([2])) t(a)", ["false", None, "true"]),
+        ("SELECT a = ALL (SELECT [1] FROM range(2)) FROM (VALUES ([1]), (NULL), ([2])) t(a)", ["true", None, "false"]),
+    ],
+    "range-join-with-nul": [
+        (f"WITH t AS (SELECT (i::VARCHAR || repeat(chr(0), n))::{kind} AS x FROM range(4) a(i), range(3) b(n)) SELECT count(*) FROM t l JOIN t r ON {condition}", [pairs])
+        for kind in ("VARCHAR", "BLOB")
+        for condition, pairs in (("l.x < r.x", "66"), ("l.x <= r.x", "78"), ("l.x <= r.x AND l.x >= r.x", "12"))
+    ],
+    "asof-in-lateral": [
+        (f"SELECT (SELECT list(q.t ORDER BY q.t) FROM (VALUES (10), (20)) a(t) ASOF {kind} JOIN (FROM (VALUES (0, 1), (1, 2), (1, 11), (0, 12)) v(k, t) WHERE v.k = o.k) q ON a.t >= q.t WHERE a.t > 0) FROM range(2) o(k) ORDER BY k", ["[1, 12]", "[2, 11]"])
+        for kind in ("", "LEFT", "RIGHT")
+    ],
+    "totals-of-no-rows": [
+        (f"SELECT ({query.format(f'(SELECT max(x) AS m FROM {OWN_ROWS})')}) FROM range(2) o(k) ORDER BY k", right)
+        for query, right in {
+            "SELECT m + 1 FROM {}": ["1", None],
+            "SELECT k FROM {}": ["0", "1"],
+            "SELECT 7 FROM {}": ["7", "7"],
+            "SELECT 7 FROM {} WHERE m IS NULL": [None, "7"],
+            "SELECT max(7) FROM {}": ["7", "7"],
+            "SELECT count(*) FROM (FROM {} UNION ALL SELECT 1)": ["2", "2"],
+            "SELECT count(*) FROM (SELECT DISTINCT m FROM {})": ["1", "1"],
+            "SELECT row_number() OVER (ORDER BY m) FROM {}": ["1", "1"],
+            "SELECT n FROM {}, (SELECT max(k + y) AS n FROM range(1) s(y))": ["0", "1"],
+            "SELECT m IN (SELECT 1 WHERE false) FROM {}": ["false", "false"],
+        }.items()
+    ] + [
+        (f"SELECT k FROM range(2) o(k), LATERAL (SELECT DISTINCT max(x) FROM {OWN_ROWS}) ORDER BY k", ["0", "1"]),
+        (f"SELECT c FROM range(2) o(k) LEFT JOIN LATERAL (SELECT max(x), 7 AS c FROM {OWN_ROWS}) ON true", ["7", "7"]),
+    ],
+    "outer-join-stale-nulls": [
+        ("SELECT count(v) FROM range(2100) a(t) ASOF RIGHT JOIN (SELECT t, if(t % 10 = 5 AND t < 2000, NULL, t) AS v FROM range(3000) r(t)) b ON a.t >= b.t", ["2800"]),
+        ("SELECT count(v) FROM (SELECT if(n = 0, 5000, -1) AS k FROM range(20000) r(n)) a RIGHT JOIN (SELECT if(n % 30 = 0, NULL, n) AS k, if(n % 3 = 1, NULL, n) AS v FROM range(3000) r(n)) b ON b.k < a.k", ["2000"]),
+    ],
+    "window-without-keys": [
+        (f"SELECT filled FROM (SELECT id, {other} AS other, last_value(px IGNORE NULLS) OVER (ROWS UNBOUNDED PRECEDING) AS filled FROM (VALUES (1, 30), (2, 10), (3, NULL), (4, 20)) t(id, px)) WHERE other > 0 ORDER BY id", ["30", "10", "10", "20"])
+        for other in ("rank() OVER (ORDER BY px)", "count(*) OVER (PARTITION BY px)")
+    ],
+    "unmaterialized-draws": [
+        (f"WITH c AS NOT MATERIALIZED ({rows}) SELECT count(*) FROM c a JOIN c b USING (v)", ["1000"])
+        for rows in ("SELECT uuid() AS v FROM range(1000)", "FROM range(90000) r(v) USING SAMPLE 1000")
+    ],
     "quantiles": [
         ("SELECT percentile_cont([0, 0.5]) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["[4.0, 2.0]"]),
         ("SELECT percentile_disc(0) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["4"]),
@@ -419,6 +469,7 @@ TESTED_ELSEWHERE = {
     "literal-times": "test_time_literals.py",
     "macro-arguments": "test_macro_arguments.py",
     "pasted-draws": "test_draws.py",
+    "window-empty-input": "test_a_window_whose_first_input_is_empty_never_fails",
     "mean-of-intervals": "test_statistics.py",
     "nanoseconds-meet-zones": "test_time_literals.py",
     "zone-rules-version": "test_zone_rules.py",
@@ -457,6 +508,14 @@ def test_the_patch_gives_the_right_answer(shared_cluster, patch):
                 ask(shared_cluster.host, as_text, time_zone="America/New_York")[0].to_pylist()
                 == right
             ), sql
+
+
+def test_a_window_whose_first_input_is_empty_never_fails(shared_cluster):
+    """Threads raced, so that a few runs in a hundred failed."""
+    rows = "(FROM range(91) WHERE reverse(range::VARCHAR) = 'a' UNION ALL FROM range(9))"
+    for run in range(500):
+        sql = f"SELECT count(DISTINCT range + {run}) OVER () FROM {rows}"
+        assert ask(shared_cluster.host, sql)[0].to_pylist() == [9] * 9
 
 
 def test_every_patch_has_a_test():

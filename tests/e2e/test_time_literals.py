@@ -97,6 +97,15 @@ def test_quoted_text_beside_a_date_keeps_its_time_of_day(shared_cluster):
         ],
         "'2027-01-05 12:00' IN [day] OR list_contains([day], '2027-01-06 00:00')": [False, True],
         "list_position([day::TIMESTAMP], '2027-01-05 00:00:00.000000001')": [None, None],
+        "MAP {day: 1}['2027-01-05 12:00']": [None, None],
+        "MAP {day: 1}['2027-01-06 00:00']": [None, 1],
+        "MAP {day::TIMESTAMP: 1}['2027-01-05 00:00:00.000000001']": [None, None],
+        "'2027-01-05 12:00' IN MAP {day: 1}": [False, False],
+        "map_extract(MAP {day: 1}, '2027-01-05 12:00') || element_at(MAP {day: 1}, '2027-01-05 12:00')": [
+            [],
+            [],
+        ],
+        "map_contains(MAP {DATE '2027-01-05': 1}, '2027-01-05 12:00')": [False, False],
     }.items():
         assert rows(shared_cluster, f"SELECT {test} FROM {DAYS}") == [[each] for each in right], (
             test

@@ -94,12 +94,20 @@ bool Compares(const duck::Expression& expression) {
          expression.GetExpressionType() == duck::ExpressionType::COMPARE_NOT_IN;
 }
 
-bool SearchesList(const duck::BoundFunctionExpression& call) {
+// Whether it looks for its second argument among the items of a list or the keys of a map.
+bool Searches(const duck::BoundFunctionExpression& call) {
   static const std::set<std::string_view> kNames = {
-      "contains",      "list_contains", "list_has",       "array_contains", "array_has",
-      "list_position", "list_indexof",  "array_position", "array_indexof"};
-  return kNames.contains(call.function.name) &&
-         call.children[0]->return_type.id() == LogicalTypeId::LIST;
+      "contains",      "list_contains",     "list_has",       "array_contains", "array_has",
+      "list_position", "list_indexof",      "array_position", "array_indexof",  "map_contains",
+      "map_extract",   "map_extract_value", "element_at"};
+  if (!kNames.contains(call.function.name)) return false;
+  const LogicalTypeId searched = call.children[0]->return_type.id();
+  return searched == LogicalTypeId::LIST || searched == LogicalTypeId::MAP;
+}
+
+LogicalType WithKeysOf(const LogicalType& key, const LogicalType& searched) {
+  if (searched.id() == LogicalTypeId::LIST) return LogicalType::LIST(key);
+  return LogicalType::MAP(key, duck::MapType::ValueType(searched));
 }
 
 class Mender : public duck::LogicalOperatorVisitor {
@@ -229,14 +237,14 @@ class Mender : public duck::LogicalOperatorVisitor {
   void MendCall(duck::BoundFunctionExpression& call, ExpressionPtr& place) {
     auto* lambda = dynamic_cast<duck::ListLambdaBindData*>(call.bind_info.get());
     if (lambda != nullptr && lambda->lambda_expr) VisitExpression(&lambda->lambda_expr);
-    if (!SearchesList(call)) return;
+    if (!Searches(call)) return;
     ExpressionPtr& sought = call.children[1];
     const LogicalType before = sought->return_type;
     CompareExactly({&sought});
     if (sought->return_type == before) return;
-    ExpressionPtr list =
-        CastTo(std::move(call.children[0]), LogicalType::LIST(sought->return_type));
-    place = Call(context_, call.function.name, std::move(list), std::move(sought));
+    const LogicalType finer = WithKeysOf(sought->return_type, call.children[0]->return_type);
+    place = Call(context_, call.function.name, CastTo(std::move(call.children[0]), finer),
+                 std::move(sought));
   }
 
   void MendCast(BoundCastExpression& cast, ExpressionPtr& place) {

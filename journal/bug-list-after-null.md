@@ -1,0 +1,9 @@
+# After a null list, ALL and ANY took later lists for null
+
+**Found.** An independent tester (a model) got extra rows from `list = ALL (SELECT ...)`.
+
+**Cause.** One vector stands for each row in turn, and a list did not clear the null of the row before.
+
+**Fix.** The patch `list-after-null` clears it.
+
+**Test.** Its cases in tests/e2e/test_engine_patches.py.
