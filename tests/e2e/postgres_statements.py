@@ -142,6 +142,8 @@ DOUBTFUL = selects(r"""
     sym ~ '\bH' ¦ regexp_replace(sym, 'E|ES', '') ¦ regexp_replace(sym, 'E.*?', '') ¦ regexp_matches(sym, 'E') ¦ substring(sym FROM '7') ¦ regexp_split_to_array(sym, '\s*')
     sym ~ '\ye' ¦ regexp_replace(sym, 'x*', '-', 'g') ¦ regexp_replace(sym, 'E?(ES)?', '-') ¦ user ¦ ROW(1, 'a') ¦ substring(sym, 1, -1) ¦ to_json(ts)::text ¦ array_to_string(ARRAY[f8, 1], ',')
 """) + lines("""
+    SELECT count(*) FROM (SELECT 1 AS a, 2 AS a) s NATURAL JOIN (SELECT 3 AS a_1) u
+    SELECT (SELECT k FROM (SELECT max(id) + size AS k) a LEFT JOIN (SELECT 5::float8 AS k) b USING (k)) FROM t GROUP BY size ORDER BY 1
     SELECT "A" FROM (SELECT 1 AS "a", 2 AS "A") s
     SELECT sum(size) / count(*) FROM t
     SELECT 1e-300::float8 * (1e-300::float8 + 0 * f8) FROM t
@@ -231,6 +233,19 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT id, count(*), (SELECT max(n) FROM generate_series(1, 3) n WHERE n = id) FROM t JOIN (VALUES (1::int8), (2)) v (id) USING (id) GROUP BY id HAVING EXISTS (SELECT 1 WHERE id > 1)
     SELECT id / 2 FROM (SELECT id FROM t WHERE id = ANY('{5,1}')) a JOIN (VALUES (5::float8)) v (id) USING (id)
     SELECT * FROM (SELECT 1 AS id, 2 AS id, 3 AS id_1) s
+    SELECT a_1 FROM (SELECT 1 AS a, 2 AS a, 3 AS a_1) s
+    WITH s (a, a, a_1) AS (SELECT 1, 2, 3) SELECT s.a_1 FROM s
+    SELECT a_1, (SELECT a_1 FROM (SELECT 1 AS a, 2 AS a) s) AS b FROM (SELECT 3 AS a_1) u, (SELECT 4 AS a, 5 AS a) v
+    SELECT count(*) FROM (SELECT 1 AS a, 2 AS a, 3 AS a_1) s JOIN (SELECT 3 AS a_1) u USING (a_1)
+    SELECT count(*) FROM (SELECT 1 AS a, 2 AS a, 3 AS a_1) s NATURAL JOIN (SELECT 3 AS a_1) u
+    SELECT (SELECT k FROM (SELECT o.k) a JOIN (SELECT 5::float8 AS k) b USING (k)) FROM (SELECT 5 AS k) o
+    SELECT (SELECT k / 2 FROM (SELECT max(id) AS k) a LEFT JOIN (SELECT 5::float8 AS k) b USING (k)) AS half FROM t
+    SELECT z.* FROM t, LATERAL (WITH c AS (SELECT id AS k) SELECT k / 2 AS half FROM c JOIN (SELECT 5::float8 AS k) b USING (k)) z
+    SELECT k / 2 FROM t CROSS JOIN generate_series(id, id) k JOIN (SELECT 5::float8 AS k) b USING (k)
+    SELECT * FROM generate_series(TIMESTAMP '2027-01-01', '2027-01-03', '1 day'), generate_series('1', 2, 1) n ORDER BY 1, 2
+    SELECT * FROM generate_series('2027-01-01', DATE '2027-01-03', '1 day') a, generate_series('2027-01-01', '2027-01-02', INTERVAL '1 day') b ORDER BY 1, 2
+    SELECT id, min(g), count(*) FROM t, generate_series(day, '2027-04-01', '1 day') g WHERE day > '2027-01-01' GROUP BY 1 ORDER BY 1
+    WITH c AS NOT MATERIALIZED (SELECT random() AS r FROM t) SELECT count(*) FROM c a JOIN c b USING (r)
     SELECT s.*, 0 FROM (SELECT * FROM (SELECT count(*), count(size), 1, 2 FROM t) u) s
     WITH s AS (SELECT * FROM t a JOIN t b ON a.id = b.id + 1) SELECT * FROM s, (SELECT 1 AS id) u ORDER BY 1
     SELECT * FROM (SELECT 1 AS n, 2 AS n, 3 AS n) s (first)

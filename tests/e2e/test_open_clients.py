@@ -17,9 +17,6 @@ from harness.postgres import postgres_for, real_postgres
 from harness.program import wait_until
 
 DIFFERENCES = {
-    "range": "SELECT count(*) OVER (ORDER BY g RANGE INTERVAL '1 day' PRECEDING) FROM generate_series(TIMESTAMPTZ '2027-11-06', TIMESTAMPTZ '2027-11-09', '30 minutes') g ORDER BY g",
-    "using": "SELECT (SELECT k FROM (SELECT o.k) a JOIN (SELECT 5::float8 AS k) b USING (k)) FROM (SELECT 5 AS k) o",
-    "twins": "SELECT a_1 FROM (SELECT 1 AS a, 2 AS a, 3 AS a_1) s",
     "root": "SELECT sqrt(2.0)",
 }  # fmt: skip
 

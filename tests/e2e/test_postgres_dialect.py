@@ -129,6 +129,29 @@ def test_days_are_added_alike_where_clocks_change(pair):
         assert_alike(pair, "SELECT age(current_date), age(current_date - INTERVAL '3 hours')")
 
 
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "INTERVAL '1 day' PRECEDING",
+        "BETWEEN INTERVAL '1 day' FOLLOWING AND INTERVAL '2 days' FOLLOWING",
+        "BETWEEN INTERVAL '1 month' PRECEDING AND INTERVAL '1 day' PRECEDING",
+    ],
+)
+def test_a_range_frame_never_moves_backwards(pair, frame):
+    times = "generate_series(TIMESTAMPTZ '2027-02-20', TIMESTAMPTZ '2027-04-02', '30 minutes') g"
+    autumn = "generate_series(TIMESTAMPTZ '2027-11-06', TIMESTAMPTZ '2027-11-09', '30 minutes') g"
+    assert_alike(pair, "SET TIME ZONE 'America/New_York'")
+    assert_alike(pair, f"SELECT count(*) OVER (ORDER BY g RANGE {frame}) FROM {autumn} ORDER BY g")
+    for key in ("g", "g DESC", "g::timestamp", "nullif(g, '2027-03-14')"):
+        window = f"PARTITION BY extract(minute FROM g) ORDER BY {key} RANGE {frame}"
+        assert_alike(pair, f"SELECT count(*) OVER ({window}) FROM {times} ORDER BY g")
+
+
+def test_union_by_name_tells_the_twins_of_a_star_apart(pair):
+    sql = "SELECT * FROM (SELECT 1 AS a, 2 AS a) s UNION ALL BY NAME SELECT 3 AS a ORDER BY 1"
+    assert answer(pair[0], sql) == (["a", "a_1"], comparable([(1, 2), (3, None)]))
+
+
 def test_nanoseconds_and_unsigned_integers_mean_what_their_likes_do(pair):
     rows = "FROM (SELECT ts::{0} AS a, TIMESTAMP '2027-03-14 01:00'::{0} AS b, id::{1} AS u, id FROM t) s ORDER BY id"
     fields = [f"extract({field} FROM a - b)" for field in ("year", "day", "hour", "second")]

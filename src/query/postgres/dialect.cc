@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "duckdb/optimizer/optimizer.hpp"
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/parser/expression/list.hpp"
 #include "duckdb/parser/parsed_data/create_type_info.hpp"
@@ -18,6 +19,7 @@
 #include "query/postgres/checks.h"
 #include "query/postgres/estimates.h"
 #include "query/postgres/fences.h"
+#include "query/postgres/frames.h"
 #include "query/postgres/input.h"
 #include "query/postgres/json_fields.h"
 #include "query/postgres/names.h"
@@ -64,11 +66,28 @@ void WrapInCast(Parsed& place, const LogicalType& type) {
   Replace(place, duck::make_uniq<duck::CastExpression>(type, std::move(bare)));
 }
 
-bool IsWholeNumber(const duck::ParsedExpression& expression) {
-  if (expression.GetExpressionClass() == ExpressionClass::CAST)
-    return expression.Cast<duck::CastExpression>().cast_type.IsIntegral();
-  return expression.GetExpressionClass() == ExpressionClass::CONSTANT &&
-         expression.Cast<duck::ConstantExpression>().value.type().IsIntegral();
+// Invalid if only the binder could tell.
+LogicalType WrittenType(const Parsed& expression) {
+  if (expression->GetExpressionClass() == ExpressionClass::CAST)
+    return expression->Cast<duck::CastExpression>().cast_type;
+  if (expression->GetExpressionClass() != ExpressionClass::CONSTANT) return {};
+  return expression->Cast<duck::ConstantExpression>().value.type();
+}
+
+bool IsWholeNumber(const Parsed& expression) { return WrittenType(expression).IsIntegral(); }
+
+// Of a series. A bound whose partner has no written type is left to series.h.
+void CastTimes(duck::vector<Parsed>& arguments) {
+  if (UntypedValue(*arguments[2]) != nullptr) WrapInCast(arguments[2], LogicalType::INTERVAL);
+  for (size_t i = 0; i < 2; ++i) {
+    if (UntypedValue(*arguments[i]) == nullptr) continue;
+    const LogicalType other = WrittenType(arguments[1 - i]);
+    if (other == LogicalType::TIMESTAMP || other == LogicalType::TIMESTAMP_TZ) {
+      WrapInCast(arguments[i], other);
+    } else if (other == LogicalType::DATE || UntypedValue(*arguments[1 - i]) != nullptr) {
+      WrapInCast(arguments[i], LogicalType::TIMESTAMP_TZ);
+    }
+  }
 }
 
 // The binder works these out at once, so no cast of theirs shows in a plan.
@@ -91,10 +110,10 @@ void CastCounts(duck::QueryNode& query) {
             auto& call =
                 table.Cast<duck::TableFunctionRef>().function->Cast<duck::FunctionExpression>();
             if (call.function_name != "generate_series" && call.function_name != "range") return;
-            if (call.children.size() < 3 || IsWholeNumber(*call.children[0])) {
+            if (call.children.size() < 3 || std::ranges::any_of(call.children, IsWholeNumber)) {
               for (Parsed& bound : call.children) cast(bound);
-            } else if (UntypedValue(*call.children[2]) != nullptr) {
-              WrapInCast(call.children[2], LogicalType::INTERVAL);
+            } else {
+              CastTimes(call.children);
             }
           }};
   visitor.Visit(query);
@@ -323,6 +342,16 @@ duck::OptimizerExtension FenceStep() {
   return step;
 }
 
+duck::OptimizerExtension FrameStep() {
+  duck::OptimizerExtension step;
+  step.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
+                                  duck::unique_ptr<duck::LogicalOperator>& plan) {
+    if (QueryState::Of(input.context).dialect.postgres)
+      KeepFramesMoving(input.optimizer.binder, *plan);
+  };
+  return step;
+}
+
 }  // namespace
 
 void RegisterDialect(duck::DatabaseInstance& database) {
@@ -336,7 +365,8 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   RegisterRules(loader);
   RegisterSpans(loader);
   auto& steps = duck::DBConfig::GetConfig(database).optimizer_extensions;
-  steps.insert(steps.begin(), {FenceStep(), PlanStep<MendCasts>(), PlanStep<GuardEstimates>()});
+  steps.insert(steps.begin(),
+               {FenceStep(), PlanStep<MendCasts>(), PlanStep<GuardEstimates>(), FrameStep()});
   steps.push_back(PlanStep<MendDifferences>());
   // The optimizer works out constants, and finds the functions of what it copies again by name.
   steps.push_back(PlanStep<CheckResults>());

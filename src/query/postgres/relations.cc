@@ -29,6 +29,55 @@ std::optional<NameList> Renamed(std::optional<NameList> names, const NameList& a
   return names;
 }
 
+// The second `a` becomes `a_1`, unless another column is called that.
+NameList ToldApart(NameList names) {
+  duck::case_insensitive_set_t taken(names.begin(), names.end());
+  duck::case_insensitive_set_t seen;
+  for (std::string& name : names) {
+    if (seen.insert(name).second) continue;
+    int number = 1;
+    while (!taken.insert(std::format("{}_{}", name, number)).second) ++number;
+    name = std::format("{}_{}", name, number);
+  }
+  return names;
+}
+
+using QueryPtr = duck::unique_ptr<duck::QueryNode>;
+
+QueryPtr Select(Parsed item, duck::unique_ptr<duck::TableRef> from) {
+  auto select = duck::make_uniq<duck::SelectNode>();
+  select->select_list.push_back(std::move(item));
+  select->from_table = std::move(from);
+  return select;
+}
+
+// SELECT (query) FROM from
+QueryPtr Inside(duck::TableRef& from, QueryPtr query) {
+  auto value = duck::make_uniq<duck::SubqueryExpression>();
+  value->subquery_type = duck::SubqueryType::SCALAR;
+  value->subquery = duck::make_uniq<duck::SelectStatement>();
+  value->subquery->node = std::move(query);
+  return Select(std::move(value), from.Copy());
+}
+
+// One column, which is a struct of the table's.
+QueryPtr RowsOf(duck::TableRef& table) {
+  const std::string name = "__row";
+  return Select(
+      duck::make_uniq<duck::ColumnRefExpression>(name),
+      Selected(ListOf(Parsed(duck::make_uniq<duck::StarExpression>())), table.Copy(), name));
+}
+
+QueryPtr With(const duck::CTENode& item, QueryPtr query) {
+  auto around = duck::make_uniq<duck::CTENode>();
+  around->ctename = item.ctename;
+  around->aliases = item.aliases;
+  around->cte_map = item.cte_map.Copy();
+  around->query = item.query->Copy();
+  around->child = std::move(query);
+  return around;
+}
+
 // Whether PostgreSQL compares the two as one type that changes what a value of either means.
 bool HaveCommonType(const LogicalType& one, const LogicalType& other) {
   const auto is_day_or_time = [](const LogicalType& type) {
@@ -123,8 +172,7 @@ const std::optional<OfferedColumns>& Relations::ColumnsOf(duck::TableRef& from,
     return known_[&from] = Join(from.Cast<duck::JoinRef>(), with);
   const Names labels = NamesOf(from, with);
   if (!labels) return known_[&from];
-  NameList names = *labels;
-  duck::QueryResult::DeduplicateColumns(names);
+  const NameList names = ToldApart(*labels);
   // The engine tells twins apart in one way for a subquery, and in another for a WITH item.
   if (names != *labels) from.column_name_alias = names;
   OfferedColumns columns;
@@ -283,35 +331,54 @@ Relations::Names Relations::BoundNames(duck::TableRef& table, const WithItem* wi
 const std::optional<Relations::Bound>& Relations::AskBinder(duck::TableRef& table,
                                                             const WithItem* with) {
   if (const auto found = bound_.find(&table); found != bound_.end()) return found->second;
-  auto all = duck::make_uniq<duck::SelectNode>();
-  all->select_list.push_back(duck::make_uniq<duck::StarExpression>());
-  all->from_table = table.Copy();
-  duck::unique_ptr<duck::QueryNode> query = std::move(all);
-  for (; with != nullptr; with = with->outer) {
-    auto around = duck::make_uniq<duck::CTENode>();
-    around->ctename = with->item.ctename;
-    around->aliases = with->item.aliases;
-    around->cte_map = with->item.cte_map.Copy();
-    around->query = with->item.query->Copy();
-    around->child = std::move(query);
-    query = std::move(around);
+  std::optional<Bound> bound = Bind(table, with, {});
+  if (!bound && !around_[&table].empty()) bound = Bind(table, with, around_[&table]);
+  return bound_[&table] = std::move(bound);
+}
+
+Relations::Bound Relations::FieldsOf(const LogicalType& row) {
+  Bound fields;
+  for (const auto& [name, type] : duck::StructType::GetChildTypes(row)) {
+    fields.names.push_back(name);
+    fields.types.push_back(type);
   }
+  return fields;
+}
+
+std::optional<Relations::Bound> Relations::Bind(duck::TableRef& table, const WithItem* with,
+                                                const std::vector<OuterTables>& around) {
+  const bool is_stored = table.type == TableReferenceType::BASE_TABLE && with == nullptr;
+  QueryPtr query = around.empty() ? Select(duck::make_uniq<duck::StarExpression>(), table.Copy())
+                                  : RowsOf(table);
+  for (const OuterTables& outer : around) {
+    for (; with != nullptr && &with->item != outer.innermost_with; with = with->outer)
+      query = With(with->item, std::move(query));
+    query = Inside(*outer.from, std::move(query));
+  }
+  for (; with != nullptr; with = with->outer) query = With(with->item, std::move(query));
   SimplifyUntypedAny(*query);
   Rewrite(*query, sql_);
   std::optional<Bound> bound;
   context_.RunFunctionInTransaction([&] {
     try {
       const duck::BoundStatement all_columns = duck::Binder::CreateBinder(context_)->Bind(*query);
-      bound = {all_columns.names, all_columns.types};
+      bound = around.empty() ? Bound{all_columns.names, all_columns.types}
+                             : FieldsOf(all_columns.types[0]);
     } catch (const duck::Exception& error) {
+      // The queries around it are bound without their groups.
+      const std::string message = duck::ErrorData(error).RawMessage();
+      if (!around.empty() && message.find("must appear in the GROUP BY") != message.npos) {
+        throw duck::NotImplementedException(
+            "%s\nIf it is a key of an outer query, join with ON and not USING", message);
+      }
       // Any but a stored table may only lack the query around it, or its parameters' types.
       const duck::ExceptionType kind = duck::ErrorData(error).Type();
       if ((kind != duck::ExceptionType::BINDER && kind != duck::ExceptionType::NOT_IMPLEMENTED) ||
-          (table.type == TableReferenceType::BASE_TABLE && query->type != QueryNodeType::CTE_NODE))
+          is_stored)
         throw;
     }
   });
-  return bound_[&table] = std::move(bound);
+  return bound;
 }
 
 }  // namespace lacuna::query::postgres

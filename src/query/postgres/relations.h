@@ -32,6 +32,12 @@ struct OfferedColumn {
 };
 using OfferedColumns = std::vector<OfferedColumn>;
 
+// A FROM clause of a query around a table, whose columns that table may read.
+struct OuterTables {
+  duck::TableRef* from;
+  const duck::CTENode* innermost_with;  // that it sees, or null
+};
+
 // The name by which a query knows a table that is no join. It may be empty.
 std::string NameInQuery(duck::TableRef& table);
 // The tables that `from` joins, from left to right.
@@ -47,7 +53,12 @@ class Relations {
  public:
   Relations(duck::ClientContext& context, std::string_view sql) : context_(context), sql_(sql) {}
 
-  // Empty if only the binder could tell, and it would need the query around them.
+  // `around` starts with the innermost.
+  void NoteAround(const duck::TableRef& table, std::vector<OuterTables> around) {
+    around_[&table] = std::move(around);
+  }
+
+  // Empty if only the binder could tell, and it can't yet.
   const std::optional<OfferedColumns>& ColumnsOf(duck::TableRef& from, const WithItem* with);
 
   // The name by which the engine knows a table that is no join. It gives it one if need be.
@@ -70,12 +81,16 @@ class Relations {
     duck::vector<duck::LogicalType> types;
   };
   const std::optional<Bound>& AskBinder(duck::TableRef& table, const WithItem* with);
+  static Bound FieldsOf(const duck::LogicalType& row);
+  std::optional<Bound> Bind(duck::TableRef& table, const WithItem* with,
+                            const std::vector<OuterTables>& around);
   Names BoundNames(duck::TableRef& table, const WithItem* with);
 
   duck::ClientContext& context_;
   const std::string_view sql_;
   std::map<const duck::TableRef*, std::optional<OfferedColumns>> known_;
   std::map<const duck::TableRef*, std::optional<Bound>> bound_;
+  std::map<const duck::TableRef*, std::vector<OuterTables>> around_;
   std::set<std::string> functions_named_;
   int names_given_ = 0;
 };

@@ -224,8 +224,7 @@ class Rewriter {
       throw duck::NotImplementedException("query() would read Lacuna's SQL; write a subquery");
     if (call.function_name == "unnest" && call.children.size() == 1)
       ApplyRule("as flat", call.children[0]);
-    if (call.function_name != "generate_series") return;
-    for (Parsed& bound : call.children) ApplyRule("as instant", bound);
+    if (call.function_name == "generate_series") TypeBounds(call);
   }
 
   // Sees each expression as the parser made it.

@@ -88,6 +88,21 @@ bool MayBeAbsent(duck::TableRef& from, const duck::TableRef& table) {
          MayBeAbsent(is_left ? *join.left : *join.right, table);
 }
 
+std::vector<OuterTables> TablesOf(const Scope* scope) {
+  std::vector<OuterTables> tables;
+  for (; scope != nullptr; scope = scope->outer) {
+    if (scope->from.type == TableReferenceType::EMPTY_FROM) continue;
+    tables.push_back({&scope->from, scope->with != nullptr ? &scope->with->item : nullptr});
+  }
+  return tables;
+}
+
+// Whether the engine could have made it up for the second column of a name.
+bool EndsInNumber(std::string_view name) {
+  const size_t mark = name.find_last_not_of("0123456789");
+  return mark != name.npos && mark + 1 < name.size() && name[mark] == '_';
+}
+
 class Resolver {
  public:
   Resolver(duck::ClientContext& context, const std::string& sql)
@@ -97,8 +112,11 @@ class Resolver {
     if (query.type == QueryNodeType::SELECT_NODE) {
       Select(query.Cast<duck::SelectNode>(), outer, with);
     } else if (query.type == QueryNodeType::SET_OPERATION_NODE) {
-      Query(*query.Cast<duck::SetOperationNode>().left, outer, with);
-      Query(*query.Cast<duck::SetOperationNode>().right, outer, with);
+      auto& both = query.Cast<duck::SetOperationNode>();
+      for (duck::QueryNode* side : {both.left.get(), both.right.get()}) {
+        Query(*side, outer, with);
+        if (both.setop_type == duck::SetOperationType::UNION_BY_NAME) NameTwinsApart(*side);
+      }
     } else if (query.type == QueryNodeType::RECURSIVE_CTE_NODE) {
       Query(*query.Cast<duck::RecursiveCTENode>().left, outer, with);
       Query(*query.Cast<duck::RecursiveCTENode>().right, outer, with);
@@ -112,6 +130,18 @@ class Resolver {
   }
 
  private:
+  // UNION BY NAME is Lacuna's own, and needs the names that a star has there.
+  void NameTwinsApart(duck::QueryNode& query) {
+    if (query.type == QueryNodeType::SET_OPERATION_NODE)
+      NameTwinsApart(*query.Cast<duck::SetOperationNode>().left);
+    if (query.type == QueryNodeType::CTE_NODE) NameTwinsApart(*query.Cast<duck::CTENode>().child);
+    if (query.type != QueryNodeType::SELECT_NODE) return;
+    for (const Parsed& item : query.Cast<duck::SelectNode>().select_list) {
+      if (const auto twin = twins_.find(item.get()); twin != twins_.end())
+        item->SetAlias(twin->second);
+    }
+  }
+
   void Select(duck::SelectNode& select, const Scope* outer, const WithItem* with) {
     From(*select.from_table, outer, with);
     const Scope scope{outer, with, *select.from_table, &select};
@@ -145,12 +175,14 @@ class Resolver {
   }
 
   void From(duck::TableRef& from, const Scope* outer, const WithItem* with) {
+    relations_.NoteAround(from, TablesOf(outer));
     if (from.type == TableReferenceType::JOIN) {
       auto& join = from.Cast<duck::JoinRef>();
       From(*join.left, outer, with);
       const Scope left{outer, with, *join.left, nullptr,
                        join.right->type != TableReferenceType::TABLE_FUNCTION};
       From(*join.right, &left, with);
+      if (Merges(join)) CheckTwins(join, with);
       if (join.condition) Expression(join.condition, {outer, with, join});
     } else if (from.type == TableReferenceType::SUBQUERY) {
       Query(*from.Cast<duck::SubqueryRef>().subquery->node, outer, with);
@@ -189,6 +221,23 @@ class Resolver {
     return columns && std::ranges::any_of(*columns, is_renamed);
   }
 
+  // Looking up a table's columns tells its twins apart, but the engine would join on a new name.
+  void CheckTwins(duck::JoinRef& join, const WithItem* with) {
+    if (join.ref_type != duck::JoinRefType::NATURAL &&
+        std::ranges::none_of(join.using_columns, EndsInNumber)) {
+      return;
+    }
+    if (!RepeatsNames(*join.left, with) && !RepeatsNames(*join.right, with)) return;
+    const OfferedColumns& right = MustKnow(*join.right, with);
+    for (const OfferedColumn& one : MustKnow(*join.left, with)) {
+      const OfferedColumn* other = FindColumn(right, one.name);
+      if (other == nullptr || (one.name == one.label && other->name == other->label)) continue;
+      throw duck::NotImplementedException(
+          "a side of this join has two columns named \"%s\"; rename one, or write ON",
+          one.name == one.label ? other->label : one.label);
+    }
+  }
+
   // A table that reads the query around it may have unknown columns, and then keeps a star.
   void AddColumns(duck::TableRef& from, const WithItem* with, duck::vector<Parsed>& items) {
     const bool is_known = relations_.ColumnsOf(from, with).has_value();
@@ -202,6 +251,7 @@ class Resolver {
       for (const OfferedColumn& column : MustKnow(from, with)) {
         items.push_back(relations_.ReferenceTo(column));
         if (items.back()->GetName() != column.label) items.back()->SetAlias(column.label);
+        if (column.name != column.label) twins_[items.back().get()] = column.name;
       }
     }
   }
@@ -232,6 +282,13 @@ class Resolver {
     if (const duck::ColumnRefExpression* name = AsBareName(*place)) {
       if (Parsed other = InPlaceOfName(*name, scope)) Replace(place, std::move(other));
       return;
+    }
+    if (type == ExpressionType::COLUMN_REF) {
+      const auto& name = place->Cast<duck::ColumnRefExpression>();
+      // Looking up a table's columns tells its twins apart.
+      const Row row = FindRow(name.GetTableName(), name.GetQueryLocation(), scope);
+      if (row.table != nullptr && EndsInNumber(name.GetColumnName()))
+        RepeatsNames(*row.table, row.scope->with);
     }
     if (type == ExpressionType::OPERATOR_IS_NULL || type == ExpressionType::OPERATOR_IS_NOT_NULL) {
       // It asks about each field, whether or not the row is absent.
@@ -292,6 +349,23 @@ class Resolver {
     return nullptr;
   }
 
+  // The column that has this name, if the engine has given it to a twin too.
+  const OfferedColumn* BesideTwin(const std::string& name,
+                                  const std::vector<const Scope*>& levels) {
+    const auto repeats = [&](const Scope* level) { return RepeatsNames(level->from, level->with); };
+    if (!EndsInNumber(name) || std::ranges::count_if(levels, repeats) == 0) return nullptr;
+    const auto is_it = [&](const OfferedColumn& column) {
+      return column.name == column.label && StringUtil::CIEquals(column.name, name);
+    };
+    for (const Scope* level : levels) {
+      const auto& columns = relations_.ColumnsOf(level->from, level->with);
+      if (!columns || std::ranges::count_if(*columns, is_it) > 1) break;
+      if (const auto own = std::ranges::find_if(*columns, is_it); own != columns->end())
+        return &*own;
+    }
+    return nullptr;
+  }
+
   // Null if the engine would take it as PostgreSQL does, which tries the columns of every level
   // before any table, and never an alias.
   Parsed InPlaceOfName(const duck::ColumnRefExpression& reference, const Scope& scope) {
@@ -299,6 +373,7 @@ class Resolver {
     const std::vector<const Scope*> levels = InSight(scope, reference.GetQueryLocation());
     if (const OfferedColumn* merged = WidenedByJoin(name, levels))
       return relations_.ReferenceTo(*merged);
+    if (const OfferedColumn* own = BesideTwin(name, levels)) return relations_.ReferenceTo(*own);
     const auto hides = [&](const Scope* level) {
       return HasAlias(*level, name) || FindTable(level->from, name) != nullptr;
     };
@@ -386,6 +461,8 @@ class Resolver {
 
   // For a table, the name of a further column that is true wherever it has a row.
   std::map<const duck::TableRef*, std::string> marks_;
+  // The engine's names for the items that stand for a star's second column of a name.
+  std::map<const duck::ParsedExpression*, std::string> twins_;
   Relations relations_;
   Tokens tokens_;
   duck::EmptyTableRef nothing_;

@@ -37,6 +37,17 @@ void RefuseRowsUnderDistinctOn(duck::SelectNode& select) {
   }
 }
 
+void TypeBounds(duck::FunctionExpression& series) {
+  duck::vector<Parsed>& arguments = series.children;
+  for (Parsed& argument : arguments) {
+    if (UntypedValue(*argument) == nullptr) ApplyRule("as instant", argument);
+  }
+  for (size_t i = 0; i < 2 && arguments.size() >= 2; ++i) {
+    if (UntypedValue(*arguments[i]) == nullptr) continue;
+    arguments[i] = RuleCall("as type", ListOf(std::move(arguments[i]), arguments[1 - i]->Copy()));
+  }
+}
+
 Parsed AsWideAsBounds(Parsed value, const duck::FunctionExpression& series) {
   duck::vector<Parsed> arguments = ListOf(std::move(value));
   for (const Parsed& bound : series.children) arguments.push_back(bound->Copy());

@@ -8,6 +8,9 @@ namespace lacuna::query::postgres {
 
 void RefuseRowsUnderDistinctOn(duck::SelectNode& select);
 
+// For a call of generate_series in FROM. A bound that is untyped text gets the other one's type.
+void TypeBounds(duck::FunctionExpression& series);
+
 // `value` is of that call of generate_series. It gets the type that the call's bounds have.
 Parsed AsWideAsBounds(Parsed value, const duck::FunctionExpression& series);
 // The same for each such call in a FROM clause.
