@@ -1,4 +1,4 @@
-"""A rename and a chosen type outlast versions whose files all lack the column."""
+"""What a column was given outlasts versions that lack it, or that have it in another type."""
 
 import pytest
 from publishing import columns, listing, values, write
@@ -69,3 +69,14 @@ def test_a_sort_key_waits_for_its_column(cluster, replace, tmp_path):
     cluster.publish("t", write(tmp_path / "4.parquet", x=[4]))
     cluster.publish("t", write(tmp_path / "5.parquet", x=[6, 5], a=[2, 1]))
     assert cluster.host.rows("SELECT x FROM t") == [[3], [4], [5], [6]]
+
+
+@pytest.mark.parametrize(("third", "flags"), [("x", []), ("2", ["--partition-type=p=VARCHAR"])])
+def test_an_empty_folder_value_is_text_once_its_column_is(cluster, tmp_path, third, flags):
+    for x, value in enumerate(["", "NULL", "1"]):
+        write(tmp_path / f"lake/p={value}/a.parquet", x=[x])
+    cluster.publish("t", tmp_path / "lake")
+    write(tmp_path / f"lake/p={third}/a.parquet", x=[3])
+    cluster.publish("t", tmp_path / "lake", *flags)
+    assert cluster.host.rows("SELECT p FROM t ORDER BY x") == [[""], [None], ["1"], [third]]
+    assert cluster.host.rows("SELECT x FROM t WHERE p = ''") == [[0]]

@@ -3,6 +3,7 @@
 import shutil
 
 from host_support import numbers, publish
+from publishing import write
 
 from harness.program import run, wait_until
 from harness.tier import blob_paths, metric
@@ -60,3 +61,10 @@ def test_a_host_that_is_in_use_gets_the_grants_of_its_new_certificate(cluster):
     assert host.run("query", "FROM u", check=False).returncode == 1
     install("t,u")
     wait_until(lambda: host.run("query", "FROM u", check=False).returncode == 0, "the grant", 20)
+
+
+def test_a_command_that_hears_of_a_revocation_stays_quiet(make_cluster, tmp_path):
+    cluster = make_cluster(origins=4)
+    shut_out(cluster, cluster.origins[0])
+    done = cluster.run("publish", "t", write(tmp_path / "a.parquet", x=[1]))
+    assert "revocations" not in done.stderr

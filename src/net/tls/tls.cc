@@ -132,7 +132,9 @@ class TlsContext::Impl {
   Status Learn(std::string_view pem) {
     const MutexLock lock(mutex_);
     LACUNA_ASSIGN(const bool news, revocations_.Add(pem, credentials_.authorities, "the list"));
-    if (news) spdlog::info("learned of revocations: now {}", revocations_.serials().size());
+    // A command remembers nothing, so to it every list is news.
+    if (news && !remembered_file_.empty())
+      spdlog::info("learned of revocations: now {}", revocations_.serials().size());
     SaveLocked();
     return {};
   }

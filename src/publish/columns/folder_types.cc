@@ -27,6 +27,19 @@ bool SomeFileStores(std::span<const FileEntry> files, const Column& column) {
   });
 }
 
+// An empty value is stored as null while its column is no text, so only the file's name still has
+// it.
+format::PartitionValue AsWritten(const FileEntry& file, const Column& column,
+                                 format::PartitionValue value) {
+  if (value.text || column.type == "VARCHAR") return value;
+  const auto named = PartitionOf(file.name);
+  const auto is_empty = [&](const format::PartitionValue& folder) {
+    return folder.text == "" && column.IsStoredAs(folder.column, file.written_at);
+  };
+  if (named.ok() && std::ranges::any_of(*named, is_empty)) value.text = "";
+  return value;
+}
+
 Status Retype(format::Root& root, Column& column, const std::string& type,
               std::span<FileEntry> files) {
   const uint32_t id = root.next_column_id++;
@@ -35,7 +48,7 @@ Status Retype(format::Root& root, Column& column, const std::string& type,
     std::erase_if(bounds, [&](const auto& known) { return known.first == column.id; });
     bounds.emplace_back(id, format::Bounds::AllNull());
     if (const format::PartitionValue* value = file.PartitionValueOf(column)) {
-      auto typed = ReadPartitionValue(*value, type);
+      auto typed = ReadPartitionValue(AsWritten(file, column, *value), type);
       if (!typed.ok()) return WithContext(file.name, typed.error());
       bounds.back().second = std::move(typed->bounds);
       file.partition[static_cast<size_t>(value - file.partition.data())] = std::move(typed->value);

@@ -1,0 +1,11 @@
+# The folder `p=` stayed null after its column had become text
+
+**Found.** An independent tester (a model), who compared a synced table with a new one of the same folder.
+
+**Cause.** An empty value is null in a column of numbers, and is stored so. When the column became text, that null was
+read again, and not the folder.
+
+**Fix.** The change of type takes the empty text from the file's name. A folder above the name, or a column that 0.2.0 made
+text, keeps its null: publish those files again.
+
+**Test.** `test_an_empty_folder_value_is_text_once_its_column_is` in tests/e2e/test_column_choices.py.
