@@ -27,5 +27,22 @@ TEST(NamesWithPrefix, FindsExactlyTheRangeAcrossPages) {
   }
 }
 
+TEST(PrefixesInUse, FindsTheFirstNameOfAnyPage) {
+  TreeEdit edit;
+  std::vector<std::string> asked = {"!", "z"};
+  std::set<std::string> used;
+  for (int i = 0; i < 40'000; ++i) {
+    asked.push_back(std::format("{}/", i));
+    if (i % 2 == 1) continue;
+    edit.append.push_back({.name = asked.back() + "file"});
+    used.insert(asked.back());
+  }
+  MemoryPages pages;
+  const EditedTree edited = *EditTree({}, {}, edit, pages);
+  pages.Add(edited.pages);
+  EXPECT_EQ(*PrefixesInUse(edited.tree, pages, asked), std::vector(used.begin(), used.end()));
+  EXPECT_TRUE(PrefixesInUse({}, pages, asked)->empty());
+}
+
 }  // namespace
 }  // namespace lacuna::format
