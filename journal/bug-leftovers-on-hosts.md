@@ -5,8 +5,8 @@
 **Cause.** The list of files that were fetched ahead of their commit was only in memory. And a host asked whether a table
 was dropped only while it had some file of it, though results outlast their chunks.
 
-**Fix.** The list is saved in `spread`, with the root that lacked those files. After a restart the host compares that root
-with the head, and erases what no version since has added. It asks about every table of which it has a root.
+**Fix.** The list [is saved](bug-spread-list-after-its-files.md) in `spread`. After a restart the host erases those of its
+files that the head lacks. It asks about every table of which it has a root.
 
 **Tests.** The last two in tests/e2e/test_spreading.py, and `test_a_drop_erases_the_results_of_a_table_whose_chunks_had_gone`
 in tests/e2e/test_reuse_kept.py. The first had been expected to fail, but went on to commit the very bytes that it

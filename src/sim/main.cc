@@ -59,19 +59,20 @@ bool Run(const std::string& name, std::unique_ptr<Workload> (*make)(), const Set
 int Main(int argc, char** argv) {
   Settings settings;
   std::string only;
-  CLI::App app("Cuts the power at every write and sync of a mirror, an origin and a chain");
+  CLI::App app("Cuts the power at every write and sync of a host, an origin and a chain");
   app.option_defaults()->always_capture_default();
   app.add_option("--first-seed", settings.first_seed, "The seed of the first trial");
   app.add_option("--seeds", settings.seeds, "How many trials to run on each workload");
   app.add_option("--threads", settings.threads, "How many trials to run at once");
   app.add_option("--only", only, "One workload")
-      ->check(CLI::IsMember({"mirror", "origin", "chain"}));
+      ->check(CLI::IsMember({"mirror", "records", "origin", "chain"}));
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
   // SQLite's count of its memory is one lock for all threads.
   sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
   bool passed = true;
   for (const auto& [name, make] : {std::pair{"mirror", &MakeMirrorWorkload},
+                                   {"records", &MakeRecordsWorkload},
                                    {"origin", &MakeOriginWorkload},
                                    {"chain", &MakeChainWorkload}}) {
     if (only.empty() || only == name) passed = Run(name, make, settings) && passed;

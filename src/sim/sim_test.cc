@@ -347,6 +347,11 @@ TEST(PowerCutTest, AColumnThatCouldNotBeSavedIsKeptForTheNextFlush) {
   EXPECT_OK(RunTrial(*MakeMirrorWorkload(), 92041));
 }
 
+TEST(PowerCutTest, AHostsRecordsKeepTheirPromises) {
+  RunSeeds(MakeRecordsWorkload, 16,
+           {{"listed spread"}, {"erasure"}, {"acceptance"}, {"tag"}, {"pin of a tag"}});
+}
+
 TEST(PowerCutTest, OriginKeepsItsPromises) {
   RunSeeds(MakeOriginWorkload, 8,
            {{"open"},

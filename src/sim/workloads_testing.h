@@ -8,6 +8,8 @@ namespace lacuna::sim {
 
 // A host's mirror and version floor.
 std::unique_ptr<Workload> MakeMirrorWorkload();
+// A host's list of spread files, its acceptances of histories, and its pins' tags.
+std::unique_ptr<Workload> MakeRecordsWorkload();
 // A lone origin's blob store and catalog.
 std::unique_ptr<Workload> MakeOriginWorkload();
 // Three origins that pass a file on.

@@ -53,11 +53,11 @@ class ThreadedFollower final : public Follower {
                    Notices& notices, FollowerOptions options, std::vector<Statement> statements)
       : file_system_(file_system),
         options_(std::move(options)),
-        means_{mirror, filler, notices, options_, stop_.get_token(), [this] { Wake(); }},
+        spread_list_(file_system, options_.habits_file.parent_path() / "spread", mirror),
+        means_{
+            mirror, spread_list_, filler, notices, options_, stop_.get_token(), [this] { Wake(); }},
         statements_(std::move(statements)),
-        habit_file_(file_system, options_.habits_file, "habits will be learnt again"),
-        spread_file_(file_system, options_.habits_file.parent_path() / "spread",
-                     "a failed publish's files may stay until they are evicted") {}
+        habit_file_(file_system, options_.habits_file) {}
   ThreadedFollower(const ThreadedFollower&) = delete;
   ThreadedFollower& operator=(const ThreadedFollower&) = delete;
   ~ThreadedFollower() override { Stop(); }
@@ -227,7 +227,9 @@ class ThreadedFollower final : public Follower {
       std::erase_if(tables_, [&](const auto& entry) {
         return entry.second.interest_ends < Clock::now() && !IsStated(entry.first);
       });
-      SaveUncommitted();
+      if (const Status saved = spread_list_.Save(); !saved.ok()) {
+        spdlog::info("can't save the list of spread files: {}", saved.error().message);
+      }
       PublishReports();
       if (Clock::now() >= save_at) {
         SaveHabits();
@@ -263,31 +265,22 @@ class ThreadedFollower final : public Follower {
     habit_file_.Save(std::move(habits));
   }
 
-  void SaveUncommitted() {
-    SavedHabits files;
-    for (const auto& [name, table] : tables_) {
-      if (auto saved = table.follower.SaveUncommitted()) files[name] = *std::move(saved);
-    }
-    spread_file_.Save(std::move(files));
-  }
-
   // Even with no habit, what is hot is on the disk, and a rewrite may come tonight.
   void ResumeAfterRestart() {
     const SavedHabits habits = habit_file_.Load();
-    const SavedHabits spread = spread_file_.Load();
     for (const mirror::Head& floor : means_.mirror.floor().List()) {
       const std::chrono::microseconds age(WallMicros() - floor.released_unix_us);
       const RootPtr root = means_.mirror.GetRoot(floor.token.table, floor.token.root);
       if (!root || age > kInterest) continue;
       if (const auto saved = habits.find(root->table); saved != habits.end()) {
         const RootPtr reached = means_.mirror.GetRoot(root->table, saved->second.root);
-        if (reached && !TableOf(reached).follower.RestoreHabits(saved->second.bytes, After(-age))) {
+        if (reached &&
+            !TableOf(reached).follower.RestoreHabits(saved->second.predictor, After(-age))) {
           tables_.erase(root->table);
         }
       }
       Table& table = TableOf(root);
       table.fills = 1;
-      if (spread.contains(root->table)) table.follower.RestoreUncommitted(spread.at(root->table));
       means_.notices.Follow(root->table, After(kInterest - age));
     }
   }
@@ -394,6 +387,7 @@ class ThreadedFollower final : public Follower {
   FileSystem& file_system_;
   const FollowerOptions options_;
   std::stop_source stop_;
+  mirror::SpreadList spread_list_;  // Only for the follower's thread.
   const Means means_;
 
   Mutex change_mutex_;  // held while the statements are saved
@@ -414,7 +408,6 @@ class ThreadedFollower final : public Follower {
   std::vector<format::FileChunks> stated_fetches_;  // since a run last ended
   std::vector<Statement> running_;
   HabitFile habit_file_;
-  HabitFile spread_file_;
   std::jthread thread_;
 };
 

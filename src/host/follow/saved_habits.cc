@@ -7,7 +7,7 @@
 namespace lacuna::host::follow {
 namespace {
 
-// After it come the XXH3 of the rest, and each table's name, root and bytes.
+// After it come the XXH3 of the rest, and each table's name, root and predictor.
 constexpr std::string_view kTag = "LHB1";
 
 }  // namespace
@@ -25,7 +25,8 @@ SavedHabits HabitFile::Load() {
     habits[table] = {in.Hash(), std::string(in.String())};
   }
   if (in.ok()) return written_ = habits;
-  spdlog::warn("{} is damaged or of another release, so {}", path_.string(), loss_);
+  spdlog::warn("{} is damaged or of another release, so habits will be learnt again",
+               path_.string());
   return {};
 }
 
@@ -35,14 +36,14 @@ void HabitFile::Save(SavedHabits habits) {
   for (const auto& [table, saved] : habits) {
     body.String(table);
     body.Hash(saved.root);
-    body.String(saved.bytes);
+    body.String(saved.predictor);
   }
   ByteWriter out;
   out.Raw(kTag);
   out.U64(FastHash(body.view()));
   out.Raw(body.view());
   if (const Status status = file_system_.WriteFile(path_, out.view()); !status.ok()) {
-    spdlog::info("can't save {}: {}", path_.string(), status.error().message);
+    spdlog::info("can't save habits: {}", status.error().message);
     return;
   }
   written_ = std::move(habits);

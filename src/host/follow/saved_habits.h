@@ -1,4 +1,4 @@
-// The files in which what a follower knows of each table outlasts a restart.
+// The file in which what a host has learnt outlasts a restart.
 #pragma once
 
 #include <map>
@@ -11,19 +11,18 @@
 namespace lacuna::host::follow {
 
 struct SavedTable {
-  Digest root;        // of the version that it had reached
-  std::string bytes;  // as Predictor::Save writes them, or else the ids of files
+  Digest root;            // of the version that the predictor had reached
+  std::string predictor;  // as Predictor::Save writes it
 
   bool operator==(const SavedTable&) const = default;
 };
 using SavedHabits = std::map<std::string, SavedTable>;
 
-// No answer rests on it, so a failure is only logged. Not thread-safe.
+// Habits can be learnt again, so a failure is only logged. Not thread-safe.
 class HabitFile {
  public:
-  // `loss` says what follows if it can't be read.
-  HabitFile(FileSystem& file_system, Path path, const char* loss)
-      : file_system_(file_system), path_(std::move(path)), loss_(loss) {}
+  HabitFile(FileSystem& file_system, Path path)
+      : file_system_(file_system), path_(std::move(path)) {}
 
   SavedHabits Load();
   // Writes nothing if the file has these already.
@@ -32,7 +31,6 @@ class HabitFile {
  private:
   FileSystem& file_system_;
   const Path path_;
-  const char* const loss_;
   SavedHabits written_;
 };
 

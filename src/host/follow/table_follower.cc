@@ -6,9 +6,9 @@
 #include <set>
 #include <utility>
 
-#include "base/bytes.h"
 #include "format/excerpt.h"
 #include "format/new_table.h"
+#include "format/tree/tree.h"
 #include "net/notice_wire.h"
 
 namespace lacuna::host::follow {
@@ -86,7 +86,8 @@ TableFollower::TableFollower(const Means& means, const RootPtr& root)
     : means_(means),
       table_(root->table),
       learned_(StartPredictor(means.mirror, Predictor::Trust::kLearned, root)),
-      heard_number_(root->number) {}
+      heard_number_(root->number),
+      inherited_(means.spread_list.Of(table_)) {}
 
 void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> reads,
                             Predictor::Trust trust) {
@@ -109,28 +110,17 @@ bool TableFollower::RestoreHabits(std::string_view saved, Deadline visited_at) {
   return learned_.Restore(saved, pages, visited_at);
 }
 
-std::optional<SavedTable> TableFollower::SaveUncommitted() const {
-  ByteWriter files;
-  for (const Digest& file : inherited_) files.Hash(file);
-  for (const Digest& file : uncommitted_) files.Hash(file);
-  if (files.view().empty()) return std::nullopt;
-  const format::Root& since = inherited_.empty() ? root() : *inherited_at_;
-  return SavedTable{since.token().root, std::string(files.view())};
-}
-
-void TableFollower::RestoreUncommitted(const SavedTable& saved) {
-  inherited_at_ = means_.mirror.GetRoot(table_, saved.root);
-  if (!inherited_at_) return;
-  for (ByteReader in(saved.bytes); !in.rest().empty();) inherited_.insert(in.Hash());
-}
-
 // Call it once an origin has been heard, and lists no spread that may have them.
 Status TableFollower::TakeOverInherited() {
   std::set<Digest> files = std::exchange(inherited_, {});
-  if (root().number < std::max(heard_number_, inherited_at_->number)) return {};
+  if (root().number < heard_number_) return {};
   FetchedPages pages(means_, table_);
-  LACUNA_ASSIGN(const TreeDiff diff, DiffTrees(inherited_at_->tree, root().tree, pages));
-  for (const format::FileEntry& file : diff.added) files.erase(file.id);
+  // The filter sees every file, so none needs to be copied into the result.
+  LACUNA_TRY(format::ListFiles(root().tree, pages, [&](const format::TreeNode& node) {
+    if (node.file() == nullptr) return true;
+    if (files.erase(node.file()->id) > 0) means_.spread_list.Committed(table_, node.file()->id);
+    return false;
+  }));
   uncommitted_.merge(files);
   return {};
 }
@@ -190,7 +180,9 @@ Status TableFollower::Advance(const RootPtr& root) {
   // What was spread is now alive, and what a rewrite has removed is no longer wanted.
   for (const format::FileEntry& file : diff->added) {
     means_.mirror.Revive(table_, file.id);
+    means_.spread_list.Committed(table_, file.id);
     uncommitted_.erase(file.id);
+    inherited_.erase(file.id);
   }
   std::set<Digest> removed;
   for (const format::FileEntry& file : diff->removed) {
@@ -315,9 +307,7 @@ void TableFollower::EraseAbandoned() {
     uncommitted_.erase(file);
     usefulness_.Forget(file);
   }
-  Log("erasing an abandoned publish",
-      means_.mirror.Evict({.table = table_, .files = std::move(abandoned), .spared = &asked})
-          .status());
+  Log("erasing an abandoned publish", means_.spread_list.Erase(table_, abandoned, asked));
 }
 
 Status TableFollower::FetchStaged(const net::SpreadNews& news, Spread& spread) {
@@ -340,10 +330,13 @@ Status TableFollower::FetchStaged(const net::SpreadNews& news, Spread& spread) {
   if ((!follows && spread.hot->empty()) || spread.fetched_bytes > BytesMax()) return {};
 
   std::set<Digest> news_to_it;
+  std::vector<Digest> ids;
   for (const format::FileEntry& entry : entries) {
     if (spread.files.insert(entry.id).second) news_to_it.insert(entry.id);
-    if (!means_.mirror.GetExcerpt(table_, entry.id, {})) uncommitted_.insert(entry.id);
+    ids.push_back(entry.id);
   }
+  LACUNA_ASSIGN(std::set<Digest> lacking, means_.spread_list.Expect(table_, ids));
+  uncommitted_.merge(lacking);
   LACUNA_ASSIGN(std::vector<NewFile> files,
                 WithFooters(std::move(entries), {learned, stated, spread.hot->columns()}));
   std::vector<format::FileChunks> needs;

@@ -19,15 +19,16 @@
 #include "host/follow/hot_rows.h"
 #include "host/follow/notices.h"
 #include "host/follow/predictor.h"
-#include "host/follow/saved_habits.h"
 #include "host/follow/usefulness.h"
 #include "mirror/mirror.h"
+#include "mirror/spread_list.h"
 
 namespace lacuna::host::follow {
 
 // What all tables share.
 struct Means {
   mirror::Mirror& mirror;
+  mirror::SpreadList& spread_list;
   fill::Filler& filler;  // one that fetches ahead
   Notices& notices;
   const FollowerOptions& options;
@@ -51,10 +52,6 @@ class TableFollower {
   // What it has learnt from queries, as for Predictor::Save and Predictor::Restore.
   std::string SaveHabits() const { return learned_.Save(); }
   bool RestoreHabits(std::string_view saved, Deadline visited_at);
-  // The files that it has fetched and has yet to see committed, and the root as of which that is
-  // so. Empty if there are none.
-  std::optional<SavedTable> SaveUncommitted() const;
-  void RestoreUncommitted(const SavedTable& saved);
 
   // Does the most urgent piece of work. Returns when there will be more, short of news.
   Deadline Step();
@@ -108,9 +105,8 @@ class TableFollower {
   std::deque<Predictor::Publish> publishes_;
   std::map<std::string, Spread> spreads_;
   std::set<Digest> uncommitted_;  // files that the mirror has only because they were spread
-  // The same from before a restart. They may have been committed since `inherited_at_`.
+  // The same from before a restart. They may have been committed since.
   std::set<Digest> inherited_;
-  RootPtr inherited_at_;
   std::deque<format::FileChunks> to_rewarm_;
   Deadline rewarm_at_;
 };
