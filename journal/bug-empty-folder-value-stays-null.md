@@ -8,4 +8,7 @@ read again, and not the folder.
 **Fix.** The change of type takes the empty text from the file's name. A folder above the name, or a column that 0.2.0 made
 text, keeps its null: publish those files again.
 
+Its test showed a second bug, which [telling null from empty text](bug-null-and-empty-folders.md) had made: such a folder could not be
+published twice, as its empty value contradicted the stored null. A file is now compared as it would be stored.
+
 **Test.** `test_an_empty_folder_value_is_text_once_its_column_is` in tests/e2e/test_column_choices.py.

@@ -23,10 +23,24 @@ constexpr size_t kDoublesNamedMax = 5;
 
 Published PublishedAs(const StagedFile& file) { return {file.entry.name, file.published_id()}; }
 
-bool SameFile(const StagedFile& file, const NamedFile& named, PlaceComparer& places) {
+// `root` has an empty value as null in a column that is no text.
+Place PlaceAsStored(const StagedFile& file, const format::Root& root) {
+  std::vector<format::PartitionValue> values = file.entry.partition;
+  for (format::PartitionValue& value : values) {
+    const auto is_no_text = [&](const format::Column& column) {
+      return column.IsStoredAs(value.column, root.number) && column.type != "VARCHAR" &&
+             column.type != "BLOB";
+    };
+    if (value.text == "" && std::ranges::any_of(root.columns, is_no_text)) value.text.reset();
+  }
+  return Place::Of(values);
+}
+
+bool SameFile(const StagedFile& file, const NamedFile& named, const format::Root& root,
+              PlaceComparer& places) {
   // An earlier release knows an export of a re-encoded file by its own id.
   return (named.id == PublishedAs(file).id || named.id == file.entry.id) &&
-         !places.Contradicts(Place::Of(file.entry.partition), Place::Of(named.entry.partition));
+         !places.Contradicts(PlaceAsStored(file, root), Place::Of(named.entry.partition));
 }
 
 bool IsOneFile(const StagedFile& a, const StagedFile& b) {
@@ -525,7 +539,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
   for (size_t i = 0; i < names.size(); ++i) {
     std::optional<NamedFile>& named = found[i];
     if (named && (leaving.contains(names[i]) || leaving.contains(named->entry.name))) named.reset();
-    if (named && SameFile(change.files[i], *named, places)) {
+    if (named && SameFile(change.files[i], *named, root, places)) {
       arrivals.present.insert(names[i]);
     } else {
       ids.push_back(PublishedAs(change.files[i]).id);

@@ -71,12 +71,12 @@ def test_a_sort_key_waits_for_its_column(cluster, replace, tmp_path):
     assert cluster.host.rows("SELECT x FROM t") == [[3], [4], [5], [6]]
 
 
-@pytest.mark.parametrize(("third", "flags"), [("x", []), ("2", ["--partition-type=p=VARCHAR"])])
+@pytest.mark.parametrize(("third", "flags"), [("07", []), ("2", ["--partition-type=p=VARCHAR"])])
 def test_an_empty_folder_value_is_text_once_its_column_is(cluster, tmp_path, third, flags):
-    for x, value in enumerate(["", "NULL", "1"]):
+    for x, value in enumerate(["", "NULL", "10"]):
         write(tmp_path / f"lake/p={value}/a.parquet", x=[x])
-    cluster.publish("t", tmp_path / "lake")
+    assert cluster.publish("t", tmp_path / "lake") == cluster.publish("t", tmp_path / "lake")
     write(tmp_path / f"lake/p={third}/a.parquet", x=[3])
     cluster.publish("t", tmp_path / "lake", *flags)
-    assert cluster.host.rows("SELECT p FROM t ORDER BY x") == [[""], [None], ["1"], [third]]
+    assert cluster.host.rows("SELECT p FROM t ORDER BY x") == [[""], [None], ["10"], [third]]
     assert cluster.host.rows("SELECT x FROM t WHERE p = ''") == [[0]]
